@@ -49,7 +49,10 @@ impl Snapshot {
                 let writer = self.writers.get_mut(writer).ok_or_else(|| conflict("no such writer"))?;
                 writer.lowest_open = writer.lowest_open.max(*lowest_open);
             }
-            Change::RetireWriters(writers) => self.writers.retain(|writer, _| !writers.contains(writer)),
+            Change::RetireWriters(writers) => {
+                self.writers.retain(|writer, _| !writers.contains(writer));
+                self.drop_abandoned_schemas()?;
+            }
             Change::RequestLock(request) => {
                 self.lock_queue.push((self.version, request.clone()));
                 self.lock_queue.drain(..self.lock_queue.len().saturating_sub(LOCK_QUEUE_MAX));
@@ -78,6 +81,7 @@ impl Snapshot {
         commit.tables.iter().try_for_each(|delta| self.add_rows(commit, delta))?;
         commit.edits.iter().try_for_each(|edit| self.edit(edit))?;
         if !commit.edits.is_empty() {
+            self.check_schemas()?;
             self.settle_views()?;
         }
         let writer = self.writers.get_mut(&commit.id.writer).expect("it could still win");

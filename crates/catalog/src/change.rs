@@ -91,22 +91,42 @@ pub enum Edit {
     /// By id, since its name may be another table's by now. One that is gone already is no error.
     Drop(TableId),
     /// Has the drop that follows put the table in the recycle bin. The time is that of its coordinator's clock.
-    Recycle { table: TableId, unix_s: u64 },
+    Recycle {
+        table: TableId,
+        unix_s: u64,
+    },
     /// Takes a table out of the recycle bin, for good.
     Purge(TableId),
     /// Makes a recycled table visible again, with this definition, which may have another name.
     Undrop(Arc<Table>),
     /// Gives a visible table another definition, which [holds](Table::holds) the rows that it has. Refused unless its
     /// present one is `before`.
-    Alter { before: Arc<Table>, after: Arc<Table> },
+    Alter {
+        before: Arc<Table>,
+        after: Arc<Table>,
+    },
     /// Says that the draft `new` is what TRUNCATE makes of `old`, whose drop and replacement follow. Refused unless that
     /// is the table's present definition.
-    Replace { old: Arc<Table>, new: TableId },
+    Replace {
+        old: Arc<Table>,
+        new: TableId,
+    },
     /// Changes nothing, but is refused if another commit has changed the table's rows after this version.
-    Unchanged { table: TableId, since: Version },
+    Unchanged {
+        table: TableId,
+        since: Version,
+    },
+    Schema {
+        name: String,
+        edit: SchemaEdit,
+    },
     /// Notes that the commit deletes the table's rows from before this time. Refused unless the table still has this
     /// retention.
-    Expire { table: TableId, partitioning: TimePartitions, kept_from: i64 },
+    Expire {
+        table: TableId,
+        partitioning: TimePartitions,
+        kept_from: i64,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -204,4 +224,16 @@ pub(crate) fn require(holds: bool, otherwise: &str) -> Result<()> {
 
 pub(crate) fn conflict(reason: &str) -> Error {
     Code::Conflict.error(format!("the catalog refused a change: {reason}"))
+}
+
+/// One step of a transaction on a schema.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SchemaEdit {
+    Create {
+        if_not_exists: bool,
+        temporary_of: Option<SessionId>,
+    },
+    /// A temporary one takes its tables along. Any other must be empty by the end of the commit.
+    Drop,
+    Comment(Option<String>),
 }

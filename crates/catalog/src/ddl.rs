@@ -24,7 +24,7 @@ use berth_types::{
 use crate::change::{conflict, require};
 use crate::history::History;
 use crate::snapshot::{Draft, Retained};
-use crate::{ColumnSummary, Edit, Group, NewGroup, Snapshot};
+use crate::{ColumnSummary, Edit, Group, NewGroup, SchemaEdit, Snapshot};
 
 /// A transaction that outlasts more truncations of a table is told that the table was dropped.
 const REPLACED_IDS_MAX: usize = 16;
@@ -51,6 +51,9 @@ impl Snapshot {
                 Edit::Undrop(ref table) => Arc::make_mut(&mut view).undrop(table)?,
                 Edit::Purge(id) => Arc::make_mut(&mut view).purge(id),
                 Edit::Recycle { .. } => {}
+                // As with a table, a rival of the same name is only found at the commit.
+                Edit::Schema { ref name, edit: SchemaEdit::Create { .. } } if view.has_schema(name) => {}
+                Edit::Schema { ref name, ref edit } => Arc::make_mut(&mut view).edit_schema(name, edit)?,
             }
         }
         if !edits.is_empty() {
@@ -112,6 +115,7 @@ impl Snapshot {
             Edit::Undrop(ref table) => self.undrop(table),
             Edit::Unchanged { .. } => Ok(()),
             Edit::Expire { table, partitioning, kept_from } => self.expire(table, partitioning, kept_from),
+            Edit::Schema { ref name, ref edit } => self.edit_schema(name, edit),
         }
     }
 
@@ -198,6 +202,9 @@ impl Snapshot {
         }
         altered.table = after.clone();
         self.tables.insert(after.name.clone(), state);
+        if after.name != before.name {
+            self.follow_rename(&before.name, after);
+        }
         Ok(())
     }
 

@@ -8,7 +8,7 @@
 //! | Module | Idea |
 //! |---|---|
 //! | `log`, `store`, `format` | the log and its checkpoints, in etcd or in one file |
-//! | `apply`, `ddl` | the state machine: what each change does, and when it is refused |
+//! | `apply`, `ddl`, `schemas`, `views` | the state machine: what each change does, and when it is refused |
 //! | `recycle_bin` | dropped tables that can be brought back |
 //! | `seals` | how far each bucket is sealed |
 //! | `pins`, `sessions`, `history` | MVCC: which versions are in use, and the GC watermark below them |
@@ -26,6 +26,7 @@ mod log;
 mod pins;
 mod purges;
 mod recycle_bin;
+mod schemas;
 mod seals;
 mod sessions;
 mod snapshot;
@@ -35,13 +36,15 @@ mod views;
 
 pub use catalog::{Catalog, Pinned, Trust, coordinators_in};
 pub use change::{
-    BucketDelta, Change, Commit, Edit, Joiner, LockRequest, NewGroup, PendingMove, TableDelta, WaiterId,
+    BucketDelta, Change, Commit, Edit, Joiner, LockRequest, NewGroup, PendingMove, SchemaEdit, TableDelta,
+    WaiterId,
 };
 pub use labels::{LABELS_MAX, Label};
 pub use lock_queue::LockWaiter;
 pub use log::CasOutcome;
 pub use pins::VersionGuard;
+
 pub use sessions::{Presence, SessionId, SessionList};
-pub use snapshot::{Group, Member, MemberState, Registration, SealState, Snapshot};
+pub use snapshot::{Group, Member, MemberState, Registration, Schema, SealState, Snapshot};
 pub use store::{EtcdConfig, Tls, has_intact_values};
 pub use summary::ColumnSummary;

@@ -42,6 +42,11 @@ pub struct Snapshot {
     pub(crate) views_by_fact_table: Arc<BTreeMap<String, Vec<TableId>>>,
     #[serde(default)]
     pub(crate) labels: Labels,
+    /// All but `public`, by name.
+    #[serde(default)]
+    pub schemas: Arc<BTreeMap<String, Schema>>,
+    #[serde(default)]
+    pub(crate) next_schema: u32,
 }
 
 /// A table that a transaction has created and not committed.
@@ -299,4 +304,13 @@ impl Group {
         let incoming = self.incoming.iter().map(|incoming| (incoming.bucket, incoming.to));
         voters.chain(incoming).chain(self.former.iter().map(|&(_, bucket, worker)| (bucket, worker)))
     }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schema {
+    /// No other schema has had it.
+    pub id: u32,
+    pub comment: Option<String>,
+    /// The coordinator whose client owns it, if it is temporary.
+    pub temporary_of: Option<SessionId>,
 }

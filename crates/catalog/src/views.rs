@@ -1,8 +1,8 @@
-//! What materialized views ask of the catalog. A view is a table without rows, and so is drafted, published and
+//! What views ask of the catalog. A view is a table without rows, and so is drafted, published and
 //! dropped like any other.
 //!
-//! Invariant: every visible view has the tables and columns that it reads. It names tables by their names, so one may
-//! be replaced by another of the same definition within a commit.
+//! Invariant: every visible view has the tables and columns that it reads. It names tables by their keys, so one may
+//! be replaced by another of the same definition within a commit. A rename is written into the views too.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use berth_types::{Result, Table, TableId, View};
 use crate::Snapshot;
 
 impl Snapshot {
-    /// The visible ones.
+    /// The visible materialized ones.
     pub fn views(&self) -> impl Iterator<Item = (&Arc<Table>, &View)> {
         self.tables.values().filter_map(|state| Some((&state.table, state.table.view.as_deref()?)))
     }
@@ -22,8 +22,27 @@ impl Snapshot {
         self.views_by_fact_table.get(table).map_or(&[], Vec::as_slice)
     }
 
+    /// The views, of either kind, that read the table or view with this key.
+    pub fn dependents<'a>(&'a self, key: &'a str) -> impl Iterator<Item = &'a Arc<Table>> {
+        let tables = self.tables.values().map(|state| &state.table);
+        tables.filter(move |table| table.sources().any(|source| source == key))
+    }
+
+    pub(crate) fn follow_rename(&mut self, before: &str, renamed: &Table) {
+        for state in
+            self.tables.values_mut().filter(|state| state.table.sources().any(|source| source == before))
+        {
+            Arc::make_mut(&mut Arc::make_mut(state).table).follow_rename(before, renamed);
+        }
+    }
+
     /// Called after a transaction's edits, which it refuses if they leave a view without what it reads.
     pub(crate) fn settle_views(&mut self) -> Result<()> {
+        for table in self.tables.values().map(|state| &state.table) {
+            for source in table.plain_view.iter().flat_map(|view| &view.sources) {
+                source.check(&table.name, self.tables.get(&source.binding.key).map(|state| &*state.table))?;
+            }
+        }
         let mut by_fact_table = BTreeMap::<String, Vec<TableId>>::new();
         for (table, view) in self.views() {
             for source in &view.sources {

@@ -60,6 +60,7 @@ pub struct Shared {
     pub batches: Vec<RecordBatch>,
 }
 
+#[allow(clippy::large_enum_variant, reason = "it is taken apart at once")]
 pub enum Role<'a> {
     Leader(Flight<'a>),
     Served(Shared),

@@ -37,6 +37,6 @@ pub use coordinator::{Config, Coordinator, Limits};
 pub use overview::Overview;
 pub use planners::{Introspector, serve as serve_as_planner};
 pub use request::{Answer, Mode, Request, Source};
-pub use sessions::{Registration, Sessions};
+pub use sessions::{Registration, STATEMENT_BYTES_SHOWN, Sessions};
 pub use settings::{Settings, parse_duration};
 pub use system::system_schema;

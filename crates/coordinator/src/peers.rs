@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use berth_protocol::coordinators::{
-    Cancel, CancelSession, DescribeBuild, Detail, FindQueries, InFlight, ListLagging, ListQueries,
-    ListSeconds, QueryRecord, SessionKey,
+    Activity, Cancel, CancelSession, DescribeBuild, Detail, FindQueries, InFlight, ListLagging, ListQueries,
+    ListSeconds, ListSessions, QueryRecord, SessionKey, SignalSession,
 };
 use berth_rpc::{Call, Peer, Router};
 use berth_types::{ReplicaKey, Result, WorkerId};
@@ -54,6 +54,18 @@ impl Coordinator {
         }
     }
 
+    /// The sessions of all coordinators that answer. `viewer` sees only their own; None sees all.
+    pub async fn activity(&self, viewer: Option<&str>) -> Vec<Activity> {
+        let list = ListSessions { user: viewer.map(str::to_owned) };
+        self.ask_others(&list).await.flatten().chain(self.sessions.list(&list)).collect()
+    }
+
+    pub async fn signal_session(&self, signal: SignalSession) {
+        if !self.sessions.signal(signal) {
+            let _ = self.ask_others(&signal).await;
+        }
+    }
+
     pub(crate) fn route_peers(self: &Arc<Self>, router: &mut Router) {
         let build = self.network.build().to_owned();
         router.on(move |_: DescribeBuild| ready((build.clone(), berth_types::FEATURE_VERSION)));
@@ -70,6 +82,10 @@ impl Coordinator {
         router.on(move |find: FindQueries| ready(records.find(&find)));
         let sessions = self.sessions.clone();
         router.on(move |CancelSession(key)| ready(sessions.cancel(key)));
+        let sessions = self.sessions.clone();
+        router.on(move |list: ListSessions| ready(sessions.list(&list)));
+        let sessions = self.sessions.clone();
+        router.on(move |signal: SignalSession| ready(sessions.signal(signal)));
         let controller = self.controller.clone();
         router.on(move |_: ListLagging| ready(controller.lagging()));
         let this = self.clone();

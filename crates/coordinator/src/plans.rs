@@ -40,6 +40,8 @@ pub struct Planned {
     pub has_run: AtomicBool,
     /// The tables that it reads, with the rows that each had when it was planned.
     tables: Vec<(Arc<Table>, u64)>,
+    /// Keys that must stay free.
+    passed_over: Vec<String>,
     /// The views that each of those had.
     views: Vec<Vec<TableId>>,
     /// For EXPLAIN.
@@ -111,6 +113,10 @@ impl Plans {
         options: &Options,
         snapshot: Arc<Snapshot>,
     ) -> Result<Arc<Planned>> {
+        // Or else a name would silently come to mean a table further along the path.
+        if options.search_path.temporary.as_ref().is_some_and(|schema| !snapshot.has_schema(schema)) {
+            return Err(berth_types::Code::Unavailable.error("this session's temporary tables were given up while its coordinator was away: DISCARD TEMP, or connect again"));
+        }
         let key = Key::new(source, Options { workers: snapshot.workers.len().max(1), ..options.clone() });
         if let Some(planned) = self.cache.get(&key).filter(|planned| planned.is_still_good(&snapshot)) {
             return Ok(planned);
@@ -151,6 +157,7 @@ impl Planned {
             tables: plan.tables.iter().map(|table| (table.clone(), rows(table))).collect(),
             views: plan.tables.iter().map(|table| snapshot.views_of(&table.name).to_vec()).collect(),
             notes: plan.notes,
+            passed_over: plan.passed_over,
             is_reusable: plan.reusable,
             costs: shapes.costs(text, &graph),
             fingerprints: graph.fragments.iter().map(Fingerprint::of).collect(),
@@ -191,6 +198,7 @@ impl Planned {
         self.tables
             .iter()
             .all(|(table, _)| snapshot.tables.get(&table.name).is_some_and(|now| now.table == *table))
+            && !self.passed_over.iter().any(|key| snapshot.tables.contains_key(key))
     }
 
     fn is_still_good(&self, snapshot: &Snapshot) -> bool {

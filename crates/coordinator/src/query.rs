@@ -12,7 +12,7 @@ use berth_protocol::coordinators::QueryState;
 use berth_scheduler::admission::Estimate;
 use berth_scheduler::tuning::FIXED_COST_US;
 use berth_sql::change::Kind;
-use berth_types::{Code, Error, Result, View, batch_bytes};
+use berth_types::{Code, Error, PlainView, Result, View, batch_bytes};
 use berth_writer::Transaction;
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
@@ -137,8 +137,14 @@ impl Coordinator {
         }
     }
 
-    pub async fn describe(&self, user: &str, sql: &str, edits: &[Edit]) -> Result<Description> {
-        let job = &Job::Describe { sql: sql.to_owned() };
+    pub async fn describe(
+        &self,
+        user: &str,
+        sql: &str,
+        settings: &Settings,
+        edits: &[Edit],
+    ) -> Result<Description> {
+        let job = &Job::Describe { sql: sql.to_owned(), options: settings.planner.clone() };
         let describe = |snapshot: Arc<Snapshot>| async move {
             described(self.planners.run(user, job, &snapshot.tables).await?)
         };
@@ -156,7 +162,22 @@ impl Coordinator {
         let tables = &self.catalog.latest().await?.as_edited(edits)?.tables;
         let define = Job::DefineView { sql: sql.into(), options: settings.planner.clone() };
         let view = self.planners.run(user, &define, tables).await?.decode()?;
-        Ok((view, described(self.planners.run(user, &Job::Describe { sql: sql.to_owned() }, tables).await?)?))
+        let describe = Job::Describe { sql: sql.to_owned(), options: settings.planner.clone() };
+        Ok((view, described(self.planners.run(user, &describe, tables).await?)?))
+    }
+
+    /// The same for a plain view, over these tables.
+    pub async fn define_plain_view(
+        &self,
+        user: &str,
+        sql: &str,
+        settings: &Settings,
+        tables: &Tables,
+    ) -> Result<(PlainView, Description)> {
+        let describe = Job::Describe { sql: sql.to_owned(), options: settings.planner.clone() };
+        let description = described(self.planners.run(user, &describe, tables).await?)?;
+        let define = Job::DefinePlainView { sql: sql.into(), options: settings.planner.clone() };
+        Ok((self.planners.run(user, &define, tables).await?.decode()?, description))
     }
 
     pub async fn describe_plan(&self, user: &str, json: &str, edits: &[Edit]) -> Result<Description> {

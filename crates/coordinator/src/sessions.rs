@@ -1,22 +1,31 @@
-//! The secret keys by which a second connection, to any coordinator, cancels a session's running statement.
+//! This coordinator's client sessions: what each is doing, and how a connection to any coordinator can stop that.
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::SystemTime;
 
-use berth_protocol::coordinators::SessionKey;
+use berth_protocol::coordinators::{Activity, ListSessions, SessionKey, SessionState, SignalSession};
 use berth_types::{Code, Result};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-type Running = Arc<Mutex<CancellationToken>>;
+/// As much as PostgreSQL shows.
+pub const STATEMENT_BYTES_SHOWN: usize = 1024;
 
-/// One entry for each session, so it is also what bounds their number.
+/// One entry for each session, by its pid, so it is also what bounds their number.
 #[derive(Clone, Default)]
-pub struct Sessions(Arc<Mutex<HashMap<SessionKey, Running>>>);
+pub struct Sessions(Arc<Mutex<HashMap<i32, Arc<Entry>>>>);
+
+struct Entry {
+    secret: i32,
+    running: Mutex<CancellationToken>,
+    terminated: CancellationToken,
+    activity: Mutex<Activity>,
+}
 
 pub struct Registration {
     pub key: SessionKey,
-    running: Running,
+    entry: Arc<Entry>,
     all: Sessions,
 }
 
@@ -27,26 +36,78 @@ impl Sessions {
             return Err(Code::Busy
                 .error(format!("this coordinator has its {most} connections: use another, or retry")));
         }
-        let key = SessionKey { id: rand::random_range(1..i32::MAX), secret: rand::random() };
-        let running = Running::default();
-        sessions.insert(key, running.clone());
-        Ok(Registration { key, running, all: self.clone() })
+        // At random, so that those of other coordinators are very unlikely to be the same.
+        let mut pids = std::iter::repeat_with(|| rand::random_range(1..i32::MAX));
+        let pid = pids.find(|pid| !sessions.contains_key(pid)).expect("they never end");
+        let activity = Activity { pid, connected_unix_us: now_unix_us(), ..Activity::default() };
+        let entry = Arc::new(Entry {
+            secret: rand::random(),
+            running: Mutex::default(),
+            terminated: CancellationToken::new(),
+            activity: Mutex::new(activity),
+        });
+        sessions.insert(pid, entry.clone());
+        Ok(Registration { key: SessionKey { id: pid, secret: entry.secret }, entry, all: self.clone() })
     }
 
     /// False if the session is not one of these.
     pub(crate) fn cancel(&self, key: SessionKey) -> bool {
-        self.0.lock().get(&key).inspect(|running| running.lock().cancel()).is_some()
+        let is_ours = self.0.lock().get(&key.id).is_some_and(|entry| entry.secret == key.secret);
+        is_ours && self.signal(SignalSession { pid: key.id, terminates: false })
+    }
+
+    /// False if the session is not one of these.
+    pub(crate) fn signal(&self, signal: SignalSession) -> bool {
+        let Some(entry) = self.0.lock().get(&signal.pid).cloned() else { return false };
+        if signal.terminates {
+            entry.terminated.cancel();
+        }
+        entry.running.lock().cancel();
+        true
+    }
+
+    pub(crate) fn list(&self, list: &ListSessions) -> Vec<Activity> {
+        let entries: Vec<_> = self.0.lock().values().cloned().collect();
+        let all = entries.iter().map(|entry| entry.activity.lock().clone());
+        let all = all.filter(|session| !session.user.is_empty());
+        all.filter(|session| list.user.as_ref().is_none_or(|user| *user == session.user)).collect()
     }
 }
 
 impl Registration {
+    /// Only from then on is it listed. A connection of HTTP never is.
+    pub fn introduce(&self, user: &str, client: String) {
+        let mut activity = self.entry.activity.lock();
+        (activity.user, activity.client) = (user.to_owned(), client);
+    }
+
     pub fn now_running(&self, cancel: &CancellationToken) {
-        *self.running.lock() = cancel.clone();
+        *self.entry.running.lock() = cancel.clone();
+    }
+
+    pub fn terminated(&self) -> &CancellationToken {
+        &self.entry.terminated
+    }
+
+    pub fn begins(&self, statement: &str) {
+        let mut activity = self.entry.activity.lock();
+        statement[..statement.floor_char_boundary(STATEMENT_BYTES_SHOWN)].clone_into(&mut activity.statement);
+        (activity.state, activity.statement_unix_us) = (SessionState::Active, Some(now_unix_us()));
+    }
+
+    pub fn rests(&self, state: SessionState, application: &str) {
+        let mut activity = self.entry.activity.lock();
+        activity.state = state;
+        application.clone_into(&mut activity.application);
     }
 }
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        self.all.0.lock().remove(&self.key);
+        self.all.0.lock().remove(&self.key.id);
     }
+}
+
+fn now_unix_us() -> i64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
 }

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use berth_scheduler::placement::Policy;
 use berth_scheduler::supervisor::Routing;
+use berth_sql::SessionValues;
 use berth_sql::literals::Zone;
-use berth_types::{Code, Error, Result};
+use berth_types::{Code, Error, Result, SearchPath};
 
 #[derive(Debug, Clone, Default)]
 pub struct Settings {
@@ -170,6 +171,20 @@ impl Settings {
 
     pub fn set_time_zone(&mut self, zone: Zone) {
         self.planner.time_zone = zone;
+    }
+
+    pub fn search_path(&self) -> &SearchPath {
+        &self.planner.search_path
+    }
+
+    pub fn search_path_mut(&mut self) -> &mut SearchPath {
+        &mut self.planner.search_path
+    }
+
+    /// For one statement, since plans are kept by them too.
+    pub fn with_session_values(mut self, values: SessionValues) -> Settings {
+        self.planner.session = values;
+        self
     }
 
     /// False if the name is none of ours.

@@ -8,7 +8,7 @@ use arrow::datatypes::SchemaRef;
 use berth_catalog::{Member, Snapshot};
 use berth_controller::SealBacklog;
 use berth_protocol::coordinators::{AttemptRecord, Detail, QueryRecord, QueryState};
-use berth_types::{BucketState, Code, ReplicaKey, Result, Table, TableState, UTC, WorkerId};
+use berth_types::{BucketState, Code, RelationKind, ReplicaKey, Result, Table, TableState, UTC, WorkerId};
 
 use crate::fleet::WorkerStatus;
 use crate::views::ViewRow;
@@ -157,7 +157,7 @@ struct Replica<'a> {
 
 fn all_replicas<'a>(snapshot: &'a Snapshot, lagging: &HashSet<(WorkerId, ReplicaKey)>) -> Vec<Replica<'a>> {
     let mut rows = Vec::new();
-    for contents in snapshot.tables.values().filter(|state| state.table.view.is_none()) {
+    for contents in snapshot.tables.values().filter(|state| state.table.kind() == RelationKind::Table) {
         let table = &*contents.table;
         for (bucket, &state) in (0..).zip(&contents.buckets) {
             rows.extend(snapshot.groups[&table.group].map.voters(bucket).iter().map(|&worker| Replica {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use berth_types::{Error, Result};
+use berth_types::{Error, JSON, JSONB, Result};
 
 pub fn portable_schema(schema: &Schema) -> SchemaRef {
     let fields =
@@ -16,7 +16,7 @@ pub fn portable_schema(schema: &Schema) -> SchemaRef {
 fn portable_type(data_type: &DataType) -> DataType {
     match data_type {
         DataType::Utf8View => DataType::Utf8,
-        DataType::BinaryView => DataType::Binary,
+        &JSON | &JSONB => DataType::Utf8,
         DataType::Dictionary(_, values) => portable_type(values),
         DataType::List(item) => DataType::new_list(portable_type(item.data_type()), true),
         other => other.clone(),
@@ -25,7 +25,10 @@ fn portable_type(data_type: &DataType) -> DataType {
 
 pub fn portable(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
     let columns =
-        batch.columns().iter().zip(schema.fields()).map(|(column, field)| cast(column, field.data_type()));
+        batch.columns().iter().zip(schema.fields()).map(|(column, field)| match *column.data_type() {
+            JSONB => cast(&cast(column, &DataType::LargeUtf8)?, field.data_type()),
+            _ => cast(column, field.data_type()),
+        });
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
     let columns = columns.collect::<Result<_, _>>().map_err(Error::internal)?;
     RecordBatch::try_new_with_options(schema.clone(), columns, &options).map_err(Error::internal)

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use berth_coordinator::parse_duration;
 use berth_sql::literals::{Zone, boolean};
+use berth_sql::parse::skim::{self, Lexeme};
 use berth_types::{Code, Result};
 
 use crate::users::{Login, Role};
@@ -28,6 +29,7 @@ enum Accepts {
     Isolation,
     IdleTimeout,
     TimeZone,
+    SearchPath,
 }
 
 struct Definition {
@@ -51,33 +53,35 @@ const DEFINITIONS: &[Definition] = &[
     reported("application_name", "", Accepts::Anything),
     setting("bytea_output", "hex", Accepts::Only(&["hex"])),
     reported("client_encoding", "UTF8", Accepts::Only(&["utf8", "unicode", "sqlascii"])),
+    setting("check_function_bodies", "on", Accepts::Anything),
     setting("client_min_messages", "notice", Accepts::Anything),
     reported("DateStyle", "ISO, MDY", Accepts::Only(&["iso", "isomdy"])),
-    setting("default_table_access_method", "heap", Accepts::Nothing),
+    setting("default_table_access_method", "heap", Accepts::Only(&["heap"])),
     setting(ISOLATION, "read committed", Accepts::Isolation),
     reported(READ_ONLY, "off", Accepts::Boolean),
+    setting("default_tablespace", "", Accepts::Only(&[""])),
     setting("extra_float_digits", "1", Accepts::Anything),
     setting("idle_in_transaction_session_timeout", "600000ms", Accepts::IdleTimeout),
     reported("in_hot_standby", "off", Accepts::Nothing),
     reported("integer_datetimes", "on", Accepts::Nothing),
     reported("IntervalStyle", "postgres", Accepts::Only(&["postgres"])),
     reported("is_superuser", "off", Accepts::Nothing),
+    setting("jit", "off", Accepts::Anything),
     setting("lc_collate", "C", Accepts::Nothing),
     setting("lock_timeout", "0", Accepts::Anything),
     setting("max_identifier_length", "63", Accepts::Nothing),
     setting("max_index_keys", "32", Accepts::Nothing),
-    setting(
-        "search_path",
-        "public",
-        Accepts::Only(&["public", "userpublic", "publicpgcatalog", "pgcatalogpublic"]),
-    ),
+    setting("row_security", "on", Accepts::Anything),
+    setting("search_path", "public", Accepts::SearchPath),
     reported("server_encoding", "UTF8", Accepts::Nothing),
     reported("server_version", SERVER_VERSION, Accepts::Nothing),
     setting("server_version_num", "150000", Accepts::Nothing),
     reported("session_authorization", "", Accepts::Nothing),
     reported("standard_conforming_strings", "on", Accepts::Only(&["on", "true"])),
+    setting("synchronize_seqscans", "on", Accepts::Anything),
     reported("TimeZone", "UTC", Accepts::TimeZone),
     setting(TRANSACTION_ISOLATION, "read committed", Accepts::Isolation),
+    setting("xmloption", "content", Accepts::Anything),
 ];
 
 #[derive(Clone)]
@@ -98,6 +102,24 @@ fn definition(name: &str) -> Result<&'static Definition> {
 /// The name as PostgreSQL capitalises it.
 pub fn spelling(name: &str) -> &str {
     definition(name).map_or(name, |known| known.name)
+}
+
+fn schemas_in(mut list: &str) -> Option<Vec<String>> {
+    let mut schemas = Vec::new();
+    while !list.trim().is_empty() {
+        list = list.trim_start();
+        let (schema, len) = match skim::lexemes(list).next()? {
+            (quoted @ Lexeme::Quoted(_), place) => (quoted.name()?.into_owned(), place.end),
+            _ => {
+                let len = list.find([',', ' ']).unwrap_or(list.len());
+                (list[..len].to_ascii_lowercase(), len)
+            }
+        };
+        schemas.push(schema);
+        list = list[len..].trim_start();
+        list = if list.is_empty() { list } else { list.strip_prefix(',')? };
+    }
+    Some(schemas)
 }
 
 /// Whether an isolation level gives one version to all the statements of a transaction.
@@ -178,6 +200,13 @@ impl Settings {
                 self.query.set_time_zone(Zone::of_session(value)?);
                 self.time_zone().name().to_owned()
             }
+            Accepts::SearchPath => {
+                let user = &self.changed["session_authorization"];
+                let schemas = schemas_in(value).ok_or_else(|| invalid("must be names apart by commas"))?;
+                let meant = |schema: String| if schema == "$user" { user.clone() } else { schema };
+                self.query.search_path_mut().schemas = schemas.into_iter().map(meant).collect();
+                value.to_owned()
+            }
             Accepts::IdleTimeout => {
                 let timeout = parse_duration(value).map_err(|_| invalid("must be a time, such as '30s'"))?;
                 self.idle_timeout =
@@ -196,6 +225,10 @@ impl Settings {
     pub fn all(&self) -> impl Iterator<Item = (&'static str, String)> {
         let names = DEFINITIONS.iter().map(|known| known.name).chain(berth_coordinator::Settings::names());
         names.filter_map(|name| Some((name, self.get(name).ok()?)))
+    }
+
+    pub fn application_name(&self) -> &str {
+        self.changed.get("application_name").map_or("", String::as_str)
     }
 
     pub fn time_zone(&self) -> &Zone {

@@ -13,12 +13,12 @@ pub mod views;
 use std::sync::Arc;
 
 use berth_sql::planning_error;
-use berth_types::{Assembly, Graph, Result, Table};
+use berth_types::{Assembly, Graph, PlainView, Result, Table};
 use datafusion::common::ScalarValue;
 use datafusion::sql::parser::Statement;
 use serde::{Deserialize, Serialize};
 
-use berth_sql::bind::{self, Bound, Provider};
+use berth_sql::bind::{self, Bound};
 pub use berth_sql::change::Change;
 pub use berth_sql::{Description, Tables};
 use import::{Relation, import};
@@ -31,6 +31,8 @@ pub struct Plan {
     pub graph: Graph,
     /// Every table that it reads. The plan is good for as long as these exist.
     pub tables: Vec<Arc<Table>>,
+    /// And for as long as no table has one of these keys, which come earlier on the search path.
+    pub passed_over: Vec<String>,
     /// What the result's rows mean, unless the statement is a query.
     pub change: Option<Change>,
     /// False if it holds a value that is only good for one run, such as that of `now()`.
@@ -45,15 +47,22 @@ pub async fn plan(sql: &str, parameters: &[ScalarValue], tables: &Tables, option
         let Distributed { bound, columns, root, assembly, result, notes } =
             distributed(statement, parameters, tables, options)?;
         let graph = fragment::graph(&root, assembly, &result, &columns, options)?;
-        let Bound { tables, change, reusable, .. } = bound;
-        Ok(Plan { graph, tables, change, reusable, notes })
+        let Bound { tables, passed_over, change, reusable, .. } = bound;
+        Ok(Plan { graph, tables, passed_over, change, reusable, notes })
     })
 }
 
 /// What a statement takes and gives, without planning how to run it.
-pub async fn describe(sql: &str, tables: &Tables) -> Result<Description> {
+pub async fn describe(sql: &str, tables: &Tables, options: &Options) -> Result<Description> {
     berth_sql::parse::with_statement(sql, |statement| {
-        bind::describe(statement, tables).map_err(planning_error)
+        bind::describe(statement, options.provider(tables)).map_err(planning_error)
+    })
+}
+
+/// What the catalog is to keep of a plain view.
+pub fn plain_view(sql: &str, tables: &Tables, options: &Options) -> Result<PlainView> {
+    berth_sql::parse::with_statement(sql, |statement| {
+        bind::plain_view(sql, statement, options.provider(tables))
     })
 }
 
@@ -74,8 +83,7 @@ fn distributed(
     tables: &Tables,
     options: &Options,
 ) -> Result<Distributed> {
-    let mut bound = bind::bind(statement, parameters, Provider::new(tables).in_zone(&options.time_zone))
-        .map_err(planning_error)?;
+    let mut bound = bind::bind(statement, parameters, options.provider(tables)).map_err(planning_error)?;
     let mut columns = Columns::default();
     let Relation { tree, columns: result } =
         import(&bound, &mut columns, &|_, _| None, Some(tables)).map_err(planning_error)?;

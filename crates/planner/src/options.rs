@@ -3,8 +3,10 @@
 use std::fmt;
 use std::str::FromStr;
 
+use berth_sql::bind::Provider;
 use berth_sql::literals::Zone;
-use berth_types::{Code, Error};
+use berth_sql::{SessionValues, Tables};
+use berth_types::{Code, Error, SearchPath};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -23,6 +25,8 @@ pub struct Options {
     pub view_rewrite: bool,
     /// The session's.
     pub time_zone: Zone,
+    pub search_path: SearchPath,
+    pub session: SessionValues,
 }
 
 impl Default for Options {
@@ -35,7 +39,15 @@ impl Default for Options {
             for_export: false,
             view_rewrite: true,
             time_zone: Zone::default(),
+            search_path: SearchPath::default(),
+            session: SessionValues::default(),
         }
+    }
+}
+
+impl Options {
+    pub(crate) fn provider<'a>(&self, tables: &'a Tables) -> Provider<'a> {
+        Provider::new(tables).in_zone(&self.time_zone).in_session(&self.search_path, &self.session)
     }
 }
 

@@ -54,6 +54,44 @@ call!(12, Control, Cancel => bool);
 pub struct CancelSession(pub SessionKey);
 call!(16, Control, CancelSession => bool);
 
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ListSessions {
+    /// Only this user's, if given.
+    pub user: Option<String>,
+}
+call!(17, Control, ListSessions => Vec<Activity>);
+
+/// What `pg_stat_activity` shows of a session.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Activity {
+    pub pid: i32,
+    pub user: String,
+    pub application: String,
+    pub client: String,
+    pub connected_unix_us: i64,
+    pub state: SessionState,
+    /// The start of the last statement's text.
+    pub statement: String,
+    pub statement_unix_us: Option<i64>,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SessionState {
+    #[default]
+    Idle,
+    Active,
+    InTransaction,
+    InFailedTransaction,
+}
+
+/// Cancels a session's statement, and may end the session. Whoever asks has checked that the user may.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct SignalSession {
+    pub pid: i32,
+    pub terminates: bool,
+}
+call!(18, Control, SignalSession => bool);
+
 /// Drawn at random, and told to the session's client alone.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SessionKey {

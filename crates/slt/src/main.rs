@@ -49,7 +49,7 @@ async fn main() -> Result<()> {
         };
         server.execute("ROLLBACK").await?;
         for table in janitor.tables().await?.difference(&tables_before) {
-            janitor.execute(&format!("DROP TABLE \"{}\"", table.replace('"', "\"\""))).await?;
+            janitor.execute(&format!("DROP TABLE \"{}\" CASCADE", table.replace('"', "\"\""))).await?;
         }
         failures += outcome.with_context(|| file.display().to_string())?;
     }

@@ -48,7 +48,7 @@ impl Server {
     }
 
     pub async fn tables(&self) -> Result<BTreeSet<String>> {
-        let sql = "SELECT table_name::text FROM information_schema.tables WHERE table_schema = 'public'";
+        let sql = "SELECT table_name::text FROM information_schema.tables WHERE table_schema = 'public' AND table_type = 'BASE TABLE'";
         Ok(self.client.query(sql, &[]).await?.iter().map(|row| row.get(0)).collect())
     }
 }

@@ -2,11 +2,11 @@
 
 use std::ops::ControlFlow;
 
-use berth_types::ColumnType;
+use berth_types::{Column, ColumnType, Textual};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, CastKind, DataType, ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr,
-    FunctionArgumentList, FunctionArguments, Ident, Query, SelectItem, SetExpr, TableFactor, TimezoneInfo,
-    Value, ValueWithSpan, Visit, visit_expressions,
+    ArrayElemTypeDef, BinaryOperator, CastKind, DataType, ExactNumberInfo, Expr, Function, FunctionArg,
+    FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident, Query, SelectItem, SetExpr, TableFactor,
+    TimezoneInfo, Value, ValueWithSpan, Visit, visit_expressions,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -117,7 +117,22 @@ pub fn cast(value: Expr, data_type: DataType) -> Expr {
     Expr::Cast { kind: CastKind::Cast, expr: Box::new(value), data_type, array: false, format: None }
 }
 
-pub fn sql_type(kind: ColumnType) -> DataType {
+pub fn sql_type(column: &Column) -> DataType {
+    match column.textual {
+        None => stored_type(column.kind),
+        Some(Textual::Time) => DataType::Time(None, TimezoneInfo::None),
+        Some(Textual::Interval) => DataType::Interval { fields: None, precision: None },
+        Some(Textual::Bytea) => DataType::Bytea,
+        Some(Textual::Uuid) => DataType::Uuid,
+        Some(Textual::Json) => DataType::JSON,
+        Some(Textual::Jsonb) => DataType::JSONB,
+        Some(Textual::Array(item)) => {
+            DataType::Array(ArrayElemTypeDef::SquareBracket(stored_type(item).into(), None))
+        }
+    }
+}
+
+fn stored_type(kind: ColumnType) -> DataType {
     match kind {
         ColumnType::Boolean => DataType::Boolean,
         ColumnType::SmallInt => DataType::SmallInt(None),

@@ -71,9 +71,9 @@ use arrow::datatypes::{DataType, SchemaRef};
 use berth_types::TableState;
 
 pub use error::{error, planning_error};
-pub use resolve::column_name;
+pub use resolve::{SESSION_FUNCTIONS, SessionValues, column_name};
 
-/// By name.
+/// By key.
 pub type Tables = BTreeMap<String, Arc<TableState>>;
 
 /// What a statement takes and gives.

@@ -17,7 +17,7 @@ use crate::desugar::refusals;
 use crate::functions::{self, subscripts};
 use crate::parse::skim;
 use crate::rules::{bounding, checks, dependencies, optimiser, session_zone};
-use crate::typing::{array_operators, common_type, merged, operators, type_planner};
+use crate::typing::{array_operators, common_type, merged, operators, tagged, type_planner};
 
 /// The session in which every statement is bound and optimised.
 pub static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
@@ -53,6 +53,7 @@ pub fn builder() -> SessionStateBuilder {
         ..0,
         [
             Arc::new(refusals::Refusals) as _,
+            Arc::new(tagged::TaggedOperators) as _,
             Arc::new(array_operators::ArrayOperators) as _,
             Arc::new(subscripts::Subscripts) as _,
         ],

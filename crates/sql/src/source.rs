@@ -15,3 +15,6 @@ impl TableSource for Source {
         self.0.table.schema()
     }
 }
+
+/// In place of a schema, it says that the table's name is its key in the catalog.
+pub const BY_KEY: &str = "\u{1}key";

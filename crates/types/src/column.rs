@@ -11,6 +11,8 @@
 //!
 //! Invariant: a later definition of a table [`holds`](Column::holds) every value of an earlier one.
 
+pub(crate) mod textual;
+
 use std::iter::repeat_n;
 use std::sync::Arc;
 
@@ -22,6 +24,7 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type, TimeUnit};
 use serde::{Deserialize, Serialize};
 
+use self::textual::Textual;
 use crate::{Error, Result};
 
 /// The zone of every session, and of a TIMESTAMPTZ in Arrow.
@@ -41,6 +44,9 @@ pub struct Column {
     /// No statement sees it, and new rows have NULL in it.
     #[serde(default)]
     pub is_dropped: bool,
+    /// The type that statements see, if that is not `kind`, which is then text.
+    #[serde(default)]
+    pub textual: Option<Textual>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,7 +80,20 @@ pub enum Constant {
 impl Column {
     /// One that may be NULL, and has no default.
     pub fn new(name: impl Into<String>, kind: ColumnType) -> Column {
-        Column { name: name.into(), kind, nullable: true, default: None, missing: None, is_dropped: false }
+        Column {
+            name: name.into(),
+            kind,
+            nullable: true,
+            default: None,
+            missing: None,
+            is_dropped: false,
+            textual: None,
+        }
+    }
+
+    /// The type that statements see.
+    pub fn data_type(&self) -> DataType {
+        self.textual.map_or_else(|| self.kind.arrow(), Textual::arrow)
     }
 
     pub fn not_null(self) -> Column {
@@ -88,7 +107,9 @@ impl Column {
 
     /// Whether every value of `earlier` is one of this column's.
     pub fn holds(&self, earlier: &Column) -> bool {
-        earlier.kind.widens_to(self.kind) && (self.nullable || !earlier.nullable)
+        earlier.kind.widens_to(self.kind)
+            && (self.textual == earlier.textual || self.is_dropped)
+            && (self.nullable || !earlier.nullable)
     }
 
     /// The column's values in `rows` rows of an earlier definition, which `stored` them or did not have the column.

@@ -1,5 +1,7 @@
 //! What a table is, and the few numbers that the catalog keeps about its contents.
 
+pub(crate) mod name;
+pub(crate) mod plain_view;
 pub(crate) mod view;
 
 use std::collections::BTreeMap;
@@ -15,6 +17,7 @@ use crate::{Column, Error, GroupId, Head, Result, TableId, TimePartitions};
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Table {
     pub id: TableId,
+    /// Its [key](crate::Name::key), which has its schema in it.
     pub name: String,
     pub columns: Vec<Column>,
     /// Whose bucket map says where the table is. A replicated table's has one bucket.
@@ -35,6 +38,17 @@ pub struct Table {
     pub version_by: Option<usize>,
     #[serde(default)]
     pub indexes: Vec<Index>,
+    /// `None` is `public`.
+    #[serde(default)]
+    pub schema: Option<String>,
+    /// If it is a plain view, which has no rows either.
+    #[serde(default)]
+    pub plain_view: Option<Box<crate::PlainView>>,
+    #[serde(default)]
+    pub comment: Option<String>,
+    /// By position.
+    #[serde(default)]
+    pub column_comments: BTreeMap<usize, String>,
 }
 
 /// Workers keep track of where each value of its first column is. No answer depends on it.

@@ -3,7 +3,7 @@
 //! Invariant: the next definition [holds](Table::holds) the rows of the one before, so none is rewritten, and rows that
 //! another transaction prepared meanwhile are still right. Whatever would break that is refused.
 
-use berth_types::{Code, Column, ColumnType, Error, Layout, Result, Table};
+use berth_types::{Code, Column, Error, Layout, Result, Table};
 
 use crate::definition::COLUMNS_MAX;
 
@@ -22,10 +22,8 @@ pub enum Alteration {
         from: String,
         to: String,
     },
-    Widen {
-        name: String,
-        kind: ColumnType,
-    },
+    /// The column of this name, to this type.
+    Widen(Column),
     SetDefault {
         name: String,
         default: Option<String>,
@@ -35,11 +33,28 @@ pub enum Alteration {
         nullable: bool,
     },
     Rename(String),
+    SetSchema(String),
+    /// On the table, or on one of its columns.
+    Comment {
+        column: Option<String>,
+        text: Option<String>,
+    },
     /// With no value, back to the default.
     SetOptions(Vec<(String, Option<String>)>),
 }
 
 impl Alteration {
+    /// Whether it changes only names and comments, as it may for a view too.
+    pub fn suits_a_view(&self) -> bool {
+        matches!(
+            self,
+            Alteration::Rename(_)
+                | Alteration::SetSchema(_)
+                | Alteration::RenameColumn { .. }
+                | Alteration::Comment { .. }
+        )
+    }
+
     /// Returns a notice for the client if there was nothing to do.
     pub fn apply(self, table: &mut Table) -> Result<Option<String>> {
         match self {
@@ -56,7 +71,7 @@ impl Alteration {
                 check_free(table, &to)?;
                 table.columns[position].name = to;
             }
-            Alteration::Widen { name, kind } => widen(table, position(table, &name)?, kind)?,
+            Alteration::Widen(wider) => widen(table, position(table, &wider.name)?, &wider)?,
             Alteration::SetDefault { name, default } => {
                 let position = position(table, &name)?;
                 table.columns[position].default = default;
@@ -64,7 +79,14 @@ impl Alteration {
             Alteration::SetNullable { name, nullable } => {
                 set_nullable(table, position(table, &name)?, nullable)?
             }
-            Alteration::Rename(name) => table.name = name,
+            Alteration::Rename(name) => table.set_name(&table.full_name().schema.unwrap_or_default(), &name),
+            Alteration::SetSchema(schema) => table.set_name(&schema, &table.full_name().table),
+            Alteration::Comment { column: None, text } => table.comment = text,
+            Alteration::Comment { column: Some(name), text } => {
+                let position = position(table, &name)?;
+                table.column_comments.remove(&position);
+                table.column_comments.extend(text.map(|text| (position, text)));
+            }
             Alteration::SetOptions(options) => {
                 options.iter().try_for_each(|(name, value)| set_option(table, name, value.as_deref()))?
             }
@@ -95,14 +117,15 @@ fn drop_column(table: &mut Table, position: usize) -> Result<()> {
         return Err(Code::Unsupported.error("dropping a table's last column is not supported"));
     }
     let hidden = Column::new(format!("........pg.dropped.{}........", position + 1), kind);
+    table.column_comments.remove(&position);
     table.columns[position] = Column { is_dropped: true, ..hidden };
     table.indexes.retain(|index| !index.columns.contains(&position));
     Ok(())
 }
 
-fn widen(table: &mut Table, position: usize, wider: ColumnType) -> Result<()> {
-    let Column { name, kind, .. } = &table.columns[position];
-    if !kind.widens_to(wider) {
+fn widen(table: &mut Table, position: usize, to: &Column) -> Result<()> {
+    let (Column { name, kind, textual, .. }, wider) = (&table.columns[position], to.kind);
+    if !kind.widens_to(wider) || *textual != to.textual {
         return Err(Code::Unsupported.error(format!(
             "this change to the type of \"{name}\" is not supported, as it would rewrite the table: an integer can \
              be widened, a REAL made DOUBLE PRECISION, and a DECIMAL given more digits at the same scale"

@@ -3,8 +3,8 @@
 use berth_catalog::{Group, NewGroup, Snapshot};
 use berth_scheduler::placement::layout;
 use berth_types::{
-    Code, Column, ColumnType, Error, GroupId, Layout, PartitionInterval, Result, Retention, Table,
-    TimePartitions, View,
+    Code, Column, ColumnType, Error, GroupId, Layout, Name, PUBLIC, PartitionInterval, PlainView, Result,
+    Retention, Table, TimePartitions, View,
 };
 
 pub(crate) const COLUMNS_MAX: usize = 1600;
@@ -17,7 +17,10 @@ const BUCKETS_DEFAULT_MIN: usize = 64;
 
 #[derive(Debug, Clone, Default)]
 pub struct TableSpec {
+    /// Without its schema.
     pub name: String,
+    /// `None` is `public`.
+    pub schema: Option<String>,
     pub columns: Vec<Column>,
     pub primary_key: Vec<String>,
     pub version_by: Option<String>,
@@ -32,6 +35,7 @@ pub struct TableSpec {
     pub partition_interval: Option<PartitionInterval>,
     pub retention: Option<Retention>,
     pub view: Option<View>,
+    pub plain_view: Option<PlainView>,
 }
 
 pub(crate) struct Definition {
@@ -48,8 +52,11 @@ fn invalid(message: String) -> Error {
 impl TableSpec {
     /// As it would be created right after `snapshot`, which shows the transaction's own edits.
     pub(crate) fn define(&self, snapshot: &Snapshot) -> Result<Definition> {
-        if snapshot.tables.contains_key(&self.name) {
-            return Err(Code::DuplicateTable.error(format!("table \"{}\" already exists", self.name)));
+        let schema = self.schema.as_deref().unwrap_or(PUBLIC);
+        snapshot.check_schema(schema)?;
+        let name = Name::key(schema, &self.name);
+        if snapshot.tables.contains_key(&name) {
+            return Err(Code::DuplicateTable.error(format!("table \"{name}\" already exists")));
         }
         self.check_columns()?;
         self.check_options()?;
@@ -85,7 +92,7 @@ impl TableSpec {
             Some(new) => (&new.map, new.replicas_wanted),
             None => (&snapshot.groups[&group].map, snapshot.groups[&group].replicas_wanted),
         };
-        let notice = (map.replicas() < wanted && self.view.is_none()).then(|| {
+        let notice = (map.replicas() < wanted && self.view.is_none() && self.plain_view.is_none()).then(|| {
             format!(
                 "table \"{}\" has only {} of its {wanted} replicas, one on each worker; it gains the others \
                  as workers join",
@@ -95,7 +102,9 @@ impl TableSpec {
         });
         let table = Table {
             id: snapshot.next_table,
-            name: self.name.clone(),
+            name,
+            schema: self.schema.clone().filter(|schema| schema != PUBLIC),
+            plain_view: self.plain_view.clone().map(Box::new),
             columns,
             group,
             layout: if self.replicated {
@@ -109,6 +118,7 @@ impl TableSpec {
             view: self.view.clone().map(Box::new),
             primary_key,
             version_by,
+            ..Table::default()
         };
         Ok(Definition { table, group: new_group, notices: Vec::from_iter(notice) })
     }
@@ -201,6 +211,11 @@ impl TableSpec {
                 "a floating-point column, \"{}\", is not supported in a primary key or as version_by: use DECIMAL",
                 column.name
             )));
+        }
+        let has_spellings =
+            |column: &&Column| column.textual.is_some_and(|textual| !textual.has_one_spelling());
+        if let Some(column) = key.iter().chain(&version_by).map(|&at| &self.columns[at]).find(has_spellings) {
+            return Err(Code::Unsupported.error(format!("an interval, an array or JSON, as \"{}\" is, is not supported in a primary key or as version_by", column.name)));
         }
         let mut placing =
             bucket_key.iter().copied().chain(partitioning.map(|partitioning| partitioning.column));

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
-use berth_catalog::{Change, Edit, Label, Pinned, Snapshot};
+use berth_catalog::{Change, Edit, Label, Pinned, SchemaEdit, Snapshot};
 use berth_types::{Code, CommitId, Error, Result, Table, TableId, Version};
 
 use crate::commit::Conditions;
@@ -186,6 +186,10 @@ impl Transaction {
             let unix_s = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
             self.edits.push(Edit::Recycle { table, unix_s });
         }
+    }
+
+    pub fn edit_schema(&mut self, name: &str, edit: SchemaEdit) {
+        self.edits.push(Edit::Schema { name: name.to_owned(), edit });
     }
 
     pub fn drop_table(&mut self, id: TableId) {

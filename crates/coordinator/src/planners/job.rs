@@ -1,5 +1,6 @@
 //! What a coordinator and a planner send each other. Each message follows its length, in eight bytes.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
@@ -27,7 +28,9 @@ pub enum Job {
     /// Gives a [`berth_types::View`].
     DefineView { sql: Arc<str>, options: Options },
     /// Gives what [`described`] reads.
-    Describe { sql: String },
+    Describe { sql: String, options: Options },
+    /// Gives a [`berth_types::PlainView`].
+    DefinePlainView { sql: Arc<str>, options: Options },
     /// Gives the bytes of [`Introspector::query`].
     Introspect { sql: String, parameters: Vec<Bytes>, input: Bytes },
     /// Gives what [`described`] reads.
@@ -73,10 +76,13 @@ impl Job {
 
     pub fn text(&self) -> &str {
         match self {
-            Job::Plan { sql, .. } | Job::Export { sql, .. } | Job::DefineView { sql, .. } => sql,
-            Job::Describe { sql } | Job::Introspect { sql, .. } | Job::DescribeIntrospection { sql, .. } => {
-                sql
-            }
+            Job::Plan { sql, .. }
+            | Job::Export { sql, .. }
+            | Job::DefineView { sql, .. }
+            | Job::DefinePlainView { sql, .. } => sql,
+            Job::Describe { sql, .. }
+            | Job::Introspect { sql, .. }
+            | Job::DescribeIntrospection { sql, .. } => sql,
             Job::Submitted { json, .. } => json,
         }
     }
@@ -94,20 +100,17 @@ impl Job {
         };
         // Substrait and JSON spell names in ways of their own.
         let is_hidden = |name: &str| matches!(self, Job::Submitted { .. }) || !is_plain(name);
-        let hidden = tables.iter().filter(|(name, _)| is_hidden(name));
         let text = self.text().to_ascii_lowercase();
-        let words = text.split(|c: char| !is_letter(c) && !c.is_ascii_digit());
+        let words: HashSet<&str> = text.split(|c: char| !is_letter(c) && !c.is_ascii_digit()).collect();
+        let is_named = |name: &str| words.contains(name) || is_hidden(name);
+        let mut wanted: Vec<_> =
+            tables.iter().filter(|(_, state)| is_named(state.table.local_name())).collect();
         let mut named = Tables::new();
-        for (name, state) in words.filter_map(|word| tables.get_key_value(word)).chain(hidden) {
-            if !named.contains_key(name) {
-                named.insert(name.clone(), state.clone());
+        while let Some((name, state)) = wanted.pop() {
+            if named.insert(name.clone(), state.clone()).is_none() {
+                wanted.extend(state.table.sources().filter_map(|source| tables.get_key_value(source)));
             }
         }
-        let sources =
-            named.values().filter_map(|state| state.table.view.as_ref()).flat_map(|view| &view.sources);
-        let sources =
-            sources.filter_map(|source| tables.get_key_value(&source.table.name)).collect::<Vec<_>>();
-        named.extend(sources.into_iter().map(|(name, state)| (name.clone(), state.clone())));
         for (name, state) in tables {
             if state.table.view.as_ref().is_some_and(|view| named.contains_key(&view.fact_table().name)) {
                 named.insert(name.clone(), state.clone());
@@ -134,10 +137,13 @@ impl Job {
                 message(&runtime.block_on(submitted::export(&sql, tables, &options)))
             }
             Job::DefineView { sql, options } => {
-                message(&berth_planner::views::define(&sql, tables, &options.time_zone))
+                message(&berth_planner::views::define(&sql, tables, &options))
             }
-            Job::Describe { sql } => {
-                message(&runtime.block_on(berth_planner::describe(&sql, tables)).map(Described::of))
+            Job::DefinePlainView { sql, options } => {
+                message(&berth_planner::plain_view(&sql, tables, &options))
+            }
+            Job::Describe { sql, options } => {
+                message(&runtime.block_on(berth_planner::describe(&sql, tables, &options)).map(Described::of))
             }
             Job::Introspect { sql, parameters, input } => {
                 message(&(introspector.query)(runtime, &sql, decode(parameters)?, input))

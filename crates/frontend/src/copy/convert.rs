@@ -11,7 +11,7 @@ use arrow::datatypes::{
 use arrow::error::ArrowError;
 use arrow::util::display::array_value_to_string;
 use berth_sql::literals::{Zone, excerpt};
-use berth_sql::values::{pg_type, sql_name};
+use berth_sql::values::{pg_type, sql_name, stored_text};
 use berth_types::{Code, Column, ColumnType, Error};
 
 use super::null_refused;
@@ -26,7 +26,14 @@ pub struct Misfit {
 
 /// Strings are read as COPY reads text. Numbers round to a float or a decimal, but never to an integer.
 pub fn convert(values: &ArrayRef, column: &Column, zone: &Zone) -> Result<ArrayRef, Misfit> {
-    let converted = to_type(values, column.kind, zone)?;
+    let converted = match column.textual {
+        None => to_type(values, column.kind, zone)?,
+        Some(textual) => stored_text(values, textual, zone).map_err(|error| {
+            let row =
+                (0..values.len()).position(|row| stored_text(&values.slice(row, 1), textual, zone).is_err());
+            Misfit { row: row.unwrap_or(0), error }
+        })?,
+    };
     let forbidden_nulls = converted.nulls().filter(|_| !column.nullable);
     match forbidden_nulls.and_then(|nulls| nulls.iter().position(|valid| !valid)) {
         Some(row) => Err(Misfit { row, error: null_refused() }),
@@ -51,7 +58,7 @@ fn to_type(values: &ArrayRef, kind: ColumnType, zone: &Zone) -> Result<ArrayRef,
         (Dictionary(_, plain), _) => to_type(&strictly(plain)?, kind, zone),
         (Utf8 | LargeUtf8 | Utf8View | Binary | LargeBinary | BinaryView, Utf8View) => strictly(&to),
         (Utf8 | LargeUtf8 | Utf8View, _) => {
-            let mut column = text_column(kind, zone);
+            let mut column = text_column(&Column::new("", kind), zone);
             for (row, value) in strictly(&Utf8View)?.as_string_view().iter().enumerate() {
                 column.push(value).map_err(|error| Misfit { row, error })?;
             }

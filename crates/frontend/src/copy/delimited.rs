@@ -67,7 +67,7 @@ impl Decoder for Delimited {
 impl Delimited {
     pub fn new(target: Target, dialect: Dialect) -> Delimited {
         Delimited {
-            columns: target.columns().map(|column| text_column(column.kind, &target.zone)).collect(),
+            columns: target.columns().map(|column| text_column(column, &target.zone)).collect(),
             target,
             dialect,
             input: Vec::new(),

@@ -1,5 +1,6 @@
 //! The formats of COPY. Decoding is strict: whatever is cut short or mistyped is an error that says where.
 
+pub mod binary;
 mod convert;
 mod delimited;
 mod feed;
@@ -35,6 +36,8 @@ pub enum Format {
     Delimited(Dialect),
     /// An Arrow IPC stream.
     Arrow,
+    /// PostgreSQL's own.
+    Binary,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -64,7 +67,7 @@ impl Format {
     pub fn form(&self) -> Form {
         match self {
             Format::Delimited(_) => Form::Text,
-            Format::Arrow => Form::Binary,
+            Format::Arrow | Format::Binary => Form::Binary,
         }
     }
 }
@@ -158,6 +161,7 @@ pub trait Decoder: Send {
 pub fn decoder(target: Target, format: &Format) -> Box<dyn Decoder> {
     match format {
         Format::Delimited(dialect) => Box::new(delimited::Delimited::new(target, dialect.clone())),
+        Format::Binary => Box::new(binary::Binary::new(target)),
         Format::Arrow => Box::new(ipc::Ipc::new(target)),
     }
 }

@@ -1,17 +1,25 @@
 //! Builds a table's column from values in text.
 
+use std::sync::Arc;
+
 use arrow::array::*;
+use arrow::array::{AsArray, StringArray};
 use arrow::datatypes::*;
 use berth_sql::literals::{self, Zone};
-use berth_types::{ColumnType, Result};
+use berth_sql::values::stored_text;
+use berth_types::{Column, ColumnType, Result, Textual};
 
 pub trait TextColumn: Send {
     fn push(&mut self, value: Option<&str>) -> Result<()>;
     fn finish(&mut self) -> ArrayRef;
 }
 
-pub fn text_column(kind: ColumnType, zone: &Zone) -> Box<dyn TextColumn> {
+pub fn text_column(column: &Column, zone: &Zone) -> Box<dyn TextColumn> {
+    let kind = column.kind;
     match kind {
+        _ if let Some(textual) = column.textual => {
+            Box::new(Respelt { values: StringViewBuilder::new(), textual, zone: zone.clone() })
+        }
         ColumnType::Boolean => Box::new(BooleanBuilder::new()),
         ColumnType::Text => Box::new(StringViewBuilder::new()),
         ColumnType::SmallInt => parsed::<Int16Type>(kind, |value| literals::integer("smallint", value)),
@@ -46,6 +54,26 @@ fn parsed<T: ArrowPrimitiveType>(
 impl<T: ArrowPrimitiveType, F: Fn(&str) -> Result<T::Native> + Send> TextColumn for Parsed<T, F> {
     fn push(&mut self, value: Option<&str>) -> Result<()> {
         self.values.append_option(value.map(&self.parse).transpose()?);
+        Ok(())
+    }
+
+    fn finish(&mut self) -> ArrayRef {
+        ArrayBuilder::finish(&mut self.values)
+    }
+}
+
+/// For a type that is stored as text, in one spelling.
+struct Respelt {
+    values: StringViewBuilder,
+    textual: Textual,
+    zone: Zone,
+}
+
+impl TextColumn for Respelt {
+    fn push(&mut self, value: Option<&str>) -> Result<()> {
+        let stored =
+            stored_text(&(Arc::new(StringArray::from(vec![value])) as ArrayRef), self.textual, &self.zone)?;
+        self.values.extend(stored.as_string_view());
         Ok(())
     }
 

@@ -5,20 +5,27 @@ use arrow_flight::error::FlightError;
 use arrow_flight::sql::metadata::SqlInfoDataBuilder;
 use arrow_flight::sql::{Command, SqlInfo, SqlSupportedTransaction};
 use berth_catalog::Catalog;
-use berth_types::{Code, Result};
+use berth_types::{Code, DATABASE, Result};
 
-use crate::introspection::{DATABASE, Relation, relations};
+use crate::introspection::{Namespace, Relation, relations, schemas};
 use crate::portable::portable_schema;
 
 pub async fn list(command: Command, catalog: &Catalog) -> Result<RecordBatch> {
-    let relations = match command {
-        Command::CommandGetTables(_) => relations(&*catalog.latest().await?),
-        _ => Vec::new(),
+    let (schemas, relations) = match command {
+        Command::CommandGetTables(_) | Command::CommandGetDbSchemas(_) => {
+            let snapshot = catalog.latest().await?;
+            (schemas(&snapshot, None), relations(&snapshot, None))
+        }
+        _ => Default::default(),
     };
-    build(command, &relations).map_err(|error| Code::InvalidStatement.error(error.to_string()))
+    build(command, &schemas, &relations).map_err(|error| Code::InvalidStatement.error(error.to_string()))
 }
 
-fn build(command: Command, relations: &[Relation]) -> Result<RecordBatch, FlightError> {
+fn build(
+    command: Command,
+    schemas: &[Namespace],
+    relations: &[Relation],
+) -> Result<RecordBatch, FlightError> {
     match command {
         Command::CommandGetCatalogs(command) => {
             let mut rows = command.into_builder();
@@ -27,7 +34,10 @@ fn build(command: Command, relations: &[Relation]) -> Result<RecordBatch, Flight
         }
         Command::CommandGetDbSchemas(command) => {
             let mut rows = command.into_builder();
-            ["public", "system"].into_iter().for_each(|schema| rows.append(DATABASE, schema));
+            let listed = schemas
+                .iter()
+                .filter(|schema| !["pg_catalog", "information_schema"].contains(&&*schema.name));
+            listed.for_each(|schema| rows.append(DATABASE, &schema.name));
             rows.build()
         }
         Command::CommandGetTableTypes(command) => {

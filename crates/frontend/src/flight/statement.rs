@@ -1,13 +1,13 @@
 //! Flight SQL's statements, their parameters, and bulk ingestion.
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use arrow_flight::FlightData;
 use arrow_flight::sql::server::PeekableFlightDataStream as Upload;
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
 use berth_sql::literals::Zone;
 use berth_sql::values::{Encoder, Form, arrow_type, parameter, pg_type};
-use berth_types::{Code, Error, Result};
+use berth_types::{Code, Error, Name, Result};
 use berth_writer::TableSpec;
 use bytes::Bytes;
 use datafusion::scalar::ScalarValue;
@@ -57,7 +57,7 @@ impl Handle {
                 | Statement::Truncate(_)
                 | Statement::CreateTable { .. }
                 | Statement::DropTables { .. }
-                | Statement::Vacuum(_)
+                | Statement::Vacuum(_) | Statement::View(_) | Statement::Schema(_)
                 | Statement::DrainWorker(_)
                 | Statement::CancelQuery(_)),
             ) => Ok(statement),
@@ -168,6 +168,15 @@ async fn next_batch(upload: &mut Upload, messages: &mut Messages) -> Result<Opti
     Ok(None)
 }
 
+/// From a client, no kind of bytes means JSON.
+fn with_plain_bytes(schema: &Schema) -> Schema {
+    let plain = |field: &FieldRef| match field.data_type().is_binary() {
+        true => Field::new(field.name(), DataType::Binary, true),
+        false => Field::clone(field),
+    };
+    Schema::new(Vec::from_iter(schema.fields().iter().map(plain)))
+}
+
 /// The same as `COPY ... (FORMAT arrow)`, after making the table if the client asks for that.
 pub async fn ingest(
     command: CommandStatementIngest,
@@ -175,26 +184,34 @@ pub async fn ingest(
     mut upload: Upload,
 ) -> Result<i64> {
     let options = command.table_definition_options.unwrap_or_default();
-    let elsewhere = command.temporary || command.schema.as_deref().is_some_and(|schema| schema != "public");
-    if elsewhere || command.transaction_id.is_some() || options.if_exists() == TableExistsOption::Replace {
-        return Err(
-            Code::Unsupported.error("ingestion can only create, or append to, a table in the schema public")
-        );
+    if command.temporary
+        || command.transaction_id.is_some()
+        || options.if_exists() == TableExistsOption::Replace
+    {
+        return Err(Code::Unsupported.error("ingestion can only create, or append to, a permanent table"));
     }
     let first = next_data(&mut upload).await?.ok_or_else(|| malformed("there is no schema"))?;
     let mut messages = Messages::default();
     messages.read(&first.data_header, &first.data_body)?;
     let schema = messages.schema().ok_or_else(|| malformed("there is no schema"))?;
     if options.if_not_exist() == TableNotExistOption::Create {
-        let spec =
-            TableSpec { name: command.table.clone(), columns: columns_for(schema)?, ..TableSpec::default() };
+        let spec = TableSpec {
+            name: command.table.clone(),
+            schema: command.schema.clone(),
+            columns: columns_for(&with_plain_bytes(schema))?,
+            ..TableSpec::default()
+        };
         let if_not_exists = options.if_exists() == TableExistsOption::Append;
         let create = Statement::CreateTable { spec: Box::new(spec), if_not_exists, rows_from: None };
         session.run(&create, &[], &session.interrupt()).await?;
     }
     let columns = schema.fields().iter().map(|field| field.name().clone()).collect();
-    let copy =
-        Statement::CopyFrom { table: command.table, columns, format: Format::Arrow, load: Load::default() };
+    let copy = Statement::CopyFrom {
+        table: Name { schema: command.schema, table: command.table },
+        columns,
+        format: Format::Arrow,
+        load: Load::default(),
+    };
     let Outcome::CopyIn(mut load) = session.run(&copy, &[], &session.interrupt()).await? else {
         return Err(Error::internal("COPY did not ask for data"));
     };

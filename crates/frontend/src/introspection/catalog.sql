@@ -7,8 +7,7 @@ CREATE VIEW pg_catalog.pg_class AS
 SELECT r.oid, r.name AS relname, s.oid AS relnamespace, 0::int AS reltype, 0::int AS reloftype,
        10::int AS relowner, 0::int AS relam, 0::int AS relfilenode, 0::int AS reltablespace,
        0::int AS relpages, r.row_count::real AS reltuples, 0::int AS relallvisible, 0::int AS reltoastrelid,
-       false AS relhasindex, false AS relisshared, 'p' AS relpersistence,
-       CASE WHEN r.is_table THEN 'r' WHEN r.definition IS NOT NULL THEN 'm' ELSE 'v' END AS relkind,
+       false AS relhasindex, false AS relisshared, CASE WHEN r.is_temporary THEN 't' ELSE 'p' END AS relpersistence, r.kind AS relkind,
        r.column_count::smallint AS relnatts,
        0::smallint AS relchecks, false AS relhasrules, false AS relhastriggers, false AS relhassubclass,
        false AS relrowsecurity, false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident,
@@ -42,6 +41,15 @@ SELECT name AS usename, oid AS usesysid, false AS usecreatedb, is_admin AS usesu
 CREATE VIEW pg_catalog.pg_settings AS
 SELECT name, value AS setting, NULL::text AS unit FROM facts.settings;
 
+CREATE VIEW pg_catalog.pg_stat_activity AS
+SELECT 1::int AS datid, current_database() AS datname, s.pid, NULL::int AS leader_pid, u.oid AS usesysid,
+  s.user_name AS usename, s.application AS application_name, s.client AS client_addr, NULL::text AS client_hostname,
+  NULL::int AS client_port, s.connected AS backend_start, NULL::timestamptz AS xact_start, s.began AS query_start,
+  NULL::timestamptz AS state_change, NULL::text AS wait_event_type, NULL::text AS wait_event, s.state,
+  NULL::int AS backend_xid, NULL::int AS backend_xmin, NULL::bigint AS query_id, s.statement AS query,
+  'client backend' AS backend_type
+FROM facts.sessions s LEFT JOIN facts.users u ON u.name = s.user_name;
+
 CREATE VIEW pg_catalog.pg_tables AS
 SELECT schema_name AS schemaname, name AS tablename, pg_get_userbyid(10) AS tableowner,
        NULL::text AS "tablespace", false AS hasindexes, false AS hasrules, false AS hastriggers,
@@ -50,12 +58,12 @@ FROM facts.relations WHERE is_table;
 
 CREATE VIEW pg_catalog.pg_views AS
 SELECT schema_name AS schemaname, name AS viewname, pg_get_userbyid(10) AS viewowner, definition
-FROM facts.relations WHERE NOT is_table AND definition IS NULL;
+FROM facts.relations WHERE kind = 'v';
 
 CREATE VIEW pg_catalog.pg_matviews AS
 SELECT schema_name AS schemaname, name AS matviewname, pg_get_userbyid(10) AS matviewowner,
        NULL::text AS "tablespace", false AS hasindexes, true AS ispopulated, definition
-FROM facts.relations WHERE definition IS NOT NULL;
+FROM facts.relations WHERE kind = 'm';
 
 CREATE VIEW pg_catalog.pg_indexes AS
 SELECT '' AS schemaname, '' AS tablename, '' AS indexname, '' AS "tablespace", '' AS indexdef WHERE false;
@@ -70,20 +78,20 @@ FROM facts.schemas;
 
 CREATE VIEW information_schema.tables AS
 SELECT current_database() AS table_catalog, schema_name AS table_schema, name AS table_name,
-       CASE WHEN is_table THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
+       CASE WHEN is_temporary AND is_table THEN 'LOCAL TEMPORARY' WHEN is_table THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
        CASE WHEN is_table THEN 'YES' ELSE 'NO' END AS is_insertable_into, 'NO' AS is_typed
-FROM facts.relations WHERE definition IS NULL;
+FROM facts.relations WHERE kind <> 'm';
 
 CREATE VIEW information_schema.views AS
 SELECT current_database() AS table_catalog, schema_name AS table_schema, name AS table_name,
-       NULL::text AS view_definition
-FROM facts.relations WHERE NOT is_table AND definition IS NULL;
+       definition AS view_definition
+FROM facts.relations WHERE kind = 'v';
 
 CREATE VIEW information_schema.columns AS
 SELECT current_database() AS table_catalog, r.schema_name AS table_schema, r.name AS table_name,
        a.name AS column_name, a.number AS ordinal_position, a.default_sql AS column_default,
        CASE WHEN a.not_null THEN 'NO' ELSE 'YES' END AS is_nullable,
-       format_type(a.type_oid, NULL) AS data_type, NULL::int AS character_maximum_length,
+       CASE WHEN t.typcategory = 'A' THEN 'ARRAY' ELSE format_type(a.type_oid, NULL) END AS data_type, NULL::int AS character_maximum_length,
        CASE t.typname WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64 WHEN 'float4' THEN 24
             WHEN 'float8' THEN 53 WHEN 'numeric' THEN (a.modifier - 4) / 65536 END::int AS numeric_precision,
        CASE WHEN t.typname = 'numeric' THEN 10 WHEN t.typcategory = 'N' THEN 2 END::int AS numeric_precision_radix,

@@ -1,45 +1,63 @@
 //! What the catalog tables and functions are made from. Object ids are the same on every coordinator.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{
     ArrayRef, BooleanArray, Int32Array, Int64Array, ListBuilder, RecordBatch, StringArray, StringBuilder,
+    TimestampMicrosecondArray,
 };
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use berth_catalog::Snapshot;
 use berth_coordinator::system_schema;
+use berth_protocol::coordinators::{Activity, SessionState, SignalSession};
 use berth_sql::values::{pg_type, type_modifier, type_size};
-use berth_types::{Column, Layout, Table};
+use berth_types::{Column, Layout, PUBLIC, RelationKind, TEMPORARY, Table, UTC};
 use datafusion_pg_catalog::pg_catalog::PgCatalogStaticTables;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::settings::Settings;
 use crate::users::{Login, Role};
-
-pub const DATABASE: &str = "berth";
 
 pub static POSTGRES: LazyLock<Arc<PgCatalogStaticTables>> =
     LazyLock::new(|| Arc::new(PgCatalogStaticTables::try_new().expect("they are compiled in")));
 
 const SYSTEM_TABLES: &[&str] =
     &["instances", "queries", "replicas", "storage", "workers", "views", "dropped_tables"];
-pub const SCHEMAS: [(i32, &str); 4] =
-    [(11, "pg_catalog"), (2200, "public"), (13_000, "information_schema"), (15_000, "system")];
+pub const SYSTEM_SCHEMAS: [(i32, &str); 3] =
+    [(11, "pg_catalog"), (13_000, "information_schema"), (15_000, "system")];
+const PUBLIC_OID: i32 = 2200;
+/// Above the ids of tables.
+const FIRST_SCHEMA_OID: i32 = 1 << 30;
 /// PostgreSQL keeps the ids below this for itself.
 pub const FIRST_USER_OID: i32 = 16_384;
 /// PostgreSQL's first superuser. It stands for the admins together, who own every table.
 pub const OWNER: (i32, &str) = (10, "admin");
 
 const DEFAULT: &str = "default";
+pub const COMMENT: &str = "comment";
 
 pub struct Facts {
     pub relations: Vec<Relation>,
+    pub schemas: Vec<Namespace>,
+    pub pid: i32,
+    /// Those that the user may see and stop, if the query asks about sessions.
+    pub sessions: Vec<Activity>,
+    /// What the query's functions have asked for.
+    pub effects: Mutex<Vec<Effect>>,
     pub users: Vec<Login>,
     pub login: Login,
     pub settings: Settings,
     /// Those that the query names.
     pub system_tables: HashMap<String, (SchemaRef, Vec<RecordBatch>)>,
+}
+
+/// What a function does beside giving a value. The frontend does it once the query has succeeded.
+#[derive(Serialize, Deserialize)]
+pub enum Effect {
+    Signal(SignalSession),
+    Set { name: String, value: String, local: bool },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -51,10 +69,40 @@ pub struct Relation {
     pub columns: SchemaRef,
     pub rows: u64,
     pub bytes: u64,
-    /// As in CREATE TABLE's WITH. None for a system table or a materialized view.
+    /// As in CREATE TABLE's WITH. None for a system table or a view.
     pub options: Option<Vec<String>>,
-    /// A materialized view's query.
+    /// A view's query.
     pub definition: Option<String>,
+    /// As `relkind`.
+    pub kind: char,
+    pub comment: Option<String>,
+    /// The numbers of its columns, from 1.
+    pub primary_key: Vec<i16>,
+    /// The tables and views that it reads.
+    pub sources: Vec<i32>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Namespace {
+    pub oid: i32,
+    pub name: String,
+    pub comment: Option<String>,
+}
+
+/// Of the temporary ones, only the session's own.
+pub fn schemas(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Namespace> {
+    let fixed = SYSTEM_SCHEMAS.into_iter().chain([(PUBLIC_OID, PUBLIC)]);
+    let fixed = fixed.map(|(oid, name)| Namespace { oid, name: name.to_owned(), comment: None });
+    let made = snapshot
+        .schemas
+        .iter()
+        .filter(|(name, schema)| schema.temporary_of.is_none() || temporary == Some(name));
+    let made = made.map(|(name, schema)| Namespace {
+        oid: FIRST_SCHEMA_OID.wrapping_add(schema.id as i32),
+        name: name.clone(),
+        comment: schema.comment.clone(),
+    });
+    fixed.chain(made).collect()
 }
 
 impl Relation {
@@ -64,16 +112,40 @@ impl Relation {
     }
 }
 
-pub fn relations(snapshot: &Snapshot) -> Vec<Relation> {
-    let users = snapshot.tables.values().map(|state| Relation {
-        oid: FIRST_USER_OID.wrapping_add(state.table.id.0 as i32),
-        schema: "public".to_owned(),
-        name: state.table.name.clone(),
-        columns: visible_schema(&state.table),
-        rows: state.rows,
-        bytes: state.bytes,
-        options: state.table.view.is_none().then(|| options(&state.table, snapshot)),
-        definition: state.table.view.as_ref().map(|view| view.sql.clone()),
+pub fn relations(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Relation> {
+    let oid = |table: &Table| FIRST_USER_OID.wrapping_add(table.id.0 as i32);
+    let listed = snapshot
+        .tables
+        .values()
+        .filter(|state| !state.table.is_temporary() || state.table.schema.as_deref() == temporary);
+    let users = listed.map(|state| {
+        let table = &*state.table;
+        let number =
+            |position: &usize| table.visible_columns().filter(|(at, _)| at <= position).count() as i16;
+        let sources: BTreeSet<_> =
+            table.sources().filter_map(|key| Some(oid(&snapshot.tables.get(key)?.table))).collect();
+        Relation {
+            oid: oid(table),
+            schema: table.schema_name().to_owned(),
+            name: table.local_name().to_owned(),
+            columns: visible_schema(table),
+            rows: state.rows,
+            bytes: state.bytes,
+            options: (table.kind() == RelationKind::Table).then(|| options(table, snapshot)),
+            definition: table
+                .view
+                .as_ref()
+                .map(|view| view.sql.clone())
+                .or_else(|| Some(table.plain_view.as_ref()?.sql.clone())),
+            kind: match table.kind() {
+                RelationKind::Table => 'r',
+                RelationKind::View => 'v',
+                RelationKind::MaterializedView => 'm',
+            },
+            comment: table.comment.clone(),
+            primary_key: table.primary_key.iter().map(number).collect(),
+            sources: sources.into_iter().collect(),
+        }
     });
     let system = (15_001..).zip(SYSTEM_TABLES.iter().copied()).filter_map(|(oid, name)| {
         let columns = system_schema(name)?;
@@ -86,16 +158,23 @@ pub fn relations(snapshot: &Snapshot) -> Vec<Relation> {
             bytes: 0,
             options: None,
             definition: None,
+            kind: 'v',
+            comment: None,
+            primary_key: Vec::new(),
+            sources: Vec::new(),
         })
     });
     users.chain(system).collect()
 }
 
-/// Each field has its column's default, if there is one, as metadata.
+/// Each field has its column's default and comment as metadata.
 fn visible_schema(table: &Table) -> SchemaRef {
-    let field = |(_, column): (usize, &Column)| {
+    let field = |(position, column): (usize, &Column)| {
         let default = column.default.iter().map(|default| (DEFAULT.to_owned(), default.clone()));
-        Field::new(&column.name, column.kind.arrow(), column.nullable).with_metadata(default.collect())
+        let comment =
+            table.column_comments.get(&position).map(|comment| (COMMENT.to_owned(), comment.clone()));
+        Field::new(&column.name, column.data_type(), column.nullable)
+            .with_metadata(default.chain(comment).collect())
     };
     Arc::new(Schema::new(Vec::from_iter(table.visible_columns().map(field))))
 }
@@ -131,7 +210,23 @@ impl Facts {
     pub fn table(&self, name: &str) -> Option<RecordBatch> {
         let columns = match name {
             "schemas" => {
-                vec![("oid", integers(&SCHEMAS, |row| row.0)), ("name", texts(&SCHEMAS, |row| row.1))]
+                let rows = &self.schemas;
+                vec![
+                    ("oid", integers(rows, |row| row.oid)),
+                    ("name", texts(rows, |row| row.name.clone())),
+                    (
+                        "comment",
+                        Arc::new(StringArray::from_iter(rows.iter().map(|row| row.comment.as_ref()))),
+                    ),
+                ]
+            }
+            "dependencies" => {
+                let rows: Vec<_> = self
+                    .relations
+                    .iter()
+                    .flat_map(|view| view.sources.iter().map(|source| (view.oid, *source)))
+                    .collect();
+                vec![("view", integers(&rows, |row| row.0)), ("source", integers(&rows, |row| row.1))]
             }
             "relations" => self.relation_columns(),
             "attributes" => self.attribute_columns(),
@@ -143,6 +238,7 @@ impl Facts {
                     ("is_admin", booleans(&users, |(_, user)| user.role == Role::Admin)),
                 ]
             }
+            "sessions" => self.session_columns(),
             "settings" => {
                 let settings: Vec<_> = self.settings.all().collect();
                 vec![
@@ -168,10 +264,36 @@ impl Facts {
             ("schema_name", texts(rows, |row| row.schema.clone())),
             ("name", texts(rows, |row| row.name.clone())),
             ("is_table", booleans(rows, Relation::is_table)),
+            ("kind", texts(rows, |row| row.kind.to_string())),
+            ("is_temporary", booleans(rows, |row| row.schema.starts_with(TEMPORARY))),
+            ("comment", Arc::new(StringArray::from_iter(rows.iter().map(|row| row.comment.as_ref())))),
             ("definition", Arc::new(rows.iter().map(|row| row.definition.as_ref()).collect::<StringArray>())),
             ("column_count", integers(rows, |row| row.columns.fields().len() as i32)),
             ("row_count", Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row.rows as i64)))),
             ("options", Arc::new(options.finish())),
+        ]
+    }
+
+    fn session_columns(&self) -> Vec<(&'static str, ArrayRef)> {
+        let rows = &self.sessions;
+        let times = |time: fn(&Activity) -> Option<i64>| {
+            Arc::new(rows.iter().map(time).collect::<TimestampMicrosecondArray>().with_timezone(UTC))
+        };
+        let state = |row: &Activity| match row.state {
+            SessionState::Idle => "idle",
+            SessionState::Active => "active",
+            SessionState::InTransaction => "idle in transaction",
+            SessionState::InFailedTransaction => "idle in transaction (aborted)",
+        };
+        vec![
+            ("pid", integers(rows, |row| row.pid)),
+            ("user_name", texts(rows, |row| row.user.clone())),
+            ("application", texts(rows, |row| row.application.clone())),
+            ("client", texts(rows, |row| row.client.clone())),
+            ("connected", times(|row| Some(row.connected_unix_us))),
+            ("state", texts(rows, state)),
+            ("statement", texts(rows, |row| row.statement.clone())),
+            ("began", times(|row| row.statement_unix_us)),
         ]
     }
 
@@ -191,6 +313,10 @@ impl Facts {
             (
                 "default_sql",
                 Arc::new(StringArray::from_iter(fields.iter().map(|field| field.metadata().get(DEFAULT)))),
+            ),
+            (
+                "comment",
+                Arc::new(StringArray::from_iter(fields.iter().map(|field| field.metadata().get(COMMENT)))),
             ),
             ("not_null", booleans(&fields, |field| !field.is_nullable())),
         ]

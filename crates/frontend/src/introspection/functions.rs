@@ -4,40 +4,92 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{Array, ArrayRef, AsArray, StringArray};
+use arrow::array::{Array, ArrayRef, AsArray, ListBuilder, StringArray, StringBuilder};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int32Type};
+use berth_protocol::coordinators::SignalSession;
+use berth_sql::functions::text::quoting::identifier;
 use berth_sql::parse::skim;
 use berth_sql::values::type_name;
-use berth_types::Result;
+use berth_types::{Code, DATABASE, Name, Result};
 use datafusion::error::DataFusionError;
 use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
 };
-use datafusion_pg_catalog::pg_catalog::{array_bounds_udf, create_current_schemas_udf};
+use datafusion_pg_catalog::pg_catalog::array_bounds_udf;
 use pgwire::api::Type;
 
-use super::facts::{DATABASE, FIRST_USER_OID, Facts, OWNER, POSTGRES, Relation, SCHEMAS};
+use super::facts::{COMMENT, Effect, FIRST_USER_OID, Facts, Namespace, OWNER, POSTGRES, Relation};
 use crate::users::Role;
 
 /// Gets no call if the first argument is NULL. A later NULL is the empty string.
 type Body = fn(&Facts, &[&str]) -> Result<Option<String>>;
 
 const TEXT: DataType = DataType::Utf8;
+/// Stands for `text[]`, whose items a body joins by [`APART`].
+const LIST: DataType = DataType::Null;
+const APART: &str = "\0";
 const OID: DataType = DataType::Int32;
 const BOOLEAN: DataType = DataType::Boolean;
 
 const HAS_PRIVILEGE: &str = "has_table_privilege has_any_column_privilege has_column_privilege \
     has_schema_privilege has_database_privilege";
+const WITH_EFFECTS: [&str; 3] = ["pg_cancel_backend", "pg_terminate_backend", "set_config"];
+const EFFECTS_MAX: usize = 10_000;
 /// They describe what Berth does not have.
-const ALWAYS_NULL: &str = "obj_description col_description shobj_description pg_get_expr \
+const ALWAYS_NULL: &str = "shobj_description pg_get_expr \
     pg_get_constraintdef pg_get_indexdef pg_get_partkeydef pg_get_serial_sequence";
 
 /// Names apart by spaces, what they return, how many arguments they need, and the body.
 const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
     ("version", TEXT, 0, |facts, _| some(format!("PostgreSQL {}", facts.settings.get("server_version")?))),
     ("current_database current_catalog", TEXT, 0, |_, _| some(DATABASE)),
-    ("current_schema", TEXT, 0, |_, _| some("public")),
+    ("current_schemas", LIST, 1, |facts, arguments| {
+        let implicit =
+            facts.settings.query.search_path().temporary.as_deref().into_iter().chain(["pg_catalog"]);
+        let implicit = implicit
+            .filter(|name| arguments[0] == "true" && searched(facts).all(|named| named.name != *name));
+        some(
+            implicit
+                .chain(searched(facts).map(|schema| schema.name.as_str()))
+                .collect::<Vec<_>>()
+                .join(APART),
+        )
+    }),
+    ("current_schema", TEXT, 0, |facts, _| Ok(searched(facts).next().map(|schema| schema.name.clone()))),
+    ("pg_cancel_backend", BOOLEAN, 1, |facts, arguments| signal(facts, arguments[0], false)),
+    ("pg_terminate_backend", BOOLEAN, 1, |facts, arguments| signal(facts, arguments[0], true)),
+    ("set_config", TEXT, 3, |facts, arguments| {
+        let (name, value, mut settings) =
+            (arguments[0].to_lowercase(), arguments[1].to_owned(), facts.settings.clone());
+        let shown = settings.set(&name, &value).and_then(|()| settings.get(&name))?;
+        ask_for(facts, Effect::Set { name, value, local: arguments[2] == "true" })?;
+        some(shown)
+    }),
+    // There are no advisory locks to take.
+    ("pg_advisory_unlock_all", TEXT, 0, |_, _| some("")),
+    ("pg_backend_pid", OID, 0, |facts, _| some(facts.pid)),
+    ("pg_my_temp_schema", OID, 0, |facts, _| {
+        let own =
+            facts.settings.query.search_path().temporary.as_deref().and_then(|name| schema(facts, name));
+        some(own.map_or(0, |schema| schema.oid))
+    }),
+    // Those of other sessions are not listed.
+    ("pg_is_other_temp_schema", BOOLEAN, 1, |_, _| some(false)),
+    ("obj_description", TEXT, 1, |facts, arguments| {
+        let of_schema = || schema(facts, arguments[0])?.comment.clone();
+        Ok(match arguments.get(1).copied() {
+            None => relation(facts, arguments[0]).map_or_else(of_schema, |found| found.comment.clone()),
+            Some("pg_class") => relation(facts, arguments[0]).and_then(|found| found.comment.clone()),
+            Some("pg_namespace") => of_schema(),
+            Some(_) => None,
+        })
+    }),
+    ("col_description", TEXT, 2, |facts, arguments| {
+        let position = arguments[1].parse::<usize>().ok().and_then(|number| number.checked_sub(1));
+        let field = relation(facts, arguments[0]).and_then(|found| found.columns.fields().get(position?));
+        Ok(field.and_then(|field| field.metadata().get(COMMENT).cloned()))
+    }),
     ("current_user session_user current_role user", TEXT, 0, |facts, _| some(&facts.login.name)),
     ("current_setting", TEXT, 1, |facts, arguments| match facts.settings.get(&arguments[0].to_lowercase()) {
         Err(_) if arguments.get(1) == Some(&"true") => Ok(None),
@@ -48,7 +100,7 @@ const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
     ("pg_get_userbyid", TEXT, 1, user_name),
     (HAS_PRIVILEGE, BOOLEAN, 2, has_privilege),
     ("pg_table_is_visible", BOOLEAN, 1, |facts, arguments| {
-        Ok(relation(facts, arguments[0]).map(|found| (found.schema == "public").to_string()))
+        Ok(relation(facts, arguments[0]).map(|found| is_visible(facts, found).to_string()))
     }),
     ("pg_type_is_visible pg_function_is_visible pg_collation_is_visible", BOOLEAN, 1, |_, _| some(true)),
     ("pg_table_size pg_relation_size pg_total_relation_size", DataType::Int64, 1, |facts, arguments| {
@@ -63,11 +115,17 @@ const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
         Ok(relation(facts, arguments[0]).map(|found| found.oid.to_string()))
     }),
     ("regclassout", TEXT, 1, |facts, arguments| {
-        some(relation(facts, arguments[0]).map_or(arguments[0], |found| &found.name))
+        some(match relation(facts, arguments[0]) {
+            Some(found) if is_visible(facts, found) => identifier(&found.name),
+            Some(found) => format!("{}.{}", identifier(&found.schema), identifier(&found.name)),
+            None => arguments[0].to_owned(),
+        })
     }),
-    ("to_regnamespace", OID, 1, |_, arguments| Ok(schema(arguments[0]).map(|(oid, _)| oid.to_string()))),
-    ("regnamespaceout", TEXT, 1, |_, arguments| {
-        some(schema(arguments[0]).map_or(arguments[0], |(_, name)| name))
+    ("to_regnamespace", OID, 1, |facts, arguments| {
+        Ok(schema(facts, arguments[0]).map(|found| found.oid.to_string()))
+    }),
+    ("regnamespaceout", TEXT, 1, |facts, arguments| {
+        some(schema(facts, arguments[0]).map_or(arguments[0], |found| &found.name))
     }),
     ("to_regtype", OID, 1, |_, arguments| Ok(type_named(arguments[0]).map(|pg| pg.oid().to_string()))),
     ("format_type regtypeout", TEXT, 1, |_, arguments| Ok(format_type(arguments))),
@@ -76,9 +134,8 @@ const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
 ];
 
 pub fn exists(word: &str) -> bool {
-    static NAMES: LazyLock<Vec<&str>> = LazyLock::new(|| {
-        FUNCTIONS.iter().flat_map(|(names, ..)| names.split(' ')).chain(["current_schemas"]).collect()
-    });
+    static NAMES: LazyLock<Vec<&str>> =
+        LazyLock::new(|| FUNCTIONS.iter().flat_map(|(names, ..)| names.split(' ')).collect());
     NAMES.iter().any(|name| name.eq_ignore_ascii_case(word))
 }
 
@@ -87,19 +144,35 @@ pub fn all(facts: &Arc<Facts>) -> impl Iterator<Item = ScalarUDF> {
         names.split(' ').map(move |name| {
             let arities = (*least..=4)
                 .map(|count| if count == 0 { TypeSignature::Nullary } else { TypeSignature::Any(count) });
-            let signature = Signature::one_of(arities.collect(), Volatility::Stable);
+            let signature = Signature::one_of(
+                arities.collect(),
+                if WITH_EFFECTS.contains(&name) { Volatility::Volatile } else { Volatility::Stable },
+            );
             ScalarUDF::from(Function { name, signature, returns, body: *body, facts: facts.clone() })
         })
     });
-    own.chain([
-        create_current_schemas_udf(),
-        array_bounds_udf::create_array_lower_udf(),
-        array_bounds_udf::create_array_upper_udf(),
-    ])
+    own.chain([array_bounds_udf::create_array_lower_udf(), array_bounds_udf::create_array_upper_udf()])
 }
 
 fn some(value: impl ToString) -> Result<Option<String>> {
     Ok(Some(value.to_string()))
+}
+
+fn signal(facts: &Facts, pid: &str, terminates: bool) -> Result<Option<String>> {
+    let Some(session) = facts.sessions.iter().find(|session| pid.parse() == Ok(session.pid)) else {
+        return some(false);
+    };
+    ask_for(facts, Effect::Signal(SignalSession { pid: session.pid, terminates }))?;
+    some(true)
+}
+
+fn ask_for(facts: &Facts, effect: Effect) -> Result<()> {
+    let mut effects = facts.effects.lock();
+    effects.push(effect);
+    match effects.len() > EFFECTS_MAX {
+        true => Err(Code::TooComplex.error("a query may stop 10,000 sessions, or change as many settings")),
+        false => Ok(()),
+    }
 }
 
 fn user_name(facts: &Facts, arguments: &[&str]) -> Result<Option<String>> {
@@ -119,13 +192,27 @@ fn relation<'a>(facts: &'a Facts, id_or_name: &str) -> Option<&'a Relation> {
     if let Ok(oid) = id_or_name.parse::<i32>() {
         return facts.relations.iter().find(|relation| relation.oid == oid);
     }
-    let mut parts: Vec<_> = skim::lexemes(id_or_name).filter_map(|(lexeme, _)| lexeme.name()).collect();
-    let (name, schema) = (parts.pop()?, parts.pop().unwrap_or("public".into()));
-    facts.relations.iter().find(|relation| relation.name == name && relation.schema == schema)
+    let parts = skim::lexemes(id_or_name).filter_map(|(lexeme, _)| Some(lexeme.name()?.into_owned()));
+    relation_named(facts, &Name::of_parts(parts.collect()).ok()?)
 }
 
-fn schema(id_or_name: &str) -> Option<(i32, &'static str)> {
-    SCHEMAS.into_iter().find(|(oid, name)| *name == id_or_name || id_or_name.parse() == Ok(*oid))
+fn relation_named<'a>(facts: &'a Facts, name: &Name) -> Option<&'a Relation> {
+    let mut schemas = facts.settings.query.search_path().schemas_for(name);
+    schemas.find_map(|schema| facts.relations.iter().find(|it| it.name == name.table && it.schema == schema))
+}
+
+fn is_visible(facts: &Facts, relation: &Relation) -> bool {
+    relation_named(facts, &Name::bare(&relation.name)).is_some_and(|found| found.oid == relation.oid)
+}
+
+fn schema<'a>(facts: &'a Facts, id_or_name: &str) -> Option<&'a Namespace> {
+    let name = id_or_name.trim_matches('"');
+    facts.schemas.iter().find(|schema| schema.name == name || id_or_name.parse() == Ok(schema.oid))
+}
+
+/// Those on the search path that exist.
+fn searched(facts: &Facts) -> impl Iterator<Item = &Namespace> {
+    facts.settings.query.search_path().schemas.iter().filter_map(|name| schema(facts, name))
 }
 
 fn type_named(id_or_name: &str) -> Option<Type> {
@@ -168,7 +255,7 @@ impl ScalarUDFImpl for Function {
     }
 
     fn return_type(&self, _: &[DataType]) -> datafusion::error::Result<DataType> {
-        Ok(self.returns.clone())
+        Ok(if *self.returns == LIST { DataType::new_list(TEXT, true) } else { self.returns.clone() })
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> datafusion::error::Result<ColumnarValue> {
@@ -185,6 +272,11 @@ impl ScalarUDFImpl for Function {
         let values = values
             .collect::<Result<StringArray>>()
             .map_err(|error| DataFusionError::External(error.into()))?;
+        if *self.returns == LIST {
+            let mut lists = ListBuilder::new(StringBuilder::new());
+            lists.extend(values.iter().map(|items| Some(items?.split_terminator(APART).map(Some))));
+            return Ok(ColumnarValue::Array(Arc::new(lists.finish())));
+        }
         Ok(cast(&values, self.returns)?.into())
     }
 }

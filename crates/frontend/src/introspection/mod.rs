@@ -29,9 +29,10 @@ use crate::rows::Rows;
 use crate::settings::Settings;
 use crate::users::Login;
 
-pub use facts::{DATABASE, Relation, relations};
+pub use facts::{Effect, Namespace, Relation, SYSTEM_SCHEMAS, relations, schemas};
 pub use run::INTROSPECTOR;
 
+const OF_SESSIONS: [&str; 3] = ["pg_stat_activity", "pg_cancel_backend", "pg_terminate_backend"];
 const GATHERED_AT_ONCE_MAX: usize = 4;
 const WAIT_MAX: Duration = Duration::from_secs(20);
 /// An input is in memory by itself, and in the message that carries it.
@@ -41,6 +42,15 @@ pub struct Introspection {
     coordinator: Arc<Coordinator>,
     users: Vec<Login>,
     turns: Arc<Semaphore>,
+}
+
+/// The session that a query comes from.
+#[derive(Clone, Copy)]
+pub struct Asker<'a> {
+    pub login: &'a Login,
+    pub settings: &'a Settings,
+    pub edits: &'a [Edit],
+    pub pid: i32,
 }
 
 /// Whether a query with this word in it may read these tables, or call their functions.
@@ -69,53 +79,52 @@ impl Introspection {
         Introspection { coordinator, users, turns: Arc::new(Semaphore::new(GATHERED_AT_ONCE_MAX)) }
     }
 
-    pub async fn describe(
-        &self,
-        sql: &str,
-        login: &Login,
-        settings: &Settings,
-        edits: &[Edit],
-    ) -> Result<Description> {
-        let (input, _charge) = self.input(sql, login, settings, edits).await?;
-        self.coordinator.describe_introspection(&login.name, sql, input).await
+    pub async fn describe(&self, sql: &str, asker: Asker<'_>) -> Result<Description> {
+        let (input, _charge) = self.input(sql, asker).await?;
+        self.coordinator.describe_introspection(&asker.login.name, sql, input).await
     }
 
     pub async fn query(
         &self,
         sql: &str,
         parameters: &[ScalarValue],
-        login: &Login,
-        settings: &Settings,
-        edits: &[Edit],
-    ) -> Result<Rows> {
-        let (input, mut charge) = self.input(sql, login, settings, edits).await?;
-        let rows = self.coordinator.introspect(&login.name, sql, parameters, input).await?;
+        asker: Asker<'_>,
+    ) -> Result<(Rows, Vec<Effect>)> {
+        let (input, mut charge) = self.input(sql, asker).await?;
+        let rows = self.coordinator.introspect(&asker.login.name, sql, parameters, input).await?;
         charge.grow(rows.len().saturating_sub(charge.bytes()))?;
-        let (schema, batches) = run::decode(&rows)?;
-        Ok(Rows::held(schema, batches, charge))
+        let (effects, rows) = postcard::take_from_bytes(&rows).map_err(Error::internal)?;
+        let (schema, batches) = run::decode(rows)?;
+        Ok((Rows::held(schema, batches, charge), effects))
     }
 
     /// An encoded [`Input`], and what it costs the user.
-    async fn input(
-        &self,
-        sql: &str,
-        login: &Login,
-        settings: &Settings,
-        edits: &[Edit],
-    ) -> Result<(Bytes, Charge)> {
+    async fn input(&self, sql: &str, asker: Asker<'_>) -> Result<(Bytes, Charge)> {
+        let Asker { login, settings, edits, pid } = asker;
         // A table that was just made through another coordinator must be listed.
         let lists_tables = skim::lexemes(sql)
             .filter_map(|(lexeme, _)| lexeme.name())
             .any(|name| tables::lists_tables(&name));
         let catalog = self.coordinator.catalog();
         let snapshot = if lists_tables { catalog.latest().await? } else { catalog.cached() };
+        let (snapshot, temporary) =
+            (snapshot.as_edited(edits)?, settings.query.search_path().temporary.clone());
         let mut input = Input {
-            relations: relations(&*snapshot.as_edited(edits)?),
+            relations: relations(&snapshot, temporary.as_deref()),
+            schemas: schemas(&snapshot, temporary.as_deref()),
+            temporary,
+            pid,
             users: self.users.clone(),
             login: login.clone(),
             settings: settings.all().map(|(name, value)| (name.to_owned(), value)).collect(),
+            sessions: Vec::new(),
             system_tables: Vec::new(),
         };
+        if skim::lexemes(sql)
+            .any(|(lexeme, _)| lexeme.name().is_some_and(|name| OF_SESSIONS.contains(&&*name)))
+        {
+            input.sessions = self.coordinator.activity(login.viewer()).await;
+        }
         for name in system_tables_in(sql) {
             input.system_tables.push((name.clone(), self.system_table(name, login).await?));
         }

@@ -10,6 +10,7 @@ use arrow::ipc::writer::StreamWriter;
 use berth_coordinator::Introspector;
 use berth_exec::{Memory, RunContext};
 use berth_planner::Description;
+use berth_protocol::coordinators::Activity;
 use berth_sql::error;
 use berth_sql::pg_catalog;
 use berth_types::{Code, Error, Result};
@@ -22,7 +23,7 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
 
-use super::facts::{Facts, Relation};
+use super::facts::{Facts, Namespace, Relation};
 use super::tables;
 use crate::settings::Settings;
 use crate::users::Login;
@@ -36,6 +37,11 @@ pub const INTROSPECTOR: Introspector = Introspector { describe, query };
 #[derive(Serialize, Deserialize)]
 pub struct Input {
     pub relations: Vec<Relation>,
+    pub schemas: Vec<Namespace>,
+    /// The session's own schema.
+    pub temporary: Option<Arc<str>>,
+    pub pid: i32,
+    pub sessions: Vec<Activity>,
     pub users: Vec<Login>,
     pub login: Login,
     /// As SHOW gives them.
@@ -46,21 +52,42 @@ pub struct Input {
 
 impl Input {
     fn into_facts(self) -> Result<Facts> {
-        let Input { relations, users, login, settings: shown, system_tables } = self;
+        let Input {
+            relations,
+            schemas,
+            temporary,
+            pid,
+            sessions,
+            users,
+            login,
+            settings: shown,
+            system_tables,
+        } = self;
         let mut settings = Settings::new(&login, Duration::ZERO);
         for (name, value) in shown {
             if settings.get(&name)? != value {
                 settings.set(&name, &value)?;
             }
         }
+        settings.query.search_path_mut().temporary = temporary;
         let table = |(name, rows): (String, Bytes)| Ok((name, decode(&rows)?));
         let system_tables = system_tables.into_iter().map(table).collect::<Result<_>>()?;
-        Ok(Facts { relations, users, login, settings, system_tables })
+        Ok(Facts {
+            relations,
+            schemas,
+            pid,
+            sessions,
+            effects: Default::default(),
+            users,
+            login,
+            settings,
+            system_tables,
+        })
     }
 }
 
 fn describe(runtime: &Runtime, sql: &str, input: Bytes) -> Result<Description> {
-    with_plan(runtime, sql, input, async |state, plan| {
+    with_plan(runtime, sql, input, async |state, plan, _| {
         let parameters = berth_sql::bind::parameter_types(&plan).map_err(error)?;
         let plan = berth_sql::typing::follow_numbers(plan).map_err(error)?;
         let coerced = state.analyzer().execute_and_check(plan.clone(), state.config_options(), |_, _| {});
@@ -68,8 +95,9 @@ fn describe(runtime: &Runtime, sql: &str, input: Bytes) -> Result<Description> {
     })
 }
 
+/// Gives its effects, and then its rows as an Arrow stream.
 fn query(runtime: &Runtime, sql: &str, parameters: Vec<ScalarValue>, input: Bytes) -> Result<Bytes> {
-    with_plan(runtime, sql, input, async |state, plan| {
+    with_plan(runtime, sql, input, async |state, plan, facts| {
         let plan =
             plan.with_param_values(parameters).and_then(berth_sql::typing::follow_numbers).map_err(error)?;
         let plan = state.optimize(&plan).map_err(error)?;
@@ -86,7 +114,8 @@ fn query(runtime: &Runtime, sql: &str, parameters: Vec<ScalarValue>, input: Byte
                 return Err(Code::OutOfMemory.error("a result from system tables may take 256 MiB at most"));
             }
         }
-        Ok(writer.into_inner().map_err(Error::internal)?.into())
+        let effects = postcard::to_stdvec(&*facts.effects.lock()).map_err(Error::internal)?;
+        Ok([effects, writer.into_inner().map_err(Error::internal)?].concat().into())
     })
 }
 
@@ -95,7 +124,7 @@ fn with_plan<T>(
     runtime: &Runtime,
     sql: &str,
     input: Bytes,
-    then: impl AsyncFnOnce(SessionState, LogicalPlan) -> Result<T>,
+    then: impl AsyncFnOnce(SessionState, LogicalPlan, &Facts) -> Result<T>,
 ) -> Result<T> {
     let facts = Arc::new(postcard::from_bytes::<Input>(&input).map_err(Error::internal)?.into_facts()?);
     drop(input);
@@ -110,7 +139,7 @@ fn with_plan<T>(
         let only_queries =
             SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
         only_queries.verify_plan(&plan).map_err(error)?;
-        then(state, plan).await
+        then(state, plan, &facts).await
     };
     berth_sql::parse::with_statement(sql, |statement| runtime.block_on(work(statement)))
 }

@@ -11,7 +11,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{FieldRef, SchemaRef};
 use berth_sql::parse::skim;
 use berth_sql::pg_catalog::Contents;
-use berth_types::{Error, Result};
+use berth_types::{DATABASE, Error, Result};
 use datafusion::catalog::view::ViewTable;
 use datafusion::catalog::{
     CatalogProvider, CatalogProviderList, MemTable, MemoryCatalogProvider, MemoryCatalogProviderList,
@@ -25,7 +25,7 @@ use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
 use datafusion_pg_catalog::pg_catalog::oid_type_planner::PgOidTypePlanner;
 use datafusion_pg_catalog::pg_catalog::{PG_CATALOG_TABLES, PgCatalogSchemaProvider};
 
-use super::facts::{DATABASE, Facts, POSTGRES, SCHEMAS};
+use super::facts::{Facts, POSTGRES, SYSTEM_SCHEMAS};
 use super::functions;
 
 /// By schema and name.
@@ -52,14 +52,21 @@ pub fn is_always_empty(name: &str) -> bool {
 
 /// Whether a query with this name in it depends on which tables there are.
 pub fn lists_tables(name: &str) -> bool {
-    let reads_them = |query: &&str| query.contains("facts.relations") || query.contains("facts.attributes");
-    name.ends_with("regclass") || VIEWS.iter().any(|((_, view), query)| *view == name && reads_them(query))
+    let reads_them = |query: &&str| {
+        ["relations", "attributes", "schemas", "dependencies"]
+            .iter()
+            .any(|facts| query.contains(&format!("facts.{facts}")))
+    };
+    ["regclass", "regnamespace", "current_schema", "current_schemas", "pg_get_viewdef", "_description"]
+        .iter()
+        .any(|end| name.ends_with(end))
+        || VIEWS.iter().any(|((_, view), query)| *view == name && reads_them(query))
 }
 
 /// With functions, and schemas that are still empty.
 pub fn state(facts: &Arc<Facts>) -> datafusion::error::Result<SessionState> {
     let (catalogs, catalog) = (MemoryCatalogProviderList::new(), MemoryCatalogProvider::new());
-    for schema in SCHEMAS.iter().map(|(_, name)| *name).chain(["facts"]) {
+    for schema in SYSTEM_SCHEMAS.iter().map(|(_, name)| *name).chain(["facts"]) {
         catalog.register_schema(schema, Arc::new(MemorySchemaProvider::new()))?;
     }
     catalogs.register_catalog(DATABASE.to_owned(), Arc::new(catalog));
@@ -96,7 +103,11 @@ impl TypePlanner for CatalogTypes {
 
 /// Registers the table.
 pub async fn provide(state: &SessionState, name: &TableReference, facts: &Facts) -> Result<()> {
-    let Ok(schema) = state.schema_for_ref(name.clone()) else { return Ok(()) };
+    let Ok(schema) =
+        state.schema_for_ref(TableReference::partial(name.schema().unwrap_or("pg_catalog"), name.table()))
+    else {
+        return Ok(());
+    };
     let (schema_name, table) = (name.schema().unwrap_or("pg_catalog"), name.table());
     if schema.table_exist(table) {
         return Ok(());

@@ -59,7 +59,9 @@ pub async fn greet(frontend: Arc<Frontend>, socket: Box<dyn Socket>, client: IpA
         };
         let register = || frontend.coordinator.sessions().register(frontend.connections_max);
         match admitted.and_then(|session| Ok((session, register()?))) {
-            Ok((session, registration)) => {
+            Ok((mut session, registration)) => {
+                registration.introduce(&session.login.name, client.to_string());
+                session.pid = registration.key.id;
                 wire.charge = Some(session.quota.empty_charge());
                 wire.send(Authentication::Ok);
                 wire.send(BackendKeyData::new(registration.key.id, SecretKey::I32(registration.key.secret)));

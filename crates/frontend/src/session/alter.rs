@@ -5,11 +5,10 @@ use std::sync::Arc;
 use berth_coordinator::Mode;
 use berth_sql::ast::sql_type;
 use berth_sql::session::calls_volatile;
-use berth_types::{Code, Column, Constant, Error, Result, Table};
+use berth_types::{Code, Column, Constant, Error, Name, RelationKind, Result, TEMPORARY, Table};
 use berth_writer::Alteration;
 use tokio_util::sync::CancellationToken;
 
-use super::tables::table_named;
 use super::{Block, Outcome, Session, done};
 use crate::copy::convert;
 use crate::sql::{Query, Reads};
@@ -17,17 +16,30 @@ use crate::sql::{Query, Reads};
 impl Session {
     pub(super) async fn alter_table(
         &mut self,
-        name: &str,
+        kind: Option<RelationKind>,
+        name: &Name,
         if_exists: bool,
         alterations: &[Alteration],
         cancel: &CancellationToken,
     ) -> Result<Outcome> {
         let snapshot = self.snapshot().await?;
-        if if_exists && !snapshot.tables.contains_key(name) {
-            self.notices.push(format!("table \"{name}\" does not exist, skipping"));
-            return Ok(done("ALTER TABLE"));
+        let tag = match (alterations, kind) {
+            ([Alteration::Comment { .. }], _) => "COMMENT",
+            (_, Some(RelationKind::View)) => "ALTER VIEW",
+            (_, Some(RelationKind::MaterializedView)) => "ALTER MATERIALIZED VIEW",
+            _ => "ALTER TABLE",
+        };
+        let before = match self.relation_named(&snapshot, name, kind) {
+            Err(absent) if if_exists && absent.code == Code::UndefinedTable => {
+                self.notices.push(format!("{absent}, skipping"));
+                return Ok(done(tag));
+            }
+            found => found?,
+        };
+        if before.kind() != RelationKind::Table && !alterations.iter().all(Alteration::suits_a_view) {
+            return Err(Code::WrongObjectType
+                .error(format!("\"{name}\" is a {}, and can only be renamed", before.kind())));
         }
-        let before = table_named(&snapshot, name)?;
         let mut after = Table::clone(&before);
         for mut alteration in alterations.iter().cloned() {
             match &mut alteration {
@@ -39,22 +51,29 @@ impl Session {
                     let column = Column { default: default.clone(), ..after.columns[position].clone() };
                     self.defaults(&[&column], cancel).await?;
                 }
-                Alteration::Rename(name) if snapshot.tables.contains_key(name) => {
-                    return Err(Code::DuplicateTable.error(format!("table \"{name}\" already exists")));
+                Alteration::SetSchema(schema) if before.is_temporary() || schema == TEMPORARY => {
+                    return Err(
+                        Code::Unsupported.error("cannot move objects into or out of temporary schemas")
+                    );
                 }
+                Alteration::SetSchema(schema) => drop(self.schema_for_new(Some(schema), &snapshot)?),
                 _ => {}
             }
             self.notices.extend(alteration.apply(&mut after)?);
+        }
+        let is_renamed = after.name != before.name || matches!(alterations, [Alteration::Rename(_)]);
+        if is_renamed && snapshot.tables.contains_key(&after.name) {
+            return Err(Code::DuplicateTable.error(format!("table \"{}\" already exists", after.name)));
         }
         if after != *before {
             self.writes().alter_table(before, Arc::new(after));
             // So that it is this statement that fails, if a view needs what it has taken away.
             self.snapshot().await?;
         }
-        Ok(done("ALTER TABLE"))
+        Ok(done(tag))
     }
 
-    pub(super) async fn truncate(&mut self, names: &[String]) -> Result<Outcome> {
+    pub(super) async fn truncate(&mut self, names: &[Name]) -> Result<Outcome> {
         for name in names {
             let table = self.table_to_write(name).await?;
             self.writes().truncate(table).await?;
@@ -63,13 +82,16 @@ impl Session {
     }
 
     /// Nobody waits: it is this transaction's commit that fails, if another has written to the table first.
-    pub(super) async fn lock(&mut self, names: &[String], excludes_writes: bool) -> Result<Outcome> {
+    pub(super) async fn lock(&mut self, names: &[Name], excludes_writes: bool) -> Result<Outcome> {
         if self.block() == Block::Implicit {
             return Err(Code::NoTransaction.error("LOCK TABLE can only be used after BEGIN"));
         }
         let snapshot = self.snapshot().await?;
         for name in names {
-            let table = table_named(&snapshot, name)?;
+            let table = self.relation_named(&snapshot, name, None)?;
+            if excludes_writes {
+                table.check_writable()?;
+            }
             if excludes_writes {
                 self.writes().lock_table(table.id, snapshot.version);
             }
@@ -87,14 +109,18 @@ impl Session {
             return Ok(vec![None; columns.len()]);
         }
         let value = |column: &&Column| {
-            format!("CAST(({}) AS {})", column.default.as_deref().unwrap_or("NULL"), sql_type(column.kind))
+            format!("CAST(({}) AS {})", column.default.as_deref().unwrap_or("NULL"), sql_type(column))
         };
         let text = format!("SELECT {}", columns.iter().map(value).collect::<Vec<_>>().join(", "));
         let mut rows = self.rows(&Query { text, reads: Reads::Tables, mode: Mode::Run }, &[], cancel).await?;
         let row = rows.next(u64::MAX).await?.filter(|row| row.num_rows() == 1);
         let row = row.ok_or_else(|| Code::Unsupported.error("a DEFAULT must give exactly one value"))?;
         let constant = |(values, column): (_, &&Column)| {
-            let stored = convert(values, &Column::new("", column.kind), self.settings.time_zone());
+            let stored = convert(
+                values,
+                &Column { nullable: true, ..Column::clone(column) },
+                self.settings.time_zone(),
+            );
             Constant::first_of(&stored.map_err(|misfit| Error::at(misfit.error, &column.name))?)
         };
         row.columns().iter().zip(columns).map(constant).collect()

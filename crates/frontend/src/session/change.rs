@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use berth_sql::change::{Kind, Parts};
-use berth_types::{Error, Result, Table, batch_bytes};
+use berth_types::{Column, Error, Result, Table, batch_bytes};
 use datafusion::scalar::ScalarValue;
 use tokio_util::sync::CancellationToken;
 
@@ -39,7 +39,15 @@ impl Session {
                 (change.kind != Kind::Delete).then(|| self.stored(table, &new_rows)).transpose()?;
             let old_keys = match (change.kind, &new_rows) {
                 (Kind::Upsert, Some(rows)) if view.is_some() => rows.project(&table.primary_key).map(Some),
-                (Kind::Delete | Kind::Replace, _) => old_keys_of(table, old_keys).map(Some),
+                (Kind::Delete | Kind::Replace, _) => {
+                    let keys = old_keys.iter().zip(table.identity()).map(|(values, at)| {
+                        match table.columns[at].textual {
+                            Some(_) => self.stored_column(table, &table.columns[at], values),
+                            None => Ok(values.clone()),
+                        }
+                    });
+                    old_keys_of(table, keys.collect::<Result<_>>()?).map(Some)
+                }
                 _ => Ok(None),
             };
             let old_keys = old_keys.map_err(Error::internal)?;
@@ -71,12 +79,17 @@ impl Session {
         })
     }
 
+    fn stored_column(&self, table: &Table, column: &Column, values: &ArrayRef) -> Result<ArrayRef> {
+        convert(values, column, self.settings.time_zone())
+            .map_err(|misfit| misfit.error.at(format_args!("column {} of {}", column.name, table.name)))
+    }
+
     /// Checks values for all of the table's columns.
     pub(super) fn stored(&self, table: &Table, values: &[ArrayRef]) -> Result<RecordBatch> {
-        let columns = values.iter().zip(&table.columns).map(|(values, column)| {
-            convert(values, column, self.settings.time_zone())
-                .map_err(|misfit| misfit.error.at(format_args!("column {} of {}", column.name, table.name)))
-        });
+        let columns = values
+            .iter()
+            .zip(&table.columns)
+            .map(|(values, column)| self.stored_column(table, column, values));
         RecordBatch::try_new(table.schema(), columns.collect::<Result<_>>()?).map_err(Error::internal)
     }
 }

@@ -6,7 +6,7 @@ use arrow::array::RecordBatch;
 use berth_catalog::Label;
 use berth_coordinator::Charge;
 use berth_sql::values::Form;
-use berth_types::{Column, Error, Result, Table};
+use berth_types::{Column, Error, Name, Result, Table};
 use tokio_util::sync::CancellationToken;
 
 use super::alter::check_constant;
@@ -38,7 +38,7 @@ pub struct CopyIn {
 impl Session {
     pub(super) async fn copy_in(
         &mut self,
-        table: &str,
+        table: &Name,
         columns: &[String],
         format: &Format,
         Load { mode, label }: &Load,

@@ -1,4 +1,5 @@
-//! DECLARE, FETCH, MOVE and CLOSE. A cursor only moves forward, and ends with its transaction.
+//! DECLARE, FETCH, MOVE and CLOSE. A cursor only moves forward, and ends with its transaction unless it is WITH HOLD.
+//! One that is held goes on reading its version, as its rows are made only when they are fetched.
 
 use std::sync::Arc;
 
@@ -7,6 +8,7 @@ use berth_types::{Code, Error, Result};
 use futures::{StreamExt, stream};
 use tokio::sync::Mutex;
 
+use super::transaction::Cursor;
 use super::{Block, Outcome, Session, done};
 use crate::rows::Rows;
 
@@ -17,30 +19,34 @@ fn missing(name: &str) -> Error {
 }
 
 impl Session {
-    pub fn cursor_schema(&self, name: &str) -> Option<SchemaRef> {
-        self.transaction.cursors.get(name).map(|(schema, _)| schema.clone())
+    fn cursor(&self, name: &str) -> Option<&Cursor> {
+        self.transaction.cursors.get(name).or_else(|| self.held_cursors.get(name))
     }
 
-    pub(super) fn check_declare(&self, name: &str) -> Result<()> {
-        let cursors = &self.transaction.cursors;
-        if self.block() == Block::Implicit {
+    pub fn cursor_schema(&self, name: &str) -> Option<SchemaRef> {
+        self.cursor(name).map(|cursor| cursor.schema.clone())
+    }
+
+    pub(super) fn check_declare(&self, name: &str, is_held: bool) -> Result<()> {
+        if self.block() == Block::Implicit && !is_held {
             Err(Code::NoTransaction.error("DECLARE CURSOR can only be used after BEGIN"))
-        } else if cursors.contains_key(name) {
+        } else if self.cursor(name).is_some() {
             Err(Code::DuplicateCursor.error(format!("cursor \"{name}\" already exists")))
-        } else if cursors.len() == CURSORS_MAX {
+        } else if self.transaction.cursors.len() + self.held_cursors.len() == CURSORS_MAX {
             Err(Code::TooComplex.error(format!("a session may have {CURSORS_MAX} open cursors: close one")))
         } else {
             Ok(())
         }
     }
 
-    pub(super) fn declare(&mut self, name: &str, rows: Rows) -> Outcome {
-        self.transaction.cursors.insert(name.to_owned(), (rows.schema.clone(), Arc::new(Mutex::new(rows))));
+    pub(super) fn declare(&mut self, name: &str, rows: Rows, is_held: bool) -> Outcome {
+        let cursor = Cursor { schema: rows.schema.clone(), rows: Arc::new(Mutex::new(rows)), is_held };
+        self.transaction.cursors.insert(name.to_owned(), cursor);
         done("DECLARE CURSOR")
     }
 
     pub(super) fn fetch(&self, name: &str, most: u64) -> Result<Rows> {
-        let (schema, cursor) = self.transaction.cursors.get(name).ok_or_else(|| missing(name))?.clone();
+        let Cursor { schema, rows: cursor, .. } = self.cursor(name).ok_or_else(|| missing(name))?.clone();
         let batches = stream::try_unfold((cursor, most), async |(cursor, left)| {
             let batch = if left == 0 { None } else { cursor.lock().await.next(left).await? };
             Ok(batch.map(|batch| {
@@ -61,8 +67,17 @@ impl Session {
 
     pub(super) fn close(&mut self, name: Option<&str>) -> Result<Outcome> {
         match name {
-            Some(name) => drop(self.transaction.cursors.remove(name).ok_or_else(|| missing(name))?),
-            None => self.transaction.cursors.clear(),
+            Some(name) => drop(
+                self.transaction
+                    .cursors
+                    .remove(name)
+                    .or_else(|| self.held_cursors.remove(name))
+                    .ok_or_else(|| missing(name))?,
+            ),
+            None => {
+                self.transaction.cursors.clear();
+                self.held_cursors.clear();
+            }
         }
         Ok(done("CLOSE CURSOR"))
     }

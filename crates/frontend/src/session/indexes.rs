@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use berth_catalog::Snapshot;
-use berth_types::{Code, Index, Result, Table};
+use berth_types::{Code, Index, Name, Result, Table};
 
 use super::{Outcome, Session, done};
 use crate::sql::IndexStatement;
@@ -39,7 +39,7 @@ impl Session {
         &mut self,
         name: Option<&str>,
         if_not_exists: bool,
-        table: &str,
+        table: &Name,
         columns: &[String],
     ) -> Result<()> {
         let before = self.table_to_write(table).await?;
@@ -50,8 +50,10 @@ impl Session {
         };
         let positions = columns.iter().map(position).collect::<Result<_>>()?;
         let snapshot = self.frontend.coordinator.catalog().latest().await?.as_edited(self.edits())?;
-        let is_taken =
-            |name: &str| snapshot.tables.contains_key(name) || table_with_index(&snapshot, name).is_some();
+        let is_taken = |name: &str| {
+            snapshot.tables.contains_key(&Name::key(before.schema_name(), name))
+                || table_with_index(&snapshot, before.schema_name(), name).is_some()
+        };
         let name = match name {
             Some(name) if is_taken(name) => {
                 let taken = Code::DuplicateTable.error(format!("relation \"{name}\" already exists"));
@@ -59,7 +61,7 @@ impl Session {
             }
             Some(name) => name.to_owned(),
             None => {
-                let stem = format!("{table}_{}_idx", columns.join("_"));
+                let stem = format!("{}_{}_idx", table.table, columns.join("_"));
                 let mut names =
                     [stem.clone()].into_iter().chain((1..).map(|number| format!("{stem}{number}")));
                 names.find(|name| !is_taken(name)).expect("only so many names are taken")
@@ -75,17 +77,20 @@ impl Session {
         Ok(())
     }
 
-    async fn drop_index(&mut self, name: &str, if_exists: bool) -> Result<()> {
+    async fn drop_index(&mut self, name: &Name, if_exists: bool) -> Result<()> {
         let snapshot = self.frontend.coordinator.catalog().latest().await?.as_edited(self.edits())?;
-        let Some(before) = table_with_index(&snapshot, name) else {
-            if snapshot.tables.contains_key(name) {
+        let path = self.settings.query.search_path().clone();
+        let Some(before) =
+            path.schemas_for(name).find_map(|schema| table_with_index(&snapshot, schema, &name.table))
+        else {
+            if path.find(name, &snapshot.tables).is_some() {
                 return Err(Code::WrongObjectType.error(format!("\"{name}\" is not an index")));
             }
             return self
                 .skip_if(if_exists, Code::UndefinedObject.error(format!("index \"{name}\" does not exist")));
         };
         let mut after = Table::clone(before);
-        after.indexes.retain(|index| index.name != name);
+        after.indexes.retain(|index| index.name != name.table);
         self.writes().alter_table(before.clone(), Arc::new(after));
         Ok(())
     }
@@ -95,7 +100,7 @@ impl Session {
     }
 }
 
-fn table_with_index<'a>(snapshot: &'a Snapshot, name: &str) -> Option<&'a Arc<Table>> {
-    let mut tables = snapshot.tables.values().map(|state| &state.table);
+fn table_with_index<'a>(snapshot: &'a Snapshot, schema: &str, name: &str) -> Option<&'a Arc<Table>> {
+    let mut tables = snapshot.tables_of_schema(schema).map(|state| &state.table);
     tables.find(|table| table.indexes.iter().any(|index| index.name == name))
 }

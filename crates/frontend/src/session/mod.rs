@@ -10,14 +10,19 @@ mod backups;
 mod change;
 mod copy_in;
 mod cursors;
+mod execute;
 mod indexes;
+mod plain_insert;
 mod prepared;
 mod recycle_bin;
+mod schemas;
 mod set;
 mod tables;
 mod transaction;
+mod values;
 mod views;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, StringArray};
@@ -31,6 +36,7 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::Frontend;
 use crate::interrupt::Interrupt;
+use crate::introspection::{Asker, Effect};
 use crate::rows::Rows;
 use crate::settings::Settings;
 use crate::sql::{Change, Control, Query, Reads, Statement};
@@ -55,6 +61,14 @@ pub struct Session {
     has_committed_early: bool,
     /// For the client to be told, before the statement's outcome.
     pub notices: Vec<String>,
+    /// What `pg_backend_pid` gives.
+    pub pid: i32,
+    /// Those WITH HOLD whose transactions have committed.
+    held_cursors: transaction::Cursors,
+    /// By PREPARE.
+    prepared: HashMap<String, execute::Kept>,
+    /// From its first temporary table on, even if that was rolled back.
+    temporary_schema: Option<Arc<str>>,
     _awaited_by_drain: TaskTrackerToken,
 }
 
@@ -73,6 +87,12 @@ fn done(tag: &'static str) -> Outcome {
     Outcome::Done { tag, rows: None }
 }
 
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.leave_temporary_schema();
+    }
+}
+
 impl Session {
     pub fn new(frontend: Arc<Frontend>, login: Login) -> Result<Session> {
         frontend.check_open()?;
@@ -88,6 +108,10 @@ impl Session {
             contended_row: None,
             has_committed_early: false,
             notices: Vec::new(),
+            pid: 0,
+            held_cursors: HashMap::new(),
+            prepared: HashMap::new(),
+            temporary_schema: None,
         })
     }
 
@@ -121,6 +145,12 @@ impl Session {
         interrupt: &Interrupt,
     ) -> Result<Outcome> {
         self.check_allowed(statement)?;
+        if let Statement::Change(Change { plain: Some(insert), .. }) = statement
+            && let Some(outcome) = self.insert_plainly(insert, parameters).await?
+        {
+            return Ok(outcome);
+        }
+        self.end_batch(matches!(statement, Statement::Control(Control::Commit))).await?;
         let cancel = &interrupt.cancel;
         Ok(match statement {
             Statement::Query(query) | Statement::CopyTo { query, .. } => {
@@ -135,13 +165,14 @@ impl Session {
                 let rows = self.rows(query, parameters, cancel).await?;
                 self.create_table_as(*spec.clone(), *if_not_exists, rows).await?
             }
-            Statement::DropTables { names, if_exists, cascade, purge } => {
-                self.drop_tables(names, *if_exists, *cascade, *purge).await?
+            Statement::DropTables { kind, names, if_exists, cascade, purge } => {
+                self.drop_tables(*kind, names, *if_exists, *cascade, *purge).await?
             }
             Statement::Index(statement) => self.index_statement(statement).await?,
+            Statement::Schema(statement) => self.schema_statement(statement).await?,
             Statement::View(statement) => self.view_statement(statement).await?,
-            Statement::AlterTable { name, if_exists, alterations } => {
-                self.alter_table(name, *if_exists, alterations, cancel).await?
+            Statement::AlterTable { kind, name, if_exists, alterations } => {
+                self.alter_table(*kind, name, *if_exists, alterations, cancel).await?
             }
             Statement::Truncate(names) => self.truncate(names).await?,
             Statement::Lock { names, excludes_writes } => self.lock(names, *excludes_writes).await?,
@@ -156,20 +187,31 @@ impl Session {
                 self.reset_settings();
                 done("RESET")
             }
+            Statement::DiscardTemporary => {
+                self.discard_temporary();
+                done("DISCARD TEMP")
+            }
             Statement::DiscardAll => {
                 self.reset_settings();
-                self.transaction.cursors.clear();
+                self.discard_temporary();
+                self.close(None)?;
                 done("DISCARD ALL")
             }
             Statement::Show(name) => Outcome::Rows(Rows::of(self.show(name)?)),
-            Statement::Declare { cursor, query } => {
-                self.check_declare(cursor)?;
+            Statement::Declare { cursor, query, is_held } => {
+                self.check_declare(cursor, *is_held)?;
                 let rows = self.rows(query, parameters, cancel).await?;
-                self.declare(cursor, rows)
+                self.declare(cursor, rows, *is_held)
             }
             Statement::Fetch { cursor, rows } => Outcome::Rows(self.fetch(cursor, *rows)?),
             Statement::Move { cursor, rows } => self.skip(cursor, *rows).await?,
             Statement::Close(cursor) => self.close(cursor.as_deref())?,
+            Statement::Idle(tag) => done(tag),
+            Statement::Prepare { name, types, sql } => self.prepare(name, types, sql)?,
+            Statement::Execute { name, arguments } => {
+                let statement = self.to_execute(name, arguments).await?;
+                Box::pin(self.dispatch(&statement, &[], interrupt)).await?
+            }
             Statement::Deallocate(name) => done(if name.is_some() { "DEALLOCATE" } else { "DEALLOCATE ALL" }),
             Statement::Undrop { name, new_name } => self.undrop(name, new_name.as_deref()).await?,
             Statement::Purge(name) => self.purge(name).await?,
@@ -208,6 +250,10 @@ impl Session {
                 }
                 Some(self.describe(sql, query.reads).await?.schema)
             }
+            Statement::Execute { name, arguments } => {
+                let statement = self.to_execute(name, arguments).await?;
+                Box::pin(self.columns(&statement, statement.query().map_or("", |query| &query.text))).await?
+            }
             Statement::Show(name) => Some(self.show(name)?.schema()),
             Statement::Backup(_) | Statement::Restore(..) => {
                 Some(backups::row_of(Default::default()).schema())
@@ -220,10 +266,12 @@ impl Session {
     pub async fn describe(&self, sql: &str, reads: Reads) -> Result<Description> {
         let coordinator = &self.frontend.coordinator;
         match reads {
-            Reads::Tables => coordinator.describe(&self.login.name, sql, self.edits()).await,
-            Reads::SystemTables => {
-                self.frontend.introspection.describe(sql, &self.login, &self.settings, self.edits()).await
+            Reads::Tables | Reads::TablesAndSession => {
+                coordinator
+                    .describe(&self.login.name, sql, &self.settings_for(sql, reads).await?, self.edits())
+                    .await
             }
+            Reads::SystemTables => self.frontend.introspection.describe(sql, self.asker()).await,
             Reads::Plan => coordinator.describe_plan(&self.login.name, sql, self.edits()).await,
         }
     }
@@ -252,6 +300,7 @@ impl Session {
             Statement::Backup(_) => "BACKUP",
             Statement::Restore(..) => "RESTORE",
             Statement::FinishUpgrade => "FINISH UPGRADE",
+            Statement::Schema(statement) => statement.tag(),
             Statement::DrainWorker(_) => "DRAIN WORKER",
             _ => return Ok(()),
         };
@@ -267,6 +316,10 @@ impl Session {
         Ok(())
     }
 
+    fn asker(&self) -> Asker<'_> {
+        Asker { login: &self.login, settings: &self.settings, edits: self.edits(), pid: self.pid }
+    }
+
     async fn rows(
         &mut self,
         query: &Query,
@@ -274,11 +327,15 @@ impl Session {
         cancel: &CancellationToken,
     ) -> Result<Rows> {
         if query.reads == Reads::SystemTables {
-            return self
-                .frontend
-                .introspection
-                .query(&query.text, parameters, &self.login, &self.settings, self.edits())
-                .await;
+            let (rows, effects) =
+                self.frontend.introspection.query(&query.text, parameters, self.asker()).await?;
+            for effect in effects {
+                match effect {
+                    Effect::Signal(signal) => self.frontend.coordinator.signal_session(signal).await,
+                    Effect::Set { name, value, local } => drop(self.set(&name, Some(&value), local)?),
+                }
+            }
+            return Ok(rows);
         }
         let answer = self.answer(query, parameters, cancel).await?;
         if answer.change.is_some() {
@@ -299,7 +356,8 @@ impl Session {
             Reads::Plan => Source::Plan(query.text.as_str().into()),
             _ => Source::Sql { text: query.text.as_str().into(), parameters: parameters.to_vec() },
         };
-        let (user, settings) = (self.login.name.to_string(), self.settings.query.clone());
+        let (user, settings) =
+            (self.login.name.to_string(), self.settings_for(&query.text, query.reads).await?);
         let (cancel, edits) = (cancel.clone(), self.edits().to_vec());
         let request = Request { source, mode: query.mode, user, settings, cancel, edits, version };
         self.frontend.coordinator.query(request, self.transaction.writes.as_mut()).await

@@ -3,6 +3,7 @@
 use std::sync::OnceLock;
 
 use arrow::datatypes::SchemaRef;
+use berth_coordinator::STATEMENT_BYTES_SHOWN;
 use berth_sql::parse::skim::{self, Lexeme};
 use berth_sql::values::{arrow_type, pg_type, sql_name};
 use berth_types::{Code, Result};
@@ -14,6 +15,8 @@ use crate::sql::{self, Reads, Statement};
 pub struct Prepared {
     /// None if the text is empty.
     pub statement: Option<Statement>,
+    /// The start of its text.
+    pub excerpt: String,
     /// None where the client left the type to us.
     declared: Vec<Option<Type>>,
     types: OnceLock<Vec<Type>>,
@@ -38,7 +41,8 @@ impl Prepared {
             }
         };
         let declared = (0..count).map(declared).collect::<Result<_>>()?;
-        Ok(Prepared { statement, declared, types: OnceLock::new() })
+        let excerpt = text[..text.floor_char_boundary(STATEMENT_BYTES_SHOWN)].to_owned();
+        Ok(Prepared { statement, excerpt, declared, types: OnceLock::new() })
     }
 
     pub fn parameter_count(&self) -> usize {

@@ -12,7 +12,11 @@ impl Session {
     pub(super) async fn undrop(&mut self, name: &str, new_name: Option<&str>) -> Result<Outcome> {
         let snapshot = self.snapshot().await?;
         let mut table = Table::clone(recycled(&snapshot, name)?[0]);
-        table.name = new_name.unwrap_or(name).to_owned();
+        let schema = table.schema_name().to_owned();
+        snapshot.check_schema(&schema)?;
+        if let Some(new_name) = new_name {
+            table.set_name(&schema, new_name);
+        }
         if snapshot.tables.contains_key(&table.name) {
             return Err(Code::DuplicateTable
                 .error(format!("table \"{}\" already exists: give another name with AS", table.name)));

@@ -17,6 +17,7 @@ impl Session {
 
     pub(super) fn reset_settings(&mut self) {
         let before = std::mem::replace(&mut self.settings, self.defaults.clone());
+        self.settings.query.search_path_mut().temporary.clone_from(&before.query.search_path().temporary);
         self.transaction.settings_before.get_or_insert(before);
         self.transaction.settings_after = None;
     }

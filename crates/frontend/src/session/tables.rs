@@ -1,11 +1,12 @@
-//! CREATE TABLE and DROP TABLE.
+//! CREATE TABLE, and DROP of a table or a view.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::datatypes::{FieldRef, Schema};
 use berth_catalog::Snapshot;
-use berth_sql::values::column_type;
-use berth_types::{Code, Column, Result, Table};
+use berth_sql::values::column_for;
+use berth_types::{Code, Column, Name, RelationKind, Result, Table};
 use berth_writer::TableSpec;
 
 use super::{Block, Outcome, Session, done};
@@ -18,30 +19,62 @@ pub fn columns_for(schema: &Schema) -> Result<Vec<Column>> {
         let unfit = || {
             Code::Unsupported.error(format!("column {name} of type {data_type} cannot be stored: cast it"))
         };
-        Ok(Column::new(&name, column_type(data_type).ok_or_else(unfit)?))
+        column_for(&name, data_type).ok_or_else(unfit)
     };
     schema.fields().iter().map(column).collect()
 }
 
-pub(super) fn table_named(snapshot: &Snapshot, name: &str) -> Result<Arc<Table>> {
-    let missing = || Code::UndefinedTable.error(format!("table \"{name}\" does not exist"));
-    let table = &snapshot.tables.get(name).ok_or_else(missing)?.table;
-    table.check_writable().map(|()| table.clone())
+/// For a view or CREATE TABLE AS, which may name the first of them.
+pub(super) fn named_columns<'a>(
+    schema: &Schema,
+    names: impl ExactSizeIterator<Item = &'a String>,
+) -> Result<Vec<Column>> {
+    let mut columns = columns_for(schema)?;
+    if names.len() > columns.len() {
+        return Err(Code::Syntax.error("too many column names were specified"));
+    }
+    columns.iter_mut().zip(names).for_each(|(column, name)| column.name.clone_from(name));
+    Ok(columns)
 }
 
 impl Session {
-    /// As of now: another coordinator may just have made it, or made it again.
-    pub(super) async fn table_to_write(&mut self, name: &str) -> Result<Arc<Table>> {
-        table_named(&*self.snapshot().await?, name)
+    /// A table or a view, found on the search path. It must be of `kind`, if that is given.
+    pub(super) fn relation_named(
+        &self,
+        snapshot: &Snapshot,
+        name: &Name,
+        kind: Option<RelationKind>,
+    ) -> Result<Arc<Table>> {
+        let found = self.settings.query.search_path().find(name, &snapshot.tables);
+        let table = &found.ok_or_else(|| name.missing(kind.unwrap_or(RelationKind::Table)))?.table;
+        match kind.filter(|kind| *kind != table.kind()) {
+            Some(kind) => {
+                Err(Code::WrongObjectType
+                    .error(format!("\"{name}\" is not a {kind}, but a {}", table.kind())))
+            }
+            None => Ok(table.clone()),
+        }
     }
 
-    pub(super) async fn vacuum(&mut self, names: &[String]) -> Result<Outcome> {
+    /// One whose rows can be changed.
+    pub(super) fn table_named(&self, snapshot: &Snapshot, name: &Name) -> Result<Arc<Table>> {
+        let table = self.relation_named(snapshot, name, None)?;
+        table.check_writable().map(|()| table)
+    }
+
+    /// As of now: another coordinator may just have made it, or made it again.
+    pub(super) async fn table_to_write(&mut self, name: &Name) -> Result<Arc<Table>> {
+        let snapshot = self.snapshot().await?;
+        self.table_named(&snapshot, name)
+    }
+
+    pub(super) async fn vacuum(&mut self, names: &[Name]) -> Result<Outcome> {
         if self.block() != Block::Implicit || self.holds_resources() {
             return Err(Code::ActiveTransaction.error("VACUUM cannot run inside a transaction block"));
         }
         let snapshot = self.frontend.coordinator.catalog().latest().await?;
         let mut tables =
-            names.iter().map(|name| Ok(table_named(&snapshot, name)?.id)).collect::<Result<Vec<_>>>()?;
+            names.iter().map(|name| Ok(self.table_named(&snapshot, name)?.id)).collect::<Result<Vec<_>>>()?;
         if names.is_empty() {
             tables
                 .extend(snapshot.tables.values().filter(|state| state.rows > 0).map(|state| state.table.id));
@@ -56,6 +89,11 @@ impl Session {
         spec: &TableSpec,
         if_not_exists: bool,
     ) -> Result<Option<Arc<Table>>> {
+        let snapshot = self.frontend.coordinator.catalog().latest().await?.as_edited(self.edits())?;
+        let spec = &TableSpec {
+            schema: Some(self.schema_for_new(spec.schema.as_deref(), &snapshot)?),
+            ..spec.clone()
+        };
         match self.writes().create_table(spec).await {
             Ok((table, notices)) => {
                 self.notices.extend(notices);
@@ -78,7 +116,7 @@ impl Session {
         if_not_exists: bool,
         mut rows: Rows,
     ) -> Result<Outcome> {
-        spec.columns = columns_for(&rows.schema)?;
+        spec.columns = named_columns(&rows.schema, spec.columns.iter().map(|column| &column.name))?;
         let Some(table) = self.create_table(&spec, if_not_exists).await? else {
             return Ok(done("CREATE TABLE AS"));
         };
@@ -93,30 +131,56 @@ impl Session {
 
     pub(super) async fn drop_tables(
         &mut self,
-        names: &[String],
+        kind: RelationKind,
+        names: &[Name],
         if_exists: bool,
         cascade: bool,
         purge: bool,
     ) -> Result<Outcome> {
+        let (snapshot, mut tables) = (self.snapshot().await?, Vec::new());
         for name in names {
-            let table = match self.table_to_write(name).await {
+            match self.relation_named(&snapshot, name, Some(kind)) {
                 Err(error) if error.code == Code::UndefinedTable && if_exists => {
-                    self.notices.push(format!("table \"{name}\" does not exist, skipping"));
-                    continue;
+                    self.notices.push(format!("{error}, skipping"))
                 }
-                Err(error) if error.code == Code::WrongObjectType => {
-                    return Err(error
-                        .code
-                        .error(format!("\"{name}\" is not a table: use DROP MATERIALIZED VIEW")));
+                found => tables.push(found?),
+            }
+        }
+        self.drop_with_dependents(tables, cascade, purge, &snapshot)?;
+        Ok(done(match kind {
+            RelationKind::Table => "DROP TABLE",
+            RelationKind::View => "DROP VIEW",
+            RelationKind::MaterializedView => "DROP MATERIALIZED VIEW",
+        }))
+    }
+
+    /// Without `cascade`, it fails if another view reads one of `tables`.
+    pub(super) fn drop_with_dependents(
+        &mut self,
+        mut tables: Vec<Arc<Table>>,
+        cascade: bool,
+        purge: bool,
+        snapshot: &Snapshot,
+    ) -> Result<()> {
+        let mut dropped: HashSet<_> = tables.iter().map(|table| table.id).collect();
+        while let Some(table) = tables.pop() {
+            for view in snapshot.dependents(&table.name).filter(|view| dropped.insert(view.id)) {
+                let dependent = format!("{} \"{}\"", view.kind(), view.name);
+                if !cascade {
+                    return Err(Code::DependentObjects.error(format!(
+                        "cannot drop {} \"{}\", because {dependent} depends on it: use DROP ... CASCADE",
+                        table.kind(),
+                        table.name
+                    )));
                 }
-                found => found?,
-            };
-            self.drop_views_of(&table, cascade)?;
-            if !purge {
+                self.notices.push(format!("drop cascades to {dependent}"));
+                tables.push(view.clone());
+            }
+            if !purge && table.kind() == RelationKind::Table && !table.is_temporary() {
                 self.writes().recycle(table.id);
             }
             self.writes().drop_table(table.id);
         }
-        Ok(done("DROP TABLE"))
+        Ok(())
     }
 }

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use arrow::datatypes::SchemaRef;
 use berth_catalog::{Edit, Pinned, Snapshot};
-use berth_types::{Code, Error, Result};
+use berth_types::{Code, Error, Name, Result, Table};
 use tokio::sync::Mutex;
 
 use super::{Outcome, Session, done};
@@ -27,8 +27,16 @@ const SAVEPOINTS_MAX: usize = 1000;
 /// A pinned version keeps every worker from freeing what was deleted or merged since.
 const REPEATABLE_FOR: Duration = Duration::from_secs(15 * 60);
 
-/// By name. The rows are shared with the FETCH that is reading them.
-type Cursors = HashMap<String, (SchemaRef, Arc<Mutex<Rows>>)>;
+/// By name.
+pub type Cursors = HashMap<String, Cursor>;
+
+#[derive(Clone)]
+pub struct Cursor {
+    pub schema: SchemaRef,
+    /// Shared with the FETCH that is reading them.
+    pub rows: Arc<Mutex<Rows>>,
+    pub is_held: bool,
+}
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Block {
@@ -50,6 +58,10 @@ pub struct Transaction {
     pub writes: Option<berth_writer::Transaction>,
     savepoints: Vec<Savepoint>,
     pub cursors: Cursors,
+    /// The table of the last statement, if that was a plain INSERT.
+    pub batch_table: Option<(Name, Arc<Table>)>,
+    /// Plain INSERTs have added keys that nobody has checked yet.
+    pub has_unchecked_keys: bool,
     /// The settings to go back to after a rollback, and after a commit if SET LOCAL was used.
     pub settings_before: Option<Settings>,
     pub settings_after: Option<Settings>,
@@ -84,6 +96,7 @@ impl Session {
     pub(super) fn forget_writes(&mut self) {
         let Transaction { writes, version, has_read, .. } = &mut self.transaction;
         (*writes, *version, *has_read) = (None, None, false);
+        self.transaction.batch_table = None;
     }
 
     /// The version of all the transaction's statements, if it has just one.
@@ -129,10 +142,27 @@ impl Session {
 
     pub async fn sync(&mut self, interrupt: &Interrupt) -> Result<()> {
         self.has_committed_early = false;
-        if self.block() == Block::Implicit { self.commit(interrupt).await } else { Ok(()) }
+        match self.block() {
+            Block::Implicit => self.commit(interrupt).await,
+            _ if self.transaction.has_unchecked_keys => {
+                interrupt.guard(Box::pin(self.end_batch(false))).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// After the last of a run of plain INSERTs. A commit finds a duplicate key by itself.
+    pub(super) async fn end_batch(&mut self, commits: bool) -> Result<()> {
+        self.transaction.batch_table = None;
+        if std::mem::take(&mut self.transaction.has_unchecked_keys) && !commits {
+            let version = self.pin().await?;
+            self.writes().view(version).await?;
+        }
+        Ok(())
     }
 
     pub fn fail(&mut self) {
+        self.transaction.has_unchecked_keys = false;
         self.has_committed_early = false;
         if self.block() == Block::Implicit {
             return self.roll_back();
@@ -146,11 +176,16 @@ impl Session {
 
     async fn commit(&mut self, interrupt: &Interrupt) -> Result<()> {
         let writes = self.transaction.writes.take();
-        let Transaction { settings_before, settings_after, .. } = std::mem::take(&mut self.transaction);
+        let Transaction { settings_before, settings_after, mut cursors, .. } =
+            std::mem::take(&mut self.transaction);
         if let Some(settings) = settings_after {
             self.settings = settings;
         }
+        cursors.retain(|_, cursor| cursor.is_held);
         let outcome = self.commit_writes(writes, interrupt).await;
+        if outcome.is_ok() {
+            self.held_cursors.extend(cursors);
+        }
         if let (Err(_), Some(settings)) = (&outcome, settings_before) {
             self.settings = settings;
         }

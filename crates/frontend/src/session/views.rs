@@ -1,13 +1,13 @@
-//! Materialized views. Creating one only records it: workers build its rollup in the background, and until then
+//! Views. Creating a materialized one only records it: workers build its rollup in the background, and until then
 //! queries compute the same from the rows.
 
 use std::sync::Arc;
 
 use berth_catalog::Snapshot;
-use berth_types::{Code, Result, Table};
+use berth_types::{Code, Column, Name, RelationKind, Result, TEMPORARY, Table};
 use berth_writer::TableSpec;
 
-use super::tables::columns_for;
+use super::tables::named_columns;
 use super::{Outcome, Session, done};
 use crate::sql::ViewStatement;
 
@@ -20,7 +20,7 @@ impl ViewStatement {
     pub fn tag(&self) -> &'static str {
         match self {
             ViewStatement::Create { .. } => "CREATE MATERIALIZED VIEW",
-            ViewStatement::Drop { .. } => "DROP MATERIALIZED VIEW",
+            ViewStatement::CreatePlain { .. } => "CREATE VIEW",
             ViewStatement::Refresh(_) => "REFRESH MATERIALIZED VIEW",
         }
     }
@@ -30,82 +30,113 @@ impl Session {
     pub(super) async fn view_statement(&mut self, statement: &ViewStatement) -> Result<Outcome> {
         let snapshot = self.frontend.coordinator.catalog().latest().await?.as_edited(self.edits())?;
         match statement {
-            ViewStatement::Create { name, if_not_exists: true, .. } if snapshot.tables.contains_key(name) => {
+            ViewStatement::Create { sql, .. } | ViewStatement::CreatePlain { sql, .. }
+                if sql.len() > DEFINITION_BYTES_MAX =>
+            {
+                return Err(Code::TooComplex.error("a view's query may have 64 KiB"));
+            }
+            ViewStatement::Create { name, if_not_exists: true, .. } if self.is_taken(name, &snapshot)? => {
                 self.notices.push(format!("relation \"{name}\" already exists, skipping"))
             }
             ViewStatement::Create { name, columns, if_not_exists, sql } => {
                 let spec = self.view_spec(name, columns, sql, &snapshot).await?;
                 self.create_table(&spec, *if_not_exists).await?;
             }
-            ViewStatement::Drop { names, if_exists } => {
-                for name in names {
-                    match view_named(name, &snapshot) {
-                        Err(error) if error.code == Code::UndefinedTable && *if_exists => {
-                            self.notices.push(format!("{error}, skipping"))
-                        }
-                        found => self.writes().drop_table(found?.id),
-                    }
-                }
+            ViewStatement::CreatePlain { name, columns, or_replace, sql } => {
+                self.create_plain_view(name, columns, *or_replace, sql, &snapshot).await?
             }
-            ViewStatement::Refresh(name) => _ = view_named(name, &snapshot)?,
+            ViewStatement::Refresh(name) => {
+                _ = self.relation_named(&snapshot, name, Some(RelationKind::MaterializedView))?
+            }
         }
         Ok(done(statement.tag()))
     }
 
+    fn is_taken(&mut self, name: &Name, snapshot: &Snapshot) -> Result<bool> {
+        Ok(snapshot
+            .tables
+            .contains_key(&Name::key(&self.schema_for_new(name.schema.as_deref(), snapshot)?, &name.table)))
+    }
+
     async fn view_spec(
         &self,
-        name: &str,
+        name: &Name,
         names: &[String],
         sql: &str,
         snapshot: &Snapshot,
     ) -> Result<TableSpec> {
-        if sql.len() > DEFINITION_BYTES_MAX {
-            return Err(Code::TooComplex.error("a materialized view's query may have 64 KiB"));
-        }
         let coordinator = &self.frontend.coordinator;
         let (view, description) =
             coordinator.define_view(&self.login.name, sql, &self.settings.query, self.edits()).await?;
+        if view.sources.iter().any(|source| source.table.is_temporary()) {
+            return Err(Code::Unsupported.error("materialized views must not use temporary tables or views"));
+        }
         let fact = &view.fact_table().name;
         if snapshot.views_of(fact).len() >= VIEWS_OF_A_TABLE_MAX {
             return Err(Code::TooComplex.error(format!(
                 "table \"{fact}\" has {VIEWS_OF_A_TABLE_MAX} materialized views: drop one first"
             )));
         }
-        let mut columns = columns_for(&description.schema)?;
-        if names.len() > columns.len() {
-            return Err(Code::Syntax.error("too many column names were specified"));
-        }
-        columns.iter_mut().zip(names).for_each(|(column, name)| column.name = name.clone());
         Ok(TableSpec {
-            name: name.to_owned(),
-            columns,
+            name: name.table.clone(),
+            schema: name.schema.clone(),
+            columns: named_columns(&description.schema, names.iter())?,
             replicated: true,
             view: Some(view),
             ..TableSpec::default()
         })
     }
 
-    /// Before `table` is dropped: drops the views that read it, or else fails if there are any.
-    pub(super) fn drop_views_of(&mut self, table: &Table, cascade: bool) -> Result<()> {
-        let snapshot = self.frontend.coordinator.catalog().cached().as_edited(self.edits())?;
-        for (view, _) in snapshot.views().filter(|(_, view)| view.reads(&table.name)) {
-            if !cascade {
-                return Err(Code::DependentObjects.error(format!(
-                    "cannot drop table \"{}\", because materialized view \"{}\" depends on it: use DROP ... CASCADE",
-                    table.name, view.name
-                )));
-            }
-            self.notices.push(format!("drop cascades to materialized view \"{}\"", view.name));
-            self.writes().drop_table(view.id);
+    async fn create_plain_view(
+        &mut self,
+        name: &Name,
+        names: &[String],
+        or_replace: bool,
+        sql: &str,
+        snapshot: &Snapshot,
+    ) -> Result<()> {
+        let coordinator = &self.frontend.coordinator;
+        let (view, description) = coordinator
+            .define_plain_view(&self.login.name, sql, &self.settings.query, &snapshot.tables)
+            .await?;
+        let columns = named_columns(&description.schema, names.iter())?;
+        // As in PostgreSQL, a view of a temporary table is temporary.
+        let is_temporary =
+            view.sources.iter().any(|source| snapshot.tables[&source.binding.key].table.is_temporary());
+        let written = name.schema.as_deref().or(is_temporary.then_some(TEMPORARY));
+        if is_temporary && written != Some(TEMPORARY) {
+            return Err(
+                Code::InvalidDefinition.error("cannot create temporary relation in non-temporary schema")
+            );
         }
-        Ok(())
-    }
-}
-
-fn view_named<'a>(name: &str, snapshot: &'a Snapshot) -> Result<&'a Arc<Table>> {
-    match snapshot.tables.get(name) {
-        Some(state) if state.table.view.is_some() => Ok(&state.table),
-        Some(_) => Err(Code::WrongObjectType.error(format!("\"{name}\" is not a materialized view"))),
-        None => Err(Code::UndefinedTable.error(format!("materialized view \"{name}\" does not exist"))),
+        let placed =
+            Name { schema: Some(self.schema_for_new(written, snapshot)?), table: name.table.clone() };
+        match self.relation_named(snapshot, &placed, Some(RelationKind::View)) {
+            Ok(before) if or_replace => {
+                let is_kept = |(old, new): (&Column, &Column)| {
+                    (&old.name, old.data_type()) == (&new.name, new.data_type())
+                };
+                if columns.len() < before.columns.len() || !before.columns.iter().zip(&columns).all(is_kept) {
+                    return Err(Code::InvalidDefinition
+                        .error("cannot drop, rename or change the columns of a view by replacing it"));
+                }
+                let after = Table { columns, plain_view: Some(Box::new(view)), ..Table::clone(&before) };
+                self.writes().alter_table(before, Arc::new(after));
+                Ok(())
+            }
+            Err(other_kind) if or_replace && other_kind.code == Code::WrongObjectType => Err(other_kind),
+            _ => {
+                let (name, schema) = (placed.table, written.map(str::to_owned));
+                let spec = TableSpec {
+                    name,
+                    schema,
+                    columns,
+                    replicated: true,
+                    plain_view: Some(view),
+                    ..TableSpec::default()
+                };
+                self.create_table(&spec, false).await.map(drop)
+            }
+        }
     }
 }

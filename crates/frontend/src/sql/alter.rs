@@ -1,6 +1,6 @@
 //! ALTER TABLE, TRUNCATE and LOCK.
 
-use berth_types::{Code, Result};
+use berth_types::{Code, Name, RelationKind, Result};
 use berth_writer::Alteration;
 use datafusion::sql::sqlparser::tokenizer::Token;
 
@@ -8,13 +8,20 @@ use super::reader::{Reader, unsupported};
 use super::{Statement, create};
 
 pub fn table(reader: &mut Reader) -> Result<Statement> {
-    if !reader.eat("table") {
+    let Some(kind) = reader.relation_kind() else {
         return Err(unsupported(format!("ALTER {}", reader.name()?.to_uppercase())));
-    }
+    };
+    let kind = Some(kind).filter(|kind| *kind != RelationKind::Table);
     let if_exists = reader.eat("if exists");
     let name = table_name(reader)?;
-    let alterations = if reader.eat("rename") { vec![rename(reader)?] } else { reader.list(alteration)? };
-    Ok(Statement::AlterTable { name, if_exists, alterations })
+    let alterations = if reader.eat("rename") {
+        vec![rename(reader)?]
+    } else if reader.eat("set schema") {
+        vec![Alteration::SetSchema(reader.name()?)]
+    } else {
+        reader.list(alteration)?
+    };
+    Ok(Statement::AlterTable { kind, name, if_exists, alterations })
 }
 
 pub fn truncate(reader: &mut Reader) -> Result<Statement> {
@@ -43,7 +50,7 @@ pub fn lock(reader: &mut Reader) -> Result<Statement> {
 }
 
 /// No table has children for ONLY to leave out.
-fn table_name(reader: &mut Reader) -> Result<String> {
+fn table_name(reader: &mut Reader) -> Result<Name> {
     reader.eat("only");
     reader.table_name()
 }
@@ -92,12 +99,12 @@ fn alteration(reader: &mut Reader) -> Result<Alteration> {
 fn column(reader: &mut Reader) -> Result<Alteration> {
     let name = reader.name()?;
     Ok(if reader.eat_any(&["type", "set data type"]) {
-        let kind = create::column_type(&reader.data_type()?)?;
+        let wider = create::typed_column(name, reader)?;
         if reader.sees("using") {
             return Err(Code::Unsupported
                 .error("USING is not supported, as it would rewrite the table: add a column and UPDATE it"));
         }
-        Alteration::Widen { name, kind }
+        Alteration::Widen(wider)
     } else if reader.eat("set default") {
         Alteration::SetDefault { name, default: Some(create::default(reader)?) }
     } else if reader.eat("drop default") {

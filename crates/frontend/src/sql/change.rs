@@ -3,7 +3,8 @@
 use berth_coordinator::Mode;
 use berth_sql::parse::skim::{self, Lexeme};
 
-use super::{Change, Query, Reads};
+use super::plain_insert::PlainInsert;
+use super::{Change, Query, relations};
 
 /// Each with PostgreSQL's command tag.
 const VERBS: [(&str, &str); 4] =
@@ -25,9 +26,10 @@ pub fn change(sql: &str) -> Option<Change> {
     let is_label = |before: Lexeme| before == Lexeme::Symbol(b'.') || before.is_word("as");
     let returns = pairs.any(|(before, next)| next.is_word("returning") && !before.is_some_and(is_label));
     Some(Change {
-        query: Query { text: sql.to_owned(), reads: Reads::Tables, mode: Mode::Run },
+        query: Query { text: sql.to_owned(), reads: relations::of_users_tables(sql), mode: Mode::Run },
         tag,
         returns,
+        plain: PlainInsert::of(sql).map(Into::into),
     })
 }
 

@@ -28,7 +28,8 @@ pub fn statement(reader: &mut Reader) -> Result<Statement> {
     reader.expect("to")?;
     let columns = columns.iter().map(|name| quote(name)).collect::<Vec<_>>().join(", ");
     let columns = if columns.is_empty() { "*" } else { &columns };
-    let query = query(&format!("SELECT {columns} FROM {}", quote(&table)))?;
+    let schema = table.schema.as_ref().map_or(String::new(), |schema| quote(schema) + ".");
+    let query = query(&format!("SELECT {columns} FROM {schema}{}", quote(&table.table)))?;
     Ok(Statement::CopyTo { query, format: format(options(reader, "stdout")?)? })
 }
 
@@ -55,8 +56,15 @@ fn format(mut options: Options) -> Result<Format> {
         "text" => Dialect::text(),
         "csv" => Dialect::csv(),
         "arrow" if options.is_empty() => return Ok(Format::Arrow),
-        "arrow" => return Err(Code::InvalidSetting.error("FORMAT arrow takes no other options")),
-        other => return Err(unsupported(format!("the COPY format {other} (there are text, csv and arrow)"))),
+        "binary" if options.is_empty() => return Ok(Format::Binary),
+        "arrow" | "binary" => {
+            return Err(Code::InvalidSetting.error(format!("FORMAT {name} takes no other options")));
+        }
+        other => {
+            return Err(unsupported(format!(
+                "the COPY format {other} (there are text, csv, binary and arrow)"
+            )));
+        }
     };
     if let Some(quoting) = &mut dialect.quoting {
         let quote = options.remove("quote").map_or(Ok(quoting.quote), |value| byte("QUOTE", &value))?;

@@ -1,40 +1,53 @@
 //! CREATE TABLE.
 
 use berth_sql::parse::skim::{self, Lexeme};
-use berth_types::{Code, Column, ColumnType, Result};
+use berth_types::{Code, Column, ColumnType, Name, Result, TEMPORARY, Textual};
 use berth_writer::TableSpec;
-use datafusion::sql::sqlparser::ast::{DataType, ExactNumberInfo, TimezoneInfo};
+use datafusion::sql::sqlparser::ast::{ArrayElemTypeDef, DataType, ExactNumberInfo, TimezoneInfo};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::Statement;
-use super::query::query;
+use super::query::{query, split_data_clause};
 use super::reader::{Reader, boolean, unsupported};
 
 /// What DECIMAL means without a precision. PostgreSQL's own keeps any number of digits.
 const PLAIN_DECIMAL: ColumnType = ColumnType::Decimal { precision: 38, scale: 10 };
 
-pub fn table(reader: &mut Reader) -> Result<Statement> {
-    if !reader.eat("table") {
-        return Err(unsupported(format!("CREATE {}", reader.name()?.to_uppercase())));
-    }
+/// From after `CREATE [TEMPORARY] TABLE`.
+pub fn table(reader: &mut Reader, is_temporary: bool) -> Result<Statement> {
     let if_not_exists = reader.eat("if not exists");
-    let mut spec = TableSpec { name: reader.table_name()?, ..TableSpec::default() };
-    reader.optional_list(|reader| element(reader, &mut spec))?;
+    let Name { schema, table: name } = new_name(reader, is_temporary)?;
+    let mut spec = TableSpec { name, schema, ..TableSpec::default() };
+    let has_only_names = reader.sees_list_of_names();
+    match has_only_names {
+        true => {
+            spec.columns = reader.optional_list(|reader| Ok(Column::new(reader.name()?, ColumnType::Text)))?
+        }
+        false => drop(reader.optional_list(|reader| element(reader, &mut spec))?),
+    }
     if reader.eat("with") {
         reader.optional_list(|reader| option(reader, &mut spec))?;
     }
+    if is_temporary {
+        reader.eat("on commit preserve rows");
+    }
     let mut rows_from = None;
-    if spec.columns.is_empty() {
+    if spec.columns.is_empty() || has_only_names {
         reader.expect("as")?;
-        let rows = reader.rest()?;
-        let last_two = skim::lexemes(rows).fold([None; 2], |[_, last], (lexeme, _)| [last, Some(lexeme)]);
-        if matches!(last_two, [Some(with), Some(data)] if data.is_word("data") && (with.is_word("with") || with.is_word("no")))
-        {
-            return Err(unsupported("CREATE TABLE AS ... WITH [NO] DATA"));
-        }
-        rows_from = Some(query(rows)?);
+        rows_from = Some(match split_data_clause(reader.rest()?) {
+            (rows, true) => query(rows)?,
+            (rows, false) => query(&format!("SELECT * FROM ({rows}) AS shape LIMIT 0"))?,
+        });
     }
     Ok(Statement::CreateTable { spec: Box::new(spec), if_not_exists, rows_from })
+}
+
+pub fn new_name(reader: &mut Reader, is_temporary: bool) -> Result<Name> {
+    let mut name = reader.table_name()?;
+    if is_temporary && name.schema.get_or_insert_with(|| TEMPORARY.to_owned()) != TEMPORARY {
+        return Err(Code::InvalidDefinition.error("cannot create temporary relation in non-temporary schema"));
+    }
+    Ok(name)
 }
 
 /// A column, or the primary key.
@@ -58,7 +71,7 @@ fn element(reader: &mut Reader, spec: &mut TableSpec) -> Result<()> {
 /// Also says whether it is declared the primary key.
 pub fn column(reader: &mut Reader) -> Result<(Column, bool)> {
     refuse_constraint(reader)?;
-    let (mut column, mut is_key) = (Column::new(reader.name()?, column_type(&reader.data_type()?)?), false);
+    let (mut column, mut is_key) = (typed_column(reader.name()?, reader)?, false);
     loop {
         if reader.eat("not null") {
             column.nullable = false;
@@ -115,7 +128,22 @@ fn refuse_constraint(reader: &Reader) -> Result<()> {
     }
 }
 
-pub fn column_type(declared: &DataType) -> Result<ColumnType> {
+/// Reads the column's type.
+pub fn typed_column(name: String, reader: &mut Reader) -> Result<Column> {
+    let textual = match reader.data_type()? {
+        DataType::Time(None | Some(6), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Textual::Time,
+        DataType::Interval { fields: None, precision: None | Some(6) } => Textual::Interval,
+        DataType::Bytea => Textual::Bytea,
+        DataType::Uuid => Textual::Uuid,
+        DataType::JSON => Textual::Json,
+        DataType::JSONB => Textual::Jsonb,
+        DataType::Array(ArrayElemTypeDef::SquareBracket(item, _)) => Textual::Array(column_type(&item)?),
+        other => return Ok(Column::new(name, column_type(&other)?)),
+    };
+    Ok(Column { textual: Some(textual), ..Column::new(name, ColumnType::Text) })
+}
+
+fn column_type(declared: &DataType) -> Result<ColumnType> {
     use DataType as T;
     Ok(match declared {
         T::Bool | T::Boolean => ColumnType::Boolean,
@@ -138,7 +166,8 @@ pub fn column_type(declared: &DataType) -> Result<ColumnType> {
         other => {
             return Err(Code::Unsupported.error(format!(
                 "the column type {other} is not supported: use BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, \
-                 DOUBLE PRECISION, DECIMAL(p,s), VARCHAR, TEXT, DATE, TIMESTAMP or TIMESTAMPTZ"
+                 DOUBLE PRECISION, DECIMAL(p,s), TEXT, DATE, TIMESTAMP or TIMESTAMPTZ, an array of one of those, \
+                 or TIME, INTERVAL, BYTEA, UUID, JSON or JSONB"
             )));
         }
     })

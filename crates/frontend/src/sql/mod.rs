@@ -7,20 +7,25 @@ mod copy;
 mod create;
 mod indexes;
 mod parse;
+mod plain_insert;
 mod query;
 mod reader;
 mod relations;
+mod schemas;
 mod views;
 
 use berth_backup::{Location, Selection};
+use std::sync::Arc;
+
 use berth_coordinator::Mode;
 use berth_sql::parse::skim;
-use berth_types::{Code, Error, Result};
+use berth_types::{Code, Error, Name, RelationKind, Result};
 use berth_writer::{Alteration, TableSpec};
 use tokio::sync::Semaphore;
 
 use crate::copy::{Format, Load};
 use parse::parse;
+pub use plain_insert::{Cell, PlainInsert};
 
 /// A statement that is longer takes too long to parse on an I/O thread.
 const SHORT_BYTES_MAX: usize = 16 << 10;
@@ -32,12 +37,14 @@ pub enum Statement {
     Query(Query),
     Change(Change),
     CreateTable {
+        /// With its schema as it is written, and for CREATE TABLE AS with the names of its first columns.
         spec: Box<TableSpec>,
         if_not_exists: bool,
         rows_from: Option<Query>,
     },
     DropTables {
-        names: Vec<String>,
+        kind: RelationKind,
+        names: Vec<Name>,
         if_exists: bool,
         /// The views that read them go too.
         cascade: bool,
@@ -50,19 +57,22 @@ pub enum Statement {
     },
     Purge(String),
     View(ViewStatement),
+    Schema(SchemaStatement),
     AlterTable {
-        name: String,
+        /// What it must be, where the statement says so. ALTER TABLE takes views too.
+        kind: Option<RelationKind>,
+        name: Name,
         if_exists: bool,
         alterations: Vec<Alteration>,
     },
-    Truncate(Vec<String>),
+    Truncate(Vec<Name>),
     Lock {
-        names: Vec<String>,
+        names: Vec<Name>,
         excludes_writes: bool,
     },
     Index(IndexStatement),
     CopyFrom {
-        table: String,
+        table: Name,
         columns: Vec<String>,
         format: Format,
         load: Load,
@@ -85,6 +95,7 @@ pub enum Statement {
     Declare {
         cursor: String,
         query: Query,
+        is_held: bool,
     },
     Fetch {
         cursor: String,
@@ -100,34 +111,57 @@ pub enum Statement {
     Deallocate(Option<String>),
     DiscardAll,
     /// Of all tables, if none is named.
-    Vacuum(Vec<String>),
+    Vacuum(Vec<Name>),
     Backup(Location),
     Restore(Location, Selection),
     FinishUpgrade,
+    /// It has nothing to do here, and gets this tag.
+    Idle(&'static str),
+    /// With the types of the first parameters, as they are written.
+    Prepare {
+        name: String,
+        types: Vec<String>,
+        sql: String,
+    },
+    /// Each argument is an expression's text.
+    Execute {
+        name: String,
+        arguments: Vec<String>,
+    },
+    DiscardTemporary,
     DrainWorker(String),
     CancelQuery(String),
 }
 
 #[derive(Debug, Clone)]
 pub enum IndexStatement {
-    Create { name: Option<String>, if_not_exists: bool, table: String, columns: Vec<String> },
-    Drop { names: Vec<String>, if_exists: bool },
+    Create { name: Option<String>, if_not_exists: bool, table: Name, columns: Vec<String> },
+    Drop { names: Vec<Name>, if_exists: bool },
 }
 
 #[derive(Debug, Clone)]
 pub enum ViewStatement {
     /// `columns` are the names of its first ones.
     Create {
-        name: String,
+        name: Name,
         columns: Vec<String>,
         if_not_exists: bool,
         sql: String,
     },
-    Drop {
-        names: Vec<String>,
-        if_exists: bool,
+    CreatePlain {
+        name: Name,
+        columns: Vec<String>,
+        or_replace: bool,
+        sql: String,
     },
-    Refresh(String),
+    Refresh(Name),
+}
+
+#[derive(Debug, Clone)]
+pub enum SchemaStatement {
+    Create { name: String, if_not_exists: bool },
+    Drop { names: Vec<String>, if_exists: bool, cascade: bool },
+    Comment { name: String, text: Option<String> },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -156,6 +190,8 @@ pub struct Change {
     pub tag: &'static str,
     /// Whether it has a RETURNING clause.
     pub returns: bool,
+    /// If it may be able to do without the planner.
+    pub plain: Option<Arc<PlainInsert>>,
 }
 
 #[derive(Debug, Clone)]
@@ -169,6 +205,8 @@ pub struct Query {
 pub enum Reads {
     /// SQL over users' tables, or over none.
     Tables,
+    /// The same, with functions such as `current_user`.
+    TablesAndSession,
     /// SQL over `system`, `pg_catalog` and `information_schema`, which the frontend answers by itself.
     SystemTables,
     /// A fragmented plan, in JSON.

@@ -1,6 +1,7 @@
 //! One statement's text to a [`Statement`].
 
 use berth_coordinator::Mode;
+use berth_sql::functions::text::quoting::identifier;
 use berth_sql::parse::skim;
 use berth_types::{Code, Result};
 use datafusion::sql::sqlparser::tokenizer::Token;
@@ -8,12 +9,12 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use super::change::change;
 use super::query::{query, starts_query};
 use super::reader::{Reader, boolean, unsupported};
-use super::{Control, Modes, Query, Reads, Statement, alter, backups, copy, create, indexes, views};
+use super::{Control, Modes, Query, Reads, Statement, alter, backups, copy, create, indexes, schemas, views};
 use crate::settings::is_repeatable;
 
 /// Statements that PostgreSQL has and Berth lacks, by their first word.
-const ABSENT: &str = "analyze call checkpoint cluster comment do execute grant import listen load notify \
-    prepare reassign refresh reindex revoke security unlisten";
+const ABSENT: &str =
+    "call checkpoint cluster do grant import listen load notify reassign refresh reindex revoke security";
 
 /// Parsing takes a few hundred bytes for each word or symbol.
 const LEXEMES_MAX: usize = 2_000_000;
@@ -45,14 +46,16 @@ fn statement(reader: &mut Reader) -> Result<Statement> {
     let verb = reader.name().map_err(|_| reader.expected("a statement"))?;
     Ok(match verb.as_str() {
         "create" if reader.eat("materialized view") => views::create(reader)?,
-        "drop" if reader.eat("materialized view") => views::drop(reader)?,
+        "create" if reader.eat("schema") => schemas::create(reader)?,
+        "drop" if reader.eat("schema") => schemas::drop(reader)?,
+        "comment" => schemas::comment(reader)?,
         "refresh" if reader.eat("materialized view") => views::refresh(reader)?,
         "create" if reader.eat("index") => indexes::create(reader)?,
         "create" if reader.eat("unique index") => {
             return Err(unsupported("a unique index, unlike a PRIMARY KEY,"));
         }
         "drop" if reader.eat("index") => indexes::drop(reader)?,
-        "create" => create::table(reader)?,
+        "create" => create_relation(reader)?,
         "drop" => drop_tables(reader)?,
         "alter" => alter::table(reader)?,
         "truncate" => alter::truncate(reader)?,
@@ -75,13 +78,23 @@ fn statement(reader: &mut Reader) -> Result<Statement> {
         "discard" if reader.eat("all") => Statement::DiscardAll,
         "vacuum" => vacuum(reader)?,
         "undrop" if reader.eat("table") => {
-            let name = reader.table_name()?;
-            Statement::Undrop { name, new_name: reader.eat("as").then(|| reader.table_name()).transpose()? }
+            let name = reader.table_key()?;
+            Statement::Undrop { name, new_name: reader.eat("as").then(|| reader.name()).transpose()? }
         }
-        "purge" if reader.eat("table") => Statement::Purge(reader.table_name()?),
+        "purge" if reader.eat("table") => Statement::Purge(reader.table_key()?),
         "backup" => backups::backup(reader)?,
         "restore" => backups::restore(reader)?,
         "finish" if reader.eat("upgrade") => Statement::FinishUpgrade,
+        "discard" if reader.eat_any(&["temporary", "temp"]) => Statement::DiscardTemporary,
+        "discard" if reader.eat("plans") => Statement::Idle("DISCARD PLANS"),
+        // Nobody can listen, and every commit keeps the statistics up.
+        "unlisten" => reader.rest().map(|_| Statement::Idle("UNLISTEN"))?,
+        "analyze" | "analyse" => reader.rest().map(|_| Statement::Idle("ANALYZE"))?,
+        "prepare" if !reader.sees("transaction") => prepare(reader)?,
+        "prepare" => return Err(unsupported("PREPARE TRANSACTION")),
+        "execute" => {
+            Statement::Execute { name: reader.name()?, arguments: reader.optional_list(text_of_item)? }
+        }
         "drain" if reader.eat("worker") => Statement::DrainWorker(reader.value()?),
         "cancel" if reader.eat("query") => Statement::CancelQuery(reader.value()?),
         _ if ABSENT.split(' ').any(|absent| absent == verb) => return Err(unsupported(verb.to_uppercase())),
@@ -144,14 +157,32 @@ fn modes(reader: &mut Reader) -> Result<Modes> {
     Ok(modes)
 }
 
-fn drop_tables(reader: &mut Reader) -> Result<Statement> {
-    if !reader.eat("table") {
-        return Err(unsupported(format!("DROP {}", reader.name()?.to_uppercase())));
+fn create_relation(reader: &mut Reader) -> Result<Statement> {
+    let or_replace = reader.eat("or replace");
+    reader.eat_any(&["global", "local"]);
+    let is_temporary = reader.eat_any(&["temporary", "temp"]);
+    if reader.eat("view") {
+        views::create_plain(reader, or_replace, is_temporary)
+    } else if !or_replace && reader.eat_any(&["table", "unlogged table"]) {
+        create::table(reader, is_temporary)
+    } else {
+        Err(unsupported(format!("CREATE {}", reader.name()?.to_uppercase())))
     }
+}
+
+fn drop_tables(reader: &mut Reader) -> Result<Statement> {
+    let Some(kind) = reader.relation_kind() else {
+        return Err(unsupported(format!("DROP {}", reader.name()?.to_uppercase())));
+    };
     let if_exists = reader.eat("if exists");
     let names = reader.list(Reader::table_name)?;
-    let cascade = !reader.eat("restrict") && reader.eat("cascade");
-    Ok(Statement::DropTables { names, if_exists, cascade, purge: reader.eat("purge") })
+    Ok(Statement::DropTables {
+        kind,
+        names,
+        if_exists,
+        cascade: reader.cascades(),
+        purge: reader.eat("purge"),
+    })
 }
 
 fn explain(reader: &mut Reader) -> Result<Query> {
@@ -215,6 +246,8 @@ fn set(reader: &mut Reader) -> Result<Statement> {
         let length = reader.value()?;
         reader.eat("hour to minute");
         Some(format!("interval '{length}'"))
+    } else if name == "search_path" {
+        Some(reader.list(|reader| Ok(identifier(&reader.value()?)))?.join(", "))
     } else {
         Some(reader.list(Reader::value)?.join(", "))
     };
@@ -239,13 +272,27 @@ fn declare(reader: &mut Reader) -> Result<Statement> {
     let cursor = reader.name()?;
     reader.eat_any(&["insensitive", "asensitive"]);
     reader.eat("no scroll");
-    if reader.sees("binary") || reader.sees("scroll") || reader.sees("cursor with hold") {
-        return Err(unsupported("a cursor that is BINARY, SCROLL or WITH HOLD"));
+    if reader.sees("binary") || reader.sees("scroll") {
+        return Err(unsupported("a cursor that is BINARY or SCROLL"));
     }
     reader.expect("cursor")?;
-    reader.eat("without hold");
+    let is_held = !reader.eat("without hold") && reader.eat("with hold");
     reader.expect("for")?;
-    Ok(Statement::Declare { cursor, query: query(reader.rest()?)? })
+    Ok(Statement::Declare { cursor, is_held, query: query(reader.rest()?)? })
+}
+
+fn prepare(reader: &mut Reader) -> Result<Statement> {
+    let (name, types) = (reader.name()?, reader.optional_list(text_of_item)?);
+    reader.expect("as")?;
+    let sql = reader.rest()?;
+    if change(sql).is_none() {
+        query(sql)?;
+    }
+    Ok(Statement::Prepare { name, types, sql: sql.to_owned() })
+}
+
+fn text_of_item(reader: &mut Reader) -> Result<String> {
+    reader.expression(&[]).map(str::to_owned)
 }
 
 fn cursor_and_count(reader: &mut Reader) -> Result<(String, u64)> {
@@ -290,9 +337,9 @@ mod tests {
     fn what_is_absent_is_told_apart_from_what_is_misspelt() {
         for (sql, code) in [
             ("ALTER TABLE t OWNER TO admin", Code::Unsupported),
-            ("CREATE VIEW v AS SELECT 1", Code::Unsupported),
-            ("CREATE TABLE t (a INT PRIMARY KEY)", Code::Unsupported),
-            ("CREATE TABLE t (a JSONB)", Code::Unsupported),
+            ("CREATE SEQUENCE s", Code::Unsupported),
+            ("CREATE TABLE t (a INT UNIQUE)", Code::Unsupported),
+            ("CREATE TABLE t (a INT[][])", Code::Unsupported),
             ("BEGIN ISOLATION LEVEL SERIALIZABLE", Code::Unsupported),
             ("COPY t FROM '/etc/passwd'", Code::Unsupported),
             ("FETCH -1 FROM c", Code::Unsupported),

@@ -6,7 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use berth_sql::ast::folded;
 use berth_sql::parse::skim::{self, Lexeme};
-use berth_types::{Code, Error, Result};
+use berth_types::{Code, Error, Name, PUBLIC, RelationKind, Result};
 use datafusion::sql::sqlparser::ast::DataType;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
@@ -95,6 +95,12 @@ impl<'a> Reader<'a> {
         &self.parser.peek_token_ref().token
     }
 
+    /// Whether `(a)` or `(a, ` comes next.
+    pub fn sees_list_of_names(&self) -> bool {
+        *self.peek() == Token::LParen
+            && matches!(self.parser.peek_nth_token_ref(2).token, Token::Comma | Token::RParen)
+    }
+
     pub fn eat_token(&mut self, token: Token) -> bool {
         self.parser.consume_token(&token)
     }
@@ -133,15 +139,23 @@ impl<'a> Reader<'a> {
         Ok(parts)
     }
 
-    pub fn table_name(&mut self) -> Result<String> {
-        let parts = self.dotted_name()?;
-        match parts.iter().map(String::as_str).collect::<Vec<_>>()[..] {
-            [name] | ["public", name] | ["berth", "public", name] => Ok(name.to_owned()),
-            _ => {
-                Err(Code::Unsupported
-                    .error(format!("{}: all tables are in the schema public", parts.join("."))))
-            }
-        }
+    pub fn table_name(&mut self) -> Result<Name> {
+        Name::of_parts(self.dotted_name()?)
+    }
+
+    /// For a table that is on no search path: without a schema, it is in `public`.
+    pub fn table_key(&mut self) -> Result<String> {
+        self.table_name().map(|name| Name::key(name.schema.as_deref().unwrap_or(PUBLIC), &name.table))
+    }
+
+    pub fn relation_kind(&mut self) -> Option<RelationKind> {
+        let kinds = [RelationKind::Table, RelationKind::View, RelationKind::MaterializedView];
+        kinds.into_iter().find(|kind| self.eat(&kind.to_string()))
+    }
+
+    /// The end of a DROP.
+    pub fn cascades(&mut self) -> bool {
+        !self.eat("restrict") && self.eat("cascade")
     }
 
     /// A string, a number or a word, as text.
@@ -173,13 +187,12 @@ impl<'a> Reader<'a> {
             other => matches!(other, Token::Comma | Token::RParen | Token::EOF),
         };
         let own: Vec<&Token> = (0..12).map(ahead).take_while(|token| !ends(token)).collect();
-        let nests = own.iter().any(|token| matches!(token, Token::LBracket | Token::Lt));
-        // After the `(p)` or `(p, s)` that it may end with.
-        let rest = [Token::Comma, Token::RParen]
-            .contains(ahead(own.len()))
-            .then(|| (1..4).map(|more| ahead(own.len() + more)));
-        let is_array = rest.is_some_and(|mut rest| rest.any(|token| *token == Token::LBracket));
-        if own.len() == 12 || nests || is_array || self.sees("table") || self.sees("nested") {
+        let nests = own.iter().any(|token| **token == Token::Lt);
+        // Brackets may also follow the `(p)` or `(p, s)` that it ends with.
+
+        let has_dimensions = (0..own.len() + 8)
+            .any(|distance| *ahead(distance) == Token::RBracket && *ahead(distance + 1) == Token::LBracket);
+        if own.len() == 12 || nests || has_dimensions || self.sees("table") || self.sees("nested") {
             return Err(unsupported("a column with a nested type"));
         }
         self.parser.parse_data_type().map_err(syntax)

@@ -1,5 +1,6 @@
 //! Which tables a query reads. It is parsed only where a skim of its words leaves that in doubt.
 
+use berth_sql::SESSION_FUNCTIONS;
 use berth_sql::parse::skim::{self, Lexeme};
 use berth_types::{Code, Result};
 use datafusion::common::TableReference;
@@ -30,12 +31,18 @@ pub fn reads(sql: &str) -> Result<Reads> {
     let (system, users): (Vec<_>, Vec<_>) = tables.partition(introspection::has_table);
     match (system.first(), users.first()) {
         (_, None) => Ok(Reads::SystemTables),
-        (None, Some(_)) => Ok(Reads::Tables),
+        (None, Some(_)) => Ok(of_users_tables(sql)),
         // The other names may be those of WITH queries.
         (Some(_), Some(_)) if is_long => Ok(Reads::SystemTables),
         (Some(system), Some(users)) => Err(Code::Unsupported
             .error(format!("reading {system} and a table such as {users} in one query is not supported"))),
     }
+}
+
+/// For a statement that names no system table.
+pub fn of_users_tables(sql: &str) -> Reads {
+    let is_of_session = |(lexeme, _): (Lexeme, _)| SESSION_FUNCTIONS.iter().any(|name| lexeme.is_word(name));
+    if skim::lexemes(sql).any(is_of_session) { Reads::TablesAndSession } else { Reads::Tables }
 }
 
 /// The name after each FROM and JOIN. A wrong guess from these makes the query fail, as each kind of query knows
@@ -68,7 +75,7 @@ mod tests {
 
     #[test]
     fn a_column_named_like_a_catalog_does_not_divert_a_query() {
-        assert_eq!(reads("SELECT version, system.pg_class FROM builds system"), Ok(Reads::Tables));
+        assert_eq!(reads("SELECT version, system.pg_class FROM builds system"), Ok(Reads::TablesAndSession));
         assert_eq!(
             reads("WITH w AS (SELECT * FROM system.workers) SELECT * FROM w"),
             Ok(Reads::SystemTables)
@@ -79,7 +86,10 @@ mod tests {
     #[test]
     fn a_long_query_is_told_without_parsing() {
         let list = ", 1".repeat(PARSED_LEXEMES_MAX);
-        assert_eq!(reads(&format!("SELECT version FROM builds WHERE id IN (1{list}")), Ok(Reads::Tables));
+        assert_eq!(
+            reads(&format!("SELECT version FROM builds WHERE id IN (1{list}")),
+            Ok(Reads::TablesAndSession)
+        );
         assert_eq!(
             reads(&format!("SELECT 1 FROM system.workers WHERE id IN (1{list}")),
             Ok(Reads::SystemTables)

@@ -1,9 +1,9 @@
-//! CREATE, DROP and REFRESH MATERIALIZED VIEW, from after those words.
+//! CREATE [MATERIALIZED] VIEW and REFRESH MATERIALIZED VIEW, from after those words.
 
-use berth_sql::parse::skim;
 use berth_types::{Code, Result};
 
-use super::query::query;
+use super::create::new_name;
+use super::query::{query, split_data_clause};
 use super::reader::{Reader, unsupported};
 use super::{Reads, Statement, ViewStatement};
 
@@ -14,19 +14,26 @@ pub fn create(reader: &mut Reader) -> Result<Statement> {
         return Err(unsupported("a materialized view with options"));
     }
     reader.expect("as")?;
-    let query = query(without_data_clause(reader.rest()?)?)?;
-    if query.reads != Reads::Tables {
+    let (sql, true) = split_data_clause(reader.rest()?) else { return Err(never_empty()) };
+    let query = query(sql)?;
+    if query.reads == Reads::SystemTables {
         return Err(unsupported("a materialized view of system tables"));
     }
     Ok(Statement::View(ViewStatement::Create { name, columns, if_not_exists, sql: query.text }))
 }
 
-pub fn drop(reader: &mut Reader) -> Result<Statement> {
-    let if_exists = reader.eat("if exists");
-    let names = reader.list(Reader::table_name)?;
-    // Nothing can depend on a view, so the two mean the same.
-    reader.eat_any(&["cascade", "restrict"]);
-    Ok(Statement::View(ViewStatement::Drop { names, if_exists }))
+/// From after `CREATE [OR REPLACE] [TEMPORARY] VIEW`.
+pub fn create_plain(reader: &mut Reader, or_replace: bool, is_temporary: bool) -> Result<Statement> {
+    let (name, columns) = (new_name(reader, is_temporary)?, reader.optional_list(Reader::name)?);
+    if reader.sees("with") {
+        return Err(unsupported("a view with options"));
+    }
+    reader.expect("as")?;
+    let query = query(reader.rest()?)?;
+    if query.reads == Reads::SystemTables {
+        return Err(unsupported("a view of system tables or of functions of the session"));
+    }
+    Ok(Statement::View(ViewStatement::CreatePlain { name, columns, or_replace, sql: query.text }))
 }
 
 pub fn refresh(reader: &mut Reader) -> Result<Statement> {
@@ -37,16 +44,6 @@ pub fn refresh(reader: &mut Reader) -> Result<Statement> {
     }
     reader.eat("with data");
     Ok(Statement::View(ViewStatement::Refresh(name)))
-}
-
-fn without_data_clause(sql: &str) -> Result<&str> {
-    let last = skim::lexemes(sql).fold([None, None, None], |[_, b, c], next| [b, c, Some(next)]);
-    let is = |at: usize, word| last[at].as_ref().is_some_and(|(lexeme, _)| lexeme.is_word(word));
-    match &last[1] {
-        Some((_, with)) if is(1, "with") && is(2, "data") => Ok(sql[..with.start].trim_end()),
-        _ if is(0, "with") && is(1, "no") && is(2, "data") => Err(never_empty()),
-        _ => Ok(sql.trim_end()),
-    }
 }
 
 fn never_empty() -> berth_types::Error {

@@ -38,6 +38,7 @@ pub async fn plan(json: &str, tables: &Tables, options: &Options) -> Result<Plan
     tables.dedup_by_key(|table| table.id);
     let reusable = built.iter().all(|built| built.reusable);
     Ok(Plan {
+        passed_over: Vec::new(),
         graph: without_unread(Graph { fragments, assembly: Default::default() }),
         tables,
         change: None,

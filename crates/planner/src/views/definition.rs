@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt::Write;
 use std::sync::{Arc, Mutex};
 
-use berth_sql::bind::{self, Bound, Provider};
-use berth_sql::literals::Zone;
+use crate::Options;
+use berth_sql::bind::{self, Bound};
+
 use berth_sql::{Tables, planning_error};
 use berth_types::{
-    Code, Column, Error, Input, Layout, Program, Result, RollupId, Table, TableState, View, ViewSource,
+    Code, Column, Error, Input, Layout, Program, RelationKind, Result, RollupId, Table, TableState, View,
+    ViewSource,
 };
 use datafusion::logical_expr::lit;
 use datafusion::sql::sqlparser::ast;
@@ -43,24 +45,30 @@ pub struct Recipe {
 }
 
 /// Checks that `sql` can be a materialized view.
-pub fn define(sql: &str, tables: &Tables, zone: &Zone) -> Result<View> {
+pub fn define(sql: &str, tables: &Tables, options: &Options) -> Result<View> {
     let bound = berth_sql::parse::with_statement(sql, |statement| {
         if let datafusion::sql::parser::Statement::Statement(inner) = &statement
             && !matches!(**inner, ast::Statement::Query(_))
         {
             return Err(refused("it is not a query"));
         }
-        bind::bind(statement, &[], Provider::new(tables).in_zone(zone)).map_err(planning_error)
+        bind::bind(statement, &[], options.provider(tables)).map_err(planning_error)
     })?;
-    if let Some(view) = bound.tables.iter().find(|table| table.view.is_some()) {
+    if let Some(view) = bound.tables.iter().find(|table| table.kind() != RelationKind::Table) {
         return Err(refused(format!(
-            "it reads the materialized view \"{}\": name its tables instead",
+            "it reads the {} \"{}\": name its tables instead",
+            view.kind(),
             view.name
         )));
     }
     let source = |table: &Arc<Table>| ViewSource { table: Table::clone(table), columns: Vec::new() };
     let sources = bound.tables.iter().map(source).collect();
-    let mut view = View { sql: sql.to_owned(), time_zone: zone.name().to_owned(), sources };
+    let mut view = View {
+        sql: sql.to_owned(),
+        time_zone: options.time_zone.name().to_owned(),
+        sources,
+        bindings: bound.bindings,
+    };
     let (fact, mut read) = with_tree(&view, |bound, tree, columns| {
         if !bound.reusable || nodes(tree).iter().any(|node| is_volatile(node)) {
             return Err(refused("its rows would change by themselves, as they do with now() or random()"));

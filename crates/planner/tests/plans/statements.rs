@@ -26,7 +26,7 @@ async fn a_parameter_prunes_like_a_literal() {
 async fn a_description_has_the_names_and_types_of_the_answer() {
     let sql = "SELECT status, status, count(*), sum(containers) + 1, (SELECT max(amount) FROM claims WHERE reason = $2)
                FROM shipments WHERE booked_on > $1 GROUP BY status";
-    let description = berth_planner::describe(sql, &tables()).await.unwrap();
+    let description = berth_planner::describe(sql, &tables(), &Default::default()).await.unwrap();
     assert_eq!(description.parameters, [Some(DataType::Date32), Some(DataType::Utf8View)]);
     let names: Vec<_> = description.schema.fields().iter().map(|field| field.name().as_str()).collect();
     assert_eq!(names, ["status", "status", "count", "?column?", "max"]);

@@ -7,10 +7,14 @@
 mod parameters;
 mod provider;
 
+use std::collections::HashSet;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
-use berth_types::{Table, TableState, View, ViewSource};
+use berth_types::{
+    Binding, Code, Column, PlainSource, PlainView, SeenColumn, Table, TableState, View, ViewSource,
+};
 use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::error::DataFusionError;
 use datafusion::logical_expr::{Expr, LogicalPlan, Volatility};
@@ -18,7 +22,9 @@ use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingF
 use datafusion::optimizer::{AnalyzerRule, OptimizerContext};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::planner::{ParserOptions, PlannerContext, SqlToRel};
+use datafusion::sql::sqlparser::ast::{self, visit_expressions};
 
+use crate::Description;
 use crate::change::Change;
 use crate::literals::Zone;
 use crate::repair::{frame_bounds, labels, repair};
@@ -27,7 +33,6 @@ use crate::rewrite::subquery::Hider;
 use crate::rewrite::{fence, prepare, set_operations, shared, sort_inputs};
 use crate::search::{any_expression, any_operator};
 use crate::session::{SESSION, analyse};
-use crate::{Description, Tables};
 
 pub use parameters::parameter_types;
 pub use provider::Provider;
@@ -42,6 +47,9 @@ pub struct Bound {
     /// What the rows of `plan` mean, unless the statement is a query.
     pub change: Option<Change>,
     pub reusable: bool,
+    pub bindings: Vec<Binding>,
+    /// The plan is wrong once a table has one of these keys.
+    pub passed_over: Vec<String>,
 }
 
 pub fn bind(statement: Statement, parameters: &[ScalarValue], provider: Provider) -> Result<Bound> {
@@ -63,7 +71,10 @@ pub fn with_view<T>(
     };
     let (tables, zone) = (view.sources.iter().map(as_it_was).collect(), Zone::of_session(&view.time_zone)?);
     crate::parse::with_statement(&view.sql, |statement| {
-        work(bind(statement, &[], Provider::new(&tables).in_zone(&zone)).map_err(crate::planning_error)?)
+        work(
+            bind(statement, &[], Provider::new(&tables).in_zone(&zone).with_bindings(view.bindings()))
+                .map_err(crate::planning_error)?,
+        )
     })
 }
 
@@ -79,11 +90,43 @@ pub fn optimise(plan: LogicalPlan, change: Option<Change>, provider: Provider) -
     let optimise = |plan| finish(hider.hide(prepare(plan)?)?.data);
     let (plan, shared) = shared::extract(plan, &provider.with_names.take(), &optimise)?;
     let plan = optimise(plan)?;
-    Ok(Bound { plan, shared, tables: provider.into_tables(), change, reusable })
+    let (passed_over, bindings) = (provider.passed_over(), provider.bindings.take());
+    Ok(Bound { plan, shared, bindings, passed_over, tables: provider.into_tables(), change, reusable })
 }
 
-pub fn describe(statement: Statement, tables: &Tables) -> Result<Description> {
-    let (plan, change) = resolve(statement, &[], &Provider::new(tables))?;
+/// What the catalog is to keep of `sql` as a plain view.
+pub fn plain_view(sql: &str, statement: Statement, provider: Provider) -> berth_types::Result<PlainView> {
+    let Statement::Statement(mut statement) = statement else { return Err(not_a_query()) };
+    if resolve_names(&mut statement, &provider, &provider.session)?.is_some() {
+        return Err(not_a_query());
+    }
+    // By name alone, so a column may be held for its namesake in another of the view's tables.
+    let mut read = HashSet::new();
+    let _ = visit_expressions(&statement, |part| {
+        if let ast::Expr::CompoundIdentifier(words) = part {
+            read.extend(words.last().map(|word| word.value.clone()));
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    let (bindings, tables) = (provider.bindings.take(), provider.into_tables());
+    let source = |binding: Binding| {
+        let table = tables.iter().find(|table| table.name == binding.key).expect("it was looked up");
+        let seen = |(position, column): (usize, &Column)| SeenColumn {
+            position,
+            name: column.name.clone(),
+            read_as: read.contains(&column.name).then_some(column.kind),
+        };
+        PlainSource { columns: table.visible_columns().map(seen).collect(), binding }
+    };
+    Ok(PlainView { sql: sql.to_owned(), sources: bindings.into_iter().map(source).collect() })
+}
+
+fn not_a_query() -> berth_types::Error {
+    Code::Unsupported.error("a view must be a query")
+}
+
+pub fn describe(statement: Statement, provider: Provider) -> Result<Description> {
+    let (plan, change) = resolve(statement, &[], &provider)?;
     let parameters = parameter_types(&plan)?;
     let null = |kind: &Option<DataType>| ScalarValue::try_from(kind.as_ref().unwrap_or(&DataType::Null));
     let plan = prepare(complete(plan, &parameters.iter().map(null).collect::<Result<Vec<_>>>()?)?)?;
@@ -104,7 +147,7 @@ fn resolve(
         return not_impl_err!("{}", statement.to_string().split_whitespace().next().unwrap_or_default());
     };
     let ours = |cause: berth_types::Error| DataFusionError::External(cause.into());
-    let change = resolve_names(&mut statement, provider).map_err(ours)?;
+    let change = resolve_names(&mut statement, provider, &provider.session).map_err(ours)?;
     *provider.with_names.borrow_mut() = repair(&mut statement)?;
     crate::desugar::check_available(&statement, &SESSION).map_err(ours)?;
     let binder =

@@ -3,8 +3,9 @@
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
+use crate::SessionValues;
 use arrow::datatypes::{DataType, SchemaRef};
-use berth_types::Table;
+use berth_types::{Binding, Name, SearchPath, Table, TableState};
 use datafusion::catalog::TableFunctionArgs;
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::tree_node::TreeNode;
@@ -24,7 +25,7 @@ use crate::reference::missing_table;
 use crate::repair::labels::LABELLED;
 use crate::repair::series;
 use crate::session::SESSION;
-use crate::source::Source;
+use crate::source::{BY_KEY, Source};
 
 /// Finds the `ID` of `fragment.ID`.
 type Fragments<'a> = &'a dyn Fn(&str) -> Result<Arc<dyn TableSource>>;
@@ -32,6 +33,12 @@ type Fragments<'a> = &'a dyn Fn(&str) -> Result<Arc<dyn TableSource>>;
 pub struct Provider<'a> {
     tables: &'a Tables,
     fragments: Option<Fragments<'a>>,
+    search_path: SearchPath,
+    /// For a materialized view, in place of the search path.
+    fixed: Option<Vec<Binding>>,
+    pub(super) session: SessionValues,
+    /// What the statement's own names have meant.
+    pub(super) bindings: RefCell<Vec<Binding>>,
     used: RefCell<Vec<Arc<Table>>>,
     folded_time: Cell<bool>,
     /// For the analyser, with the session's time zone.
@@ -45,6 +52,10 @@ impl<'a> Provider<'a> {
         Provider {
             tables,
             fragments: None,
+            search_path: SearchPath::default(),
+            fixed: None,
+            session: SessionValues::default(),
+            bindings: RefCell::default(),
             used: RefCell::default(),
             folded_time: Cell::new(false),
             analysis: SESSION.config_options().clone(),
@@ -57,6 +68,40 @@ impl<'a> Provider<'a> {
             crate::rules::set_time_zone(Arc::make_mut(&mut self.analysis), zone);
         }
         self
+    }
+
+    pub fn in_session(self, search_path: &SearchPath, session: &SessionValues) -> Provider<'a> {
+        Provider { search_path: search_path.clone(), session: session.clone(), ..self }
+    }
+
+    pub(super) fn with_bindings(self, bindings: Vec<Binding>) -> Provider<'a> {
+        Provider { fixed: Some(bindings), ..self }
+    }
+
+    fn find(&self, name: &TableReference) -> Option<&'a Arc<TableState>> {
+        if name.schema() == Some(BY_KEY) {
+            return self.tables.get(name.table());
+        }
+        let written = Name { schema: name.schema().map(str::to_owned), table: name.table().to_owned() };
+        let state = match &self.fixed {
+            Some(fixed) => self.tables.get(&fixed.iter().find(|binding| binding.written == written)?.key),
+            None => self.search_path.find(&written, self.tables),
+        }?;
+        let mut bindings = self.bindings.borrow_mut();
+        if bindings.iter().all(|binding| binding.written != written) {
+            bindings.push(Binding { written, key: state.table.name.clone() });
+        }
+        Some(state)
+    }
+
+    /// The keys under which a new table would hide one that the statement has found further along the search path.
+    pub(super) fn passed_over(&self) -> Vec<String> {
+        let mut keys = Vec::new();
+        for Binding { written, key } in self.bindings.borrow().iter() {
+            let tried = self.search_path.schemas_for(written).map(|schema| Name::key(schema, &written.table));
+            keys.extend(tried.take_while(|tried| tried != key));
+        }
+        keys
     }
 
     pub fn with_fragments(self, fragments: Fragments<'a>) -> Provider<'a> {
@@ -98,9 +143,7 @@ impl ContextProvider for Provider<'_> {
         if let (Some(fragments), Some("fragment")) = (self.fragments, name.schema()) {
             return fragments(name.table());
         }
-        let is_public =
-            matches!(name.schema(), None | Some("public")) && matches!(name.catalog(), None | Some("berth"));
-        let Some(state) = self.tables.get(name.table()).filter(|_| is_public) else {
+        let Some(state) = self.find(&name) else {
             return Err(DataFusionError::External(missing_table(&name).into()));
         };
         self.used.borrow_mut().push(state.table.clone());

@@ -26,6 +26,10 @@ pub(super) enum CostBound {
     Expands,
     /// It sorts or hashes the items of arrays.
     Sorts,
+    /// As [`CostBound::Expands`], once for each level of JSON, if it is given or gives JSON or an array. Otherwise linear.
+    ReadsJson,
+    /// It may compare every part of a JSON value with every part of the second argument.
+    ComparesJson,
     /// It may use one argument once for each of the others.
     EachArgument,
     /// It may compare every byte of the first argument with every byte of the second.
@@ -79,6 +83,16 @@ impl CostBound {
         let (bytes, steps) = match self {
             CostBound::Fixed | CostBound::Linear => (0.0, 0.0),
             CostBound::Expands => (given * 48.0, given * 64.0),
+            CostBound::ReadsJson
+                if call
+                    .values
+                    .iter()
+                    .all(|value| !value.data_type().is_binary() && !value.data_type().is_list()) =>
+            {
+                (0.0, 0.0)
+            }
+            CostBound::ReadsJson => (given * 48.0, given * 200.0),
+            CostBound::ComparesJson => (given * 48.0, given * 200.0 + call.total(0) * call.widest(1) * 16.0),
             CostBound::Sorts => (given * 8.0, given * 64.0),
             CostBound::EachArgument => (call.total(0) * width * 2.0, given * width),
             CostBound::Searches => (call.total(1) * 16.0, call.total(0) * call.widest(1)),

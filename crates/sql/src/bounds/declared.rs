@@ -21,8 +21,7 @@ const SCALARS: &[(CostBound, &str)] = &[
         CostBound::Linear,
         "coalesce nullif nvl nvl2 only_row arrow_typeof version uuid struct named_struct get_field
          || concat ascii chr bit_length octet_length character_length left right substr overlay reverse ends_with
-         lower upper initcap to_hex encode decode digest md5 sha224 sha256 sha384 sha512 like_escape read_as
-         try_read_as wide_number add_in_zone
+         lower upper initcap to_hex encode decode digest md5 sha224 sha256 sha384 sha512 like_escape wide_number add_in_zone
          make_date make_time date_bin date_part date_trunc from_unixtime timezone to_local_time width_bucket
          make_array array_append array_prepend array_concat array_element subscript array_slice array_pop_back
          array_pop_front array_any_value array_compact array_reverse flatten cardinality array_length array_ndims
@@ -31,7 +30,8 @@ const SCALARS: &[(CostBound, &str)] = &[
          array_elements array_merge_zeros shift_left shift_right exclusive_or bytea_length text_to_bytea",
     ),
     (CostBound::Expands, "as_text items_as_text to_char parse_timestamp similar_to_escape string_to_array quote_ident
-         quote_literal quote_nullable"),
+         quote_literal quote_nullable
+         format_identifier as_json as_json_key json_typeof json_array_length json_items json_item_texts json_keys jsonb_scalar"),
     (
         CostBound::Sorts,
         "array_sort array_distinct array_union array_intersect array_except array_mode array_percentile_cont
@@ -43,7 +43,9 @@ const SCALARS: &[(CostBound, &str)] = &[
          to_timestamp_micros to_timestamp_nanos to_unixtime",
     ),
     (CostBound::Searches, "strpos contains starts_with split_part substr_index find_in_set btrim ltrim rtrim"),
-    (CostBound::Aligns, "levenshtein translate"),
+    (CostBound::ReadsJson, "stored_as read_as try_read_as json_get json_get_text jsonb_concat jsonb_compared"),
+(CostBound::ComparesJson, "jsonb_contains jsonb_exists_any jsonb_exists_all jsonb_delete"),
+(CostBound::Aligns, "levenshtein translate"),
     (CostBound::ComparesItems, "array_has_all array_has_any"),
     (CostBound::RepeatsText, "repeat"),
     (CostBound::RepeatsItem, "array_repeat"),

@@ -6,9 +6,9 @@
 
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, CaseWhen, DataType, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr,
-    FunctionArgumentClause, FunctionArguments, Ident, ObjectNamePart, OrderByExpr, OrderByOptions,
-    TimezoneInfo, Value,
+    BinaryOperator, CaseWhen, DataType, DuplicateTreatment, ExactNumberInfo, Expr, Function, FunctionArg,
+    FunctionArgExpr, FunctionArgumentClause, FunctionArguments, Ident, ObjectNamePart, OrderByExpr,
+    OrderByOptions, TimezoneInfo, Value,
 };
 
 use super::{literals, refusals};
@@ -37,6 +37,12 @@ const REWRITTEN: &[&str] = &[
     "age",
     "array_agg",
     "array_length",
+    "array_lower",
+    "array_upper",
+    "gen_random_uuid",
+    "num_nonnulls",
+    "num_nulls",
+    "string_to_table",
     "current_date",
     "current_time",
     "current_timestamp",
@@ -69,6 +75,9 @@ pub(super) fn desugared_call(mut function: Function) -> Expr {
     }
     if let FunctionArguments::List(list) = &mut function.args {
         literals::unquote_numbers(&name, &mut list.args);
+    }
+    if let Some(rewritten) = super::json::desugared(&name, &function) {
+        return rewritten;
     }
     if let ("make_interval", FunctionArguments::List(list)) = (&*name, &function.args)
         && let Some(interval) = made_interval(&list.args)
@@ -104,7 +113,7 @@ fn rewritten(name: &str, arguments: Vec<Expr>, function: Function) -> Expr {
         }
         ("format", [template, values @ ..], []) => {
             quoted(template).and_then(|template| patterns::formatted(template, values)).unwrap_or_else(|| {
-                refusals::refusal("format with a template that is not a constant with only %s and %L")
+                refusals::refusal("format with a template that is not a constant with only %s, %I and %L")
             })
         }
         ("make_timestamp", [year, month, day, clock @ ..], []) if clock.len() == 3 => {
@@ -149,6 +158,26 @@ fn rewritten(name: &str, arguments: Vec<Expr>, function: Function) -> Expr {
         ("date", [value], []) => cast(value.clone(), DataType::Date),
         ("age", [since], []) => call("age", [today(), since.clone()]),
         ("array_length", [_, _], []) => call("nullif", [Expr::Function(function), whole(0)]),
+        ("array_upper", [array, dimension], []) => cast(
+            call("nullif", [call("array_length", [array.clone(), dimension.clone()]), whole(0)]),
+            DataType::Integer(None),
+        ),
+        ("array_lower", [array, dimension], []) => {
+            let length = cast(
+                call("array_length", [array.clone(), dimension.clone()]),
+                DataType::Double(ExactNumberInfo::None),
+            );
+            cast(call("nullif", [call("signum", [length]), whole(0)]), DataType::Integer(None))
+        }
+        ("string_to_table", _, []) => call("unnest", [call("string_to_array", arguments)]),
+        ("gen_random_uuid", [], []) => cast(call("uuid", []), DataType::Uuid),
+        ("num_nulls" | "num_nonnulls", [_, ..], []) => {
+            let test = if name == "num_nulls" { Expr::IsNull } else { Expr::IsNotNull };
+            let ones = arguments
+                .into_iter()
+                .map(|value| cast(*nested(test(nested(value))), DataType::Integer(None)));
+            joined(ones.collect(), &BinaryOperator::Plus).expect("there is one")
+        }
         ("mod", [left, right], []) => binary(left.clone(), BinaryOperator::Modulo, right.clone()),
         ("to_timestamp", [text, template], []) => {
             cast(call(PARSE.name, [text.clone(), template.clone()]), timestamptz)

@@ -7,6 +7,7 @@
 
 mod available;
 mod calls;
+pub(crate) mod json;
 mod literals;
 mod quantified;
 pub(crate) mod refusals;

@@ -11,6 +11,7 @@ pub(crate) mod arrays;
 pub(crate) mod checked;
 mod coalesce;
 pub(crate) mod datetime;
+pub(crate) mod json;
 pub(crate) mod number;
 mod only_row;
 pub(crate) mod scalar;
@@ -66,6 +67,7 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     print::ITEMS_AS_TEXT,
     quotient::DIV,
     reading::READ,
+    reading::STORED,
     reading::READ_OR_NULL,
     reading::WIDE_NUMBER,
     subscripts::SUBSCRIPT,
@@ -89,7 +91,14 @@ pub(crate) fn scalar_functions() -> Vec<Arc<ScalarUDF>> {
         extract::function(),
         truncate::function(),
     ]);
-    let families = [OWN_SCALARS, &bits::FUNCTIONS, &bytea::FUNCTIONS, &quoting::FUNCTIONS, &regex::FUNCTIONS];
+    let families = [
+        OWN_SCALARS,
+        &bits::FUNCTIONS,
+        &bytea::FUNCTIONS,
+        &quoting::FUNCTIONS,
+        &regex::FUNCTIONS,
+        &json::FUNCTIONS,
+    ];
     let scalars = scalars.chain(families.concat().into_iter().map(scalar::Scalar::function));
     scalars.chain(bounds::like_functions()).map(bounds::scalar).collect()
 }

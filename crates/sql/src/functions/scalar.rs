@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
+use berth_types::{JSON, JSONB, UUID};
 use datafusion::common::plan_datafusion_err;
 use datafusion::error::Result;
 use datafusion::logical_expr::{
@@ -79,4 +80,9 @@ impl ScalarUDFImpl for Scalar {
 /// A quoted constant and NULL take whatever type is wanted of them.
 pub(crate) fn is_untyped(kind: &DataType) -> bool {
     kind.is_string() || kind.is_null()
+}
+
+/// Whether it only looks like bytes to Arrow.
+pub(crate) fn is_tagged(kind: &DataType) -> bool {
+    [UUID, JSON, JSONB].contains(kind)
 }

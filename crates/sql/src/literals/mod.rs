@@ -10,6 +10,7 @@ pub mod calendar;
 mod datetime;
 mod fields;
 mod interval;
+pub(crate) mod json;
 mod keyword;
 mod number;
 mod unit;
@@ -33,4 +34,15 @@ pub fn excerpt(text: &str) -> String {
         Some((end, _)) => format!("{}...", &text[..end]),
         None => text.to_owned(),
     }
+}
+
+/// It may be in braces, and have a hyphen after any group of four digits.
+pub fn uuid(text: &str) -> berth_types::Result<[u8; 16]> {
+    let inside = text.strip_prefix('{').and_then(|rest| rest.strip_suffix('}')).unwrap_or(text);
+    let is_grouped = inside.split('-').all(|run| {
+        !run.is_empty() && run.len() % 4 == 0 && run.bytes().all(|digit| digit.is_ascii_hexdigit())
+    });
+    let digits = Some(inside.replace('-', "")).filter(|digits| is_grouped && digits.len() == 32);
+    let number = digits.and_then(|digits| u128::from_str_radix(&digits, 16).ok());
+    number.map(u128::to_be_bytes).ok_or_else(|| invalid("uuid", text))
 }

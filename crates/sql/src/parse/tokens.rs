@@ -27,6 +27,17 @@ pub fn repaired(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
         }
         let tokens = match &token {
             Token::CustomBinaryOperator(symbols) if let Some(parts) = without_signs(symbols) => parts,
+            // The tokeniser knows the operators of `jsonb` only together with those of geometry.
+            Token::Placeholder(mark) if mark == "?" => {
+                vec![match rest
+                    .next_if(|next| matches!(next.token, Token::Pipe | Token::Ampersand))
+                    .map(|next| next.token)
+                {
+                    Some(Token::Pipe) => Token::QuestionPipe,
+                    Some(_) => Token::QuestionAnd,
+                    None => Token::Question,
+                }]
+            }
             Token::RParen if let Some(operator) = done.take_qualified_operator() => {
                 vec![QUALIFIED_OPERATOR, operator]
             }

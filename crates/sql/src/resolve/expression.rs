@@ -50,10 +50,14 @@ impl Resolver<'_> {
     fn bare(&self, word: &Ident, outputs: &[Column]) -> Result<Expr> {
         let name = folded(word);
         if word.quote_style.is_none() && VALUE_WORDS.contains(&&*name) {
-            return Err(unsupported(format!("{} in this place", name.to_uppercase())));
+            let refusal = || Err(unsupported(format!("{} in this place", name.to_uppercase())));
+            return self.session.of(&name, &[]).unwrap_or_else(refusal);
         }
         match self.column(&name)? {
             Some(value) => Ok(value),
+            None if let Some((Relation { is_scalar: true, columns, .. }, depth)) = self.relation(&name) => {
+                Ok(value_of(&columns[0], depth))
+            }
             None if self.relation(&name).is_some() => {
                 Err(unsupported(format!("the whole row \"{name}\" as a value; name its columns")))
             }
@@ -61,15 +65,17 @@ impl Resolver<'_> {
         }
     }
 
-    /// `[[berth.]public.]relation.column`, or the fields of a column that is a struct.
+    /// `[[database.]schema.]relation.column`, or the fields of a column that is a struct.
     fn qualified(&self, words: &[Ident]) -> Result<Expr> {
         let names: Vec<String> = words.iter().map(folded).collect();
         let names: Vec<&str> = names.iter().map(String::as_str).collect();
         let (first, rest) = match &names[..] {
-            ["berth", "public", table, rest @ ..] | ["public" | "fragment", table, rest @ ..]
-                if !rest.is_empty() =>
+            [first, .., table, _]
+                if names.len() <= 4
+                    && (self.relation(table).is_some()
+                        || self.relation(first).is_none() && self.column(first)?.is_none()) =>
             {
-                (*table, rest)
+                (*table, &names[names.len() - 1..])
             }
             all => (all[0], &all[1..]),
         };
@@ -151,11 +157,10 @@ impl VisitorMut for Names<'_, '_> {
             Expr::CompoundIdentifier(words) => self.resolver.qualified(words),
             Expr::Function(call) => {
                 drop_catalog(&mut call.name);
-                // The binder would answer with DataFusion's.
-                if call.name.to_string().eq_ignore_ascii_case("version") {
-                    return ControlFlow::Break(unsupported("version() in a query on tables"));
+                match self.resolver.session.of_call(call) {
+                    Some(value) => value,
+                    None => return flow(self.whole_rows(&mut call.args)),
                 }
-                return flow(self.whole_rows(&mut call.args));
             }
             // Only a cast is later made to cut its text.
             Expr::TypedString(TypedString {

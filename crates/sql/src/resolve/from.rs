@@ -1,14 +1,17 @@
 //! What a FROM clause brings into sight.
 
+use crate::desugar::json;
+use crate::functions::text::reading::STORED;
+
 use berth_types::{Code, Result};
 use datafusion::sql::planner::object_name_to_table_reference;
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, Join, JoinConstraint, JoinOperator, ObjectName, TableAlias, TableAliasColumnDef,
-    TableFactor, TableFunctionArgs, TableWithJoins, Value, VisitMut,
+    BinaryOperator, Expr, FunctionArg, Join, JoinConstraint, JoinOperator, ObjectName, Query, TableAlias,
+    TableAliasColumnDef, TableFactor, TableFunctionArgs, TableWithJoins, Value, VisitMut,
 };
 
 use super::scope::{Column, Output, Relation, Resolver, Scope, exact, only, suffixed, unsupported};
-use crate::ast::{binary, call, folded, joined};
+use crate::ast::{binary, call, cast, folded, joined, plain_arguments, sql_type};
 use crate::error;
 use crate::source::Source;
 
@@ -102,8 +105,45 @@ impl Resolver<'_> {
     }
 
     fn relation_in_from(&mut self, relation: &mut TableFactor, outer_scopes: usize) -> Result<Scope> {
+        if let TableFactor::Table {
+            name,
+            args: Some(TableFunctionArgs { args, .. }),
+            alias,
+            with_ordinality: false,
+            ..
+        }
+        | TableFactor::Function { name, args, alias, with_ordinality: false, .. } = relation
+            && let Some((array, column)) = as_array(&last_name(name), args)
+        {
+            let (function, mut array_exprs, mut alias) = (last_name(name), vec![array], alias.take());
+            let has_names = alias.as_ref().is_some_and(|alias| !alias.columns.is_empty());
+            let mut scope = self.function(&function, &mut array_exprs, 1, &mut alias)?;
+            if let Some(column) = column.filter(|_| !has_names) {
+                scope.columns[0].name = column.to_owned();
+                scope.relations[0].columns[0].name = column.to_owned();
+            }
+            *relation = TableFactor::UNNEST {
+                alias,
+                array_exprs,
+                with_offset: false,
+                with_offset_alias: None,
+                with_ordinality: false,
+            };
+            return Ok(scope);
+        }
         match relation {
-            TableFactor::Table { name, args: None, alias, .. } => self.table(name, alias),
+            TableFactor::Table { name, args: None, alias, sample, .. } => {
+                let (scope, view) = self.table(name, alias)?;
+                if let Some(subquery) = view {
+                    *relation = TableFactor::Derived {
+                        lateral: false,
+                        subquery,
+                        alias: alias.take(),
+                        sample: sample.take(),
+                    };
+                }
+                Ok(scope)
+            }
             TableFactor::Table { name, args: Some(TableFunctionArgs { args, .. }), alias, .. }
             | TableFactor::Function { name, args, alias, .. } => {
                 let function = last_name(name);
@@ -127,8 +167,11 @@ impl Resolver<'_> {
                 let mut scope = self.joins(table_with_joins, outer_scopes)?;
                 if let Some(alias) = alias.take() {
                     rename(scope.columns.iter_mut().map(|column| &mut column.name), &alias)?;
-                    scope.relations =
-                        vec![Relation { name: folded(&alias.name), columns: scope.columns.clone() }];
+                    scope.relations = vec![Relation {
+                        name: folded(&alias.name),
+                        columns: scope.columns.clone(),
+                        is_scalar: false,
+                    }];
                 }
                 Ok(scope)
             }
@@ -136,9 +179,21 @@ impl Resolver<'_> {
         }
     }
 
-    fn table(&mut self, name: &mut ObjectName, alias: &mut Option<TableAlias>) -> Result<Scope> {
+    /// Also gives the query that is to stand in the place of a plain view.
+    fn table(
+        &mut self,
+        name: &mut ObjectName,
+        alias: &mut Option<TableAlias>,
+    ) -> Result<(Scope, Option<Box<Query>>)> {
+        let first_in_sight = self.open_views.last().map_or(0, |open| open.first_with_query);
+        let (mut view, mut all_fields) = (None, Vec::new());
+        // For each output that is stored as text, a NULL of its type.
+        let mut types = Vec::new();
         let (own, is_bare) = (last_name(name), name.0.len() == 1);
-        let outputs = match self.with_queries.iter_mut().rfind(|with| is_bare && with.name == own) {
+        let outputs = match self.with_queries[first_in_sight..]
+            .iter_mut()
+            .rfind(|with| is_bare && with.name == own)
+        {
             Some(with) => {
                 with.is_read = true;
                 *name = exact(&with.relation).into();
@@ -149,22 +204,47 @@ impl Resolver<'_> {
                 })?
             }
             None => {
+                let seen = self.as_bound(name)?;
                 let reference = object_name_to_table_reference(name.clone(), true).map_err(error)?;
                 let source = self.tables.get_table_source(reference).map_err(error)?;
-                let names: Vec<String> = match source.downcast_ref() {
-                    Some(Source(state)) => {
-                        state.table.visible_columns().map(|(_, own)| own.name.clone()).collect()
+                all_fields.extend(source.schema().fields().iter().map(|field| field.name().clone()));
+                let table = source.downcast_ref().map(|Source(state)| &state.table);
+                let columns = seen.unwrap_or_else(|| match table {
+                    Some(table) => {
+                        table.visible_columns().map(|(at, column)| (at, column.name.clone())).collect()
                     }
-                    None => source.schema().fields().iter().map(|field| field.name().clone()).collect(),
-                };
-                names.into_iter().map(|name| Output { field: name.clone(), name }).collect()
+                    None => all_fields.iter().cloned().enumerate().collect(),
+                });
+                if let Some(table) = table
+                    && let Some(plain) = &table.plain_view
+                {
+                    let (query, outputs) = self.expanded(table, plain)?;
+                    (view, all_fields) =
+                        (Some(query), outputs.into_iter().map(|output| output.field).collect());
+                } else if let Some(table) = table {
+                    let typed_null = |column: &berth_types::Column| {
+                        column.textual.map(|_| cast(Expr::value(Value::Null), sql_type(column)))
+                    };
+                    types.extend(columns.iter().map(|(at, _)| typed_null(&table.columns[*at])));
+                }
+                columns.into_iter().map(|(at, name)| Output { field: all_fields[at].clone(), name }).collect()
             }
         };
-        let scope = self.named(&own, outputs, alias)?;
+        let mut scope = self.named(&own, outputs, alias)?;
+        for (index, null) in types.into_iter().enumerate().filter_map(|(index, null)| Some((index, null?))) {
+            scope.columns[index].value = call(STORED.name, [scope.columns[index].value.clone(), null]);
+            scope.relations[0].columns[index] = scope.columns[index].clone();
+        }
+        if all_fields.len() > scope.fields.len() {
+            scope.fields = all_fields;
+        }
         // The binder would fold or split the name of a recursive query that reads itself without an alias.
-        let is_plain = is_bare && !own.contains(|letter: char| letter.is_uppercase() || letter == '.');
+        let is_plain = name.0.len() == 1
+            && is_bare
+            && view.is_none()
+            && !own.contains(|letter: char| letter.is_uppercase() || letter == '.');
         alias.take_if(|alias| is_plain && alias.name.value == last_name(name));
-        Ok(scope)
+        Ok((scope, view))
     }
 
     /// Its arguments see what stands to its left, with or without LATERAL.
@@ -181,7 +261,8 @@ impl Resolver<'_> {
             _ => name.to_owned(),
         };
         let output = |position| Output { name: column.clone(), field: suffixed(&column, position) };
-        let scope = self.named(name, (0..width).map(output).collect(), alias)?;
+        let mut scope = self.named(name, (0..width).map(output).collect(), alias)?;
+        scope.relations[0].is_scalar = width == 1;
         let fields =
             scope.fields.iter().map(|field| TableAliasColumnDef { name: exact(field), data_type: None });
         alias.as_mut().expect("it has just been named").columns = fields.collect();
@@ -207,11 +288,26 @@ impl Resolver<'_> {
         let columns: Vec<Column> = outputs.iter().map(column).collect();
         *alias = Some(TableAlias { explicit: true, name: relation, columns: Vec::new(), at: None });
         Ok(Scope {
-            relations: vec![Relation { name, columns: columns.clone() }],
+            relations: vec![Relation { name, columns: columns.clone(), is_scalar: false }],
             columns,
             fields: outputs.into_iter().map(|output| output.field).collect(),
         })
     }
+}
+
+/// The rows of a set-returning function as an array, and the name of their column unless that is the function's.
+fn as_array(function: &str, arguments: &[FunctionArg]) -> Option<(Expr, Option<&'static str>)> {
+    let own = match function {
+        "string_to_table" => "string_to_array",
+        _ if function.starts_with("json") => {
+            return Some((
+                json::as_array(function, &plain_arguments(arguments)?)?,
+                function.contains("elements").then_some("value"),
+            ));
+        }
+        _ => return None,
+    };
+    Some((call(own, plain_arguments(arguments)?), None))
 }
 
 /// Gives the first columns the names that an alias lists.

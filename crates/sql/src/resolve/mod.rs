@@ -28,6 +28,8 @@ mod from;
 mod query;
 mod scope;
 mod select;
+mod session;
+mod views;
 
 use berth_types::Result;
 use datafusion::logical_expr::planner::ContextProvider;
@@ -36,10 +38,15 @@ use datafusion::sql::sqlparser::ast::{SetExpr, Statement};
 use crate::change::Change;
 
 pub use scope::column_name;
+pub use session::{SESSION_FUNCTIONS, SessionValues};
 
 /// Leaves a query, also in the place of a statement that changes rows.
-pub fn resolve_names(statement: &mut Statement, tables: &dyn ContextProvider) -> Result<Option<Change>> {
-    let mut resolver = scope::Resolver::new(tables);
+pub fn resolve_names(
+    statement: &mut Statement,
+    tables: &dyn ContextProvider,
+    session: &SessionValues,
+) -> Result<Option<Change>> {
+    let mut resolver = scope::Resolver::new(tables, session);
     let is_change = |body: &SetExpr| {
         matches!(body, SetExpr::Insert(_) | SetExpr::Update(_) | SetExpr::Delete(_) | SetExpr::Merge(_))
     };

@@ -1,9 +1,12 @@
 //! What names mean at one place in a statement.
 
-use berth_types::{Code, Error, Result};
+use std::sync::Arc;
+
+use berth_types::{Code, Error, PlainView, Result};
 use datafusion::logical_expr::planner::ContextProvider;
 use datafusion::sql::sqlparser::ast::{Expr, Ident};
 
+use super::session::SessionValues;
 use crate::suffix::NAME_SUFFIX;
 
 pub struct Resolver<'a> {
@@ -13,6 +16,17 @@ pub struct Resolver<'a> {
     /// The binder's names for the relations of all open queries, whether they are in sight or not.
     pub relation_names: Vec<String>,
     pub with_queries: Vec<WithQuery>,
+    pub session: &'a SessionValues,
+    /// The plain views whose queries are being resolved, from the outermost.
+    pub open_views: Vec<OpenView>,
+    /// How many have been opened.
+    pub expansions: usize,
+}
+
+pub struct OpenView {
+    pub view: Arc<PlainView>,
+    /// The WITH queries before this place are out of its sight.
+    pub first_with_query: usize,
 }
 
 /// What a FROM clause, or a part of one, brings into sight.
@@ -29,6 +43,8 @@ pub struct Scope {
 pub struct Relation {
     pub name: String,
     pub columns: Vec<Column>,
+    /// A function's, whose name also stands for its one column.
+    pub is_scalar: bool,
 }
 
 #[derive(Clone)]
@@ -56,8 +72,16 @@ pub struct WithQuery {
 }
 
 impl<'a> Resolver<'a> {
-    pub fn new(tables: &'a dyn ContextProvider) -> Resolver<'a> {
-        Resolver { tables, scopes: Vec::new(), relation_names: Vec::new(), with_queries: Vec::new() }
+    pub fn new(tables: &'a dyn ContextProvider, session: &'a SessionValues) -> Resolver<'a> {
+        Resolver {
+            tables,
+            scopes: Vec::new(),
+            relation_names: Vec::new(),
+            with_queries: Vec::new(),
+            session,
+            open_views: Vec::new(),
+            expansions: 0,
+        }
     }
 
     /// Runs `work` with `scope` as the innermost.

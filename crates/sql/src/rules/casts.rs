@@ -3,7 +3,11 @@
 //! Upstream difference: Arrow truncates to an integer where PostgreSQL rounds, and reads and prints text in its own
 //! way.
 
+use crate::functions::json;
+use crate::functions::scalar::{is_tagged, is_untyped};
+use crate::values::{pg_type, sql_name};
 use arrow::datatypes::{DataType, FieldRef};
+use berth_types::{JSON, JSONB};
 use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::error::Result;
 use datafusion::functions::math::expr_fn::round;
@@ -59,15 +63,32 @@ pub(crate) fn prepared(
         (DataType::Duration(_), DataType::Interval(_)) => {
             IN_DAYS.call(vec![value.cast_to(&DURATION, schema)?])
         }
-        _ if from.is_string() && to.is_binary() => {
+        (&JSON, &JSONB) | (&JSONB, &JSON) => reading::read(AS_TEXT.call(vec![value]), to, session, schema)?,
+        (&JSONB, _) if to.is_numeric() || *to == DataType::Boolean => {
+            let text =
+                json::SCALAR.call(vec![value, lit(if to.is_numeric() { "number" } else { "boolean" })]);
+            match to.is_integer() {
+                true => rounded(reading::read(text, &DataType::Decimal128(38, 18), None, schema)?, 0),
+                false => reading::read(text, to, None, schema)?,
+            }
+        }
+        _ if (is_tagged(&from) || is_tagged(to)) && from != *to && !is_untyped(&from) => {
+            let [from, to] = [&from, to].map(|kind| sql_name(&pg_type(kind)));
+            return not_impl_err!("a cast from {from} to {to}");
+        }
+        (_, DataType::Binary) if from.is_string() => {
             bytea::FROM_TEXT.call(vec![value.cast_to(&DataType::Utf8View, schema)?])
         }
         // Arrow would give a number's bytes in memory, and those of an item's text.
         _ if from.is_numeric() && to.is_binary() => return not_impl_err!("a cast of a number to bytea"),
-        (_, DataType::List(item)) if from.is_string() && item.data_type().is_binary() => {
+        (_, DataType::List(item)) if from.is_string() && *item.data_type() == DataType::Binary => {
             return not_impl_err!("text as an array of bytea");
         }
-        (_, DataType::List(_)) if from.is_string() => reading::read(array(&value)?, to, session, schema)?,
+        (_, DataType::List(item))
+            if from.is_string() && (value.as_literal().is_some() || item.data_type().is_list()) =>
+        {
+            reading::read(array(&value)?, to, session, schema)?
+        }
         _ => reading::read(value, to, session, schema)?,
     })
 }

@@ -21,7 +21,7 @@ use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::scalar::ScalarValue;
 
-use super::quoted;
+use super::{quoted, tagged};
 use crate::functions::datetime::interval_order::has_range_of_intervals;
 use crate::functions::datetime::intervals::SPAN;
 use crate::functions::datetime::zone::is_instant;
@@ -41,6 +41,7 @@ impl AnalyzerRule for CommonType {
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
         let mut changed = false;
         plan.transform_up_with_subqueries(|node| {
+            tagged::check_sort(&node)?;
             let node = rewrite_node(node, typed_and_rewritten)?.transform_data(unify_arms)?;
             changed |= node.transformed;
             if changed { node.map_data(LogicalPlan::recompute_schema) } else { Ok(node) }
@@ -50,7 +51,7 @@ impl AnalyzerRule for CommonType {
 }
 
 fn typed_and_rewritten(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
-    let had_quoted = quoted::in_expression(&mut expr, schema)?;
+    let had_quoted = quoted::in_expression(&mut expr, schema)? | tagged::in_expression(&mut expr, schema)?;
     Transformed::new_transformed(expr, had_quoted).transform_data(|expr| rewrite(expr, schema))
 }
 

@@ -15,6 +15,7 @@ mod names;
 mod numbers;
 pub(crate) mod operators;
 mod quoted;
+pub(crate) mod tagged;
 
 pub use names::type_planner;
 pub use numbers::follow_numbers;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, FieldRef};
-use berth_types::ColumnType;
+use berth_types::{ColumnType, JSON, JSONB, Textual, UUID};
 use datafusion::error::Result;
 use datafusion::logical_expr::planner::TypePlanner;
 use datafusion::sql::sqlparser::ast::{DataType, ExactNumberInfo, TimezoneInfo};
@@ -22,6 +22,7 @@ struct Types;
 
 impl TypePlanner for Types {
     fn plan_type_field(&self, name: &DataType) -> Result<Option<FieldRef>> {
+        let field = |kind| Ok(Some(Arc::new(Field::new("", kind, true))));
         let kind = match name {
             DataType::Timestamp(_, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone) => ColumnType::TimestampTz,
             DataType::Timestamp(..) => ColumnType::Timestamp,
@@ -30,12 +31,18 @@ impl TypePlanner for Types {
             DataType::Character(_) | DataType::CharacterVarying(_) | DataType::CharVarying(_) => {
                 ColumnType::Text
             }
+            DataType::Uuid => return field(UUID),
+            DataType::JSON => return field(JSON),
+            DataType::JSONB => return field(JSONB),
+            DataType::Time(None, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {
+                return field(Textual::Time.arrow());
+            }
             DataType::Custom(name, _) => {
                 let name = name.0.last().and_then(|part| part.as_ident()).map(folded).unwrap_or_default();
                 return Err(wrap(missing_type(&name)));
             }
             _ => return Ok(None),
         };
-        Ok(Some(Arc::new(Field::new("", kind.arrow(), true))))
+        field(kind.arrow())
     }
 }

@@ -3,6 +3,7 @@
 //! Upstream difference: it is text. That makes a CASE or a UNION text too, and beside a decimal it is cast to that
 //! one's precision and scale, so that `price > '19.985'` compares with 19.99.
 
+use crate::functions::scalar::is_tagged;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, NullEquality};
@@ -74,8 +75,10 @@ fn taken<'a>(kinds: impl Iterator<Item = &'a DataType>) -> Option<DataType> {
         let is_zoned = matches!(kind, DataType::Timestamp(_, Some(_)));
         (kind.is_floating(), kind.is_decimal(), is_zoned, kind.primitive_width())
     };
-    let is_one_family =
-        all(DataType::is_numeric) || all(DataType::is_temporal) || all(|kind| *kind == DataType::Boolean);
+    let is_one_family = all(DataType::is_numeric)
+        || all(DataType::is_temporal)
+        || all(|kind| *kind == DataType::Boolean)
+        || all(is_tagged);
     match kinds.iter().max_by_key(|kind| rank(kind)).filter(|_| is_one_family)? {
         DataType::Duration(_) => Some(INTERVAL),
         &widest => Some(widest.clone()),

@@ -5,15 +5,16 @@ use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::*;
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use berth_types::{Code, Error, Result};
+use berth_types::{Code, Error, JSON, JSONB, Result, UUID};
 use bytes::BufMut;
 use postgres_types::Type;
 
 use super::types::{canonical, pg_type};
-use super::{DAY_US, EPOCH_DAYS, EPOCH_US, Form, numeric};
+use super::{DAY_US, EPOCH_DAYS, EPOCH_US, Form, JSONB_VERSION, numeric};
 use crate::functions::text::array_text;
 use crate::functions::text::print::{
-    clock, date, decimal, decimal128, double, duration, integer, interval, real, show, timestamp, timestamptz,
+    clock, date, decimal, decimal128, double, duration, integer, interval, printed, real, show, timestamp,
+    timestamptz,
 };
 use crate::literals::Zone;
 
@@ -89,6 +90,9 @@ fn text_form(column: &ArrayRef, zone: &Zone) -> Result<WriteValue> {
         DataType::Decimal256(_, scale) => {
             each::<Decimal256Type>(column, move |value, out| decimal(value, scale, out))
         }
+        UUID | JSON | JSONB => {
+            text_form(&printed(std::slice::from_ref(column)).map_err(crate::error)?, zone)?
+        }
         DataType::Binary => {
             let values = column.as_binary::<i32>().clone();
             Box::new(move |row, out| {
@@ -140,6 +144,17 @@ fn binary_form(column: &ArrayRef, zone: &Zone) -> Result<WriteValue> {
         DataType::Binary => {
             let values = column.as_binary::<i32>().clone();
             Box::new(move |row, out| out.extend(values.value(row)))
+        }
+        &UUID => {
+            let values = column.as_fixed_size_binary().clone();
+            Box::new(move |row, out| out.extend(values.value(row)))
+        }
+        &JSONB => {
+            let text = text_form(column, zone)?;
+            Box::new(move |row, out| {
+                out.push(JSONB_VERSION);
+                text(row, out)
+            })
         }
         // What is too early for PostgreSQL's range becomes its -infinity.
         DataType::Date32 => {

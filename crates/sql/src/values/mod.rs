@@ -3,15 +3,17 @@
 mod encode;
 mod numeric;
 mod parameter;
+mod stored;
 mod type_names;
 mod types;
 
 use berth_types::{Code, Result};
 
 pub use encode::Encoder;
-pub use parameter::parameter;
+pub use parameter::{from_binary, parameter};
+pub use stored::stored_text;
 pub use type_names::type_name;
-pub use types::{arrow_type, column_type, pg_type, sql_name, type_modifier, type_size};
+pub use types::{arrow_type, column_for, pg_type, sql_name, type_modifier, type_size};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Form {
@@ -19,6 +21,8 @@ pub enum Form {
     Binary,
 }
 
+/// The first byte of the binary form.
+const JSONB_VERSION: u8 = 1;
 const DAY_US: i64 = 86_400_000_000;
 /// From 1970, where Arrow counts from, to 2000, where PostgreSQL does.
 const EPOCH_DAYS: i32 = 10_957;

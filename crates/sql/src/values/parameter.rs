@@ -1,13 +1,17 @@
 //! A bound parameter's bytes to a value.
 
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BinaryArray, StringViewArray};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use berth_types::{Code, Error, Result, UTC};
+use berth_types::{Code, Error, JSON, JSONB, Result, UTC};
 use bytes::Buf;
 use datafusion::scalar::ScalarValue;
 use postgres_types::Type;
 
 use super::types::{arrow_type, item_type};
-use super::{EPOCH_DAYS, EPOCH_US, Form, numeric, utf8};
+use super::{EPOCH_DAYS, EPOCH_US, Form, JSONB_VERSION, numeric, utf8};
 use crate::functions::text::array_text::{self, ITEMS_MAX};
 use crate::literals::{self, Decimal, Interval, Qualifier, Zone};
 
@@ -22,12 +26,34 @@ pub fn parameter(pg: &Type, bytes: Option<&[u8]>, form: Form, zone: &Zone) -> Re
         return array(&item, bytes, form, zone);
     }
     match (form, data_type) {
-        (Form::Text, _) | (Form::Binary, DataType::Utf8View) => from_text(pg, utf8(bytes)?, zone),
+        (Form::Binary, JSONB) => {
+            from_text(pg, utf8(bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(|| malformed(pg))?)?, zone)
+        }
+        (Form::Text, _) | (Form::Binary, DataType::Utf8View | JSON) => from_text(pg, utf8(bytes)?, zone),
         (Form::Binary, DataType::Decimal128(..)) => {
             from_text(pg, &numeric::to_text(bytes).ok_or_else(|| malformed(pg))?, zone)
         }
-        (Form::Binary, _) => from_binary(pg, bytes).ok_or_else(|| malformed(pg)),
+        (Form::Binary, _) => fixed_width(pg, bytes).ok_or_else(|| malformed(pg)),
     }
+}
+
+/// A column of values in binary form. Numerics come as text, since each has its own scale. An error has its row.
+pub fn from_binary(pg: &Type, values: &BinaryArray) -> Result<ArrayRef, (usize, Error)> {
+    let rows = values.iter().enumerate();
+    if [Type::TEXT, Type::NUMERIC].contains(pg) {
+        let text = |bytes| match *pg {
+            Type::TEXT => utf8(bytes).map(Cow::from),
+            _ => numeric::to_text(bytes).map(Cow::from).ok_or_else(|| malformed(pg)),
+        };
+        let texts = rows.map(|(row, bytes)| bytes.map(text).transpose().map_err(|error| (row, error)));
+        return Ok(Arc::new(texts.collect::<Result<StringViewArray, _>>()?));
+    }
+    let kind = arrow_type(pg).ok_or_else(|| (0, malformed(pg)))?;
+    let value =
+        |bytes| parameter(pg, bytes, Form::Binary, &Zone::default())?.cast_to(&kind).map_err(crate::error);
+    let values =
+        rows.map(|(row, bytes)| value(bytes).map_err(|error| (row, error))).collect::<Result<Vec<_>, _>>()?;
+    ScalarValue::iter_to_array(values).map_err(|cause| (0, crate::error(cause)))
 }
 
 fn malformed(pg: &Type) -> Error {
@@ -49,6 +75,9 @@ fn from_text(pg: &Type, value: &str, zone: &Zone) -> Result<ScalarValue> {
         Type::BYTEA => {
             ScalarValue::Binary(Some(hex(value).ok_or_else(|| literals::invalid("bytea", value))?))
         }
+        Type::UUID => ScalarValue::FixedSizeBinary(16, Some(literals::uuid(value)?.into())),
+        Type::JSON => ScalarValue::BinaryView(Some(literals::json::checked(value).map(|_| value.into())?)),
+        Type::JSONB => ScalarValue::LargeBinary(Some(literals::json::normalised(value, false)?.into())),
         Type::DATE => ScalarValue::Date32(Some(literals::date(value)?)),
         Type::TIME => ScalarValue::Time64Microsecond(Some(literals::time(value)?)),
         Type::TIMESTAMP => timestamp(pg, literals::timestamp(value)?),
@@ -61,7 +90,7 @@ fn from_text(pg: &Type, value: &str, zone: &Zone) -> Result<ScalarValue> {
     })
 }
 
-fn from_binary(pg: &Type, bytes: &[u8]) -> Option<ScalarValue> {
+fn fixed_width(pg: &Type, bytes: &[u8]) -> Option<ScalarValue> {
     let int4 = || bytes.try_into().ok().map(i32::from_be_bytes);
     let int8 = || bytes.try_into().ok().map(i64::from_be_bytes);
     Some(match *pg {
@@ -73,6 +102,7 @@ fn from_binary(pg: &Type, bytes: &[u8]) -> Option<ScalarValue> {
         Type::FLOAT4 => f32::from_bits(int4()? as u32).into(),
         Type::FLOAT8 => f64::from_bits(int8()? as u64).into(),
         Type::BYTEA => ScalarValue::Binary(Some(bytes.to_vec())),
+        Type::UUID if bytes.len() == 16 => ScalarValue::FixedSizeBinary(16, Some(bytes.to_vec())),
         Type::DATE => ScalarValue::Date32(Some(int4()?.checked_add(EPOCH_DAYS)?)),
         Type::TIME => ScalarValue::Time64Microsecond(Some(int8()?)),
         Type::TIMESTAMP | Type::TIMESTAMPTZ => timestamp(pg, int8()?.checked_add(EPOCH_US)?),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, IntervalUnit, TimeUnit};
-use berth_types::ColumnType;
+use berth_types::{Column, ColumnType, JSON, JSONB, Textual, UUID};
 use postgres_types::Type;
 
 /// The one Arrow type that values of this type's kind are encoded from.
@@ -17,7 +17,7 @@ pub fn canonical(data_type: &DataType) -> DataType {
         Float16 => Float32,
         Decimal32(precision, scale) | Decimal64(precision, scale) => Decimal128(*precision, *scale),
         Null | Utf8 | LargeUtf8 => Utf8View,
-        LargeBinary | BinaryView | FixedSizeBinary(_) => Binary,
+        FixedSizeBinary(_) if *data_type != UUID => Binary,
         Date64 => Date32,
         Time32(_) | Time64(_) => Time64(TimeUnit::Microsecond),
         Timestamp(_, zone) => Timestamp(TimeUnit::Microsecond, zone.clone()),
@@ -33,7 +33,10 @@ pub fn canonical(data_type: &DataType) -> DataType {
 }
 
 /// Scalar types with their array types.
-const ARRAYS: [(Type, Type); 16] = [
+const ARRAYS: [(Type, Type); 19] = [
+    (Type::UUID, Type::UUID_ARRAY),
+    (Type::JSON, Type::JSON_ARRAY),
+    (Type::JSONB, Type::JSONB_ARRAY),
     (Type::BOOL, Type::BOOL_ARRAY),
     (Type::INT2, Type::INT2_ARRAY),
     (Type::INT4, Type::INT4_ARRAY),
@@ -63,6 +66,9 @@ pub fn pg_type(data_type: &DataType) -> Type {
         DataType::Float64 => Type::FLOAT8,
         DataType::Decimal128(..) | DataType::Decimal256(..) => Type::NUMERIC,
         DataType::Binary => Type::BYTEA,
+        UUID => Type::UUID,
+        JSON => Type::JSON,
+        JSONB => Type::JSONB,
         DataType::Date32 => Type::DATE,
         DataType::Time64(_) => Type::TIME,
         DataType::Timestamp(_, None) => Type::TIMESTAMP,
@@ -95,6 +101,9 @@ pub fn arrow_type(pg: &Type) -> Option<DataType> {
         Type::NUMERIC => DataType::Decimal128(38, 10),
         Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::CHAR => DataType::Utf8View,
         Type::BYTEA => DataType::Binary,
+        Type::UUID => UUID,
+        Type::JSON => JSON,
+        Type::JSONB => JSONB,
         Type::DATE => DataType::Date32,
         Type::TIME => DataType::Time64(TimeUnit::Microsecond),
         Type::TIMESTAMP => ColumnType::Timestamp.arrow(),
@@ -116,14 +125,30 @@ pub fn sql_name(pg: &Type) -> String {
         Type::TIME => "time without time zone",
         Type::TIMESTAMP => "timestamp without time zone",
         Type::TIMESTAMPTZ => "timestamp with time zone",
-        Type::NUMERIC | Type::BYTEA | Type::DATE | Type::INTERVAL => pg.name(),
+        Type::NUMERIC | Type::BYTEA | Type::DATE | Type::INTERVAL | Type::UUID | Type::JSON | Type::JSONB => {
+            pg.name()
+        }
         _ => return item_type(pg).map_or("text".to_owned(), |item| format!("{}[]", sql_name(&item))),
     };
     name.to_owned()
 }
 
-/// The column that can hold values of this type.
-pub fn column_type(data_type: &DataType) -> Option<ColumnType> {
+/// A column that can hold values of this type.
+pub fn column_for(name: &str, data_type: &DataType) -> Option<Column> {
+    let textual = match canonical(data_type) {
+        DataType::Time64(_) => Textual::Time,
+        DataType::Interval(_) | DataType::Duration(_) => Textual::Interval,
+        DataType::Binary => Textual::Bytea,
+        UUID => Textual::Uuid,
+        JSON => Textual::Json,
+        JSONB => Textual::Jsonb,
+        DataType::List(item) => Textual::Array(column_type(item.data_type())?),
+        _ => return Some(Column::new(name, column_type(data_type)?)),
+    };
+    Some(Column { textual: Some(textual), ..Column::new(name, ColumnType::Text) })
+}
+
+fn column_type(data_type: &DataType) -> Option<ColumnType> {
     match canonical(data_type) {
         DataType::Decimal128(_, ..0) => Some(ColumnType::Decimal { precision: 38, scale: 0 }),
         DataType::Timestamp(_, Some(_)) => Some(ColumnType::TimestampTz),
@@ -138,7 +163,7 @@ pub fn type_size(pg: &Type) -> i16 {
         Type::INT2 => 2,
         Type::INT4 | Type::FLOAT4 | Type::DATE => 4,
         Type::INT8 | Type::FLOAT8 | Type::TIME | Type::TIMESTAMP | Type::TIMESTAMPTZ => 8,
-        Type::INTERVAL => 16,
+        Type::INTERVAL | Type::UUID => 16,
         _ => -1,
     }
 }

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Table;
-use crate::{Code, Result};
+use crate::{Binding, Code, Name, Result};
 
 /// A materialized view's definition.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +16,9 @@ pub struct View {
     pub time_zone: String,
     /// Its fact table, and then the others that it reads.
     pub sources: Vec<ViewSource>,
+    /// Read them by [`View::bindings`].
+    #[serde(default)]
+    pub bindings: Vec<Binding>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +35,19 @@ pub struct ViewSource {
 pub struct RollupId(pub u128);
 
 impl View {
+    /// One from before there were schemas has kept none, and names its tables as they are called.
+    pub fn bindings(&self) -> Vec<Binding> {
+        let in_public = |ViewSource { table, .. }: &ViewSource| {
+            [Name::bare(&table.name), table.full_name()]
+                .map(|written| Binding { written, key: table.name.clone() })
+        };
+        if self.bindings.is_empty() {
+            self.sources.iter().flat_map(in_public).collect()
+        } else {
+            self.bindings.clone()
+        }
+    }
+
     pub fn fact_table(&self) -> &Table {
         &self.sources[0].table
     }
@@ -45,6 +61,8 @@ impl Table {
     /// Fails if it is a view.
     pub fn check_writable(&self) -> Result<()> {
         match self.view {
+            None if self.plain_view.is_some() => Err(Code::Unsupported
+                .error(format!("changing the view \"{}\" is not supported: name its table", self.name))),
             None => Ok(()),
             Some(_) => Err(Code::WrongObjectType
                 .error(format!("cannot change materialized view \"{}\": it follows its tables", self.name))),

@@ -101,6 +101,7 @@ pub(crate) enum Event {
     Appended(Result<CasOutcome>, Arc<Snapshot>),
 }
 
+#[allow(clippy::large_enum_variant, reason = "it is taken apart at once")]
 pub(crate) enum Action {
     Link { call: CallId, worker: WorkerId, address: SocketAddr, message: Link },
     Refresh,

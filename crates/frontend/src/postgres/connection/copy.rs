@@ -16,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Connection;
 use super::results::{Formats, column_count, format_code};
-use crate::copy::{DelimitedWriter, Format};
+use crate::copy::{DelimitedWriter, Format, binary};
 use crate::interrupt::Interrupt;
 use crate::portable::{portable, portable_schema};
 use crate::postgres::wire::close_frame;
@@ -32,6 +32,20 @@ impl Connection {
         self.wire.send(CopyOutResponse::new(code as i8, count, vec![code; count as usize]));
         let sent = match format {
             Format::Arrow => interrupt.guard(self.copy_out_arrow(rows)).await?,
+            Format::Binary => {
+                // The header goes with the first row, as PostgreSQL sends it and some clients expect.
+                let (formats, mut sent) = (Formats(vec![code]), 0);
+                for (header, most) in [(binary::HEADER, 1), (&[][..], u64::MAX)] {
+                    let body = move |columns: &[Encoder], row: usize, out: &mut Vec<u8>| {
+                        out.extend(header.iter().chain(&count.to_be_bytes()));
+                        columns.iter().for_each(|column| column.write_field(row, out));
+                    };
+                    sent += self.send_each(COPY_DATA, body, &mut rows, &formats, most, interrupt).await?;
+                }
+                let header = if sent == 0 { binary::HEADER } else { &[] };
+                self.wire.send_with(COPY_DATA, |out| out.extend([header, binary::TRAILER].concat()))?;
+                sent
+            }
             Format::Delimited(dialect) => {
                 let mut output = DelimitedWriter::new(dialect.clone());
                 if output.has_header() {

@@ -102,6 +102,7 @@ impl Connection {
         let named = self.statements.get(&bind.statement_name.unwrap_or_default())?;
         let prepared = &named.prepared;
         self.check_allowed(prepared)?;
+        self.registration.begins(&prepared.excerpt);
         let interrupt = self.interrupt();
         let types = self.wire.watch(interrupt.guard(prepared.parameter_types(&self.session))).await?;
         if bind.parameters.len() != types.len() {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use self::extended::Portals;
 use self::results::{Formats, row_tag};
 use berth_coordinator::Registration;
+use berth_protocol::coordinators::SessionState;
 use berth_sql::parse::skim;
 use berth_types::{Code, Error, Result};
 use datafusion::scalar::ScalarValue;
@@ -68,8 +69,12 @@ impl Connection {
 
     pub async fn serve(mut self, stopping: &CancellationToken) {
         let mut result = self.ready().await;
+        let terminated = self.registration.terminated().clone();
         while !self.wire.broken {
-            result = match self.receive(stopping).await {
+            let received = terminated.run_until_cancelled(self.receive(stopping)).await;
+            let ended =
+                || self.wire.fatal(Code::Stopping, "terminating connection due to administrator command");
+            result = match received.ok_or_else(ended).flatten() {
                 Ok(Received::Terminate(_)) => return,
                 // Boxed, so that an idle connection does not hold a running statement's memory.
                 Ok(message) => Box::pin(self.handle(message)).await,
@@ -151,6 +156,7 @@ impl Connection {
         while let Some(text) = statements.next() {
             self.confirm();
             let interrupt = self.interrupt();
+            self.registration.begins(text);
             let statement = sql::parse_off_thread(text).await?;
             let started = self.start(&statement, &[], statements.peek().is_none(), &interrupt).await?;
             let interrupt = self.session.interrupt_after(interrupt);
@@ -195,10 +201,14 @@ impl Connection {
         };
         self.send_notices();
         match statement {
+            Statement::Deallocate(Some(name)) if self.session.deallocate(Some(name)) => {}
             Statement::Deallocate(Some(name)) => {
                 self.statements.get(name).map(|_| self.statements.remove(name))?
             }
-            Statement::Deallocate(None) | Statement::DiscardAll => self.statements = Default::default(),
+            Statement::Deallocate(None) | Statement::DiscardAll => {
+                self.session.deallocate(None);
+                self.statements = Default::default()
+            }
             Statement::Control(Control::Commit | Control::Rollback) => self.portals.clear(),
             _ => {}
         }
@@ -258,11 +268,13 @@ impl Connection {
             }
             self.wire.send(ParameterStatus::new(name.to_owned(), value.replace('\0', "")));
         }
-        self.wire.send(ReadyForQuery::new(match self.session.block() {
-            Block::Implicit => TransactionStatus::Idle,
-            Block::Explicit => TransactionStatus::Transaction,
-            Block::Failed => TransactionStatus::Error,
-        }));
+        let (status, state) = match self.session.block() {
+            Block::Implicit => (TransactionStatus::Idle, SessionState::Idle),
+            Block::Explicit => (TransactionStatus::Transaction, SessionState::InTransaction),
+            Block::Failed => (TransactionStatus::Error, SessionState::InFailedTransaction),
+        };
+        self.registration.rests(state, self.session.settings.application_name());
+        self.wire.send(ReadyForQuery::new(status));
         self.flush().await?;
         self.wire.shrink();
         Ok(())

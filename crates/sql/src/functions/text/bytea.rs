@@ -73,7 +73,7 @@ pub(crate) fn type_arguments(
 ) -> datafusion::error::Result<bool> {
     let has_type =
         |value: &Expr, test: fn(&DataType) -> bool| value.get_type(schema).is_ok_and(|kind| test(&kind));
-    let is_bytes = |value: &Expr| has_type(value, DataType::is_binary);
+    let is_bytes = |value: &Expr| has_type(value, |kind| *kind == DataType::Binary);
     match call.func.name() {
         "sha224" | "sha256" | "sha384" | "sha512" if has_type(&call.args[0], DataType::is_string) => {
             call.args[0] = cast(std::mem::take(&mut call.args[0]), DataType::Binary);

@@ -5,7 +5,7 @@ pub(crate) mod bytea;
 pub(crate) mod concatenation;
 pub(crate) mod patterns;
 pub(crate) mod print;
-pub(crate) mod quoting;
+pub mod quoting;
 pub(crate) mod reading;
 pub(crate) mod regex;
 pub(crate) mod templates;

@@ -34,13 +34,14 @@ fn with_backslashes(pattern: &str, escape: Option<char>) -> String {
     out
 }
 
-/// `format`, if its template has only `%s`, `%L` and `%%`.
+/// `format`, if its template has only `%s`, `%I`, `%L` and `%%`.
 pub(crate) fn formatted(template: &str, values: &[Expr]) -> Option<Expr> {
     let (mut parts, mut values, mut rest) = (Vec::new(), values.iter(), template);
     while let Some((before, after)) = rest.split_once('%') {
         let value = match after.chars().next()? {
             's' => values.next()?.clone(),
             'L' => call("quote_nullable", [values.next()?.clone()]),
+            'I' => call("format_identifier", [values.next()?.clone()]),
             '%' => text("%"),
             _ => return None,
         };

@@ -14,7 +14,7 @@ use arrow::datatypes::{
     TimestampMicrosecondType,
 };
 use arrow::temporal_conversions::MICROSECONDS_IN_DAY as DAY_US;
-use berth_types::ColumnType;
+use berth_types::{ColumnType, JSON, JSONB, UUID};
 use chrono::{Datelike, NaiveDate, TimeDelta};
 use datafusion::error::Result;
 
@@ -37,6 +37,7 @@ pub(crate) const AS_TEXT: Scalar = Scalar {
             [DataType::Timestamp(..)] => ColumnType::TimestampTz.arrow(),
             [DataType::Interval(_)] => INTERVAL,
             [DataType::Duration(_)] => DURATION,
+            [kind @ (UUID | JSON | JSONB)] => kind.clone(),
             [kind] if kind.is_binary() => DataType::Binary,
             [list @ DataType::List(_)] => list.clone(),
             _ => return None,
@@ -59,6 +60,15 @@ pub(crate) const AS_TEXT: Scalar = Scalar {
                 texts::<TimestampMicrosecondType>(column, |us, out| timestamptz(us, &zone, out))
             }
             DataType::Binary => bytea::as_text(column),
+            &UUID => Arc::new(
+                column
+                    .as_fixed_size_binary()
+                    .iter()
+                    .map(|bytes| bytes.map(uuid))
+                    .collect::<StringViewArray>(),
+            ),
+            &JSON => cast(column, &DataType::Utf8View)?,
+            &JSONB => cast(&cast(column, &DataType::LargeUtf8)?, &DataType::Utf8View)?,
             DataType::List(_) => arrays_as_text(arguments)?,
             DataType::Interval(_) => texts::<IntervalMonthDayNanoType>(column, interval),
             _ => texts::<DurationMicrosecondType>(column, duration),
@@ -82,6 +92,19 @@ pub(crate) const ITEMS_AS_TEXT: Scalar = Scalar {
         Ok(lists(offsets, texts, &arguments[0]))
     },
 };
+
+/// What a cast to text gives, of the first of `arguments`. A zone may come second.
+pub(crate) fn printed(arguments: &[ArrayRef]) -> Result<ArrayRef> {
+    match (AS_TEXT.takes)(&[arguments[0].data_type().clone()]) {
+        Some(taken) => (AS_TEXT.compute)(&[&[cast(&arguments[0], &taken[0])?], &arguments[1..]].concat()),
+        None => Ok(cast(&arguments[0], &DataType::Utf8View)?),
+    }
+}
+
+fn uuid(bytes: &[u8]) -> String {
+    let digits = format!("{:032x}", u128::from_be_bytes(bytes.try_into().expect("its type says so")));
+    [0..8, 8..12, 12..16, 16..20, 20..32].map(|group| &digits[group]).join("-")
+}
 
 fn arrays_as_text(arguments: &[ArrayRef]) -> Result<ArrayRef> {
     let is_nested = arguments[0].as_list::<i32>().value_type().is_list();

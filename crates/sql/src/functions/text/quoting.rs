@@ -4,8 +4,10 @@
 
 use std::sync::Arc;
 
+use crate::error::wrap;
 use arrow::array::{ArrayRef, AsArray, StringViewArray};
 use arrow::datatypes::DataType;
+use berth_types::Code;
 use datafusion::error::Result;
 
 use crate::functions::scalar::Scalar;
@@ -26,7 +28,11 @@ const KEYWORDS: &str = "all analyse analyze and any array as asc asymmetric auth
     window with xmlattributes xmlconcat xmlelement xmlexists xmlforest xmlnamespaces \
     xmlparse xmlpi xmlroot xmlserialize xmltable";
 
-pub(crate) const FUNCTIONS: [Scalar; 3] = [
+pub(crate) const FUNCTIONS: [Scalar; 4] = [
+    of_text("format_identifier", |arguments| match arguments[0].null_count() {
+        0 => each(arguments, |name| name.map(identifier)),
+        _ => Err(wrap(Code::InvalidData.error("null values cannot be formatted as an SQL identifier"))),
+    }),
     of_text("quote_ident", |arguments| each(arguments, |name| name.map(identifier))),
     of_text("quote_literal", |arguments| each(arguments, |text| text.map(literal))),
     of_text("quote_nullable", |arguments| each(arguments, |text| Some(text.map_or("NULL".into(), literal)))),
@@ -45,7 +51,7 @@ fn each(arguments: &[ArrayRef], quote: fn(Option<&str>) -> Option<String>) -> Re
     Ok(Arc::new(arguments[0].as_string_view().iter().map(quote).collect::<StringViewArray>()))
 }
 
-fn identifier(name: &str) -> String {
+pub fn identifier(name: &str) -> String {
     let is_plain = name.starts_with(|first: char| !first.is_ascii_digit())
         && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
         && !KEYWORDS.split(' ').any(|keyword| keyword == name);

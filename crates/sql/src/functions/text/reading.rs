@@ -4,9 +4,13 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, PrimitiveArray, StringViewArray};
+use crate::literals::json;
+use arrow::array::{
+    ArrayRef, AsArray, BinaryViewArray, BooleanArray, FixedSizeBinaryArray, LargeBinaryArray, ListBuilder,
+    PrimitiveArray, StringViewArray, StringViewBuilder,
+};
 use arrow::datatypes::*;
-use berth_types::{Code, ColumnType};
+use berth_types::{Code, ColumnType, JSON, JSONB, UUID};
 use datafusion::common::DFSchema;
 use datafusion::error::Result;
 use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
@@ -42,6 +46,17 @@ pub(crate) const READ_OR_NULL: Scalar = Scalar {
     ..READ
 };
 
+/// The value in a column that is [stored as text](berth_types::Textual). As [`READ`], but the text is known to be good.
+pub(crate) const STORED: Scalar = Scalar {
+    name: "stored_as",
+    takes: |kinds| matches!(kinds, [DataType::Utf8View, _]).then(|| kinds.to_vec()),
+    compute: |arguments| match arguments[1].data_type() {
+        kind @ (&JSON | &JSONB) => Ok(arrow::compute::cast(&arguments[0], kind)?),
+        kind => column(&arguments[0], kind, &Zone::default(), false),
+    },
+    ..READ
+};
+
 /// Stands for a number that no decimal holds. It has a value only where it is cast to a float.
 pub(crate) const WIDE_NUMBER: Scalar = Scalar {
     name: "wide_number",
@@ -68,6 +83,11 @@ fn types(from: &DataType, to: &DataType) -> Option<(DataType, DataType)> {
         (_, Timestamp(..)) => ColumnType::TimestampTz.arrow(),
         (_, Time32(_) | Time64(_)) => Time64(TimeUnit::Microsecond),
         (_, Interval(_)) => INTERVAL,
+        (_, &UUID | &JSON | &JSONB) => to.clone(),
+        (_, List(item)) if item.data_type().is_string() => DataType::new_list(Utf8View, true),
+        (_, List(item)) if !item.data_type().is_list() => {
+            DataType::new_list(types(from, item.data_type())?.1, true)
+        }
         _ => return None,
     };
     Some((Utf8View, own))
@@ -134,9 +154,31 @@ fn relative_word(constant: &Expr) -> Option<Option<i64>> {
     words.into_iter().find(|(word, _)| word.eq_ignore_ascii_case(text)).map(|(_, days)| days)
 }
 
-fn column(texts: &ArrayRef, kind: &DataType, zone: &Zone, errors_are_null: bool) -> Result<ArrayRef> {
+pub(crate) fn column(
+    texts: &ArrayRef,
+    kind: &DataType,
+    zone: &Zone,
+    errors_are_null: bool,
+) -> Result<ArrayRef> {
     let source = Source { texts, kind, errors_are_null };
     match *kind {
+        DataType::List(_) if texts.data_type().is_string() => {
+            let mut lists = ListBuilder::new(StringViewBuilder::new());
+            for items in source.values::<_, Vec<_>>(items_in)? {
+                lists.append_option(items);
+            }
+            column(&(Arc::new(lists.finish()) as ArrayRef), kind, zone, errors_are_null)
+        }
+        DataType::Utf8View => Ok(texts.clone()),
+        DataType::Binary => (super::bytea::FROM_TEXT.compute)(std::slice::from_ref(texts)),
+        UUID => Ok(Arc::new(FixedSizeBinaryArray::try_from_sparse_iter_with_size(
+            source.values::<_, Vec<_>>(literals::uuid)?.into_iter(),
+            16,
+        )?)),
+        JSON => Ok(Arc::new(
+            source.values::<_, BinaryViewArray>(|text| json::checked(text).map(|_| text.to_owned()))?,
+        )),
+        JSONB => Ok(Arc::new(source.values::<_, LargeBinaryArray>(|text| json::normalised(text, false))?)),
         DataType::List(ref item) => {
             let Items { values, offsets } = Items::of(texts);
             Ok(lists(offsets, column(&values, item.data_type(), zone, errors_are_null)?, texts))
@@ -161,6 +203,15 @@ fn column(texts: &ArrayRef, kind: &DataType, zone: &Zone, errors_are_null: bool)
             Ok(IntervalMonthDayNano::new(months, days, us * 1000))
         }),
     }
+}
+
+fn items_in(text: &str) -> berth_types::Result<Vec<Option<String>>> {
+    let malformed = || match text.trim_start().starts_with('[') || text.matches('{').count() > 1 {
+        true => Code::Unsupported.error("not supported: text as an array with bounds, or of two dimensions"),
+        false => Code::InvalidData.error("malformed array literal"),
+    };
+    let items = super::array_text::items(text).ok_or_else(malformed)?;
+    Ok(items.into_iter().map(|item| Some(String::from_utf8_lossy(&item?).into())).collect())
 }
 
 struct Source<'a> {

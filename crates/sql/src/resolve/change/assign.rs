@@ -175,7 +175,7 @@ fn is_default(value: &Expr) -> bool {
 }
 
 pub(super) fn stored(value: Expr, column: &Column) -> Expr {
-    cast(value, sql_type(column.kind))
+    cast(value, sql_type(column))
 }
 
 /// Refuses the windows and the set-returning functions of `tree`, but for those of its subqueries.

@@ -59,7 +59,7 @@ pub(super) fn lower(resolver: &mut Resolver, insert: Insert) -> Result<(Box<Quer
         Some(OnConflictAction::DoNothing) => lowering.insert_or_skip(proposed)?,
     };
     // RETURNING sees the table alone.
-    let name = alias.map_or(lowering.table.name.clone(), |alias| folded(&alias.name));
+    let name = alias.map_or(lowering.table.local_name().to_owned(), |alias| folded(&alias.name));
     lowered.rows.scope = lowering.scope_of(name, &lowered.rows, &lowered.new_row);
     lowering.finish(lowered, insert.returning)
 }
@@ -67,7 +67,7 @@ pub(super) fn lower(resolver: &mut Resolver, insert: Insert) -> Result<(Box<Quer
 impl Lowering<'_, '_> {
     /// None if there can be no conflict.
     fn on_conflict(&self, clause: OnConflict) -> Result<Option<OnConflictAction>> {
-        let (table, key) = (&self.table.name, &self.table.primary_key);
+        let (table, key) = (self.table.local_name(), &self.table.primary_key);
         match &clause.conflict_target {
             None if clause.action != OnConflictAction::DoNothing => {
                 return Err(syntax(
@@ -100,7 +100,7 @@ impl Lowering<'_, '_> {
     fn is_read_by(&self, source: &Option<Box<Query>>) -> bool {
         let is_table = |name: &ObjectName| {
             let last = name.0.last().and_then(|part| part.as_ident()).map(folded);
-            if last.as_ref() == Some(&self.table.name) {
+            if last.as_deref() == Some(self.table.local_name()) {
                 ControlFlow::Break(())
             } else {
                 ControlFlow::Continue(())
@@ -183,7 +183,11 @@ impl Lowering<'_, '_> {
             value: rows.value(&row[position]),
         };
         let columns: Vec<Column> = self.table.visible_columns().map(column).collect();
-        Scope { relations: vec![Relation { name, columns: columns.clone() }], columns, fields: Vec::new() }
+        Scope {
+            relations: vec![Relation { is_scalar: false, name, columns: columns.clone() }],
+            columns,
+            fields: Vec::new(),
+        }
     }
 
     fn key_of(&self, row: &[Slot]) -> Vec<Slot> {

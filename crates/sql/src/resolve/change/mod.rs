@@ -34,7 +34,7 @@ use super::scope::{Resolver, exact, unsupported};
 use crate::ast::{call, cast, query, whole};
 use crate::change::{Action, Change, Kind};
 use crate::error;
-use crate::source::Source;
+use crate::source::{BY_KEY, Source};
 
 struct Lowering<'a, 'b> {
     resolver: &'a mut Resolver<'b>,
@@ -126,8 +126,15 @@ impl<'a, 'b> Lowering<'a, 'b> {
             unreachable!("it is a SELECT")
         };
         if let TableFactor::Table { name, alias: own, .. } = &mut select.from[0].relation {
-            // With its schema, since a WITH query of the same name does not hide it.
-            (*name, *own) = (vec![exact("public"), exact(&self.table.name)].into(), alias);
+            // By its key, since a WITH query of the same name does not hide it.
+            let bare = || TableAlias {
+                explicit: true,
+                name: exact(self.table.local_name()),
+                columns: Vec::new(),
+                at: None,
+            };
+            (*name, *own) =
+                (vec![exact(BY_KEY), exact(&self.table.name)].into(), alias.or_else(|| Some(bare())));
         }
         let mut rows = self.rows_of(select.from)?;
         let mut columns = vec![None; self.table.columns.len()];

@@ -148,7 +148,8 @@ impl<'a> Writer<'a> {
                 .into_iter()
                 .map(|column| (self.name(column), self.columns.label(column).into())),
         );
-        let mut select = self.relation(&quoted(&table.name), read);
+        let schema = table.schema.as_ref().map_or(String::new(), |schema| quoted(schema) + ".");
+        let mut select = self.relation(&(schema + &quoted(table.local_name())), read);
         select.conditions =
             scan.enforced.iter().map(|condition| self.sql(condition, &select)).collect::<Result<_>>()?;
         select.values.truncate(passed_on);

@@ -1,0 +1,41 @@
+//! What functions such as `current_user` give in a query on tables.
+
+use berth_sql::parse::skim;
+use berth_sql::{SESSION_FUNCTIONS, SessionValues};
+use berth_types::{DATABASE, Result};
+
+use super::Session;
+use crate::sql::Reads;
+
+impl Session {
+    /// With the values of just those functions that `sql` names, so that its plan serves as many sessions as it can.
+    pub(super) async fn settings_for(&self, sql: &str, reads: Reads) -> Result<berth_coordinator::Settings> {
+        let mut values = SessionValues::default();
+        if reads != Reads::TablesAndSession {
+            return Ok(self.settings.query.clone());
+        }
+        for name in SESSION_FUNCTIONS {
+            if !skim::lexemes(sql).any(|(lexeme, _)| lexeme.is_word(name)) {
+                continue;
+            }
+            let value = match name {
+                "current_catalog" | "current_database" => Some(DATABASE.to_owned()),
+                "current_schema" => {
+                    let snapshot =
+                        self.frontend.coordinator.catalog().latest().await?.as_edited(self.edits())?;
+                    self.current_schema(&snapshot).cloned()
+                }
+                "current_setting" => {
+                    values.settings =
+                        self.settings.all().map(|(name, value)| (name.to_lowercase(), value)).collect();
+                    None
+                }
+                "pg_backend_pid" => Some(self.pid.to_string()),
+                "version" => Some(format!("PostgreSQL {}", self.settings.get("server_version")?)),
+                _ => Some(self.login.name.to_string()),
+            };
+            values.functions.insert(name.to_owned(), value);
+        }
+        Ok(self.settings.query.clone().with_session_values(values))
+    }
+}

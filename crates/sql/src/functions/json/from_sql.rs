@@ -1,0 +1,75 @@
+//! A value of any type as the text of a JSON value.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, StringViewArray};
+use arrow::datatypes::DataType;
+use berth_types::{Code, JSON, JSONB};
+use datafusion::error::Result;
+
+use crate::error::wrap;
+use crate::functions::arrays::{Items, lists};
+use crate::functions::datetime::zone;
+use crate::functions::scalar::Scalar;
+use crate::functions::text::print::printed;
+use crate::literals::json::quoted;
+
+/// NULL stays NULL. It may be given a zone.
+pub(crate) const AS_JSON: Scalar = Scalar {
+    name: "as_json",
+    takes: |kinds| {
+        matches!(zone::optional(kinds, 1)?, ([kind], _) if !is_record(kind)).then(|| kinds.to_vec())
+    },
+    gives: |_| DataType::Utf8View,
+    compute: as_json,
+};
+
+/// Takes what [`AS_JSON`] gives.
+pub(crate) const AS_KEY: Scalar = Scalar {
+    name: "as_json_key",
+    takes: |kinds| (kinds == [DataType::Utf8View]).then(|| kinds.to_vec()),
+    gives: |_| DataType::Utf8View,
+    compute: |arguments| {
+        let key = |json: Option<&str>| match json {
+            Some(text) if text.starts_with('"') => Ok(Some(text.to_owned())),
+            Some(text) if !text.starts_with(['[', '{']) => Ok(Some(quoted(text))),
+            _ => Err(wrap(Code::InvalidSetting.error("a JSON key must be a scalar, and not NULL"))),
+        };
+        Ok(Arc::new(arguments[0].as_string_view().iter().map(key).collect::<Result<StringViewArray>>()?))
+    },
+};
+
+fn is_record(kind: &DataType) -> bool {
+    if let DataType::List(item) = kind { is_record(item.data_type()) } else { kind.is_nested() }
+}
+
+fn as_json(arguments: &[ArrayRef]) -> Result<ArrayRef> {
+    let (column, kind) = (&arguments[0], arguments[0].data_type());
+    if let DataType::List(_) = kind {
+        let Items { values, offsets } = Items::of(column);
+        let items = lists(offsets, as_json(&[&[values], &arguments[1..]].concat())?, column);
+        let array = |items: ArrayRef| {
+            format!(
+                "[{}]",
+                Vec::from_iter(items.as_string_view().iter().map(|item| item.unwrap_or("null"))).join(",")
+            )
+        };
+        return Ok(Arc::new(
+            items.as_list::<i32>().iter().map(|items| items.map(array)).collect::<StringViewArray>(),
+        ));
+    }
+    let json = |text: &str| match kind {
+        DataType::Boolean | &JSON | &JSONB => text.to_owned(),
+        _ if kind.is_numeric() && text.ends_with(|last: char| last.is_ascii_digit()) => text.to_owned(),
+        DataType::Timestamp(_, zone) => {
+            // ISO 8601 wants an offset's minutes.
+            let has_only_hours =
+                zone.is_some() && text.rfind(['+', '-']).is_some_and(|sign| sign + 3 == text.len());
+            quoted(&(text.replacen(' ', "T", 1) + if has_only_hours { ":00" } else { "" }))
+        }
+        _ => quoted(text),
+    };
+    Ok(Arc::new(
+        printed(arguments)?.as_string_view().iter().map(|text| text.map(json)).collect::<StringViewArray>(),
+    ))
+}

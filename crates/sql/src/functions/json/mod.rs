@@ -1,0 +1,343 @@
+//! The functions behind the operators of `json` and `jsonb`. Those that build JSON are written in SQL, in `desugar::json`.
+//!
+//! Upstream gap: there is no JSON.
+
+mod from_sql;
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int32Array, StringViewArray, StringViewBuilder};
+use arrow::buffer::OffsetBuffer;
+use arrow::compute::cast;
+use arrow::datatypes::DataType::{self, Boolean, Int32, Utf8View};
+use berth_types::{Code, JSON, JSONB, Result};
+
+use super::arrays::lists;
+use super::scalar::{Scalar, is_untyped};
+use crate::error::wrap;
+use crate::literals::json::{self, Parts, contains, joined, normalised, parts, unquoted};
+pub(crate) use from_sql::{AS_JSON, AS_KEY};
+
+pub(crate) const FUNCTIONS: [Scalar; 16] = [
+    AS_JSON,
+    AS_KEY,
+    GET,
+    GET_TEXT,
+    HAS_ANY,
+    HAS_ALL,
+    CONTAINS,
+    CONCATENATE,
+    DELETE,
+    COMPARED,
+    TYPE,
+    LENGTH,
+    ITEMS,
+    ITEM_TEXTS,
+    KEYS,
+    SCALAR,
+];
+
+pub(crate) fn is_json(kind: &DataType) -> bool {
+    [JSON, JSONB].contains(kind)
+}
+
+/// By a key, a position, or a path of either.
+pub(crate) const GET: Scalar = Scalar {
+    name: "json_get",
+    takes: with_steps,
+    gives: |kinds| kinds[0].clone(),
+    compute: |arguments| Ok(cast(&found(arguments)?, arguments[0].data_type())?),
+};
+
+pub(crate) const GET_TEXT: Scalar = Scalar {
+    name: "json_get_text",
+    takes: with_steps,
+    gives: |_| Utf8View,
+    compute: |arguments| {
+        each::<_, StringViewArray>(&(Arc::new(found(arguments)?) as _), |_, value| {
+            Ok(unquoted(value)?.map(String::from))
+        })
+    },
+};
+
+pub(crate) const HAS_ANY: Scalar = Scalar {
+    name: "jsonb_exists_any",
+    takes: |kinds| with_steps(kinds).filter(|kinds| kinds[0] == JSONB && kinds[1] != Int32),
+    gives: |_| Boolean,
+    compute: |arguments| has(arguments, |found, _| found > 0),
+};
+
+pub(crate) const HAS_ALL: Scalar = Scalar {
+    name: "jsonb_exists_all",
+    compute: |arguments| has(arguments, |found, sought| found == sought),
+    ..HAS_ANY
+};
+
+pub(crate) const CONTAINS: Scalar = Scalar {
+    name: "jsonb_contains",
+    takes: |kinds| only_jsonb(kinds, 2),
+    gives: |_| Boolean,
+    compute: |arguments| {
+        let others = texts(&arguments[1])?;
+        let test =
+            |whole: &str, part: &str| contains(&normalised(whole, true)?, &normalised(part, true)?, true);
+        each::<_, BooleanArray>(&arguments[0], |row, whole| {
+            others.is_valid(row).then(|| test(whole, others.value(row))).transpose()
+        })
+    },
+};
+
+pub(crate) const CONCATENATE: Scalar = Scalar {
+    name: "jsonb_concat",
+    takes: |kinds| only_jsonb(kinds, 2),
+    gives: |_| JSONB,
+    compute: |arguments| {
+        let others = texts(&arguments[1])?;
+        as_jsonb(&arguments[0], |row, left| {
+            others.is_valid(row).then(|| concatenated(left, others.value(row))).transpose()
+        })
+    },
+};
+
+pub(crate) const DELETE: Scalar = Scalar {
+    name: "jsonb_delete",
+    takes: |kinds| with_steps(kinds).filter(|kinds| kinds[0] == JSONB && kinds[1] != Int32),
+    gives: |_| JSONB,
+    compute: |arguments| {
+        as_jsonb(&arguments[0], |row, value| {
+            let Some(keys) = steps(&arguments[1], row) else { return Ok(None) };
+            let is_kept = |key: &str| !keys.iter().flatten().any(|gone| gone == key);
+            let is_kept_item = |item: &&str| {
+                !item.starts_with('"') || unquoted(item).ok().flatten().is_none_or(|item| is_kept(&item))
+            };
+            joined(match parts(value)? {
+                Parts::Object(members) => {
+                    Parts::Object(members.into_iter().filter(|(key, _)| is_kept(key)).collect())
+                }
+                Parts::Array(items) => Parts::Array(items.into_iter().filter(is_kept_item).collect()),
+                Parts::Scalar(_) => return Err(Code::InvalidSetting.error("cannot delete from scalar")),
+            })
+            .map(Some)
+        })
+    },
+};
+
+/// Two values are equal if these are.
+pub(crate) const COMPARED: Scalar = Scalar {
+    name: "jsonb_compared",
+    takes: |kinds| only_jsonb(kinds, 1),
+    gives: |_| Utf8View,
+    compute: |arguments| {
+        each::<_, StringViewArray>(&arguments[0], |_, value| normalised(value, true).map(Some))
+    },
+};
+
+/// For a cast: takes a `jsonb` and the kind that it must be, and gives its text.
+pub(crate) const SCALAR: Scalar = Scalar {
+    name: "jsonb_scalar",
+    takes: |kinds| (kinds == [JSONB, DataType::Utf8]).then(|| kinds.to_vec()),
+    gives: |_| Utf8View,
+    compute: |arguments| {
+        each::<_, StringViewArray>(&arguments[0], |row, value| {
+            match (kind_of(value), arguments[1].as_string::<i32>().value(row)) {
+                (kind, wanted) if kind == wanted => Ok(Some(value.to_owned())),
+                (kind, wanted) => {
+                    Err(Code::InvalidSetting.error(format!("cannot cast jsonb {kind} to a {wanted}")))
+                }
+            }
+        })
+    },
+};
+
+pub(crate) const TYPE: Scalar = Scalar {
+    name: "json_typeof",
+    takes: one_document,
+    gives: |_| Utf8View,
+    compute: |arguments| each::<_, StringViewArray>(&arguments[0], |_, value| Ok(Some(kind_of(value)))),
+};
+
+pub(crate) const LENGTH: Scalar = Scalar {
+    name: "json_array_length",
+    takes: one_document,
+    gives: |_| Int32,
+    compute: |arguments| {
+        each::<_, Int32Array>(&arguments[0], |_, value| Ok(Some(items_of(value)?.len() as i32)))
+    },
+};
+
+pub(crate) const ITEMS: Scalar = Scalar {
+    name: "json_items",
+    takes: one_document,
+    gives: |kinds| DataType::new_list(kinds[0].clone(), true),
+    compute: |arguments| {
+        listed(&arguments[0], arguments[0].data_type(), |value| {
+            Ok(items_of(value)?.into_iter().map(|item| Some(item.into())).collect())
+        })
+    },
+};
+
+pub(crate) const ITEM_TEXTS: Scalar = Scalar {
+    name: "json_item_texts",
+    takes: one_document,
+    gives: |_| DataType::new_list(Utf8View, true),
+    compute: |arguments| {
+        listed(&arguments[0], &Utf8View, |value| {
+            items_of(value)?.into_iter().map(|item| Ok(unquoted(item)?.map(String::from))).collect()
+        })
+    },
+};
+
+pub(crate) const KEYS: Scalar = Scalar {
+    name: "json_keys",
+    compute: |arguments| {
+        listed(&arguments[0], &Utf8View, |value| match parts(value)? {
+            Parts::Object(members) => Ok(members.into_iter().map(|(key, _)| Some(key)).collect()),
+            _ => Err(Code::InvalidSetting.error("cannot list the keys of what is no object")),
+        })
+    },
+    ..ITEM_TEXTS
+};
+
+fn one_document(kinds: &[DataType]) -> Option<Vec<DataType>> {
+    matches!(kinds, [kind] if is_json(kind)).then(|| kinds.to_vec())
+}
+
+fn only_jsonb(kinds: &[DataType], count: usize) -> Option<Vec<DataType>> {
+    (kinds.len() == count && kinds.iter().all(|kind| *kind == JSONB || is_untyped(kind)))
+        .then(|| vec![JSONB; count])
+}
+
+fn with_steps(kinds: &[DataType]) -> Option<Vec<DataType>> {
+    let [document, steps] = kinds else { return None };
+    let steps = match steps {
+        DataType::List(item) if is_untyped(item.data_type()) => DataType::new_list(Utf8View, true),
+        _ if steps.is_integer() => Int32,
+        _ => is_untyped(steps).then_some(Utf8View)?,
+    };
+    is_json(document).then(|| vec![document.clone(), steps])
+}
+
+/// One row of the second argument of a function that takes [`with_steps`].
+fn steps(column: &ArrayRef, row: usize) -> Option<Vec<Option<String>>> {
+    let own = column.is_valid(row).then(|| {
+        column.as_list_opt::<i32>().map_or_else(|| column.slice(row, 1), |lists| lists.value(row))
+    })?;
+    Some(texts(&own).ok()?.iter().map(|step| step.map(String::from)).collect())
+}
+
+fn texts(column: &ArrayRef) -> datafusion::error::Result<StringViewArray> {
+    let bytes =
+        if *column.data_type() == JSONB { cast(column, &DataType::LargeUtf8)? } else { column.clone() };
+    Ok(cast(&bytes, &Utf8View)?.as_string_view().clone())
+}
+
+/// Maps each document that is not NULL, with its row.
+fn each<T, All: FromIterator<Option<T>> + Array + 'static>(
+    documents: &ArrayRef,
+    compute: impl Fn(usize, &str) -> Result<Option<T>>,
+) -> datafusion::error::Result<ArrayRef> {
+    let documents = texts(documents)?;
+    let values =
+        documents.iter().enumerate().map(|(row, value)| value.map_or(Ok(None), |value| compute(row, value)));
+    Ok(Arc::new(values.collect::<Result<All>>().map_err(wrap)?))
+}
+
+fn as_jsonb(
+    documents: &ArrayRef,
+    compute: impl Fn(usize, &str) -> Result<Option<String>>,
+) -> datafusion::error::Result<ArrayRef> {
+    Ok(cast(&each::<_, StringViewArray>(documents, compute)?, &JSONB)?)
+}
+
+fn listed(
+    documents: &ArrayRef,
+    item: &DataType,
+    list: fn(&str) -> Result<Vec<Option<String>>>,
+) -> datafusion::error::Result<ArrayRef> {
+    let (mut items, mut lengths) = (StringViewBuilder::new(), Vec::new());
+    for document in &texts(documents)? {
+        let own = document.map_or(Ok(Vec::new()), list).map_err(wrap)?;
+        lengths.push(own.len());
+        items.extend(own);
+    }
+    Ok(lists(OffsetBuffer::from_lengths(lengths), cast(&items.finish(), item)?, documents))
+}
+
+fn found(arguments: &[ArrayRef]) -> datafusion::error::Result<StringViewArray> {
+    let (by_key, by_position) = (*arguments[1].data_type() != Int32, *arguments[1].data_type() != Utf8View);
+    // A `jsonb` keeps a scalar as an array of one.
+    let scalar_is_item = *arguments[0].data_type() == JSONB && !by_key;
+    let values = each::<_, StringViewArray>(&arguments[0], |row, mut value| {
+        let Some(steps) = steps(&arguments[1], row) else { return Ok(None) };
+        for step in steps {
+            let Some(step) = step else { return Ok(None) };
+            let nth = |items: &[_]| {
+                let position: isize = step.trim_start().parse().ok()?;
+                items
+                    .get(if position < 0 {
+                        items.len().checked_add_signed(position)?
+                    } else {
+                        position as usize
+                    })
+                    .copied()
+            };
+            let inner = match parts(value)? {
+                Parts::Object(members) if by_key => {
+                    members.into_iter().rfind(|(key, _)| *key == step).map(|(_, value)| value)
+                }
+                Parts::Array(items) if by_position => nth(&items),
+                Parts::Scalar(only) if scalar_is_item => nth(&[only]),
+                _ => None,
+            };
+            let Some(inner) = inner else { return Ok(None) };
+            value = inner;
+        }
+        Ok(Some(value.trim_ascii().to_owned()))
+    })?;
+    Ok(values.as_string_view().clone())
+}
+
+/// `judge` gets how many of the keys were found, and of how many.
+fn has(arguments: &[ArrayRef], judge: fn(usize, usize) -> bool) -> datafusion::error::Result<ArrayRef> {
+    each::<_, BooleanArray>(&arguments[0], |row, value| {
+        let Some(keys) = steps(&arguments[1], row) else { return Ok(None) };
+        let held: Vec<String> = match parts(value)? {
+            Parts::Object(members) => members.iter().map(|(key, _)| json::quoted(key)).collect(),
+            Parts::Array(items) => items.into_iter().map(String::from).collect(),
+            Parts::Scalar(only) => vec![only.to_owned()],
+        };
+        let sought = keys.iter().flatten();
+        Ok(Some(judge(
+            sought.clone().filter(|key| held.contains(&json::quoted(key))).count(),
+            sought.count(),
+        )))
+    })
+}
+
+fn concatenated(left: &str, right: &str) -> Result<String> {
+    let items = |parts, whole| if let Parts::Array(items) = parts { items } else { vec![whole] };
+    joined(match (parts(left)?, parts(right)?) {
+        (Parts::Object(left), Parts::Object(right)) => Parts::Object([left, right].concat()),
+        (first, second) => Parts::Array([items(first, left), items(second, right)].concat()),
+    })
+}
+
+fn items_of(value: &str) -> Result<Vec<&str>> {
+    match parts(value)? {
+        Parts::Array(items) => Ok(items),
+        _ => {
+            Err(Code::InvalidSetting.error(format!("expected a JSON array, found a JSON {}", kind_of(value))))
+        }
+    }
+}
+
+fn kind_of(value: &str) -> &'static str {
+    match value.trim_ascii().as_bytes().first() {
+        Some(b'{') => "object",
+        Some(b'[') => "array",
+        Some(b'"') => "string",
+        Some(b't' | b'f') => "boolean",
+        Some(b'n') => "null",
+        _ => "number",
+    }
+}

@@ -1,0 +1,165 @@
+//! JSON values as text. Only the outermost level of one is taken apart, and its parts are again text.
+
+use std::borrow::Cow;
+use std::fmt;
+
+use berth_types::{Code, Error, Result};
+use serde::de::{Deserializer, MapAccess, Visitor};
+use serde_json::value::RawValue;
+
+/// Each level reads the text below it once more.
+const DEPTH_MAX: usize = 64;
+/// `jsonb` writes out all the digits that an exponent stands for.
+const EXPONENT_MAX: i64 = 100;
+
+pub enum Parts<'a> {
+    /// In their order, and a key may come twice.
+    Object(Vec<(String, &'a str)>),
+    Array(Vec<&'a str>),
+    Scalar(&'a str),
+}
+
+fn invalid(cause: serde_json::Error) -> Error {
+    Code::InvalidData.error(format!("invalid input syntax for type json: {cause}"))
+}
+
+/// The value, without the space around it.
+pub fn checked(text: &str) -> Result<&str> {
+    serde_json::from_str(text).map(RawValue::get).map_err(invalid)
+}
+
+pub fn parts(text: &str) -> Result<Parts<'_>> {
+    struct Members;
+    impl<'a> Visitor<'a> for Members {
+        type Value = Vec<(String, &'a str)>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+            formatter.write_str("an object")
+        }
+
+        fn visit_map<M: MapAccess<'a>>(self, mut map: M) -> Result<Self::Value, M::Error> {
+            let entries = std::iter::from_fn(|| map.next_entry::<String, &RawValue>().transpose());
+            entries.map(|entry| entry.map(|(key, value)| (key, value.get()))).collect()
+        }
+    }
+    let text = text.trim_ascii();
+    match text.as_bytes().first() {
+        Some(b'{') => serde_json::Deserializer::from_str(text).deserialize_map(Members).map(Parts::Object),
+        Some(b'[') => serde_json::from_str(text)
+            .map(|items: Vec<_>| Parts::Array(items.into_iter().map(RawValue::get).collect())),
+        _ => Ok(Parts::Scalar(text)),
+    }
+    .map_err(invalid)
+}
+
+pub fn quoted(text: &str) -> String {
+    serde_json::Value::from(text).to_string()
+}
+
+/// As `->>` gives it: a string without its quotes, and `None` for null.
+pub fn unquoted(value: &str) -> Result<Option<Cow<'_, str>>> {
+    if !value.starts_with('"') {
+        return Ok((value != "null").then_some(value.into()));
+    }
+    let text: String = serde_json::from_str(value).map_err(invalid)?;
+    match text.contains('\0') {
+        true => Err(Code::InvalidData.error("\\u0000 cannot be converted to text")),
+        false => Ok(Some(text.into())),
+    }
+}
+
+/// As `jsonb` prints it. With `trims`, numbers lose the zeros at their ends too, so that equal values have one text.
+pub fn normalised(text: &str, trims: bool) -> Result<String> {
+    let mut out = String::with_capacity(text.len());
+    write(parts(checked(text)?)?, trims, 0, &mut out).map(|()| out)
+}
+
+pub fn joined(parts: Parts) -> Result<String> {
+    let mut out = String::new();
+    write(parts, false, 0, &mut out).map(|()| out)
+}
+
+fn write(value: Parts, trims: bool, depth: usize, out: &mut String) -> Result<()> {
+    if depth > DEPTH_MAX {
+        return Err(too_deep());
+    }
+    match value {
+        Parts::Object(mut members) => {
+            // Of equal keys, the last stays.
+            members.reverse();
+            members.sort_by(|(a, _), (b, _)| (a.len(), a).cmp(&(b.len(), b)));
+            members.dedup_by(|(a, _), (b, _)| a == b);
+            out.push('{');
+            for (position, (key, value)) in members.into_iter().enumerate() {
+                out.extend([if position == 0 { "" } else { ", " }, &quoted(&key), ": "]);
+                write(parts(value)?, trims, depth + 1, out)?;
+            }
+            out.push('}');
+        }
+        Parts::Array(items) => {
+            out.push('[');
+            for (position, item) in items.into_iter().enumerate() {
+                out.push_str(if position == 0 { "" } else { ", " });
+                write(parts(item)?, trims, depth + 1, out)?;
+            }
+            out.push(']');
+        }
+        Parts::Scalar(word @ ("true" | "false" | "null")) => out.push_str(word),
+        Parts::Scalar(text) if text.starts_with('"') && !text.contains('\\') => out.push_str(text),
+        Parts::Scalar(text) if text.starts_with('"') => {
+            out.push_str(&quoted(&unquoted(text)?.unwrap_or_default()))
+        }
+        Parts::Scalar(text) => out.push_str(&number(text, trims)?),
+    }
+    Ok(())
+}
+
+fn too_deep() -> Error {
+    Code::TooComplex.error(format!("jsonb may be nested {DEPTH_MAX} deep"))
+}
+
+/// As a numeric prints it.
+fn number(text: &str, trims: bool) -> Result<String> {
+    let (digits, exponent) =
+        text.trim_start_matches('-').split_once(['e', 'E']).unwrap_or((text.trim_start_matches('-'), "0"));
+    let exponent =
+        exponent.parse().ok().filter(|exponent: &i64| (-EXPONENT_MAX..=EXPONENT_MAX).contains(exponent));
+    let exponent =
+        exponent.ok_or_else(|| Code::Unsupported.error("not supported: an exponent of over 100 in jsonb"))?;
+    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+    let zeros = |count: i64| "0".repeat(count.max(0) as usize);
+    let all = [&zeros(-exponent), whole, fraction, &zeros(exponent - fraction.len() as i64)].concat();
+    let (whole, fraction) = all.split_at(whole.len() + exponent.max(0) as usize);
+    let (whole, fraction) =
+        (whole.trim_start_matches('0'), if trims { fraction.trim_end_matches('0') } else { fraction });
+    let is_negative = text.starts_with('-') && all.bytes().any(|digit| digit != b'0');
+    let (sign, point) = (if is_negative { "-" } else { "" }, if fraction.is_empty() { "" } else { "." });
+    Ok([sign, if whole.is_empty() { "0" } else { whole }, point, fraction].concat())
+}
+
+/// `@>`, of two texts that were normalised with `trims`. Only at the top does an array contain a bare scalar.
+pub fn contains(whole: &str, part: &str, is_top: bool) -> Result<bool> {
+    Ok(match (parts(whole)?, parts(part)?) {
+        (Parts::Object(held), Parts::Object(sought)) => {
+            for (key, part) in sought {
+                match held.iter().find(|(own, _)| *own == key) {
+                    Some((_, whole)) if contains(whole, part, false)? => {}
+                    _ => return Ok(false),
+                }
+            }
+            true
+        }
+        (Parts::Array(held), Parts::Array(sought)) => {
+            for part in sought {
+                let mut found = held.iter().map(|whole| contains(whole, part, false));
+                if found.find(|found| *found != Ok(false)).transpose()?.is_none() {
+                    return Ok(false);
+                }
+            }
+            true
+        }
+        (Parts::Array(held), Parts::Scalar(part)) => is_top && held.contains(&part),
+        (Parts::Scalar(whole), Parts::Scalar(part)) => whole == part,
+        _ => false,
+    })
+}

@@ -1,0 +1,49 @@
+//! The column types that are stored as the text that PostgreSQL prints for them, in UTC.
+//!
+//! Files, indexes and keys know such a column as text. A query reads each value as it scans, and a write prints it.
+//!
+//! Invariant: printing what was read gives the same text, so a row that a statement has read can be deleted by value.
+
+use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
+use serde::{Deserialize, Serialize};
+
+use super::ColumnType;
+
+// DataFusion loses the extension types of fields in most expressions. So these three each have an Arrow type that
+// nothing else in a query has.
+pub const UUID: DataType = DataType::FixedSizeBinary(16);
+/// The text as it was written.
+pub const JSON: DataType = DataType::BinaryView;
+/// The text as PostgreSQL would print it.
+pub const JSONB: DataType = DataType::LargeBinary;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Textual {
+    Time,
+    Interval,
+    Bytea,
+    Uuid,
+    Json,
+    Jsonb,
+    /// Of one dimension.
+    Array(ColumnType),
+}
+
+impl Textual {
+    pub fn arrow(self) -> DataType {
+        match self {
+            Textual::Time => DataType::Time64(TimeUnit::Microsecond),
+            Textual::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
+            Textual::Bytea => DataType::Binary,
+            Textual::Uuid => UUID,
+            Textual::Json => JSON,
+            Textual::Jsonb => JSONB,
+            Textual::Array(item) => DataType::new_list(item.arrow(), true),
+        }
+    }
+
+    /// Whether equal values have equal texts, as a key needs. `1 day` equals `24:00:00`, and `[1.0]` equals `[1.00]`.
+    pub fn has_one_spelling(self) -> bool {
+        matches!(self, Textual::Time | Textual::Bytea | Textual::Uuid)
+    }
+}

@@ -1,0 +1,121 @@
+//! How a statement's name for a table becomes the catalog's.
+//!
+//! The catalog knows a table by its *key*: `orders` in the schema `public`, and `sales.orders` in any other. A [`Name`]
+//! is what a statement has written, and the session's [`SearchPath`] says which schemas a bare one is looked for in.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::{Arc, LazyLock};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Code, Error, Result, Table, TableState};
+
+/// The only one.
+pub const DATABASE: &str = "berth";
+/// The schema that always exists.
+pub const PUBLIC: &str = "public";
+/// What a session calls the schema of its temporary tables.
+pub const TEMPORARY: &str = "pg_temp";
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Name {
+    pub schema: Option<String>,
+    pub table: String,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SearchPath {
+    /// The session's own schema, once it has made a temporary table. It is searched first.
+    pub temporary: Option<Arc<str>>,
+    /// They need not exist.
+    pub schemas: Arc<[String]>,
+}
+
+impl Name {
+    pub fn bare(table: impl Into<String>) -> Name {
+        Name { schema: None, table: table.into() }
+    }
+
+    /// From `[[database.]schema.]table`.
+    pub fn of_parts(mut parts: Vec<String>) -> Result<Name> {
+        let written = parts.join(".");
+        match (parts.pop(), parts.pop(), parts.len()) {
+            // A client may connect under any database's name, and then writes that one.
+            (Some(table), schema, 0 | 1) => Ok(Name { schema, table }),
+            _ => {
+                Err(Code::Syntax.error(format!("improper qualified name (too many dotted names): {written}")))
+            }
+        }
+    }
+
+    pub fn key(schema: &str, table: &str) -> String {
+        if schema == PUBLIC { table.to_owned() } else { format!("{schema}.{table}") }
+    }
+
+    pub fn missing(&self, kind: impl fmt::Display) -> Error {
+        Code::UndefinedTable.error(format!("{kind} \"{self}\" does not exist"))
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.schema.iter().try_for_each(|schema| write!(formatter, "{schema}."))?;
+        formatter.write_str(&self.table)
+    }
+}
+
+impl Default for SearchPath {
+    fn default() -> SearchPath {
+        static ONLY_PUBLIC: LazyLock<Arc<[String]>> = LazyLock::new(|| Arc::new([PUBLIC.to_owned()]));
+        SearchPath { temporary: None, schemas: ONLY_PUBLIC.clone() }
+    }
+}
+
+impl SearchPath {
+    /// Where `name` may be, in order.
+    pub fn schemas_for<'a>(&'a self, name: &'a Name) -> impl Iterator<Item = &'a str> {
+        let (temporary, others) = match &name.schema {
+            None => (self.temporary.as_deref(), &self.schemas[..]),
+            Some(schema) if schema == TEMPORARY => (self.temporary.as_deref(), &[][..]),
+            Some(schema) => (None, std::slice::from_ref(schema)),
+        };
+        temporary.into_iter().chain(others.iter().map(String::as_str))
+    }
+
+    pub fn find<'t>(
+        &self,
+        name: &Name,
+        tables: &'t BTreeMap<String, Arc<TableState>>,
+    ) -> Option<&'t Arc<TableState>> {
+        // `public."a.b"` has the key that `a.b` would.
+        self.schemas_for(name).find_map(|schema| {
+            tables.get(&Name::key(schema, &name.table)).filter(|state| state.table.schema_name() == schema)
+        })
+    }
+}
+
+impl Table {
+    pub fn schema_name(&self) -> &str {
+        self.schema.as_deref().unwrap_or(PUBLIC)
+    }
+
+    /// Without its schema.
+    pub fn local_name(&self) -> &str {
+        &self.name[self.schema.as_ref().map_or(0, |schema| schema.len() + 1)..]
+    }
+
+    /// A name that finds it on any search path.
+    pub fn full_name(&self) -> Name {
+        Name { schema: Some(self.schema_name().to_owned()), table: self.local_name().to_owned() }
+    }
+
+    pub fn set_name(&mut self, schema: &str, local_name: &str) {
+        (self.name, self.schema) =
+            (Name::key(schema, local_name), (schema != PUBLIC).then(|| schema.to_owned()));
+    }
+
+    pub fn is_temporary(&self) -> bool {
+        self.schema_name().starts_with(TEMPORARY)
+    }
+}
