@@ -111,7 +111,7 @@ fn main() {
                 vote.watermark = head;
             }
             let contents = store.read(KEY.table, &[(KEY.bucket, vote.head)]).unwrap().remove(0);
-            (parts_seen, looks) = (parts_seen + contents.parts().count(), looks + 1);
+            (parts_seen, looks) = (parts_seen + contents.for_scans().parts().count(), looks + 1);
             if contents.bytes() - sealed_bytes >= sealed_bytes.clamp(SEAL_BYTES / 16, SEAL_BYTES)
                 || second >= sealed_at_s + SEAL_AFTER_S
             {

@@ -9,12 +9,17 @@ use std::sync::atomic::Ordering::Relaxed;
 use arrow::compute::concat_batches;
 use berth_types::{Error, Link, ReplicaKey, Result, SegmentId};
 use bytes::Bytes;
+use rustc_hash::FxHashSet;
 
 use crate::changes::MergedTail;
+use crate::log::Place;
+use crate::log::frame::Label;
+use crate::memtable::Memtable;
 use crate::merging::{FanIn, Lots};
 use crate::proof::{Entry, Proof};
+use crate::segment::Summary;
 use crate::stored::Segment;
-use crate::{Arrival, Store, Vote};
+use crate::{Arrival, Part, Store, Vote};
 
 /// For one replica at a time.
 const MERGES_MAX: usize = 4;
@@ -43,7 +48,60 @@ impl Store {
     pub fn compact(&self, votes: &[(ReplicaKey, Vote)]) -> Result<bool> {
         self.derive(self.underived(votes.iter().map(|(key, _)| *key)));
         // The head first, while its links still tell which commit each segment came with.
-        Ok(self.fold_all(votes, Reach::Head)? | self.fold_all(votes, Reach::Watermark)?)
+        let merged_any = self.fold_all(votes, Reach::Head)? | self.fold_all(votes, Reach::Watermark)?;
+        for &(key, vote) in votes {
+            if let Some(memtables) = self.next_memtables(key, vote) {
+                self.replicas.write().entry(key).and_modify(|replica| replica.set_memtables(memtables));
+            }
+        }
+        Ok(merged_any)
+    }
+
+    /// None if they stay as they are.
+    fn next_memtables(&self, key: ReplicaKey, vote: Vote) -> Option<Vec<Memtable>> {
+        let replicas = self.replicas.read();
+        let replica = replicas.get(&key)?;
+        let contents = replica.entry(vote.head)?.contents.as_ref()?;
+        if FanIn::of(contents.bytes()) <= FanIn::IN_MEMORY {
+            return (!replica.memtables.is_empty()).then(Vec::new);
+        }
+        let mut memtables = Vec::from_iter(replica.memtables.iter().filter(|it| it.fits(contents)).cloned());
+        let has_lost_some = memtables.len() < replica.memtables.len();
+        let (_, tail) = replica.tail(vote.head, &vote.seals);
+        let tail = FxHashSet::from_iter(tail.iter().flat_map(|entry| &entry.link.segments));
+        let is_loose = |part: &&Part| {
+            Memtable::may_take(part)
+                && tail.contains(&part.segment.label.id)
+                && !memtables.iter().any(|memtable| memtable.has(part))
+        };
+        let mut loose = Vec::from_iter(contents.parts().filter(is_loose).map(|part| part.segment.clone()));
+        drop(replicas);
+        loose.sort_by_key(|segment| segment.serial);
+        let mut lots = Lots::default();
+        lots.add(memtables.iter().map(|memtable| memtable.segment.clone()).chain(loose));
+        lots.join_smallest(FanIn::IN_MEMORY);
+        let Some(lot) = lots.iter().find(|lot| lot.len() > 1) else {
+            return has_lost_some.then_some(memtables);
+        };
+        let mut sources = Vec::new();
+        for Segment { serial, .. } in lot.iter().map(|segment| &**segment) {
+            let taken = memtables.extract_if(.., |memtable| memtable.segment.serial == *serial).next();
+            sources.extend(taken.map_or_else(|| vec![*serial], |memtable| memtable.sources));
+        }
+        sources.sort_unstable();
+        let segment =
+            self.merge_in_memory(lot).inspect_err(|error| tracing::warn!(%error, "cannot compact {key}"));
+        memtables.push(Memtable { segment: segment.ok()?, sources });
+        Some(memtables)
+    }
+
+    fn merge_in_memory(&self, sources: &[Arc<Segment>]) -> Result<Arc<Segment>> {
+        let (bytes, id) = (self.merge(sources)?, Memtable::id(sources.iter().map(|source| source.label.id)));
+        let summary = Summary::verify(&bytes).ok_or_else(|| Error::internal("a memtable cannot be read"))?;
+        let label = Label { id, length: bytes.len() as u32, ..sources[0].label };
+        let segment = self.segment(label, &Place::Memory(bytes), summary);
+        segment.charge(label.length as usize);
+        Ok(segment)
     }
 
     fn fold_all(&self, votes: &[(ReplicaKey, Vote)], reach: Reach) -> Result<bool> {
@@ -140,6 +198,7 @@ impl Store {
             }
             let bytes =
                 self.merge(lot).inspect_err(|error| tracing::warn!(%error, "cannot compact {key}")).ok()?;
+            self.merges.fetch_add(1, Relaxed);
             let id = SegmentId::merged(ids());
             fold.link.segments.push(id);
             fold.merged.push(Arrival { key, id, commit: fold.link.commit, bytes });
@@ -162,7 +221,6 @@ impl Store {
         if rows.num_rows() as u64 != sources.iter().map(|source| source.rows).sum::<u64>() {
             return Err(Error::internal("a merge would not keep its sources' rows"));
         }
-        self.merges.fetch_add(1, Relaxed);
         shape.encode(rows.columns())
     }
 

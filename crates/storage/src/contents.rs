@@ -18,7 +18,11 @@ use crate::zone::Zone;
 /// their segments, so having one proves that it is complete. The segments stay readable while it lives,
 /// whatever is compacted or collected meanwhile.
 #[derive(Clone, Default)]
-pub struct Contents(Option<Arc<Layer>>);
+pub struct Contents {
+    top: Option<Arc<Layer>>,
+    /// The same rows in fewer parts: see [`crate::memtable`].
+    pub(crate) for_scans: Option<Arc<Contents>>,
+}
 
 /// What one link adds. That of a link which deletes rows has all the parts, with their new bitmaps, and nothing below.
 pub(crate) struct Layer {
@@ -142,19 +146,39 @@ impl Contents {
         let bytes = self.bytes() + parts.iter().map(|part| part.segment.arrow_bytes).sum::<u64>();
         let digests = parts.iter().map(Part::digest).chain(traces.iter().flat_map(|traces| traces.digests()));
         let digest = digests.fold(self.top().map_or(0, |layer| layer.digest), u64::wrapping_add);
-        let below = self.clone();
-        Contents(Some(Arc::new(Layer { parts, below, rows, bytes, digest, traces, positional_files: 0 })))
+        let below = Contents { top: self.top.clone(), for_scans: None };
+        let top = Some(Arc::new(Layer { parts, below, rows, bytes, digest, traces, positional_files: 0 }));
+        Contents { top, for_scans: None }
+    }
+
+    /// For a scan. It shares the layers that have nothing to replace, and so a seal's list of files.
+    pub(crate) fn replacing(
+        &self,
+        is_old: impl Fn(&Part) -> bool,
+        new: impl Iterator<Item = Part>,
+    ) -> Contents {
+        let layers = Vec::from_iter(std::iter::successors(self.top(), |layer| layer.below.top()));
+        let Some(lowest) = layers.iter().rposition(|layer| layer.parts.iter().any(&is_old)) else {
+            return self.under(new.collect(), None);
+        };
+        let kept = layers[..=lowest].iter().flat_map(|layer| &layer.parts).filter(|part| !is_old(part));
+        layers[lowest].below.under(kept.cloned().chain(new).collect(), None)
+    }
+
+    #[inline]
+    pub fn for_scans(&self) -> &Contents {
+        self.for_scans.as_deref().unwrap_or(self)
     }
 
     /// The same rows for a scan, whose skew splits are to divide these `files` by position.
     pub(crate) fn with_positional_files(&self, files: &[SegmentId]) -> Contents {
         let places: FxHashMap<_, _> = files.iter().zip(0..).collect();
         let place = |part: &Part| places.get(&part.segment.label.id).copied().unwrap_or(usize::MAX);
-        let mut parts = Vec::from_iter(self.parts().cloned());
+        let mut parts = Vec::from_iter(self.for_scans().parts().cloned());
         parts.sort_by_cached_key(place);
         let count = parts.partition_point(|part| place(part) < usize::MAX);
         let mut contents = Contents::of(parts);
-        contents.0.as_mut().and_then(Arc::get_mut).expect("it is new").positional_files = count as u32;
+        contents.top.as_mut().and_then(Arc::get_mut).expect("it is new").positional_files = count as u32;
         contents
     }
 
@@ -195,7 +219,7 @@ impl Contents {
     }
 
     pub(crate) fn top(&self) -> Option<&Layer> {
-        self.0.as_deref()
+        self.top.as_deref()
     }
 
     pub fn parts(&self) -> impl Iterator<Item = &Part> {
@@ -210,7 +234,7 @@ impl Contents {
 impl Drop for Layer {
     /// In a loop, because a long chain would overflow the stack.
     fn drop(&mut self) {
-        while let Some(mut layer) = self.below.0.take().and_then(Arc::into_inner) {
+        while let Some(mut layer) = self.below.top.take().and_then(Arc::into_inner) {
             self.below = std::mem::take(&mut layer.below);
         }
     }

@@ -126,6 +126,9 @@ impl Disk {
         account: &DiskAccount,
         mut bytes: Vec<u8>,
     ) -> Option<Vec<u8>> {
+        if let Place::Memory(_) = place {
+            return place.read(range.start, length(range) as usize).ok();
+        }
         if self.queued_bytes.load(Relaxed) > 0 && !account.postponement().is_zero() {
             return None;
         }

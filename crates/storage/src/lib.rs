@@ -23,6 +23,7 @@ mod index;
 mod key_cache;
 mod keys;
 mod log;
+mod memtable;
 mod merging;
 mod part;
 mod prefetch;

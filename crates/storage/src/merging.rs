@@ -22,13 +22,16 @@ const BUCKET_BYTES_PER_SEGMENT: u64 = 16 << 20;
 const FAN_IN_MAX: u64 = 64;
 
 /// How many segments of one size a bucket lets gather. With one, they are merged even if they differ in size.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub(crate) struct FanIn(u64);
 
 #[derive(Default)]
 pub(crate) struct Lots(Vec<Lot>);
 
 impl FanIn {
+    /// Of memtables, which cost no write.
+    pub const IN_MEMORY: FanIn = FanIn(4);
+
     pub fn of(bucket_bytes: u64) -> FanIn {
         FanIn((bucket_bytes / BUCKET_BYTES_PER_SEGMENT).clamp(1, FAN_IN_MAX))
     }

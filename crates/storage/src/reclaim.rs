@@ -51,7 +51,7 @@ const NO_PACK: u64 = u64::MAX;
 fn cursor(segment: &Segment) -> Position {
     match &*segment.place.lock() {
         Place::Pack { pack, offset } => (pack.number, (*offset).into()),
-        Place::File(_) => (NO_PACK, segment.label.id.0),
+        Place::File(_) | Place::Memory(_) => (NO_PACK, segment.label.id.0),
     }
 }
 
@@ -242,7 +242,7 @@ impl Store {
         let place = segment.place.lock().clone();
         let read = |range| segment.read(range).ok();
         match place {
-            Place::Pack { .. } => drop(self.sound_bytes(segment)),
+            Place::Pack { .. } | Place::Memory(_) => drop(self.sound_bytes(segment)),
             Place::File(_) if pieces_hash_to(segment.length(), read, segment.label.id) => {}
             Place::File(_) => {
                 let cause = format!("a file of {} does not match its name", segment.label.key);

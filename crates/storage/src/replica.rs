@@ -10,8 +10,12 @@ use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use crate::Contents;
+use crate::memtable::{Memtable, substitute};
 use crate::proof::{Entry, Proof};
 use crate::stored::Segment;
+
+/// Queries read the newest few heads. Older ones would keep old memtables in memory.
+const HEADS_WITH_MEMTABLES: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Replica {
@@ -20,6 +24,7 @@ pub(crate) struct Replica {
     pub segments: BTreeMap<SegmentId, Arc<Segment>>,
     /// Seals that may be published, each with the pack that records it.
     pub candidates: Vec<(Link, u64)>,
+    pub memtables: Vec<Memtable>,
     /// Read or written since the collector last looked.
     pub used: AtomicBool,
     pub idle_since: Option<Instant>,
@@ -175,6 +180,27 @@ impl Replica {
         for mut entry in self.entries.split_off(position) {
             entry.prove(self.proved(entry.link.parent), self.listed(&entry.link).as_deref());
             self.entries.push(entry);
+        }
+        self.offer_memtables();
+    }
+
+    pub fn set_memtables(&mut self, memtables: Vec<Memtable>) {
+        self.memtables = memtables;
+        self.entries.iter_mut().flat_map(|entry| &mut entry.contents).for_each(|it| it.for_scans = None);
+        self.offer_memtables();
+    }
+
+    fn offer_memtables(&mut self) {
+        if self.memtables.is_empty() {
+            return;
+        }
+        for (age, contents) in self.entries.iter_mut().rev().flat_map(|entry| &mut entry.contents).enumerate()
+        {
+            if age >= HEADS_WITH_MEMTABLES {
+                contents.for_scans = None;
+            } else if contents.for_scans.is_none() {
+                contents.for_scans = Some(Arc::new(substitute(contents, &self.memtables)));
+            }
         }
     }
 

@@ -81,8 +81,10 @@ impl Rollups {
             || scan.ranges.iter().filter(|range| scan.definitions[&range.column].kind.arrow().is_temporal());
         let divide = |contents: &Contents| {
             let (mut stored, mut others) = (Vec::new(), Vec::new());
-            for part in
-                contents.parts().filter(|part| times().all(|range| part.overlap(range) != Overlap::None))
+            for part in contents
+                .for_scans()
+                .parts()
+                .filter(|part| times().all(|range| part.overlap(range) != Overlap::None))
             {
                 let found = RollupKey::of(rollup, part).and_then(|key| opened.get(&key));
                 match found.filter(|found| found.segment.is_sound()) {

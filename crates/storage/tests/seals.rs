@@ -341,3 +341,37 @@ fn a_bucket_with_no_row_left_is_sealed_into_no_file() {
     bucket.commit(rows(100, 1, |_| Some(4)));
     bucket.check();
 }
+
+#[test]
+fn scans_of_a_large_bucket_see_few_parts_of_its_tail_and_exactly_its_rows() {
+    let mut bucket = Bucket::new();
+    // Rows of no day never expire, and the scans below leave them out. They make the bucket large.
+    let old = vec![
+        Arc::new(Date32Array::new_null(700_000)) as ArrayRef,
+        Arc::new(Int64Array::from(vec![0; 700_000])),
+    ];
+    let old =
+        segment::encode(&bucket.table, &RecordBatch::try_new(bucket.table.schema(), old).unwrap()).unwrap();
+    (0..100).for_each(|_| bucket.link(old.clone()));
+    let dated = ColumnRange { column: 0, low: Bound::Included(Value::Number(0)), high: Bound::Unbounded };
+    let (mut heads, mut most_saved) = (Vec::new(), 0);
+    for seed in 0..200 {
+        bucket.commit(rows(1 + seed as usize % 5, seed, |row| Some(row as i32 + seed as i32 % 7)));
+        if seed == 120 {
+            bucket.expire(3);
+        }
+        if seed % 2 == 0 {
+            bucket.tidy();
+        }
+        heads.push((bucket.vote.head, BTreeSet::from_iter(bucket.rows.clone())));
+        for (head, expected) in heads.iter().rev().step_by(3).take(5) {
+            let contents = bucket.store.read(KEY.table, &[(0, *head)]).unwrap().remove(0);
+            most_saved = most_saved.max(contents.parts().count() - contents.for_scans().parts().count());
+            let batches = bucket.scan(contents, vec![dated.clone()]).unwrap();
+            let mut found = Vec::from_iter(batches.iter().flat_map(rows_in).filter(|row| row.0.is_some()));
+            found.sort_unstable();
+            assert!(found.iter().eq(expected), "after {seed}");
+        }
+    }
+    assert!(most_saved >= 30, "{most_saved}");
+}

@@ -46,6 +46,7 @@ pub(crate) struct Pack {
 pub(crate) enum Place {
     Pack { pack: Arc<Pack>, offset: u64 },
     File(Arc<OwnFile>),
+    Memory(Bytes),
 }
 
 /// Spares a reader opening one file again and again.
@@ -159,6 +160,7 @@ impl Place {
                 let opened = kept.map_or_else(|| own.open().map(|file| (own.clone(), file)), Ok)?;
                 Ok((&last.0.insert(opened).1, 0))
             }
+            Place::Memory(_) => Err(io::ErrorKind::Unsupported.into()),
         }
     }
 
@@ -169,6 +171,10 @@ impl Place {
             Place::File(own) => {
                 let mut bytes = vec![0; length];
                 own.open()?.read_exact_at(&mut bytes, start).map(|()| bytes)
+            }
+            Place::Memory(bytes) => {
+                let bytes = bytes.get(start as usize..start as usize + length);
+                bytes.map(<[u8]>::to_vec).ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
             }
         }
     }

@@ -305,7 +305,8 @@ impl Reading {
 
 impl Buckets {
     fn get(&self, index: usize) -> Option<&Contents> {
-        self.contents.get(self.only.as_ref().map_or(Some(&index), |only| only.get(index)).copied()?)
+        let position = self.only.as_ref().map_or(Some(&index), |only| only.get(index))?;
+        self.contents.get(*position).map(Contents::for_scans)
     }
 
     fn parts(&self) -> impl Iterator<Item = &Part> {
