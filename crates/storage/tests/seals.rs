@@ -193,6 +193,18 @@ fn a_load_larger_than_a_chunk_becomes_sorted_parquet_files_of_one_partition_each
 }
 
 #[test]
+fn a_load_in_no_order_of_time_ends_in_few_files_for_each_of_many_partitions() {
+    let mut bucket = Bucket::new();
+    for seed in 0..24 {
+        bucket.commit(rows(80_000, seed, |row| (row % 50 > 0).then_some(7 * (row as i32 % 61))));
+    }
+    let files = bucket.seal().files.len();
+    bucket.check();
+    let usage = bucket.store.usage();
+    assert!(files <= 5 * 61 && usage.written_bytes < 6 * usage.disk_bytes, "{files} files, {usage:?}");
+}
+
+#[test]
 fn neither_a_start_nor_a_scan_of_other_partitions_touches_a_file() {
     let mut bucket = Bucket::new();
     (0..3).for_each(|number| bucket.commit(rows(90_000, number, |_| Some(7 * number as i32))));

@@ -176,9 +176,27 @@ impl<'a> Builder<'a> {
             return Ok(());
         }
         let absorbed = self.limits.absorbed(&self.spans(), self.spans_of(&chunk)?);
-        for file in self.take(absorbed) {
-            chunk.extend(self.open(file)?.collect::<Result<Vec<_>>>()?);
+        let mut absorbed = self.take(absorbed);
+        absorbed.sort_by_key(|file| *file.span.partitions.start());
+        // Rows of many partitions absorb many files, so they go a range of partitions at a time.
+        loop {
+            let count = self.limits.absorbed_at_once(absorbed.iter().map(|file| &file.span));
+            let mut rows = match absorbed.get(count) {
+                Some(next) => self.layout.take_before(&mut chunk, *next.span.partitions.start())?,
+                None => std::mem::take(&mut chunk),
+            };
+            for file in absorbed.drain(..count) {
+                rows.extend(self.open(file)?.collect::<Result<Vec<_>>>()?);
+            }
+            self.deal(rows)?;
+            if absorbed.is_empty() {
+                return Ok(());
+            }
         }
+    }
+
+    /// Sorts the rows into new files.
+    fn deal(&mut self, chunk: Vec<RecordBatch>) -> Result<()> {
         let new = self.spans_of(&chunk)?;
         let rows = concat_batches(&self.layout.schema, &chunk).map_err(Error::internal)?;
         drop(chunk);

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use arrow::array::{AsArray, RecordBatch};
-use arrow::compute::{SortColumn, cast, lexsort_to_indices};
+use arrow::array::{AsArray, BooleanArray, RecordBatch};
+use arrow::compute::{SortColumn, cast, filter_record_batch, lexsort_to_indices, not};
 use arrow::datatypes::{DataType, Int64Type, SchemaRef};
 use berth_types::{Column, Error, Result, Table, TimePartitions};
 
@@ -91,6 +91,19 @@ impl Layout {
         let times = cast(rows.column(partitioning.column), &DataType::Int64).map_err(Error::internal)?;
         let times = times.as_primitive::<Int64Type>().iter();
         Ok(times.map(|time| time.map_or(NO_TIME, |time| self.partition(time))).collect())
+    }
+
+    /// Takes out of `batches` the rows of the partitions before `end`.
+    pub fn take_before(&self, batches: &mut [RecordBatch], end: i64) -> Result<Vec<RecordBatch>> {
+        let take = |batch: &mut RecordBatch| {
+            let is_before = BooleanArray::from_iter(self.partitions(batch)?.iter().map(|it| Some(*it < end)));
+            let taken = filter_record_batch(batch, &is_before).map_err(Error::internal)?;
+            *batch = not(&is_before)
+                .and_then(|rest| filter_record_batch(batch, &rest))
+                .map_err(Error::internal)?;
+            Ok(taken)
+        };
+        batches.iter_mut().map(take).collect()
     }
 
     /// Adds to `counts` how many of `rows` each partition has.

@@ -71,6 +71,18 @@ impl SealLimits {
         small
     }
 
+    /// How many of the first `files` fit in memory beside a chunk: one at least, if there are any.
+    pub(super) fn absorbed_at_once<'a>(&self, files: impl Iterator<Item = &'a Span>) -> usize {
+        let mut bytes = 0;
+        files
+            .take_while(|file| {
+                let has_room = bytes < self.chunk_bytes;
+                bytes += file.bytes;
+                has_room
+            })
+            .count()
+    }
+
     /// Deals the `new` rows, which are one span for each partition, ascending, to files. Returns each file's span,
     /// and for each of `new` the position of its file.
     pub(super) fn deal(&self, new: &[Span]) -> (Vec<Span>, Vec<usize>) {
