@@ -43,6 +43,7 @@ def berth_arguments(workers: int, coordinators: int, workload: str) -> argparse.
     parser.add_argument("--partitioned", action="store_true", help="partition the tables by time")
     parser.add_argument("--indexed", action="store_true", help="index the id of history's lookups")
     parser.add_argument("--keyed", action="store_true", help="history has a primary key, and its feed changes rows")
+    parser.add_argument("--views", type=int, nargs="?", const=1000, help="declare history's views, or the first N")
     parser.add_argument("--streams", type=int, help="COPY statements at once for each table: 1, or 4 for history")
     parser.add_argument("--keep", action="store_true", help="keep the cluster's files: the next run loads nothing")
     parser.add_argument("--stay", action="store_true", help="as --keep, and leave the cluster running")
@@ -56,7 +57,8 @@ def data_of(options: argparse.Namespace) -> list:
 
 
 def layout_of(options: argparse.Namespace) -> list[str]:
-    return ["--partitioned"] * options.partitioned + ["--indexed"] * options.indexed
+    views = [f"--views={options.views}"] if options.views else []
+    return ["--partitioned"] * options.partitioned + ["--indexed"] * options.indexed + views
 
 
 def settle(cluster: Cluster) -> None:

@@ -17,6 +17,8 @@ import psycopg
 
 ROOT = Path(__file__).resolve().parent.parent
 BERTH = Path(os.environ.get("BERTH_BINARY", ROOT / "target/release/berth"))
+# A test that asks the same again, as after a fault, means the workers to answer.
+os.environ.setdefault("BERTH_RESULT_CACHE", "0B")
 
 _HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 

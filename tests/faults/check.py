@@ -212,6 +212,8 @@ def summary(record):
     for role in sorted({fault["role"] for fault in faults}):
         yield f"  {role}: {dict(sorted(Counter(f['kind'] for f in faults if f['role'] == role).items()))}"
     yield f"{len(record.answers)} answers checked: {kinds['freight']} dashboards, {kinds['books']} of the books"
+    for cache in record.events["cache"]:
+        yield f"{cache['hits']} partial aggregates came from the workers' caches, since each last started"
     confirmed, unknown = sum(map(versions.is_confirmed, commits)), sum(map(versions.is_unknown, commits))
     yield f"{len(commits)} transactions: {confirmed} confirmed, {unknown} of unknown outcome"
     if (own := record.of_bank()).requests:

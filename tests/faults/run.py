@@ -22,6 +22,7 @@ import dashboards
 import lapsing
 import machines
 import schedule
+import views
 from cluster import Cluster, wait_until
 from history import Recorder, now
 from nemesis import RECOVERY_MAX_S, REPLACE_AFTER_S, Nemesis, attempt
@@ -45,6 +46,8 @@ class Options:
     storm_size: int = 6
     # So that every bucket that is written to is always being sealed.
     seal_after: str = "2s"
+    # 1 for materialized views that answer many of the queries.
+    views: int = 0
     # Ways to abandon a query afterwards, on the idle cluster.
     abandon: str = ",".join(abandon.WAYS)
 
@@ -118,6 +121,8 @@ def _exercise(cluster, folder, recorder, options, disturb):
     for statement in books.create_statements(options.buckets) + (bank.create_statements() if options.tellers else []):
         cluster.sql(statement)
     abandon.create(cluster)
+    if options.views:
+        views.create(cluster)
 
     counts = {clients.read: options.clients, clients.write: options.writers, bank.serve: options.tellers}
     with clients.running(folder, cluster.coordinators, reference, counts, options.seed):
@@ -128,6 +133,10 @@ def _exercise(cluster, folder, recorder, options, disturb):
     recorder.write("idle", seconds=seconds, left=left)
     _take_census(cluster, recorder, "healed", options)
     _count_seals(cluster, recorder)
+    hits = (attempt(worker.metric, "berth_partial_hits_total") for worker in cluster.workers)
+    recorder.write("cache", hits=int(sum(filter(None, hits))))
+    if options.views:
+        recorder.write("views", **views.use(cluster))
 
     for way in filter(None, options.abandon.split(",")):
         for join in abandon.ENDLESS:

@@ -41,7 +41,18 @@ FACT_COLUMNS = {
 }
 TIMES = ["f.at", "f.seen", "f.due"]
 UNITS = ["hour", "day", "day", "day", "week", "month", "month", "quarter", "year"]
-PLAIN_KEYS = ["f.shop", "f.kind", "f.item", "f.gift", "f.units", "f.due", "upper(f.kind)", "f.item % 3", "f.price > 50"]
+PLAIN_KEYS = [
+    "f.shop",
+    "f.kind",
+    "f.item",
+    "f.gift",
+    "f.units",
+    "f.due",
+    "upper(f.kind)",
+    "coalesce(f.item, 0)",
+    "f.item % 3",
+    "f.price > 50",
+]
 DERIVED_KEYS = {
     "f.kind": ["length(f.kind)", "coalesce(f.kind, 'none')", "CASE f.kind WHEN 'new' THEN 1 WHEN 'paid' THEN 2 END"],
     "f.item": ["f.item / 4", "f.item::text", "f.item IS NULL"],
@@ -63,12 +74,17 @@ NUMBERS = [
 ORDERED = ["f.at", "f.kind", "f.due", "f.price", "f.weight", "f.big", "lower(f.kind)"]
 DIMENSION_NUMBERS = {"s": ["s.rate", "s.rate * f.units"], "i": ["i.grams", "i.grams * f.units"]}
 JOINS = {
-    "s": ["JOIN {shops} s ON s.shop = f.shop", "LEFT JOIN {shops} s ON s.shop = f.shop"],
+    "s": [
+        "JOIN {shops} s ON s.shop = f.shop",
+        "LEFT JOIN {shops} s ON s.shop = f.shop",
+        "FULL JOIN {shops} s ON s.shop = f.shop",
+    ],
     "i": [
         "JOIN {items} i ON i.item = f.item",
         "LEFT JOIN {items} i ON i.item = f.item AND i.grams > 3",
         "JOIN {items} i ON i.item = f.item AND i.grams > f.item",
         "RIGHT JOIN {items} i ON i.item = f.item",
+        "RIGHT JOIN {items} i ON i.item = f.item AND f.item > 2",
     ],
 }
 CONDITIONS = {
@@ -90,6 +106,16 @@ SUBQUERIES = [
     "f.item NOT IN (SELECT item FROM {items} WHERE grams = 2 AND item IS NOT NULL)",
     "NOT EXISTS (SELECT 1 FROM {shops} t WHERE t.shop = f.shop AND t.region = 'north')",
 ]
+# Each keeps all other statements valid, and may be made twice.
+ALTERATIONS = [
+    "ALTER TABLE {sales} ALTER COLUMN item TYPE BIGINT",
+    "ALTER TABLE {sales} ALTER COLUMN price TYPE DECIMAL(18,2)",
+    "ALTER TABLE {items} ALTER COLUMN grams TYPE BIGINT",
+    "ALTER TABLE {sales} DROP COLUMN weight; ALTER TABLE {sales} ADD COLUMN weight DOUBLE PRECISION DEFAULT 0.25",
+    "ALTER TABLE {shops} DROP COLUMN rate; ALTER TABLE {shops} ADD COLUMN rate DECIMAL(4,2) DEFAULT 1.5",
+]
+# So many copies of the first rows make a file large enough to have sections.
+COPIES = 60
 
 
 @dataclasses.dataclass
@@ -110,13 +136,17 @@ class Dashboards:
         self.rng = rng = random.Random(seed)
         self.names = {name: f"{prefix}_{name}" for name in ("sales", "shops", "items")}
         self.has_key, self.zone, self.time = rng.random() < 0.5, rng.choice(ZONES), rng.choice(TIMES)
-        self.rows = 0
+        self.is_large, self.rows = seed % 10 == 5, 0
+        # A primary key would have to have the time in it.
+        self.is_partitioned = not self.has_key and not self.is_large and rng.random() < 0.6
 
     def tables(self):
         """The statements that create and fill them."""
         rng = self.rng
-        layout = f"bucket_by = 'shop', buckets = {rng.choice([1, 2, 5])}, colocate_with = '{self.names['sales']}'"
-        own = "replicated = true" if rng.random() < 0.1 else layout
+        buckets = 1 if self.is_large else rng.choice([1, 2, 5])
+        layout = f"bucket_by = 'shop', buckets = {buckets}, colocate_with = '{self.names['sales']}'"
+        own = "replicated = true" if rng.random() < 0.1 and not self.is_partitioned else layout
+        own += f", partition_by = '{self.time[2:]}'" * self.is_partitioned
         own += rng.choice(
             ["", f", sort_by = '{self.time[2:]}'", f", sort_by = '{self.time[2:]}'", ", sort_by = 'kind'"]
         )
@@ -129,6 +159,11 @@ class Dashboards:
             *(self._item() for _ in range(10)),
             self._insert(2500),
         ]
+        if self.is_large:
+            values = ", ".join(f"id + {self.rows} * n" if name == "id" else name for name in FACT_COLUMNS)
+            copy = f"INSERT INTO {{sales}} SELECT {values} FROM {{sales}}, generate_series(1, {COPIES}) copies(n)"
+            statements += [copy, "VACUUM {sales}"]
+            self.rows *= 1 + COPIES
         return [statement.format(**self.names) for statement in statements]
 
     def drop(self):
@@ -143,13 +178,16 @@ class Dashboards:
             lambda: self._upsert() if self.has_key else self._insert(3),
             lambda: f"UPDATE {{sales}} SET price = price + 1, kind = 'sent', item = item + 1 WHERE {some}",
             lambda: f"DELETE FROM {{sales}} WHERE {some}",
-            lambda: f"DELETE FROM {{sales}} f WHERE f.shop = {rng.randrange(6)} AND {self._range(self.time)[0]}",
+            lambda: f"DELETE FROM {{sales}} f WHERE f.shop = {rng.randrange(6)} AND {self.range(self.time)[0]}",
             lambda: rng.choice([self._shop, self._item])(),
             lambda: f"UPDATE {{items}} SET brand = 'new', grams = grams + 1 WHERE item = {rng.randrange(10)}",
             lambda: f"DELETE FROM {{shops}} WHERE shop = {rng.randrange(6)}",
             lambda: "VACUUM {sales}",
         ]
         return rng.choice(changes)().format(**self.names)
+
+    def alteration(self):
+        return self.rng.choice(ALTERATIONS).format(**self.names)
 
     def aggregate(self):
         """One that shares nothing with any other, except by chance."""
@@ -160,7 +198,7 @@ class Dashboards:
         keys += [rng.choice(DIMENSION_KEYS[alias]) for alias in joins if rng.random() < 0.7]
         measures = [self._measure(joins) for _ in range(rng.randrange(1, 7))]
         conditions = [self._condition(CONDITIONS) for _ in range(rng.choice([0, 0, 0, 1, 2]))]
-        conditions += self._range(self.time) * (rng.random() < 0.1)
+        conditions += self.range(self.time) * (rng.random() < 0.1)
         return Aggregate(keys, measures, conditions, joins, self.zone)
 
     def near(self, other):
@@ -188,7 +226,7 @@ class Dashboards:
                 measures.append(rng.choice(functions).format(key))
         conditions = [each if not stray() else self._condition(CONDITIONS) for each in other.conditions]
         conditions += [self._condition(known) for _ in range(rng.randrange(3) if known else 0)]
-        conditions += self._range(self.time) * ((has_period or stray()) and rng.random() < 0.6)
+        conditions += self.range(self.time) * ((has_period or stray()) and rng.random() < 0.6)
         conditions += [rng.choice(SUBQUERIES)] * (("f.item" in known or stray()) and rng.random() < 0.15)
         conditions += ["(s.region = 'north' OR f.shop = 2)"] * ("s" in joins and rng.random() < 0.2)
         grouping = rng.choice(["{}"] * 8 + ["ROLLUP ({})", "CUBE ({})"]) if len(keys) <= 3 else "{}"
@@ -196,11 +234,6 @@ class Dashboards:
         return Aggregate(
             keys, measures, conditions, joins, rng.choice(ZONES) if stray() else other.zone, grouping, having
         )
-
-    def query(self):
-        """A time zone, and the SQL of an aggregate to run in it. Its rows are in no order."""
-        aggregate = self.aggregate()
-        return aggregate.zone, self.sql(aggregate)
 
     def sql(self, aggregate):
         keys = list(dict.fromkeys(aggregate.keys))
@@ -261,20 +294,20 @@ class Dashboards:
     def _condition(self, by_column):
         return self.rng.choice(by_column[self.rng.choice(list(by_column))])
 
-    def _range(self, time):
+    def range(self, time):
         rng = self.rng
 
         def constant(moment):
             day = moment.replace(hour=0, minute=0, second=0, microsecond=0)
             return rng.choice([f"'{moment}'", f"TIMESTAMP '{moment}'", f"DATE '{day:%F}'", f"DATE '{day:%Y-%m-01}'"])
 
-        low, high = sorted([self._moment(), self._moment()])
+        low, high = sorted([self.moment(), self.moment()])
         subject = rng.choice([time] * 4 + [f"{time}::date", f"date_trunc('month', {time})"])
         ends = [f"{subject} {rng.choice(['>=', '>=', '>'])} {constant(low)}"]
         ends += [f"{subject} {rng.choice(['<', '<', '<='])} {constant(high)}"]
         return rng.choice([ends, ends, ends[:1], ends[1:], [f"{time}::date = DATE '{low:%F}'"]])
 
-    def _moment(self):
+    def moment(self):
         rng = self.rng
         step = rng.choice([timedelta(microseconds=1), timedelta(minutes=15), timedelta(hours=1), timedelta(days=5)])
         return rng.choice(MOMENTS) + rng.randint(-8, 8) * step
@@ -286,9 +319,9 @@ class Dashboards:
         rng = self.rng
         shop = number * 7 % 11 % 6
         values = [
-            f"'{self._moment()}+00'",
-            f"'{self._moment()}'",
-            f"'{self._moment():%F}'",
+            f"'{self.moment()}+00'",
+            f"'{self.moment()}'",
+            f"'{self.moment():%F}'",
             f"'{rng.choice(KINDS)}'",
             rng.randrange(10),
             rng.choice(["true", "false"]),

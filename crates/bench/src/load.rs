@@ -27,6 +27,9 @@ pub struct CreateOptions {
     /// Index the id that history's lookups use.
     #[arg(long)]
     indexed: bool,
+    /// Declare materialized views for history's dashboards: the first so many, or all.
+    #[arg(long, num_args = 0..=1, default_value_t = 0, default_missing_value = "1000")]
+    views: usize,
 }
 
 #[derive(clap::Args)]
@@ -46,6 +49,7 @@ pub struct Options {
 pub async fn create(options: &CreateOptions) -> Result<()> {
     ensure!(!options.indexed || options.data.workload == Name::History, "only history has an id to index");
     ensure!(!options.data.keyed || options.data.workload == Name::History, "only history has a keyed feed");
+    ensure!(options.views == 0 || options.data.workload == Name::History, "only history has views");
     let session = connect(&options.cluster.cluster()?.urls[0]).await?;
     let create = if options.partitioned { Table::create_partitioned_sql } else { Table::create_sql };
     for table in options.data.tables() {
@@ -57,6 +61,9 @@ pub async fn create(options: &CreateOptions) -> Result<()> {
     }
     if options.indexed {
         session.batch_execute(berth_history::INDEX_SQL).await.context("cannot create the index")?;
+    }
+    for sql in berth_history::VIEWS_SQL.split_inclusive(';').take(options.views) {
+        session.batch_execute(sql).await.context("cannot create a view")?;
     }
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! Identical queries that arrive together run once.
+//! Identical queries that arrive together run once. One that comes later may find the [result](crate::results).
 //!
 //! The first is the *leader*, and runs as any query does. A *follower* waits for the leader's rows within its own
 //! timeout, and can be cancelled by itself. If the leader fails, is cancelled, or has too large a result to hold,
@@ -17,13 +17,13 @@
 use std::collections::HashMap;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
-use berth_catalog::Catalog;
+use berth_catalog::{Catalog, Snapshot};
 use berth_types::{Error, Result, Version};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
 use crate::plans::{Key as PlanKey, Planned};
+use crate::results::{Key, Results, Shared};
 use crate::{Mode, Request};
 
 /// A query follows at most so many leaders that give it nothing.
@@ -34,13 +34,7 @@ pub struct Flights {
     leaders: Mutex<HashMap<Key, watch::Receiver<Progress>>>,
     /// Followers wait outside admission's queue, so they have a bound of their own. More go through that queue.
     followers: Semaphore,
-}
-
-/// Users are kept apart, since each has its own place in the queue and its own memory.
-#[derive(Clone, PartialEq, Eq, Hash)]
-struct Key {
-    plan: PlanKey,
-    user: String,
+    results: Results,
 }
 
 #[derive(Clone)]
@@ -50,14 +44,6 @@ enum Progress {
     ReadingVersion,
     Running(Version),
     Done(Shared),
-}
-
-/// A whole result.
-#[derive(Clone)]
-pub struct Shared {
-    pub schema: SchemaRef,
-    pub version: Version,
-    pub batches: Vec<RecordBatch>,
 }
 
 #[allow(clippy::large_enum_variant, reason = "it is taken apart at once")]
@@ -75,10 +61,11 @@ pub struct Flight<'a> {
 }
 
 impl Flights {
-    pub fn new(followers_max: usize) -> Flights {
+    pub fn new(followers_max: usize, results_bytes: usize) -> Flights {
         Flights {
             leaders: Mutex::default(),
             followers: Semaphore::new(followers_max.min(Semaphore::MAX_PERMITS)),
+            results: Results::new(results_bytes),
         }
     }
 
@@ -92,6 +79,16 @@ impl Flights {
             user: request.user.clone(),
         };
         let (mut newest, mut followed) = (None, 0);
+        // The version last seen rules most outdated results out, without a call.
+        if let Some(kept) =
+            self.results.get(&key).filter(|kept| kept.at(planned, &catalog.cached()).is_some())
+        {
+            let snapshot = catalog.latest().await?;
+            if let Some(shared) = kept.at(planned, &snapshot) {
+                return Ok(Role::Served(shared));
+            }
+            newest = Some(snapshot.version);
+        }
         while followed < LEADERS_MAX {
             let leader = {
                 let mut flights = self.leaders.lock();
@@ -158,7 +155,9 @@ impl Flight<'_> {
         self.progress.send_replace(Progress::Running(version));
     }
 
-    pub fn share(self, shared: Shared) {
+    pub fn share(self, batches: Vec<RecordBatch>, planned: &Planned, snapshot: &Snapshot) {
+        let shared = Shared { schema: planned.schema.clone(), version: snapshot.version, batches };
+        self.flights.results.keep(&self.key, &shared, planned, snapshot);
         self.progress.send_replace(Progress::Done(shared));
     }
 }

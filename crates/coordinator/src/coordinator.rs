@@ -21,6 +21,7 @@ use tokio::runtime::Handle;
 use crate::admission::Admission;
 use crate::client_memory::{Quota, Quotas};
 use crate::coalescing::Flights;
+use crate::dashboards::Dashboards;
 use crate::fleet::Fleet;
 use crate::health_check::HealthCheck;
 use crate::history::History;
@@ -56,6 +57,7 @@ pub struct Limits {
     /// What a session gets if it asks for more, or for none.
     pub statement_timeout_max: Duration,
     pub admission: AdmissionLimits,
+    pub result_cache_bytes: usize,
 }
 
 impl Default for Limits {
@@ -64,6 +66,7 @@ impl Default for Limits {
             statement_timeout: Duration::from_secs(300),
             statement_timeout_max: Duration::from_secs(24 * 3600),
             admission: AdmissionLimits::default(),
+            result_cache_bytes: 64 << 20,
         }
     }
 }
@@ -83,6 +86,7 @@ pub struct Coordinator {
     pub(crate) plans: Plans,
     pub(crate) repeats: Repeats,
     pub(crate) flights: Flights,
+    pub(crate) dashboards: Dashboards,
     health_check: Arc<HealthCheck>,
     pub(crate) records: Arc<Records>,
     pub(crate) history: History,
@@ -123,7 +127,7 @@ impl Coordinator {
         let planners =
             Planners::new(program, threads, (memory.clone(), memory_bytes), limits.admission.wait_max);
         let (fleet, admission) = (Fleet::new(network.clone()), Admission::new(limits.admission.clone()));
-        let flights = Flights::new(limits.admission.waiting_max);
+        let flights = Flights::new(limits.admission.waiting_max, limits.result_cache_bytes);
         let controller = Controller::new(catalog.clone(), network.clone(), incarnation, controller);
         let mut registry = berth_telemetry::registry();
         register_gauges(&mut registry, &fleet, &admission, &controller, &catalog);
@@ -141,6 +145,7 @@ impl Coordinator {
             records: Records::new(name.clone(), incarnation, Metrics::new(&mut registry)),
             repeats: Repeats::new(),
             flights,
+            dashboards: Dashboards::default(),
             plans: Plans::new(planners.clone(), compute.clone()),
             health_check: HealthCheck::start(planners.clone(), compute.clone()),
             quotas: Quotas::new(memory.clone(), memory_bytes),

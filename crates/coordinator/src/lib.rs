@@ -2,10 +2,12 @@
 //! supervisor with real clocks, sockets and load. It keeps nothing that another coordinator would miss.
 
 mod admission;
+mod advice;
 mod client_memory;
 mod coalescing;
 mod coordinator;
 mod costs;
+mod dashboards;
 mod execution;
 mod explain;
 mod fleet;
@@ -23,6 +25,7 @@ mod records;
 mod renewal;
 mod repeats;
 mod request;
+mod results;
 mod sessions;
 mod settings;
 mod system;
@@ -30,6 +33,7 @@ mod upgrade;
 mod views;
 mod workers;
 
+pub use advice::Advice;
 pub use berth_planner::Description;
 pub use berth_scheduler::admission::{AdmissionLimits, ResourceGroup};
 pub use client_memory::{Charge, Quota};

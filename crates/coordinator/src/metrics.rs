@@ -17,6 +17,7 @@ pub struct Metrics {
     retries: Counter,
     hedges: Counter,
     coalesced: Counter,
+    with_hits: Counter,
 }
 
 impl Metrics {
@@ -29,6 +30,7 @@ impl Metrics {
             retries: Counter::default(),
             hedges: Counter::default(),
             coalesced: Counter::default(),
+            with_hits: Counter::default(),
         };
         registry.register("berth_queries", "Queries that have ended, by SQLSTATE", metrics.queries.clone());
         registry.register(
@@ -45,6 +47,11 @@ impl Metrics {
             "Queries that took the rows of an identical one",
             metrics.coalesced.clone(),
         );
+        registry.register(
+            "berth_queries_with_partial_hits",
+            "Queries that found partial aggregates cached",
+            metrics.with_hits.clone(),
+        );
         metrics
     }
 
@@ -60,5 +67,6 @@ impl Metrics {
         self.retries.inc_by(ended.totals.retries.into());
         self.hedges.inc_by(ended.totals.hedges.into());
         self.coalesced.inc_by(ended.totals.is_coalesced.into());
+        self.with_hits.inc_by((ended.totals.partial_hits > 0).into());
     }
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use berth_protocol::coordinators::{
-    Activity, Cancel, CancelSession, DescribeBuild, Detail, FindQueries, InFlight, ListLagging, ListQueries,
-    ListSeconds, ListSessions, QueryRecord, SessionKey, SignalSession,
+    Activity, Cancel, CancelSession, DescribeBuild, Detail, FindQueries, InFlight, ListDashboards,
+    ListLagging, ListQueries, ListSeconds, ListSessions, QueryRecord, SessionKey, SignalSession,
 };
 use berth_rpc::{Call, Peer, Router};
 use berth_types::{ReplicaKey, Result, WorkerId};
@@ -86,6 +86,8 @@ impl Coordinator {
         router.on(move |list: ListSessions| ready(sessions.list(&list)));
         let sessions = self.sessions.clone();
         router.on(move |signal: SignalSession| ready(sessions.signal(signal)));
+        let this = self.clone();
+        router.on(move |list: ListDashboards| ready(this.dashboards.list(&list)));
         let controller = self.controller.clone();
         router.on(move |_: ListLagging| ready(controller.lagging()));
         let this = self.clone();

@@ -8,7 +8,7 @@ use berth_catalog::Snapshot;
 use berth_exec::FragmentPlan;
 use berth_planner::{Change, Options, Plan};
 use berth_scheduler::supervisor::Sizes;
-use berth_types::{Error, FragmentId, Graph, Partitioning, Program, Result, Table, TableId};
+use berth_types::{Error, FragmentId, Graph, Partitioning, Program, Result, Table, TableId, TableState};
 use bytes::Bytes;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -17,6 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::Source;
 use crate::costs::{Costs, QueryShapes};
+use crate::dashboards::shape;
 use crate::planners::{Job, Planners};
 use crate::repeats::Fingerprint;
 
@@ -44,6 +45,8 @@ pub struct Planned {
     passed_over: Vec<String>,
     /// The views that each of those had.
     views: Vec<Vec<TableId>>,
+    /// Its [`shape`].
+    pub shape: u64,
     /// For EXPLAIN.
     pub notes: Vec<String>,
     is_reusable: bool,
@@ -74,6 +77,15 @@ impl Key {
             Source::Plan(_) => Vec::new(),
         };
         Key { source: source.clone(), parameter_types, options }
+    }
+
+    pub fn bytes(&self) -> usize {
+        match &self.source {
+            Source::Sql { text, parameters } => {
+                text.len() + parameters.iter().map(|it| it.size()).sum::<usize>()
+            }
+            Source::Plan(json) => json.len(),
+        }
     }
 }
 
@@ -158,9 +170,14 @@ impl Planned {
             views: plan.tables.iter().map(|table| snapshot.views_of(&table.name).to_vec()).collect(),
             notes: plan.notes,
             passed_over: plan.passed_over,
+            shape: shape(text),
             is_reusable: plan.reusable,
             costs: shapes.costs(text, &graph),
-            fingerprints: graph.fragments.iter().map(Fingerprint::of).collect(),
+            fingerprints: graph
+                .fragments
+                .iter()
+                .map(|fragment| Fingerprint::of(fragment, snapshot))
+                .collect(),
             has_run: AtomicBool::new(false),
             change: plan.change,
             graph: Arc::new(graph),
@@ -210,16 +227,24 @@ impl Planned {
             && views.all(|((table, _), views)| snapshot.views_of(&table.name) == views)
     }
 
-    /// Its tables in `snapshot`, where it must be valid, with one of the estimates of [`Costs`].
+    /// Its tables in `snapshot`, where it must be valid.
+    pub fn states<'a>(&self, snapshot: &'a Snapshot) -> impl Iterator<Item = &'a Arc<TableState>> {
+        self.tables.iter().map(|(table, _)| &snapshot.tables[&table.name])
+    }
+
+    /// Its [`states`](Planned::states), with one of the estimates of [`Costs`].
     pub fn sizes(&self, snapshot: &Snapshot, ns_per_row: Vec<f64>) -> Sizes {
-        let named = self.tables.iter().map(|(table, _)| &snapshot.tables[&table.name]);
         // A submitted plan can send rows to the buckets of a table that it never scans.
         let of_groups = self.graph.fragments.iter().filter_map(|fragment| match fragment.partitioning {
             Partitioning::Buckets { group, .. } => snapshot.tables_in(group).next(),
             _ => None,
         });
         Sizes {
-            tables: named.chain(of_groups).map(|state| (state.table.id, state.clone())).collect(),
+            tables: self
+                .states(snapshot)
+                .chain(of_groups)
+                .map(|state| (state.table.id, state.clone()))
+                .collect(),
             ns_per_row,
             affinities: Default::default(),
         }
@@ -229,6 +254,6 @@ impl Planned {
 impl Weighter<Key, Arc<Planned>> for ByBytes {
     fn weight(&self, key: &Key, planned: &Arc<Planned>) -> u64 {
         let encoded: usize = planned.programs.iter().map(Bytes::len).sum();
-        key.source.text().len() as u64 + encoded as u64 * DECODED_OVER_ENCODED
+        key.bytes() as u64 + encoded as u64 * DECODED_OVER_ENCODED
     }
 }

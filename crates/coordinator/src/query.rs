@@ -22,11 +22,12 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::coalescing::{Flight, Role, Shared};
+use crate::coalescing::{Flight, Role};
 use crate::execution::QueryExecution;
 use crate::planners::{Job, described};
 use crate::plans::Planned;
 use crate::records::Live;
+use crate::results::Shared;
 use crate::workers::Workers;
 use crate::{Answer, Coordinator, Mode, Request, Settings, Source, explain};
 
@@ -112,12 +113,11 @@ impl Coordinator {
             if request.mode == Mode::Analyze {
                 return Ok((explain::analysis(planned, admitted.execution.graph(), &live, snapshot), None));
             }
+            if planned.names_tables() && planned.change.is_none() {
+                self.dashboards.count(&request, planned.shape, live.record().totals.cpu_us);
+            }
             if let Some(flight) = flight.filter(|_| admitted.execution.outbox.is_finished()) {
-                flight.share(Shared {
-                    schema: planned.schema.clone(),
-                    version: snapshot.version,
-                    batches: first.clone(),
-                });
+                flight.share(first.clone(), planned, snapshot);
             }
             let batches = stream::iter(first).map(Ok).boxed();
             let (schema, change) = (planned.schema.clone(), planned.change.clone());
@@ -249,7 +249,7 @@ impl Coordinator {
         Ok(planned)
     }
 
-    /// The answer of a query that has followed an identical one.
+    /// The answer of a query that takes the rows of an identical one.
     fn served(
         &self,
         Shared { schema, version, batches }: Shared,

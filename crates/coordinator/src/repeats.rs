@@ -8,8 +8,9 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
+use berth_catalog::Snapshot;
 use berth_scheduler::placement::Affinity;
-use berth_types::{Caching, Fragment, PartialCounts};
+use berth_types::{Caching, Fragment, PartialCounts, Scan, UNIT_ROWS_MIN};
 use quick_cache::sync::Cache;
 
 const FRAGMENTS_MAX: usize = 65_536;
@@ -21,6 +22,8 @@ const TRIAL_EVERY: u32 = 16;
 pub struct Fingerprint {
     any_window: u64,
     window: u64,
+    /// Whether any bucket is large enough for a partial.
+    has_units: bool,
 }
 
 pub struct Repeats(Cache<u64, Memory>);
@@ -44,7 +47,7 @@ pub struct CacheUse {
 
 impl Fingerprint {
     /// `None` if it has nothing to cache.
-    pub fn of(fragment: &Fragment) -> Option<Fingerprint> {
+    pub fn of(fragment: &Fragment, snapshot: &Snapshot) -> Option<Fingerprint> {
         let program = &fragment.program;
         let all = || program.decomposable.iter();
         let inputs: Vec<_> = all().map(|each| each.inputs_for_any_window(program)).collect();
@@ -53,8 +56,21 @@ impl Fingerprint {
         (!inputs.is_empty()).then(|| Fingerprint {
             any_window: hash(&(&program.plan, inputs, buckets)),
             window: hash(&windows),
+            has_units: all().any(|each| has_units(each.scan_in(program), snapshot)),
         })
     }
+
+    pub fn of_any_size(self) -> Fingerprint {
+        Fingerprint { has_units: true, ..self }
+    }
+}
+
+/// A plan is kept until its tables have doubled, so half a unit will do.
+fn has_units(scan: &Scan, snapshot: &Snapshot) -> bool {
+    let buckets = snapshot.table(scan.table).into_iter().flat_map(|state| (0..).zip(state.buckets.iter()));
+    buckets
+        .filter(|(bucket, _)| scan.buckets.contains(*bucket))
+        .any(|(_, state)| 2 * state.rows >= UNIT_ROWS_MIN)
 }
 
 fn hash(value: &impl serde::Serialize) -> u64 {
@@ -70,6 +86,9 @@ impl Repeats {
 
     /// `has_run` if this very plan has, whatever other windows have been asked for since.
     pub fn advise(&self, fingerprint: Fingerprint, has_run: bool, ns_per_row: f64) -> CacheUse {
+        if !fingerprint.has_units {
+            return CacheUse::default();
+        }
         let Some(memory) = self.0.get(&fingerprint.any_window) else {
             self.0.insert(
                 fingerprint.any_window,
@@ -109,7 +128,7 @@ mod tests {
     fn a_fragment_fills_from_its_second_run_and_is_split_again_while_that_does_not_help() {
         let repeats = Repeats::new();
         let run = |window, hit_rows| {
-            let fingerprint = Fingerprint { any_window: 7, window };
+            let fingerprint = Fingerprint { any_window: 7, window, has_units: true };
             let usage = repeats.advise(fingerprint, false, 1.0);
             repeats.learn(
                 fingerprint,

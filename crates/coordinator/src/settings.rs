@@ -19,6 +19,7 @@ pub struct Settings {
     pub(crate) supervisor: berth_scheduler::supervisor::Options,
     pub(crate) never_hedge: bool,
     pub(crate) without_cache: bool,
+    pub(crate) always_cache: bool,
 }
 
 const TIME_UNITS_US: &[(&str, f64)] =
@@ -80,6 +81,11 @@ const ALL: &[Setting] = &[
             switch(value).map(|on| (all.planner.always_split, all.supervisor.always_vary) = (on, on))
         },
         show: |all| word_for(all.planner.always_split, SWITCH),
+    },
+    Setting {
+        name: "berth.always_cache",
+        set: |all, value| switch(value).map(|on| all.always_cache = on),
+        show: |all| word_for(all.always_cache, SWITCH),
     },
     Setting {
         name: "berth.replica_choice",
@@ -153,6 +159,7 @@ impl Settings {
         let Settings {
             statement_timeout: _,
             planner: _,
+            always_cache: _,
             query_memory_bytes,
             placement,
             supervisor,

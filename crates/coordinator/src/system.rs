@@ -7,12 +7,12 @@ use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray,
 use arrow::datatypes::SchemaRef;
 use berth_catalog::{Member, Snapshot};
 use berth_controller::SealBacklog;
-use berth_protocol::coordinators::{AttemptRecord, Detail, QueryRecord, QueryState};
+use berth_protocol::coordinators::{AttemptRecord, Dashboard, Detail, QueryRecord, QueryState};
 use berth_types::{BucketState, Code, RelationKind, ReplicaKey, Result, Table, TableState, UTC, WorkerId};
 
 use crate::fleet::WorkerStatus;
 use crate::views::ViewRow;
-use crate::{Coordinator, explain};
+use crate::{Advice, Coordinator, explain};
 
 pub fn system_schema(name: &str) -> Option<SchemaRef> {
     let empty = match name {
@@ -23,6 +23,8 @@ pub fn system_schema(name: &str) -> Option<SchemaRef> {
         "storage" => storage(&[]),
         "views" => views(&[]),
         "dropped_tables" => dropped_tables(&[]),
+        "dashboards" => dashboards(&[]),
+        "advice" => advice(&Advice { dashboards: Vec::new(), proposals: Vec::new() }),
         _ => return None,
     };
     Some(empty.schema())
@@ -62,8 +64,10 @@ impl Coordinator {
             }
             "dropped_tables" => Ok(dropped_tables(&self.catalog.latest().await?.recycled_tables())),
             "views" => Ok(views(&self.view_rows(&*self.catalog.latest().await?).await)),
+            "dashboards" => Ok(dashboards(&self.costliest_dashboards(viewer).await)),
+            "advice" => Ok(advice(&self.advice(viewer).await?)),
             _ => Err(Code::UndefinedTable.error(format!(
-                "there is no system.{name}: try queries, instances, workers, replicas, storage or views"
+                "there is no system.{name}: try queries, instances, workers, replicas, storage, views, dashboards or advice"
             ))),
         }
     }
@@ -215,6 +219,28 @@ fn views(rows: &[ViewRow]) -> RecordBatch {
         ("bytes", counts(rows, |row| Some(row.total.bytes))),
         ("error", texts(rows, |row| row.total.error.as_ref())),
         ("sql", texts(rows, |row| Some(row.sql))),
+    ])
+}
+
+fn dashboards(rows: &[Dashboard]) -> RecordBatch {
+    table([
+        ("user_name", texts(rows, |row| Some(&row.user))),
+        ("runs", counts(rows, |row| Some(row.runs))),
+        ("cpu_ms", milliseconds(rows, |row| Some(row.cpu_us))),
+        ("mean_cpu_ms", milliseconds(rows, |row| row.cpu_us.checked_div(row.runs))),
+        ("sql", texts(rows, |row| Some(&row.sql))),
+    ])
+}
+
+fn advice(Advice { dashboards, proposals: rows }: &Advice) -> RecordBatch {
+    table([
+        ("kind", texts(rows, |row| Some(format!("{:?}", row.kind).to_lowercase()))),
+        ("table_name", texts(rows, |row| Some(&row.table))),
+        ("saved_cpu_ms", milliseconds(rows, |row| Some(row.saved_cpu_us))),
+        ("dashboards", counts(rows, |row| Some(row.serves.len() as u64))),
+        ("runs", counts(rows, |row| Some(row.serves.iter().map(|at| dashboards[*at].runs).sum()))),
+        ("sql", texts(rows, |row| Some(&row.sql))),
+        ("example", texts(rows, |row| Some(&dashboards[*row.serves.first()?].sql))),
     ])
 }
 

@@ -15,7 +15,7 @@ use crate::bounds::expansion::portions;
 use crate::encoding::FUNCTIONS;
 use crate::operators::{self, BatchStream, Operator};
 use crate::quantum::Quantum;
-use crate::run::{Batches, Partitions, Request, Run};
+use crate::run::{Batches, Partitions, Request, Run, StateSource};
 use crate::steps::Step;
 use crate::{Profile, QueryMemory};
 
@@ -50,15 +50,17 @@ impl FragmentPlan {
         partitions: Option<Partitions>,
         context: &RunContext,
     ) -> Result<Batches> {
-        self.run_profiled(open, partitions, context, None)
+        self.run_with(open, partitions, context, None, None)
     }
 
-    pub fn run_profiled(
+    /// Like [`FragmentPlan::run`]. Decomposable aggregates ask `states` before they read any rows.
+    pub fn run_with(
         &self,
         open: impl Fn(Request) -> Batches + Send + Sync + 'static,
         partitions: Option<Partitions>,
         context: &RunContext,
         profile: Option<&Profile>,
+        states: Option<Arc<StateSource>>,
     ) -> Result<Batches> {
         if context.cancel.is_cancelled() {
             return Err(cancelled());
@@ -66,6 +68,7 @@ impl FragmentPlan {
         let run = Run {
             open: Arc::new(open),
             partitions: partitions.map(Arc::new),
+            states,
             memory: context.memory.clone(),
             line: profile.map(Profile::first_line),
             work_tables: Vec::new(),

@@ -28,6 +28,6 @@ pub use local::run_locally;
 pub use memory::{Memory, QueryMemory, Reservation};
 pub use plan::{Aggregation, JoinOn, Plan};
 pub use profile::Profile;
-pub use run::{Batches, Partitions, Request};
+pub use run::{Batches, Open, Partitions, Request, StateSource, Steps};
 pub use session::session;
 pub use steps::{JoinColumn, Phase, SortKey};

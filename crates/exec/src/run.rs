@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use berth_types::{Result, RuntimeFilter};
+use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 
 use crate::memory::{QueryMemory, Share};
@@ -34,13 +35,29 @@ pub struct Partitions {
     pub partitioned: Vec<bool>,
 }
 
-pub(crate) type Open = dyn Fn(Request) -> Batches + Send + Sync;
+pub type Open = dyn Fn(Request) -> Batches + Send + Sync;
+
+/// Gives the states of the aggregate that is decomposable over the input with this index, for a morsel or for the
+/// whole run. With `None`, the aggregate reads its rows as usual.
+pub type StateSource = dyn Fn(usize, Option<Range<usize>>, Arc<dyn Steps>) -> BoxFuture<'static, Result<Option<Batches>>>
+    + Send
+    + Sync;
+
+/// What a [`StateSource`] may have an aggregate do.
+pub trait Steps: Send + Sync {
+    /// The states of its groups, with inputs that `open` gives.
+    fn states(&self, open: Arc<Open>) -> Batches;
+
+    /// The same states in fewer rows.
+    fn merge(&self, states: Batches) -> Batches;
+}
 
 #[derive(Clone)]
 pub(crate) struct Run {
     pub open: Arc<Open>,
     /// `None` if the inputs cannot be read in morsels.
     pub partitions: Option<Arc<Partitions>>,
+    pub states: Option<Arc<StateSource>>,
     pub memory: QueryMemory,
     /// Where the operator that is given this is profiled, if it is.
     pub line: Option<Line>,

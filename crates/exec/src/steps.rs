@@ -104,6 +104,7 @@ pub(crate) struct Aggregate {
     pub calls: Vec<AggregateCall>,
     /// In the final phase, the columns that the calls' arguments refer to. It needs only their types.
     pub raw: Option<EncodedSchema>,
+    pub decomposable_over: Option<usize>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -28,6 +28,7 @@ const LATENESS_S: i32 = 1_800;
 const FED_SPAN_S: i64 = 3 * DAY_S;
 
 pub const INDEX_SQL: &str = "CREATE INDEX ON orders (order_uuid)";
+pub const VIEWS_SQL: &str = include_str!("views.sql");
 /// Each visible batch of the feed, and its rows. A condition on `feed_batch` and a GROUP BY 1 are to follow.
 pub const CENSUS_SQL: &str =
     "SELECT feed_batch, count(*) FROM orders WHERE placed_at >= TIMESTAMP '2026-12-28 00:00:00'";

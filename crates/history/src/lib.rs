@@ -12,5 +12,5 @@ mod values;
 
 pub use changes::{OPERATION, PRIMARY_KEY};
 pub use expected::{Expected, Partial};
-pub use generator::{CENSUS_SQL, Generator, INDEX_SQL, tables};
+pub use generator::{CENSUS_SQL, Generator, INDEX_SQL, VIEWS_SQL, tables};
 pub use shapes::{Question, SHAPES, Shape};

@@ -1,5 +1,6 @@
 //! SQL and submitted plans to a fragment graph. `README.md` beside this crate has the goals and the rules.
 
+pub mod advice;
 mod distribute;
 mod fragment;
 mod import;

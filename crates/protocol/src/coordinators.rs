@@ -124,6 +124,32 @@ pub enum QueryKind {
     Failed,
 }
 
+/// Asks for the costliest dashboards that a coordinator has run.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ListDashboards {
+    /// Only this user's, if given.
+    pub user: Option<String>,
+}
+call!(19, Bulk, ListDashboards => Vec<Dashboard>);
+
+/// All of one user's queries, in one time zone and search path, that differ only in their constants.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Dashboard {
+    /// The same on every coordinator of one build.
+    pub id: u64,
+    pub user: String,
+    pub time_zone: String,
+    pub search_path: berth_types::SearchPath,
+    /// Of the costliest run.
+    pub sql: std::sync::Arc<str>,
+    pub parameters: Vec<bytes::Bytes>,
+    /// Whether any run had other constants.
+    pub has_varied: bool,
+    pub runs: u64,
+    /// On workers, for all runs together.
+    pub cpu_us: u64,
+}
+
 /// Asks for the last few minutes, oldest first.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct ListSeconds;
@@ -180,6 +206,9 @@ pub struct Totals {
     pub instances: u32,
     pub retries: u32,
     pub hedges: u32,
+    /// Partial aggregates that its attempts found cached.
+    #[serde(default)]
+    pub partial_hits: u64,
     /// It took the rows of an identical query.
     pub is_coalesced: bool,
 }

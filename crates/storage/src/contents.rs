@@ -1,5 +1,6 @@
 //! One bucket at one head.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -7,6 +8,7 @@ use berth_types::hash::mix;
 use berth_types::{Result, SegmentId};
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
+use serde::Serialize;
 use smallvec::SmallVec;
 
 use crate::deleted::Deleted;
@@ -58,9 +60,22 @@ pub struct Part {
     pub(crate) rows: u32,
     pub(crate) groups: u32,
     /// The column whose zone that is.
-    pub(crate) sorted_by: Option<u32>,
+    pub(crate) sorted_by: Option<u16>,
+    /// Whole in a bucket's own contents. See [`Part::sections`].
+    pub(crate) section: Section,
     pub(crate) segment: Arc<Segment>,
     pub(crate) deleted: Option<Arc<Deleted>>,
+}
+
+/// One of so many runs of a segment's row groups.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+pub(crate) struct Section {
+    pub index: u16,
+    pub count: u16,
+}
+
+impl Section {
+    pub const WHOLE: Section = Section { index: 0, count: 1 };
 }
 
 impl Part {
@@ -69,14 +84,33 @@ impl Part {
             sort_zone: segment.sort_zone(),
             rows: segment.rows as u32,
             groups: segment.group_count,
-            sorted_by: segment.shape.sort_by.first().map(|column| *column as u32),
+            sorted_by: segment.shape.sort_by.first().and_then(|column| u16::try_from(*column).ok()),
+            section: Section::WHOLE,
             segment,
             deleted: deleted.map(Arc::new),
         }
     }
 
     pub fn live_rows(&self) -> u64 {
-        u64::from(self.rows) - self.deleted.as_ref().map_or(0, |deleted| deleted.rows().len())
+        let rows = self.row_range();
+        rows.len() as u64 - self.deleted.as_ref().map_or(0, |deleted| deleted.rows().range_cardinality(rows))
+    }
+
+    /// Those of its segment that it has.
+    #[inline]
+    pub(crate) fn group_range(&self) -> Range<usize> {
+        let (Section { index, count }, groups) = (self.section, self.groups as usize);
+        let start = |index: u16| groups * usize::from(index) / usize::from(count);
+        if count == 1 { 0..groups } else { start(index)..start(index + 1) }
+    }
+
+    pub(crate) fn row_range(&self) -> Range<u32> {
+        if self.section == Section::WHOLE {
+            return 0..self.rows;
+        }
+        let groups = self.group_range();
+        let (first, last) = (self.segment.group(groups.start), self.segment.group(groups.end - 1));
+        first.first_row as u32..(last.first_row + last.rows) as u32
     }
 
     pub(crate) fn is_live(&self, row: u32) -> bool {
@@ -143,7 +177,8 @@ impl Contents {
 
     fn under(&self, parts: SmallVec<[Part; 2]>, traces: Option<Box<Traces>>) -> Contents {
         let rows = self.rows() + parts.iter().map(Part::live_rows).sum::<u64>();
-        let bytes = self.bytes() + parts.iter().map(|part| part.segment.arrow_bytes).sum::<u64>();
+        let bytes = self.bytes()
+            + parts.iter().map(|part| part.segment.arrow_bytes / u64::from(part.section.count)).sum::<u64>();
         let digests = parts.iter().map(Part::digest).chain(traces.iter().flat_map(|traces| traces.digests()));
         let digest = digests.fold(self.top().map_or(0, |layer| layer.digest), u64::wrapping_add);
         let below = Contents { top: self.top.clone(), for_scans: None };

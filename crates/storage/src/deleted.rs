@@ -1,5 +1,7 @@
 //! A delete bitmap: the rows of one segment that later commits have deleted or replaced.
 
+use std::ops::Range;
+
 use arrow::array::{BooleanArray, BooleanBufferBuilder, RecordBatch};
 use arrow::compute::filter_record_batch;
 use berth_types::hash::mix;
@@ -19,8 +21,12 @@ pub(crate) struct Deleted {
 
 impl From<RoaringBitmap> for Deleted {
     fn from(rows: RoaringBitmap) -> Deleted {
-        Deleted { digest: rows.iter().fold(0, |sum, row| sum.wrapping_add(mix(row.into()))), rows }
+        Deleted { digest: digest(rows.iter()), rows }
     }
+}
+
+fn digest(rows: impl Iterator<Item = u32>) -> u64 {
+    rows.fold(0, |sum, row| sum.wrapping_add(mix(row.into())))
 }
 
 impl Deleted {
@@ -43,6 +49,11 @@ impl Deleted {
     /// Equal only for equal bitmaps, in whatever order their rows were deleted.
     pub fn digest(&self) -> u64 {
         self.digest
+    }
+
+    /// The same of those that are among `rows`.
+    pub fn digest_of(&self, rows: Range<u32>) -> u64 {
+        digest(self.rows.range(rows))
     }
 
     pub fn insert(&mut self, row: u32) {

@@ -52,7 +52,7 @@ pub use disk::{DiskAccount, DiskLoad};
 pub use index::{IndexKey, IndexProgress};
 pub use log::files::Temporary;
 pub use log::frame::FORMAT_VERSION;
-pub use part::{Overlap, PartName};
+pub use part::{Overlap, PartName, StoredName};
 pub use reclaim::ScrubCursor;
 pub use rollups::{RollupKey, RollupSize, Rollups};
 pub use scan::Scanner;

@@ -1,17 +1,38 @@
 //! What is known of a [`Part`] without reading it, for those who keep something that they derived from its rows.
+//!
+//! One deleted row outdates all that was derived from its part. So a large part is divided into *sections*, which are
+//! runs of its row groups, and which are named and scanned as parts are.
+//!
+//! ```text
+//! row groups   0 1 2 │ 3 4 5 │ 6 7 8 │ 9 10 11
+//! deleted                                  x       only the last section has a new name
+//! ```
 
-use berth_types::{ColumnRange, SegmentId};
+use berth_types::{ColumnRange, Scan, SegmentId};
 use serde::Serialize;
 
 use crate::Part;
+use crate::contents::Section;
 use crate::zone::Zone;
+
+/// What is derived from a part's sections grows with their number, and so does the time to read it.
+const SECTIONS_MAX: u64 = 8;
 
 /// Two parts of one bucket have the same name only if they give the same rows.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize)]
 pub struct PartName {
-    pub segment: SegmentId,
-    /// A digest of its delete bitmap, or zero if it has none.
-    pub deleted: u128,
+    pub stored: StoredName,
+    /// A digest of the positions of its deleted rows, or zero if it has none.
+    pub deleted: u64,
+}
+
+/// Names a part's rows with those that are deleted, and their order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+pub struct StoredName {
+    pub(crate) segment: SegmentId,
+    /// Of the segment's bytes: a copy of a merged one that replaces it may have the rows in another order.
+    pub(crate) checksum: u32,
+    pub(crate) section: Section,
 }
 
 /// How a part's values that are not NULL may lie in a range.
@@ -27,27 +48,49 @@ pub enum Overlap {
 
 impl Part {
     pub fn name(&self) -> PartName {
+        let deleted = self.deleted.as_ref().map_or(0, |deleted| match self.section {
+            Section::WHOLE => deleted.digest(),
+            _ => deleted.digest_of(self.row_range()),
+        });
+        PartName { stored: self.stored_name(), deleted }
+    }
+
+    pub fn stored_name(&self) -> StoredName {
         // Every field is listed, so that whoever adds one has to say whether it changes the rows.
-        let Part { sort_zone: _, rows: _, groups: _, sorted_by: _, segment, deleted } = self;
-        PartName {
-            segment: segment.label.id,
-            deleted: deleted.as_ref().map_or(0, |deleted| deleted.digest().into()),
-        }
+        let Part { sort_zone: _, rows: _, groups: _, sorted_by: _, deleted: _, segment, section } = self;
+        StoredName { segment: segment.label.id, checksum: segment.digest, section: *section }
     }
 
     /// With those that have been deleted.
     pub fn stored_rows(&self) -> u64 {
-        self.rows.into()
+        self.row_range().len() as u64
+    }
+
+    /// How many sections of about `rows_min` or more it has room for. One is the part itself.
+    pub fn section_count(&self, rows_min: u64) -> u16 {
+        (u64::from(self.rows) / rows_min).min(self.groups.into()).clamp(1, SECTIONS_MAX) as u16
+    }
+
+    /// They have each of its rows once. It never waits for the disk, so a file that has not been read yet stays whole.
+    pub fn sections(&self, rows_min: u64) -> impl Iterator<Item = Part> {
+        assert_eq!(self.section, Section::WHOLE, "a section is not divided again");
+        let count = Some(self.section_count(rows_min)).filter(|n| *n > 1 && self.segment.is_listed());
+        (0..count.unwrap_or(1)).map(move |index| {
+            let Some(count) = count else { return self.clone() };
+            let part = Part { section: Section { index, count }, ..self.clone() };
+            let zones = part.group_range().map(|group| self.segment.group(group).sort_zone);
+            Part { sort_zone: zones.fold(Zone::NONE, Zone::join), ..part }
+        })
     }
 
     /// A lower bound on its values in a column of numbers or times, as they are stored.
     pub fn least(&self, column: usize) -> i128 {
-        self.segment.known_zone(column).least
+        self.known_zone(column).least
     }
 
     /// `range` is of a column of numbers or times: the zones of text are not exact.
     pub fn overlap(&self, range: &ColumnRange) -> Overlap {
-        let (own, range) = (self.segment.known_zone(range.column), Zone::around(range));
+        let (own, range) = (self.known_zone(range.column), Zone::around(range));
         match own.overlaps(&range) {
             true => {
                 Overlap::Some { low_cuts: own.least < range.least, high_cuts: range.greatest < own.greatest }
@@ -61,8 +104,18 @@ impl Part {
         self.sort_zone.greatest
     }
 
+    /// False only if `scan` reads none of its rows.
+    pub fn may_match(&self, scan: &Scan) -> bool {
+        let mut on_sort_column = scan.ranges.iter().filter(|range| self.is_sorted_by(range.column));
+        on_sort_column.all(|range| self.sort_zone.overlaps(&Zone::around(range)))
+    }
+
     #[inline]
     pub(crate) fn is_sorted_by(&self, column: usize) -> bool {
-        self.sorted_by == Some(column as u32)
+        self.sorted_by.is_some_and(|own| usize::from(own) == column)
+    }
+
+    fn known_zone(&self, column: usize) -> Zone {
+        if self.is_sorted_by(column) { self.sort_zone } else { self.segment.known_zone(column) }
     }
 }

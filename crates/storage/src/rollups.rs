@@ -1,7 +1,7 @@
-//! The rollups of materialized views: for a part and a view, one derived segment in a file of its own.
+//! The rollups of materialized views: for a view and a part, or a section of a large one, one derived segment in a file of its own.
 //!
 //! ```text
-//! rollups/ROLLUP-TABLE-BUCKET-SEGMENT-DELETED
+//! rollups/ROLLUP-TABLE-BUCKET-SEGMENT-CHECKSUM-SECTION-DELETED
 //! ```
 //!
 //! A file's name says all that its rows follow from, so it is never out of date: a part that has changed has another
@@ -20,15 +20,18 @@ use berth_types::{Bucket, CommitId, ReplicaKey, Result, RollupId, Scan, Table, T
 use parking_lot::RwLock;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::contents::Section;
 use crate::log::Place;
 use crate::log::disk_error;
 use crate::log::files::OwnFile;
 use crate::log::frame::Label;
 use crate::segment::{self, Summary};
-use crate::{Contents, Overlap, Part, PartName, Store};
+use crate::{Contents, Overlap, Part, PartName, Store, StoredName};
 
 /// A part with fewer rows is read about as fast as its rollup would be.
 const PART_ROWS_MIN: u64 = 256;
+/// Smaller sections would spare more work after a delete, but their rollups would have many of the same groups.
+const SECTION_ROWS_MIN: u64 = 65_536;
 /// What a rollup's segment is labelled with, so that damage to it is put down to no replica.
 const NO_TABLE: TableId = TableId(u32::MAX);
 
@@ -53,8 +56,16 @@ pub struct RollupSize {
 }
 
 impl RollupKey {
+    /// The rollups that a bucket should have, each with what it is made from. Blocks.
+    pub fn all(rollup: RollupId, bucket: &Contents) -> impl Iterator<Item = (RollupKey, Part)> {
+        let is_ready =
+            |part: &&Part| part.section_count(SECTION_ROWS_MIN) == 1 || part.segment.groups().is_ok();
+        let sections = bucket.parts().filter(is_ready).flat_map(|part| part.sections(SECTION_ROWS_MIN));
+        sections.filter_map(move |part| Some((RollupKey::of(rollup, &part)?, part)))
+    }
+
     /// None if the part is too small to have one.
-    pub fn of(rollup: RollupId, part: &Part) -> Option<RollupKey> {
+    fn of(rollup: RollupId, part: &Part) -> Option<RollupKey> {
         (part.stored_rows() >= PART_ROWS_MIN).then(|| RollupKey {
             rollup,
             replica: part.segment.label.key,
@@ -63,8 +74,10 @@ impl RollupKey {
     }
 
     fn file_name(&self) -> String {
-        let (ReplicaKey { table, bucket }, PartName { segment, deleted }) = (self.replica, self.part);
-        format!("{:032x}-{}-{bucket}-{:x}-{deleted:x}", self.rollup.0, table.0, segment.0)
+        let (ReplicaKey { table, bucket }, PartName { stored, deleted }) = (self.replica, self.part);
+        let StoredName { segment, checksum, section: Section { index, count } } = stored;
+        let (rollup, table, segment) = (self.rollup.0, table.0, segment.0);
+        format!("{rollup:032x}-{table}-{bucket}-{segment:x}-{checksum:x}-{index}of{count}-{deleted:x}")
     }
 }
 
@@ -76,20 +89,18 @@ impl Rollups {
     /// For each bucket, the rollups of those of its parts that have one, and its other parts. Together they stand for
     /// all the rows that `scan` wants. Never waits for the disk.
     pub fn divide(&self, rollup: RollupId, buckets: &[Contents], scan: &Scan) -> [Arc<[Contents]>; 2] {
-        let opened = self.opened.read();
         let times =
             || scan.ranges.iter().filter(|range| scan.definitions[&range.column].kind.arrow().is_temporal());
+        let is_wanted = |part: &Part| times().all(|range| part.overlap(range) != Overlap::None);
         let divide = |contents: &Contents| {
             let (mut stored, mut others) = (Vec::new(), Vec::new());
-            for part in contents
-                .for_scans()
-                .parts()
-                .filter(|part| times().all(|range| part.overlap(range) != Overlap::None))
-            {
-                let found = RollupKey::of(rollup, part).and_then(|key| opened.get(&key));
+            let sections = contents.for_scans().parts().filter(|part| is_wanted(part));
+            for part in sections.flat_map(|part| part.sections(SECTION_ROWS_MIN)).filter(is_wanted) {
+                let found =
+                    RollupKey::of(rollup, &part).and_then(|key| self.opened.read().get(&key).cloned());
                 match found.filter(|found| found.segment.is_sound()) {
-                    Some(found) => stored.extend((found.rows > 0).then(|| found.clone())),
-                    None => others.push(part.clone()),
+                    Some(found) => stored.extend((found.rows > 0).then_some(found)),
+                    None => others.push(part),
                 }
             }
             (Contents::of(stored), Contents::of(others))
@@ -132,8 +143,11 @@ impl Rollups {
         let summary = Summary::read(length.into(), read).ok_or(io::ErrorKind::InvalidData)?;
         let (replica, commit) =
             (ReplicaKey { table: NO_TABLE, ..key.replica }, CommitId { writer: WriterId(0), sequence: 0 });
-        let segment =
-            self.store.segment(Label { key: replica, id: key.part.segment, commit, length }, &place, summary);
+        let segment = self.store.segment(
+            Label { key: replica, id: key.part.stored.segment, commit, length },
+            &place,
+            summary,
+        );
         let contents = Contents::default().with([segment].into_iter());
         self.opened.write().extend(contents.parts().map(|part| (*key, part.clone())));
         Ok(())

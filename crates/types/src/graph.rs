@@ -127,7 +127,7 @@ pub struct Program {
 pub struct Decomposable {
     /// That scan, among [`Program::inputs`].
     pub scan: usize,
-    /// All the inputs below the aggregate, `scan` too. None is a shuffle.
+    /// All the inputs below the aggregate, `scan` too. None is a shuffle or a view.
     pub inputs: Range<usize>,
     /// Which of the scan's ranges is likely to slide. It is of times or numbers.
     pub window: Option<usize>,

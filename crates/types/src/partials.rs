@@ -4,7 +4,7 @@ use std::ops::{AddAssign, Bound};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ColumnRange, Decomposable, Input, Program};
+use crate::{ColumnRange, Decomposable, Input, Program, Scan};
 
 /// Fewer rows are read about as fast as their partial aggregate is found and merged.
 pub const UNIT_ROWS_MIN: u64 = 4096;
@@ -20,6 +20,8 @@ pub enum Caching {
     Sliding,
     /// It has run just as it is.
     Repeated,
+    /// Every part has a partial, however small and whatever it saves, so that tests reach the cache on few rows.
+    Always,
 }
 
 /// Rows are those that are stored in the parts that a window overlaps.
@@ -35,11 +37,15 @@ pub struct PartialCounts {
 }
 
 impl Decomposable {
-    pub fn window_in<'a>(&self, program: &'a Program) -> Option<&'a ColumnRange> {
+    pub fn scan_in<'a>(&self, program: &'a Program) -> &'a Scan {
         let Input::Scan(scan) = &program.inputs[self.scan] else {
             unreachable!("it is decomposable over a scan")
         };
-        self.window.map(|window| &scan.ranges[window])
+        scan
+    }
+
+    pub fn window_in<'a>(&self, program: &'a Program) -> Option<&'a ColumnRange> {
+        self.window.map(|window| &self.scan_in(program).ranges[window])
     }
 
     /// The inputs below the aggregate, less the ends of its window. The range itself stays, since even one with no

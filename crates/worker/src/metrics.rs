@@ -2,6 +2,7 @@
 
 use std::sync::atomic::AtomicU64;
 
+use berth_types::PartialCounts;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 
@@ -10,12 +11,22 @@ pub struct Metrics {
     pub instances: Counter,
     pub cpu_seconds: Counter<f64, AtomicU64>,
     pub scanned_rows: Counter,
+    pub rollups_read: Counter,
     pub streams: Counter,
     pub proxied_pages: Counter,
     pub expired: Counter,
+    pub partial_hits: Counter,
+    pub partial_misses: Counter,
+    pub partial_hit_rows: Counter,
 }
 
 impl Metrics {
+    pub fn count_partials(&self, counts: PartialCounts) {
+        self.partial_hits.inc_by(counts.hits);
+        self.partial_misses.inc_by(counts.misses);
+        self.partial_hit_rows.inc_by(counts.hit_rows);
+    }
+
     pub fn register(&self, registry: &mut Registry) {
         registry.register("berth_instances", "Attempts started", self.instances.clone());
         registry.register("berth_instance_cpu_seconds", "CPU time of attempts", self.cpu_seconds.clone());
@@ -23,6 +34,26 @@ impl Metrics {
             "berth_scanned_rows",
             "Rows that scans gave to operators",
             self.scanned_rows.clone(),
+        );
+        registry.register(
+            "berth_rollups_read",
+            "Rollups of views read in place of segments",
+            self.rollups_read.clone(),
+        );
+        registry.register(
+            "berth_partial_hits",
+            "Partial aggregates found in the cache",
+            self.partial_hits.clone(),
+        );
+        registry.register(
+            "berth_partial_misses",
+            "Partial aggregates that it lacked",
+            self.partial_misses.clone(),
+        );
+        registry.register(
+            "berth_partial_hit_rows",
+            "Stored rows that the hits stood for",
+            self.partial_hit_rows.clone(),
         );
         registry.register("berth_streams", "Materialized outputs read from workers", self.streams.clone());
         registry.register(

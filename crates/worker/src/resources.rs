@@ -17,6 +17,7 @@ pub struct Resources {
     pub replicas: Arc<Replicas>,
     pub cpu: Arc<Cpu>,
     pub plan_cache: PlanCache,
+    pub partials: Arc<berth_partials::Cache>,
     pub spill_directory: Arc<Path>,
     pub metrics: Metrics,
     /// Drivers that wait for other queries to give memory back queue on this.

@@ -135,9 +135,7 @@ impl Views {
                             .lock()
                             .insert(key, Missing { build_at: Some(now + UNCHANGED_FOR), error: None })
                     }
-                    Some(Some(at)) if at <= now => {
-                        jobs.push(Job { key, part: part.clone(), builder: builder.clone() })
-                    }
+                    Some(Some(at)) if at <= now => jobs.push(Job { key, part, builder: builder.clone() }),
                     Some(_) => {}
                 }
             }
@@ -149,7 +147,7 @@ impl Views {
             tracing::warn!(%error, "cannot delete rollups that are no longer wanted");
         }
         // A part's rollups are built one after the other, while its columns are in the cache.
-        jobs.sort_by_key(|job| std::cmp::Reverse((job.part.recency(), job.part.name().segment)));
+        jobs.sort_by_key(|job| std::cmp::Reverse((job.part.recency(), job.part.stored_name())));
         Some(jobs)
     }
 
@@ -198,13 +196,6 @@ impl Views {
     }
 }
 
-fn wanted<'a>(
-    held: &'a HeldView,
-    builder: &Builder,
-) -> impl Iterator<Item = (RollupKey, &'a Part)> + use<'a> {
-    let id = builder.recipe.id;
-    held.buckets
-        .iter()
-        .flat_map(Contents::parts)
-        .filter_map(move |part| Some((RollupKey::of(id, part)?, part)))
+fn wanted(held: &HeldView, builder: &Builder) -> impl Iterator<Item = (RollupKey, Part)> {
+    held.buckets.iter().flat_map(|bucket| RollupKey::all(builder.recipe.id, bucket))
 }

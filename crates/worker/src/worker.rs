@@ -32,6 +32,8 @@ use crate::views::Views;
 
 /// Admission keeps the count far below this.
 const LISTED_MAX: usize = 20_000;
+/// The cache of partial aggregates may grow to one part in so many of the memory for queries.
+const MEMORY_OVER_PARTIALS: usize = 8;
 const EXPIRE_EVERY: Duration = Duration::from_millis(500);
 
 pub struct Config {
@@ -119,6 +121,10 @@ impl Worker {
         let memory = Arc::new(Memory::new(memory_bytes, spill_directory.clone())?.full_while(is_overgrown));
         let (listing, cpu, metrics) = (Arc::<Listing>::default(), Cpu::new(threads), Metrics::default());
 
+        let partials_bytes = memory_bytes / MEMORY_OVER_PARTIALS;
+        let partials =
+            Arc::new(berth_partials::Cache::new(partials_bytes, memory.query(memory_bytes).reserve()));
+
         let mut registry = berth_telemetry::registry();
         metrics.register(&mut registry);
         replicas.register_metrics(&mut registry);
@@ -126,8 +132,13 @@ impl Worker {
         gauge(&mut registry, "berth_instances_and_buffers", "What queries hold here", move || {
             listed.len() as f64
         });
+        let cached = partials.clone();
         gauge(&mut registry, "berth_query_memory_bytes", "Memory reserved by queries", move || {
-            used.used_bytes() as f64
+            used.used_bytes().saturating_sub(cached.bytes()) as f64
+        });
+        let cached = partials.clone();
+        gauge(&mut registry, "berth_partials_bytes", "Memory of cached partial aggregates", move || {
+            cached.bytes() as f64
         });
         gauge(&mut registry, "berth_slowdown", "Busy time over CPU time", move || meter.slowdown().into());
 
@@ -139,6 +150,7 @@ impl Worker {
             replicas,
             cpu,
             plan_cache,
+            partials,
             spill_directory,
             metrics,
             memory_queue: Default::default(),
@@ -233,6 +245,7 @@ impl Worker {
             profile: run.is_profiled.then(Profile::default),
             scanned_rows: AtomicU64::new(0),
             streams_us: AtomicU64::new(0),
+            partials: Default::default(),
             _listed: self.listing.add(entry),
             run,
         });
@@ -243,6 +256,8 @@ impl Worker {
         let (cpu_us, scanned_rows) = (attempt.account.used_us(), attempt.scanned_rows.load(Relaxed));
         self.resources.metrics.cpu_seconds.inc_by(cpu_us as f64 / 1e6);
         self.resources.metrics.scanned_rows.inc_by(scanned_rows);
+        let partials = *attempt.partials.lock();
+        self.resources.metrics.count_partials(partials);
 
         // A fragment plan that saw the cancel ends in an error, which is no fault of the query's.
         let stopped = || self.refusal("stopped the attempt: it was aborted, or its lease ran out");
@@ -268,7 +283,7 @@ impl Worker {
             wall_us: began.elapsed().as_micros() as u64,
             scanned_rows,
             drivers: drivers as u32,
-            partials: Default::default(),
+            partials,
         };
         let operators = attempt.profile.as_ref().map(Profile::operators).unwrap_or_default();
         Ok(Done { output_stats, inline, cursors, usage, operators })

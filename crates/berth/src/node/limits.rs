@@ -40,6 +40,9 @@ pub struct Args {
     /// Shares of a busy cluster, each as NAME:WEIGHT:USER+USER. All other users share one of weight 1
     #[arg(long, value_delimiter = ',', value_parser = resource_group)]
     resource_groups: Vec<ResourceGroup>,
+    /// Memory for small results, which are used again until one of their tables changes
+    #[arg(long, default_value = "64MiB", value_parser = settings::bytes)]
+    result_cache: usize,
     /// Client connections to this coordinator
     #[arg(long, default_value_t = berth_frontend::Config::default().connections_max)]
     pub connections_max: usize,
@@ -74,6 +77,7 @@ impl Args {
         Limits {
             statement_timeout: self.statement_timeout.into(),
             statement_timeout_max: self.statement_timeout_max.into(),
+            result_cache_bytes: self.result_cache,
             admission: AdmissionLimits {
                 latency_goal: self.latency_goal.into(),
                 workers_queue: self.workers_queue.into(),

@@ -37,6 +37,7 @@ use crate::admission::Permit;
 use crate::fleet::Reservation;
 use crate::plans::Planned;
 use crate::records::Live;
+use crate::repeats::Fingerprint;
 use crate::workers::Workers;
 use crate::{Charge, Quota, explain};
 
@@ -328,6 +329,7 @@ impl QueryExecution {
         let outcome =
             reply.map_or_else(|lost| Err(Failure::Worker(lost.cause.into())), |report| report.outcome);
         query.totals.cpu_us += outcome.as_ref().map_or(0, |done| done.usage.cpu_us);
+        query.totals.partial_hits += outcome.as_ref().map_or(0, |done| done.usage.partials.hits);
         let record = &mut query.attempts[attempt.0 as usize];
         if self.reservations.remove(&attempt).is_some() {
             self.permit.progress(record.cost_us);
@@ -440,13 +442,14 @@ impl QueryExecution {
 /// How each fragment is to use the cache of partials. Their affinities go into `sizes`.
 fn advise_on_caching(workers: &Workers, planned: &Planned, sizes: &mut Sizes) -> Vec<Caching> {
     let has_run = !workers.settings.without_cache && planned.has_run.swap(true, Relaxed);
-    let advise = |(index, fingerprint): (usize, &Option<_>)| {
+    let advise = |(index, fingerprint): (usize, &Option<Fingerprint>)| {
         let Some(fingerprint) = fingerprint.filter(|_| !workers.settings.without_cache) else {
             return Caching::Off;
         };
+        let fingerprint = if workers.settings.always_cache { fingerprint.of_any_size() } else { fingerprint };
         let advice = workers.coordinator.repeats.advise(fingerprint, has_run, sizes.ns_per_row[index]);
         sizes.affinities.extend(advice.affinity.map(|affinity| (FragmentId(index as u16), affinity)));
-        advice.caching
+        if workers.settings.always_cache { Caching::Always } else { advice.caching }
     };
     planned.fingerprints.iter().enumerate().map(advise).collect()
 }

@@ -56,7 +56,7 @@ impl QueryExecution {
             let inputs = outputs.into_iter().map(|outputs| forward::decode_all(outputs, false).map(Arc::new));
             let inputs = inputs.collect::<Result<Vec<_>>>()?;
             let open = move |request: Request| stream::iter(inputs[request.index].clone().read(None)).boxed();
-            let mut merged = plan.run_profiled(open, None, &context, profile.as_ref())?;
+            let mut merged = plan.run_with(open, None, &context, profile.as_ref(), None)?;
             let (mut batches, mut reservation) = (Vec::new(), context.memory.reserve());
             while let Some(batch) = merged.try_next().await? {
                 reservation.try_grow(batch_bytes(&batch))?;

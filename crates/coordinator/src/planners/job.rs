@@ -4,8 +4,10 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use berth_planner::{Description, Options, Tables, submitted};
+use berth_planner::{Description, Options, Tables, advice, submitted};
+use berth_protocol::coordinators::Dashboard;
 use berth_sql::error;
+use berth_sql::literals::Zone;
 use berth_types::{Error, Result, TableState, encoded_schema};
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
@@ -27,6 +29,8 @@ pub enum Job {
     Export { sql: Arc<str>, options: Options },
     /// Gives a [`berth_types::View`].
     DefineView { sql: Arc<str>, options: Options },
+    /// Gives a list of [`advice::Proposal`].
+    Advise { dashboards: Vec<Dashboard> },
     /// Gives what [`described`] reads.
     Describe { sql: String, options: Options },
     /// Gives a [`berth_types::PlainView`].
@@ -63,15 +67,17 @@ struct Described {
 impl Job {
     pub fn plan(source: &Source, options: &Options) -> Result<Job> {
         Ok(match source {
-            Source::Sql { text, parameters } => {
-                Job::Plan { sql: text.clone(), parameters: encode(parameters)?, options: options.clone() }
-            }
+            Source::Sql { text, parameters } => Job::Plan {
+                sql: text.clone(),
+                parameters: encode_parameters(parameters)?,
+                options: options.clone(),
+            },
             Source::Plan(json) => Job::Submitted { json: json.clone(), options: options.clone() },
         })
     }
 
     pub fn introspect(sql: &str, parameters: &[ScalarValue], input: Bytes) -> Result<Job> {
-        Ok(Job::Introspect { sql: sql.to_owned(), parameters: encode(parameters)?, input })
+        Ok(Job::Introspect { sql: sql.to_owned(), parameters: encode_parameters(parameters)?, input })
     }
 
     pub fn text(&self) -> &str {
@@ -84,6 +90,7 @@ impl Job {
             | Job::Introspect { sql, .. }
             | Job::DescribeIntrospection { sql, .. } => sql,
             Job::Submitted { json, .. } => json,
+            Job::Advise { .. } => "",
         }
     }
 
@@ -99,7 +106,8 @@ impl Job {
                 && name.chars().all(|c| c.is_ascii_lowercase() || c.is_ascii_digit() || c == '_')
         };
         // Substrait and JSON spell names in ways of their own.
-        let is_hidden = |name: &str| matches!(self, Job::Submitted { .. }) || !is_plain(name);
+        let is_hidden =
+            |name: &str| matches!(self, Job::Submitted { .. } | Job::Advise { .. }) || !is_plain(name);
         let text = self.text().to_ascii_lowercase();
         let words: HashSet<&str> = text.split(|c: char| !is_letter(c) && !c.is_ascii_digit()).collect();
         let is_named = |name: &str| words.contains(name) || is_hidden(name);
@@ -138,6 +146,22 @@ impl Job {
             }
             Job::DefineView { sql, options } => {
                 message(&berth_planner::views::define(&sql, tables, &options))
+            }
+            Job::Advise { dashboards } => {
+                let sample =
+                    |Dashboard { sql, parameters, time_zone, search_path, has_varied, cpu_us, .. }| {
+                        let (parameters, zone) = (decode(parameters)?, Zone::of_session(&time_zone)?);
+                        Ok(advice::Sample {
+                            sql: sql.to_string(),
+                            parameters,
+                            zone,
+                            search_path,
+                            has_varied,
+                            cpu_us,
+                        })
+                    };
+                let samples: Result<Vec<_>> = dashboards.into_iter().map(sample).collect();
+                message(&samples.map(|samples| advice::advise(&samples, tables)))
             }
             Job::DefinePlainView { sql, options } => {
                 message(&berth_planner::plain_view(&sql, tables, &options))
@@ -181,7 +205,7 @@ pub fn described(reply: Reply) -> Result<Description> {
     Ok(Description { parameters, schema })
 }
 
-fn encode(parameters: &[ScalarValue]) -> Result<Vec<Bytes>> {
+pub fn encode_parameters(parameters: &[ScalarValue]) -> Result<Vec<Bytes>> {
     let one = |value: &ScalarValue| {
         let value = protobuf::ScalarValue::try_from(value).map_err(|cause| error(cause.into()))?;
         Ok(value.encode_to_vec().into())

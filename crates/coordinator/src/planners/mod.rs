@@ -27,7 +27,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
 pub use child::serve;
-pub use job::{Introspector, Job, Reply, described};
+pub use job::{Introspector, Job, Reply, described, encode_parameters};
 use process::{Process, ResourceUse};
 use slots::{Pool, Slot};
 

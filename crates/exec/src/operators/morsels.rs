@@ -63,11 +63,15 @@ pub(super) fn start(
 
 /// The same run, with inputs that give only `morsel` and count their rows.
 fn over(run: &Run, morsel: Range<usize>, rows_read: &Arc<AtomicUsize>) -> Run {
+    let states = run.states.clone().map(|source| {
+        let morsel = morsel.clone();
+        Arc::new(move |scan, _, steps| source(scan, Some(morsel.clone()), steps)) as _
+    });
     let (open, rows_read) = (run.open.clone(), rows_read.clone());
     let open = move |request| {
         let rows_read = rows_read.clone();
         let count = move |rows: &RecordBatch| _ = rows_read.fetch_add(rows.num_rows(), Relaxed);
         open(Request { morsel: Some(morsel.clone()), ..request }).inspect_ok(count).boxed()
     };
-    Run { open: Arc::new(open), partitions: None, ..run.clone() }
+    Run { open: Arc::new(open), partitions: None, states, ..run.clone() }
 }

@@ -23,10 +23,15 @@ pub struct Aggregation<'a> {
     pub calls: &'a [Expr],
     /// In the final phase, these are not the plan's columns but those that the first phase read.
     pub names: &'a DFSchema,
+    /// The input, if any, over parts of whose rows a [`StateSource`](crate::StateSource) may keep its states.
+    pub decomposable_over: Option<usize>,
 }
 
 impl Plan {
-    pub fn aggregate(self, Aggregation { phase, keys, sets, calls, names }: Aggregation) -> Result<Plan> {
+    pub fn aggregate(
+        self,
+        Aggregation { phase, keys, sets, calls, names, decomposable_over }: Aggregation,
+    ) -> Result<Plan> {
         let calls = calls.iter().map(aggregate_call).collect::<Result<Vec<_>>>()?;
         // A call's ORDER BY takes columns. A volatile value must be the same in every grouping set.
         let is_shared = |value: &&Expr| sets.is_some() && value.is_volatile();
@@ -68,7 +73,14 @@ impl Plan {
             steps.push(AggregateCall { call, order, filter });
         }
         plan = plan.sort(required, None)?;
-        plan.then(Step::Aggregate(steps::Aggregate { phase, keys, sets, calls: steps, raw }))
+        plan.then(Step::Aggregate(steps::Aggregate {
+            phase,
+            keys,
+            sets,
+            calls: steps,
+            raw,
+            decomposable_over,
+        }))
     }
 
     /// Adds a column for each of `calls`, whose own PARTITION BY and ORDER BY are ignored.

@@ -231,7 +231,14 @@ impl Builder<'_> {
         let (keys, calls) =
             (self.resolve_all(keys, &mut scope)?, self.resolve_all(&aggregate.aggr_expr, &mut scope)?);
         let (plan, keys) = scope.plan.with_values(&keys, &scope.names)?;
-        plan.aggregate(Aggregation { phase: Phase::Whole, keys, sets, calls: &calls, names: &scope.names })
+        plan.aggregate(Aggregation {
+            phase: Phase::Whole,
+            keys,
+            sets,
+            calls: &calls,
+            names: &scope.names,
+            decomposable_over: None,
+        })
     }
 
     /// Calls that have the same keys and stand together are one step.

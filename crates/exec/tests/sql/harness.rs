@@ -123,7 +123,7 @@ impl Query {
             };
             stream::iter(batches).then(wait).boxed()
         };
-        self.decoded.run_profiled(open, None, context, Some(&self.profile))
+        self.decoded.run_with(open, None, context, Some(&self.profile), None)
     }
 
     /// Rows are joined by `; `, and their values by `,`.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use berth_coordinator::Overview;
+use berth_coordinator::{Advice, Overview};
 use berth_protocol::coordinators::{Detail, FindQueries, QueryKind, QueryRecord};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -35,6 +35,15 @@ pub async fn log_out(State(frontend): State<Arc<Frontend>>, Json(token): Json<St
 
 pub async fn overview(State(frontend): State<Arc<Frontend>>, _: Login) -> Json<Overview> {
     Json(frontend.coordinator.overview().await)
+}
+
+pub async fn advice(State(frontend): State<Arc<Frontend>>, login: Login) -> Result<Json<Value>, Failure> {
+    let Advice { dashboards, proposals } = frontend.coordinator.advice(login.viewer()).await?;
+    let cpu_us: u64 = dashboards.iter().map(|each| each.cpu_us).sum();
+    let listed = dashboards.iter().take(QUERIES_LISTED);
+    let listed = listed
+        .map(|each| json!({"sql": &*each.sql, "user": each.user, "runs": each.runs, "cpu_us": each.cpu_us}));
+    Ok(Json(json!({"cpu_us": cpu_us, "dashboards": Value::from_iter(listed), "proposals": proposals})))
 }
 
 pub async fn queries(

@@ -23,8 +23,17 @@ use crate::users::{Login, Role};
 pub static POSTGRES: LazyLock<Arc<PgCatalogStaticTables>> =
     LazyLock::new(|| Arc::new(PgCatalogStaticTables::try_new().expect("they are compiled in")));
 
-const SYSTEM_TABLES: &[&str] =
-    &["instances", "queries", "replicas", "storage", "workers", "views", "dropped_tables"];
+const SYSTEM_TABLES: &[&str] = &[
+    "instances",
+    "queries",
+    "replicas",
+    "storage",
+    "workers",
+    "views",
+    "dropped_tables",
+    "dashboards",
+    "advice",
+];
 pub const SYSTEM_SCHEMAS: [(i32, &str); 3] =
     [(11, "pg_catalog"), (13_000, "information_schema"), (15_000, "system")];
 const PUBLIC_OID: i32 = 2200;

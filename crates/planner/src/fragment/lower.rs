@@ -4,12 +4,12 @@ use std::collections::HashMap;
 
 use arrow::datatypes::{Field, Schema};
 use berth_exec::{Aggregation, JoinColumn, JoinOn, Plan};
-use berth_types::{Fragment, Input};
+use berth_types::{Decomposable, Fragment, Input};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 
-use super::positions;
+use super::{decomposable, positions};
 use crate::tree::{Aggregate, Col, ColSet, Columns, InputNode, Join, Node, Op, Phase, SortKey, substitute};
 
 /// A plan, and its leading columns. Any others are aggregates' states.
@@ -28,6 +28,7 @@ pub struct Lowering<'a> {
     /// A column is named by its position here, so that like fragments are the same bytes.
     named: HashMap<Col, usize>,
     pub is_volatile: bool,
+    pub decomposable: Vec<Decomposable>,
 }
 
 impl<'a> Lowering<'a> {
@@ -40,6 +41,7 @@ impl<'a> Lowering<'a> {
             next_line: 0,
             named: HashMap::new(),
             is_volatile: false,
+            decomposable: Vec::new(),
         }
     }
 
@@ -158,6 +160,9 @@ impl<'a> Lowering<'a> {
     }
 
     fn aggregate(&mut self, input: &Node, aggregate: &Aggregate) -> Result<Plan> {
+        let decomposable = decomposable::of(aggregate, input, self.inputs, self.next_input, self.columns);
+        let decomposable_over = decomposable.as_ref().map(|found| found.scan);
+        self.decomposable.extend(decomposable);
         let (input, calls, phase) = (self.lower(input)?, self.calls(&aggregate.calls), aggregate.phase);
         let (keys, sets, names) = match phase {
             Phase::Final => {
@@ -173,7 +178,14 @@ impl<'a> Lowering<'a> {
             ),
         };
         let keys = positions(&keys, &input.columns);
-        input.plan.aggregate(Aggregation { phase, keys, sets, calls: &calls, names: &names })
+        input.plan.aggregate(Aggregation {
+            phase,
+            keys,
+            sets,
+            calls: &calls,
+            names: &names,
+            decomposable_over,
+        })
     }
 
     /// Its inputs are exchanges, each with a line of its own.

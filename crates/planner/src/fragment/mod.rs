@@ -1,5 +1,6 @@
 //! Cuts a distributed tree at its exchanges into the fragments of a graph.
 
+mod decomposable;
 mod lower;
 mod outline;
 mod variants;
@@ -69,7 +70,8 @@ impl Blueprint<'_> {
             None => lowering.output(root),
         };
         let (plan, is_volatile) = (plan.map_err(error)?, lowering.is_volatile);
-        let program = Program { plan: plan.encode(), inputs, output, split, decomposable: Vec::new() };
+        let decomposable = lowering.decomposable;
+        let program = Program { plan: plan.encode(), inputs, output, split, decomposable };
         let fragment = Fragment {
             name,
             partitioning,

@@ -19,6 +19,7 @@ use self::body::{Built, Context, Stop};
 use self::document::{Spec, blame, refusal};
 pub use self::export::export;
 use crate::{Options, Plan, Tables};
+pub(crate) use export::expression::Printer;
 
 /// Of the options, only the time zone applies.
 pub async fn plan(json: &str, tables: &Tables, options: &Options) -> Result<Plan> {

@@ -62,6 +62,13 @@ pub fn substitute(expr: &Expr, mut with: impl FnMut(Col) -> Expr) -> Expr {
 }
 
 impl Columns {
+    /// Each is [numbered](Col::numbered) by its position.
+    pub fn of_table(table: &berth_types::Table) -> Columns {
+        let mut columns = Columns::default();
+        table.columns.iter().for_each(|column| _ = columns.add(&column.name, &column.kind.arrow()));
+        columns
+    }
+
     pub fn add(&mut self, label: &str, kind: &DataType) -> Col {
         self.0.push(Arc::new(Field::new(berth_sql::suffix::as_written(label), kind.clone(), true)));
         Col(self.0.len() as u32 - 1)

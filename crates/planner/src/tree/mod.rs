@@ -11,6 +11,7 @@ pub mod estimate;
 mod input_node;
 mod order;
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -174,6 +175,18 @@ impl Node {
             Rc::make_mut(&mut self).output.retain(|column| needed.contains(column));
         }
         self
+    }
+
+    /// Itself and all below it, each once, however often it is shared.
+    pub fn nodes(&self) -> Vec<&Node> {
+        let (mut found, mut seen, mut pending) = (Vec::new(), BTreeSet::new(), vec![self]);
+        while let Some(node) = pending.pop() {
+            if seen.insert(std::ptr::from_ref(node)) {
+                found.push(node);
+                pending.extend(node.inputs.iter().map(Rc::as_ref));
+            }
+        }
+        found
     }
 
     pub fn has(&self, columns: &ColSet) -> bool {

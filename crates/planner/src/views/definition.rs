@@ -70,7 +70,7 @@ pub fn define(sql: &str, tables: &Tables, options: &Options) -> Result<View> {
         bindings: bound.bindings,
     };
     let (fact, mut read) = with_tree(&view, |bound, tree, columns| {
-        if !bound.reusable || nodes(tree).iter().any(|node| is_volatile(node)) {
+        if !bound.reusable || tree.nodes().iter().any(|node| is_volatile(node)) {
             return Err(refused("its rows would change by themselves, as they do with now() or random()"));
         }
         Ok((fact_table(tree, tables, columns)?, columns_read(tree)))
@@ -92,15 +92,11 @@ pub fn compile(view: &View) -> Result<Arc<Compiled>> {
         let fact = view.fact_table();
         let regions = Region::all(only_aggregate(tree)?, &|scan| scan.state.table.name == fact.name);
         let region = regions.first().ok_or_else(|| Error::internal("a view does not read its fact table"))?;
-        let mut source_columns = Columns::default();
-        let by_position: Vec<Col> = fact
-            .columns
-            .iter()
-            .map(|column| source_columns.add(&column.name, &column.kind.arrow()))
-            .collect();
+        let source_columns = Columns::of_table(fact);
         let rollup = Rollup::answering(region, columns).map_err(refused)?.mapped(|column| {
-            by_position
-                [region.scan.columns.iter().find(|(own, _)| *own == column).expect("it is the scan's").1]
+            Col::numbered(
+                region.scan.columns.iter().find(|(own, _)| *own == column).expect("it is the scan's").1,
+            )
         });
         Ok(Compiled {
             id: digest(view, &rollup),
@@ -196,18 +192,6 @@ fn with_tree<T>(view: &View, work: impl FnOnce(&Bound, &Tree, &Columns) -> Resul
     })
 }
 
-/// Each once, however often it is shared.
-fn nodes(tree: &Node) -> Vec<&Node> {
-    let (mut found, mut seen, mut pending) = (Vec::new(), BTreeSet::new(), vec![tree]);
-    while let Some(node) = pending.pop() {
-        if seen.insert(std::ptr::from_ref(node)) {
-            found.push(node);
-            pending.extend(node.inputs.iter().map(|input| &**input));
-        }
-    }
-    found
-}
-
 fn is_volatile(node: &Node) -> bool {
     match &node.op {
         Op::Aggregate(Aggregate { calls, .. }) => calls.iter().any(|(_, call)| call.is_volatile()),
@@ -219,13 +203,12 @@ fn is_volatile(node: &Node) -> bool {
 
 /// The one that reads tables. Others above it, and all else there, are computed whenever the view is read.
 fn only_aggregate(tree: &Node) -> Result<&Node> {
-    let mut aggregates = nodes(tree);
+    let mut aggregates = tree.nodes();
     aggregates.retain(|node| !Region::all(node, &|_| true).is_empty());
     match aggregates[..] {
         [only] => Ok(only),
         [] => Err(refused(
-            "it needs a GROUP BY, a DISTINCT or an aggregate over a table, with only filters and joins in between \
-             that never put NULLs for that table's rows",
+            "it needs a GROUP BY, a DISTINCT or an aggregate over a table, with only filters and joins in between",
         )),
         _ => Err(refused("it groups rows of tables in more than one place: make a view of each")),
     }
@@ -244,7 +227,7 @@ fn fact_table(tree: &Node, tables: &Tables, columns: &Columns) -> Result<String>
 
 fn columns_read(tree: &Node) -> BTreeMap<String, BTreeSet<usize>> {
     let mut read = BTreeMap::<_, BTreeSet<_>>::new();
-    for node in nodes(tree) {
+    for node in tree.nodes() {
         if let Op::Scan(scan) = &node.op {
             read.entry(scan.state.table.name.clone())
                 .or_default()

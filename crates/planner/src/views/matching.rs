@@ -17,6 +17,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Case, Expr, lit, when};
 
 use super::period::Period;
+use super::region::is_strict;
 use super::rollup::{Call, Function, Key, Measure, Rollup, sum_kind};
 use crate::tree::{Col, ColSet, Columns};
 
@@ -34,6 +35,8 @@ pub struct Matcher<'a> {
     pub scanned: ColSet,
     /// Those of the scan that are declared NOT NULL.
     pub never_null: ColSet,
+    /// See [`Region::is_null_extended`](super::region::Region::is_null_extended).
+    pub is_null_extended: bool,
     pub columns: &'a mut Columns,
 }
 
@@ -59,11 +62,16 @@ impl Matcher<'_> {
         }
     }
 
+    /// Whether a column that was made from `source` has the value of `expr`, in null-extended rows too.
+    fn stands_for(&self, source: &Expr, expr: &Expr) -> bool {
+        is_same(source, expr) && (!self.is_null_extended || is_strict(source))
+    }
+
     /// If `expr` is a key, or a function of a period.
     fn of_key(&self, expr: &Expr) -> Option<Expr> {
         let needed = Period::needed_by(expr, self.columns);
         self.rollup.keys.iter().zip(self.stored).find_map(|(key, stored)| match (key, &needed) {
-            (Key::Value(value), _) if is_same(value, expr) => {
+            (Key::Value(value), _) if self.stands_for(value, expr) => {
                 Some(self.columns.cast(stored.expr(), &self.columns.kind_of(expr)?))
             }
             (Key::Period(period), Some((needed, clock))) if period.refines(needed) => {
@@ -85,8 +93,7 @@ impl Matcher<'_> {
         let value = match Call::of(call, self.columns).map_err(|name| format!("no view can answer {name}"))? {
             Call::OfDistinctRows => self.add_call(self.over_keys(call)?, calls)?,
             Call::Measure(measure @ Measure { function: Function::Count, .. }) => {
-                let count = self.merged(&measure, &DataType::Int64, calls)?;
-                case(vec![(count.clone().is_null(), lit(0i64))], Some(count))
+                or(self.merged(&measure, &DataType::Int64, calls)?, 0)
             }
             Call::Measure(measure) => self.merged(&measure, kind, calls)?,
             Call::Average(argument) => {
@@ -142,8 +149,9 @@ impl Matcher<'_> {
     fn of_rollup_row(&self, function: Function, argument: &Expr, kind: &DataType) -> Result<Expr, Lack> {
         let measure = Measure { function, argument: self.columns.unwidened(argument).clone() };
         let stored = &self.stored[self.rollup.keys.len()..];
-        let is_stored =
-            |known: &Measure| known.function == function && is_same(&known.argument, &measure.argument);
+        let is_stored = |known: &Measure| {
+            known.function == function && self.stands_for(&known.argument, &measure.argument)
+        };
         if let Some(index) = self.rollup.measures.iter().position(is_stored) {
             return Ok(stored[index].expr());
         }
@@ -151,6 +159,11 @@ impl Matcher<'_> {
         if function == Function::Count
             && Col::of(&measure.argument).is_some_and(|own| self.never_null.contains(&own))
         {
+            return Ok(rows);
+        }
+        // A null-extended row stands for itself.
+        let rows = if self.is_null_extended { or(rows, 1) } else { rows };
+        if measure == Measure::rows() {
             return Ok(rows);
         }
         if let Ok(value) = self.over_keys(&measure.argument) {
@@ -180,9 +193,8 @@ impl Matcher<'_> {
     }
 }
 
-fn case(branches: Vec<(Expr, Expr)>, otherwise: Option<Expr>) -> Expr {
-    let branches = branches.into_iter().map(|(when, then)| (Box::new(when), Box::new(then)));
-    Expr::Case(Case::new(None, branches.collect(), otherwise.map(Box::new)))
+fn or(count: Expr, default: i64) -> Expr {
+    when(count.clone().is_null(), lit(default)).otherwise(count).expect("both branches are counts")
 }
 
 /// Which fails on overflow.

@@ -38,9 +38,13 @@ use std::rc::Rc;
 
 use berth_types::{Table, View};
 
+pub(crate) use conditions::exact_range;
 pub use definition::{Recipe, define, recipe};
-use region::Region;
+pub(crate) use period::Period;
+pub(crate) use region::Region;
 use rewrite::Rewritten;
+pub(crate) use rewrite::rollup_size;
+pub(crate) use rollup::{Function, Key, Measure, Rollup};
 
 use crate::tree::{Columns, Node, Scan, Tree};
 
@@ -50,20 +54,22 @@ const RAGGED_FRACTION_MAX: f64 = 0.8;
 const COSTED_ROWS_MIN: u64 = 100_000;
 
 /// Rewrites a query's tree to read the best of some views, wherever one of them can answer.
-pub struct Rewriter<'a> {
+pub(crate) struct Rewriter<'a> {
     views: Vec<(&'a str, &'a View)>,
     columns: &'a mut Columns,
     /// A tree that is shared must stay so.
     done: HashMap<*const Node, Tree>,
     /// For EXPLAIN: which views were used, and why others were not.
     pub notes: Vec<String>,
+    /// A guess at how many fewer rows are read.
+    pub spared_rows: f64,
 }
 
 impl<'a> Rewriter<'a> {
     /// It considers those of `tables` that are views.
     pub fn new(tables: impl Iterator<Item = &'a Table>, columns: &'a mut Columns) -> Rewriter<'a> {
         let views = tables.filter_map(|table| Some((table.name.as_str(), table.view.as_deref()?))).collect();
-        Rewriter { views, columns, done: HashMap::new(), notes: Vec::new() }
+        Rewriter { views, columns, done: HashMap::new(), notes: Vec::new(), spared_rows: 0.0 }
     }
 
     pub fn rewritten(&mut self, tree: &Tree) -> Tree {
@@ -88,7 +94,7 @@ impl<'a> Rewriter<'a> {
         let is_fact = |scan: &Scan, view: &View| scan.state.table.name == view.fact_table().name;
         let mut fitting: Vec<(&str, f64, Rewritten)> = Vec::new();
         for region in Region::all(node, &|scan| self.views.iter().any(|(_, view)| is_fact(scan, view))) {
-            let rows = region.scan.rows() * region.scan.fraction_read();
+            let rows = region.scan.rows_read();
             for &(name, view) in self.views.iter().filter(|(_, view)| is_fact(&region.scan, view)) {
                 let compiled = definition::compile(view).map_err(|error| error.message);
                 match compiled.and_then(|compiled| rewrite::rewrite(&region, name, &compiled, self.columns)) {
@@ -107,7 +113,8 @@ impl<'a> Rewriter<'a> {
         }
         fitting.sort_by(|a, b| b.1.total_cmp(&a.1).then(a.2.ragged_ends.cmp(&b.2.ragged_ends)));
         let mut fitting = fitting.into_iter();
-        let (best, _, Rewritten { tree, ragged_ends, .. }) = fitting.next()?;
+        let (best, spared_rows, Rewritten { tree, ragged_ends, .. }) = fitting.next()?;
+        self.spared_rows += spared_rows;
         self.notes.push(match ragged_ends {
             0 => format!("View {best}: used"),
             _ => format!("View {best}: used, with the ragged ends of the range from the table"),

@@ -73,7 +73,7 @@ impl Period {
                 if let ("timezone", [zone, time]) = (call.name(), &call.args[..]) =>
             {
                 let is_local = columns.kind_of(local)? == ColumnType::Timestamp.arrow();
-                (time, Some(text(zone).filter(|_| is_local)?.to_owned()))
+                (time, Period::zone_named(text(zone).filter(|_| is_local)?))
             }
             other => (other, None),
         };
@@ -85,6 +85,16 @@ impl Period {
             zone,
             unit,
         })
+    }
+
+    /// One spelling for the names that mean one zone, and None for UTC.
+    pub fn zone_named(name: &str) -> Option<String> {
+        match Zone::named(name) {
+            Ok(zone) if zone.is_utc() => None,
+            // No abbreviation has a slash, so no colon is needed to tell the two apart.
+            Ok(zone) if zone.name().contains('/') => Some(zone.name().to_owned()),
+            _ => Some(name.to_owned()),
+        }
     }
 
     /// Whether each of these periods lies within one of `other`.

@@ -10,11 +10,12 @@
 //! Values that are computed on the way are written out in full wherever they are used, so each expression is over
 //! the scan's columns and those of the joins' other sides.
 //!
-//! Invariant: each row of the scan passes every step by itself, whatever the other rows are, and is never replaced by
-//! NULLs. So rows that agree in all that the steps look at can pass as one.
+//! Invariant: each row of the scan passes every step by itself, whatever the other rows are. So rows that agree in all
+//! that the steps look at can pass as one. An outer join may add rows that are *null-extended*: they have NULL for all
+//! of the scan's columns, and would have NULL for whatever was computed from those before the join.
 
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::{Case, Cast, Expr};
 
 use crate::tree::{Aggregate, Col, ColSet, Join, Node, Op, Scan, Side, Tree, substitute};
 
@@ -28,6 +29,8 @@ pub struct Region {
     pub conditions: Vec<Expr>,
     /// From the scan upwards.
     pub steps: Vec<Step>,
+    /// Whether one of those may add null-extended rows.
+    pub is_null_extended: bool,
     /// The value of each of the aggregate's groups.
     pub groups: Vec<(Col, Expr)>,
     pub aggregate: Aggregate,
@@ -60,9 +63,7 @@ impl Region {
                 }
                 Op::Filter(_) | Op::Compute(_) => pending.push(down(0)),
                 Op::Join(join) => {
-                    let passes =
-                        |side: &usize| join.gives_side(*side) && !Side::of(join.kind)[*side].null_extended;
-                    pending.extend([1, 0].into_iter().filter(passes).map(down))
+                    pending.extend([1, 0].into_iter().filter(|side| join.gives_side(*side)).map(down))
                 }
                 _ => {}
             }
@@ -74,6 +75,7 @@ impl Region {
     fn along(aggregate: &Aggregate, path: &[(&Node, usize)], scan: &Scan) -> Option<Region> {
         let own: ColSet = scan.columns.iter().map(|(column, _)| *column).collect();
         let (mut values, mut conditions, mut steps) = (Values::default(), Vec::new(), Vec::new());
+        let mut is_null_extended = false;
         for &(node, side) in path.iter().rev() {
             match &node.op {
                 Op::Compute(computed) => values.0.extend(values.named(computed)?),
@@ -81,13 +83,19 @@ impl Region {
                     let (early, late): (Vec<_>, Vec<_>) = values
                         .each(filters)?
                         .into_iter()
-                        .partition(|each| Col::used_by([each]).is_subset(&own));
+                        .partition(|each| !is_null_extended && Col::used_by([each]).is_subset(&own));
                     conditions.extend(early);
                     steps.extend((!late.is_empty()).then_some(Step::Filter(late)));
                 }
                 Op::Join(join) => {
                     let keys = join.keys.iter().map(|(left, right)| values.one(left).zip(values.one(right)));
                     let (keys, conditions) = (keys.collect::<Option<_>>()?, values.each(&join.conditions)?);
+                    if Side::of(join.kind)[side].null_extended {
+                        let passed =
+                            values.0.iter().filter(|(column, _)| node.inputs[side].output.contains(column));
+                        passed.clone().all(|(_, value)| is_strict(value)).then_some(())?;
+                        is_null_extended = true;
+                    }
                     let join = Join { keys, conditions, ..join.clone() };
                     steps.push(Step::Join { join, side, other: node.inputs[1 - side].clone() });
                 }
@@ -96,7 +104,14 @@ impl Region {
         }
         let groups: Vec<_> = aggregate.groups.iter().map(|group| (*group, group.expr())).collect();
         let aggregate = Aggregate { calls: values.named(&aggregate.calls)?, ..aggregate.clone() };
-        Some(Region { scan: scan.clone(), conditions, steps, groups: values.named(&groups)?, aggregate })
+        Some(Region {
+            scan: scan.clone(),
+            conditions,
+            steps,
+            is_null_extended,
+            groups: values.named(&groups)?,
+            aggregate,
+        })
     }
 
     pub fn scanned(&self) -> ColSet {
@@ -114,6 +129,25 @@ impl Region {
             }
         }
         all
+    }
+}
+
+/// Whether it is NULL wherever all the columns that it uses are. It may say no where it could say yes.
+pub fn is_strict(expr: &Expr) -> bool {
+    const STRICT: [&str; 11] =
+        ["+", "-", "*", "/", "%", "negate", "date_trunc", "date_part", "timezone", "lower", "upper"];
+    match expr {
+        Expr::Column(_) => true,
+        Expr::Cast(Cast { expr, .. }) | Expr::Not(expr) => is_strict(expr),
+        Expr::InList(list) => is_strict(&list.expr),
+        Expr::BinaryExpr(binary) => {
+            binary.op.returns_null_on_null() && (is_strict(&binary.left) || is_strict(&binary.right))
+        }
+        Expr::ScalarFunction(call) => STRICT.contains(&call.name()) && call.args.iter().any(is_strict),
+        Expr::Case(Case { expr: None, when_then_expr, else_expr: None }) => {
+            when_then_expr.iter().all(|(when, then)| is_strict(when) || is_strict(then))
+        }
+        _ => false,
     }
 }
 

@@ -12,15 +12,17 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use berth_sql::literals::calendar::DAY_US;
-use berth_types::{BucketSet, ColumnStats, ColumnType, TableState};
+use berth_types::{ColumnStats, ColumnType, Layout, TableState};
 use datafusion::logical_expr::Expr;
 
 use super::conditions::select;
 use super::definition::Compiled;
 use super::matching::{Lack, Matcher};
+use super::period::Period;
 use super::region::{Region, Step};
-use super::rollup::{Key, Rollup};
+use super::rollup::{Call, Key, Measure, Rollup, may_fail};
 use crate::prune;
+use crate::tree::estimate::Estimate;
 use crate::tree::{Aggregate, Col, ColSet, Columns, Join, Node, Op, RollupScan, Scan, Tree};
 
 pub struct Rewritten {
@@ -62,6 +64,7 @@ pub fn rewrite(
         stored: &stored,
         scanned: scan.columns.iter().map(|(column, _)| *column).collect(),
         never_null: never_null.map(|(column, _)| *column).collect(),
+        is_null_extended: region.is_null_extended,
         columns,
     };
 
@@ -77,6 +80,10 @@ pub fn rewrite(
     let above = Region { steps, groups: groups.clone(), ..region.clone() };
     let mut used = Col::used_by(above.looked_at());
     used.extend(Col::used_by(calls.iter().map(|(_, call)| call).chain(&selection.stored)));
+
+    for index in (0..stored.len()).filter(|index| used.contains(&stored[*index])) {
+        check_safe(region, rollup.source(index), columns)?;
+    }
 
     let arms = Arms { scan: &scan, rollup: &rollup, stored: &stored, used: &used, columns };
     let rows = arms.computed(selection.rows);
@@ -105,10 +112,27 @@ pub fn rewrite(
     Ok(Rewritten { tree, rollup_rows, ragged_rows, ragged_ends })
 }
 
+/// What a rollup's column is made from is computed for every row that passes the query's conditions. That must raise no
+/// error that the query would have avoided, by a join or a CASE.
+fn check_safe(region: &Region, source: Option<&Expr>, columns: &Columns) -> Result<(), Lack> {
+    let Some(source) = source.filter(|source| may_fail(source, columns)) else { return Ok(()) };
+    let is_argument = |(_, call): &(Col, Expr)| match Call::of(call, columns) {
+        Ok(Call::Measure(Measure { argument, .. }) | Call::Average(argument)) => argument == *source,
+        _ => false,
+    };
+    let is_group = |(_, group): &(Col, Expr)| columns.unwidened(group) == source;
+    match region.steps.is_empty()
+        && (region.groups.iter().any(is_group) || region.aggregate.calls.iter().any(is_argument))
+    {
+        true => Ok(()),
+        false => Err(format!("{} could fail for rows that the query passes over", columns.show(source))),
+    }
+}
+
 /// A guess at the rows that the one scan under `tree` cannot skip.
-pub fn rows_read(tree: &Node) -> f64 {
+fn rows_read(tree: &Node) -> f64 {
     match &tree.op {
-        Op::Scan(scan) => scan.rows() * scan.fraction_read(),
+        Op::Scan(scan) => scan.rows_read(),
         _ => rows_read(&tree.inputs[0]),
     }
 }
@@ -158,28 +182,45 @@ impl Arms<'_> {
     fn state(&self, compiled: &Compiled, name: &str) -> Arc<TableState> {
         let fact = &*self.scan.state;
         let mut state = TableState::empty(Arc::new(compiled.table(&fact.table, name)));
-        let all = Node::new(Op::Scan(Scan { buckets: BucketSet::All, ..self.scan.clone() }), vec![]);
-        let mut groups = 1.0;
-        for (index, stats) in state.columns.iter_mut().enumerate().take(self.rollup.keys.len()) {
-            let values = all.estimate.value(&self.rollup.of_one_row(index, self.columns));
-            let is_time =
-                matches!(compiled.columns[index].kind, ColumnType::Timestamp | ColumnType::TimestampTz);
-            let scale = if is_time { DAY_US as f64 } else { 1.0 };
-            let range = values.range.map(|(low, high)| (low * scale, high * scale));
-            *stats = ColumnStats { range, distinct: values.distinct as u64, nulls: 0 };
-            groups *= values.distinct;
+        let (keys, rows) = rollup_size(self.rollup, self.scan, self.columns);
+        state.columns[..keys.len()].clone_from_slice(&keys);
+        for ((own, source), rows) in state.buckets.iter_mut().zip(&fact.buckets).zip(rows) {
+            (own.rows, own.bytes) = (rows, source.bytes / source.rows.max(1) * rows);
+            (state.rows, state.bytes) = (state.rows + own.rows, state.bytes + own.bytes);
         }
-        // Each bucket has all the groups, unless they tell the buckets apart.
-        if state.table.columns.len() == compiled.columns.len() {
-            groups /= fact.buckets.len() as f64;
-        }
-        for (own, source) in state.buckets.iter_mut().zip(&fact.buckets) {
-            let rows = source.rows as f64;
-            own.rows = (rows * groups / (rows + groups)).ceil() as u64;
-            own.bytes = source.bytes / source.rows.max(1) * own.rows;
-        }
-        state.rows = state.buckets.iter().map(|bucket| bucket.rows).sum();
-        state.bytes = state.buckets.iter().map(|bucket| bucket.bytes).sum();
         Arc::new(state)
     }
+}
+
+/// Guesses at the values of each key, and at the rollup's rows in each bucket. `scan` is of the whole table.
+pub fn rollup_size(rollup: &Rollup, scan: &Scan, columns: &Columns) -> (Vec<ColumnStats>, Vec<u64>) {
+    let (fact, estimate) = (&*scan.state, Estimate::of(&Op::Scan(scan.clone()), &[]));
+    let stats = |key: &Key| {
+        let (value, kind) = (key.of_one_row(columns), key.kind(columns));
+        let values = match key {
+            Key::Period(period) => estimate.value(&Period { zone: None, ..period.clone() }.start(columns)),
+            Key::Value(_) => estimate.value(&value),
+        };
+        let is_time = matches!(kind, Some(ColumnType::Timestamp | ColumnType::TimestampTz));
+        let scale = if is_time { DAY_US as f64 } else { 1.0 };
+        let distinct =
+            if kind == Some(ColumnType::Boolean) { values.distinct.min(2.0) } else { values.distinct };
+        ColumnStats {
+            range: values.range.map(|(low, high)| (low * scale, high * scale)),
+            distinct: distinct as u64,
+            nulls: 0,
+        }
+    };
+    let keys: Vec<ColumnStats> = rollup.keys.iter().map(stats).collect();
+    let mut groups: f64 = keys.iter().map(|key| key.distinct.max(1) as f64).product();
+    let is_key = |position: &usize| {
+        scan.columns.iter().any(|(column, own)| own == position && rollup.gives(&Key::Value(column.expr())))
+    };
+    // Each bucket has all the groups, unless they tell the buckets apart.
+    if matches!(&fact.table.layout, Layout::Bucketed { key, .. } if key.iter().all(is_key)) {
+        groups = (groups / fact.buckets.len() as f64).max(1.0);
+    }
+    let rows =
+        fact.buckets.iter().map(|bucket| (1.0 / (1.0 / bucket.rows as f64 + 1.0 / groups)).ceil() as u64);
+    (keys, rows.collect())
 }

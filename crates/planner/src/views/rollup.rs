@@ -9,7 +9,7 @@ use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Expr, lit, when};
 
 use super::period::Period;
-use super::region::Region;
+use super::region::{Region, is_strict};
 use crate::tree::{Col, ColSet, Columns, substitute};
 
 /// `SELECT keys, measures FROM table WHERE filters GROUP BY keys`. Its columns are the keys and then the measures.
@@ -121,6 +121,14 @@ impl Measure {
 }
 
 impl Key {
+    fn follows_from(&self, other: &Key) -> bool {
+        match (self, other) {
+            (Key::Period(coarse), Key::Period(fine)) => fine.refines(coarse),
+            (Key::Period(period), Key::Value(value)) => Col::of(value) == Some(period.column),
+            _ => self == other,
+        }
+    }
+
     pub fn kind(&self, columns: &Columns) -> Option<ColumnType> {
         match self {
             Key::Period(period) => Some(period.kind()),
@@ -142,7 +150,7 @@ impl Rollup {
     pub fn answering(region: &Region, columns: &Columns) -> Result<Rollup, String> {
         let rollup =
             Rollup { filters: region.conditions.clone(), keys: vec![], measures: vec![Measure::rows()] };
-        let mut builder = Builder { rollup, scanned: region.scanned(), columns };
+        let mut builder = Builder { rollup, scanned: region.scanned(), region, columns };
         region.looked_at().into_iter().for_each(|expr| builder.add_keys(expr));
         for (_, call) in &region.aggregate.calls {
             let unfit = |name| format!("{name} cannot be computed from the results for parts of a table");
@@ -158,15 +166,15 @@ impl Rollup {
         Ok(builder.rollup)
     }
 
-    /// Leaves out a period that follows from another key.
+    /// Whether `key` is one of its keys, or a period that follows from one.
+    pub fn gives(&self, key: &Key) -> bool {
+        self.keys.iter().any(|own| key.follows_from(own))
+    }
+
+    /// Keeps no key that follows from another.
     pub fn add_key(&mut self, key: Key) {
-        let follows = |key: &Key, from: &Key| match (key, from) {
-            (Key::Period(coarse), Key::Period(fine)) => fine.refines(coarse),
-            (Key::Period(period), Key::Value(value)) => Col::of(value) == Some(period.column),
-            _ => key == from,
-        };
-        if !self.keys.iter().any(|known| follows(&key, known)) {
-            self.keys.retain(|known| !follows(known, &key));
+        if !self.gives(&key) {
+            self.keys.retain(|own| !own.follows_from(&key));
             self.keys.push(key);
             self.keys.sort_by_key(|key| matches!(key, Key::Value(_)));
         }
@@ -199,6 +207,15 @@ impl Rollup {
         keys.chain(measures).map(|(name, kind)| Column::new(name, kind.expect("it can be stored"))).collect()
     }
 
+    /// What one of its columns is made from, unless that is a period.
+    pub fn source(&self, index: usize) -> Option<&Expr> {
+        match self.keys.get(index) {
+            Some(Key::Period(_)) => None,
+            Some(Key::Value(value)) => Some(value),
+            None => Some(&self.measures[index - self.keys.len()].argument),
+        }
+    }
+
     /// Each column's value for a group of one row.
     pub fn of_one_row(&self, index: usize, columns: &Columns) -> Expr {
         match self.keys.get(index) {
@@ -218,14 +235,18 @@ impl Measure {
 struct Builder<'a> {
     rollup: Rollup,
     scanned: ColSet,
+    region: &'a Region,
     columns: &'a Columns,
 }
 
 impl Builder<'_> {
-    /// Whether it uses the scan's columns, and no others.
+    /// Whether it uses the scan's columns and no others, and may be computed for all of the scan's rows, before the steps.
     fn is_own(&self, expr: &Expr) -> bool {
         let used = Col::used_by([expr]);
-        !used.is_empty() && used.is_subset(&self.scanned)
+        !used.is_empty()
+            && used.is_subset(&self.scanned)
+            && (self.region.steps.is_empty() || !may_fail(expr, self.columns))
+            && (!self.region.is_null_extended || is_strict(expr))
     }
 
     /// Adds keys from which `expr` follows: itself, if it can be one and is more than a function of periods.
@@ -274,6 +295,42 @@ impl Builder<'_> {
         }
         Ok(())
     }
+}
+
+/// Whether it is likely to fail for some rows, as a division may. What is under a CASE is taken to be guarded by it, and
+/// an overflow does not count, or no arithmetic could be stored.
+pub fn may_fail(expr: &Expr, columns: &Columns) -> bool {
+    const PARTIAL: [&str; 12] = [
+        "read_as",
+        "div",
+        "ln",
+        "log",
+        "log2",
+        "log10",
+        "sqrt",
+        "power",
+        "asin",
+        "acos",
+        "to_date",
+        "to_number",
+    ];
+    let is_never_zero = |divisor: &Expr| match columns.uncast(divisor) {
+        Expr::ScalarFunction(call) => call.name() == "nullif",
+        other => other.as_literal().is_some(),
+    };
+    let fails_itself = match expr {
+        Expr::Case(_) => return false,
+        Expr::Cast(cast) => {
+            columns.kind_of(&cast.expr).is_some_and(|kind| kind.is_string())
+                && !cast.field.data_type().is_string()
+        }
+        Expr::ScalarFunction(call) if let ("/" | "%", [_, divisor]) = (call.name(), &call.args[..]) => {
+            !is_never_zero(divisor)
+        }
+        Expr::ScalarFunction(call) => PARTIAL.contains(&call.name()),
+        _ => false,
+    };
+    fails_itself || children(expr).into_iter().any(|child| may_fail(child, columns))
 }
 
 fn children(expr: &Expr) -> Vec<&Expr> {

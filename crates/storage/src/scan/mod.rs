@@ -341,7 +341,9 @@ impl Position {
                         }
                         let group =
                             if is_backwards { part.groups as usize - 1 - self.group } else { self.group };
-                        if filter.deal.as_ref().is_none_or(|deal| deal.takes(part, groups_before + group)) {
+                        if part.group_range().contains(&group)
+                            && filter.deal.as_ref().is_none_or(|deal| deal.takes(part, groups_before + group))
+                        {
                             window.push((part, group));
                             bytes += u64::from(part.rows / part.groups) * row_bytes;
                         }

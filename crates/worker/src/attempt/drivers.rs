@@ -37,10 +37,10 @@ const MEMORY_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 const MEMORY_RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// What an attempt's drivers share.
-struct Drivers {
-    attempt: Arc<Attempt>,
-    prepared: Arc<Prepared>,
-    inputs: Arc<[LocalInput]>,
+pub(super) struct Drivers {
+    pub attempt: Arc<Attempt>,
+    pub prepared: Arc<Prepared>,
+    pub inputs: Arc<[LocalInput]>,
     is_only_driver: bool,
     partitions_in_first_morsel: usize,
     router: Arc<Router>,
@@ -135,6 +135,7 @@ impl Drivers {
                 in_first_morsel: self.partitions_in_first_morsel,
                 partitioned: program.inputs.iter().map(Input::is_partitioned).collect(),
             });
+        let states = self.state_source(&assignment);
         let (drivers, counter) = (self.clone(), read_bytes.clone());
         let open = move |Request { index, morsel, runtime_filters }| {
             let counter = counter.clone();
@@ -142,6 +143,7 @@ impl Drivers {
             let morsel = morsel.map(|morsel| Assignment::of(assignment.whole[morsel].iter().copied()));
             let rows = drivers.input(
                 index,
+                &drivers.inputs[index],
                 morsel.as_ref().unwrap_or(&assignment),
                 drivers.is_only_driver && morsel.is_none(),
                 runtime_filters,
@@ -149,7 +151,7 @@ impl Drivers {
             rows.inspect_ok(count).boxed()
         };
         let context = RunContext { memory: self.attempt.memory.clone(), cancel: self.attempt.cancel.clone() };
-        let mut batches = plan.run_profiled(open, partitions, &context, self.attempt.profile.as_ref())?;
+        let mut batches = plan.run_with(open, partitions, &context, self.attempt.profile.as_ref(), states)?;
         let mut batches = stream::poll_fn(|context| match self.attempt.outgrown(read_bytes.load(Relaxed)) {
             Some(error) => Poll::Ready(Some(Err(error))),
             None => batches.poll_next_unpin(context),
@@ -165,15 +167,16 @@ impl Drivers {
         Ok(())
     }
 
-    fn input(
+    pub fn input(
         &self,
         index: usize,
+        local: &LocalInput,
         assignment: &Assignment,
         is_everything: bool,
         runtime_filters: Vec<RuntimeFilter>,
     ) -> Batches {
         let program = &self.prepared.program;
-        match (&self.inputs[index], &program.inputs[index]) {
+        match (local, &program.inputs[index]) {
             (LocalInput::Buckets(buckets, contents), Input::Scan(scan)) => {
                 let attempt = self.attempt.clone();
                 let wanted = buckets_to_read(scan, assignment, is_everything, &runtime_filters);

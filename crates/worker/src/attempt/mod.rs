@@ -2,6 +2,7 @@
 
 mod division;
 mod drivers;
+mod partials;
 mod view;
 
 use std::sync::Arc;
@@ -16,10 +17,12 @@ use berth_protocol::query::{Failure, InputSource, Job, OutputStats, Run};
 use berth_storage::{Contents, DiskAccount, Scanner};
 use berth_telemetry::thread_cpu_time;
 use berth_types::{
-    Assignment, Bucket, Code, Error, Head, Input, Output, Partition, ReplicaKey, Result, Scan, SplitBy,
+    Assignment, Bucket, Code, Error, Head, Input, Output, PartialCounts, Partition, ReplicaKey, Result, Scan,
+    SplitBy,
 };
 use bytes::Bytes;
 use futures::{Stream, stream};
+use parking_lot::Mutex;
 use tokio::sync::RwLock;
 use tokio_util::sync::CancellationToken;
 
@@ -53,6 +56,7 @@ pub struct Attempt {
     pub profile: Option<Profile>,
     pub scanned_rows: AtomicU64,
     pub streams_us: AtomicU64,
+    pub partials: Mutex<PartialCounts>,
     pub _listed: Listed,
 }
 

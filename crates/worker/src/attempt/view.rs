@@ -28,6 +28,7 @@ impl ViewInput {
         contents: &[Contents],
     ) -> Result<ViewInput> {
         let [stored, others] = attempt.worker.replicas.rollups().divide(view.rollup, contents, scan);
+        attempt.worker.metrics.rollups_read.inc_by(stored.iter().flat_map(Contents::parts).count() as u64);
         Ok(ViewInput { buckets, stored, others, computed: attempt.worker.plan_cache.plan(&view.computed)? })
     }
 

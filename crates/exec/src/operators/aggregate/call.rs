@@ -18,6 +18,7 @@ use crate::encoding::Functions;
 use crate::operators::{Expr, decode, decode_all, evaluate, evaluate_all, sort_expr};
 use crate::steps::AggregateCall;
 
+#[derive(Clone)]
 pub(super) struct Call {
     pub function: Arc<AggregateFunctionExpr>,
     /// Its arguments, and then the keys of its ORDER BY.

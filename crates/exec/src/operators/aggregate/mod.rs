@@ -19,6 +19,7 @@
 //! A single group cannot be divided, so its state must fit in the query's memory.
 
 mod call;
+mod decomposed;
 mod distinct;
 mod grouping_sets;
 
@@ -32,6 +33,7 @@ use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use futures::{StreamExt, TryStreamExt};
 
 use self::call::{Call, Form};
+use self::decomposed::Decomposed;
 use self::grouping_sets::GroupingSets;
 use super::groups::Groups;
 use super::partitioner::Partitioner;
@@ -51,6 +53,7 @@ const BYPASSED_FOR_EACH_ROW: usize = 8;
 /// Groups that have not been told apart after so many levels of partitions must fit together.
 const LEVELS_MAX: usize = 4;
 
+#[derive(Clone)]
 struct Aggregate {
     input: Arc<dyn Operator>,
     keys: Vec<usize>,
@@ -99,7 +102,12 @@ pub(super) fn compile(
     }
     let [of_values, of_states] = [of_values, of_states].map(|fields| Arc::new(Schema::new(fields)));
     let expansion = Arc::new(keeps.expansion);
-    Ok(Arc::new(Aggregate { input, keys, calls, reads, gives, empty_sets, expansion, of_values, of_states }))
+    let aggregate =
+        Aggregate { input, keys, calls, reads, gives, empty_sets, expansion, of_values, of_states };
+    Ok(match step.decomposable_over {
+        Some(scan) => Arc::new(Decomposed::new(aggregate, scan)),
+        None => Arc::new(aggregate),
+    })
 }
 
 impl Operator for Aggregate {

@@ -1,5 +1,6 @@
 // The frame, and which page is in it. A page fills `main`, and stops its work when `signal` aborts.
 
+import { advicePage } from "./advice.js";
 import { account, logOut } from "./api.js";
 import { clusterPage } from "./cluster.js";
 import { fill, html, showTip } from "./dom.js";
@@ -11,6 +12,7 @@ import { sqlPage } from "./sql.js";
 const SECTIONS = [
   { path: "", title: "Cluster", page: clusterPage },
   { path: "queries", title: "Queries", page: queriesPage, itemPage: queryPage },
+  { path: "advice", title: "Advice", page: advicePage },
   { path: "sql", title: "SQL", page: sqlPage },
 ];
 

@@ -3,7 +3,7 @@
 //! The bodies are written as SQL. Our encoded ones would be simpler to export, but a node that ran such
 //! bytes from a client would trust every length and index in them.
 
-mod expression;
+pub mod expression;
 mod select;
 
 use std::rc::Rc;

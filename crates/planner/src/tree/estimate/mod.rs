@@ -263,6 +263,11 @@ impl Scan {
         fraction().unwrap_or(1.0)
     }
 
+    /// Those that it cannot skip.
+    pub fn rows_read(&self) -> f64 {
+        self.rows() * self.fraction_read()
+    }
+
     /// The part of its rows that its largest bucket has.
     pub fn largest_bucket_fraction(&self) -> f64 {
         let largest = match &self.buckets {

@@ -1,0 +1,43 @@
+//! What would make the dashboards cheaper. It is worked out when somebody asks, by a planner, from the costliest run of
+//! each of the costliest dashboards. A user who is no admin gets it from their own queries alone.
+
+use berth_planner::advice::Proposal;
+use berth_protocol::coordinators::{Dashboard, ListDashboards};
+use berth_types::Result;
+use rustc_hash::FxHashMap;
+
+use crate::Coordinator;
+use crate::dashboards::costliest;
+use crate::planners::Job;
+
+/// The costliest dashboards, and proposals that name them by position.
+pub struct Advice {
+    pub dashboards: Vec<Dashboard>,
+    pub proposals: Vec<Proposal>,
+}
+
+impl Coordinator {
+    /// Of all coordinators that answer, costliest first. `viewer` sees only their own; None sees all.
+    pub async fn costliest_dashboards(&self, viewer: Option<&str>) -> Vec<Dashboard> {
+        let list = ListDashboards { user: viewer.map(str::to_owned) };
+        let mut merged = FxHashMap::<u64, Dashboard>::default();
+        for dashboard in self.dashboards.list(&list).into_iter().chain(self.ask_others(&list).await.flatten())
+        {
+            let (runs, cpu_us) = (dashboard.runs, dashboard.cpu_us);
+            let has_varied = dashboard.has_varied
+                || merged.get(&dashboard.id).is_some_and(|other| other.sql != dashboard.sql);
+            let total = merged.entry(dashboard.id).or_insert(Dashboard { runs: 0, cpu_us: 0, ..dashboard });
+            (total.runs, total.cpu_us) = (total.runs + runs, total.cpu_us + cpu_us);
+            total.has_varied |= has_varied;
+        }
+        costliest(merged.into_values().collect(), |each| each.cpu_us)
+    }
+
+    pub async fn advice(&self, viewer: Option<&str>) -> Result<Advice> {
+        let (dashboards, snapshot) = (self.costliest_dashboards(viewer).await, self.catalog.latest().await?);
+        let job = Job::Advise { dashboards: dashboards.clone() };
+        let proposals =
+            self.planners.run(viewer.unwrap_or_default(), &job, &snapshot.tables).await?.decode()?;
+        Ok(Advice { dashboards, proposals })
+    }
+}

@@ -1,0 +1,120 @@
+//! What each dashboard has cost. A *dashboard* here is all of one user's queries that differ only in their constants.
+//! A query only adds to a counter.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use berth_protocol::coordinators::{Dashboard, ListDashboards};
+use berth_sql::parse::skim::{self, Lexeme};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use crate::planners::encode_parameters;
+use crate::{Request, Source};
+
+/// With their texts, they take 32 MiB at most. When there are more, the cheaper half is forgotten.
+const REMEMBERED_MAX: usize = 4096;
+/// A longer query is not counted. Its parameters are part of its size.
+const QUERY_BYTES_MAX: usize = 8 << 10;
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(24 * 3600);
+const LISTED_MAX: usize = 500;
+
+#[derive(Default)]
+pub struct Dashboards(Mutex<FxHashMap<u64, Seen>>);
+
+struct Seen {
+    dashboard: Dashboard,
+    sample_cpu_us: u64,
+    last_at: Instant,
+}
+
+/// A digest of a query without its constants, or the commas between them.
+pub fn shape(sql: &str) -> u64 {
+    let mut shape = DefaultHasher::new();
+    for (lexeme, _) in skim::lexemes(sql) {
+        match lexeme {
+            Lexeme::Word(word) | Lexeme::Quoted(word) => word.hash(&mut shape),
+            Lexeme::Symbol(b',' | b'-') | Lexeme::Literal | Lexeme::Parameter(_) => {}
+            Lexeme::Symbol(symbol) => symbol.hash(&mut shape),
+        }
+    }
+    shape.finish()
+}
+
+impl Dashboards {
+    pub fn count(&self, request: &Request, shape: u64, cpu_us: u64) {
+        let Source::Sql { text, parameters } = &request.source else { return };
+        if text.len() + parameters.iter().map(|value| value.size()).sum::<usize>() > QUERY_BYTES_MAX {
+            return;
+        }
+        let (zone, mut id) = (request.settings.time_zone().name(), DefaultHasher::new());
+        (&request.user, zone, request.settings.search_path(), shape).hash(&mut id);
+        let (id, now, mut all) = (id.finish(), Instant::now(), self.0.lock());
+        if all.len() >= REMEMBERED_MAX && !all.contains_key(&id) {
+            all.retain(|_, seen| now - seen.last_at < FORGOTTEN_AFTER);
+            let mut costs: Vec<(u64, u64)> =
+                all.iter().map(|(id, seen)| (seen.dashboard.cpu_us, *id)).collect();
+            costs.sort_unstable();
+            costs.iter().rev().skip(REMEMBERED_MAX / 2).for_each(|(_, id)| _ = all.remove(id));
+        }
+        let seen = all.entry(id).or_insert_with(|| Seen {
+            dashboard: Dashboard {
+                id,
+                user: request.user.clone(),
+                time_zone: zone.to_owned(),
+                search_path: request.settings.search_path().clone(),
+                ..Dashboard::default()
+            },
+            sample_cpu_us: 0,
+            last_at: now,
+        });
+        // Users whose ids collide must not see each other's text.
+        if seen.dashboard.user != request.user {
+            return;
+        }
+        seen.dashboard.has_varied |=
+            seen.dashboard.runs > 0 && (seen.dashboard.sql != *text || !parameters.is_empty());
+        if cpu_us >= seen.sample_cpu_us
+            && let Ok(parameters) = encode_parameters(parameters)
+        {
+            (seen.dashboard.sql, seen.dashboard.parameters, seen.sample_cpu_us) =
+                (Arc::clone(text), parameters, cpu_us);
+        }
+        seen.dashboard.runs += 1;
+        seen.dashboard.cpu_us += cpu_us;
+        seen.last_at = now;
+    }
+
+    pub fn list(&self, ListDashboards { user }: &ListDashboards) -> Vec<Dashboard> {
+        let all = self.0.lock();
+        let recent =
+            all.values().filter(|seen| seen.last_at.elapsed() < FORGOTTEN_AFTER).map(|seen| &seen.dashboard);
+        costliest(
+            recent.filter(|each| user.as_ref().is_none_or(|user| *user == each.user)).collect(),
+            |each| each.cpu_us,
+        )
+        .into_iter()
+        .cloned()
+        .collect()
+    }
+}
+
+pub fn costliest<T>(mut all: Vec<T>, cpu_us: impl Fn(&T) -> u64) -> Vec<T> {
+    all.sort_by_key(|each| std::cmp::Reverse(cpu_us(each)));
+    all.truncate(LISTED_MAX);
+    all
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_constants_may_differ_within_a_dashboard() {
+        let first = shape("SELECT sum(c1) FROM t WHERE k IN (1, 2) AND s = 'a'");
+        assert_eq!(first, shape("SELECT sum(c1) FROM t WHERE k IN (-3) AND s = $1 -- today"));
+        assert_ne!(first, shape("SELECT sum(c2) FROM t WHERE k IN (1, 2) AND s = 'a'"));
+        assert_ne!(first, shape("SELECT sum(c1) FROM t WHERE k IN (1, 2) AND s > 'a'"));
+    }
+}
