@@ -37,6 +37,8 @@ use crate::zone::Zone;
 const PRUNING_COLUMNS_MAX: usize = 4;
 /// To hash so few rows costs less than to narrow them further.
 const FEW_ROWS: usize = 32;
+/// Well under a page.
+const DENSE_ROWS_PER_KEY: usize = 128;
 /// The zone of text says little of how many values there are, so it counts as that of a column with this many.
 const TEXT_WIDTH: u128 = 1 << 10;
 
@@ -213,9 +215,12 @@ impl<'a> Lookup<'a> {
             return Selection::of(0..group.rows);
         }
         let Ranked { position, ranks, .. } = &self.ranked[0];
-        for same in self.within(group.sort_zone).chunk_by(|a, b| ranks[*a as usize] == ranks[*b as usize]) {
-            let rank = ranks[same[0] as usize];
-            let zone = Zone { least: rank, greatest: rank };
+        let rows = self.within(group.sort_zone);
+        // So many keys leave no page out between them, and count as one range.
+        let keys_in_a_range = if rows.len() * DENSE_ROWS_PER_KEY > group.rows { rows.len() } else { 1 };
+        for some in rows.chunks(keys_in_a_range.max(1)) {
+            let zone =
+                Zone { least: ranks[some[0] as usize], greatest: ranks[some[some.len() - 1] as usize] };
             let run = directory.fences.around(target.shape.kinds[*position], &zone, group.rows);
             match runs.last_mut() {
                 Some(last) if run.start <= last.end => last.end = run.end,
