@@ -93,7 +93,7 @@ impl Part {
 
     pub fn live_rows(&self) -> u64 {
         let rows = self.row_range();
-        rows.len() as u64 - self.deleted.as_ref().map_or(0, |deleted| deleted.rows().range_cardinality(rows))
+        rows.len() as u64 - self.deleted.as_ref().map_or(0, |deleted| deleted.count_among(rows))
     }
 
     /// Those of its segment that it has.
@@ -114,7 +114,7 @@ impl Part {
     }
 
     pub(crate) fn is_live(&self, row: u32) -> bool {
-        self.deleted.as_ref().is_none_or(|deleted| !deleted.rows().contains(row))
+        self.deleted.as_ref().is_none_or(|deleted| !deleted.contains(row))
     }
 
     /// From disk, one row group at a time and in order.

@@ -39,7 +39,7 @@ impl Part {
 
     /// Their positions, ascending.
     pub fn deleted_rows(&self) -> impl Iterator<Item = u32> {
-        self.deleted.iter().flat_map(|deleted| deleted.rows())
+        self.deleted.iter().flat_map(|deleted| deleted.among(0..u32::MAX))
     }
 }
 
