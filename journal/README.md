@@ -41,6 +41,10 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Wide commits](wide-commits.md): dashboards that read the newest rows, while every bucket gets some each second.
 - [Scans](scans.md): the cache, and reading a few rows from each of thousands of buckets.
 - [Cache misses](cache-misses.md): decoding pages ourselves, as late as possible, and keeping long scans out of the cache.
+- [Finding a key](keys.md): sorted data as the only index, and a cache of hashed keys that bought nothing.
+- [Delete bitmaps](delete-bitmaps.md): derived by each replica, what a scan pays for them, and a late upsert that brought its row back.
+- [Conflicts](conflicts.md): checking keys as a commit is linked, so that an UPDATE can succeed under a feed.
+- [Purging](purging.md): getting a deleted row's bytes off every disk.
 - [The catalog's log](catalog-log.md): one compare-and-swap for every change, and what a linearizable read costs.
 - [The catalog's size](catalog-size.md): why one open cursor filled etcd, and how the catalog's formats are told apart.
 - [Transactional DDL](transactional-ddl.md): tables that have buckets before they have a name, and commits that can be cancelled.

@@ -1,0 +1,50 @@
+# Finding a key
+
+## The problem
+
+An upsert must find the row that it replaces, and an insert must know that there is none. A worker is meant to hold 4.5 TB, so a hash
+table of its keys would be many times its memory. StarRocks keeps a key index of its own beside the data, in memory or on disk, which must
+then be kept right through every compaction, restart and repair. That is where we expected duplicate keys to come from.
+
+## The data is the index
+
+A keyed table's segments are sorted by the partition column and then by the key, and already have zones and fences for scans. So there is
+nothing more to store, to repair, or to get out of step. The price is that a key must contain the bucket key and the partition column, and that
+a `sort_by` which begins outside the key makes lookups read a whole column of a partition.
+
+A separate index on disk was not built. Nor were Bloom filters of keys: they would help only keys that are new and random, and were not measured.
+
+## A cache of hashed row groups, and why it went
+
+The first lookup (b51391b) decoded the key columns of every row group that the zones left, hashed them, and cached that table. We meant
+it to make the keys that keep changing cheap. But it takes about 30 bytes a row, and a feed's recent rows outgrow an eighth of the cache
+within minutes. After that each key paid for decoding and hashing up to 32,768 rows.
+
+Now a lookup is a semi-join, with the scan's own runtime filter: fences give runs of rows, the key column with the widest zone narrows
+those, and only the rows that are left are hashed. Nothing of the target is cached.
+
+`bench/run upserts --workers 6 --loaded 10000000 --rows 20000 --old-rows 5000 --phases 2 --seconds 12 --cache 64MiB`, one run each, on a
+busy host and lightly optimised. CPU is the workers', for three replicas, with merges and dashboards.
+
+| | Recent keys: µs a row | Keys of every age: µs a row | Their commits' p95 |
+|---|---|---|---|
+| Hashed row groups, cached | 14.7, then 19.2 | 449 | 1.86 s |
+| **Semi-join** | 13.4, then 19.9 | 211 | 0.50 s |
+
+So the cache had bought nothing even where it was meant to. The first version also read as upkeep does, behind every query. A commit's lookups
+now go straight to the disk, two for each core at most.
+
+## A large load is quadratic
+
+Each flush of a transaction is a segment for each bucket, and is looked for in all those before it. With random keys no zone helps. We
+provoked that with `load-memory` at 12 MiB, a 250th of its default: 4 million rows took the workers 11 CPU seconds, and 16 million 157.
+Most of that was a search of the fences for each key. Many keys in one row group now count as one range, and the same loads take 3.3 and 22
+(one run each, on a busy host).
+
+One hash table over all of a link's segments would make it linear, and was not built: with a gigabyte in each flush, a transaction has
+few of them. Keys that arrive in order of time, or of themselves, are pruned by zones.
+
+## Tables without a key
+
+They delete by value: a tombstone is the whole row, and deletes the oldest row that equals it. A hidden row id would have made that cheaper,
+at the cost of a column in every table that only grows. A position would not do, since replicas merge their tails differently.
