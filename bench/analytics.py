@@ -18,6 +18,7 @@ import psycopg
 
 import lab
 import programs
+import setups
 import tpc
 from comparison import difference
 
@@ -70,6 +71,7 @@ def run_suite(suite: str, options, scratch: Path) -> list[dict]:
     db.execute("SET integer_division = true")
     with lab.cluster(options, workers, 1, limits) as cluster:
         tpc.load(cluster, db, suite, sorted(folder.glob("*.parquet")), options.buckets)
+        setups.settle(cluster)
         files = (file for node in cluster.workers for file in Path(node.data_dir).rglob("*") if file.is_file())
         stored_mib = sum(file.stat().st_size for file in files) // workers >> 20
     db.execute("CHECKPOINT")
