@@ -6,6 +6,7 @@ use berth_types::{Code, Result};
 use regex_automata::util::look::{Look, LookMatcher};
 use regex_syntax::hir::ClassUnicode;
 
+use super::dfa::Dfa;
 use super::syntax::too_complex;
 use super::tree::{Node, Quantifier};
 
@@ -37,7 +38,11 @@ enum State {
 
 /// The states of all the automata of one pattern.
 #[derive(Debug)]
-pub(super) struct States(Vec<State>);
+pub(super) struct States {
+    all: Vec<State>,
+    /// It has an edge such as a word's, so a step depends on more than a [`Dfa`] knows.
+    looks_at_neighbours: bool,
+}
 
 /// What searches reuse, and the count of their work.
 #[derive(Default)]
@@ -48,11 +53,12 @@ pub(super) struct Scratch {
     pending: Vec<usize>,
     next: Vec<usize>,
     steps: usize,
+    dfa: Dfa,
 }
 
 impl States {
     pub fn new() -> States {
-        States(vec![State::Matched])
+        States { all: vec![State::Matched], looks_at_neighbours: false }
     }
 
     /// An automaton for the nodes, one after another.
@@ -61,8 +67,8 @@ impl States {
     }
 
     fn push(&mut self, state: State) -> Result<usize> {
-        self.0.push(state);
-        if self.0.len() > STATES_MAX { Err(too_complex()) } else { Ok(self.0.len() - 1) }
+        self.all.push(state);
+        if self.all.len() > STATES_MAX { Err(too_complex()) } else { Ok(self.all.len() - 1) }
     }
 
     fn sequence(&mut self, nodes: &[Node], direction: Direction, next: usize) -> Result<usize> {
@@ -83,6 +89,7 @@ impl States {
             Node::Character(class) => self.push(State::Character(class.clone(), next)),
             Node::Edge(look) => {
                 let look = Look::from_repr(look.as_repr()).expect("the two crates number them alike");
+                self.looks_at_neighbours |= !matches!(look, Look::Start | Look::End);
                 self.push(State::Edge(look, next))
             }
             Node::Group(_, inner) => self.add(inner, direction, next),
@@ -97,7 +104,7 @@ impl States {
             Node::Repeat(inner, Quantifier { min, max, .. }) => {
                 let mut start = self.push(State::Either(next, next))?;
                 match max {
-                    None => self.0[start] = State::Either(self.add(inner, direction, start)?, next),
+                    None => self.all[start] = State::Either(self.add(inner, direction, start)?, next),
                     Some(max) => {
                         for _ in *min..*max {
                             let once_more = self.add(inner, direction, start)?;
@@ -119,41 +126,76 @@ impl States {
         scratch: &mut Scratch,
         mut found: impl FnMut(usize) -> bool,
     ) -> Result<()> {
-        let Scratch { reached_in, round, pending, next, steps } = scratch;
-        reached_in.resize(reached_in.len().max(self.0.len()), 0);
-        pending.clear();
-        next.clear();
-        pending.push(automaton.start);
+        scratch.reached_in.resize(scratch.reached_in.len().max(self.all.len()), 0);
+        scratch.pending.clear();
+        scratch.pending.push(automaton.start);
         let is_forward = automaton.direction == Direction::Forward;
-        let mut at = from;
+        let (mut at, mut set) = (from, self.number_pending(scratch));
         loop {
-            *round += 1;
             let character =
                 if is_forward { text[at..to].chars().next() } else { text[to..at].chars().next_back() };
-            while let Some(state) = pending.pop() {
-                *steps += 1;
-                if std::mem::replace(&mut reached_in[state], *round) == *round {
-                    continue;
+            let input = Dfa::input(character, at == 0, at == text.len());
+            let is_match = match set.zip(input).and_then(|(set, input)| scratch.dfa.get(set, input)) {
+                Some((is_match, next)) => {
+                    (scratch.steps, set) = (scratch.steps + 1, Some(next));
+                    is_match
                 }
-                match &self.0[state] {
-                    State::Matched if !found(at) => return Ok(()),
-                    State::Character(class, to) if character.is_some_and(|it| has(class, it)) => {
-                        next.push(*to)
+                None => {
+                    if let Some(set) = set {
+                        scratch.pending.clone_from(scratch.dfa.states(set));
                     }
-                    State::Edge(look, to) if LookMatcher::new().matches(*look, text.as_bytes(), at) => {
-                        pending.push(*to);
+                    let is_match = self.read(character, text, at, scratch);
+                    let before = std::mem::replace(&mut set, self.number_pending(scratch));
+                    if let (Some(before), Some(input), Some(next)) = (before, input, set) {
+                        scratch.dfa.insert(before, input, (is_match, next));
                     }
-                    State::Either(one, other) => pending.extend([*one, *other]),
-                    _ => {}
+                    is_match
                 }
+            };
+            if is_match && !found(at) {
+                return Ok(());
             }
-            if *steps > STEPS_MAX {
+            if scratch.steps > STEPS_MAX {
                 return Err(Code::TooComplex.error("a regular expression takes too long on these values"));
             }
-            let Some(character) = character.filter(|_| !next.is_empty()) else { return Ok(()) };
+            let is_alive = set.map_or(!scratch.pending.is_empty(), |set| !scratch.dfa.states(set).is_empty());
+            let Some(character) = character.filter(|_| is_alive) else { return Ok(()) };
             at = if is_forward { at + character.len_utf8() } else { at - character.len_utf8() };
-            std::mem::swap(pending, next);
         }
+    }
+
+    fn number_pending(&self, scratch: &mut Scratch) -> Option<u16> {
+        if self.looks_at_neighbours { None } else { scratch.dfa.number(&mut scratch.pending) }
+    }
+
+    /// Moves the pending states past `character`, and says whether any had matched before it.
+    fn read(&self, character: Option<char>, text: &str, at: usize, scratch: &mut Scratch) -> bool {
+        let Scratch { reached_in, round, pending, next, steps, .. } = scratch;
+        let mut is_match = false;
+        *round += 1;
+        while let Some(state) = pending.pop() {
+            *steps += 1;
+            if std::mem::replace(&mut reached_in[state], *round) == *round {
+                continue;
+            }
+            match &self.all[state] {
+                State::Matched => is_match = true,
+                State::Character(class, to) if character.is_some_and(|it| has(class, it)) => next.push(*to),
+                State::Edge(look, to) if LookMatcher::new().matches(*look, text.as_bytes(), at) => {
+                    pending.push(*to);
+                }
+                State::Either(one, other) => pending.extend([*one, *other]),
+                _ => {}
+            }
+        }
+        std::mem::swap(pending, next);
+        is_match
+    }
+}
+
+impl Scratch {
+    pub fn begin_pattern(&mut self) {
+        self.dfa = Dfa::default();
     }
 }
 

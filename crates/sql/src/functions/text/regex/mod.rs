@@ -4,6 +4,7 @@
 //! (`pattern`).
 
 mod automaton;
+mod dfa;
 mod pattern;
 mod search;
 mod similar;

@@ -83,7 +83,10 @@ pub(super) fn for_rows(
         let key = (patterns.value(row), options.flags);
         let (_, pattern) = match &mut last {
             Some(last) if last.0 == key => last,
-            other => other.insert((key, compiled(key.0, key.1)?)),
+            other => {
+                scratch.begin_pattern();
+                other.insert((key, compiled(key.0, key.1)?))
+            }
         };
         let mut starts = text.char_indices().map(|(at, _)| at).chain([text.len()]);
         let from = starts.nth(options.skipped_characters).unwrap_or(usize::MAX);
