@@ -3,9 +3,12 @@
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, PrimitiveArray, RecordBatch, UInt32Array};
 use arrow::compute::{concat, prep_null_mask_filter, take};
-use arrow::datatypes::{DataType, Decimal128Type, FieldRef, Int16Type, Int32Type, Int64Type, Schema};
+use arrow::datatypes::{
+    ArrowPrimitiveType, DataType, Decimal128Type, FieldRef, Float64Type, Int16Type, Int32Type, Int64Type,
+    Schema,
+};
 use berth_sql::functions::add_small;
 use datafusion::common::cast::as_boolean_array;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
@@ -31,7 +34,7 @@ enum Method {
     OncePerValue(MemoKey),
     /// A CASE picks from whole branches, instead of taking the rows apart and putting them together again.
     Pick,
-    /// An integer becomes a decimal that surely holds it.
+    /// An integer becomes a wider number, which cannot fail.
     Widen,
     /// Decimals that fit 64 bits are added or subtracted without a check.
     AddSmall,
@@ -111,17 +114,31 @@ fn can_widen(expr: &Expr, schema: &Schema) -> bool {
         (Ok(DataType::Int16), DataType::Decimal128(5.., 0))
             | (Ok(DataType::Int32), DataType::Decimal128(10.., 0))
             | (Ok(DataType::Int64), DataType::Decimal128(19.., 0))
+            | (Ok(DataType::Int16), DataType::Int32)
+            | (Ok(DataType::Int16 | DataType::Int32), DataType::Int64)
+            | (Ok(DataType::Int16 | DataType::Int32 | DataType::Int64), DataType::Float64)
     )
 }
 
 fn widen(cast: &CastExpr, rows: &RecordBatch) -> Result<ArrayRef> {
     let integers = evaluate(cast.expr(), rows)?;
-    let decimals = match integers.data_type() {
-        DataType::Int16 => integers.as_primitive::<Int16Type>().unary::<_, Decimal128Type>(i128::from),
-        DataType::Int32 => integers.as_primitive::<Int32Type>().unary(i128::from),
-        _ => integers.as_primitive::<Int64Type>().unary(i128::from),
-    };
-    Ok(Arc::new(decimals.with_data_type(cast.cast_type().clone())))
+    Ok(match cast.cast_type() {
+        DataType::Int32 => Arc::new(map_integers::<Int32Type>(&integers, |n| n as i32)),
+        DataType::Int64 => Arc::new(map_integers::<Int64Type>(&integers, |n| n)),
+        DataType::Float64 => Arc::new(map_integers::<Float64Type>(&integers, |n| n as f64)),
+        kind => Arc::new(map_integers::<Decimal128Type>(&integers, i128::from).with_data_type(kind.clone())),
+    })
+}
+
+fn map_integers<T: ArrowPrimitiveType>(
+    integers: &ArrayRef,
+    map: impl Fn(i64) -> T::Native,
+) -> PrimitiveArray<T> {
+    match integers.data_type() {
+        DataType::Int16 => integers.as_primitive::<Int16Type>().unary(|n| map(n.into())),
+        DataType::Int32 => integers.as_primitive::<Int32Type>().unary(|n| map(n.into())),
+        _ => integers.as_primitive::<Int64Type>().unary(map),
+    }
 }
 
 fn adds_decimals(expr: &Expr, schema: &Schema) -> bool {

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Datum, Decimal128Array};
+use arrow::buffer::NullBuffer;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION as DIGITS_MAX, DataType, Decimal128Type, i256};
 use arrow::error::ArrowError;
 
@@ -113,19 +114,32 @@ impl Small<'_> {
     fn of(datum: &dyn Datum) -> Option<Small<'_>> {
         let (values, is_scalar) = datum.get();
         let values = values.as_primitive::<Decimal128Type>();
-        // Without a branch, since they nearly always do.
-        let beyond = |value: &i128| (*value >> 64) as i64 ^ (*value as i64 >> 63);
-        let fits = values.values().iter().fold(0, |any, value| any | beyond(value)) == 0;
-        (fits && !(is_scalar && values.is_null(0))).then_some(Small { values, is_scalar })
+        (!(is_scalar && values.is_null(0))).then_some(Small { values, is_scalar })
     }
 
+    /// `None` if an operand turns out not to fit. That is found in the same pass, and without a branch.
     fn combine(&self, right: &Small, operation: impl Fn(i64, i64) -> i128) -> Option<Decimal128Array> {
-        let (operation, a, b) = (|a, b| operation(a as i64, b as i64), self.values, right.values);
-        match (self.is_scalar, right.is_scalar) {
-            (true, _) => Some(b.unary(|b| operation(a.value(0), b))),
-            (_, true) => Some(a.unary(|a| operation(a, b.value(0)))),
-            _ => arrow::compute::binary(a, b, operation).ok(),
-        }
+        let beyond = |value: i128| (value >> 64) as i64 ^ (value as i64 >> 63);
+        let (a, b, mut any) = (self.values, right.values, 0);
+        let mut apply = |a: i128, b: i128| {
+            any |= beyond(a) | beyond(b);
+            operation(a as i64, b as i64)
+        };
+        let (values, nulls): (Vec<_>, _) =
+            match (self.is_scalar, right.is_scalar, &a.values()[..], &b.values()[..]) {
+                (true, _, &[a], values) => {
+                    (values.iter().map(|b| apply(a, *b)).collect(), b.nulls().cloned())
+                }
+                (_, true, values, &[b]) => {
+                    (values.iter().map(|a| apply(*a, b)).collect(), a.nulls().cloned())
+                }
+                (.., left, right) if left.len() == right.len() => (
+                    left.iter().zip(right).map(|(a, b)| apply(*a, *b)).collect(),
+                    NullBuffer::union(a.nulls(), b.nulls()),
+                ),
+                _ => return None,
+            };
+        (any == 0).then(|| Decimal128Array::new(values.into(), nulls))
     }
 }
 
