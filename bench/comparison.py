@@ -29,6 +29,6 @@ def in_order(rows: list) -> list:
 def _is_same(expected, got) -> bool:
     if expected is None or got is None or float not in (type(expected), type(got)):
         return expected == got
-    # DuckDB divides decimals as floats, where PostgreSQL rounds to some digits.
-    last_digit = 10.0 ** got.as_tuple().exponent if isinstance(got, Decimal) else 1e-12
+    # DuckDB divides decimals as floats, where PostgreSQL rounds to some digits. So its round(71.0 / 40, 2) is 1.77.
+    last_digit = 1.001 * 10.0 ** got.as_tuple().exponent if isinstance(got, Decimal) else 1e-12
     return math.isclose(expected, got, rel_tol=FLOAT_TOLERANCE, abs_tol=last_digit)
