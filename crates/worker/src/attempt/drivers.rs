@@ -25,11 +25,13 @@ use parking_lot::Mutex;
 use tokio::sync::OwnedRwLockReadGuard;
 use tokio::time::{sleep, timeout};
 
-use super::{Attempt, LocalInput, input_bytes};
+use super::{Attempt, LocalInput};
 use crate::plan_cache::Prepared;
 
 /// The size of the first morsel, which is chosen before it is known how many rows the scans leave out.
-const FIRST_MORSEL_BYTES: u64 = 8 << 20;
+const FIRST_MORSEL_BYTES: u64 = 1 << 20;
+/// So a scan that has a range is taken to keep one row in this many.
+const ROWS_FOR_EACH_IN_RANGE: u64 = 8;
 /// How long an attempt waits for other queries to give memory back, before its query is refused as busy.
 const MEMORY_WAIT_MAX: Duration = Duration::from_secs(20);
 /// The attempt at the head of the queue may run for long, so the others try again this often.
@@ -58,7 +60,12 @@ pub(super) async fn run(
     assignments: &[Assignment],
 ) -> Result<Buffer> {
     let program = &prepared.program;
-    let partitioned_bytes = input_bytes(&program.inputs, &inputs, Input::is_partitioned).max(1);
+    let likely_bytes = |(input, ready): (&Input, &LocalInput)| match input {
+        _ if !input.is_partitioned() => 0,
+        Input::Scan(scan) if !scan.ranges.is_empty() => ready.bytes(input) / ROWS_FOR_EACH_IN_RANGE,
+        _ => ready.bytes(input),
+    };
+    let partitioned_bytes = program.inputs.iter().zip(&*inputs).map(likely_bytes).sum::<u64>().max(1);
     let partitions_in_first_morsel =
         (attempt.run.assignment.whole.len() as u64 * FIRST_MORSEL_BYTES / partitioned_bytes).max(1) as usize;
     let sample =
