@@ -29,7 +29,7 @@ use super::{BatchStream, Operator, Run};
 use crate::Request;
 
 /// The target for a morsel, over all its inputs. Starting the operator then takes little of its time.
-const MORSEL_ROWS: usize = 32 << 10;
+const MORSEL_ROWS: usize = 16 << 10;
 /// A morsel has at most this many times the partitions of the last, since an empty one says little.
 const GROWTH_MAX: usize = 64;
 
