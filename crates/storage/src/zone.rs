@@ -3,8 +3,8 @@
 
 use std::ops::{Bound, Not, RangeInclusive};
 
-use arrow::array::{Array, AsArray};
-use arrow::compute::{max, max_boolean, max_string_view, min, min_boolean, min_string_view};
+use arrow::array::{Array, AsArray, MAX_INLINE_VIEW_LEN, StringViewArray};
+use arrow::compute::{max, max_boolean, min, min_boolean};
 use arrow::datatypes::*;
 use berth_types::{ColumnRange, ColumnType, Value};
 use serde::{Deserialize, Serialize};
@@ -48,12 +48,27 @@ impl Zone {
                 let array = array.as_boolean();
                 min_boolean(array).map(i128::from).zip(max_boolean(array).map(i128::from))
             }
-            ColumnType::Text => {
-                let array = array.as_string_view();
-                min_string_view(array).map(rank).zip(max_string_view(array).map(rank))
-            }
+            ColumnType::Text => return Zone::of_text(array.as_string_view()),
         };
         bounds.map_or(Zone::NONE, |(least, greatest)| Zone { least, greatest })
+    }
+
+    /// The four bytes that every view has rule out most strings.
+    fn of_text(text: &StringViewArray) -> Zone {
+        let (mut zone, mut prefixes) = (Zone::NONE, (u32::MAX, 0));
+        for (row, view) in text.views().iter().enumerate() {
+            let prefix = ((view >> 32) as u32).swap_bytes();
+            if (prefix <= prefixes.0 || prefix >= prefixes.1) && text.is_valid(row) {
+                let rank = match *view as u32 {
+                    // The rest of such a view is zero.
+                    ..=MAX_INLINE_VIEW_LEN => ((view >> 32).swap_bytes() ^ (1 << 127)) as i128,
+                    _ => rank(text.value(row)),
+                };
+                zone = zone.join(Zone { least: rank, greatest: rank });
+                prefixes = (prefixes.0.min(prefix), prefixes.1.max(prefix));
+            }
+        }
+        zone
     }
 
     /// Holds every value in `range`: exactly those if they are numbers.

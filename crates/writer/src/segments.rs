@@ -6,7 +6,7 @@
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
-use arrow::compute::{concat_batches, max, min, take_record_batch};
+use arrow::compute::{concat_batches, max, min, take, take_record_batch};
 use arrow::datatypes::*;
 use berth_catalog::ColumnSummary;
 use berth_storage::segment;
@@ -120,7 +120,13 @@ fn encode_stripe(run: &Run, ordered: &[Ordered], first: Bucket, width: u32) -> R
     let chunks: Vec<_> =
         chunks.flat_map(|(bucket, rows)| rows.chunks(segment_rows).map(move |rows| (bucket, rows))).collect();
     let segments = chunks.into_par_iter().map(|(bucket, rows)| {
-        let batch = take_record_batch(&stripe, &UInt32Array::from(rows.to_vec())).map_err(Error::internal)?;
+        // They ascend. In a large load a stripe is one bucket, whose rows need no picking.
+        let batch = match (rows[rows.len() - 1] - rows[0]) as usize == rows.len() - 1 {
+            true => stripe.slice(rows[0] as usize, rows.len()),
+            false => {
+                take_record_batch(&stripe, &UInt32Array::from(rows.to_vec())).map_err(Error::internal)?
+            }
+        };
         encode_chunk(run, bucket, &batch)
     });
     let summarised = if run.is_delete() { &[] } else { &stripe.columns()[..run.table.columns.len()] };
@@ -172,6 +178,7 @@ fn compact(batch: &RecordBatch) -> Result<RecordBatch> {
 fn summarise(column: &ArrayRef) -> Result<ColumnSummary> {
     let mut summary = ColumnSummary::default();
     summary.nulls = column.null_count() as u64;
+    let column = &without_most_repeats(column)?;
     summary.range = range(column).filter(|(least, greatest)| least.is_finite() && greatest.is_finite());
     let nulls = column.nulls();
     for (row, hash) in hash::rows(std::slice::from_ref(column), column.len())?.into_iter().enumerate() {
@@ -180,6 +187,23 @@ fn summarise(column: &ArrayRef) -> Result<ColumnSummary> {
         }
     }
     Ok(summary)
+}
+
+/// Decimals and strings are dear to hash, and often few. It keeps each distinct value at least once.
+fn without_most_repeats(column: &ArrayRef) -> Result<ArrayRef> {
+    let words: &[u128] = match column.data_type() {
+        DataType::Decimal128(..) => column.as_primitive::<Decimal128Type>().values().inner().typed_data(),
+        DataType::Utf8View => column.as_string_view().views(),
+        _ => return Ok(column.clone()),
+    };
+    let mut seen = [None; 256];
+    let is_new = |row: &u32| {
+        let word = words[*row as usize];
+        let slot = &mut seen[hash::mix(word as u64 ^ (word >> 64) as u64) as u8 as usize];
+        column.is_valid(*row as usize) && slot.replace(word) != Some(word)
+    };
+    let rows = UInt32Array::from_iter_values((0..column.len() as u32).filter(is_new));
+    take(column, &rows, None).map_err(Error::internal)
 }
 
 fn range(column: &ArrayRef) -> Option<(f64, f64)> {

@@ -103,6 +103,7 @@ pub(crate) fn schema_of(columns: impl Iterator<Item = (usize, ColumnType)>) -> S
 /// Of these rows alone, however large the buffers are that they were cut from.
 pub fn arrow_bytes(column: &ArrayRef) -> u64 {
     let bytes = match column.as_string_view_opt() {
+        Some(strings) if strings.data_buffers().is_empty() => 16 * column.len(),
         Some(strings) => 16 * column.len() + strings.total_buffer_bytes_used(),
         None => column.data_type().primitive_width().unwrap_or(1) * column.len(),
     };

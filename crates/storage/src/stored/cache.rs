@@ -21,16 +21,13 @@ use crate::segment::directory::Directory;
 
 /// journal/cache-misses.md compares other rates.
 const ADMITS_ONE_IN: u64 = 32;
-/// As Arrow. Commits make such small segments, and dashboards want the newest rows most. So they are always admitted,
-/// unless a worker has so many that they would push each other out.
-const SMALL_SEGMENT_BYTES: u64 = 64 << 10;
+/// As Arrow. Commits make such small segments, and dashboards want the newest rows most.
+const ALWAYS_ADMITTED_BYTES: u64 = 16 << 10;
 
 pub(crate) struct Cache {
     pub capacity_bytes: usize,
     pub used_bytes: AtomicUsize,
     pub misses: AtomicU64,
-    /// That this worker holds.
-    pub segments: AtomicU64,
     /// Where a miss goes.
     pub disk: Arc<Disk>,
     readers: AtomicU64,
@@ -43,8 +40,8 @@ pub(crate) struct Draws(u64);
 
 impl Cache {
     pub fn new(capacity_bytes: usize) -> Cache {
-        let (used_bytes, misses, segments, disk, readers, ring) = Default::default();
-        Cache { capacity_bytes, used_bytes, misses, segments, disk, readers, ring }
+        let (used_bytes, misses, disk, readers, ring) = Default::default();
+        Cache { capacity_bytes, used_bytes, misses, disk, readers, ring }
     }
 
     pub fn has_room(&self, bytes: usize) -> bool {
@@ -64,11 +61,9 @@ impl Cache {
         bytes: usize,
         draws: &mut Draws,
     ) -> bool {
-        let is_within_its_share =
-            || segment.arrow_bytes * self.segments.load(Relaxed) <= self.capacity_bytes as u64;
         draws.0 += 1;
         // The fewer rows are wanted, the less a hit would save, and the more it costs to decode them all.
-        segment.arrow_bytes <= SMALL_SEGMENT_BYTES && is_within_its_share()
+        segment.arrow_bytes <= ALWAYS_ADMITTED_BYTES.min(self.capacity_bytes as u64)
             || self.has_room(bytes)
             || mix(draws.0) % (ADMITS_ONE_IN * rows as u64) < rows_wanted as u64
     }

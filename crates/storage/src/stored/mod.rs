@@ -116,7 +116,6 @@ impl Segment {
         shape: Arc<Shape>,
         cache: Arc<Cache>,
     ) -> Segment {
-        cache.segments.fetch_add(1, Relaxed);
         Segment {
             groups: OnceLock::new(),
             label,
@@ -345,7 +344,6 @@ impl Segment {
 
 impl Drop for Segment {
     fn drop(&mut self) {
-        self.cache.segments.fetch_sub(1, Relaxed);
         self.cache.uncharge(*self.charged_bytes.get_mut());
         self.groups.get_mut().into_iter().flatten().for_each(|group| self.cache.release(&mut group.slots));
     }
