@@ -65,7 +65,8 @@ impl Cache {
         // The fewer rows are wanted, the less a hit would save, and the more it costs to decode them all.
         segment.arrow_bytes <= ALWAYS_ADMITTED_BYTES.min(self.capacity_bytes as u64)
             || self.has_room(bytes)
-            || mix(draws.0) % (ADMITS_ONE_IN * rows as u64) < rows_wanted as u64
+            || bytes <= self.capacity_bytes
+                && mix(draws.0) % (ADMITS_ONE_IN * rows as u64) < rows_wanted as u64
     }
 
     /// Hold no row group's columns meanwhile, nor for any other insertion.
