@@ -48,6 +48,11 @@ def own_disk(folder):
         _run("umount", "--lazy", folder)
 
 
+def leave_room(folder, share):
+    """Shrinks an `own_disk` until only that share of it is free."""
+    _run("mount", "-o", f"remount,size={int(shutil.disk_usage(folder).used / (1 - share))}", folder)
+
+
 @contextlib.contextmanager
 def full_disk(folder):
     assert os.path.ismount(folder), f"{folder} shares its disk"

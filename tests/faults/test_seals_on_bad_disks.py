@@ -84,3 +84,36 @@ def test_a_seal_waits_for_room(tmp_path):
         settle(cluster, 1)
         assert not [path for worker in cluster.workers for path in worker.data_dir.rglob("*.tmp")]
     assert not cluster.panics()
+
+
+def test_a_disk_that_is_two_thirds_full_of_tails_gets_sealed(tmp_path):
+    """As after an upgrade, or a load in one commit: each pack has some rows of every bucket."""
+    flushes, rows = 14, 12_000
+    note = " || ".join(f"md5(CAST(n * 16 + {part} AS TEXT))" for part in range(16))
+    with contextlib.ExitStack() as stack:
+        for name in NAMES:
+            stack.enter_context(machines.own_disk(tmp_path / "cluster/data" / name))
+        flags = ["--coordinator-set", "seal-bytes=16GiB"]
+        cluster = stack.enter_context(Cluster(tmp_path / "cluster", workers=3, flags=flags))
+        cluster.sql("CREATE TABLE t (id BIGINT, note TEXT) WITH (buckets = 128)")
+        with cluster.connect() as connection, connection.transaction():
+            for first in range(0, flushes * rows, rows):
+                connection.execute(
+                    f"INSERT INTO t SELECT n, {note} FROM generate_series({first}, {first + rows - 1}) s(n)"
+                )
+                # A transaction that reads its own rows stages them.
+                connection.execute("SELECT count(*) FROM t")
+        cluster.down()
+        for worker in cluster.workers:
+            machines.leave_room(worker.data_dir, 1 / 3)
+        cluster.up(*FLAGS)
+
+        def is_sealed(worker):
+            return worker.metric("berth_pack_bytes") < worker.metric("berth_disk_bytes") / 10
+
+        wait_until(lambda: all(map(is_sealed, cluster.workers)), "the seals", timeout=180)
+        assert cluster.sql("SELECT sum(tail_bytes), sum(buckets_to_seal) FROM system.storage") == [(0, 0)]
+        assert cluster.sql(f"SELECT count(*) FROM (SELECT id n, note FROM t) s WHERE note = {note}") == [
+            (flushes * rows,)
+        ]
+    assert not cluster.panics()

@@ -225,9 +225,14 @@ impl Replicas {
             if offers.is_empty() {
                 continue;
             }
-            let shortfalls = self.write(0, |store| store.propose(offers)).await?;
-            if let Err(error) = self.transfer(&sources, peer).copy(shortfalls).await {
-                tracing::debug!(%error, %peer, "cannot copy a seal from a peer");
+            let mut shortfalls = self.write(0, |store| store.propose(offers)).await?;
+            // A seal of many files goes by itself: only a whole one is of use, and frees any room.
+            let large = Vec::from_iter(shortfalls.extract_if(.., |(_, shortfall)| shortfall.files.len() > 1));
+            for shortfalls in [shortfalls].into_iter().chain(large.into_iter().map(|large| vec![large])) {
+                if let Err(error) = self.transfer(&sources, peer).copy(shortfalls).await {
+                    tracing::debug!(%error, %peer, "cannot copy a seal from a peer");
+                    break;
+                }
             }
             wanted.retain(|key, id| self.store.seal(*key, *id).is_none());
         }

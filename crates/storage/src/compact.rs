@@ -251,8 +251,11 @@ impl Store {
     }
 
     /// Decodes these heads ahead of use while half of the cache is free, so that a replica which takes over
-    /// from a failed one is not cold.
+    /// from a failed one is not cold. Of more data than the cache can hold, it could not guess which to take.
     pub fn warm(&self, votes: &[(ReplicaKey, Vote)]) {
+        if self.log.bytes() + self.log.files.usage().1 > self.cache.capacity_bytes as u64 {
+            return;
+        }
         let has_room = || self.cache.used_bytes.load(Relaxed) < self.cache.capacity_bytes / 2;
         for &(key, Vote { head, .. }) in votes.iter().take_while(|_| has_room()) {
             let Some(contents) = self.replicas.read().get(&key).and_then(|replica| replica.contents(head))

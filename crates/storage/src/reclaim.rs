@@ -24,6 +24,10 @@ const FILE_BYTES_PER_GARBAGE_BYTE: u64 = 20;
 const ALLOWED_GARBAGE_BYTES_MAX: u64 = 1 << 30;
 /// How long a pack waits for a seal under way to free it. That seal may itself be waiting for the room.
 const SEAL_WAIT: Duration = Duration::from_secs(60);
+/// A disk with room for fewer packs rewrites one for garbage of only this fraction of its live bytes. Each pack of a
+/// load has some of every bucket, so otherwise half of them would have to be sealed before any room came back.
+const SHORT_OF_ROOM_PACKS: u64 = 4;
+const SHORT_DIVISOR: u64 = 8;
 const FRAME_BYTES: u64 = 4 << 20;
 /// Upper bounds on what a listing spends on a segment or a link, so that a rewritten pack counts as live.
 const RECORD_BYTES: u64 = 64;
@@ -74,10 +78,13 @@ impl Store {
         packs.iter().filter(|pack| pack.is_unlinked()).for_each(|pack| pack.tainted.store(true, SeqCst));
         let allowed = (self.log.files.usage().1 / FILE_BYTES_PER_GARBAGE_BYTE).min(ALLOWED_GARBAGE_BYTES_MAX);
         let mut excess = packs.iter().map(|pack| garbage(pack)).sum::<u64>().saturating_sub(allowed);
+        let is_short = !self.log.has_room_for_packs(SHORT_OF_ROOM_PACKS);
         packs.sort_by_key(|pack| live(pack));
         packs.retain(|pack| {
             let is_worthwhile = garbage(pack) > live(pack) && garbage(pack) >= GARBAGE_BYTES_MIN;
+            let is_needed = is_short && garbage(pack) >= GARBAGE_BYTES_MIN.max(live(pack) / SHORT_DIVISOR);
             let is_due = pack.is_tainted()
+                || is_needed
                 || pack.number < self.swept_packs_end.load(SeqCst)
                 || live(pack) == 0
                 || excess > 0 && is_worthwhile && !is_passing(pack);

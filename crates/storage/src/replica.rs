@@ -90,6 +90,16 @@ impl Replica {
         self.entries.iter().map(|entry| &entry.link).chain(self.candidates.iter().map(|(link, _)| link))
     }
 
+    /// Of the files that only a candidate lists, whether they are here yet or not.
+    pub fn candidate_bytes(&self) -> u64 {
+        if self.candidates.is_empty() {
+            return 0;
+        }
+        let installed = FxHashSet::from_iter(self.entries.iter().flat_map(|entry| &entry.link.segments));
+        let files = self.candidates.iter().flat_map(|(link, _)| &link.manifest).flat_map(|it| &it.files);
+        files.filter(|file| !installed.contains(&file.id)).map(|file| u64::from(file.length)).sum()
+    }
+
     pub fn has_candidate(&self, link: &Link) -> bool {
         self.candidates.iter().any(|(own, _)| own.manifest == link.manifest)
     }

@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use berth_types::{Code, Error};
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, fadvise, fstatvfs};
 
 use self::files::{Files, OwnFile, Temporary};
 use self::frame::{FORMAT_VERSION, Label, Listing};
@@ -249,7 +249,24 @@ impl Log {
 
     pub fn create_temporary(&self) -> io::Result<Temporary> {
         self.check_directory()?;
+        self.check_room_for_files()?;
         self.files.create()
+    }
+
+    /// Sealed files leave the room to rewrite one pack, or the garbage that they make could never be freed.
+    pub fn check_room_for_files(&self) -> io::Result<()> {
+        if self.has_room_for_packs(1) { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
+    }
+
+    /// For so many of the largest.
+    pub fn has_room_for_packs(&self, count: u64) -> bool {
+        let largest = self.packs.lock().iter().map(|pack| pack.length()).max().unwrap_or(0);
+        self.free_bytes() >= count * largest
+    }
+
+    /// A disk that does not say is taken to have plenty.
+    pub fn free_bytes(&self) -> u64 {
+        fstatvfs(&self.opened).map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
     }
 
     /// Oldest first.

@@ -6,7 +6,7 @@
 //! Invariant: the files have exactly the base's live rows. They are counted, since the tail will be deleted for them.
 
 use std::collections::BTreeMap;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, UInt32Array};
@@ -24,12 +24,15 @@ use super::plan::{SealLimits, Span};
 use crate::log::disk_error;
 use crate::log::files::{id_of, twins};
 use crate::proof::Proof;
+use crate::replica::Replica;
 use crate::segment::{Writer, arrow_bytes};
 use crate::stored::Segment;
 use crate::{Arrival, Contents, Part, Store};
 
 /// A file is rewritten once one row in so many is deleted, so a deleted row costs the writing of four others at most.
 const PURGE_ONE_DELETED_IN: u64 = 5;
+/// A voter copies two seals for each that it builds, and has yet to free the tails of those before.
+const FREE_BYTES_PER_CANDIDATE_BYTE: u64 = 4;
 
 /// A seal that is not recorded yet.
 pub struct Built {
@@ -84,6 +87,7 @@ impl Store {
     ) -> Result<Built> {
         let key = ReplicaKey { table: table.id, bucket };
         let lacking = || Code::Unavailable.error(format!("this replica of {key} lacks the head to seal"));
+        self.check_room_to_build()?;
         self.derive([key]);
         let (base, contents, before) = self.base(key, seals).ok_or_else(lacking)?;
         let layout = Layout::new(table, contents.parts().map(|part| &*part.segment.shape))?;
@@ -110,6 +114,17 @@ impl Store {
         builder.finish(seals.generation + 1, contents.rows(), markers)
     }
 
+    /// A candidate frees nothing until it is copied. If every voter filled its disk with its own, none could be.
+    fn check_room_to_build(&self) -> Result<()> {
+        let allowed = self.log.free_bytes() / FREE_BYTES_PER_CANDIDATE_BYTE;
+        let candidates = || self.replicas.read().values().map(Replica::candidate_bytes).sum::<u64>();
+        // They come from the tails, which are quicker to count.
+        if self.log.bytes() > allowed && candidates() > allowed {
+            return Err(disk_error(ErrorKind::StorageFull.into()));
+        }
+        Ok(())
+    }
+
     /// The base's link, its contents, and the seal that those stand on.
     fn base(&self, key: ReplicaKey, seals: &Seals) -> Option<(Link, Contents, Option<Link>)> {
         let replicas = self.replicas.read();
@@ -122,6 +137,9 @@ impl Store {
 
     /// Records them as candidates, unsynced.
     pub fn keep_built(&self, built: Vec<Built>) -> Result<()> {
+        if built.iter().any(|built| !built.small.is_empty()) {
+            self.log.check_room_for_files().map_err(disk_error)?;
+        }
         let links = built.iter().map(|built| (built.key, built.link.clone())).collect();
         self.add_candidates(links, built.iter().flat_map(|built| built.large.clone()).collect())?;
         self.stage(built.into_iter().flat_map(|built| built.small).collect())
