@@ -248,3 +248,28 @@ impl Queue {
 fn length(range: &Range<u64>) -> u64 {
     range.end - range.start
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::log::files::OwnFile;
+
+    #[test]
+    fn a_dashboard_passes_a_long_scan_which_passes_upkeep() {
+        let (disk, place) = (Arc::<Disk>::default(), Place::File(Arc::new(OwnFile::at("nothing".into()))));
+        // The disk is busy, so nothing begins.
+        disk.queue.lock().in_flight_bytes = IN_FLIGHT_BYTES_MAX;
+        let [upkeep, long_scan, dashboard] = [true, false, false].map(DiskAccount::new);
+        long_scan.waited_bytes.store(SHORT_QUERY_BYTES + (10 << 20), Relaxed);
+        for (start, account) in (0..).zip([&upkeep, &long_scan, &dashboard]) {
+            drop(disk.submit(place.clone(), start..start + 1, account));
+        }
+        let queue = disk.queue.lock();
+        let delay = |((deadline, _), request): (&(Instant, u64), &Request)| {
+            (request.range.start, (*deadline - request.asked_at).as_millis())
+        };
+        let mut delays = Vec::from_iter(queue.requests.iter().map(delay));
+        delays.sort_unstable();
+        assert_eq!(delays, [(0, 200), (1, 100), (2, 0)]);
+    }
+}
