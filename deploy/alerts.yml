@@ -14,6 +14,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} workers are down. If they are in different zones, some buckets take no commits."
+      - alert: BerthCertificateExpiresSoon
+        expr: (berth_certificate_expiry_seconds > 0) - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days. `berth credentials` renews it."
       - alert: BerthCatalogHasNoLeader
         expr: max(etcd_server_has_leader{job="berth"}) == 0
         for: 15s

@@ -46,5 +46,5 @@ pub use pins::VersionGuard;
 
 pub use sessions::{Presence, SessionId, SessionList};
 pub use snapshot::{Group, Member, MemberState, Registration, Schema, SealState, Snapshot};
-pub use store::{EtcdConfig, Tls, has_intact_values};
+pub use store::{EtcdConfig, has_intact_values};
 pub use summary::ColumnSummary;

@@ -27,12 +27,12 @@ use std::sync::Arc;
 
 use axum::extract::DefaultBodyLimit;
 use berth_coordinator::Coordinator;
+use berth_rpc::{Derived, Identity, Renewable};
 use berth_types::{Code, Error, Result};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 pub use introspection::INTROSPECTOR;
-pub use tls::Tls;
 pub use users::{Role, User};
 
 /// A request's text is in memory as it came, as a message, as a statement and as a query.
@@ -43,7 +43,7 @@ pub struct Config {
     /// With none, and no TLS, anybody is let in as an admin.
     pub users: Vec<User>,
     /// With it, clients on other machines must use TLS.
-    pub tls: Option<Tls>,
+    pub tls: Option<Renewable>,
     pub connections_max: usize,
 }
 
@@ -56,9 +56,9 @@ impl Default for Config {
 pub struct Frontend {
     coordinator: Arc<Coordinator>,
     users: users::Users,
-    security: postgres::Security,
+    security: Derived<Arc<postgres::Security>>,
     connections_max: usize,
-    http_tls: Option<tokio_rustls::TlsAcceptor>,
+    http_tls: Option<Derived<tokio_rustls::TlsAcceptor>>,
     introspection: introspection::Introspection,
     row_queues: row_queues::RowQueues,
     stopping: CancellationToken,
@@ -72,15 +72,21 @@ impl Frontend {
             return Err(Code::InvalidSetting.error("there is a certificate but no user: add one"));
         }
         let users = users::Users::new(&config.users)?;
+        let has_tls = config.tls.is_some();
+        let security = move |own: &Identity| postgres::Security::new(has_tls.then_some(own)).map(Arc::new);
+        let http_tls = |own: &Identity| tls::acceptor(own, &[b"h2", b"http/1.1"]);
+        let unusable = |error| {
+            Code::InvalidSetting.error(format!("cannot use the clients' certificate and key: {error}"))
+        };
         Ok(Arc::new(Frontend {
             row_queues: row_queues::RowQueues::new(),
             introspection: introspection::Introspection::new(
                 coordinator.clone(),
                 users.all().cloned().collect(),
             ),
-            security: postgres::Security::new(config.tls.as_ref())?,
+            security: config.tls.clone().unwrap_or_default().derive(security).map_err(unusable)?,
             connections_max: config.connections_max,
-            http_tls: config.tls.map(|tls| tls.acceptor(&[b"h2", b"http/1.1"])).transpose()?,
+            http_tls: config.tls.map(|tls| tls.derive(http_tls)).transpose().map_err(unusable)?,
             stopping: CancellationToken::new(),
             sessions: TaskTracker::new(),
             coordinator,

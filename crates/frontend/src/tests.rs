@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::{Config, Frontend, Role, Tls, User};
+use crate::{Config, Frontend, Role, User};
 
 const HERE: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 /// Only ever named: the sockets are all on loopback.
@@ -39,7 +39,11 @@ async fn frontend_with_certificate() -> (Arc<Frontend>, TempDir) {
     let own = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
     let config = Config {
         users: vec![User { name: "ada".into(), password: "secret".into(), role: Role::Admin }],
-        tls: Some(Tls { certificate: own.cert.pem().into(), key: own.signing_key.serialize_pem().into() }),
+        tls: Some(berth_rpc::Renewable::new(berth_rpc::Identity {
+            authority: Vec::new(),
+            certificate: own.cert.pem().into(),
+            key: own.signing_key.serialize_pem().into(),
+        })),
         ..Config::default()
     };
     (Frontend::new(coordinator, config).unwrap(), folder)

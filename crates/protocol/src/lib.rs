@@ -12,6 +12,23 @@ pub mod members;
 pub mod query;
 pub mod seals;
 
+use berth_rpc::{Call, Parties};
+
+/// A worker may make only the calls that are listed here.
+const fn parties(number: u16) -> Parties {
+    match number {
+        query::ProxyFetch::NUMBER | members::Heartbeat::NUMBER | members::Locate::NUMBER => {
+            Parties::ToCoordinator
+        }
+        query::Fetch::NUMBER
+        | data::Describe::NUMBER
+        | data::FetchSegments::NUMBER
+        | seals::DescribeSeals::NUMBER
+        | seals::FetchRange::NUMBER => Parties::Any,
+        _ => Parties::FromCoordinator,
+    }
+}
+
 /// Gives a message its number on the wire, its channel and the type of its reply.
 macro_rules! call {
     ($number:literal, $channel:ident, $call:ty => $reply:ty) => {
@@ -22,6 +39,7 @@ macro_rules! call {
             const NUMBER: u16 = $number;
             const CHANNEL: berth_rpc::Channel = berth_rpc::Channel::$channel;
             const IS_PORTABLE: bool = $is_portable;
+            const PARTIES: berth_rpc::Parties = crate::parties($number);
             type Reply = $reply;
         }
     };

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 
 use crate::connection::{Connection, Dialler};
 use crate::frame::{self, Encoding, Kind};
-use crate::{Call, Channel, Security, Symptom, Unreachable};
+use crate::{Call, Channel, Parties, Security, Symptom, Unreachable};
 
 /// One node's way to all others. Cheap to clone.
 #[derive(Clone)]
@@ -69,10 +69,16 @@ impl Peer {
         let peer = self.address;
         async move {
             let unreachable = |(symptom, reason)| Unreachable { peer, reason, symptom };
-            let reply = reply
+            let (reply, is_from_worker) = reply
                 .await
                 .unwrap_or_else(|_| Err((Symptom::Other, "this node is stopping".into())))
                 .map_err(unreachable)?;
+            if is_from_worker && C::PARTIES == Parties::ToCoordinator {
+                return Err(unreachable((
+                    Symptom::Other,
+                    "it has a worker's certificate, not a coordinator's".into(),
+                )));
+            }
             if reply.kind == Kind::Refusal {
                 return Err(unreachable((Symptom::Declined, reply.decode().unwrap_or_else(|error| error))));
             }

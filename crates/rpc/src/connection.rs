@@ -39,7 +39,8 @@ const SILENCE_OF_A_PROCESS_BEFORE_HANGING_UP: Duration = Duration::from_secs(20)
 const IDLE_BEFORE_HANGING_UP: Duration = Duration::from_secs(600);
 const QUEUED_BYTES_MAX: usize = 1 << 30;
 
-type Outcome = Result<Frame, (Symptom, String)>;
+/// A reply says whether it is a worker's.
+type Outcome = Result<(Frame, bool), (Symptom, String)>;
 
 pub(crate) struct Dialler {
     pub from: IpAddr,
@@ -166,7 +167,7 @@ impl Connection {
     ) -> io::Result<()> {
         let tcp = stream::connect(self.dialler.from, self.address).await?;
         socket.get_or_init(|| tcp.as_raw_fd());
-        let Greeted { stream, is_same_build } = self.dialler.security.introduce(tcp).await?;
+        let Greeted { stream, is_same_build, is_worker } = self.dialler.security.introduce(tcp).await?;
         self.is_same_build.store(is_same_build, Relaxed);
         *is_open = true;
         self.hear();
@@ -178,7 +179,7 @@ impl Connection {
                 if matches!(frame.kind, Kind::Reply | Kind::Refusal)
                     && let Some(waiting) = self.state.lock().waiting.remove(&frame.id)
                 {
-                    let _ = waiting.reply.send(Ok(frame));
+                    let _ = waiting.reply.send(Ok((frame, is_worker)));
                 }
             }
         };

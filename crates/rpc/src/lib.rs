@@ -10,6 +10,7 @@
 mod client;
 mod connection;
 mod frame;
+mod identity;
 mod server;
 mod stream;
 mod unauthenticated;
@@ -19,6 +20,7 @@ use serde::de::DeserializeOwned;
 
 pub use client::{Network, Peer};
 pub use frame::Traffic;
+pub use identity::{AnyError, Derived, Identity, Renewable};
 pub use server::{Router, Server};
 pub use stream::{Greeted, Security, Stream, connect};
 pub use unauthenticated::{Pending, Unauthenticated};
@@ -30,7 +32,16 @@ pub trait Call: Serialize + DeserializeOwned + Send + 'static {
     /// Whether it passes between builds. If so, its types and those of its reply may gain a field only with a default,
     /// and nothing in them may be renamed.
     const IS_PORTABLE: bool;
+    const PARTIES: Parties;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// Who may make a call, and who may answer it. Over TLS, a worker's certificate says that it is one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Parties {
+    FromCoordinator,
+    ToCoordinator,
+    Any,
 }
 
 /// Each channel is a connection of its own, so that control messages never wait behind data.
@@ -57,7 +68,7 @@ pub enum Symptom {
     Closed,
     /// Nothing there takes connections.
     Refused,
-    /// The peer is there, and would not run the call: it is of another build.
+    /// The peer is there, and would not run the call: it is of another build, or this node is only a worker.
     Declined,
     /// Silence, or anything else that says nothing about the peer's process.
     Other,

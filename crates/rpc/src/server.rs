@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 
 use crate::frame::{self, Encoding, Frame, Kind};
 use crate::stream::Greeted;
-use crate::{Call, Pending, Security, Unauthenticated};
+use crate::{Call, Parties, Pending, Security, Unauthenticated};
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 /// Callers probe while they wait and hang up when idle, so a connection this quiet has lost its caller.
@@ -26,7 +26,7 @@ type Handler = Box<dyn Fn(&Frame) -> Result<BoxFuture<'static, Vec<u8>>, String>
 
 #[derive(Default)]
 pub struct Router {
-    handlers: FxHashMap<u16, Handler>,
+    handlers: FxHashMap<u16, (Parties, Handler)>,
 }
 
 impl Router {
@@ -42,8 +42,45 @@ impl Router {
             let reply = handler(call.decode()?);
             Ok(reply.map(move |reply| frame::encode(Kind::Reply, encoding, C::NUMBER, id, &reply)).boxed())
         });
-        assert!(self.handlers.insert(C::NUMBER, handler).is_none(), "two handlers for call {}", C::NUMBER);
+        assert!(
+            self.handlers.insert(C::NUMBER, (C::PARTIES, handler)).is_none(),
+            "two handlers for call {}",
+            C::NUMBER
+        );
     }
+
+    /// Gives the frame of its reply. Between builds, a call that cannot be run is declined and the connection stays,
+    /// for those that both know.
+    fn begin(&self, call: &Frame, caller: Caller) -> io::Result<BoxFuture<'static, Vec<u8>>> {
+        let invalid =
+            |reason| io::Error::new(io::ErrorKind::InvalidData, format!("call {}: {reason}", call.number));
+        let begun = match self.handlers.get(&call.number) {
+            Some((Parties::FromCoordinator, _)) if caller.is_worker => {
+                return Err(invalid(
+                    "only a coordinator may make it, and the caller has a worker's certificate".into(),
+                ));
+            }
+            _ if !caller.is_same_build && call.encoding == Encoding::Positional => {
+                Err("a query keeps to one".into())
+            }
+            Some((_, handler)) => handler(call),
+            None => Err("it has no such call".into()),
+        };
+        match begun {
+            Err(reason) if !caller.is_same_build => {
+                let reason = format!("it is of another build, and {reason}");
+                Ok(ready(frame::encode(Kind::Refusal, Encoding::Tagged, call.number, call.id, &reason))
+                    .boxed())
+            }
+            begun => begun.map_err(invalid),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Caller {
+    is_same_build: bool,
+    is_worker: bool,
 }
 
 /// A bound port. Binding comes first, so that a node knows its address before it builds its handlers.
@@ -95,7 +132,7 @@ impl Server {
 
 async fn converse(tcp: TcpStream, pending: Pending, security: &Security, router: &Router) -> io::Result<()> {
     let greeting = tokio::time::timeout(GREETING_TIMEOUT, security.accept(tcp));
-    let Greeted { stream, is_same_build } =
+    let Greeted { stream, is_same_build, is_worker } =
         pending.unless_evicted(greeting).await.ok_or(io::ErrorKind::TimedOut)???;
     drop(pending);
     let (source, sink) = tokio::io::split(stream);
@@ -110,7 +147,7 @@ async fn converse(tcp: TcpStream, pending: Pending, security: &Security, router:
     };
     tokio::select! {
         biased;
-        ended = answer(frame::Reader::new(source), router, is_same_build, replies, &heard) => ended,
+        ended = answer(frame::Reader::new(source), router, Caller { is_same_build, is_worker }, replies, &heard) => ended,
         ended = frame::write_all(sink, &mut queue, |_| ()) => ended,
         ended = watch => ended,
     }
@@ -119,7 +156,7 @@ async fn converse(tcp: TcpStream, pending: Pending, security: &Security, router:
 async fn answer(
     mut reader: frame::Reader<impl tokio::io::AsyncRead + Unpin>,
     router: &Router,
-    is_same_build: bool,
+    caller: Caller,
     replies: mpsc::UnboundedSender<Vec<u8>>,
     heard: &AtomicBool,
 ) -> io::Result<()> {
@@ -138,21 +175,7 @@ async fn answer(
             let _ = replies.send(frame::probe());
             continue;
         }
-        let handler = router.handlers.get(&call.number).ok_or_else(|| "it has no such call".to_owned());
-        let reply = match is_same_build {
-            true => handler.and_then(|handler| handler(&call)).map_err(|reason| {
-                io::Error::new(io::ErrorKind::InvalidData, format!("call {}: {reason}", call.number))
-            })?,
-            // The connection stays, for the calls that both builds know.
-            false => match call.encoding {
-                Encoding::Tagged => handler.and_then(|handler| handler(&call)),
-                Encoding::Positional => Err("a query keeps to one".to_owned()),
-            }
-            .unwrap_or_else(|reason| {
-                let reason = format!("it is of another build, and {reason}");
-                ready(frame::encode(Kind::Refusal, Encoding::Tagged, call.number, call.id, &reason)).boxed()
-            }),
-        };
+        let reply = router.begin(&call, caller)?;
         let replies = (call.kind == Kind::Call).then(|| replies.clone());
         running.spawn(async move {
             let reply = reply.await;

@@ -6,12 +6,14 @@ use std::sync::Arc;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
-use tokio_rustls::rustls::client::Resumption;
+use tokio_rustls::rustls::client::{Resumption, verify_server_name};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use tokio_rustls::rustls::server::WebPkiClientVerifier;
-use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig, crypto};
+use tokio_rustls::rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use tokio_rustls::rustls::{ClientConfig, CommonState, RootCertStore, ServerConfig, crypto};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::identity::{AnyError, Derived, Identity, Renewable};
 
 pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
@@ -20,6 +22,8 @@ impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
 pub struct Greeted {
     pub(crate) stream: Box<dyn Stream>,
     pub(crate) is_same_build: bool,
+    /// By its certificate.
+    pub(crate) is_worker: bool,
 }
 
 impl Greeted {
@@ -38,12 +42,14 @@ impl Greeted {
 #[derive(Clone)]
 pub struct Security {
     build: Arc<str>,
-    tls: Option<(TlsConnector, TlsAcceptor)>,
+    tls: Option<Arc<Derived<(TlsConnector, TlsAcceptor)>>>,
 }
 
 impl Security {
     /// Every node's certificate names this host. The authority's signature is what admits a node.
     pub const NODE_NAME: &str = "node.berth.internal";
+    /// A worker's names this one too.
+    pub const WORKER_NAME: &str = "worker.berth.internal";
 
     /// Anyone. `build` is this node's.
     pub fn plain(build: &str) -> Security {
@@ -51,9 +57,9 @@ impl Security {
         Security { build: build.into(), tls: None }
     }
 
-    /// Only nodes with a certificate from `authority`. All three are PEM.
-    pub fn mutual_tls(build: &str, authority: &[u8], certificate: &[u8], key: &[u8]) -> io::Result<Security> {
-        let tls = tls_ends(authority, certificate, key).map_err(io::Error::other)?;
+    /// Only nodes with a certificate from one of the identity's authorities.
+    pub fn mutual_tls(build: &str, identity: &Renewable) -> io::Result<Security> {
+        let tls = Arc::new(identity.derive(tls_ends).map_err(io::Error::other)?);
         Ok(Security { tls: Some(tls), ..Security::plain(build) })
     }
 
@@ -64,23 +70,21 @@ impl Security {
     pub async fn introduce(&self, tcp: TcpStream) -> io::Result<Greeted> {
         tcp.set_nodelay(true)?;
         let name = ServerName::try_from(Self::NODE_NAME).expect("a valid name");
-        self.greet(match &self.tls {
-            Some((connector, _)) => Box::new(connector.connect(name, tcp).await?),
-            None => Box::new(tcp),
-        })
-        .await
+        let Some(tls) = &self.tls else { return self.greet(Box::new(tcp), false).await };
+        let stream = tls.get().0.connect(name, tcp).await?;
+        let is_worker = is_worker(stream.get_ref().1);
+        self.greet(Box::new(stream), is_worker).await
     }
 
     pub async fn accept(&self, tcp: TcpStream) -> io::Result<Greeted> {
         tcp.set_nodelay(true)?;
-        self.greet(match &self.tls {
-            Some((_, acceptor)) => Box::new(acceptor.accept(tcp).await?),
-            None => Box::new(tcp),
-        })
-        .await
+        let Some(tls) = &self.tls else { return self.greet(Box::new(tcp), false).await };
+        let stream = tls.get().1.accept(tcp).await?;
+        let is_worker = is_worker(stream.get_ref().1);
+        self.greet(Box::new(stream), is_worker).await
     }
 
-    async fn greet(&self, mut stream: Box<dyn Stream>) -> io::Result<Greeted> {
+    async fn greet(&self, mut stream: Box<dyn Stream>, is_worker: bool) -> io::Result<Greeted> {
         const MAGIC: &[u8; 5] = b"berth";
         let refuse = |reason: String| Err(io::Error::new(io::ErrorKind::InvalidData, reason));
         stream.write_all(&[MAGIC, &[self.build.len() as u8][..], self.build.as_bytes()].concat()).await?;
@@ -92,7 +96,7 @@ impl Security {
         }
         let mut build = vec![0; usize::from(start[MAGIC.len()])];
         stream.read_exact(&mut build).await?;
-        Ok(Greeted { stream, is_same_build: build == self.build.as_bytes() })
+        Ok(Greeted { stream, is_worker, is_same_build: build == self.build.as_bytes() })
     }
 }
 
@@ -104,12 +108,16 @@ pub async fn connect(from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
     socket.connect(to).await
 }
 
-type AnyError = Box<dyn std::error::Error + Send + Sync>;
+/// A certificate that cannot be read counts as a worker's, which may do least.
+fn is_worker(connection: &CommonState) -> bool {
+    let name = ServerName::try_from(Security::WORKER_NAME).expect("a valid name");
+    let certificate = connection.peer_certificates().and_then(<[_]>::first);
+    let certificate = certificate.and_then(|certificate| ParsedCertificate::try_from(certificate).ok());
+    certificate.is_none_or(|certificate| verify_server_name(&certificate, &name).is_ok())
+}
 
 fn tls_ends(
-    authority: &[u8],
-    certificate: &[u8],
-    key: &[u8],
+    Identity { authority, certificate, key }: &Identity,
 ) -> Result<(TlsConnector, TlsAcceptor), AnyError> {
     let provider = Arc::new(crypto::aws_lc_rs::default_provider());
     let mut roots = RootCertStore::empty();

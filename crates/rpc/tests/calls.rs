@@ -13,6 +13,7 @@ struct Echo {
 impl Call for Echo {
     const NUMBER: u16 = 1;
     const CHANNEL: Channel = Channel::Control;
+    const PARTIES: berth_rpc::Parties = berth_rpc::Parties::Any;
     const IS_PORTABLE: bool = false;
     type Reply = bytes::Bytes;
 }
@@ -36,6 +37,7 @@ struct LaterAdd<const NUMBER: u16> {
 impl Call for Add {
     const NUMBER: u16 = 2;
     const CHANNEL: Channel = Channel::Control;
+    const PARTIES: berth_rpc::Parties = berth_rpc::Parties::Any;
     const IS_PORTABLE: bool = true;
     type Reply = u32;
 }
@@ -43,6 +45,7 @@ impl Call for Add {
 impl<const NUMBER: u16> Call for LaterAdd<NUMBER> {
     const NUMBER: u16 = NUMBER;
     const CHANNEL: Channel = Channel::Control;
+    const PARTIES: berth_rpc::Parties = berth_rpc::Parties::Any;
     const IS_PORTABLE: bool = true;
     type Reply = u32;
 }

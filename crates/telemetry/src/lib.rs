@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::fs::{read_dir, read_to_string};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use berth_rpc::Traffic;
@@ -14,6 +15,9 @@ use rustix::time::{ClockId, clock_gettime};
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
+/// When this node's certificate expires, in seconds since 1970. Zero if it has none.
+pub static CERTIFICATE_EXPIRY_S: AtomicU64 = AtomicU64::new(0);
+
 /// Names in it are whole: each starts with `berth_`.
 pub fn registry() -> Registry {
     let mut registry = Registry::default();
@@ -25,6 +29,9 @@ pub fn registry() -> Registry {
     add("berth_process_peak_resident_bytes", "The most resident memory so far", || status_bytes("VmHWM:"));
     add("berth_messages_sent", "Messages sent to other nodes", || Traffic::sent().messages as f64);
     add("berth_bytes_sent", "Bytes sent to other nodes", || Traffic::sent().bytes as f64);
+    add("berth_certificate_expiry_seconds", "When this node's certificate expires, since 1970", || {
+        CERTIFICATE_EXPIRY_S.load(Relaxed) as f64
+    });
     registry
 }
 

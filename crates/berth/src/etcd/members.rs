@@ -15,6 +15,7 @@ use tokio::time::timeout;
 
 use super::Args;
 use super::wire::{PROTOCOL, Request, Wire};
+use crate::credentials::Holder;
 
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -54,13 +55,13 @@ impl Members {
         let mut others = args.members.clone();
         let own = others.iter().position(|member| member.name == *name);
         let own = others.remove(own.with_context(|| format!("--members must include this one, {name}"))?);
-        let identity = args.node.node_credentials().map(|credentials| credentials.identity()).transpose()?;
+        let identity =
+            args.node.node_credentials().map(|credentials| credentials.identity(Holder::Etcd)).transpose()?;
         let security = match &identity {
-            Some(own) => Security::mutual_tls(PROTOCOL, &own.authority, &own.certificate, &own.key)?,
+            Some(own) => Security::mutual_tls(PROTOCOL, own)?,
             None => Security::plain(PROTOCOL),
         };
-        let dialling =
-            EtcdConfig { endpoints: Vec::new(), tls: identity.map(Into::into), from: args.node.source() };
+        let dialling = EtcdConfig { endpoints: Vec::new(), tls: identity, from: args.node.source() };
         Ok(Members {
             own,
             others,

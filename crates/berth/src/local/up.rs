@@ -12,6 +12,7 @@ use super::launch::Launch;
 use super::layout::{self, CATALOG_MEMBERS, CatalogKind, Layout, Node};
 use super::role::Role;
 use crate::client::output;
+use crate::credentials::VALID_FOR;
 use crate::etcd::RELAYED_HOST;
 use crate::etcd::disk::{Disk, Vouch};
 
@@ -108,8 +109,8 @@ pub async fn start(args: Args) -> Result<Layout> {
     amend(&mut layout, &args, &launch)?;
     launch.check_ports(&layout)?;
     config::write_all(&layout)?;
-    if !layout.credentials().is_made() {
-        layout.credentials().make(certified_hosts(&layout.addresses))?;
+    if !layout.credentials().is_made() || layout.credentials().expires_within(VALID_FOR / 2)? {
+        layout.credentials().make(certified_hosts(&layout.addresses), VALID_FOR)?;
     }
     if layout.is_new {
         layout.nodes_of(Role::Catalog).try_for_each(|member| Disk(member.data_dir).vouch(Vouch::New))?;

@@ -12,6 +12,7 @@ use berth_types::Code;
 
 use super::signals::StopSignals;
 use super::{Node, discovery, limits};
+use crate::credentials::Holder;
 use crate::{host, settings};
 
 const LOAD_MEMORY_DEFAULT_MAX: usize = 3 << 30;
@@ -72,7 +73,7 @@ pub fn run(args: Args) -> Result<()> {
 
 async fn serve(args: Args, threads: usize) -> Result<()> {
     let node = &args.node;
-    let (server, network) = node.open_transport(args.node_port)?;
+    let (server, network) = node.open_transport(args.node_port, Holder::Coordinator)?;
     let postgres = node.bind(args.port, "--port")?;
     let http = node.bind(args.http_port, "--http-port")?;
     let frontend_config = frontend_config(&args)?;
@@ -135,8 +136,7 @@ fn frontend_config(args: &Args) -> Result<berth_frontend::Config> {
     let mut config =
         berth_frontend::Config { connections_max: args.limits.connections_max, ..Default::default() };
     if let Some(credentials) = args.node.credentials() {
-        let own = credentials.identity()?;
-        config.tls = Some(berth_frontend::Tls { certificate: own.certificate, key: own.key });
+        config.tls = Some(credentials.identity(Holder::Coordinator)?);
         config.users = credentials.users()?;
     }
     Ok(config)

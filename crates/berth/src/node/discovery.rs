@@ -9,7 +9,7 @@ use berth_catalog::EtcdConfig;
 use tokio::sync::watch;
 
 use super::Node;
-use crate::credentials::Credentials;
+use crate::credentials::{Credentials, Holder};
 
 /// Where coordinators listen for other nodes, unless told otherwise.
 pub const COORDINATOR_PORT: u16 = 7401;
@@ -62,8 +62,8 @@ impl Etcd {
         let tls = if endpoints.iter().any(|endpoint| endpoint.starts_with("https://")) {
             let own = credentials
                 .context("an https address for etcd needs --credentials or --etcd-credentials")?
-                .identity()?;
-            Some(own.into())
+                .identity(Holder::Etcd)?;
+            Some(own)
         } else {
             None
         };

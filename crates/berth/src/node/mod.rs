@@ -18,7 +18,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use berth_rpc::{Network, Security, Server};
 use tokio::net::{TcpListener, TcpSocket};
 
-use crate::credentials::Credentials;
+use crate::credentials::{Credentials, Holder};
 use crate::{BUILD, host};
 
 /// Thousands of clients may connect at once, as when another coordinator has died.
@@ -92,13 +92,10 @@ impl Node {
         once_free(|| listen(address)).map_err(|error| cannot_listen(address, flag, error))
     }
 
-    fn open_transport(&self, port: u16) -> Result<(Server, Network)> {
+    fn open_transport(&self, port: u16, holder: Holder) -> Result<(Server, Network)> {
         let security = match self.node_credentials() {
-            Some(credentials) => {
-                let own = credentials.identity()?;
-                Security::mutual_tls(BUILD, &own.authority, &own.certificate, &own.key)
-                    .with_context(|| format!("cannot use the certificates in {}", credentials.0.display()))?
-            }
+            Some(credentials) => Security::mutual_tls(BUILD, &credentials.identity(holder)?)
+                .with_context(|| format!("cannot use the certificates in {}", credentials.0.display()))?,
             None => Security::plain(BUILD),
         };
         let address = SocketAddr::new(self.listen, port);

@@ -8,6 +8,7 @@ use berth_worker::Worker;
 
 use super::signals::StopSignals;
 use super::{Node, discovery};
+use crate::credentials::Holder;
 use crate::{allocator, host, huge_code, settings};
 
 #[derive(clap::Args)]
@@ -63,7 +64,7 @@ pub async fn run(args: Args) -> Result<()> {
         !args.coordinators.is_empty() || etcd.is_some(),
         "give --coordinators or --etcd, to find the cluster by"
     );
-    let (server, network) = node.open_transport(args.node_port)?;
+    let (server, network) = node.open_transport(args.node_port, Holder::Worker)?;
     let http = node.bind(args.http_port, "--http-port")?;
     let machine_bytes = host::memory_bytes()?;
     let config = berth_worker::Config {

@@ -5,16 +5,18 @@
 //! answer counts.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use berth_rpc::{AnyError, Derived, Renewable};
 use berth_types::{Code, Error, Result};
 use etcd_client::{
     Client, Compare, CompareOp, DeleteOptions, GetOptions, KvClient, Txn, TxnOp, TxnOpResponse, TxnResponse,
 };
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
@@ -46,21 +48,16 @@ const FULL: &str = "the catalog's etcd is full. Members that `berth catalog` run
 pub struct EtcdConfig {
     /// As `host:port` or as URLs.
     pub endpoints: Vec<String>,
-    pub tls: Option<Tls>,
+    /// A member's certificate must name the host of its endpoint.
+    pub tls: Option<Renewable>,
     /// The address to dial from.
     pub from: Option<IpAddr>,
 }
 
-/// All in PEM. A member's certificate must name the host of its endpoint.
-#[derive(Clone)]
-pub struct Tls {
-    pub authority: Vec<u8>,
-    pub certificate: Vec<u8>,
-    pub key: Vec<u8>,
-}
-
 pub(crate) struct Etcd {
-    members: Vec<(String, KvClient)>,
+    members: Vec<String>,
+    /// One for each.
+    clients: Derived<Arc<[KvClient]>>,
     /// The member that answered last.
     preferred: AtomicUsize,
     highest_revision: AtomicI64,
@@ -74,16 +71,16 @@ impl Etcd {
         if config.endpoints.is_empty() {
             return Err(Code::InvalidDefinition.error("no etcd endpoint is given: name at least one"));
         }
-        let mut members = Vec::new();
-        for endpoint in &config.endpoints {
-            let client = connect(endpoint, config).await.map_err(|error| {
-                Code::InvalidDefinition.error(format!("cannot use {endpoint} as an etcd endpoint: {error}"))
-            })?;
-            members.push((endpoint.clone(), client));
-        }
+        let (members, config) = (config.endpoints.clone(), config.clone());
+        let clients =
+            config.tls.clone().unwrap_or_default().derive(move |_| {
+                config.endpoints.iter().map(|endpoint| connect(endpoint, &config)).collect()
+            });
+        let clients = clients.map_err(|error| Code::InvalidDefinition.error(error.to_string()))?;
         Ok(Etcd {
             preferred: AtomicUsize::new(rand::random_range(0..members.len())),
             members,
+            clients,
             highest_revision: AtomicI64::new(0),
             revision_at_last_reclaim: AtomicI64::new(0),
             is_full: watch::Sender::new(false),
@@ -92,7 +89,7 @@ impl Etcd {
 
     async fn ask(&self, member: usize, request: Txn) -> (usize, Result<Reply, String>) {
         let seen = self.highest_revision.load(Relaxed);
-        let response = self.members[member].1.clone().txn(request).await.map_err(|error| match error {
+        let response = self.clients.get()[member].clone().txn(request).await.map_err(|error| match error {
             etcd_client::Error::GRpcStatus(status) => status.message().to_owned(),
             other => other.to_string(),
         });
@@ -103,7 +100,7 @@ impl Etcd {
             }
             self.highest_revision.fetch_max(revision, Relaxed);
             unseal(reply(&response)).ok_or_else(|| {
-                tracing::error!(member = self.members[member].0, "{DAMAGED}");
+                tracing::error!(member = self.members[member], "{DAMAGED}");
                 DAMAGED.to_owned()
             })
         });
@@ -111,7 +108,7 @@ impl Etcd {
     }
 
     fn out_of_reach(&self, failures: &[String]) -> Error {
-        let each = self.members.iter().zip(failures).map(|((name, _), failure)| format!("{name}: {failure}"));
+        let each = self.members.iter().zip(failures).map(|(name, failure)| format!("{name}: {failure}"));
         Code::Unavailable.error(format!(
             "the catalog is out of reach ({}); a majority of etcd's members must be running",
             each.collect::<Vec<_>>().join("; ")
@@ -180,7 +177,7 @@ impl Store for Etcd {
     /// etcd keeps every old value until told otherwise, and stops at its quota.
     async fn reclaim(&self) -> Result<()> {
         let revision = self.revision_at_last_reclaim.swap(self.highest_revision.load(Relaxed), Relaxed);
-        let mut client = self.members[self.preferred.load(Relaxed)].1.clone();
+        let mut client = self.clients.get()[self.preferred.load(Relaxed)].clone();
         if revision > 0 {
             let compacted = timeout(WAIT_MAX, client.compact(revision, None)).await;
             let failed = |error: String| Code::Unavailable.error(format!("cannot compact etcd: {error}"));
@@ -192,8 +189,10 @@ impl Store for Etcd {
     }
 }
 
-async fn connect(endpoint: &str, config: &EtcdConfig) -> Result<KvClient, etcd_client::Error> {
-    Ok(config.client(endpoint).await?.kv_client().max_decoding_message_size(REPLY_BYTES_MAX))
+fn connect(endpoint: &str, config: &EtcdConfig) -> Result<KvClient, AnyError> {
+    let client = config.client(endpoint).now_or_never().ok_or("a client was not made at once")?;
+    let client = client.map_err(|error| format!("cannot use {endpoint} as an etcd endpoint: {error}"))?;
+    Ok(client.kv_client().max_decoding_message_size(REPLY_BYTES_MAX))
 }
 
 /// Whether every value of the catalog, as this one member holds it, passes its checksum.
@@ -228,10 +227,10 @@ impl EtcdConfig {
             .connect_timeout(SILENCE_MAX)
             .http2_keep_alive_interval(PING_EVERY)
             .keep_alive_timeout(SILENCE_MAX);
-        if let Some(Tls { authority, certificate, key }) = &self.tls {
+        if let Some(own) = self.tls.as_ref().map(Renewable::get) {
             let tls = ClientTlsConfig::new()
-                .ca_certificate(Certificate::from_pem(authority))
-                .identity(Identity::from_pem(certificate, key))
+                .ca_certificate(Certificate::from_pem(&own.authority))
+                .identity(Identity::from_pem(&own.certificate, &own.key))
                 .timeout(SILENCE_MAX);
             endpoint = endpoint.tls_config(tls)?;
         }

@@ -10,7 +10,7 @@ use berth_types::Result;
 
 pub(crate) use embedded::Embedded;
 pub(crate) use etcd::Etcd;
-pub use etcd::{EtcdConfig, Tls, has_intact_values};
+pub use etcd::{EtcdConfig, has_intact_values};
 
 #[async_trait]
 pub(crate) trait Store: Send + Sync {

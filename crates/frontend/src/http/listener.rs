@@ -76,7 +76,7 @@ impl Frontend {
         let mut first = [0];
         socket.peek(&mut first).await?;
         Ok(match &self.http_tls {
-            Some(tls) if first == [TLS_HANDSHAKE] => (Box::new(tls.accept(socket).await?), false),
+            Some(tls) if first == [TLS_HANDSHAKE] => (Box::new(tls.get().accept(socket).await?), false),
             tls => (Box::new(socket), tls.is_some() && !is_on_this_machine(client)),
         })
     }

@@ -5,6 +5,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use berth_protocol::coordinators::SessionKey;
+use berth_rpc::{AnyError, Identity};
 use berth_types::{Code, Result};
 use pgwire::api::auth::sasl::scram::ScramServerAuth;
 use pgwire::api::auth::sasl::{SCRAM_SHA_256_METHOD, SCRAM_SHA_256_PLUS_METHOD};
@@ -17,11 +18,12 @@ use tokio_rustls::TlsAcceptor;
 
 use super::connection::Connection;
 use super::wire::Wire;
+use crate::Frontend;
 use crate::session::Session;
 use crate::settings::Settings;
 use crate::socket::{GREETING_TIMEOUT, Socket, is_on_this_machine};
+use crate::tls::acceptor;
 use crate::users::{Login, refused};
-use crate::{Frontend, Tls};
 
 pub struct Security {
     /// If TLS is set up, sessions from other machines must use it.
@@ -30,24 +32,26 @@ pub struct Security {
 }
 
 impl Security {
-    pub fn new(tls: Option<&Tls>) -> Result<Security> {
+    pub fn new(tls: Option<&Identity>) -> Result<Security, AnyError> {
         let mut scram = ScramServerAuth::new();
         if let Some(Err(error)) = tls.map(|tls| scram.configure_certificate(&tls.certificate)) {
             tracing::info!(%error, "logins cannot be bound to this TLS certificate");
         }
-        Ok(Security { tls: tls.map(|tls| tls.acceptor(&[b"postgresql"])).transpose()?, scram })
+        Ok(Security { tls: tls.map(|tls| acceptor(tls, &[b"postgresql"])).transpose()?, scram })
     }
 }
 
 /// None for a cancel request, and for a client that was turned away.
 pub async fn greet(frontend: Arc<Frontend>, socket: Box<dyn Socket>, client: IpAddr) -> Option<Connection> {
     let greeting = async {
-        let mut wire = negotiate(&frontend.security, socket).await?;
-        let is_exposed = frontend.security.tls.is_some() && !wire.encrypted && !is_on_this_machine(client);
+        // One for all of the greeting, since a login is bound to the certificate that the client saw.
+        let security = frontend.security.get();
+        let mut wire = negotiate(&security, socket).await?;
+        let is_exposed = security.tls.is_some() && !wire.encrypted && !is_on_this_machine(client);
         let admitted = match wire.receive().await {
             Ok(Received::Startup(_)) if is_exposed => Err(Code::BadLogin
                 .error("this coordinator needs TLS: connect with sslmode=require or verify-full")),
-            Ok(Received::Startup(startup)) => start(&frontend, &mut wire, &startup).await,
+            Ok(Received::Startup(startup)) => start(&frontend, &security, &mut wire, &startup).await,
             Ok(Received::CancelRequest(request)) => {
                 let key = SessionKey { id: request.pid, secret: request.secret_key.as_i32()? };
                 frontend.coordinator.cancel_session(key).await;
@@ -101,7 +105,12 @@ async fn negotiate(security: &Security, socket: Box<dyn Socket>) -> Option<Wire>
     None
 }
 
-async fn start(frontend: &Arc<Frontend>, wire: &mut Wire, startup: &Startup) -> Result<Session> {
+async fn start(
+    frontend: &Arc<Frontend>,
+    security: &Security,
+    wire: &mut Wire,
+    startup: &Startup,
+) -> Result<Session> {
     wire.context.awaiting_frontend_startup = false;
     let extensions: Vec<_> =
         startup.parameters.keys().filter(|name| name.starts_with("_pq_.")).cloned().collect();
@@ -109,7 +118,7 @@ async fn start(frontend: &Arc<Frontend>, wire: &mut Wire, startup: &Startup) -> 
         wire.send(NegotiateProtocolVersion::new(Startup::PROTOCOL_VERSION_3_0, extensions));
     }
     let user = startup.parameters.get("user").map_or("", String::as_str);
-    let login = log_in(frontend, wire, user).await?;
+    let login = log_in(frontend, security, wire, user).await?;
     wire.context.authentication_in_progress = false;
     let mut session = Session::new(frontend.clone(), login)?;
     apply(&startup.parameters, &mut session.settings)?;
@@ -117,11 +126,11 @@ async fn start(frontend: &Arc<Frontend>, wire: &mut Wire, startup: &Startup) -> 
     Ok(session)
 }
 
-async fn log_in(frontend: &Frontend, wire: &mut Wire, user: &str) -> Result<Login> {
+async fn log_in(frontend: &Frontend, security: &Security, wire: &mut Wire, user: &str) -> Result<Login> {
     if let Some(login) = frontend.users.trusted(user) {
         return Ok(login);
     }
-    let mut scram = frontend.security.scram.clone();
+    let mut scram = security.scram.clone();
     scram.set_channel_binding_supported(wire.encrypted);
     let bound = scram.supports_channel_binding().then_some(SCRAM_SHA_256_PLUS_METHOD);
     let methods = bound.into_iter().chain([SCRAM_SHA_256_METHOD]).map(String::from).collect();
