@@ -12,8 +12,7 @@ class Access:
     def __init__(self, cluster):
         self.cluster, self.coordinator = cluster, cluster.coordinators[0]
         self.authority = cluster.dir / "credentials" / "authority.pem"
-        users = tomllib.loads((cluster.dir / "credentials" / "users.toml").read_text())["user"]
-        self.admin, self.reader = ((user["name"], user["password"]) for user in users)
+        self.admin, self.reader = tomllib.loads((cluster.dir / "credentials" / "passwords.toml").read_text()).items()
         self.host, self.port = self.coordinator.host, int(psycopg.conninfo.conninfo_to_dict(cluster.url)["port"])
 
     def connect_as_reader(self):

@@ -1,6 +1,8 @@
 //! A backup's JSON files. Other programs read them, so a field may be added, with a default, but never renamed.
 
-use berth_catalog::ColumnSummary;
+use std::collections::BTreeMap;
+
+use berth_catalog::{Acl, ColumnSummary, Role};
 use berth_types::{Bucket, Head, Table, Version};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +19,20 @@ pub(crate) struct Manifest {
     pub version: Version,
     /// Views too.
     pub tables: Vec<SavedTable>,
+    /// `public` too.
+    #[serde(default)]
+    pub schemas: Vec<SavedSchema>,
+    #[serde(default)]
+    pub roles: BTreeMap<String, Role>,
+    #[serde(default)]
+    pub database_acl: Acl,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SavedSchema {
+    pub name: String,
+    pub comment: Option<String>,
+    pub acl: Acl,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -25,6 +41,8 @@ pub(crate) struct SavedTable {
     pub definition: Table,
     pub colocate_with: Option<String>,
     pub replicas: u32,
+    #[serde(default)]
+    pub acl: Acl,
     pub folder: String,
     /// For each bucket that has ever had a row.
     pub listings: Vec<(Bucket, String)>,

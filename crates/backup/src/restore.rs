@@ -2,19 +2,21 @@
 //!
 //! So the cluster may have any size and any other tables, and after any error nothing has changed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use berth_catalog::{BucketDelta, Catalog};
+use berth_catalog::{
+    Access, AccessEdit, Acl, BucketDelta, Catalog, Edit, Object, Role, RoleChange, SchemaEdit, Snapshot,
+};
 use berth_protocol::backups::{Job, Location, Restore, Restored};
 use berth_rpc::Network;
-use berth_types::{Bucket, Code, CommitId, Result, Table};
+use berth_types::{Bucket, Code, CommitId, Name, PUBLIC, Result, Table};
 use berth_writer::{Imported, Transaction};
 use serde::Deserialize;
 
 use crate::Report;
 use crate::dispatch::{Dispatch, Need};
-use crate::format::{FORMAT, Manifest, SavedTable, hash_of};
+use crate::format::{FORMAT, Manifest, SavedSchema, SavedTable, hash_of};
 use crate::repository::Repository;
 
 /// What to restore.
@@ -23,7 +25,7 @@ pub struct Selection {
     /// Otherwise the newest that is finished.
     pub backup: Option<String>,
     /// Its name in the backup, and the one that it is to have. Otherwise everything.
-    pub table: Option<(String, String)>,
+    pub table: Option<(Name, Name)>,
 }
 
 struct Restoration<'a> {
@@ -48,7 +50,14 @@ pub async fn restore(
     };
     let restoration = Restoration { catalog, network, location, backup: &backup };
     let restored = async {
-        let tables = selected(read_manifest(&repository, &backup).await?, selection)?;
+        let manifest = read_manifest(&repository, &backup).await?;
+        if selection.table.is_none() {
+            let present = catalog.latest().await?.as_edited(transaction.edits())?;
+            surroundings(&manifest, &present, &mut report.notices)
+                .into_iter()
+                .for_each(|edit| transaction.edit(edit));
+        }
+        let tables = selected(manifest, selection)?;
         restoration.restore(transaction, tables, &mut report).await
     };
     restored.await.map_err(|error| error.at(format!("cannot restore backup {backup}")))?;
@@ -64,10 +73,16 @@ impl Restoration<'_> {
     ) -> Result<()> {
         // All of them first, so that a name that is taken costs no copying.
         let mut drafts = Vec::new();
-        for SavedTable { definition, colocate_with, replicas, .. } in &tables {
+        for SavedTable { definition, colocate_with, replicas, acl, .. } in &tables {
             let (draft, notices) =
                 transaction.create_like(definition, colocate_with.clone(), *replicas).await?;
             report.notices.extend(notices);
+            if *acl != Acl::default() {
+                transaction.edit(Edit::Access(AccessEdit::Restore {
+                    object: Object::Table(draft.id),
+                    acl: acl.clone(),
+                }));
+            }
             drafts.push(draft);
         }
         for (saved, draft) in tables.iter().zip(&drafts) {
@@ -153,13 +168,67 @@ async fn read_manifest(repository: &Repository, backup: &str) -> Result<Manifest
     }
 }
 
+/// The edits that make the backup's roles and schemas. One that is `present` already stays as it is, except that
+/// `public` and the database get the backup's grants if they have none of their own.
+fn surroundings(manifest: &Manifest, present: &Snapshot, notices: &mut Vec<String>) -> Vec<Edit> {
+    let (kept, new): (Vec<_>, Vec<_>) =
+        manifest.roles.iter().partition(|(name, _)| present.access.roles.contains_key(*name));
+    notices
+        .extend(kept.iter().map(|(name, _)| format!("role \"{name}\" already exists, and is left as it is")));
+    let mut edits =
+        Vec::from_iter(new.iter().map(|&(name, _)| Edit::Access(AccessEdit::CreateRole(name.clone()))));
+    for (name, Role { can_login, is_admin, verifier, member_of, .. }) in new {
+        let change =
+            RoleChange { can_login: Some(*can_login), is_admin: Some(*is_admin), verifier: verifier.clone() };
+        edits.push(Edit::Access(AccessEdit::AlterRole(name.clone(), change)));
+        let joins = |group: &String| AccessEdit::Membership {
+            group: group.clone(),
+            member: name.clone(),
+            is_granted: true,
+        };
+        edits.extend(member_of.iter().map(joins).map(Edit::Access));
+    }
+    let mut acls = vec![(Object::Database, &manifest.database_acl)];
+    for SavedSchema { name, comment, acl } in &manifest.schemas {
+        if !present.has_schema(name) {
+            let made = [
+                SchemaEdit::Create { if_not_exists: false, temporary_of: None },
+                SchemaEdit::Comment(comment.clone()),
+            ];
+            edits.extend(made.map(|edit| Edit::Schema { name: name.clone(), edit }));
+        }
+        acls.extend((!present.schemas.contains_key(name)).then(|| (Object::Schema(name.clone()), acl)));
+    }
+    let untouched = Access::default();
+    acls.retain(|(object, acl)| {
+        *acl != untouched.acl(object) && present.access.acl(object) == untouched.acl(object)
+    });
+    edits.extend(
+        acls.into_iter().map(|(object, acl)| Edit::Access(AccessEdit::Restore { object, acl: acl.clone() })),
+    );
+    edits
+}
+
+/// A bare name is in `public`, and a bare new one stays in the table's schema.
 fn selected(Manifest { mut tables, .. }: Manifest, selection: &Selection) -> Result<Vec<SavedTable>> {
     if let Some((name, new_name)) = &selection.table {
-        tables.retain(|saved| saved.definition.name == *name);
+        let schema = name.schema.as_deref().unwrap_or(PUBLIC);
+        tables.retain(|saved| saved.definition.name == Name::key(schema, &name.table));
         let absent = || Code::UndefinedTable.error(format!("it has no table \"{name}\""));
-        tables.first_mut().ok_or_else(absent)?.definition.name = new_name.clone();
+        let table = &mut tables.first_mut().ok_or_else(absent)?.definition;
+        table.set_name(new_name.schema.as_deref().unwrap_or(schema), &new_name.table);
     }
-    // A view needs its tables, and they were made before it.
-    tables.sort_by_key(|saved| (saved.definition.view.is_some(), saved.definition.id));
-    Ok(tables)
+    // Each view comes after all that it reads.
+    let mut ordered = Vec::new();
+    while !tables.is_empty() {
+        let waiting = BTreeSet::from_iter(tables.iter().map(|saved| saved.definition.name.clone()));
+        ordered.extend(
+            tables.extract_if(.., |saved| !saved.definition.sources().any(|key| waiting.contains(key))),
+        );
+        if tables.len() == waiting.len() {
+            return Err(Code::InvalidDefinition
+                .error("its views read each other in a circle: restore its tables one by one"));
+        }
+    }
+    Ok(ordered)
 }

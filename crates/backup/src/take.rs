@@ -1,13 +1,13 @@
 //! Takes a backup: pins a version, has the workers copy its buckets, and then writes the manifest.
 
-use berth_catalog::{Catalog, ColumnSummary, Snapshot};
+use berth_catalog::{Catalog, ColumnSummary, Object, Snapshot};
 use berth_protocol::backups::{BackUp, Job, Location};
 use berth_rpc::Network;
-use berth_types::{Bucket, Head, Result, TableState};
+use berth_types::{Bucket, Head, PUBLIC, Result, TableState};
 
 use crate::Report;
 use crate::dispatch::{Dispatch, Need};
-use crate::format::{FORMAT, Manifest, SavedTable, hash_of, json};
+use crate::format::{FORMAT, Manifest, SavedSchema, SavedTable, hash_of, json};
 use crate::repository::Repository;
 
 /// Dropping the future leaves an unfinished backup, whose files the next one need not copy.
@@ -20,7 +20,7 @@ pub async fn take(catalog: &Catalog, network: &Network, location: &Location) -> 
     tracing::info!(backup = name, to = location.address, "began a backup");
 
     let (mut tables, mut report) = (Vec::new(), Report::default());
-    for state in snapshot.tables.values() {
+    for state in snapshot.tables.values().filter(|state| !state.table.is_temporary()) {
         let (table, mut saved) = (&*state.table, described(&snapshot, state));
         let head = |bucket: Bucket| state.buckets[bucket as usize].head;
         let call = |to, buckets: &[Bucket]| {
@@ -41,13 +41,32 @@ pub async fn take(catalog: &Catalog, network: &Network, location: &Location) -> 
         tables.push(saved);
     }
 
-    let (cluster, version) = (snapshot.cluster.to_string(), snapshot.version);
-    let manifest = json(&Manifest { format: FORMAT, cluster, version, tables });
+    let manifest = json(&manifest(&snapshot, tables));
     let hash = hash_of(&manifest);
     repository.put(&format!("backups/{name}/manifest.json"), manifest).await?;
     repository.put(&format!("backups/{name}/finished"), hash.into()).await?;
     tracing::info!(backup = name, report.copied_bytes, "finished a backup");
     Ok(Report { backup: name, ..report })
+}
+
+fn manifest(snapshot: &Snapshot, tables: Vec<SavedTable>) -> Manifest {
+    let lasting = snapshot.schemas.iter().filter(|(_, schema)| schema.temporary_of.is_none());
+    let schemas =
+        lasting.map(|(name, schema)| (name.as_str(), schema.comment.clone())).chain([(PUBLIC, None)]);
+    let saved = |(name, comment): (&str, _)| SavedSchema {
+        name: name.into(),
+        comment,
+        acl: snapshot.access.schema(name).clone(),
+    };
+    Manifest {
+        format: FORMAT,
+        cluster: snapshot.cluster.to_string(),
+        version: snapshot.version,
+        tables,
+        schemas: schemas.map(saved).collect(),
+        roles: snapshot.access.roles.clone(),
+        database_acl: snapshot.access.acl(&Object::Database).clone(),
+    }
 }
 
 /// All but its rows.
@@ -62,6 +81,7 @@ fn described(snapshot: &Snapshot, state: &TableState) -> SavedTable {
         definition: table.clone(),
         colocate_with: group.name.clone(),
         replicas: group.replicas_wanted as u32,
+        acl: snapshot.access.table(table.id).clone(),
         folder: format!("tables/{}-{}", snapshot.cluster, table.id.0),
         listings: Vec::new(),
         rows: 0,

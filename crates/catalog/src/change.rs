@@ -95,6 +95,7 @@ pub enum Edit {
         table: TableId,
         unix_s: u64,
     },
+    Access(crate::AccessEdit),
     /// Takes a table out of the recycle bin, for good.
     Purge(TableId),
     /// Makes a recycled table visible again, with this definition, which may have another name.

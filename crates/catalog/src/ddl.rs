@@ -46,9 +46,13 @@ impl Snapshot {
                     }
                 }
                 Edit::Alter { ref before, ref after } => Arc::make_mut(&mut view).alter(before, after)?,
-                Edit::Replace { ref old, .. } => view.check_definition(old)?,
+                Edit::Replace { ref old, new } => {
+                    view.check_definition(old)?;
+                    Arc::make_mut(&mut view).copy_acl(old.id, new);
+                }
                 Edit::Unchanged { .. } | Edit::Expire { .. } => {}
                 Edit::Undrop(ref table) => Arc::make_mut(&mut view).undrop(table)?,
+                Edit::Access(ref edit) => Arc::make_mut(&mut view).edit_access(edit)?,
                 Edit::Purge(id) => Arc::make_mut(&mut view).purge(id),
                 Edit::Recycle { .. } => {}
                 // As with a table, a rival of the same name is only found at the commit.
@@ -99,6 +103,7 @@ impl Snapshot {
             }
             Edit::Replace { ref old, new } => {
                 self.check_definition(old)?;
+                self.copy_acl(old.id, new);
                 let earlier = [old.id].into_iter().chain(self.retained[&old.id].replaces.clone());
                 self.retained.get_mut(&new).ok_or_else(draft_is_gone)?.replaces =
                     earlier.take(REPLACED_IDS_MAX).collect();
@@ -112,6 +117,7 @@ impl Snapshot {
                 self.purge(id);
                 Ok(())
             }
+            Edit::Access(ref edit) => self.edit_access(edit),
             Edit::Undrop(ref table) => self.undrop(table),
             Edit::Unchanged { .. } => Ok(()),
             Edit::Expire { table, partitioning, kept_from } => self.expire(table, partitioning, kept_from),
@@ -299,6 +305,7 @@ impl Snapshot {
         self.retained.retain(|&id, table| table.discarded_at().is_none_or(|at| !is_unread(id, at)));
         let used: BTreeSet<GroupId> = self.retained_tables().map(|(state, _)| state.table.group).collect();
         self.groups.retain(|id, _| used.contains(id));
+        self.forget_acls();
     }
 }
 

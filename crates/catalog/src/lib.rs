@@ -9,11 +9,13 @@
 //! |---|---|
 //! | `log`, `store`, `format` | the log and its checkpoints, in etcd or in one file |
 //! | `apply`, `ddl`, `schemas`, `views` | the state machine: what each change does, and when it is refused |
+//! | `access` | roles, owners and grants |
 //! | `recycle_bin` | dropped tables that can be brought back |
 //! | `seals` | how far each bucket is sealed |
 //! | `pins`, `sessions`, `history` | MVCC: which versions are in use, and the GC watermark below them |
 //! | `lock_queue` | fairness among those who keep losing the CAS |
 
+mod access;
 mod apply;
 mod catalog;
 mod change;
@@ -34,6 +36,9 @@ mod store;
 mod summary;
 mod views;
 
+pub use access::{
+    Access, AccessEdit, Acl, EVERYONE, Object, Principal, Privileges, Rights, Role, RoleChange,
+};
 pub use catalog::{Catalog, Pinned, Trust, coordinators_in};
 pub use change::{
     BucketDelta, Change, Commit, Edit, Joiner, LockRequest, NewGroup, PendingMove, SchemaEdit, TableDelta,

@@ -41,6 +41,7 @@ impl Snapshot {
             }
             SchemaEdit::Drop => {
                 let dropped = Arc::make_mut(&mut self.schemas).remove(name);
+                self.forget_acls();
                 if dropped.is_some_and(|schema| schema.temporary_of.is_some()) {
                     let tables: Vec<_> = self.tables_of_schema(name).map(|state| state.table.id).collect();
                     tables.into_iter().try_for_each(|table| self.edit(&Edit::Drop(table)))?;

@@ -24,6 +24,8 @@ pub struct Snapshot {
     /// See [`berth_types::FEATURE_VERSION`].
     #[serde(default)]
     pub feature_version: u32,
+    #[serde(default)]
+    pub access: Arc<crate::Access>,
     /// The visible ones, by name.
     pub tables: BTreeMap<String, Arc<TableState>>,
     /// Those of dropped tables too, while a query may read them.

@@ -41,6 +41,8 @@ pub struct Planned {
     pub has_run: AtomicBool,
     /// The tables that it reads, with the rows that each had when it was planned.
     tables: Vec<(Arc<Table>, u64)>,
+    /// The keys of those that its statement names itself.
+    pub named: Vec<String>,
     /// Keys that must stay free.
     passed_over: Vec<String>,
     /// The views that each of those had.
@@ -169,6 +171,7 @@ impl Planned {
             tables: plan.tables.iter().map(|table| (table.clone(), rows(table))).collect(),
             views: plan.tables.iter().map(|table| snapshot.views_of(&table.name).to_vec()).collect(),
             notes: plan.notes,
+            named: plan.named,
             passed_over: plan.passed_over,
             shape: shape(text),
             is_reusable: plan.reusable,
@@ -204,6 +207,11 @@ impl Planned {
             true => Ok(self.programs[fragment.index()].clone()),
             false => postcard::to_stdvec(program).map(Bytes::from).map_err(Error::internal),
         }
+    }
+
+    /// Views too.
+    pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.tables.iter().map(|(table, _)| table)
     }
 
     pub fn names_tables(&self) -> bool {

@@ -225,6 +225,10 @@ impl Coordinator {
             Some(version) => version.snapshot().as_edited(edits)?,
             None => self.catalog.latest().await?.as_edited(edits)?,
         };
+        if request.caller.is_some() {
+            let planned = self.plans.get(user, source, &settings.planner, snapshot.clone()).await?;
+            self.check_grants(request, &planned, &snapshot).await?;
+        }
         if *mode == Mode::Export {
             let json = self.plans.export(user, source, &settings.planner, snapshot.clone()).await?;
             return Ok(explain::answer(vec![json], snapshot.version));
@@ -302,6 +306,7 @@ impl Coordinator {
             if !planned.is_valid(&snapshot) {
                 planned = self.plans.get(user, source, &settings.planner, snapshot.clone()).await?;
             }
+            self.check_grants(request, &planned, &snapshot).await?;
             pinned = Some(match writes.filter(|writes| needs_view(&planned, writes, version.is_some())) {
                 Some(writes) => {
                     let view = writes.view(base).await?;
@@ -326,6 +331,16 @@ impl Coordinator {
             is_profiled,
         );
         Ok(Admitted { execution, pinned })
+    }
+
+    async fn check_grants(&self, request: &Request, planned: &Planned, read: &Snapshot) -> Result<()> {
+        match (&request.caller, &request.version) {
+            (None, _) => Ok(()),
+            (Some(caller), None) => caller.check(planned, read, read),
+            (Some(caller), Some(_)) => {
+                caller.check(planned, read, &*self.catalog.latest().await?.as_edited(&request.edits)?)
+            }
+        }
     }
 
     fn workers(self: &Arc<Self>, snapshot: Arc<Snapshot>, settings: &Settings) -> Workers {

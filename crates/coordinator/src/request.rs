@@ -18,6 +18,8 @@ pub struct Request {
     pub source: Source,
     pub mode: Mode,
     pub user: String,
+    /// None for a user whom grants do not bind.
+    pub caller: Option<crate::Caller>,
     pub settings: Settings,
     pub cancel: CancellationToken,
     /// The DDL that its transaction has yet to commit.

@@ -3,9 +3,11 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray};
+use arrow::array::{
+    ArrayRef, BooleanArray, Float64Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray,
+};
 use arrow::datatypes::SchemaRef;
-use berth_catalog::{Member, Snapshot};
+use berth_catalog::{Member, Object, Role, Snapshot};
 use berth_controller::SealBacklog;
 use berth_protocol::coordinators::{AttemptRecord, Dashboard, Detail, QueryRecord, QueryState};
 use berth_types::{BucketState, Code, RelationKind, ReplicaKey, Result, Table, TableState, UTC, WorkerId};
@@ -25,6 +27,8 @@ pub fn system_schema(name: &str) -> Option<SchemaRef> {
         "dropped_tables" => dropped_tables(&[]),
         "dashboards" => dashboards(&[]),
         "advice" => advice(&Advice { dashboards: Vec::new(), proposals: Vec::new() }),
+        "grants" => grants(&Snapshot::default()),
+        "roles" => roles(&Snapshot::default()),
         _ => return None,
     };
     Some(empty.schema())
@@ -62,6 +66,8 @@ impl Coordinator {
                 let rows = tables.map(|state| (&**state, self.controller.seal_backlog(&snapshot, state)));
                 Ok(storage(&Vec::from_iter(rows)))
             }
+            "grants" => Ok(grants(&*self.catalog.latest().await?)),
+            "roles" => Ok(roles(&*self.catalog.latest().await?)),
             "dropped_tables" => Ok(dropped_tables(&self.catalog.latest().await?.recycled_tables())),
             "views" => Ok(views(&self.view_rows(&*self.catalog.latest().await?).await)),
             "dashboards" => Ok(dashboards(&self.costliest_dashboards(viewer).await)),
@@ -196,6 +202,53 @@ fn storage(rows: &[(&TableState, SealBacklog)]) -> RecordBatch {
         ("bytes", counts(rows, |(state, _)| Some(state.bytes))),
         ("tail_bytes", counts(rows, |(_, backlog)| Some(backlog.tail_bytes))),
         ("buckets_to_seal", counts(rows, |(_, backlog)| Some(backlog.buckets))),
+    ])
+}
+
+fn roles(snapshot: &Snapshot) -> RecordBatch {
+    let rows = Vec::from_iter(&snapshot.access.roles);
+    let flags =
+        |flag: fn(&Role) -> bool| Arc::new(BooleanArray::from_iter(rows.iter().map(|it| Some(flag(it.1)))));
+    table([
+        ("name", texts(&rows, |(name, _)| Some(name))),
+        ("can_login", flags(|role| role.can_login)),
+        ("is_admin", flags(|role| role.is_admin)),
+        (
+            "member_of",
+            texts(&rows, |(_, role)| Some(Vec::from_iter(role.member_of.iter().cloned()).join(", "))),
+        ),
+    ])
+}
+
+/// An object that has an owner and no grants has a row too.
+fn grants(snapshot: &Snapshot) -> RecordBatch {
+    let mut rows = Vec::new();
+    for object in snapshot.objects() {
+        let (acl, before) = (snapshot.access.acl(&object), rows.len());
+        let (schema, table) = match object {
+            Object::Database => (None, None),
+            Object::Schema(name) => (Some(name), None),
+            Object::Table(id) => {
+                snapshot.table(id).map(|it| (it.table.schema_name().to_owned(), &it.table.name)).unzip()
+            }
+        };
+        let defaults = acl.defaults.iter().map(|(creator, grants)| (Some(creator), grants));
+        for (creator, grants) in [(None, &acl.grants)].into_iter().chain(defaults) {
+            let each =
+                grants.iter().flat_map(|(grantee, granted)| granted.names().map(move |name| (grantee, name)));
+            rows.extend(each.map(|grant| (schema.clone(), table, &acl.owner, Some(grant), creator)));
+        }
+        rows.extend(
+            (rows.len() == before && acl.owner.is_some()).then_some((schema, table, &acl.owner, None, None)),
+        );
+    }
+    table([
+        ("schema_name", texts(&rows, |(schema, ..)| schema.as_ref())),
+        ("table_name", texts(&rows, |(_, table, ..)| *table)),
+        ("owner", texts(&rows, |(_, _, owner, ..)| owner.as_ref())),
+        ("grantee", texts(&rows, |(.., grant, _)| grant.map(|(grantee, _)| grantee))),
+        ("privilege", texts(&rows, |(.., grant, _)| grant.map(|(_, privilege)| privilege))),
+        ("on_new_tables_of", texts(&rows, |(.., creator)| *creator)),
     ])
 }
 

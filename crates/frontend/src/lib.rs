@@ -4,12 +4,15 @@
 //! through the coordinator, or in `introspection` if it reads only system tables. `values` and `copy` are the
 //! formats of data.
 
+mod audit;
 mod console;
 mod copy;
 mod flight;
+mod guesses;
 mod http;
 mod interrupt;
 mod introspection;
+mod passwords;
 mod portable;
 mod postgres;
 mod row_queues;
@@ -32,7 +35,9 @@ use berth_types::{Code, Error, Result};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+pub use audit::TARGET as AUDIT_TARGET;
 pub use introspection::INTROSPECTOR;
+pub use passwords::Verifier;
 pub use users::{Role, User};
 
 /// A request's text is in memory as it came, as a message, as a statement and as a query.
@@ -71,7 +76,7 @@ impl Frontend {
         if config.users.is_empty() && config.tls.is_some() {
             return Err(Code::InvalidSetting.error("there is a certificate but no user: add one"));
         }
-        let users = users::Users::new(&config.users)?;
+        let users = users::Users::new(&config.users, coordinator.catalog().clone())?;
         let has_tls = config.tls.is_some();
         let security = move |own: &Identity| postgres::Security::new(has_tls.then_some(own)).map(Arc::new);
         let http_tls = |own: &Identity| tls::acceptor(own, &[b"h2", b"http/1.1"]);
@@ -82,7 +87,7 @@ impl Frontend {
             row_queues: row_queues::RowQueues::new(),
             introspection: introspection::Introspection::new(
                 coordinator.clone(),
-                users.all().cloned().collect(),
+                users.of_file().cloned().collect(),
             ),
             security: config.tls.clone().unwrap_or_default().derive(security).map_err(unusable)?,
             connections_max: config.connections_max,

@@ -154,6 +154,14 @@ impl Settings {
         }
     }
 
+    /// Its user may have been made an admin, or have ceased to be one.
+    pub fn follow(&mut self, login: &Login) {
+        if self.is_admin != (login.role == Role::Admin) {
+            self.is_admin = !self.is_admin;
+            self.changed.insert("is_superuser", if self.is_admin { "on" } else { "off" }.to_owned());
+        }
+    }
+
     pub fn get(&self, name: &str) -> Result<String> {
         let mut in_force = self.query.clone();
         in_force.statement_timeout.get_or_insert(self.coordinators_timeout);

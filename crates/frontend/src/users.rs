@@ -1,24 +1,37 @@
-//! Who may log in, and what they may do.
+//! Who may log in: the users of this coordinator's own file, and the catalog's roles.
+//!
+//! Those of the file are admins, or may read everything. They can log in while the catalog is out of reach.
 
 use std::collections::{BTreeSet, HashMap};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use aws_lc_rs::hmac;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
+use berth_catalog::{Catalog, Principal};
 use berth_types::{Code, Error, Result};
 use parking_lot::Mutex;
-use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramSecret, gen_salted_password};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep_until;
+
+use crate::audit;
+use crate::guesses::Guesses;
+use crate::passwords::Verifier;
 
 const TOKEN_LIFE: Duration = Duration::from_secs(24 * 3600);
 /// For each user.
 const REVOKED_TOKENS_MAX: usize = 1024;
+/// So that guessers get no more of the cores.
+const DERIVATIONS_AT_ONCE: usize = 2;
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct User {
     pub name: String,
+    /// Or its verifier.
     pub password: String,
     pub role: Role,
 }
@@ -27,8 +40,10 @@ pub struct User {
 #[serde(rename_all = "kebab-case")]
 pub enum Role {
     Admin,
-    /// Runs queries, and sees and cancels only its own.
+    /// Runs queries on any table, and sees and cancels only its own.
     ReadOnly,
+    /// Does what its role in the catalog has been granted. In the file, that is nothing.
+    Granted,
 }
 
 /// A user who has logged in.
@@ -36,6 +51,14 @@ pub enum Role {
 pub struct Login {
     pub name: Arc<str>,
     pub role: Role,
+    /// None for a user of the file.
+    pub principal: Option<Principal>,
+}
+
+impl Role {
+    pub(crate) fn of(is_admin: bool) -> Role {
+        if is_admin { Role::Admin } else { Role::Granted }
+    }
 }
 
 impl Login {
@@ -45,18 +68,24 @@ impl Login {
     }
 }
 
-/// Holds no password. Keys are derived once, since each derivation is 4,096 rounds of HMAC.
+/// Holds no password.
 pub struct Users {
-    accounts: HashMap<String, Account>,
+    of_file: HashMap<String, Account>,
+    catalog: Catalog,
     key: hmac::Key,
     started: Instant,
+    guesses: Guesses,
+    derivations: Semaphore,
+    /// By name, a tag of the password that last matched each verifier. HTTP sends the password with every request.
+    matched: Mutex<HashMap<Arc<str>, (Verifier, hmac::Tag)>>,
+    revoked: Mutex<HashMap<Arc<str>, Revoked>>,
 }
 
-struct Account {
-    login: Login,
-    salted_password: Vec<u8>,
-    password_tag: hmac::Tag,
-    revoked: Mutex<Revoked>,
+/// A name that is unknown gets a verifier too, so that the exchange does not tell which names exist.
+#[derive(Clone)]
+pub struct Account {
+    pub login: Option<Login>,
+    pub verifier: Verifier,
 }
 
 /// Tokens, by when they were issued. The oldest is forgotten by revoking all up to it.
@@ -80,84 +109,161 @@ impl Revoked {
 }
 
 impl Users {
-    pub fn new(users: &[User]) -> Result<Users> {
-        let key = hmac::Key::new(hmac::HMAC_SHA256, &rand::random::<[u8; 32]>());
-        let mut all = Users { accounts: HashMap::new(), key, started: Instant::now() };
+    pub fn new(users: &[User], catalog: Catalog) -> Result<Users> {
+        let mut all = Users {
+            of_file: HashMap::new(),
+            catalog,
+            key: hmac::Key::new(hmac::HMAC_SHA256, &rand::random::<[u8; 32]>()),
+            started: Instant::now(),
+            guesses: Guesses::default(),
+            derivations: Semaphore::new(DERIVATIONS_AT_ONCE),
+            matched: Mutex::default(),
+            revoked: Mutex::default(),
+        };
         for User { name, password, role } in users {
-            let salted_password = gen_salted_password(password, &all.salt(name), SCRAM_ITERATIONS);
-            let account = Account {
-                login: Login { name: name.as_str().into(), role: *role },
-                salted_password: salted_password.map_err(Error::internal)?,
-                password_tag: hmac::sign(&all.key, format!("password\0{password}").as_bytes()),
-                revoked: Mutex::default(),
-            };
-            if password.is_empty() || all.accounts.insert(name.clone(), account).is_some() {
-                return Err(
-                    Code::InvalidSetting.error(format!("user {name} must be named once, with a password"))
-                );
+            let verifier = Verifier::salted(password, all.salt(name)).map_err(|error| error.at(name))?;
+            let login = Some(Login { name: name.as_str().into(), role: *role, principal: None });
+            if *role == Role::Granted
+                || all.of_file.insert(name.clone(), Account { login, verifier }).is_some()
+            {
+                return Err(Code::InvalidSetting
+                    .error(format!("user {name} must be named once, as admin or read-only")));
             }
         }
         Ok(all)
     }
 
-    pub fn all(&self) -> impl Iterator<Item = &Login> {
-        self.accounts.values().map(|account| &account.login)
+    pub fn of_file(&self) -> impl Iterator<Item = &Login> {
+        self.of_file.values().flat_map(|account| &account.login)
     }
 
-    /// Where there are no users at all, anybody is an admin.
+    pub fn is_in_file(&self, name: &str) -> bool {
+        self.of_file.contains_key(name)
+    }
+
+    pub fn role_in_file(&self, name: &str) -> Option<Role> {
+        Some(self.of_file.get(name)?.login.as_ref()?.role)
+    }
+
+    /// Where the file has no users at all, anybody is an admin.
     pub fn trusted(&self, name: &str) -> Option<Login> {
-        self.accounts.is_empty().then(|| Login { name: name.into(), role: Role::Admin })
+        self.of_file.is_empty().then(|| Login { name: name.into(), role: Role::Admin, principal: None })
     }
 
-    /// An unknown name gets a secret that nobody has, so that the exchange does not tell which names exist.
-    pub fn scram_secret(&self, name: &str) -> (ScramSecret, Option<Login>) {
-        let account = self.accounts.get(name);
-        let salted = account
-            .map_or_else(|| rand::random::<[u8; 32]>().to_vec(), |known| known.salted_password.clone());
-        let secret = ScramSecret::verifier_from_salted_password(self.salt(name), salted, SCRAM_ITERATIONS);
-        (secret, account.map(|account| account.login.clone()))
+    /// As of now.
+    pub async fn account(&self, name: &str) -> Result<Account> {
+        if let Some(account) = self.of_file.get(name) {
+            return Ok(account.clone());
+        }
+        let snapshot = self.catalog.sync().await?;
+        let role = snapshot.access.roles.get(name).filter(|role| role.can_login);
+        Ok(match role.and_then(|role| Some((role, role.verifier.as_ref()?))) {
+            Some((role, verifier)) => {
+                let principal = Principal { name: name.into(), id: role.id };
+                let login =
+                    Login { name: name.into(), role: Role::of(role.is_admin), principal: Some(principal) };
+                Account { login: Some(login), verifier: Verifier::of(verifier)? }
+            }
+            None => Account { login: None, verifier: Verifier::unmatchable(self.salt(name)) },
+        })
     }
 
-    pub fn check_password(&self, name: &str, password: &str) -> Result<Login> {
-        let account = self.accounts.get(name);
-        let tag = account.map_or(&[][..], |account| account.password_tag.as_ref());
-        let matches = hmac::verify(&self.key, format!("password\0{password}").as_bytes(), tag).is_ok();
-        account.filter(|_| matches).map(|account| account.login.clone()).ok_or_else(|| refused(name))
+    /// Runs `check` when it is the client's turn. None from it is a wrong password.
+    pub async fn attempt<T>(
+        &self,
+        name: &str,
+        client: IpAddr,
+        check: impl FnOnce() -> Option<T>,
+    ) -> Result<T> {
+        self.await_turn(name, client).await?;
+        self.noted(name, client, check())
     }
 
-    /// Stands in for the password, on this coordinator, until it expires or is revoked.
-    pub fn token(&self, login: &Login) -> String {
+    pub async fn check_password(&self, name: &str, password: &str, client: IpAddr) -> Result<Login> {
+        let Account { login, verifier } = self.account(name).await?;
+        let message = format!("password\0{password}");
+        let matched =
+            self.matched.lock().get(name).filter(|(known, _)| *known == verifier).map(|(_, tag)| *tag);
+        if let Some(tag) = matched {
+            let check =
+                || login.filter(|_| hmac::verify(&self.key, message.as_bytes(), tag.as_ref()).is_ok());
+            return self.attempt(name, client, check).await;
+        }
+        // The turn is taken with the permit, so that it counts the failures of all who came before.
+        let mut permit = self.derivations.acquire().await;
+        if let Some(turn) = self.guesses.take_turn(self.guesses.guesser(name, client))? {
+            drop(permit);
+            sleep_until(turn).await;
+            permit = self.derivations.acquire().await;
+        }
+        let (derived, password) = (verifier.clone(), password.to_owned());
+        let is_right = spawn_blocking(move || derived.matches(&password)).await.map_err(Error::internal)?;
+        let login = self.noted(name, client, login.filter(|_| is_right))?;
+        drop(permit);
+        self.matched.lock().insert(login.name.clone(), (verifier, hmac::sign(&self.key, message.as_bytes())));
+        Ok(login)
+    }
+
+    async fn await_turn(&self, name: &str, client: IpAddr) -> Result<()> {
+        if let Some(turn) = self.guesses.take_turn(self.guesses.guesser(name, client))? {
+            sleep_until(turn).await;
+        }
+        Ok(())
+    }
+
+    fn noted<T>(&self, name: &str, client: IpAddr, outcome: Option<T>) -> Result<T> {
+        self.guesses.note(self.guesses.guesser(name, client), outcome.is_some());
+        outcome.ok_or_else(|| {
+            audit::failed_login(name, client);
+            refused(name)
+        })
+    }
+
+    /// Stands in for the password, on this coordinator, until it expires or is revoked, or the password changes.
+    pub async fn token(&self, login: &Login) -> Result<String> {
         let claim = format!("{}.{}", self.started.elapsed().as_nanos(), BASE64.encode(&*login.name));
-        format!("{claim}.{}", BASE64.encode(hmac::sign(&self.key, format!("token\0{claim}").as_bytes())))
+        let signed = signed(&claim, &self.account(&login.name).await?);
+        Ok(format!("{claim}.{}", BASE64.encode(hmac::sign(&self.key, signed.as_bytes()))))
     }
 
-    pub fn check_token(&self, token: &str) -> Result<Login> {
-        let is_good = |(account, issued): &(&Account, Duration)| {
-            self.started.elapsed() < *issued + TOKEN_LIFE && !account.revoked.lock().contains(*issued)
+    pub async fn check_token(&self, token: &str) -> Result<Login> {
+        let is_good = |(login, issued): &(Login, Duration)| {
+            self.started.elapsed() < *issued + TOKEN_LIFE
+                && !self.revoked.lock().get(&login.name).is_some_and(|revoked| revoked.contains(*issued))
         };
-        self.read_token(token).filter(is_good).map(|(account, _)| account.login.clone()).ok_or_else(|| {
+        self.read_token(token).await?.filter(is_good).map(|(login, _)| login).ok_or_else(|| {
             Code::BadLogin.error("the token is no longer good, or is another coordinator's: log in again")
         })
     }
 
-    pub fn revoke_token(&self, token: &str) {
-        if let Some((account, issued)) = self.read_token(token) {
-            account.revoked.lock().insert(issued);
+    pub async fn revoke_token(&self, token: &str) -> Result<()> {
+        if let Some((login, issued)) = self.read_token(token).await? {
+            self.revoked.lock().entry(login.name).or_default().insert(issued);
         }
+        Ok(())
     }
 
     /// Whose it is, and when it was issued, if it is one of ours.
-    fn read_token(&self, token: &str) -> Option<(&Account, Duration)> {
-        let (claim, tag) = token.rsplit_once('.')?;
-        hmac::verify(&self.key, format!("token\0{claim}").as_bytes(), &BASE64.decode(tag).ok()?).ok()?;
-        let (issued_ns, name) = claim.split_once('.')?;
-        let account = self.accounts.get(&String::from_utf8(BASE64.decode(name).ok()?).ok()?)?;
-        Some((account, Duration::from_nanos(issued_ns.parse().ok()?)))
+    async fn read_token(&self, token: &str) -> Result<Option<(Login, Duration)>> {
+        let parts = || {
+            let (claim, tag) = token.rsplit_once('.')?;
+            let (issued_ns, name) = claim.split_once('.')?;
+            let name = String::from_utf8(BASE64.decode(name).ok()?).ok()?;
+            Some((claim, BASE64.decode(tag).ok()?, name, Duration::from_nanos(issued_ns.parse().ok()?)))
+        };
+        let Some((claim, tag, name, issued)) = parts() else { return Ok(None) };
+        let account = self.account(&name).await?;
+        let is_ours = hmac::verify(&self.key, signed(claim, &account).as_bytes(), &tag).is_ok();
+        Ok(account.login.filter(|_| is_ours).map(|login| (login, issued)))
     }
 
     fn salt(&self, name: &str) -> Vec<u8> {
         hmac::sign(&self.key, format!("salt\0{name}").as_bytes()).as_ref()[..16].to_vec()
     }
+}
+
+fn signed(claim: &str, account: &Account) -> String {
+    format!("token\0{claim}\0{}", account.verifier)
 }
 
 pub fn refused(name: &str) -> Error {

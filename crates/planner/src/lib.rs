@@ -32,6 +32,8 @@ pub struct Plan {
     pub graph: Graph,
     /// Every table that it reads. The plan is good for as long as these exist.
     pub tables: Vec<Arc<Table>>,
+    /// The keys of those that the statement names itself, and does not only read through a view.
+    pub named: Vec<String>,
     /// And for as long as no table has one of these keys, which come earlier on the search path.
     pub passed_over: Vec<String>,
     /// What the result's rows mean, unless the statement is a query.
@@ -48,8 +50,9 @@ pub async fn plan(sql: &str, parameters: &[ScalarValue], tables: &Tables, option
         let Distributed { bound, columns, root, assembly, result, notes } =
             distributed(statement, parameters, tables, options)?;
         let graph = fragment::graph(&root, assembly, &result, &columns, options)?;
+        let named = bound.bindings.iter().map(|binding| binding.key.clone()).collect();
         let Bound { tables, passed_over, change, reusable, .. } = bound;
-        Ok(Plan { graph, tables, passed_over, change, reusable, notes })
+        Ok(Plan { graph, tables, named, passed_over, change, reusable, notes })
     })
 }
 

@@ -56,4 +56,5 @@ pub use text::{fingerprint, same_bytes, text_hash, text_hashes};
 /// | Version | Brought |
 /// |---|---|
 /// | 1 | messages that pass between builds |
-pub const FEATURE_VERSION: u32 = 1;
+/// | 2 | roles and grants |
+pub const FEATURE_VERSION: u32 = 2;

@@ -125,8 +125,14 @@ impl TableSpec {
 
     /// As much of `table` as decides where its buckets go.
     pub(crate) fn placed_like(table: &Table) -> TableSpec {
-        let (name, columns) = (table.name.clone(), table.columns.clone());
-        let spec = TableSpec { name, columns, view: table.view.as_deref().cloned(), ..TableSpec::default() };
+        let spec = TableSpec {
+            name: table.local_name().to_owned(),
+            schema: table.schema.clone(),
+            columns: table.columns.clone(),
+            view: table.view.as_deref().cloned(),
+            plain_view: table.plain_view.as_deref().cloned(),
+            ..TableSpec::default()
+        };
         match &table.layout {
             Layout::Replicated => TableSpec { replicated: true, ..spec },
             Layout::Bucketed { key, buckets } => TableSpec {

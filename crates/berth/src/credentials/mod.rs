@@ -2,11 +2,12 @@
 
 mod certificates;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
-use berth_frontend::{Role, User};
+use anyhow::{Context, Result};
+use berth_frontend::{Role, User, Verifier};
 use rand::distr::{Alphanumeric, SampleString};
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +42,7 @@ pub fn run(args: Args) -> Result<()> {
   node.pem, node.key      for coordinators and etcd members
   worker.pem, worker.key  for workers
   users.toml              for coordinators: the logins `{ADMIN}` and `{READER}`
+  passwords.toml          for no node: the passwords of those two
   *authority.key          for no node: keep them safe, to renew the certificates",
         args.dir.display()
     );
@@ -93,16 +95,32 @@ impl Credentials {
         self.users_path().exists()
     }
 
+    /// That of a user whom [`Credentials::make`] made, or else what `users.toml` has.
+    pub fn password(&self, user: &User) -> Result<String> {
+        if !Verifier::is_written_in(&user.password) {
+            return Ok(user.password.clone());
+        }
+        let mut all: BTreeMap<String, String> = toml::from_str(&files::read(&self.passwords_path())?)
+            .map_err(|_| anyhow::anyhow!("each line of passwords.toml must be NAME = \"PASSWORD\""))?;
+        all.remove(&user.name).with_context(|| format!("passwords.toml has no line for {}", user.name))
+    }
+
     pub fn make(&self, hosts: Vec<String>, valid_for: Duration) -> Result<()> {
         self.make_certificates(hosts, valid_for)?;
         if self.is_made() {
             return Ok(());
         }
-        let user = [(ADMIN, Role::Admin), (READER, Role::ReadOnly)].map(|(name, role)| User {
-            name: name.into(),
-            password: Alphanumeric.sample_string(&mut rand::rng(), PASSWORD_LENGTH),
-            role,
-        });
-        files::write_private(&self.users_path(), &toml::to_string(&Users { user: user.into() })?)
+        let (mut passwords, mut user) = (BTreeMap::new(), Vec::new());
+        for (name, role) in [(ADMIN, Role::Admin), (READER, Role::ReadOnly)] {
+            let password = Alphanumeric.sample_string(&mut rand::rng(), PASSWORD_LENGTH);
+            user.push(User { name: name.into(), password: Verifier::of(&password)?.to_string(), role });
+            passwords.insert(name, password);
+        }
+        files::write_private(&self.passwords_path(), &toml::to_string(&passwords)?)?;
+        files::write_private(&self.users_path(), &toml::to_string(&Users { user })?)
+    }
+
+    fn passwords_path(&self) -> PathBuf {
+        self.0.join("passwords.toml")
     }
 }

@@ -126,10 +126,13 @@ impl Layout {
     pub fn url(&self, coordinator: &Node, role: berth_frontend::Role) -> Result<Option<String>> {
         let escape = |text| percent_encoding::utf8_percent_encode(text, percent_encoding::NON_ALPHANUMERIC);
         let users = self.credentials().users()?;
-        Ok(users.iter().find(|user| user.role == role).map(|user| {
-            let (name, password) = (escape(&user.name), escape(&user.password));
-            format!("postgres://{name}:{password}@{}:{}/berth", coordinator.host, self.addresses.sql_port)
-        }))
+        let Some(user) = users.iter().find(|user| user.role == role) else { return Ok(None) };
+        let password = self.credentials().password(user)?;
+        let (name, password) = (escape(&user.name), escape(&password));
+        Ok(Some(format!(
+            "postgres://{name}:{password}@{}:{}/berth",
+            coordinator.host, self.addresses.sql_port
+        )))
     }
 
     pub fn admin_url(&self, coordinator: &Node) -> Result<String> {

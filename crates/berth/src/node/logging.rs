@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
+use berth_frontend::AUDIT_TARGET;
+use tracing::Level;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::layer::SubscriberExt;
@@ -25,6 +27,9 @@ pub struct Args {
     /// Append to this file instead of writing to standard error
     #[arg(long)]
     pub log_file: Option<PathBuf>,
+    /// Also append a coordinator's logins, refusals, DDL and grants to this file, whatever --log says
+    #[arg(long)]
+    audit_file: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -47,7 +52,20 @@ impl Args {
             Format::Json => lines.json().flatten_event(true).with_span_list(false).boxed(),
             Format::Text => lines.boxed(),
         };
-        tracing_subscriber::registry().with(lines).with(filter).try_init().map_err(|error| anyhow!(error))?;
+        let audit = self.audit_file.as_deref().map(files::open_log).transpose()?.map(|file| {
+            let lines =
+                fmt::layer().json().flatten_event(true).with_span_list(false).log_internal_errors(false);
+            lines
+                .with_writer(Arc::new(file))
+                .with_filter(Targets::new().with_target(AUDIT_TARGET, Level::INFO))
+        });
+        let both = filter.clone().with_target(AUDIT_TARGET, Level::INFO);
+        tracing_subscriber::registry()
+            .with(lines.with_filter(filter))
+            .with(audit)
+            .with(both)
+            .try_init()
+            .map_err(|error| anyhow!(error))?;
         std::panic::set_hook(Box::new(|panic| {
             tracing::error!(backtrace = %std::backtrace::Backtrace::capture(), "{panic}");
         }));

@@ -23,14 +23,16 @@ pub struct Search {
     mine: bool,
 }
 
-pub async fn login(State(frontend): State<Arc<Frontend>>, login: Login) -> Json<Value> {
-    let token = frontend.users.token(&login);
-    Json(json!({"name": &*login.name, "is_admin": login.role == Role::Admin, "token": token}))
+pub async fn login(State(frontend): State<Arc<Frontend>>, login: Login) -> Result<Json<Value>, Failure> {
+    let token = frontend.users.token(&login).await?;
+    Ok(Json(json!({"name": &*login.name, "is_admin": login.role == Role::Admin, "token": token})))
 }
 
-pub async fn log_out(State(frontend): State<Arc<Frontend>>, Json(token): Json<String>) -> Json<()> {
-    frontend.users.revoke_token(&token);
-    Json(())
+pub async fn log_out(
+    State(frontend): State<Arc<Frontend>>,
+    Json(token): Json<String>,
+) -> Result<Json<()>, Failure> {
+    Ok(Json(frontend.users.revoke_token(&token).await?))
 }
 
 pub async fn overview(State(frontend): State<Arc<Frontend>>, _: Login) -> Json<Overview> {

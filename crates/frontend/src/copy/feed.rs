@@ -9,6 +9,7 @@
 use std::sync::Arc;
 
 use arrow::array::{AsArray, BooleanArray, RecordBatch};
+use berth_catalog::Privileges;
 use berth_sql::literals::excerpt;
 use berth_types::{Code, Column, ColumnType, Error, Result, Table};
 
@@ -36,6 +37,15 @@ pub enum Mode {
 }
 
 impl Mode {
+    pub fn privileges(&self) -> Privileges {
+        match self {
+            Mode::Insert => Privileges::INSERT,
+            Mode::Upsert => Privileges::INSERT | Privileges::UPDATE,
+            Mode::Delete => Privileges::DELETE,
+            Mode::ByOperation(_) => Privileges::INSERT | Privileges::UPDATE | Privileges::DELETE,
+        }
+    }
+
     /// The table that the input is decoded as. A delete needs only its key, so the writer checks for NULLs.
     pub fn input(&self, table: &Arc<Table>) -> Result<Arc<Table>> {
         if *self != Mode::Insert && table.primary_key.is_empty() {

@@ -9,11 +9,12 @@ use berth_types::{Code, DATABASE, Result};
 
 use crate::introspection::{Namespace, Relation, relations, schemas};
 use crate::portable::portable_schema;
+use crate::users::Login;
 
-pub async fn list(command: Command, catalog: &Catalog) -> Result<RecordBatch> {
+pub async fn list(command: Command, catalog: &Catalog, login: &Login) -> Result<RecordBatch> {
     let (schemas, relations) = match command {
         Command::CommandGetTables(_) | Command::CommandGetDbSchemas(_) => {
-            let snapshot = catalog.latest().await?;
+            let snapshot = catalog.latest().await?.as_seen_by(login.principal.as_ref())?;
             (schemas(&snapshot, None), relations(&snapshot, None))
         }
         _ => Default::default(),

@@ -65,8 +65,8 @@ impl Flight {
     }
 
     async fn list(&self, command: Command, request: Request<Ticket>) -> Reply<Replies<FlightData>> {
-        self.session(&request)?;
-        let batch = metadata::list(command, self.0.coordinator.catalog()).await.map_err(status)?;
+        let login = self.session(&request)?.login.clone();
+        let batch = metadata::list(command, self.0.coordinator.catalog(), &login).await.map_err(status)?;
         let encoded = FlightDataEncoderBuilder::new()
             .with_schema(batch.schema())
             .with_dictionary_handling(DictionaryHandling::Resend);
@@ -99,7 +99,8 @@ impl FlightSqlService for Flight {
         &self,
         request: Request<Streaming<HandshakeRequest>>,
     ) -> Reply<Replies<HandshakeResponse>> {
-        let token = self.0.users.token(&self.session(&request)?.login);
+        let login = self.session(&request)?.login.clone();
+        let token = self.0.users.token(&login).await.map_err(status)?;
         let header = format!("Bearer {token}").parse().map_err(|error| status(Error::internal(error)))?;
         let answer = HandshakeResponse { protocol_version: 0, payload: token.into() };
         let mut response = Response::new(stream::iter([Ok(answer)]).boxed());

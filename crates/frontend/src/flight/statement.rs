@@ -58,6 +58,7 @@ impl Handle {
                 | Statement::CreateTable { .. }
                 | Statement::DropTables { .. }
                 | Statement::Vacuum(_) | Statement::View(_) | Statement::Schema(_)
+                | Statement::Access(_)
                 | Statement::DrainWorker(_)
                 | Statement::CancelQuery(_)),
             ) => Ok(statement),

@@ -16,8 +16,9 @@ use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
-use crate::Frontend;
 use crate::socket::{GREETING_TIMEOUT, Socket, accept, is_on_this_machine};
+use crate::users::Login;
+use crate::{Frontend, audit};
 
 const TLS_HANDSHAKE: u8 = 0x16;
 /// These two bound what one connection can make us hold before it has logged in.
@@ -28,13 +29,19 @@ const STREAMS_MAX: u32 = 64;
 pub struct Client {
     /// The connection crosses the network without TLS, although the coordinator has a certificate.
     pub is_exposed: bool,
+    pub address: IpAddr,
+    /// The user of its last request.
+    user: Mutex<Option<Arc<str>>>,
     pending: Arc<Pending>,
     registration: Mutex<Option<Registration>>,
 }
 
 impl Client {
     /// From its first login on, a connection counts against `connections_max`, and is not evicted.
-    pub fn logged_in(&self, frontend: &Frontend) -> Result<()> {
+    pub fn logged_in(&self, frontend: &Frontend, login: &Login) -> Result<()> {
+        if self.user.lock().replace(login.name.clone()).as_ref() != Some(&login.name) {
+            audit::login(&login.name, self.address, "http");
+        }
         let mut registration = self.registration.lock();
         if registration.is_none() {
             *registration = Some(frontend.coordinator.sessions().register(frontend.connections_max)?);
@@ -65,7 +72,13 @@ impl Frontend {
         let serving = async {
             if let Ok(Ok((socket, is_exposed))) = timeout(GREETING_TIMEOUT, self.open(socket, address)).await
             {
-                let client = Client { is_exposed, pending: pending.clone(), registration: Mutex::default() };
+                let client = Client {
+                    is_exposed,
+                    address,
+                    user: Mutex::default(),
+                    pending: pending.clone(),
+                    registration: Mutex::default(),
+                };
                 serve(socket, routes.layer(Extension(Arc::new(client)))).await;
             }
         };

@@ -21,7 +21,7 @@ use crate::users::Login;
 const REQUEST_OVERHEAD_BYTES: usize = 32 << 10;
 
 impl Frontend {
-    fn log_in(&self, header: Option<&[u8]>, client: &Client) -> Result<Login> {
+    async fn log_in(&self, header: Option<&[u8]>, client: &Client) -> Result<Login> {
         let header = header.and_then(|value| std::str::from_utf8(value).ok()).unwrap_or_default();
         let (scheme, secret) = header.split_once(' ').unwrap_or_default();
         let basic = if scheme.eq_ignore_ascii_case("basic") { name_and_password(secret) } else { None };
@@ -32,8 +32,8 @@ impl Frontend {
             return Err(Code::BadLogin.error("this coordinator needs TLS: use https:// or grpc+tls://"));
         }
         match basic {
-            Some((name, password)) => self.users.check_password(&name, &password),
-            None if scheme.eq_ignore_ascii_case("bearer") => self.users.check_token(secret),
+            Some((name, password)) => self.users.check_password(&name, &password, client.address).await,
+            None if scheme.eq_ignore_ascii_case("bearer") => self.users.check_token(secret).await,
             None => Err(Code::BadLogin.error("log in with a name and a password, by basic authentication")),
         }
     }
@@ -52,8 +52,9 @@ pub async fn require_login(State(frontend): State<Arc<Frontend>>, request: Reque
     let is_grpc = head.uri.path().starts_with("/arrow.flight.");
     let answering = async {
         let client = head.extensions.get::<Arc<Client>>().expect("the listener describes every client");
-        let login = frontend.log_in(head.headers.get(AUTHORIZATION).map(|value| value.as_bytes()), client)?;
-        client.logged_in(&frontend)?;
+        let login =
+            frontend.log_in(head.headers.get(AUTHORIZATION).map(|value| value.as_bytes()), client).await?;
+        client.logged_in(&frontend, &login)?;
         let charge = frontend.coordinator.quota(&login.name).charge(REQUEST_OVERHEAD_BYTES)?;
         let (body, upload) = Upload::charge(body, charge);
         head.extensions.insert(login);

@@ -31,12 +31,12 @@ SELECT 1::int AS oid, current_database() AS datname, 10::int AS datdba, 6::int A
 
 CREATE VIEW pg_catalog.pg_roles AS
 SELECT oid, name AS rolname, is_admin AS rolsuper, true AS rolinherit, false AS rolcreaterole,
-       false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication, -1::int AS rolconnlimit,
+       false AS rolcreatedb, can_login AS rolcanlogin, false AS rolreplication, -1::int AS rolconnlimit,
        NULL::timestamptz AS rolvaliduntil, false AS rolbypassrls, NULL::text[] AS rolconfig
 FROM facts.users;
 
 CREATE VIEW pg_catalog.pg_user AS
-SELECT name AS usename, oid AS usesysid, false AS usecreatedb, is_admin AS usesuper FROM facts.users;
+SELECT name AS usename, oid AS usesysid, false AS usecreatedb, is_admin AS usesuper FROM facts.users WHERE can_login;
 
 CREATE VIEW pg_catalog.pg_settings AS
 SELECT name, value AS setting, NULL::text AS unit FROM facts.settings;

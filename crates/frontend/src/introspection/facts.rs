@@ -17,8 +17,9 @@ use datafusion_pg_catalog::pg_catalog::PgCatalogStaticTables;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::access::{Held, RoleFacts};
 use crate::settings::Settings;
-use crate::users::{Login, Role};
+use crate::users::Login;
 
 pub static POSTGRES: LazyLock<Arc<PgCatalogStaticTables>> =
     LazyLock::new(|| Arc::new(PgCatalogStaticTables::try_new().expect("they are compiled in")));
@@ -33,6 +34,8 @@ const SYSTEM_TABLES: &[&str] = &[
     "dropped_tables",
     "dashboards",
     "advice",
+    "grants",
+    "roles",
 ];
 pub const SYSTEM_SCHEMAS: [(i32, &str); 3] =
     [(11, "pg_catalog"), (13_000, "information_schema"), (15_000, "system")];
@@ -55,7 +58,8 @@ pub struct Facts {
     pub sessions: Vec<Activity>,
     /// What the query's functions have asked for.
     pub effects: Mutex<Vec<Effect>>,
-    pub users: Vec<Login>,
+    pub users: Vec<RoleFacts>,
+    pub held: Option<Held>,
     pub login: Login,
     pub settings: Settings,
     /// Those that the query names.
@@ -244,7 +248,8 @@ impl Facts {
                 vec![
                     ("oid", integers(&users, |(oid, _)| *oid)),
                     ("name", texts(&users, |(_, user)| user.name.clone())),
-                    ("is_admin", booleans(&users, |(_, user)| user.role == Role::Admin)),
+                    ("is_admin", booleans(&users, |(_, user)| user.is_admin)),
+                    ("can_login", booleans(&users, |(_, user)| user.can_login)),
                 ]
             }
             "sessions" => self.session_columns(),

@@ -7,6 +7,7 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::{Array, ArrayRef, AsArray, ListBuilder, StringArray, StringBuilder};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int32Type};
+use berth_catalog::Privileges;
 use berth_protocol::coordinators::SignalSession;
 use berth_sql::functions::text::quoting::identifier;
 use berth_sql::parse::skim;
@@ -19,6 +20,7 @@ use datafusion::logical_expr::{
 use datafusion_pg_catalog::pg_catalog::array_bounds_udf;
 use pgwire::api::Type;
 
+use super::access::Held;
 use super::facts::{COMMENT, Effect, FIRST_USER_OID, Facts, Namespace, OWNER, POSTGRES, Relation};
 use crate::users::Role;
 
@@ -32,8 +34,6 @@ const APART: &str = "\0";
 const OID: DataType = DataType::Int32;
 const BOOLEAN: DataType = DataType::Boolean;
 
-const HAS_PRIVILEGE: &str = "has_table_privilege has_any_column_privilege has_column_privilege \
-    has_schema_privilege has_database_privilege";
 const WITH_EFFECTS: [&str; 3] = ["pg_cancel_backend", "pg_terminate_backend", "set_config"];
 const EFFECTS_MAX: usize = 10_000;
 /// They describe what Berth does not have.
@@ -98,7 +98,19 @@ const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
     ("pg_encoding_to_char", TEXT, 1, |_, _| some("UTF8")),
     ("pg_is_in_recovery", BOOLEAN, 0, |_, _| some(false)),
     ("pg_get_userbyid", TEXT, 1, user_name),
-    (HAS_PRIVILEGE, BOOLEAN, 2, has_privilege),
+    ("has_table_privilege has_any_column_privilege", BOOLEAN, 2, |facts, arguments| {
+        has_on_table(facts, arguments, 2)
+    }),
+    ("has_column_privilege", BOOLEAN, 3, |facts, arguments| has_on_table(facts, arguments, 3)),
+    ("has_schema_privilege", BOOLEAN, 2, |facts, arguments| {
+        let schema = schema(facts, arguments[arguments.len() - 2]);
+        has_privilege(facts, arguments, |held| {
+            schema.map_or(Privileges::NONE, |schema| held.on_schema(&schema.name))
+        })
+    }),
+    ("has_database_privilege", BOOLEAN, 2, |facts, arguments| {
+        has_privilege(facts, arguments, Held::on_database)
+    }),
     ("pg_table_is_visible", BOOLEAN, 1, |facts, arguments| {
         Ok(relation(facts, arguments[0]).map(|found| is_visible(facts, found).to_string()))
     }),
@@ -180,11 +192,27 @@ fn user_name(facts: &Facts, arguments: &[&str]) -> Result<Option<String>> {
     some(index.and_then(|index| facts.users.get(index)).map_or(OWNER.1, |user| &user.name))
 }
 
-/// The privilege is the last argument.
-fn has_privilege(facts: &Facts, arguments: &[&str]) -> Result<Option<String>> {
+/// The table is so many arguments from the end.
+fn has_on_table(facts: &Facts, arguments: &[&str], from_end: usize) -> Result<Option<String>> {
+    let table = relation(facts, arguments[arguments.len() - from_end]);
+    has_privilege(facts, arguments, |held| {
+        table.map_or(Privileges::NONE, |it| held.on_table(&it.schema, &it.name))
+    })
+}
+
+/// Whether the session's user has any of those in the last argument, whichever user the first may name.
+fn has_privilege(
+    facts: &Facts,
+    arguments: &[&str],
+    of: impl Fn(&Held) -> Privileges,
+) -> Result<Option<String>> {
+    let held = facts.held.as_ref().map_or(Privileges::SELECT | Privileges::USAGE, of);
+    let is_held = |word: &str| {
+        ["connect", "temp", "temporary"].contains(&word)
+            || Privileges::named(word).is_some_and(|it| held.contains(it))
+    };
     let asked = arguments[arguments.len() - 1].to_lowercase();
-    let only_reads = ["select", "usage", "connect"].iter().any(|word| asked.contains(word));
-    some(only_reads || facts.login.role == Role::Admin)
+    some(facts.login.role == Role::Admin || asked.split(',').map(str::trim).any(is_held))
 }
 
 /// By id, or by a name as it is written in SQL.

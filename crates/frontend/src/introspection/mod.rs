@@ -2,6 +2,7 @@
 //! able to look at a cluster that is overloaded. What they may see is gathered here, and DataFusion runs them in a
 //! planner process, where a cancel or a budget can stop them.
 
+mod access;
 mod facts;
 mod functions;
 mod run;
@@ -107,14 +108,17 @@ impl Introspection {
             .any(|name| tables::lists_tables(&name));
         let catalog = self.coordinator.catalog();
         let snapshot = if lists_tables { catalog.latest().await? } else { catalog.cached() };
-        let (snapshot, temporary) =
-            (snapshot.as_edited(edits)?, settings.query.search_path().temporary.clone());
+        let (snapshot, temporary) = (
+            snapshot.as_edited(edits)?.as_seen_by(login.principal.as_ref())?,
+            settings.query.search_path().temporary.clone(),
+        );
         let mut input = Input {
             relations: relations(&snapshot, temporary.as_deref()),
             schemas: schemas(&snapshot, temporary.as_deref()),
             temporary,
             pid,
-            users: self.users.clone(),
+            users: access::roles(&self.users, &snapshot),
+            held: access::Held::by(login, &snapshot)?,
             login: login.clone(),
             settings: settings.all().map(|(name, value)| (name.to_owned(), value)).collect(),
             sessions: Vec::new(),
@@ -143,7 +147,8 @@ impl Introspection {
         let (coordinator, login) = (self.coordinator.clone(), login.clone());
         let gathering = spawn_blocking(move || {
             let _turn = turn;
-            run::encode(&Handle::current().block_on(coordinator.system_table(&name, login.viewer()))?)
+            let rows = Handle::current().block_on(coordinator.system_table(&name, login.viewer()))?;
+            run::encode(&access::without_hidden_tables(rows, &login, &coordinator.catalog().cached())?)
         });
         gathering.await.map_err(Error::internal)?
     }

@@ -23,6 +23,7 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
 
+use super::access::{Held, RoleFacts};
 use super::facts::{Facts, Namespace, Relation};
 use super::tables;
 use crate::settings::Settings;
@@ -42,7 +43,8 @@ pub struct Input {
     pub temporary: Option<Arc<str>>,
     pub pid: i32,
     pub sessions: Vec<Activity>,
-    pub users: Vec<Login>,
+    pub users: Vec<RoleFacts>,
+    pub held: Option<Held>,
     pub login: Login,
     /// As SHOW gives them.
     pub settings: Vec<(String, String)>,
@@ -59,6 +61,7 @@ impl Input {
             pid,
             sessions,
             users,
+            held,
             login,
             settings: shown,
             system_tables,
@@ -79,6 +82,7 @@ impl Input {
             sessions,
             effects: Default::default(),
             users,
+            held,
             login,
             settings,
             system_tables,

@@ -53,7 +53,7 @@ pub fn is_always_empty(name: &str) -> bool {
 /// Whether a query with this name in it depends on which tables there are.
 pub fn lists_tables(name: &str) -> bool {
     let reads_them = |query: &&str| {
-        ["relations", "attributes", "schemas", "dependencies"]
+        ["relations", "attributes", "schemas", "dependencies", "users"]
             .iter()
             .any(|facts| query.contains(&format!("facts.{facts}")))
     };

@@ -19,11 +19,12 @@ use tokio_rustls::TlsAcceptor;
 use super::connection::Connection;
 use super::wire::Wire;
 use crate::Frontend;
+use crate::audit;
 use crate::session::Session;
 use crate::settings::Settings;
 use crate::socket::{GREETING_TIMEOUT, Socket, is_on_this_machine};
 use crate::tls::acceptor;
-use crate::users::{Login, refused};
+use crate::users::{Account, Login, refused};
 
 pub struct Security {
     /// If TLS is set up, sessions from other machines must use it.
@@ -51,7 +52,7 @@ pub async fn greet(frontend: Arc<Frontend>, socket: Box<dyn Socket>, client: IpA
         let admitted = match wire.receive().await {
             Ok(Received::Startup(_)) if is_exposed => Err(Code::BadLogin
                 .error("this coordinator needs TLS: connect with sslmode=require or verify-full")),
-            Ok(Received::Startup(startup)) => start(&frontend, &security, &mut wire, &startup).await,
+            Ok(Received::Startup(startup)) => start(&frontend, &security, &mut wire, &startup, client).await,
             Ok(Received::CancelRequest(request)) => {
                 let key = SessionKey { id: request.pid, secret: request.secret_key.as_i32()? };
                 frontend.coordinator.cancel_session(key).await;
@@ -110,6 +111,7 @@ async fn start(
     security: &Security,
     wire: &mut Wire,
     startup: &Startup,
+    client: IpAddr,
 ) -> Result<Session> {
     wire.context.awaiting_frontend_startup = false;
     let extensions: Vec<_> =
@@ -118,7 +120,8 @@ async fn start(
         wire.send(NegotiateProtocolVersion::new(Startup::PROTOCOL_VERSION_3_0, extensions));
     }
     let user = startup.parameters.get("user").map_or("", String::as_str);
-    let login = log_in(frontend, security, wire, user).await?;
+    let login = log_in(frontend, security, wire, user, client).await?;
+    audit::login(user, client, "postgres");
     wire.context.authentication_in_progress = false;
     let mut session = Session::new(frontend.clone(), login)?;
     apply(&startup.parameters, &mut session.settings)?;
@@ -126,7 +129,13 @@ async fn start(
     Ok(session)
 }
 
-async fn log_in(frontend: &Frontend, security: &Security, wire: &mut Wire, user: &str) -> Result<Login> {
+async fn log_in(
+    frontend: &Frontend,
+    security: &Security,
+    wire: &mut Wire,
+    user: &str,
+    client: IpAddr,
+) -> Result<Login> {
     if let Some(login) = frontend.users.trusted(user) {
         return Ok(login);
     }
@@ -134,7 +143,7 @@ async fn log_in(frontend: &Frontend, security: &Security, wire: &mut Wire, user:
     scram.set_channel_binding_supported(wire.encrypted);
     let bound = scram.supports_channel_binding().then_some(SCRAM_SHA_256_PLUS_METHOD);
     let methods = bound.into_iter().chain([SCRAM_SHA_256_METHOD]).map(String::from).collect();
-    let (secret, login) = frontend.users.scram_secret(user);
+    let Account { login, verifier } = frontend.users.account(user).await?;
     let failed = |error| {
         tracing::info!(user, %error, "a login failed");
         refused(user)
@@ -142,15 +151,17 @@ async fn log_in(frontend: &Frontend, security: &Security, wire: &mut Wire, user:
 
     let first =
         ask(wire, Authentication::SASL(methods)).await?.into_sasl_initial_response().map_err(failed)?;
-    let (challenge, scram) =
-        scram.on_client_first_message_with_secret(&first.data.unwrap_or_default(), secret).map_err(failed)?;
+    let (challenge, scram) = scram
+        .on_client_first_message_with_secret(&first.data.unwrap_or_default(), verifier.secret())
+        .map_err(failed)?;
     let proof = ask(wire, Authentication::SASLContinue(challenge.into()))
         .await?
         .into_sasl_response()
         .map_err(failed)?;
-    let signature = scram.on_client_final_message(&proof.data).map_err(failed)?;
+    let check = || login.zip(scram.on_client_final_message(&proof.data).ok());
+    let (login, signature) = frontend.users.attempt(user, client, check).await?;
     wire.send(Authentication::SASLFinal(signature.into()));
-    login.ok_or_else(|| refused(user))
+    Ok(login)
 }
 
 async fn ask(wire: &mut Wire, question: Authentication) -> Result<PasswordMessageFamily> {

@@ -25,7 +25,7 @@ impl Session {
         cancel: &CancellationToken,
     ) -> Result<Outcome> {
         self.writes();
-        let mut answer = self.answer(&statement.query, parameters, cancel).await?;
+        let mut answer = self.answer(&statement.query, true, parameters, cancel).await?;
         let change =
             answer.change.take().ok_or_else(|| Error::internal("a change was planned as a query"))?;
         let (table, view, schema) = (&change.table, answer.view.take(), change.returned(&answer.schema));

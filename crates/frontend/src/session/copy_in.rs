@@ -44,7 +44,7 @@ impl Session {
         Load { mode, label }: &Load,
         cancel: &CancellationToken,
     ) -> Result<CopyIn> {
-        let table = self.table_to_write(table).await?;
+        let table = self.table_to_fill(table, mode.privileges()).await?;
         let (input, by_default) = (mode.input(&table)?, mode.default_columns(&table));
         let columns = if columns.is_empty() { &by_default } else { columns };
         let target = Target::new(input.clone(), columns, self.settings.time_zone().clone())?;
@@ -53,7 +53,9 @@ impl Session {
         let target = target.with_defaults(self.defaults(&left_out, cancel).await?)?;
         let mut is_repeat = false;
         if let Some(label) = label {
-            is_repeat = self.writes().set_label(Label::new(label))?;
+            // Each role has labels of its own, or one could make another's load change nothing.
+            let own = self.login.principal.as_ref().map(|principal| format!("{}\0{label}", principal.name));
+            is_repeat = self.writes().set_label(Label::new(own.as_ref().unwrap_or(label)))?;
             let notice =
                 || format!("a load with the label \"{label}\" has been committed: this one changes nothing");
             self.notices.extend(is_repeat.then(notice));

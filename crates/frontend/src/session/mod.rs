@@ -4,6 +4,7 @@
 //! [`Session::fail`] after any error, and
 //! [`Session::sync`] where statements outside BEGIN are to be committed. Dropping `run` stops a statement.
 
+mod access;
 mod alter;
 mod autocommit;
 mod backups;
@@ -34,13 +35,13 @@ use datafusion::scalar::ScalarValue;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
-use crate::Frontend;
 use crate::interrupt::Interrupt;
 use crate::introspection::{Asker, Effect};
 use crate::rows::Rows;
 use crate::settings::Settings;
 use crate::sql::{Change, Control, Query, Reads, Statement};
 use crate::users::{Login, Role};
+use crate::{Frontend, audit};
 
 pub use copy_in::CopyIn;
 pub use prepared::Prepared;
@@ -130,12 +131,33 @@ impl Session {
         parameters: &[ScalarValue],
         interrupt: &Interrupt,
     ) -> Result<Outcome> {
-        let running = Box::pin(self.dispatch(statement, parameters, interrupt));
-        match statement {
+        let running = Box::pin(self.run_if_allowed(statement, parameters, interrupt));
+        let outcome = match statement {
             // An error says that nothing was committed, which a change that is dropped midway could not promise.
             Statement::Control(_) | Statement::DrainWorker(_) | Statement::FinishUpgrade => running.await,
             _ => interrupt.guard(running).await,
+        };
+        match (&outcome, statement.operation()) {
+            (Err(error), _) if error.code == Code::Forbidden => audit::refusal(&self.login.name, error),
+            (_, Some(operation)) => audit::changes(&self.login.name, &[operation], &outcome),
+            _ => {}
         }
+        outcome
+    }
+
+    async fn run_if_allowed(
+        &mut self,
+        statement: &Statement,
+        parameters: &[ScalarValue],
+        interrupt: &Interrupt,
+    ) -> Result<Outcome> {
+        if !matches!(statement, Statement::Control(_)) {
+            self.refresh_login(statement.operation().is_some() || matches!(statement, Statement::Access(_)))
+                .await?;
+        }
+        let first_edit = self.edits().len();
+        let outcome = self.dispatch(statement, parameters, interrupt).await?;
+        self.check_edits(first_edit).await.map(|()| outcome)
     }
 
     async fn dispatch(
@@ -213,8 +235,9 @@ impl Session {
                 Box::pin(self.dispatch(&statement, &[], interrupt)).await?
             }
             Statement::Deallocate(name) => done(if name.is_some() { "DEALLOCATE" } else { "DEALLOCATE ALL" }),
-            Statement::Undrop { name, new_name } => self.undrop(name, new_name.as_deref()).await?,
+            Statement::Undrop { name, new_name } => self.undrop(name, new_name.as_ref()).await?,
             Statement::Purge(name) => self.purge(name).await?,
+            Statement::Access(statement) => self.access_statement(statement).await?,
             Statement::Backup(location) => self.back_up(location).await?,
             Statement::Restore(location, selection) => self.restore(location, selection).await?,
             Statement::DrainWorker(name) => {
@@ -297,6 +320,7 @@ impl Session {
             Statement::Vacuum(_) => "VACUUM",
             Statement::Undrop { .. } => "UNDROP TABLE",
             Statement::Purge(_) => "PURGE TABLE",
+            Statement::Access(statement) => statement.tag(),
             Statement::Backup(_) => "BACKUP",
             Statement::Restore(..) => "RESTORE",
             Statement::FinishUpgrade => "FINISH UPGRADE",
@@ -304,7 +328,10 @@ impl Session {
             Statement::DrainWorker(_) => "DRAIN WORKER",
             _ => return Ok(()),
         };
-        if self.login.role != Role::Admin {
+        if statement.operation().is_some() {
+            self.check_admin(change)?;
+        }
+        if self.login.role == Role::ReadOnly {
             let name = &self.login.name;
             return Err(Code::Forbidden
                 .error(format!("permission denied: {name} is read-only, and {change} needs an admin")));
@@ -337,7 +364,7 @@ impl Session {
             }
             return Ok(rows);
         }
-        let answer = self.answer(query, parameters, cancel).await?;
+        let answer = self.answer(query, false, parameters, cancel).await?;
         if answer.change.is_some() {
             return Err(Code::Unsupported
                 .error("INSERT, UPDATE, DELETE or MERGE inside another statement is not supported"));
@@ -348,6 +375,7 @@ impl Session {
     async fn answer(
         &mut self,
         query: &Query,
+        changes_rows: bool,
         parameters: &[ScalarValue],
         cancel: &CancellationToken,
     ) -> Result<Answer> {
@@ -359,7 +387,8 @@ impl Session {
         let (user, settings) =
             (self.login.name.to_string(), self.settings_for(&query.text, query.reads).await?);
         let (cancel, edits) = (cancel.clone(), self.edits().to_vec());
-        let request = Request { source, mode: query.mode, user, settings, cancel, edits, version };
+        let caller = self.caller(&query.text, changes_rows);
+        let request = Request { source, mode: query.mode, user, caller, settings, cancel, edits, version };
         self.frontend.coordinator.query(request, self.transaction.writes.as_mut()).await
     }
 }

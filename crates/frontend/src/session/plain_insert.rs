@@ -8,6 +8,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch, new_null_array};
 use arrow::compute::concat;
 use arrow::datatypes::DataType;
+use berth_catalog::Privileges;
 use berth_sql::literals::Zone;
 use berth_types::{Column, Result, Table};
 use datafusion::scalar::ScalarValue;
@@ -25,7 +26,7 @@ impl Session {
     ) -> Result<Option<Outcome>> {
         let table = match &self.transaction.batch_table {
             Some((name, table)) if *name == insert.table => table.clone(),
-            _ => self.table_to_write(&insert.table).await?,
+            _ => self.table_to_fill(&insert.table, Privileges::INSERT).await?,
         };
         let Some(rows) = rows_of(insert, &table, parameters, self.settings.time_zone()) else {
             return Ok(None);

@@ -3,20 +3,18 @@
 use std::sync::Arc;
 
 use berth_catalog::{Edit, Snapshot};
-use berth_types::{Code, Result, Table};
+use berth_types::{Code, Name, Result, Table};
 
 use super::{Outcome, Session, done};
 
 impl Session {
-    /// Of several with that name, the one that was dropped last.
-    pub(super) async fn undrop(&mut self, name: &str, new_name: Option<&str>) -> Result<Outcome> {
+    /// Of several with that name, the one that was dropped last. A bare `new_name` stays in its schema.
+    pub(super) async fn undrop(&mut self, name: &Name, new_name: Option<&Name>) -> Result<Outcome> {
         let snapshot = self.snapshot().await?;
-        let mut table = Table::clone(recycled(&snapshot, name)?[0]);
-        let schema = table.schema_name().to_owned();
-        snapshot.check_schema(&schema)?;
-        if let Some(new_name) = new_name {
-            table.set_name(&schema, new_name);
-        }
+        let dropped = self.recycled(&snapshot, name)?[0];
+        let (new_name, mut table) = (new_name.unwrap_or(name), Table::clone(dropped));
+        table.set_name(new_name.schema.as_deref().unwrap_or(dropped.schema_name()), &new_name.table);
+        snapshot.check_schema(table.schema_name())?;
         if snapshot.tables.contains_key(&table.name) {
             return Err(Code::DuplicateTable
                 .error(format!("table \"{}\" already exists: give another name with AS", table.name)));
@@ -26,19 +24,26 @@ impl Session {
     }
 
     /// All with that name.
-    pub(super) async fn purge(&mut self, name: &str) -> Result<Outcome> {
+    pub(super) async fn purge(&mut self, name: &Name) -> Result<Outcome> {
         let snapshot = self.snapshot().await?;
-        for table in recycled(&snapshot, name)? {
+        for table in self.recycled(&snapshot, name)? {
             self.writes().edit(Edit::Purge(table.id));
         }
         Ok(done("PURGE TABLE"))
     }
-}
 
-/// At least one, and the newest first.
-fn recycled<'a>(snapshot: &'a Snapshot, name: &str) -> Result<Vec<&'a Arc<Table>>> {
-    let all = snapshot.recycled_tables().into_iter().map(|(state, _)| &state.table);
-    let found = Vec::from_iter(all.filter(|table| table.name == name));
-    let none = || Code::UndefinedTable.error(format!("no table \"{name}\" is in system.dropped_tables"));
-    if found.is_empty() { Err(none()) } else { Ok(found) }
+    /// Those of the first schema on the search path that has any, and the newest first.
+    fn recycled<'a>(&self, snapshot: &'a Snapshot, name: &Name) -> Result<Vec<&'a Arc<Table>>> {
+        let all = Vec::from_iter(snapshot.recycled_tables().into_iter().map(|(state, _)| &state.table));
+        let in_schema = |schema| {
+            let is_it =
+                |table: &&Arc<Table>| (table.schema_name(), table.local_name()) == (schema, &*name.table);
+            Vec::from_iter(all.iter().copied().filter(is_it))
+        };
+        let found =
+            self.settings.query.search_path().schemas_for(name).map(in_schema).find(|it| !it.is_empty());
+        found.ok_or_else(|| {
+            Code::UndefinedTable.error(format!("no table \"{name}\" is in system.dropped_tables"))
+        })
+    }
 }

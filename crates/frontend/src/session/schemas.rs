@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use berth_catalog::{SchemaEdit, Snapshot};
+use berth_catalog::{AccessEdit, Object, SchemaEdit, Snapshot};
 use berth_types::{Code, PUBLIC, Result, TEMPORARY};
 
 use super::{Outcome, Session, done};
@@ -29,7 +29,7 @@ impl Session {
             SchemaStatement::Create { name, .. } if is_reserved(name) || name.contains('.') => {
                 return Err(Code::ReservedName.error(format!("unacceptable schema name \"{name}\"")));
             }
-            SchemaStatement::Create { name, if_not_exists } if snapshot.has_schema(name) => {
+            SchemaStatement::Create { name, if_not_exists, .. } if snapshot.has_schema(name) => {
                 let taken = Code::DuplicateSchema.error(format!("schema \"{name}\" already exists"));
                 self.notices.push(if *if_not_exists {
                     format!("{taken}, skipping")
@@ -37,8 +37,14 @@ impl Session {
                     return Err(taken);
                 });
             }
-            &SchemaStatement::Create { ref name, if_not_exists } => {
-                self.writes().edit_schema(name, SchemaEdit::Create { if_not_exists, temporary_of: None })
+            SchemaStatement::Create { name, if_not_exists, owner } => {
+                let owner = self.new_owner(owner.as_deref().unwrap_or("current_user"), &snapshot)?;
+                // Or it would take over a schema that another has made meanwhile.
+                let if_not_exists = *if_not_exists && owner.is_none();
+                self.writes().edit_schema(name, SchemaEdit::Create { if_not_exists, temporary_of: None });
+                if owner.is_some() {
+                    self.edit_access(AccessEdit::Owner { object: Object::Schema(name.clone()), owner });
+                }
             }
             SchemaStatement::Drop { names, if_exists, cascade } => {
                 for name in names {

@@ -94,8 +94,10 @@ impl Session {
             schema: Some(self.schema_for_new(spec.schema.as_deref(), &snapshot)?),
             ..spec.clone()
         };
+        self.check_create(spec, &snapshot)?;
         match self.writes().create_table(spec).await {
             Ok((table, notices)) => {
+                self.take_ownership(&table, &snapshot);
                 self.notices.extend(notices);
                 if if_not_exists {
                     self.writes().make_optional(table.id);

@@ -18,6 +18,7 @@ use berth_types::{Code, Error, Name, Result, Table};
 use tokio::sync::Mutex;
 
 use super::{Outcome, Session, done};
+use crate::audit;
 use crate::interrupt::Interrupt;
 use crate::rows::Rows;
 use crate::settings::Settings;
@@ -199,8 +200,13 @@ impl Session {
     ) -> Result<()> {
         let (Some(writes), interrupt) = (writes, interrupt.clone()) else { return Ok(()) };
         // In a task of its own, so that it ends properly even if the client has gone.
-        let committing =
-            self.frontend.sessions.spawn(async move { writes.commit(interrupt.fired()).await.map(drop) });
+        let user = self.login.name.clone();
+        let changes = audit::describe(writes.edits(), &self.frontend.coordinator.catalog().cached());
+        let committing = self.frontend.sessions.spawn(async move {
+            let outcome = writes.commit(interrupt.fired()).await.map(drop);
+            audit::changes(&user, &changes, &outcome);
+            outcome
+        });
         committing.await.map_err(|error| Code::OutcomeUnknown.error(Error::internal(error).message))?
     }
 

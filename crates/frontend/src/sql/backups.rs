@@ -18,8 +18,8 @@ pub fn backup(reader: &mut Reader) -> Result<Statement> {
 pub fn restore(reader: &mut Reader) -> Result<Statement> {
     let mut selection = Selection::default();
     if reader.eat("table") {
-        let name = reader.table_key()?;
-        let new_name = if reader.eat("as") { reader.table_key()? } else { name.clone() };
+        let name = reader.table_name()?;
+        let new_name = if reader.eat("as") { reader.table_name()? } else { name.clone() };
         selection.table = Some((name, new_name));
     }
     reader.expect("from")?;

@@ -1,5 +1,6 @@
 //! Statements. Those that hold a query keep its text as it is, for the planner.
 
+mod access;
 mod alter;
 mod backups;
 mod change;
@@ -24,6 +25,7 @@ use berth_writer::{Alteration, TableSpec};
 use tokio::sync::Semaphore;
 
 use crate::copy::{Format, Load};
+pub use access::{AccessStatement, Target};
 use parse::parse;
 pub use plain_insert::{Cell, PlainInsert};
 
@@ -52,10 +54,10 @@ pub enum Statement {
         purge: bool,
     },
     Undrop {
-        name: String,
-        new_name: Option<String>,
+        name: Name,
+        new_name: Option<Name>,
     },
-    Purge(String),
+    Purge(Name),
     View(ViewStatement),
     Schema(SchemaStatement),
     AlterTable {
@@ -112,6 +114,7 @@ pub enum Statement {
     DiscardAll,
     /// Of all tables, if none is named.
     Vacuum(Vec<Name>),
+    Access(AccessStatement),
     Backup(Location),
     Restore(Location, Selection),
     FinishUpgrade,
@@ -159,7 +162,7 @@ pub enum ViewStatement {
 
 #[derive(Debug, Clone)]
 pub enum SchemaStatement {
-    Create { name: String, if_not_exists: bool },
+    Create { name: String, if_not_exists: bool, owner: Option<String> },
     Drop { names: Vec<String>, if_exists: bool, cascade: bool },
     Comment { name: String, text: Option<String> },
 }
@@ -214,6 +217,18 @@ pub enum Reads {
 }
 
 impl Statement {
+    /// What the audit log says of it, if it is about the cluster as a whole. Only an admin may then run it.
+    pub fn operation(&self) -> Option<String> {
+        Some(match self {
+            Statement::Backup(location) => format!("back up to {}", location.address),
+            Statement::Restore(location, _) => format!("read a backup from {}", location.address),
+            Statement::DrainWorker(name) => format!("drain worker {name}"),
+            Statement::FinishUpgrade => "finish the upgrade".to_owned(),
+            Statement::Vacuum(_) => "vacuum".to_owned(),
+            _ => return None,
+        })
+    }
+
     /// Whether it can fail only because another transaction changed the same rows or table first.
     pub fn may_conflict(&self) -> bool {
         matches!(self, Statement::Change(_) | Statement::AlterTable { .. } | Statement::Truncate(_))

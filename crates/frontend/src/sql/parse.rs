@@ -13,8 +13,7 @@ use super::{Control, Modes, Query, Reads, Statement, alter, backups, copy, creat
 use crate::settings::is_repeatable;
 
 /// Statements that PostgreSQL has and Berth lacks, by their first word.
-const ABSENT: &str =
-    "call checkpoint cluster do grant import listen load notify reassign refresh reindex revoke security";
+const ABSENT: &str = "call checkpoint cluster do import listen load notify refresh reindex security";
 
 /// Parsing takes a few hundred bytes for each word or symbol.
 const LEXEMES_MAX: usize = 2_000_000;
@@ -42,6 +41,9 @@ fn whole_statement(sql: &str) -> Result<Statement> {
 fn statement(reader: &mut Reader) -> Result<Statement> {
     if let Some(control) = control(reader)? {
         return Ok(Statement::Control(control));
+    }
+    if let Some(access) = super::access::statement(reader)? {
+        return Ok(Statement::Access(access));
     }
     let verb = reader.name().map_err(|_| reader.expected("a statement"))?;
     Ok(match verb.as_str() {
@@ -78,10 +80,10 @@ fn statement(reader: &mut Reader) -> Result<Statement> {
         "discard" if reader.eat("all") => Statement::DiscardAll,
         "vacuum" => vacuum(reader)?,
         "undrop" if reader.eat("table") => {
-            let name = reader.table_key()?;
-            Statement::Undrop { name, new_name: reader.eat("as").then(|| reader.name()).transpose()? }
+            let name = reader.table_name()?;
+            Statement::Undrop { name, new_name: reader.eat("as").then(|| reader.table_name()).transpose()? }
         }
-        "purge" if reader.eat("table") => Statement::Purge(reader.table_key()?),
+        "purge" if reader.eat("table") => Statement::Purge(reader.table_name()?),
         "backup" => backups::backup(reader)?,
         "restore" => backups::restore(reader)?,
         "finish" if reader.eat("upgrade") => Statement::FinishUpgrade,
@@ -336,7 +338,6 @@ mod tests {
     #[test]
     fn what_is_absent_is_told_apart_from_what_is_misspelt() {
         for (sql, code) in [
-            ("ALTER TABLE t OWNER TO admin", Code::Unsupported),
             ("CREATE SEQUENCE s", Code::Unsupported),
             ("CREATE TABLE t (a INT UNIQUE)", Code::Unsupported),
             ("CREATE TABLE t (a INT[][])", Code::Unsupported),

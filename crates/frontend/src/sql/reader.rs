@@ -6,7 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use berth_sql::ast::folded;
 use berth_sql::parse::skim::{self, Lexeme};
-use berth_types::{Code, Error, Name, PUBLIC, RelationKind, Result};
+use berth_types::{Code, Error, Name, RelationKind, Result};
 use datafusion::sql::sqlparser::ast::DataType;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
@@ -72,6 +72,11 @@ impl<'a> Reader<'a> {
             matches!(&self.parser.peek_nth_token_ref(ahead).token,
                 Token::Word(next) if next.quote_style.is_none() && next.value.eq_ignore_ascii_case(word))
         })
+    }
+
+    /// One of what is left, to look further ahead with.
+    pub fn fork(&self) -> Result<Reader<'a>> {
+        Reader::new(&self.sql[self.offset()..])
     }
 
     pub fn eat(&mut self, words: &str) -> bool {
@@ -141,11 +146,6 @@ impl<'a> Reader<'a> {
 
     pub fn table_name(&mut self) -> Result<Name> {
         Name::of_parts(self.dotted_name()?)
-    }
-
-    /// For a table that is on no search path: without a schema, it is in `public`.
-    pub fn table_key(&mut self) -> Result<String> {
-        self.table_name().map(|name| Name::key(name.schema.as_deref().unwrap_or(PUBLIC), &name.table))
     }
 
     pub fn relation_kind(&mut self) -> Option<RelationKind> {

@@ -11,10 +11,10 @@ const COMMENT_BYTES_MAX: usize = 16 << 10;
 
 pub fn create(reader: &mut Reader) -> Result<Statement> {
     let if_not_exists = reader.eat("if not exists");
-    if reader.sees("authorization") {
-        return Err(unsupported("a schema that is named after its owner"));
-    }
-    Ok(Statement::Schema(SchemaStatement::Create { name: reader.name()?, if_not_exists }))
+    let name = (!reader.sees("authorization")).then(|| reader.name()).transpose()?;
+    let owner = reader.eat("authorization").then(|| reader.name()).transpose()?;
+    let name = name.or(owner.clone()).expect("one of the two was read");
+    Ok(Statement::Schema(SchemaStatement::Create { name, if_not_exists, owner }))
 }
 
 pub fn drop(reader: &mut Reader) -> Result<Statement> {

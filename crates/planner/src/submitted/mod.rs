@@ -39,6 +39,7 @@ pub async fn plan(json: &str, tables: &Tables, options: &Options) -> Result<Plan
     tables.dedup_by_key(|table| table.id);
     let reusable = built.iter().all(|built| built.reusable);
     Ok(Plan {
+        named: tables.iter().map(|table| table.name.clone()).collect(),
         passed_over: Vec::new(),
         graph: without_unread(Graph { fragments, assembly: Default::default() }),
         tables,

@@ -31,11 +31,14 @@ mod select;
 mod session;
 mod views;
 
-use berth_types::Result;
+use std::ops::ControlFlow::{Break, Continue};
+
+use berth_types::{Code, Result};
 use datafusion::logical_expr::planner::ContextProvider;
-use datafusion::sql::sqlparser::ast::{SetExpr, Statement};
+use datafusion::sql::sqlparser::ast::{ObjectName, SetExpr, Statement, visit_relations};
 
 use crate::change::Change;
+use crate::source::BY_KEY;
 
 pub use scope::column_name;
 pub use session::{SESSION_FUNCTIONS, SessionValues};
@@ -46,6 +49,12 @@ pub fn resolve_names(
     tables: &dyn ContextProvider,
     session: &SessionValues,
 ) -> Result<Option<Change>> {
+    // A name that is looked up by its key is not among the statement's own, whose grants are checked.
+    let is_by_key =
+        |name: &ObjectName| name.0.iter().any(|part| part.as_ident().is_some_and(|it| it.value == BY_KEY));
+    if visit_relations(statement, |name| if is_by_key(name) { Break(()) } else { Continue(()) }).is_break() {
+        return Err(Code::ReservedName.error("a table's name has a reserved part"));
+    }
     let mut resolver = scope::Resolver::new(tables, session);
     let is_change = |body: &SetExpr| {
         matches!(body, SetExpr::Insert(_) | SetExpr::Update(_) | SetExpr::Delete(_) | SetExpr::Merge(_))

@@ -1,0 +1,197 @@
+//! Whether a role may do something. It reads nothing but the snapshot.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use berth_types::{Code, Error, PUBLIC, Result, TEMPORARY, Table, TableId};
+
+use super::{Access, Acl, EVERYONE, Object, Principal, Privileges, READ_ALL_DATA};
+use crate::{Edit, SchemaEdit, Snapshot};
+
+/// One role's, with those of its groups.
+pub struct Rights<'a> {
+    access: &'a Access,
+    /// Itself first, and then all the groups that it is in, directly or not.
+    roles: Vec<&'a str>,
+    pub is_admin: bool,
+}
+
+impl Snapshot {
+    /// Without the tables and views that are not listed for `principal`. None sees all.
+    pub fn as_seen_by(self: Arc<Self>, principal: Option<&Principal>) -> Result<Arc<Snapshot>> {
+        let Some(principal) = principal else { return Ok(self) };
+        let (rights, mut seen) = (self.access.rights(principal)?, Snapshot::clone(&self));
+        seen.tables.retain(|_, state| rights.sees(&state.table));
+        Ok(Arc::new(seen))
+    }
+
+    /// The database, its schemas, and their tables and views.
+    pub fn objects(&self) -> impl Iterator<Item = Object> {
+        let schemas = self.schemas.keys().cloned().chain([PUBLIC.to_owned()]).map(Object::Schema);
+        [Object::Database]
+            .into_iter()
+            .chain(schemas)
+            .chain(self.tables.values().map(|it| Object::Table(it.table.id)))
+    }
+}
+
+impl Access {
+    /// Fails once its role has been dropped.
+    pub fn rights(&self, principal: &Principal) -> Result<Rights<'_>> {
+        match self.roles.get_key_value(&*principal.name).filter(|(_, role)| role.id == principal.id) {
+            Some((name, _)) => Ok(self.rights_of(name)),
+            None => {
+                Err(Code::Forbidden.error(format!("permission denied: role {} was dropped", principal.name)))
+            }
+        }
+    }
+
+    pub fn rights_of<'a>(&'a self, name: &'a str) -> Rights<'a> {
+        let (mut roles, mut next) = (vec![name], 0);
+        while let Some(&role) = roles.get(next) {
+            for group in self.roles.get(role).into_iter().flat_map(|role| &role.member_of) {
+                if !roles.contains(&group.as_str()) {
+                    roles.push(group);
+                }
+            }
+            next += 1;
+        }
+        Rights { access: self, roles, is_admin: self.roles.get(name).is_some_and(|role| role.is_admin) }
+    }
+}
+
+impl Rights<'_> {
+    pub fn is_in(&self, role: &str) -> bool {
+        self.roles.contains(&role)
+    }
+
+    pub fn owns(&self, object: &Object) -> bool {
+        self.owns_by(self.access.acl(object))
+    }
+
+    fn owns_by(&self, acl: &Acl) -> bool {
+        self.is_admin || acl.owner.as_ref().is_some_and(|owner| self.is_in(owner))
+    }
+
+    fn granted(&self, acl: &Acl) -> Privileges {
+        if self.owns_by(acl) {
+            return Privileges::OF_TABLES | Privileges::OF_SCHEMAS;
+        }
+        let least =
+            if self.is_in(READ_ALL_DATA) { Privileges::SELECT | Privileges::USAGE } else { Privileges::NONE };
+        let grants = self.roles.iter().chain(&[EVERYONE]).filter_map(|role| acl.grants.get(*role));
+        grants.fold(least, |all, granted| all | *granted)
+    }
+
+    pub fn on(&self, object: &Object) -> Privileges {
+        let of_others =
+            if matches!(object, Object::Table(_)) { Privileges::OF_SCHEMAS } else { Privileges::OF_TABLES };
+        self.granted(self.access.acl(object)).without(of_others)
+    }
+
+    pub fn check_schema(&self, schema: &str, needed: Privileges) -> Result<()> {
+        self.check(self.access.schema(schema), needed, format_args!("schema {schema}"))
+    }
+
+    /// To name a table also takes USAGE on its schema.
+    pub fn check_table(&self, table: &Table, needed: Privileges) -> Result<()> {
+        if !table.is_temporary() {
+            self.check_schema(table.schema_name(), Privileges::USAGE)?;
+        }
+        self.check_named_by_a_view(table, needed)
+    }
+
+    fn check_named_by_a_view(&self, table: &Table, needed: Privileges) -> Result<()> {
+        self.check(self.access.table(table.id), needed, format_args!("{} {}", table.kind(), table.name))
+    }
+
+    pub fn check_owner(&self, table: &Table) -> Result<()> {
+        self.check_table(table, Privileges::NONE)?;
+        self.owns(&Object::Table(table.id)).then_some(()).ok_or_else(|| not_owner(table.kind(), &table.name))
+    }
+
+    pub fn check_schema_owner(&self, schema: &str) -> Result<()> {
+        self.owns_by(self.access.schema(schema)).then_some(()).ok_or_else(|| not_owner("schema", schema))
+    }
+
+    /// Checks that it may read `table`, and that the owner of each view on the way may read that view's sources.
+    /// `checked` gains them all. `tables` says what the views' names mean.
+    pub fn check_read(
+        &self,
+        table: &Table,
+        tables: &Snapshot,
+        checked: &mut BTreeSet<TableId>,
+    ) -> Result<()> {
+        self.check_table(table, Privileges::SELECT)?;
+        let mut open = vec![table];
+        while let Some(view) = open.pop() {
+            if !checked.insert(view.id) || view.sources().next().is_none() {
+                continue;
+            }
+            let owner = self.access.table(view.id).owner.as_ref().map(|owner| self.access.rights_of(owner));
+            for source in view.sources().filter_map(|key| Some(&*tables.tables.get(key)?.table)) {
+                let allowed = owner
+                    .iter()
+                    .try_for_each(|owner| owner.check_named_by_a_view(source, Privileges::SELECT));
+                allowed.map_err(|error| error.at(format_args!("{} {}", view.kind(), view.name)))?;
+                open.push(source);
+            }
+        }
+        Ok(())
+    }
+
+    /// `statement` has all the edits of the edit's statement, and `before` is what they follow. A new table is checked
+    /// when it is drafted, and a grant when it is written.
+    pub fn check_edit(&self, edit: &Edit, statement: &[Edit], before: &Snapshot) -> Result<()> {
+        let table = |id: &TableId| before.retained_table(*id).map(|state| &*state.table);
+        let check_move = |from: &Table, to: &Table| match from.schema == to.schema {
+            true => self.check_owner(from),
+            false => {
+                self.check_owner(from).and_then(|()| self.check_schema(to.schema_name(), Privileges::CREATE))
+            }
+        };
+        match edit {
+            Edit::Drop(id) | Edit::Purge(id) => table(id).map_or(Ok(()), |dropped| {
+                let goes_too = |key| {
+                    before.tables.get(key).is_some_and(|it| statement.contains(&Edit::Drop(it.table.id)))
+                };
+                let is_truncated = |edit: &Edit| matches!(edit, Edit::Replace { old, .. } if old.id == *id);
+                let follows_another = dropped.sources().any(goes_too) || statement.iter().any(is_truncated);
+                match follows_another || self.check_schema_owner(dropped.schema_name()).is_ok() {
+                    true => Ok(()),
+                    false => self.check_owner(dropped),
+                }
+            }),
+            Edit::Alter { before, after } => check_move(before, after),
+            Edit::Undrop(new) => table(&new.id).map_or(Ok(()), |old| {
+                self.check_owner(old).and_then(|()| self.check_schema(new.schema_name(), Privileges::CREATE))
+            }),
+            Edit::Replace { old, .. } => self.check_table(old, Privileges::TRUNCATE),
+            // A session can name no temporary schema but its own.
+            Edit::Schema { name, .. } if name.starts_with(TEMPORARY) => Ok(()),
+            Edit::Schema { edit: SchemaEdit::Create { .. }, .. } => {
+                self.check(&self.access.database, Privileges::CREATE, format_args!("the database"))
+            }
+            Edit::Schema { name, .. } => self.check_schema_owner(name),
+            Edit::Expire { table: id, .. } => table(id).map_or(Ok(()), |table| self.check_owner(table)),
+            Edit::Publish(_) | Edit::Access(_) | Edit::Recycle { .. } | Edit::Unchanged { .. } => Ok(()),
+        }
+    }
+
+    /// Whether a table is listed for it.
+    pub fn sees(&self, table: &Table) -> bool {
+        self.on(&Object::Table(table.id)) != Privileges::NONE
+    }
+
+    fn check(&self, acl: &Acl, needed: Privileges, object: std::fmt::Arguments) -> Result<()> {
+        match needed.without(self.granted(acl)) {
+            Privileges::NONE => Ok(()),
+            lacking => Err(Code::Forbidden
+                .error(format!("permission denied for {object}: {} lacks {lacking}", self.roles[0]))),
+        }
+    }
+}
+
+fn not_owner(kind: impl std::fmt::Display, name: &str) -> Error {
+    Code::Forbidden.error(format!("must be owner of {kind} {name}"))
+}

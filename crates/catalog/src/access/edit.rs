@@ -1,0 +1,230 @@
+//! Changes to roles and grants. Whether their author may make them was checked by the session.
+
+use std::sync::Arc;
+
+use berth_types::{Code, Error, Result, TableId};
+use serde::{Deserialize, Serialize};
+
+use super::{Access, Acl, EVERYONE, Grants, Object, Privileges, READ_ALL_DATA, Role};
+use crate::Snapshot;
+
+const SINCE_FEATURE_VERSION: u32 = 2;
+/// Each is in every checkpoint.
+const ROLES_MAX: usize = 20_000;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AccessEdit {
+    CreateRole(String),
+    AlterRole(String, RoleChange),
+    /// Its grants and memberships go with it. Refused while it owns something.
+    DropRole(String),
+    Membership {
+        group: String,
+        member: String,
+        is_granted: bool,
+    },
+    /// With `creator`, it is about the tables that this one will create in the schema.
+    Grant {
+        object: Object,
+        creator: Option<String>,
+        grantee: String,
+        privileges: Privileges,
+        is_granted: bool,
+    },
+    Owner {
+        object: Object,
+        owner: Option<String>,
+    },
+    /// Gives a new table its owner, and what its schema grants by default on the tables of `creator`.
+    Created {
+        table: TableId,
+        creator: String,
+        owner: Option<String>,
+    },
+    /// From a backup. Roles that do not exist here are left out of it.
+    Restore {
+        object: Object,
+        acl: Acl,
+    },
+}
+
+/// `None` leaves a property as it is.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoleChange {
+    pub can_login: Option<bool>,
+    pub is_admin: Option<bool>,
+    /// An empty one takes the password away.
+    pub verifier: Option<String>,
+}
+
+impl Snapshot {
+    pub(crate) fn edit_access(&mut self, edit: &AccessEdit) -> Result<()> {
+        if self.feature_version < SINCE_FEATURE_VERSION {
+            return Err(Code::Unsupported.error(
+                "roles and grants are not supported until the cluster's upgrade is over: run FINISH UPGRADE",
+            ));
+        }
+        match edit {
+            AccessEdit::CreateRole(name) => self.access_mut().create_role(name)?,
+            AccessEdit::AlterRole(name, RoleChange { can_login, is_admin, verifier }) => {
+                let role = self.access_mut().role_mut(name)?;
+                role.can_login = can_login.unwrap_or(role.can_login);
+                role.is_admin = is_admin.unwrap_or(role.is_admin);
+                role.verifier = verifier.clone().or(role.verifier.take()).filter(|it| !it.is_empty());
+            }
+            AccessEdit::DropRole(name) => self.drop_role(name)?,
+            AccessEdit::Membership { group, member, is_granted } => {
+                self.access_mut().set_membership(group, member, *is_granted)?
+            }
+            AccessEdit::Grant { object, creator, grantee, privileges, is_granted } => {
+                if grantee != EVERYONE {
+                    self.access.check_role(grantee)?;
+                }
+                self.change_acl(object, |acl| match creator {
+                    Some(creator) => grant(
+                        acl.defaults.entry(creator.clone()).or_default(),
+                        grantee,
+                        *privileges,
+                        *is_granted,
+                    ),
+                    None => grant(&mut acl.grants, grantee, *privileges, *is_granted),
+                })
+            }
+            AccessEdit::Owner { object, owner } => {
+                owner.iter().try_for_each(|owner| self.access.check_role(owner))?;
+                self.change_acl(object, |acl| acl.owner.clone_from(owner))
+            }
+            AccessEdit::Created { table, creator, owner } => {
+                owner.iter().try_for_each(|owner| self.access.check_role(owner))?;
+                let schema = self.table(*table).map(|state| self.access.schema(state.table.schema_name()));
+                let grants =
+                    schema.and_then(|schema| schema.defaults.get(creator)).cloned().unwrap_or_default();
+                self.change_acl(&Object::Table(*table), |acl| {
+                    (acl.owner, acl.grants) = (owner.clone(), grants)
+                })
+            }
+            AccessEdit::Restore { object, acl } => {
+                let mut restored = acl.clone();
+                restored.retain_roles(|name| name == EVERYONE || self.access.roles.contains_key(name));
+                self.change_acl(object, |acl| *acl = restored)
+            }
+        }
+        Ok(())
+    }
+
+    /// What TRUNCATE puts in a table's place has the same owner and grants.
+    pub(crate) fn copy_acl(&mut self, old: TableId, new: TableId) {
+        if let Some(acl) = self.access.tables.get(&old).cloned() {
+            self.access_mut().tables.insert(new, acl);
+        }
+    }
+
+    /// Called after schemas were dropped, or tables forgotten.
+    pub(crate) fn forget_acls(&mut self) {
+        let Access { schemas, tables, .. } = &*self.access;
+        let schemas = Vec::from_iter(schemas.keys().filter(|name| !self.has_schema(name)).cloned());
+        let tables = Vec::from_iter(tables.keys().filter(|id| !self.retained.contains_key(id)).copied());
+        schemas.iter().for_each(|name| _ = self.access_mut().schemas.remove(name));
+        tables.iter().for_each(|id| _ = self.access_mut().tables.remove(id));
+    }
+
+    fn access_mut(&mut self) -> &mut Access {
+        Arc::make_mut(&mut self.access)
+    }
+
+    /// Of an object that is gone, there is nothing to change.
+    fn change_acl(&mut self, object: &Object, change: impl FnOnce(&mut Acl)) {
+        let mut acl = self.access.acl(object).clone();
+        change(&mut acl);
+        match object {
+            Object::Database => self.access_mut().database = acl,
+            Object::Schema(name) if self.has_schema(name) => {
+                _ = self.access_mut().schemas.insert(name.clone(), acl)
+            }
+            Object::Table(id) if self.retained.contains_key(id) => {
+                _ = self.access_mut().tables.insert(*id, acl)
+            }
+            _ => {}
+        }
+    }
+
+    /// The dropped tables that it owned fall to the admins.
+    fn drop_role(&mut self, name: &str) -> Result<()> {
+        self.access.check_role(name)?;
+        let is_its = |acl: &Acl| acl.owner.as_deref() == Some(name);
+        let tables = self.tables.values().filter(|state| is_its(self.access.table(state.table.id)));
+        let schemas = self.access.schemas.iter().filter(|(_, acl)| is_its(acl));
+        let tables = tables.map(|state| format!("{} {}", state.table.kind(), state.table.name));
+        if let Some(owned) = schemas.map(|(schema, _)| format!("schema {schema}")).chain(tables).next() {
+            return Err(Code::DependentObjects.error(format!(
+                "role {name} cannot be dropped, since it owns {owned}: use REASSIGN OWNED, or drop that"
+            )));
+        }
+        let Access { roles, database, schemas, tables, .. } = self.access_mut();
+        roles.remove(name);
+        roles.values_mut().for_each(|role| _ = role.member_of.remove(name));
+        for acl in schemas.values_mut().chain(tables.values_mut()).chain([database]) {
+            acl.retain_roles(|role| role != name);
+            acl.defaults.remove(name);
+        }
+        Ok(())
+    }
+}
+
+impl Access {
+    pub fn check_role(&self, name: &str) -> Result<()> {
+        if self.roles.contains_key(name) { Ok(()) } else { Err(no_role(name)) }
+    }
+
+    fn role_mut(&mut self, name: &str) -> Result<&mut Role> {
+        self.roles.get_mut(name).ok_or_else(|| no_role(name))
+    }
+
+    fn create_role(&mut self, name: &str) -> Result<()> {
+        if name == EVERYONE || name.starts_with("pg_") {
+            return Err(Code::ReservedName.error(format!("role name \"{name}\" is reserved")));
+        }
+        if self.roles.contains_key(name) {
+            return Err(Code::DuplicateObject.error(format!("role \"{name}\" already exists")));
+        }
+        if self.roles.len() >= ROLES_MAX {
+            return Err(Code::TooComplex.error(format!("a cluster may have {ROLES_MAX} roles")));
+        }
+        self.roles_made += 1;
+        self.roles.insert(name.to_owned(), Role { id: self.roles_made, ..Role::default() });
+        Ok(())
+    }
+
+    fn set_membership(&mut self, group: &str, member: &str, is_granted: bool) -> Result<()> {
+        if group != READ_ALL_DATA {
+            self.check_role(group)?;
+        }
+        if is_granted && self.rights_of(group).is_in(member) {
+            return Err(
+                Code::InvalidStatement.error(format!("role \"{group}\" is a member of role \"{member}\""))
+            );
+        }
+        let groups = &mut self.role_mut(member)?.member_of;
+        _ = if is_granted { groups.insert(group.to_owned()) } else { groups.remove(group) };
+        Ok(())
+    }
+}
+
+impl Acl {
+    fn retain_roles(&mut self, is_kept: impl Fn(&str) -> bool) {
+        self.owner.take_if(|owner| !is_kept(owner));
+        for grants in self.defaults.values_mut().chain([&mut self.grants]) {
+            grants.retain(|grantee, _| is_kept(grantee));
+        }
+    }
+}
+
+fn grant(grants: &mut Grants, grantee: &str, privileges: Privileges, is_granted: bool) {
+    let before = grants.remove(grantee).unwrap_or_default();
+    let after = if is_granted { before | privileges } else { before.without(privileges) };
+    grants.extend((after != Privileges::NONE).then(|| (grantee.to_owned(), after)));
+}
+
+fn no_role(name: &str) -> Error {
+    Code::UndefinedObject.error(format!("role \"{name}\" does not exist"))
+}

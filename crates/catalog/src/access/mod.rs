@@ -1,0 +1,155 @@
+//! Roles, and what each may do with schemas, tables and views.
+//!
+//! ```text
+//! ann ─ member of ─► analysts ─ member of ─► readers          ann has all that the three have been granted,
+//!                                                             and all that PUBLIC has
+//! schema sales      owner etl     USAGE to readers
+//! table  orders     owner etl     SELECT to readers           to read it takes both
+//! view   by_month   owner etl     SELECT to PUBLIC            it reads `orders` with the rights of etl
+//! ```
+//!
+//! All of it is part of the snapshot, and is changed by a commit's edits. So a query is checked at the very version that
+//! it reads, and a grant is in force on every coordinator when its commit is confirmed.
+//!
+//! Invariant: every owner, grantee and group is a role that exists.
+
+mod check;
+mod edit;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::ops::BitOr;
+
+use berth_types::{PUBLIC, TableId};
+use serde::{Deserialize, Serialize};
+
+pub use self::check::Rights;
+pub use self::edit::{AccessEdit, RoleChange};
+
+/// As a grantee, every role.
+pub const EVERYONE: &str = "public";
+/// A group that always exists. Its members may read every table and view.
+pub const READ_ALL_DATA: &str = "pg_read_all_data";
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Access {
+    pub roles: BTreeMap<String, Role>,
+    /// Whatever is not listed in these belongs to the admins alone.
+    database: Acl,
+    schemas: BTreeMap<String, Acl>,
+    tables: BTreeMap<TableId, Acl>,
+    roles_made: u32,
+}
+
+/// A user, a group, or both.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Role {
+    /// No other role has had it, so a session does not outlive its role as a namesake's.
+    pub id: u32,
+    pub can_login: bool,
+    pub is_admin: bool,
+    /// SCRAM-SHA-256, in PostgreSQL's notation.
+    pub verifier: Option<String>,
+    pub member_of: BTreeSet<String>,
+}
+
+/// Who has logged in as a role of the catalog.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Principal {
+    pub name: std::sync::Arc<str>,
+    pub id: u32,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Object {
+    Database,
+    Schema(String),
+    /// Or a view.
+    Table(TableId),
+}
+
+/// An access control list.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acl {
+    /// It has every privilege, and alone may alter, drop and grant. None stands for the admins.
+    pub owner: Option<String>,
+    pub grants: Grants,
+    /// Of a schema: what is granted on each new table, by the name of whoever creates that.
+    pub defaults: BTreeMap<String, Grants>,
+}
+
+/// By grantee.
+pub type Grants = BTreeMap<String, Privileges>;
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Privileges(u8);
+
+impl Privileges {
+    pub const NONE: Privileges = Privileges(0);
+    pub const SELECT: Privileges = Privileges(1);
+    pub const INSERT: Privileges = Privileges(2);
+    pub const UPDATE: Privileges = Privileges(4);
+    pub const DELETE: Privileges = Privileges(8);
+    pub const TRUNCATE: Privileges = Privileges(16);
+    pub const USAGE: Privileges = Privileges(32);
+    pub const CREATE: Privileges = Privileges(64);
+    pub const OF_TABLES: Privileges = Privileges(31);
+    pub const OF_SCHEMAS: Privileges = Privileges(96);
+    /// In the order of their bits.
+    const NAMES: [&str; 7] = ["SELECT", "INSERT", "UPDATE", "DELETE", "TRUNCATE", "USAGE", "CREATE"];
+
+    pub fn named(name: &str) -> Option<Privileges> {
+        Self::NAMES.iter().position(|known| known.eq_ignore_ascii_case(name)).map(|bit| Privileges(1 << bit))
+    }
+
+    pub fn names(self) -> impl Iterator<Item = &'static str> {
+        (0..).zip(Self::NAMES).filter(move |(bit, _)| self.0 >> bit & 1 == 1).map(|(_, name)| name)
+    }
+
+    pub fn contains(self, other: Privileges) -> bool {
+        other.without(self) == Privileges::NONE
+    }
+
+    pub fn without(self, other: Privileges) -> Privileges {
+        Privileges(self.0 & !other.0)
+    }
+}
+
+impl BitOr for Privileges {
+    type Output = Privileges;
+
+    fn bitor(self, other: Privileges) -> Privileges {
+        Privileges(self.0 | other.0)
+    }
+}
+
+impl fmt::Display for Privileges {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(&Vec::from_iter(self.names()).join(", "))
+    }
+}
+
+impl Access {
+    pub fn table(&self, table: TableId) -> &Acl {
+        self.tables.get(&table).unwrap_or(&ADMINS_ONLY)
+    }
+
+    /// As in PostgreSQL 15, all may use `public` until that is revoked, and none may create in it.
+    pub fn schema(&self, name: &str) -> &Acl {
+        self.schemas.get(name).unwrap_or(if name == PUBLIC { &OPEN_TO_USE } else { &ADMINS_ONLY })
+    }
+
+    pub fn acl(&self, object: &Object) -> &Acl {
+        match object {
+            Object::Database => &self.database,
+            Object::Schema(name) => self.schema(name),
+            Object::Table(table) => self.table(*table),
+        }
+    }
+}
+
+static ADMINS_ONLY: Acl = Acl { owner: None, grants: Grants::new(), defaults: BTreeMap::new() };
+static OPEN_TO_USE: std::sync::LazyLock<Acl> = std::sync::LazyLock::new(|| Acl {
+    grants: Grants::from([(EVERYONE.to_owned(), Privileges::USAGE)]),
+    ..Acl::default()
+});

@@ -1,0 +1,105 @@
+//! The audit log: who logged in or failed to, what was refused, and who changed tables, schemas, roles and grants.
+//!
+//! A change is described from its commit's edits and not from its text. So every door is covered, a statement that was
+//! rolled back is not there, and no password is.
+
+use std::net::IpAddr;
+
+use berth_catalog::{AccessEdit, Edit, Object, RoleChange, SchemaEdit, Snapshot};
+use berth_types::{Code, Error, Result, TableId};
+
+/// The events' target, by which a node sends them to a file of their own.
+pub const TARGET: &str = "berth_audit";
+/// Of a name that a stranger has sent.
+const NAME_CHARS_MAX: usize = 100;
+
+pub fn login(user: &str, client: IpAddr, protocol: &str) {
+    tracing::info!(target: TARGET, event = "login", user, %client, protocol);
+}
+
+pub fn failed_login(user: &str, client: IpAddr) {
+    let user: String = user.chars().take(NAME_CHARS_MAX).collect();
+    tracing::warn!(target: TARGET, event = "failed login", user, %client);
+}
+
+pub fn refusal(user: &str, error: &Error) {
+    tracing::warn!(target: TARGET, event = "refusal", user, %error);
+}
+
+/// Of those that took effect, or may have.
+pub fn changes<T>(user: &str, changes: &[String], outcome: &Result<T>) {
+    let is_certain = match outcome {
+        Ok(_) => true,
+        Err(error) if error.code == Code::OutcomeUnknown => false,
+        Err(_) => return,
+    };
+    changes
+        .iter()
+        .for_each(|change| tracing::info!(target: TARGET, event = "change", user, change, is_certain));
+}
+
+/// `snapshot` is from before their commit.
+pub fn describe(edits: &[Edit], snapshot: &Snapshot) -> Vec<String> {
+    let table = |id: &TableId| match snapshot.retained_table(*id) {
+        Some(state) => format!("{} {}", state.table.kind(), state.table.name),
+        None => id.to_string(),
+    };
+    let describe = |edit: &Edit| {
+        Some(match edit {
+            Edit::Publish(id) => format!("create {}", table(id)),
+            Edit::Drop(id) => format!("drop {}", table(id)),
+            Edit::Purge(id) => format!("purge {}", table(id)),
+            Edit::Undrop(new) => format!("undrop {} as {}", table(&new.id), new.name),
+            Edit::Replace { old, .. } => format!("truncate {}", table(&old.id)),
+            Edit::Alter { before, after } if before.name != after.name => {
+                format!("rename {} {} to {}", before.kind(), before.name, after.name)
+            }
+            Edit::Alter { before, .. } => format!("alter {} {}", before.kind(), before.name),
+            Edit::Schema { name, edit: SchemaEdit::Create { .. } } => format!("create schema {name}"),
+            Edit::Schema { name, edit: SchemaEdit::Drop } => format!("drop schema {name}"),
+            Edit::Schema { name, .. } => format!("alter schema {name}"),
+            Edit::Access(edit) => describe_access(edit, table)?,
+            Edit::Recycle { .. } | Edit::Expire { .. } | Edit::Unchanged { .. } => return None,
+        })
+    };
+    edits.iter().filter_map(describe).collect()
+}
+
+fn describe_access(edit: &AccessEdit, table: impl Fn(&TableId) -> String) -> Option<String> {
+    let named = |object: &Object| match object {
+        Object::Database => "the database".to_owned(),
+        Object::Schema(name) => format!("schema {name}"),
+        Object::Table(id) => table(id),
+    };
+    let words = |is_granted: &bool| if *is_granted { ("grant", "to") } else { ("revoke", "from") };
+    Some(match edit {
+        AccessEdit::CreateRole(name) => format!("create role {name}"),
+        AccessEdit::AlterRole(name, RoleChange { can_login, is_admin, verifier }) => {
+            let flag = |value: &Option<bool>, word| {
+                value.map(|is_on| format!(" {}{word}", if is_on { "" } else { "no" }))
+            };
+            let changed = [
+                flag(can_login, "login"),
+                flag(is_admin, "superuser"),
+                verifier.as_ref().map(|_| " password".into()),
+            ];
+            format!("alter role {name}{}", String::from_iter(changed.into_iter().flatten()))
+        }
+        AccessEdit::DropRole(name) => format!("drop role {name}"),
+        AccessEdit::Membership { group, member, is_granted } => {
+            let (verb, to) = words(is_granted);
+            format!("{verb} {group} {to} {member}")
+        }
+        AccessEdit::Grant { object, creator, grantee, privileges, is_granted } => {
+            let (verb, to) = words(is_granted);
+            let future =
+                creator.as_ref().map_or(String::new(), |creator| format!("new tables of {creator} in "));
+            format!("{verb} {privileges} on {future}{} {to} {grantee}", named(object))
+        }
+        AccessEdit::Owner { object, owner } => {
+            format!("give {} to {}", named(object), owner.as_deref().unwrap_or("the admins"))
+        }
+        AccessEdit::Restore { object, .. } => format!("restore the grants on {}", named(object)),
+        AccessEdit::Created { .. } => return None,
+    })
+}

@@ -1,0 +1,282 @@
+//! What a session may do, and its statements about roles, grants and owners.
+//!
+//! What a statement reads and which rows it changes is checked by the coordinator, against its plan. Its DDL is checked
+//! here, against the edits that it has added to its transaction. Both name tables by their ids, so a name cannot come to
+//! mean another in between, and a new kind of statement cannot forget its check.
+
+use std::sync::Arc;
+
+use berth_catalog::{AccessEdit, Edit, Object, Privileges, Rights, RoleChange, Snapshot};
+use berth_coordinator::Caller;
+use berth_sql::parse::skim;
+use berth_types::{Code, Name, PUBLIC, Result, TEMPORARY, Table};
+use berth_writer::TableSpec;
+
+use super::{Outcome, Session, done};
+use crate::sql::{AccessStatement, Target};
+use crate::users::Role;
+
+impl AccessStatement {
+    pub fn tag(&self) -> &'static str {
+        match self {
+            AccessStatement::CreateRole { .. } => "CREATE ROLE",
+            AccessStatement::AlterRole { .. } => "ALTER ROLE",
+            AccessStatement::DropRoles { .. } => "DROP ROLE",
+            AccessStatement::Membership { is_granted: true, .. } => "GRANT ROLE",
+            AccessStatement::Membership { .. } => "REVOKE ROLE",
+            AccessStatement::Grant { on: Target::FutureTablesIn { .. }, .. } => "ALTER DEFAULT PRIVILEGES",
+            AccessStatement::Grant { is_granted: true, .. } => "GRANT",
+            AccessStatement::Grant { .. } => "REVOKE",
+            AccessStatement::Owner { tag, .. } => tag,
+            AccessStatement::Reassign { .. } => "REASSIGN OWNED",
+        }
+    }
+}
+
+impl Session {
+    /// Runs `check` unless the session's user is one of the coordinator's own file.
+    pub(super) fn check(&self, snapshot: &Snapshot, check: impl FnOnce(&Rights) -> Result<()>) -> Result<()> {
+        self.login.principal.as_ref().map_or(Ok(()), |principal| check(&snapshot.access.rights(principal)?))
+    }
+
+    /// A role may have been made an admin, or have ceased to be one, or have been dropped. Only with `is_exact` is that
+    /// known at once of another coordinator's commit.
+    pub(super) async fn refresh_login(&mut self, is_exact: bool) -> Result<()> {
+        let Some(principal) = &self.login.principal else { return Ok(()) };
+        let catalog = self.frontend.coordinator.catalog();
+        let snapshot = if is_exact { catalog.sync().await? } else { catalog.cached() };
+        self.login.role = Role::of(snapshot.access.rights(principal)?.is_admin);
+        self.settings.follow(&self.login);
+        Ok(())
+    }
+
+    /// For the coordinator to check a plan by. A statement that changes rows needs, on its table, each privilege whose
+    /// word is in its text.
+    pub(super) fn caller(&self, sql: &str, changes_rows: bool) -> Option<Caller> {
+        let principal = self.login.principal.clone()?;
+        let words = [
+            ("insert", Privileges::INSERT),
+            ("update", Privileges::UPDATE),
+            ("delete", Privileges::DELETE),
+            ("returning", Privileges::SELECT),
+        ];
+        let mut on_target = Privileges::NONE;
+        for (lexeme, _) in skim::lexemes(if changes_rows { sql } else { "" }) {
+            on_target =
+                words.iter().filter(|(word, _)| lexeme.is_word(word)).fold(on_target, |all, it| all | it.1);
+        }
+        Some(Caller { principal, on_target })
+    }
+
+    /// Checks the transaction's edits from this one on.
+    pub(super) async fn check_edits(&self, first: usize) -> Result<()> {
+        if self.login.principal.is_none() || self.edits().len() <= first {
+            return Ok(());
+        }
+        let (earlier, edits) = self.edits().split_at(first);
+        let before = self.frontend.coordinator.catalog().latest().await?.as_edited(earlier)?;
+        self.check(&before, |rights| {
+            edits.iter().try_for_each(|edit| rights.check_edit(edit, edits, &before))
+        })
+    }
+
+    /// Before anything is loaded into it.
+    pub(super) fn check_create(&self, spec: &TableSpec, snapshot: &Snapshot) -> Result<()> {
+        self.check(snapshot, |rights| {
+            let schema = spec.schema.as_deref().unwrap_or(PUBLIC);
+            if !schema.starts_with(TEMPORARY) {
+                rights.check_schema(schema, Privileges::CREATE)?;
+            }
+            let plain =
+                spec.plain_view.iter().flat_map(|view| &view.sources).map(|source| &source.binding.key);
+            let keys =
+                plain.chain(spec.view.iter().flat_map(|view| &view.sources).map(|source| &source.table.name));
+            let mut sources = keys.filter_map(|key| snapshot.tables.get(key));
+            sources.try_for_each(|source| rights.check_table(&source.table, Privileges::SELECT))
+        })
+    }
+
+    /// For rows that go to the writer without a plan.
+    pub(super) async fn table_to_fill(&mut self, name: &Name, needed: Privileges) -> Result<Arc<Table>> {
+        let mut snapshot = self.snapshot().await?;
+        let table = self.table_named(&snapshot, name)?;
+        if self.login.principal.is_some() && self.settings.is_repeatable() {
+            snapshot = self.newest().await?;
+        }
+        self.check(&snapshot, |rights| rights.check_table(&table, needed)).map(|()| table)
+    }
+
+    /// Makes a table that it has just created its user's.
+    pub(super) fn take_ownership(&mut self, table: &Table, snapshot: &Snapshot) {
+        let creator = self.login.name.to_string();
+        let owner = self.login.principal.is_some().then(|| creator.clone());
+        if owner.is_some() || snapshot.access.schema(table.schema_name()).defaults.contains_key(&creator) {
+            self.edit_access(AccessEdit::Created { table: table.id, creator, owner });
+        }
+    }
+
+    pub(super) fn edit_access(&mut self, edit: AccessEdit) {
+        self.writes().edit(Edit::Access(edit));
+    }
+
+    pub(super) async fn access_statement(&mut self, statement: &AccessStatement) -> Result<Outcome> {
+        let snapshot = self.newest().await?;
+        for edit in self.access_edits(statement, &snapshot)? {
+            self.edit_access(edit);
+        }
+        // So that it is this statement that fails, if a role is missing or still owns something.
+        self.newest().await?;
+        Ok(done(statement.tag()))
+    }
+
+    async fn newest(&self) -> Result<Arc<Snapshot>> {
+        self.frontend.coordinator.catalog().latest().await?.as_edited(self.edits())
+    }
+
+    fn access_edits(&mut self, statement: &AccessStatement, snapshot: &Snapshot) -> Result<Vec<AccessEdit>> {
+        let is_own_password = |name: &str, change: &RoleChange| {
+            *name == *self.login.name && (change.can_login, change.is_admin) == (None, None)
+        };
+        let needs_admin = match statement {
+            AccessStatement::AlterRole { name, change } => !is_own_password(name, change),
+            AccessStatement::Grant { .. } | AccessStatement::Owner { .. } => false,
+            _ => true,
+        };
+        if needs_admin {
+            self.check_admin(statement.tag())?;
+        }
+        let memberships = |groups: &[String], members: &[String], is_granted| {
+            let pairs = groups
+                .iter()
+                .flat_map(|group| members.iter().map(move |member| (group.clone(), member.clone())));
+            Vec::from_iter(pairs.map(|(group, member)| AccessEdit::Membership { group, member, is_granted }))
+        };
+        Ok(match statement {
+            AccessStatement::CreateRole { name, .. } if self.frontend.users.is_in_file(name) => {
+                return Err(
+                    Code::DuplicateObject.error(format!("role \"{name}\" already exists, in users.toml"))
+                );
+            }
+            AccessStatement::CreateRole { name, change, groups } => {
+                let made = [
+                    AccessEdit::CreateRole(name.clone()),
+                    AccessEdit::AlterRole(name.clone(), change.clone()),
+                ];
+                made.into_iter().chain(memberships(groups, std::slice::from_ref(name), true)).collect()
+            }
+            AccessStatement::AlterRole { name, change } => {
+                vec![AccessEdit::AlterRole(name.clone(), change.clone())]
+            }
+            AccessStatement::DropRoles { names, if_exists } => {
+                let (present, absent): (Vec<_>, Vec<_>) = names
+                    .iter()
+                    .cloned()
+                    .partition(|name| !if_exists || snapshot.access.roles.contains_key(name));
+                self.notices
+                    .extend(absent.iter().map(|name| format!("role \"{name}\" does not exist, skipping")));
+                present.into_iter().map(AccessEdit::DropRole).collect()
+            }
+            AccessStatement::Membership { groups, members, is_granted } => {
+                memberships(groups, members, *is_granted)
+            }
+            &AccessStatement::Grant { ref on, privileges, ref grantees, is_granted } => {
+                let (creator, mut edits) = (self.creator_in(on, snapshot)?, Vec::new());
+                for object in self.owned_objects(on, snapshot)? {
+                    // Those of the file can read everything as it is.
+                    for grantee in
+                        grantees.iter().filter(|name| !is_granted || !self.is_beyond_grants(name, privileges))
+                    {
+                        let (object, creator, grantee) = (object.clone(), creator.clone(), grantee.clone());
+                        edits.push(AccessEdit::Grant { object, creator, grantee, privileges, is_granted });
+                    }
+                }
+                edits
+            }
+            AccessStatement::Owner { of, owner, .. } => {
+                let owner = self.new_owner(owner, snapshot)?;
+                let objects = self.owned_objects(of, snapshot)?.into_iter();
+                objects.map(|object| AccessEdit::Owner { object, owner: owner.clone() }).collect()
+            }
+            AccessStatement::Reassign { from, to } => {
+                from.iter().try_for_each(|role| snapshot.access.check_role(role))?;
+                let owner = self.new_owner(to, snapshot)?;
+                let is_theirs =
+                    |it: &Object| snapshot.access.acl(it).owner.as_ref().is_some_and(|it| from.contains(it));
+                let objects = snapshot.objects().filter(is_theirs);
+                objects.map(|object| AccessEdit::Owner { object, owner: owner.clone() }).collect()
+            }
+        })
+    }
+
+    pub(super) fn check_admin(&self, what: &str) -> Result<()> {
+        match self.login.role {
+            Role::Admin => Ok(()),
+            _ => Err(Code::Forbidden.error(format!("permission denied: {what} needs an admin"))),
+        }
+    }
+
+    fn is_beyond_grants(&self, name: &str, privileges: Privileges) -> bool {
+        match self.frontend.users.role_in_file(name) {
+            Some(Role::ReadOnly) => (Privileges::SELECT | Privileges::USAGE).contains(privileges),
+            role => role == Some(Role::Admin),
+        }
+    }
+
+    /// None stands for the admins. Nobody can give a view more rights than their own by giving it away.
+    pub(super) fn new_owner(&self, name: &str, snapshot: &Snapshot) -> Result<Option<String>> {
+        let name = if matches!(name, "current_user" | "current_role") { &self.login.name } else { name };
+        self.check_may_act_as(name, snapshot)?;
+        let is_own = self.login.principal.is_none() && *name == *self.login.name;
+        Ok((!is_own && self.frontend.users.role_in_file(name) != Some(Role::Admin)).then(|| name.to_owned()))
+    }
+
+    fn check_may_act_as(&self, role: &str, snapshot: &Snapshot) -> Result<()> {
+        self.check(snapshot, |rights| match rights.is_admin || rights.is_in(role) {
+            true => Ok(()),
+            false => Err(Code::Forbidden.error(format!("must be member of role \"{role}\""))),
+        })
+    }
+
+    fn creator_in(&self, target: &Target, snapshot: &Snapshot) -> Result<Option<String>> {
+        let Target::FutureTablesIn { creator, .. } = target else { return Ok(None) };
+        let creator = creator.as_deref().unwrap_or(&self.login.name);
+        if !self.frontend.users.is_in_file(creator) {
+            snapshot.access.check_role(creator)?;
+        }
+        self.check_may_act_as(creator, snapshot).map(|()| Some(creator.to_owned()))
+    }
+
+    /// Fails unless the session's user may grant on them all.
+    fn owned_objects(&self, target: &Target, snapshot: &Snapshot) -> Result<Vec<Object>> {
+        let table = |table: &Table| {
+            self.check(snapshot, |it| it.check_owner(table)).map(|()| Object::Table(table.id))
+        };
+        let schema = |name: &String, check: &dyn Fn(&Rights) -> Result<()>| {
+            snapshot
+                .check_schema(name)
+                .and_then(|()| self.check(snapshot, check))
+                .map(|()| Object::Schema(name.clone()))
+        };
+        match target {
+            Target::Database => self.check_admin("a grant on the database").map(|()| vec![Object::Database]),
+            Target::Schemas(names) => {
+                names.iter().map(|name| schema(name, &|it| it.check_schema_owner(name))).collect()
+            }
+            Target::FutureTablesIn { schemas, .. } => schemas
+                .iter()
+                .map(|name| schema(name, &|it| it.check_schema(name, Privileges::CREATE)))
+                .collect(),
+            Target::Tables(names) => {
+                names.iter().map(|name| table(&*self.relation_named(snapshot, name, None)?)).collect()
+            }
+            Target::TablesIn(schemas) => {
+                schemas.iter().try_for_each(|name| snapshot.check_schema(name))?;
+                schemas
+                    .iter()
+                    .flat_map(|name| snapshot.tables_of_schema(name))
+                    .map(|state| table(&state.table))
+                    .collect()
+            }
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! Statements about roles, grants and owners.
+
+use berth_catalog::{Privileges, RoleChange};
+use berth_types::{Code, Name, Result};
+use datafusion::sql::sqlparser::tokenizer::Token;
+
+use super::reader::{Reader, unsupported};
+use crate::passwords::Verifier;
+
+#[derive(Debug, Clone)]
+pub enum AccessStatement {
+    CreateRole {
+        name: String,
+        change: RoleChange,
+        groups: Vec<String>,
+    },
+    AlterRole {
+        name: String,
+        change: RoleChange,
+    },
+    DropRoles {
+        names: Vec<String>,
+        if_exists: bool,
+    },
+    Membership {
+        groups: Vec<String>,
+        members: Vec<String>,
+        is_granted: bool,
+    },
+    Grant {
+        on: Target,
+        privileges: Privileges,
+        grantees: Vec<String>,
+        is_granted: bool,
+    },
+    /// Its tag is that of the ALTER that it was written as.
+    Owner {
+        of: Target,
+        owner: String,
+        tag: &'static str,
+    },
+    Reassign {
+        from: Vec<String>,
+        to: String,
+    },
+}
+
+#[derive(Debug, Clone)]
+pub enum Target {
+    Database,
+    Schemas(Vec<String>),
+    Tables(Vec<Name>),
+    TablesIn(Vec<String>),
+    /// Those that `creator`, or else the session's user, will create in these schemas.
+    FutureTablesIn {
+        schemas: Vec<String>,
+        creator: Option<String>,
+    },
+}
+
+/// None, with nothing read, if the statement is of another kind.
+pub fn statement(reader: &mut Reader) -> Result<Option<AccessStatement>> {
+    Ok(Some(if reader.sees("create user") || reader.sees("create role") || reader.sees("create group") {
+        let can_login = reader.sees("create user");
+        let name = (0..3).map(|_| reader.name()).last().expect("there are three")?;
+        let (mut change, groups) = role_options(reader)?;
+        change.can_login.get_or_insert(can_login);
+        AccessStatement::CreateRole { name, change, groups }
+    } else if reader.eat_any(&["alter role", "alter user"]) {
+        let name = reader.name()?;
+        match role_options(reader)? {
+            (change, groups) if groups.is_empty() => AccessStatement::AlterRole { name, change },
+            _ => return Err(unsupported("IN ROLE in ALTER ROLE")),
+        }
+    } else if reader.eat_any(&["drop role", "drop user", "drop group"]) {
+        let if_exists = reader.eat("if exists");
+        AccessStatement::DropRoles { names: reader.list(Reader::name)?, if_exists }
+    } else if reader.eat("reassign owned by") {
+        let from = reader.list(Reader::name)?;
+        reader.expect("to")?;
+        AccessStatement::Reassign { from, to: reader.name()? }
+    } else if reader.eat("alter default privileges") {
+        default_privileges(reader)?
+    } else if reader.sees("grant") || reader.sees("revoke") {
+        grant(reader, target)?
+    } else {
+        return owner(reader);
+    }))
+}
+
+fn role_options(reader: &mut Reader) -> Result<(RoleChange, Vec<String>)> {
+    let (mut change, mut groups) = (RoleChange::default(), Vec::new());
+    reader.eat("with");
+    while !reader.at_end() {
+        match reader.name()?.as_str() {
+            word @ ("login" | "nologin") => change.can_login = Some(word == "login"),
+            word @ ("superuser" | "nosuperuser") => change.is_admin = Some(word == "superuser"),
+            "password" if reader.eat("null") => change.verifier = Some(String::new()),
+            "password" => change.verifier = Some(Verifier::of(&reader.value()?)?.to_string()),
+            "in" if reader.eat_any(&["role", "group"]) => groups = reader.list(Reader::name)?,
+            // As every role is.
+            "encrypted" | "inherit" | "nocreatedb" | "nocreaterole" | "noreplication" | "nobypassrls" => {}
+            other => return Err(unsupported(format!("{} for a role", other.to_uppercase()))),
+        }
+    }
+    Ok((change, groups))
+}
+
+fn default_privileges(reader: &mut Reader) -> Result<AccessStatement> {
+    let creator = reader.eat_any(&["for role", "for user"]).then(|| reader.name()).transpose()?;
+    if !reader.eat("in schema") {
+        return Err(unsupported("ALTER DEFAULT PRIVILEGES without IN SCHEMA"));
+    }
+    let schemas = reader.list(Reader::name)?;
+    grant(reader, |reader| reader.expect("tables").map(|()| Target::FutureTablesIn { schemas, creator }))
+}
+
+fn grant(reader: &mut Reader, target: impl FnOnce(&mut Reader) -> Result<Target>) -> Result<AccessStatement> {
+    let is_granted = reader.eat("grant") || reader.expect("revoke").map(|()| false)?;
+    let granted = reader.list(|reader| {
+        let word = reader.name()?;
+        reader.eat("privileges");
+        if *reader.peek() == Token::LParen { Err(unsupported("a privilege on columns")) } else { Ok(word) }
+    })?;
+    let on = reader.eat("on").then(|| target(reader)).transpose()?;
+    reader.expect(if is_granted { "to" } else { "from" })?;
+    let grantees = reader.list(|reader| {
+        reader.eat("group");
+        reader.name()
+    })?;
+    if reader.sees("with") {
+        return Err(unsupported("letting a grantee grant in turn"));
+    }
+    reader.eat_any(&["cascade", "restrict"]);
+    Ok(match on {
+        Some(on) => AccessStatement::Grant {
+            privileges: privileges(&granted, &on, is_granted)?,
+            on,
+            grantees,
+            is_granted,
+        },
+        None => AccessStatement::Membership { groups: granted, members: grantees, is_granted },
+    })
+}
+
+fn target(reader: &mut Reader) -> Result<Target> {
+    Ok(if reader.eat("all tables in schema") {
+        Target::TablesIn(reader.list(Reader::name)?)
+    } else if reader.eat("schema") {
+        Target::Schemas(reader.list(Reader::name)?)
+    } else if reader.eat("database") {
+        reader.name().map(|_| Target::Database)?
+    } else {
+        reader.eat("table");
+        Target::Tables(reader.list(Reader::table_name)?)
+    })
+}
+
+fn privileges(words: &[String], on: &Target, is_granted: bool) -> Result<Privileges> {
+    let all = match on {
+        Target::Database => Privileges::CREATE,
+        Target::Schemas(_) => Privileges::OF_SCHEMAS,
+        _ => Privileges::OF_TABLES,
+    };
+    words.iter().try_fold(Privileges::NONE, |sum, word| match (word.as_str(), on) {
+        ("all", _) => Ok(sum | all),
+        ("connect" | "temp" | "temporary", Target::Database) if is_granted => Ok(sum),
+        ("connect" | "temp" | "temporary", Target::Database) => Err(unsupported(format!("revoking {word}"))),
+        // There are no foreign keys or triggers to use them on.
+        ("references" | "trigger", _) if all == Privileges::OF_TABLES => Ok(sum),
+        _ => match Privileges::named(word).filter(|named| all.contains(*named)) {
+            Some(named) => Ok(sum | named),
+            None => {
+                Err(Code::InvalidStatement.error(format!("invalid privilege type {word} for this object")))
+            }
+        },
+    })
+}
+
+/// `ALTER TABLE | VIEW | MATERIALIZED VIEW | SCHEMA name OWNER TO role`
+fn owner(reader: &mut Reader) -> Result<Option<AccessStatement>> {
+    let tags = ["ALTER TABLE", "ALTER VIEW", "ALTER MATERIALIZED VIEW", "ALTER SCHEMA"];
+    let Some(tag) = tags.into_iter().find(|tag| reader.sees(tag)) else { return Ok(None) };
+    let mut ahead = reader.fork()?;
+    ahead.eat(tag);
+    let of = match tag {
+        "ALTER SCHEMA" => ahead.name().map(|name| Target::Schemas(vec![name])),
+        _ => ahead.table_name().map(|name| Target::Tables(vec![name])),
+    };
+    let (Ok(of), true) = (of, ahead.eat("owner to")) else { return Ok(None) };
+    *reader = ahead;
+    Ok(Some(AccessStatement::Owner { of, owner: reader.name()?, tag }))
+}
