@@ -63,6 +63,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 ## Operations
 
 - [Backups](backups.md): files named by their bytes, written by the workers, and restored as a load; and the recycle bin.
+- [Roles](roles.md): checking a plan at the version that it reads, and DDL by its edits; and why workers have an authority of their own.
 - [Rolling upgrades](rolling-upgrades.md): two encodings of one message, and queries that keep to one build.
 
 ## Testing
