@@ -260,3 +260,46 @@ def test_advice_proposes_a_view_for_a_costly_dashboard(cluster, page):
     log_in(page, cluster.coordinators[1], at="advice")
     expect(page.locator(".advice")).to_contain_text("CREATE MATERIALIZED VIEW advised_rollup_1 AS SELECT kind")
     expect(page.locator(".queries")).to_contain_text(MARKUP)
+
+
+def test_queries_are_grouped_by_application_and_by_statement(cluster, page):
+    for index in range(2):
+        with cluster.connect(index, application_name="port map") as db:
+            for n in range(10):
+                db.execute(f"SELECT count(*) AS grouped FROM numbers WHERE n > {n}")
+            db.execute("SELECT max(n) FROM numbers")
+    log_in(page, cluster.coordinators[0], "statements")
+    expect(page.get_by_role("row").filter(has=page.get_by_role("link", name="port map"))).to_contain_text("22")
+    page.get_by_role("link", name="port map").click()
+    statements = page.locator("section").last.locator("tbody tr")
+    expect(statements).to_have_count(2)
+    expect(statements.filter(has_text="AS grouped").locator("td").nth(2)).to_have_text("20")
+    page.get_by_role("link", name="AS grouped").click()
+    expect(page.locator(".statement")).to_contain_text("AS grouped")
+
+    page.evaluate("localStorage.clear()")
+    page.reload()
+    log_in(page, cluster.coordinators[0], "statements", cluster.coordinators[0].reader_url)
+    assert "port map" not in str(call(page, cluster.coordinators[0], "GET", "statements"))
+
+
+def test_the_page_of_tables_has_sizes_partitions_and_skew(cluster, page):
+    cluster.sql(
+        """CREATE TABLE calls (port BIGINT, day DATE) WITH (buckets = 8, partition_by = 'day');
+           INSERT INTO calls SELECT 7, DATE '2026-01-01' + CAST(n % 90 AS INTEGER) FROM generate_series(1, 2000) s(n)"""
+    )
+    log_in(page, cluster.coordinators[0], "tables")
+    row = page.get_by_role("row").filter(has_text="calls")
+    for text in ["2,000", "8 × 3 by port", "3 months of day", "8.0×"]:
+        expect(row).to_contain_text(text)
+    cluster.sql("DROP TABLE calls PURGE")
+
+
+def test_a_query_is_still_listed_after_a_thousand_more(cluster):
+    with cluster.connect(application_name="early") as db:
+        db.execute("SELECT count(*) AS early FROM numbers")
+        for _ in range(1100):
+            db.execute("SELECT 1")
+        assert db.execute("SELECT application_name FROM system.queries WHERE sql LIKE '%AS early F%'").fetchall() == [
+            ("early",)
+        ]

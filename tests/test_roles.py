@@ -148,7 +148,8 @@ def test_no_way_of_naming_a_table_gets_round_its_grants(cluster, etl, ann):
         f"CREATE VIEW ann.peek AS {TOTAL}",
         "CREATE MATERIALIZED VIEW ann.peek AS SELECT region, sum(amount) FROM sales.orders GROUP BY 1",
         f"CREATE TABLE ann.d (n BIGINT DEFAULT ({TOTAL}))",
-        f"CREATE VIEW ann.v AS SELECT 1::BIGINT AS n; CREATE OR REPLACE VIEW ann.v AS SELECT max(id) AS n FROM sales.orders; SELECT * FROM ann.v",
+        """CREATE VIEW ann.v AS SELECT 1::BIGINT AS n;
+           CREATE OR REPLACE VIEW ann.v AS SELECT max(id) AS n FROM sales.orders; SELECT * FROM ann.v""",
     )
     with pytest.raises(InsufficientPrivilege), ann.cursor().copy("COPY sales.orders TO STDOUT") as copy:
         list(copy)

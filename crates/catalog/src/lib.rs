@@ -9,7 +9,7 @@
 //! |---|---|
 //! | `log`, `store`, `format` | the log and its checkpoints, in etcd or in one file |
 //! | `apply`, `ddl`, `schemas`, `views` | the state machine: what each change does, and when it is refused |
-//! | `access` | roles, owners and grants |
+//! | `access`, `grants`, `rights` | roles, owners and grants: what they are, how they change, and what they allow |
 //! | `recycle_bin` | dropped tables that can be brought back |
 //! | `seals` | how far each bucket is sealed |
 //! | `pins`, `sessions`, `history` | MVCC: which versions are in use, and the GC watermark below them |
@@ -21,6 +21,7 @@ mod catalog;
 mod change;
 mod ddl;
 mod format;
+mod grants;
 mod history;
 mod labels;
 mod lock_queue;
@@ -28,6 +29,7 @@ mod log;
 mod pins;
 mod purges;
 mod recycle_bin;
+mod rights;
 mod schemas;
 mod seals;
 mod sessions;
@@ -36,9 +38,7 @@ mod store;
 mod summary;
 mod views;
 
-pub use access::{
-    Access, AccessEdit, Acl, EVERYONE, Object, Principal, Privileges, Rights, Role, RoleChange,
-};
+pub use access::{Access, AccessEdit, Acl, EVERYONE, Object, Principal, Privileges, Role, RoleChange};
 pub use catalog::{Catalog, Pinned, Trust, coordinators_in};
 pub use change::{
     BucketDelta, Change, Commit, Edit, Joiner, LockRequest, NewGroup, PendingMove, SchemaEdit, TableDelta,
@@ -49,6 +49,7 @@ pub use lock_queue::LockWaiter;
 pub use log::CasOutcome;
 pub use pins::VersionGuard;
 
+pub use rights::Rights;
 pub use sessions::{Presence, SessionId, SessionList};
 pub use snapshot::{Group, Member, MemberState, Registration, Schema, SealState, Snapshot};
 pub use store::{EtcdConfig, has_intact_values};

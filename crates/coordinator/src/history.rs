@@ -57,15 +57,19 @@ impl Tally {
         Second { unix_s, times: self.bins().collect(), failed: self.failed, running, waiting }
     }
 
-    fn bins(&self) -> impl Iterator<Item = (u8, u32)> {
+    pub fn add(&mut self, bins: &[(u8, u32)]) {
+        bins.iter().for_each(|&(bin, count)| self.times[usize::from(bin)] += count);
+    }
+
+    pub fn bins(&self) -> impl Iterator<Item = (u8, u32)> {
         (0..=u8::MAX).zip(self.times).filter(|&(_, count)| count > 0)
     }
 
-    fn total(&self) -> u32 {
+    pub fn total(&self) -> u32 {
         self.times.iter().sum()
     }
 
-    fn percentile_us(&self, part: f64) -> Option<u64> {
+    pub fn percentile_us(&self, part: f64) -> Option<u64> {
         let (rank, mut seen) = (f64::from(self.total()) * part, 0);
         let (bin, _) = self.bins().find(|(_, count)| {
             seen += count;
@@ -108,9 +112,7 @@ pub fn add_up(seconds: impl Iterator<Item = Second>, now_s: u64) -> Vec<Point> {
     let mut sums: BTreeMap<u64, (Tally, u32, u32)> = BTreeMap::new();
     for second in seconds.filter(|second| shown.contains(&second.unix_s)) {
         let (tally, running, waiting) = sums.entry(second.unix_s).or_default();
-        for (bin, count) in second.times {
-            tally.times[usize::from(bin)] += count;
-        }
+        tally.add(&second.times);
         tally.failed += second.failed;
         *running += second.running;
         *waiting += second.waiting;

@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use berth_protocol::coordinators::{
     Activity, Cancel, CancelSession, DescribeBuild, Detail, FindQueries, InFlight, ListDashboards,
-    ListLagging, ListQueries, ListSeconds, ListSessions, QueryRecord, SessionKey, SignalSession,
+    ListLagging, ListQueries, ListSeconds, ListSessions, ListStatements, QueryRecord, SessionKey, SignalSession,
 };
 use berth_rpc::{Call, Peer, Router};
 use berth_types::{ReplicaKey, Result, WorkerId};
 use futures::future::{join_all, ready};
 
 use crate::Coordinator;
+use crate::statistics::{Group, grouped};
 
 const TELL_EVERY: Duration = Duration::from_millis(100);
 const TIMEOUT: Duration = Duration::from_millis(700);
@@ -34,6 +35,19 @@ impl Coordinator {
         queries.sort_by_key(|query| std::cmp::Reverse(query.started_unix_us));
         queries.truncate(find.most);
         queries
+    }
+
+    /// Of all coordinators that answer: the applications, and the statements of one of them or of all.
+    pub async fn statistics(
+        &self,
+        viewer: Option<&str>,
+        application: Option<&str>,
+    ) -> (Vec<Group>, Vec<Group>) {
+        let list = ListStatements { user: viewer.map(str::to_owned) };
+        let mut all = self.records.statistics.list(&list);
+        all.extend(self.ask_others(&list).await.flatten());
+        let chosen = all.iter().filter(|counts| application.is_none_or(|name| name == counts.application));
+        (grouped(all.iter(), |counts| &counts.application), grouped(chosen, |counts| counts.shape))
     }
 
     /// The replicas that are being repaired. A worker tells only the coordinator that gets its heartbeats.
@@ -80,6 +94,8 @@ impl Coordinator {
         router.on(move |cancel: Cancel| ready(records.cancel(cancel)));
         let records = self.records.clone();
         router.on(move |find: FindQueries| ready(records.find(&find)));
+        let records = self.records.clone();
+        router.on(move |list: ListStatements| ready(records.statistics.list(&list)));
         let sessions = self.sessions.clone();
         router.on(move |CancelSession(key)| ready(sessions.cancel(key)));
         let sessions = self.sessions.clone();

@@ -2,18 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use berth_catalog::{Principal, Privileges, Snapshot};
+use berth_catalog::{Privileges, Snapshot};
 use berth_types::Result;
 
+use crate::Caller;
 use crate::plans::Planned;
-
-/// A role of the catalog, as the sender of one statement.
-#[derive(Debug, Clone, PartialEq, Eq, Hash)]
-pub struct Caller {
-    pub principal: Principal,
-    /// What the statement needs on the table whose rows it changes, besides SELECT if it reads that.
-    pub on_target: Privileges,
-}
 
 impl Caller {
     /// `planned` is valid in `read`. The grants are those of `newest`, which is the same unless `read` is a

@@ -81,7 +81,7 @@ impl Coordinator {
         // A child token, so that cancelling the query by its id leaves its session alone.
         let bounds =
             Bounds { cancel: request.cancel.child_token(), timeout, deadline: Instant::now() + timeout };
-        let live = Arc::new(self.records.begin(&request.user, request.source.text(), bounds.cancel.clone()));
+        let live = Arc::new(self.records.begin(&request, bounds.cancel.clone()));
         let answering = async {
             if matches!(request.mode, Mode::Explain | Mode::Export) {
                 return Ok((self.explain(&request).await?, None));
@@ -93,7 +93,11 @@ impl Coordinator {
             };
             let flight = match role {
                 Role::Leader(flight) => Some(flight),
-                Role::Served(shared) => return Ok((self.served(shared, &request, &live)?, None)),
+                Role::Served(shared) => {
+                    // The cached version is no older than the one that the rows are of.
+                    self.check_grants(&request, &planned.0, &self.catalog.cached()).await?;
+                    return Ok((self.served(shared, &request, &live)?, None));
+                }
                 Role::Alone => None,
             };
             let mut admitted = self.admit(&request, writes, &live, planned, flight.as_ref()).await?;
@@ -249,6 +253,7 @@ impl Coordinator {
             None => self.with_fresh_names(edits, plan).await?,
         };
         let mut record = live.record();
+        record.shape = planned.0.shape;
         (record.state, record.planned_us) = (QueryState::Queued, live.elapsed_us());
         Ok(planned)
     }

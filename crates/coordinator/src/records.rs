@@ -13,12 +13,13 @@ use berth_types::{Code, Incarnation, QueryId, Result};
 use parking_lot::{Mutex, MutexGuard};
 use tokio_util::sync::CancellationToken;
 
+use crate::Request;
 use crate::history::{Tally, since_epoch};
 use crate::metrics::Metrics;
 use crate::recent::{Recent, Shelf};
+use crate::statistics::Statistics;
 
 const RECENT_BYTES_MAX: usize = 32 << 20;
-const RECENT_LISTED: usize = 1000;
 const SLOW_US: u64 = 1_000_000;
 const RECENT_IN_DETAIL: usize = 10;
 const TEXT_BYTES_MAX: usize = 8 << 10;
@@ -27,6 +28,7 @@ pub struct Records {
     name: String,
     incarnation: Incarnation,
     metrics: Metrics,
+    pub statistics: Statistics,
     state: Mutex<State>,
 }
 
@@ -54,18 +56,26 @@ impl Records {
     pub fn new(name: String, incarnation: Incarnation, metrics: Metrics) -> Arc<Records> {
         let recent = Recent::new(RECENT_BYTES_MAX);
         let state = State { next_sequence: 0, live: BTreeMap::new(), recent, tally: Tally::default() };
-        Arc::new(Records { name, incarnation, metrics, state: Mutex::new(state) })
+        Arc::new(Records {
+            name,
+            incarnation,
+            metrics,
+            statistics: Statistics::new(),
+            state: Mutex::new(state),
+        })
     }
 
-    pub fn begin(self: &Arc<Self>, user: &str, text: &str, cancel: CancellationToken) -> Live {
-        let since_epoch = since_epoch();
+    pub fn begin(self: &Arc<Self>, request: &Request, cancel: CancellationToken) -> Live {
+        let (since_epoch, text) = (since_epoch(), request.source.text());
         let mut state = self.state.lock();
         let id = QueryId { coordinator: self.incarnation, sequence: state.next_sequence };
         state.next_sequence += 1;
         let record = QueryRecord {
             id,
             coordinator: self.name.clone(),
-            user: user.into(),
+            user: request.user.clone(),
+            application: request.application.clone(),
+            shape: 0,
             text: text[..text.floor_char_boundary(TEXT_BYTES_MAX)].into(),
             state: QueryState::Planning,
             started_unix_us: since_epoch.as_micros() as i64,
@@ -103,23 +113,18 @@ impl Records {
 
     /// Newest first.
     pub fn list(&self, ListQueries { user, detail }: &ListQueries) -> Vec<QueryRecord> {
-        let entries = match detail {
-            Detail::None => self.entries(RECENT_LISTED),
-            Detail::Latest => self.entries(RECENT_IN_DETAIL),
-            Detail::Of(id) if id.coordinator == self.incarnation => self.entries(usize::MAX),
-            Detail::Of(_) => Vec::new(),
+        let ended_max = match detail {
+            Detail::Of(id) if id.coordinator != self.incarnation => return Vec::new(),
+            Detail::Latest => RECENT_IN_DETAIL,
+            Detail::None | Detail::Of(_) => usize::MAX,
         };
-        entries
-            .iter()
-            .filter(|entry| entry.is_visible_to(user))
-            .filter_map(|entry| entry.show(*detail))
-            .collect()
+        self.entries(user, ended_max).iter().filter_map(|entry| entry.show(*detail)).collect()
     }
 
     pub fn find(&self, find: &FindQueries) -> Vec<QueryRecord> {
-        let mut entries = self.entries(usize::MAX);
+        let mut entries = self.entries(&find.user, usize::MAX);
         entries.sort_by_key(|entry| std::cmp::Reverse(entry.began));
-        let found = entries.iter().filter(|entry| entry.is_visible_to(&find.user) && entry.matches(find));
+        let found = entries.iter().filter(|entry| entry.matches(find));
         found.take(find.most).filter_map(|entry| entry.show(Detail::None)).collect()
     }
 
@@ -128,12 +133,14 @@ impl Records {
         std::mem::take(&mut self.state.lock().tally)
     }
 
-    /// The live ones, and so many of the last to end.
-    fn entries(&self, ended_max: usize) -> Vec<Arc<Entry>> {
+    /// Of those that `user` may see: the live ones, and so many of the last to end.
+    fn entries(&self, user: &Option<String>, ended_max: usize) -> Vec<Arc<Entry>> {
         let (mut entries, mut ended): (Vec<_>, _) = {
             let state = self.state.lock();
             (state.live.values().rev().cloned().collect(), state.recent.last_of_each_shelf(ended_max))
         };
+        entries.retain(|entry| entry.is_visible_to(user));
+        ended.retain(|(_, entry)| entry.is_visible_to(user));
         ended.sort_by_key(|(sequence, _)| std::cmp::Reverse(*sequence));
         entries.extend(ended.into_iter().take(ended_max).map(|(_, entry)| entry));
         entries
@@ -200,6 +207,7 @@ impl Drop for Live {
             }
             record.elapsed_us = self.elapsed_us();
             self.records.metrics.count(&record);
+            self.records.statistics.count(&record);
             log(&record);
             let is = |kind| is_of_kind(&record, kind);
             let is_notable = is(QueryKind::Slow) || is(QueryKind::Recovered) || is(QueryKind::Failed);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use berth_catalog::{Edit, Pinned};
+use berth_catalog::{Edit, Pinned, Principal, Privileges};
 use berth_exec::Batches;
 use berth_planner::Change;
 use berth_types::Version;
@@ -19,13 +19,23 @@ pub struct Request {
     pub mode: Mode,
     pub user: String,
     /// None for a user whom grants do not bind.
-    pub caller: Option<crate::Caller>,
+    pub caller: Option<Caller>,
+    /// The session's `application_name`.
+    pub application: String,
     pub settings: Settings,
     pub cancel: CancellationToken,
     /// The DDL that its transaction has yet to commit.
     pub edits: Vec<Edit>,
     /// What it reads in place of the newest version, under REPEATABLE READ.
     pub version: Option<Arc<Pinned>>,
+}
+
+/// A role of the catalog, as the sender of one statement.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub struct Caller {
+    pub principal: Principal,
+    /// What the statement needs on the table whose rows it changes, besides SELECT if it reads that.
+    pub on_target: Privileges,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]

@@ -96,6 +96,7 @@ fn queries(rows: &[QueryRecord]) -> RecordBatch {
         ("id", texts(rows, |query| Some(query.id.to_string()))),
         ("coordinator", texts(rows, |query| Some(&query.coordinator))),
         ("user_name", texts(rows, |query| Some(&query.user))),
+        ("application_name", texts(rows, |query| Some(&query.application))),
         ("state", texts(rows, |query| Some(state(query)))),
         ("started_at", Arc::new(started.with_timezone(UTC))),
         ("elapsed_ms", milliseconds(rows, |query| Some(query.elapsed_us))),

@@ -34,7 +34,7 @@ call!(11, Bulk, ListQueries => Vec<QueryRecord>);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Detail {
-    /// Running queries and the last thousand, without their fragments and attempts.
+    /// Running queries and all that are remembered, without their fragments and attempts.
     None,
     /// Running queries and the last few, with them.
     Latest,
@@ -150,6 +150,30 @@ pub struct Dashboard {
     pub cpu_us: u64,
 }
 
+/// Asks how the statements of the last half hour have fared. One may be listed twice.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ListStatements {
+    /// Only this user's, if given.
+    pub user: Option<String>,
+}
+call!(73, Bulk, ListStatements => Vec<StatementCounts>);
+
+/// The runs of one [shape](QueryRecord::shape), by one user and application.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct StatementCounts {
+    pub user: String,
+    pub application: String,
+    pub shape: u64,
+    /// As [`Second::times`].
+    pub times: Vec<(u8, u32)>,
+    pub failed: u32,
+    pub total_us: u64,
+    pub cpu_us: u64,
+    pub slowest_id: String,
+    pub slowest_us: u64,
+    pub slowest_text: String,
+}
+
 /// Asks for the last few minutes, oldest first.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct ListSeconds;
@@ -177,7 +201,12 @@ pub struct QueryRecord {
     pub id: QueryId,
     pub coordinator: String,
     pub user: String,
+    #[serde(default)]
+    pub application: String,
     pub text: String,
+    /// A digest of its text without the constants. Zero until it is planned.
+    #[serde(default)]
+    pub shape: u64,
     pub state: QueryState,
     pub started_unix_us: i64,
     pub elapsed_us: u64,

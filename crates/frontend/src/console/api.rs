@@ -58,6 +58,21 @@ pub async fn queries(
     Json(frontend.coordinator.find_queries(&find).await.iter().map(show).collect())
 }
 
+#[derive(Deserialize)]
+pub struct Chosen {
+    application: Option<String>,
+}
+
+pub async fn statements(
+    State(frontend): State<Arc<Frontend>>,
+    login: Login,
+    Query(chosen): Query<Chosen>,
+) -> Json<Value> {
+    let (applications, statements) =
+        frontend.coordinator.statistics(login.viewer(), chosen.application.as_deref()).await;
+    Json(json!({"applications": applications, "statements": statements}))
+}
+
 /// Null if it is forgotten or another user's.
 pub async fn query(
     State(frontend): State<Arc<Frontend>>,

@@ -3,6 +3,7 @@
 //! A page sends its token in a header. There is no cookie, so another site can do nothing in a user's name.
 
 mod api;
+mod tables;
 
 use std::sync::Arc;
 
@@ -33,7 +34,8 @@ const ASSETS: &[(&str, &str, &str)] = assets! {
     "text/css; charset=utf-8": ["base.css", "cluster.css", "query.css"],
     "text/javascript; charset=utf-8": [
         "advice.js", "api.js", "attempts.js", "chart.js", "cluster.js", "dom.js", "findings.js", "format.js",
-        "graph.js", "heat-map.js", "login.js", "main.js", "queries.js", "query.js", "sql.js", "timeline.js"
+        "graph.js", "heat-map.js", "login.js", "main.js", "queries.js", "query.js", "sql.js",
+        "statements.js", "tables.js", "timeline.js"
     ]
 };
 
@@ -44,6 +46,8 @@ pub fn api_routes() -> Router<Arc<Frontend>> {
         .route("/console/api/advice", get(api::advice))
         .route("/console/api/queries", get(api::queries))
         .route("/console/api/queries/{id}", get(api::query).delete(api::cancel))
+        .route("/console/api/statements", get(api::statements))
+        .route("/console/api/tables", get(tables::list))
         .layer(map_response(confine))
 }
 

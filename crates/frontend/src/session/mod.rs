@@ -388,7 +388,9 @@ impl Session {
             (self.login.name.to_string(), self.settings_for(&query.text, query.reads).await?);
         let (cancel, edits) = (cancel.clone(), self.edits().to_vec());
         let caller = self.caller(&query.text, changes_rows);
-        let request = Request { source, mode: query.mode, user, caller, settings, cancel, edits, version };
+        let application = self.settings.application_name().to_owned();
+        let request =
+            Request { source, mode: query.mode, user, caller, application, settings, cancel, edits, version };
         self.frontend.coordinator.query(request, self.transaction.writes.as_mut()).await
     }
 }

@@ -8,9 +8,13 @@ import { loginPage } from "./login.js";
 import { queriesPage } from "./queries.js";
 import { queryPage } from "./query.js";
 import { sqlPage } from "./sql.js";
+import { statementsPage } from "./statements.js";
+import { tablesPage } from "./tables.js";
 
 const SECTIONS = [
   { path: "", title: "Cluster", page: clusterPage },
+  { path: "tables", title: "Tables", page: tablesPage },
+  { path: "statements", title: "Statements", page: statementsPage },
   { path: "queries", title: "Queries", page: queriesPage, itemPage: queryPage },
   { path: "advice", title: "Advice", page: advicePage },
   { path: "sql", title: "SQL", page: sqlPage },

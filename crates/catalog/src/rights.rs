@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use berth_types::{Code, Error, PUBLIC, Result, TEMPORARY, Table, TableId};
 
-use super::{Access, Acl, EVERYONE, Object, Principal, Privileges, READ_ALL_DATA};
+use crate::access::{Access, Acl, EVERYONE, Object, Principal, Privileges, READ_ALL_DATA};
 use crate::{Edit, SchemaEdit, Snapshot};
 
 /// One role's, with those of its groups.

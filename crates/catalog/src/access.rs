@@ -13,18 +13,12 @@
 //!
 //! Invariant: every owner, grantee and group is a role that exists.
 
-mod check;
-mod edit;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::BitOr;
 
 use berth_types::{PUBLIC, TableId};
 use serde::{Deserialize, Serialize};
-
-pub use self::check::Rights;
-pub use self::edit::{AccessEdit, RoleChange};
 
 /// As a grantee, every role.
 pub const EVERYONE: &str = "public";
@@ -35,10 +29,10 @@ pub const READ_ALL_DATA: &str = "pg_read_all_data";
 pub struct Access {
     pub roles: BTreeMap<String, Role>,
     /// Whatever is not listed in these belongs to the admins alone.
-    database: Acl,
-    schemas: BTreeMap<String, Acl>,
-    tables: BTreeMap<TableId, Acl>,
-    roles_made: u32,
+    pub(crate) database: Acl,
+    pub(crate) schemas: BTreeMap<String, Acl>,
+    pub(crate) tables: BTreeMap<TableId, Acl>,
+    pub(crate) roles_made: u32,
 }
 
 /// A user, a group, or both.
@@ -83,6 +77,51 @@ pub type Grants = BTreeMap<String, Privileges>;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Privileges(u8);
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AccessEdit {
+    CreateRole(String),
+    AlterRole(String, RoleChange),
+    /// Its grants and memberships go with it. Refused while it owns something.
+    DropRole(String),
+    Membership {
+        group: String,
+        member: String,
+        is_granted: bool,
+    },
+    /// With `creator`, it is about the tables that this one will create in the schema.
+    Grant {
+        object: Object,
+        creator: Option<String>,
+        grantee: String,
+        privileges: Privileges,
+        is_granted: bool,
+    },
+    Owner {
+        object: Object,
+        owner: Option<String>,
+    },
+    /// Gives a new table its owner, and what its schema grants by default on the tables of `creator`.
+    Created {
+        table: TableId,
+        creator: String,
+        owner: Option<String>,
+    },
+    /// From a backup. Roles that do not exist here are left out of it.
+    Restore {
+        object: Object,
+        acl: Acl,
+    },
+}
+
+/// `None` leaves a property as it is.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoleChange {
+    pub can_login: Option<bool>,
+    pub is_admin: Option<bool>,
+    /// An empty one takes the password away.
+    pub verifier: Option<String>,
+}
 
 impl Privileges {
     pub const NONE: Privileges = Privileges(0);

@@ -3,59 +3,15 @@
 use std::sync::Arc;
 
 use berth_types::{Code, Error, Result, TableId};
-use serde::{Deserialize, Serialize};
 
-use super::{Access, Acl, EVERYONE, Grants, Object, Privileges, READ_ALL_DATA, Role};
 use crate::Snapshot;
+use crate::access::{
+    Access, AccessEdit, Acl, EVERYONE, Grants, Object, Privileges, READ_ALL_DATA, Role, RoleChange,
+};
 
 const SINCE_FEATURE_VERSION: u32 = 2;
 /// Each is in every checkpoint.
 const ROLES_MAX: usize = 20_000;
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum AccessEdit {
-    CreateRole(String),
-    AlterRole(String, RoleChange),
-    /// Its grants and memberships go with it. Refused while it owns something.
-    DropRole(String),
-    Membership {
-        group: String,
-        member: String,
-        is_granted: bool,
-    },
-    /// With `creator`, it is about the tables that this one will create in the schema.
-    Grant {
-        object: Object,
-        creator: Option<String>,
-        grantee: String,
-        privileges: Privileges,
-        is_granted: bool,
-    },
-    Owner {
-        object: Object,
-        owner: Option<String>,
-    },
-    /// Gives a new table its owner, and what its schema grants by default on the tables of `creator`.
-    Created {
-        table: TableId,
-        creator: String,
-        owner: Option<String>,
-    },
-    /// From a backup. Roles that do not exist here are left out of it.
-    Restore {
-        object: Object,
-        acl: Acl,
-    },
-}
-
-/// `None` leaves a property as it is.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RoleChange {
-    pub can_login: Option<bool>,
-    pub is_admin: Option<bool>,
-    /// An empty one takes the password away.
-    pub verifier: Option<String>,
-}
 
 impl Snapshot {
     pub(crate) fn edit_access(&mut self, edit: &AccessEdit) -> Result<()> {

@@ -1,0 +1,47 @@
+// Tables, with their sizes, partitions and skew.
+
+import { watch } from "./api.js";
+import { fill, html, percent, table } from "./dom.js";
+import { bytes, count, plural } from "./format.js";
+
+const HEADINGS = ["Table", "Owner", ["Rows"], ["Size"], "Buckets", "Partitions", ["Skew"], "Buckets by size"];
+/** A bucket this many times the mean holds its table's queries up. */
+const SKEWED = 3;
+
+export function tablesPage(main, signal) {
+  const list = html("section.card.flush.scroll.tables");
+  const note = html("span.muted.end", "Sizes are of one copy, as it is in memory");
+  fill(main, html("div.heading", html("h1", "Tables"), note), list);
+  watch("/console/api/tables", 5000, signal, (tables) => {
+    tables.sort((a, b) => b.bytes - a.bytes);
+    fill(list, tables.length ? table(HEADINGS, tables.map(row)) : html("p.empty", "No tables yet."));
+  });
+}
+
+function row(each) {
+  const [largest] = each.bucket_bytes;
+  const skew = (largest * each.buckets) / each.bytes;
+  const hasSkew = each.buckets > 1 && each.bytes > 0;
+  const title = `Bucket ${each.largest_bucket} has ${bytes(largest)}, which is so many times the mean`;
+  const bar = (size) => html("i", { style: { height: percent(size / largest) } });
+  return [
+    html("b", each.name),
+    each.owner ?? html("span.muted", "admins"),
+    count(each.rows),
+    bytes(each.bytes),
+    buckets(each),
+    each.partitions && partitions(each.partitions),
+    hasSkew && html(skew >= SKEWED ? "span.tag.warn" : "span", { title }, `${skew.toFixed(1)}×`),
+    hasSkew && html("div.sizes", each.bucket_bytes.map(bar)),
+  ];
+}
+
+function buckets({ buckets, bucket_by, replicas, colocate_with }) {
+  if (bucket_by.length === 0) return "replicated";
+  const rest = ` by ${bucket_by.join(", ")}${colocate_with ? `, with ${colocate_with}` : ""}`;
+  return [`${count(buckets)} × ${replicas}`, html("span.muted", rest)];
+}
+
+function partitions({ count, column, interval, retention }) {
+  return [plural(count, interval), html("span.muted", ` of ${column}${retention ? `, kept ${retention}` : ""}`)];
+}

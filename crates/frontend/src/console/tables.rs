@@ -1,0 +1,67 @@
+//! What the page of tables shows. All of it is in the catalog, so no worker is asked.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use berth_catalog::Snapshot;
+use berth_types::{Layout, RelationKind, TableState};
+use serde_json::{Value, json};
+
+use crate::Frontend;
+use crate::http::Failure;
+use crate::users::Login;
+
+/// The sizes of so many buckets are drawn, evenly spaced in order of size.
+const BARS: usize = 48;
+
+pub async fn list(State(frontend): State<Arc<Frontend>>, login: Login) -> Result<Json<Value>, Failure> {
+    let snapshot = frontend.coordinator.catalog().latest().await?.as_seen_by(login.principal.as_ref())?;
+    // It sorts every bucket of every table.
+    let shown = tokio::task::spawn_blocking(move || {
+        let tables = snapshot.tables.values().filter(|state| state.table.kind() == RelationKind::Table);
+        tables.map(|state| show(state, &snapshot)).collect()
+    });
+    Ok(Json(shown.await.map_err(berth_types::Error::internal)?))
+}
+
+fn show(state: &TableState, snapshot: &Snapshot) -> Value {
+    let (table, group) = (&state.table, &snapshot.groups[&state.table.group]);
+    let mut sizes = Vec::from_iter(state.buckets.iter().map(|bucket| bucket.bytes).zip(0u32..));
+    sizes.sort_unstable_by(|a, b| b.cmp(a));
+    let bars = Vec::from_iter(sizes.iter().step_by(sizes.len().div_ceil(BARS)).map(|(bytes, _)| bytes));
+    let bucket_by = match &table.layout {
+        Layout::Bucketed { key, .. } => Vec::from_iter(key.iter().map(|&column| &table.columns[column].name)),
+        Layout::Replicated => Vec::new(),
+    };
+    json!({
+        "name": table.name,
+        "owner": snapshot.access.table(table.id).owner,
+        "rows": state.rows,
+        "bytes": state.bytes,
+        "buckets": sizes.len(),
+        "bucket_by": bucket_by,
+        "replicas": group.map.replicas(),
+        "colocate_with": group.name,
+        "largest_bucket": sizes[0].1,
+        "bucket_bytes": bars,
+        "partitions": partitions(state),
+    })
+}
+
+/// The catalog does not list them. So this counts from the earliest time that is kept to the latest, gaps included.
+fn partitions(state: &TableState) -> Option<Value> {
+    let partitioning = state.table.partitioning?;
+    let column = &state.table.columns[partitioning.column];
+    let kept_from = partitioning.kept_from(column.kind, chrono::Utc::now()).unwrap_or(i64::MIN);
+    let count = state.columns[partitioning.column].range.map_or(0, |(least, greatest)| {
+        let number = |time: i64| partitioning.number(column.kind, time);
+        (number(greatest as i64) - number(kept_from.max(least as i64)) + 1).max(0)
+    });
+    Some(json!({
+        "count": count,
+        "column": column.name,
+        "interval": partitioning.interval.to_string(),
+        "retention": partitioning.retention.map(|retention| retention.to_string()),
+    }))
+}
