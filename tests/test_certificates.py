@@ -17,8 +17,7 @@ def settings(node):
 
 
 def renew(cluster, valid_for):
-    hosts = ",".join([node.host for node in cluster.coordinators + cluster.catalogs] + ["127.0.0.1"])
-    berth("credentials", "--dir", cluster.dir / "credentials", "--hosts", hosts, "--valid-for", valid_for)
+    berth("credentials", "--dir", cluster.dir / "credentials", "--valid-for", valid_for)
 
 
 def call_as(cluster, holder, node, number):

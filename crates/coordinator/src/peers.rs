@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use berth_protocol::coordinators::{
     Activity, Cancel, CancelSession, DescribeBuild, Detail, FindQueries, InFlight, ListDashboards,
-    ListLagging, ListQueries, ListSeconds, ListSessions, ListStatements, QueryRecord, SessionKey, SignalSession,
+    ListLagging, ListQueries, ListSeconds, ListSessions, ListStatements, QueryRecord, SessionKey,
+    SignalSession,
 };
 use berth_rpc::{Call, Peer, Router};
 use berth_types::{ReplicaKey, Result, WorkerId};

@@ -25,8 +25,9 @@ pub struct Args {
     /// Where to put them. Authorities, keys and logins that are there are kept, and the certificates are renewed
     #[arg(long)]
     dir: PathBuf,
-    /// The names or addresses by which coordinators and etcd members are reached. Workers need none
-    #[arg(long, value_delimiter = ',', required = true)]
+    /// The names or addresses by which coordinators and etcd members are reached. Workers need none. Those of earlier
+    /// runs are kept, in hosts.txt
+    #[arg(long, value_delimiter = ',')]
     hosts: Vec<String>,
     /// Nodes take up renewed certificates while they run
     #[arg(long, default_value = "365d", value_parser = humantime::parse_duration)]
@@ -105,7 +106,16 @@ impl Credentials {
         all.remove(&user.name).with_context(|| format!("passwords.toml has no line for {}", user.name))
     }
 
-    pub fn make(&self, hosts: Vec<String>, valid_for: Duration) -> Result<()> {
+    pub fn make(&self, mut hosts: Vec<String>, valid_for: Duration) -> Result<()> {
+        // Else a renewal that forgot a host would cut it off, and only at its next connection.
+        let listed = self.0.join("hosts.txt");
+        if listed.exists() {
+            hosts.extend(files::read(&listed)?.split_whitespace().map(String::from));
+        }
+        anyhow::ensure!(!hosts.is_empty(), "--hosts must name the coordinators and etcd members");
+        hosts.sort();
+        hosts.dedup();
+        files::write_private(&listed, &(hosts.join("\n") + "\n"))?;
         self.make_certificates(hosts, valid_for)?;
         if self.is_made() {
             return Ok(());
