@@ -20,6 +20,7 @@ def test_a_reader_changes_nothing(cluster, access):
     with access.connect_as_reader() as db:
         for sql in [
             "INSERT INTO guarded VALUES (1)",
+            "WITH one AS (SELECT 1) INSERT INTO guarded SELECT * FROM one",
             "COPY guarded FROM STDIN",
             "CREATE TABLE other (n INTEGER)",
             "CREATE TABLE other AS SELECT 1",
@@ -29,7 +30,6 @@ def test_a_reader_changes_nothing(cluster, access):
             with pytest.raises(errors.InsufficientPrivilege):
                 db.execute(sql)
         for sql in [
-            "WITH one AS (SELECT 1) INSERT INTO guarded SELECT * FROM one",
             "EXPLAIN ANALYZE INSERT INTO guarded VALUES (1)",
             "SELECT * INTO other FROM guarded",
             "SELECT * INTO other FROM system.workers",
