@@ -16,12 +16,12 @@ const CHUNK_BYTES: usize = 1 << 20;
 pub struct Options {
     /// Whether the first line names the columns [default: if most of its fields are columns of the table]
     #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true")]
-    header: Option<bool>,
+    pub header: Option<bool>,
     #[arg(long, default_value_t = ',')]
-    delimiter: char,
+    pub delimiter: char,
     /// The unquoted text that stands for NULL [default: nothing]
     #[arg(long, default_value = "", hide_default_value = true)]
-    null: String,
+    pub null: String,
 }
 
 /// A header may name the table's columns in any order.

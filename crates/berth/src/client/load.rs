@@ -1,14 +1,13 @@
 //! `berth load`: every file in one transaction.
 
-use std::fs::File;
-use std::io::Read;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Instant;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
 
-use super::{Destination, Session, Target, csv, parquet, readable};
+use super::sources::{self, Format, Source};
+use super::{Destination, Session, Target, columns, csv, json_lines, parquet, readable};
 
 #[derive(clap::Args)]
 #[group(id = "load")]
@@ -18,9 +17,13 @@ pub struct Args {
     /// As it would be written in SQL. Columns of Parquet files, and of CSV files with a header, go by name
     #[arg(long)]
     table: String,
-    /// Parquet or CSV files. Upserts and deletes take effect in this order
+    /// Files of Parquet, CSV or JSON lines, plain or in gzip or zstd; folders of them; or s3://BUCKET/PREFIX.
+    /// Upserts and deletes take effect in this order
     #[arg(required = true)]
-    files: Vec<PathBuf>,
+    files: Vec<String>,
+    /// Makes the table from the first file, unless it exists. OPTIONS are those of CREATE TABLE's WITH
+    #[arg(long, value_name = "OPTIONS", num_args = 0..=1, require_equals = true, default_missing_value = "")]
+    create: Option<String>,
     /// What to do with each row. An upsert replaces the row with its primary key, and a delete has only that key
     #[arg(long, value_parser = ["insert", "upsert", "delete"])]
     mode: Option<String>,
@@ -34,16 +37,9 @@ pub struct Args {
     csv: csv::Options,
 }
 
-struct Input<'a> {
-    path: &'a Path,
-    is_parquet: bool,
-    bytes: u64,
-}
-
 pub async fn run(args: Args) -> Result<()> {
     let began = Instant::now();
-    let inspect = |path| inspect(path).with_context(|| format!("cannot read {}", Path::display(path)));
-    let inputs = args.files.iter().map(PathBuf::as_path).map(inspect).collect::<Result<Vec<_>>>()?;
+    let inputs = sources::list(&args.files).await?;
     let session = Session::open(&args.target.url).await?;
     let progress =
         progress_bar(&args.table, inputs.iter().map(|input| input.bytes).sum(), "{binary_bytes_per_sec}");
@@ -69,39 +65,35 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-fn inspect(path: &Path) -> Result<Input<'_>> {
-    let file = File::open(path)?;
-    let metadata = file.metadata()?;
-    ensure!(
-        metadata.is_file(),
-        "it is no regular file; to load from a pipe, use COPY ... FROM STDIN in psql"
-    );
-    let mut start = Vec::new();
-    file.take(4).read_to_end(&mut start)?;
-    ensure!(!start.starts_with(b"\x1f\x8b"), "it is compressed with gzip: unpack it first");
-    let is_parquet = match path.extension().and_then(|extension| extension.to_str()) {
-        Some("parquet") => true,
-        Some("csv") => false,
-        _ => start == b"PAR1",
-    };
-    Ok(Input { path, is_parquet, bytes: metadata.len() })
-}
-
-async fn stage(session: &Session, args: &Args, inputs: &[Input<'_>], progress: &ProgressBar) -> Result<u64> {
+async fn stage(session: &Session, args: &Args, inputs: &[Source], progress: &ProgressBar) -> Result<u64> {
     let (mode, operation, label) = (args.mode.as_deref(), args.operation.as_deref(), args.label.as_deref());
     let destination = Destination { table: &args.table, mode, operation, label };
     session.execute("BEGIN").await?;
-    let mut rows = 0;
-    for alike in inputs.chunk_by(|one, other| one.is_parquet && other.is_parquet) {
-        let paths = Vec::from_iter(alike.iter().map(|input| input.path));
-        if alike[0].is_parquet {
-            for some in paths.chunks(parquet::FILES_AT_ONCE) {
-                rows += parquet::copy(session, destination, some, progress).await?;
-            }
-        } else {
-            let copied = csv::copy(session, destination, paths[0], &args.csv, progress).await;
-            rows += copied.with_context(|| format!("cannot load {}", paths[0].display()))?;
+    // Parquet files that are here already are read several at a time.
+    let (mut rows, mut waiting) = (0, Vec::new());
+    for (position, input) in inputs.iter().enumerate() {
+        let file = input.plain().await.with_context(|| format!("cannot read {}", input.name))?;
+        if let (0, Some(options)) = (position, &args.create) {
+            let columns = columns::of(&file, &args.csv)
+                .with_context(|| format!("cannot make a table from {}", input.name))?;
+            let options = if options.is_empty() { String::new() } else { format!(" WITH ({options})") };
+            session
+                .execute(&format!("CREATE TABLE IF NOT EXISTS {} ({columns}){options}", args.table))
+                .await?;
         }
+        let waits = file.format == Format::Parquet && !file.is_a_copy();
+        waiting.extend(waits.then(|| Path::new(&input.name)));
+        if !waits || waiting.len() == parquet::FILES_AT_ONCE || position + 1 == inputs.len() {
+            rows += parquet::copy(session, destination, &std::mem::take(&mut waiting), progress).await?;
+        }
+        progress.inc_length(file.path.metadata()?.len().saturating_sub(input.bytes));
+        let copied = match file.format {
+            _ if waits => continue,
+            Format::Parquet => parquet::copy(session, destination, &[&file.path], progress).await,
+            Format::Csv => csv::copy(session, destination, &file.path, &args.csv, progress).await,
+            Format::JsonLines => json_lines::copy(session, destination, &file.path, progress).await,
+        };
+        rows += copied.with_context(|| format!("cannot load {}", input.name))?;
     }
     Ok(rows)
 }

@@ -2,10 +2,13 @@
 
 pub mod arrow;
 pub mod backup;
+mod columns;
 mod csv;
+mod json_lines;
 pub mod load;
 pub mod output;
 mod parquet;
+mod sources;
 pub mod submit;
 
 use std::future::poll_fn;

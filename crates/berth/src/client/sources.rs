@@ -1,0 +1,147 @@
+//! From what `berth load` is given to plain files on this machine. A file that is remote or compressed is copied to a
+//! temporary one when its turn comes, so the disk needs room for one at a time.
+
+use std::fs::File;
+use std::io::{BufReader, Read, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::TryStreamExt;
+use object_store::aws::AmazonS3Builder;
+use object_store::{ObjectStore, ObjectStoreExt};
+use tempfile::NamedTempFile;
+
+const SILENCE_MAX: Duration = Duration::from_secs(60);
+
+pub struct Source {
+    /// As the user would write it.
+    pub name: String,
+    pub bytes: u64,
+    remote: Option<(Arc<dyn ObjectStore>, object_store::path::Path)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Format {
+    Parquet,
+    Csv,
+    JsonLines,
+}
+
+pub struct Plain {
+    pub path: PathBuf,
+    pub format: Format,
+    copy: Option<NamedTempFile>,
+}
+
+/// Each address is a file, a folder, or `s3://` and a key or a prefix. Files are in the order of their names.
+pub async fn list(addresses: &[String]) -> Result<Vec<Source>> {
+    let mut all = Vec::new();
+    for address in addresses {
+        let found = match address.strip_prefix("s3://") {
+            Some(rest) => in_s3(rest).await,
+            None => on_disk(Path::new(address)),
+        };
+        let mut found = found.with_context(|| format!("cannot read {address}"))?;
+        ensure!(!found.is_empty(), "there are no files in {address}");
+        found.sort_by(|one, other| one.name.cmp(&other.name));
+        all.extend(found);
+    }
+    Ok(all)
+}
+
+/// Writers such as Spark leave `_SUCCESS` and `.crc` files beside the data.
+fn is_data(name: &str) -> bool {
+    !name.starts_with(['.', '_'])
+}
+
+fn on_disk(path: &Path) -> Result<Vec<Source>> {
+    let metadata = path.metadata()?;
+    if !metadata.is_dir() {
+        ensure!(
+            metadata.is_file(),
+            "it is no regular file; to load from a pipe, use COPY ... FROM STDIN in psql"
+        );
+        return Ok(vec![Source { name: path.display().to_string(), bytes: metadata.len(), remote: None }]);
+    }
+    let mut found = Vec::new();
+    for entry in path.read_dir()? {
+        let entry = entry?;
+        if is_data(&entry.file_name().to_string_lossy()) {
+            found.extend(on_disk(&entry.path())?);
+        }
+    }
+    Ok(found)
+}
+
+/// The keys and the endpoint come from the `AWS_*` variables, or the machine's role.
+async fn in_s3(address: &str) -> Result<Vec<Source>> {
+    let (bucket, key) = address.split_once('/').unwrap_or((address, ""));
+    let options = object_store::ClientOptions::new()
+        .with_allow_http(true)
+        .with_timeout_disabled()
+        .with_read_timeout(SILENCE_MAX);
+    let store: Arc<dyn ObjectStore> =
+        Arc::new(AmazonS3Builder::from_env().with_client_options(options).with_bucket_name(bucket).build()?);
+    let prefix = object_store::path::Path::parse(key)?;
+    let mut objects: Vec<_> = store.list(Some(&prefix)).try_collect().await?;
+    objects.retain(|object| {
+        object.location.parts().skip(prefix.parts().count()).all(|part| is_data(part.as_ref()))
+    });
+    if objects.is_empty() && !key.is_empty() {
+        objects.push(store.head(&prefix).await?);
+    }
+    let source = |object: object_store::ObjectMeta| Source {
+        name: format!("s3://{bucket}/{}", object.location),
+        bytes: object.size,
+        remote: Some((store.clone(), object.location)),
+    };
+    Ok(objects.into_iter().map(source).collect())
+}
+
+impl Source {
+    pub async fn plain(&self) -> Result<Plain> {
+        let mut copy = None;
+        if let Some((store, key)) = &self.remote {
+            let (file, mut chunks) =
+                (copy.insert(NamedTempFile::new()?), store.get(key).await?.into_stream());
+            while let Some(chunk) = chunks.try_next().await? {
+                file.write_all(&chunk)?;
+            }
+        }
+        let path_of = |copy: &Option<NamedTempFile>| {
+            copy.as_ref().map_or(Path::new(&self.name), |file| file.path()).to_owned()
+        };
+        let file = File::open(path_of(&copy))?;
+        let unpacked: Option<Box<dyn Read>> = match start_of(&path_of(&copy))?[..] {
+            [0x1f, 0x8b, ..] => Some(Box::new(flate2::bufread::MultiGzDecoder::new(BufReader::new(file)))),
+            [0x28, 0xb5, 0x2f, 0xfd] => Some(Box::new(zstd::Decoder::new(file)?)),
+            _ => None,
+        };
+        if let Some(mut unpacked) = unpacked {
+            std::io::copy(&mut unpacked, copy.insert(NamedTempFile::new()?))
+                .context("it cannot be unpacked")?;
+        }
+        let (path, name) = (path_of(&copy), self.name.trim_end_matches(".gz").trim_end_matches(".zst"));
+        let format = match (name.rsplit('.').next(), &start_of(&path)?[..]) {
+            (Some("csv"), _) => Format::Csv,
+            (Some("parquet"), _) | (_, b"PAR1") => Format::Parquet,
+            (Some("json" | "jsonl" | "ndjson"), _) | (_, [b'{', b'"', ..]) => Format::JsonLines,
+            _ => Format::Csv,
+        };
+        Ok(Plain { path, format, copy })
+    }
+}
+
+impl Plain {
+    pub fn is_a_copy(&self) -> bool {
+        self.copy.is_some()
+    }
+}
+
+fn start_of(path: &Path) -> Result<Vec<u8>> {
+    let mut start = Vec::new();
+    File::open(path)?.take(4).read_to_end(&mut start)?;
+    Ok(start)
+}
