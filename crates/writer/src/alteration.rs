@@ -32,6 +32,8 @@ pub enum Alteration {
         name: String,
         nullable: bool,
     },
+    /// ADD PRIMARY KEY, which can only repeat the key that the table has.
+    HasPrimaryKey(Vec<String>),
     Rename(String),
     SetSchema(String),
     /// On the table, or on one of its columns.
@@ -80,6 +82,14 @@ impl Alteration {
                 set_nullable(table, position(table, &name)?, nullable)?
             }
             Alteration::Rename(name) => table.set_name(&table.full_name().schema.unwrap_or_default(), &name),
+            Alteration::HasPrimaryKey(names) => {
+                if names.is_empty()
+                    || !names.iter().eq(table.primary_key.iter().map(|at| &table.columns[*at].name))
+                {
+                    return Err(needs_a_copy("adding a primary key"));
+                }
+                return Ok(Some("the table has this primary key already, skipping".to_owned()));
+            }
             Alteration::SetSchema(schema) => table.set_name(&schema, &table.full_name().table),
             Alteration::Comment { column: None, text } => table.comment = text,
             Alteration::Comment { column: Some(name), text } => {

@@ -1,27 +1,97 @@
 -- PostgreSQL's catalog, as views over the tables in facts.rs. Each starts with "CREATE VIEW name AS".
 
+-- A `tableoid` is the id of the catalog that a row is in, by which pg_dump tells objects apart.
 CREATE VIEW pg_catalog.pg_namespace AS
-SELECT oid, name AS nspname, 10::int AS nspowner, NULL::text[] AS nspacl FROM facts.schemas;
+SELECT oid, name AS nspname, 10::int AS nspowner, NULL::text[] AS nspacl, 2615::int AS tableoid FROM facts.schemas;
 
 CREATE VIEW pg_catalog.pg_class AS
 SELECT r.oid, r.name AS relname, s.oid AS relnamespace, 0::int AS reltype, 0::int AS reloftype,
-       10::int AS relowner, 0::int AS relam, 0::int AS relfilenode, 0::int AS reltablespace,
-       0::int AS relpages, r.row_count::real AS reltuples, 0::int AS relallvisible, 0::int AS reltoastrelid,
-       false AS relhasindex, false AS relisshared, CASE WHEN r.is_temporary THEN 't' ELSE 'p' END AS relpersistence, r.kind AS relkind,
-       r.column_count::smallint AS relnatts,
-       0::smallint AS relchecks, false AS relhasrules, false AS relhastriggers, false AS relhassubclass,
-       false AS relrowsecurity, false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident,
-       false AS relispartition, NULL::text[] AS relacl, r.options AS reloptions, NULL::text AS relpartbound
-FROM facts.relations r JOIN facts.schemas s ON s.name = r.schema_name;
+  10::int AS relowner, CASE WHEN r.kind = 'i' THEN 403 ELSE 0 END::int AS relam, 0::int AS relfilenode,
+  0::int AS reltablespace, 0::int AS relpages,
+  r.row_count::real AS reltuples, 0::int AS relallvisible, 0::int AS reltoastrelid, r.has_index AS relhasindex,
+  false AS relisshared, CASE WHEN r.is_temporary THEN 't' ELSE 'p' END AS relpersistence, r.kind AS relkind,
+  r.column_count::smallint AS relnatts,
+  0::smallint AS relchecks, false AS relhasrules, false AS relhastriggers, false AS relhassubclass,
+  false AS relrowsecurity, false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident,
+  false AS relispartition, 0::int AS relfrozenxid, 0::int AS relminmxid, NULL::text[] AS relacl,
+  r.options AS reloptions, NULL::text AS relpartbound, 1259::int AS tableoid
+FROM (
+  SELECT oid, name, schema_name, row_count, has_index, is_temporary, kind, column_count, options FROM facts.relations
+  UNION ALL
+  SELECT i.oid, i.name, t.schema_name, t.row_count, false AS has_index, t.is_temporary, 'i' AS kind, i.column_count,
+    CASE WHEN i.oid = 0 THEN t.options END AS options
+  FROM facts.indexes i JOIN facts.relations t ON t.oid = i.relation
+) r JOIN facts.schemas s ON s.name = r.schema_name;
+
+-- PostgreSQL's own, without the row types of its catalog.
+CREATE VIEW pg_catalog.pg_type AS
+SELECT *, 1247::int AS tableoid FROM facts.types
+WHERE oid < 10000 AND typtype <> 'c' AND typelem NOT IN (71, 75, 81, 83, 1248, 2842, 2843, 4066, 6101);
+
+CREATE VIEW facts.receivers AS
+SELECT DISTINCT typreceive AS oid, typreceive AS proname FROM facts.types WHERE typreceive <> '-';
 
 CREATE VIEW pg_catalog.pg_attribute AS
-SELECT relation AS attrelid, name AS attname, type_oid AS atttypid, -1::int AS attstattarget,
-       type_size::smallint AS attlen, number::smallint AS attnum, 0::int AS attndims, modifier AS atttypmod,
-       type_size > 0 AS attbyval, 'p' AS attstorage, '' AS attcompression, not_null AS attnotnull,
-       false AS atthasdef, false AS atthasmissing, '' AS attidentity, '' AS attgenerated,
-       false AS attisdropped, true AS attislocal, 0::int AS attinhcount, 0::int AS attcollation,
-       NULL::text[] AS attacl, NULL::text[] AS attoptions, NULL::text[] AS attfdwoptions
-FROM facts.attributes;
+SELECT a.relation AS attrelid, a.name AS attname, a.type_oid AS atttypid, -1::int AS attstattarget,
+  a.type_size::smallint AS attlen, a.number::smallint AS attnum, (t.typcategory = 'A')::int AS attndims,
+  a.modifier AS atttypmod, a.type_size > 0 AS attbyval, t.typalign AS attalign, t.typstorage AS attstorage,
+  '' AS attcompression, a.not_null AS attnotnull, a.default_sql IS NOT NULL AS atthasdef, false AS atthasmissing,
+  '' AS attidentity, '' AS attgenerated, false AS attisdropped,
+  true AS attislocal, 0::int AS attinhcount, 0::int AS attcollation, NULL::text[] AS attacl,
+  NULL::text[] AS attoptions, NULL::text[] AS attfdwoptions, NULL::text AS attmissingval
+FROM facts.attributes a JOIN facts.types t ON t.oid = a.type_oid;
+
+CREATE VIEW pg_catalog.pg_attrdef AS
+SELECT row_number() OVER (ORDER BY relation, number)::int AS oid, relation AS adrelid, number::smallint AS adnum,
+  default_sql AS adbin, 2604::int AS tableoid
+FROM facts.attributes WHERE default_sql IS NOT NULL;
+
+CREATE VIEW pg_catalog.pg_description AS
+SELECT oid AS objoid, 1259::int AS classoid, 0::int AS objsubid, comment AS description
+FROM facts.relations WHERE comment IS NOT NULL
+UNION ALL SELECT relation, 1259::int AS classoid, number, comment FROM facts.attributes WHERE comment IS NOT NULL
+UNION ALL SELECT oid, 2615::int AS classoid, 0::int AS objsubid, comment FROM facts.schemas WHERE comment IS NOT NULL;
+
+CREATE VIEW pg_catalog.pg_am AS
+SELECT 403::int AS oid, 'btree' AS amname, 'bthandler' AS amhandler, 'i' AS amtype, 2601::int AS tableoid;
+
+CREATE VIEW pg_catalog.pg_index AS
+SELECT oid AS indexrelid, relation AS indrelid, column_count::smallint AS indnatts,
+  column_count::smallint AS indnkeyatts, is_primary AS indisunique, false AS indnullsnotdistinct,
+  is_primary AS indisprimary, false AS indisexclusion, true AS indimmediate, false AS indisclustered,
+  true AS indisvalid, true AS indisready, true AS indislive, false AS indisreplident, numbers AS indkey,
+  rtrim(repeat('0 ', column_count)) AS indcollation, rtrim(repeat('0 ', column_count)) AS indclass,
+  rtrim(repeat('0 ', column_count)) AS indoption, NULL::text AS indexprs, NULL::text AS indpred
+FROM facts.indexes;
+
+CREATE VIEW pg_catalog.pg_constraint AS
+SELECT i.oid, i.name AS conname, s.oid AS connamespace, 'p' AS contype, false AS condeferrable, false AS condeferred,
+  true AS convalidated, i.relation AS conrelid, 0::int AS contypid, i.oid AS conindid, 0::int AS conparentid,
+  0::int AS confrelid, ' ' AS confupdtype, ' ' AS confdeltype, ' ' AS confmatchtype, true AS conislocal,
+  0::int AS coninhcount, true AS connoinherit, string_to_array(i.numbers, ' ')::smallint[] AS conkey,
+  NULL::smallint[] AS confkey, NULL::text AS conbin, 2606::int AS tableoid
+FROM facts.indexes i JOIN facts.relations r ON r.oid = i.relation JOIN facts.schemas s ON s.name = r.schema_name
+WHERE i.is_primary;
+
+-- A view's one rule has the view's own id.
+CREATE VIEW pg_catalog.pg_rewrite AS
+SELECT oid, '_RETURN' AS rulename, oid AS ev_class, '1' AS ev_type, 'O' AS ev_enabled, true AS is_instead,
+  2618::int AS tableoid
+FROM facts.relations WHERE definition IS NOT NULL;
+
+CREATE VIEW pg_catalog.pg_depend AS
+SELECT 2618::int AS classid, view AS objid, 0::int AS objsubid, 1259::int AS refclassid, source AS refobjid,
+  0::int AS refobjsubid, deptype
+FROM (
+  SELECT view, source, 'n' AS deptype FROM facts.dependencies
+  UNION ALL SELECT oid AS view, oid AS source, 'i' AS deptype FROM facts.relations WHERE definition IS NOT NULL
+) d;
+
+CREATE VIEW pg_catalog.pg_transform AS
+SELECT 0::int AS oid, 0::int AS trftype, 0::int AS trflang, 0::int AS trffromsql, 0::int AS trftosql WHERE false;
+
+CREATE VIEW pg_catalog.pg_seclabels AS
+SELECT 0::int AS objoid, 0::int AS classoid, 0::int AS objsubid, '' AS provider, '' AS label WHERE false;
 
 CREATE VIEW pg_catalog.pg_database AS
 SELECT 1::int AS oid, current_database() AS datname, 10::int AS datdba, 6::int AS encoding,
@@ -52,7 +122,7 @@ FROM facts.sessions s LEFT JOIN facts.users u ON u.name = s.user_name;
 
 CREATE VIEW pg_catalog.pg_tables AS
 SELECT schema_name AS schemaname, name AS tablename, pg_get_userbyid(10) AS tableowner,
-       NULL::text AS "tablespace", false AS hasindexes, false AS hasrules, false AS hastriggers,
+       NULL::text AS "tablespace", has_index AS hasindexes, false AS hasrules, false AS hastriggers,
        false AS rowsecurity
 FROM facts.relations WHERE is_table;
 
@@ -66,7 +136,9 @@ SELECT schema_name AS schemaname, name AS matviewname, pg_get_userbyid(10) AS ma
 FROM facts.relations WHERE kind = 'm';
 
 CREATE VIEW pg_catalog.pg_indexes AS
-SELECT '' AS schemaname, '' AS tablename, '' AS indexname, '' AS "tablespace", '' AS indexdef WHERE false;
+SELECT r.schema_name AS schemaname, r.name AS tablename, i.name AS indexname, NULL::text AS "tablespace",
+  i.definition AS indexdef
+FROM facts.indexes i JOIN facts.relations r ON r.oid = i.relation;
 
 CREATE VIEW pg_catalog.pg_stat_user_tables AS
 SELECT oid AS relid, schema_name AS schemaname, name AS relname, row_count AS n_live_tup
@@ -102,21 +174,26 @@ SELECT current_database() AS table_catalog, r.schema_name AS table_schema, r.nam
        t.typname AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated, 'NO' AS is_updatable
 FROM facts.attributes a JOIN facts.relations r ON r.oid = a.relation JOIN pg_type t ON t.oid = a.type_oid;
 
+CREATE VIEW information_schema.character_sets AS
+SELECT NULL::text AS character_set_catalog, NULL::text AS character_set_schema, 'UTF8' AS character_set_name,
+  'UCS' AS character_repertoire, 'UTF8' AS form_of_use;
+
 CREATE VIEW information_schema.table_constraints AS
-SELECT '' AS constraint_catalog, '' AS constraint_schema, '' AS constraint_name, '' AS table_catalog,
-       '' AS table_schema, '' AS table_name, '' AS constraint_type
-WHERE false;
+SELECT current_database() AS constraint_catalog, r.schema_name AS constraint_schema, i.name AS constraint_name,
+  current_database() AS table_catalog, r.schema_name AS table_schema, r.name AS table_name,
+  'PRIMARY KEY' AS constraint_type, 'NO' AS is_deferrable, 'NO' AS initially_deferred
+FROM facts.indexes i JOIN facts.relations r ON r.oid = i.relation WHERE i.is_primary;
 
 CREATE VIEW information_schema.key_column_usage AS
-SELECT '' AS constraint_catalog, '' AS constraint_schema, '' AS constraint_name, '' AS table_catalog,
-       '' AS table_schema, '' AS table_name, '' AS column_name, 0::int AS ordinal_position,
-       0::int AS position_in_unique_constraint
-WHERE false;
+SELECT current_database() AS constraint_catalog, r.schema_name AS constraint_schema, i.name AS constraint_name,
+  current_database() AS table_catalog, r.schema_name AS table_schema, r.name AS table_name, k.name AS column_name,
+  k.place AS ordinal_position, NULL::int AS position_in_unique_constraint
+FROM facts.key_columns k JOIN facts.indexes i ON i.oid = k.key JOIN facts.relations r ON r.oid = i.relation;
 
 CREATE VIEW information_schema.constraint_column_usage AS
-SELECT '' AS table_catalog, '' AS table_schema, '' AS table_name, '' AS column_name,
-       '' AS constraint_catalog, '' AS constraint_schema, '' AS constraint_name
-WHERE false;
+SELECT current_database() AS table_catalog, r.schema_name AS table_schema, r.name AS table_name, k.name AS column_name,
+  current_database() AS constraint_catalog, r.schema_name AS constraint_schema, i.name AS constraint_name
+FROM facts.key_columns k JOIN facts.indexes i ON i.oid = k.key JOIN facts.relations r ON r.oid = i.relation;
 
 CREATE VIEW information_schema.referential_constraints AS
 SELECT '' AS constraint_catalog, '' AS constraint_schema, '' AS constraint_name,

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::access::{Held, RoleFacts};
+use super::indexes::Index;
 use crate::settings::Settings;
 use crate::users::Login;
 
@@ -89,8 +90,7 @@ pub struct Relation {
     /// As `relkind`.
     pub kind: char,
     pub comment: Option<String>,
-    /// The numbers of its columns, from 1.
-    pub primary_key: Vec<i16>,
+    pub indexes: Vec<Index>,
     /// The tables and views that it reads.
     pub sources: Vec<i32>,
 }
@@ -133,8 +133,6 @@ pub fn relations(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Relation> 
         .filter(|state| !state.table.is_temporary() || state.table.schema.as_deref() == temporary);
     let users = listed.map(|state| {
         let table = &*state.table;
-        let number =
-            |position: &usize| table.visible_columns().filter(|(at, _)| at <= position).count() as i16;
         let sources: BTreeSet<_> =
             table.sources().filter_map(|key| Some(oid(&snapshot.tables.get(key)?.table))).collect();
         Relation {
@@ -156,7 +154,7 @@ pub fn relations(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Relation> 
                 RelationKind::MaterializedView => 'm',
             },
             comment: table.comment.clone(),
-            primary_key: table.primary_key.iter().map(number).collect(),
+            indexes: Index::all_of(table),
             sources: sources.into_iter().collect(),
         }
     });
@@ -173,7 +171,7 @@ pub fn relations(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Relation> 
             definition: None,
             kind: 'v',
             comment: None,
-            primary_key: Vec::new(),
+            indexes: Vec::new(),
             sources: Vec::new(),
         })
     });
@@ -214,11 +212,18 @@ fn options(table: &Table, snapshot: &Snapshot) -> Vec<String> {
         options.push(format!("partition_interval={}", partitioning.interval));
         options.extend(partitioning.retention.map(|retention| format!("retention={retention}")));
     }
+    options.extend(
+        (!table.primary_key.is_empty()).then(|| format!("primary_key={}", names(&table.primary_key))),
+    );
     options.extend(table.version_by.map(|column| format!("version_by={}", names(&[column]))));
     options
 }
 
 impl Facts {
+    pub fn indexes(&self) -> impl Iterator<Item = (&Relation, &Index)> {
+        self.relations.iter().flat_map(|relation| relation.indexes.iter().map(move |index| (relation, index)))
+    }
+
     /// The tables of the schema `facts`, which `catalog.sql` reads.
     pub fn table(&self, name: &str) -> Option<RecordBatch> {
         let columns = match name {
@@ -233,6 +238,34 @@ impl Facts {
                     ),
                 ]
             }
+            "indexes" => {
+                let rows: Vec<_> = self.indexes().collect();
+                let numbers = |index: &Index| {
+                    Vec::from_iter(index.columns.iter().map(|(number, _)| number.to_string())).join(" ")
+                };
+                vec![
+                    ("relation", integers(&rows, |row| row.0.oid)),
+                    ("oid", integers(&rows, |row| row.1.oid)),
+                    ("name", texts(&rows, |row| row.1.name.clone())),
+                    ("is_primary", booleans(&rows, |row| row.1.is_primary)),
+                    ("column_count", integers(&rows, |row| row.1.columns.len() as i32)),
+                    ("numbers", texts(&rows, |row| numbers(row.1))),
+                    ("definition", texts(&rows, |row| row.1.definition.clone())),
+                ]
+            }
+            "key_columns" => {
+                let keys = self.indexes().filter(|(_, index)| index.is_primary);
+                let rows: Vec<_> = keys
+                    .flat_map(|(_, key)| {
+                        (1..).zip(&key.columns).map(|(place, (_, name))| (key.oid, place, name))
+                    })
+                    .collect();
+                vec![
+                    ("key", integers(&rows, |row| row.0)),
+                    ("place", integers(&rows, |row| row.1)),
+                    ("name", texts(&rows, |row| row.2.clone())),
+                ]
+            }
             "dependencies" => {
                 let rows: Vec<_> = self
                     .relations
@@ -244,7 +277,11 @@ impl Facts {
             "relations" => self.relation_columns(),
             "attributes" => self.attribute_columns(),
             "users" => {
-                let users: Vec<_> = (FIRST_USER_OID..).zip(&self.users).collect();
+                // Whoever owns the tables must be listed.
+                let owner = RoleFacts { name: OWNER.1.into(), is_admin: true, can_login: false };
+                let others = (FIRST_USER_OID..).zip(&self.users).filter(|(_, user)| user.name != owner.name);
+                let listed = self.users.iter().find(|user| user.name == owner.name).unwrap_or(&owner);
+                let users: Vec<_> = [(OWNER.0, listed)].into_iter().chain(others).collect();
                 vec![
                     ("oid", integers(&users, |(oid, _)| *oid)),
                     ("name", texts(&users, |(_, user)| user.name.clone())),
@@ -279,6 +316,7 @@ impl Facts {
             ("name", texts(rows, |row| row.name.clone())),
             ("is_table", booleans(rows, Relation::is_table)),
             ("kind", texts(rows, |row| row.kind.to_string())),
+            ("has_index", booleans(rows, |row| !row.indexes.is_empty())),
             ("is_temporary", booleans(rows, |row| row.schema.starts_with(TEMPORARY))),
             ("comment", Arc::new(StringArray::from_iter(rows.iter().map(|row| row.comment.as_ref())))),
             ("definition", Arc::new(rows.iter().map(|row| row.definition.as_ref()).collect::<StringArray>())),

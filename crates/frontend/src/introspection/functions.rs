@@ -22,6 +22,7 @@ use pgwire::api::Type;
 
 use super::access::Held;
 use super::facts::{COMMENT, Effect, FIRST_USER_OID, Facts, Namespace, OWNER, POSTGRES, Relation};
+use super::indexes::Index;
 use crate::users::Role;
 
 /// Gets no call if the first argument is NULL. A later NULL is the empty string.
@@ -37,8 +38,22 @@ const BOOLEAN: DataType = DataType::Boolean;
 const WITH_EFFECTS: [&str; 3] = ["pg_cancel_backend", "pg_terminate_backend", "set_config"];
 const EFFECTS_MAX: usize = 10_000;
 /// They describe what Berth does not have.
-const ALWAYS_NULL: &str = "shobj_description pg_get_expr \
-    pg_get_constraintdef pg_get_indexdef pg_get_partkeydef pg_get_serial_sequence";
+const ALWAYS_NULL: &str = "shobj_description pg_get_partkeydef pg_get_serial_sequence";
+/// Those that say what kind of object another id is.
+const CATALOG_IDS: [(i32, &str); 12] = [
+    (1247, "pg_type"),
+    (1249, "pg_attribute"),
+    (1255, "pg_proc"),
+    (1259, "pg_class"),
+    (2602, "pg_amop"),
+    (2603, "pg_amproc"),
+    (2604, "pg_attrdef"),
+    (2606, "pg_constraint"),
+    (2615, "pg_namespace"),
+    (2618, "pg_rewrite"),
+    (2753, "pg_opfamily"),
+    (3079, "pg_extension"),
+];
 
 /// Names apart by spaces, what they return, how many arguments they need, and the body.
 const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
@@ -112,19 +127,54 @@ const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
         has_privilege(facts, arguments, Held::on_database)
     }),
     ("pg_table_is_visible", BOOLEAN, 1, |facts, arguments| {
-        Ok(relation(facts, arguments[0]).map(|found| is_visible(facts, found).to_string()))
+        let indexed = || {
+            facts.indexes().find(|(_, index)| arguments[0].parse() == Ok(index.oid)).map(|(table, _)| table)
+        };
+        Ok(relation(facts, arguments[0]).or_else(indexed).map(|found| is_visible(facts, found).to_string()))
     }),
     ("pg_type_is_visible pg_function_is_visible pg_collation_is_visible", BOOLEAN, 1, |_, _| some(true)),
     ("pg_table_size pg_relation_size pg_total_relation_size", DataType::Int64, 1, |facts, arguments| {
         Ok(relation(facts, arguments[0]).map(|found| found.bytes.to_string()))
     }),
     ("pg_get_viewdef", TEXT, 1, |facts, arguments| {
-        Ok(relation(facts, arguments[0]).and_then(|found| found.definition.clone()))
+        Ok(relation(facts, arguments[0]).and_then(|found| Some(format!("{};", found.definition.as_ref()?))))
     }),
     ("pg_size_pretty", TEXT, 1, |_, arguments| Ok(arguments[0].parse().ok().map(pretty_size))),
     (ALWAYS_NULL, TEXT, 1, |_, _| Ok(None)),
+    // The catalog holds a default as SQL already.
+    ("pg_get_expr", TEXT, 1, |_, arguments| some(arguments[0])),
+    ("pg_get_constraintdef", TEXT, 1, |facts, arguments| {
+        Ok(index(facts, arguments[0]).and_then(Index::constraint))
+    }),
+    ("pg_get_indexdef", TEXT, 1, |facts, arguments| {
+        let position = arguments.get(1).and_then(|number| number.parse::<usize>().ok()?.checked_sub(1));
+        let part = |index: &Index| match position {
+            Some(position) => index.columns.get(position).map_or(String::new(), |(_, name)| identifier(name)),
+            None => index.definition.clone(),
+        };
+        Ok(index(facts, arguments[0]).map(part))
+    }),
+    ("acldefault", TEXT, 2, |facts, arguments| {
+        let (owner, rights) = (
+            user_name(facts, &arguments[1..])?.unwrap_or_default(),
+            match arguments[0] {
+                "r" => "arwdDxt",
+                "n" => "UC",
+                _ => "U",
+            },
+        );
+        some(format!("{{{owner}={rights}/{owner}}}"))
+    }),
+    ("pg_stat_get_numscans", DataType::Int64, 1, |_, _| some(0)),
+    ("parse_ident", LIST, 1, |_, arguments| {
+        some(Vec::from_iter(skim::lexemes(arguments[0]).filter_map(|(lexeme, _)| lexeme.name())).join(APART))
+    }),
     ("to_regclass", OID, 1, |facts, arguments| {
-        Ok(relation(facts, arguments[0]).map(|found| found.oid.to_string()))
+        let own = CATALOG_IDS
+            .iter()
+            .find(|(_, name)| *name == arguments[0].trim_start_matches("pg_catalog."))
+            .map(|(oid, _)| *oid);
+        Ok(own.or_else(|| Some(relation(facts, arguments[0])?.oid)).map(|oid| oid.to_string()))
     }),
     ("regclassout", TEXT, 1, |facts, arguments| {
         some(match relation(facts, arguments[0]) {
@@ -222,6 +272,10 @@ fn relation<'a>(facts: &'a Facts, id_or_name: &str) -> Option<&'a Relation> {
     }
     let parts = skim::lexemes(id_or_name).filter_map(|(lexeme, _)| Some(lexeme.name()?.into_owned()));
     relation_named(facts, &Name::of_parts(parts.collect()).ok()?)
+}
+
+fn index<'a>(facts: &'a Facts, id: &str) -> Option<&'a Index> {
+    facts.indexes().map(|(_, index)| index).find(|index| id.parse() == Ok(index.oid))
 }
 
 fn relation_named<'a>(facts: &'a Facts, name: &Name) -> Option<&'a Relation> {

@@ -5,6 +5,7 @@
 mod access;
 mod facts;
 mod functions;
+mod indexes;
 mod run;
 mod tables;
 
@@ -65,13 +66,25 @@ pub fn knows_word(word: &str) -> bool {
 
 pub fn has_table(table: &TableReference) -> bool {
     match table.schema() {
-        Some(schema) => ["system", "pg_catalog", "information_schema"].contains(&schema),
+        Some(schema) => {
+            !is_table_function(table) && ["system", "pg_catalog", "information_schema"].contains(&schema)
+        }
         None => tables::in_pg_catalog(table.table()),
     }
 }
 
 pub fn is_table_function(table: &TableReference) -> bool {
-    ["generate_series", "range", "unnest", "pg_get_keywords"].contains(&table.table())
+    [
+        "generate_series",
+        "range",
+        "unnest",
+        "pg_get_keywords",
+        "pg_options_to_table",
+        "aclexplode",
+        "string_to_array",
+        "current_schemas",
+    ]
+    .contains(&table.table())
 }
 
 impl Introspection {

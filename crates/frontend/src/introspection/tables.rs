@@ -2,7 +2,7 @@
 //!
 //! Those that describe Berth are views in `catalog.sql`. The rest of `pg_catalog` comes from
 //! datafusion-pg-catalog: types and keywords with their rows, and all others empty, because Berth has no
-//! indexes, constraints, triggers and so on.
+//! triggers, sequences, extensions and so on.
 
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
@@ -47,13 +47,15 @@ pub fn in_pg_catalog(name: &str) -> bool {
 }
 
 pub fn is_always_empty(name: &str) -> bool {
-    name != "pg_type" && !VIEWS.contains_key(&("pg_catalog", name)) && PG_CATALOG_TABLES.contains(&name)
+    VIEWS
+        .get(&("pg_catalog", name))
+        .map_or(PG_CATALOG_TABLES.contains(&name), |query| query.ends_with("WHERE false"))
 }
 
 /// Whether a query with this name in it depends on which tables there are.
 pub fn lists_tables(name: &str) -> bool {
     let reads_them = |query: &&str| {
-        ["relations", "attributes", "schemas", "dependencies", "users"]
+        ["relations", "attributes", "schemas", "dependencies", "users", "indexes"]
             .iter()
             .any(|facts| query.contains(&format!("facts.{facts}")))
     };
@@ -124,6 +126,7 @@ pub async fn provide(state: &SessionState, name: &TableReference, facts: &Facts)
             Some(Arc::new(ViewTable::new(plan, None)) as _)
         }
         ("system", _) => facts.system_tables.get(table).cloned().map(in_memory).transpose()?,
+        ("facts", _) if table == "types" => from_postgres("pg_type", state).map_err(Error::internal)?,
         ("facts", _) => facts.table(table).map(|rows| in_memory((rows.schema(), vec![rows]))).transpose()?,
         ("pg_catalog", _) => from_postgres(table, state).map_err(Error::internal)?,
         _ => None,

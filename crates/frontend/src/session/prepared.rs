@@ -12,6 +12,8 @@ use pgwire::api::Type;
 use super::Session;
 use crate::sql::{self, Reads, Statement};
 
+const LISTS_OF_IDS_MAX: usize = 16;
+
 pub struct Prepared {
     /// None if the text is empty.
     pub statement: Option<Statement>,
@@ -30,7 +32,11 @@ impl Prepared {
         if count > usize::from(u16::MAX) {
             return Err(Code::TooComplex.error("a statement may have 65,535 parameters at most"));
         }
+        let as_ids = query
+            .filter(|query| query.reads == Reads::SystemTables)
+            .map_or(Vec::new(), |query| lists_of_ids(&query.text));
         let declared = |index: usize| match type_oids.get(index).copied() {
+            None | Some(0) if as_ids.contains(&(index + 1)) => Ok(Some(Type::OID_ARRAY)),
             None => Ok(None),
             Some(oid) if oid == 0 || oid == Type::UNKNOWN.oid() => Ok(None),
             Some(oid) => {
@@ -75,6 +81,15 @@ impl Prepared {
             .columns(statement, &with_casts(statement.query().map_or("", |query| &query.text), &types))
             .await
     }
+}
+
+/// The numbers of each `$n::oid[]`. asyncpg looks a type up by such a query, and so must know that query's own types.
+fn lists_of_ids(sql: &str) -> Vec<usize> {
+    let number = |(lexeme, place): (Lexeme, std::ops::Range<usize>)| match lexeme {
+        Lexeme::Parameter(number) if sql[place.end..].starts_with("::oid[]") => Some(number),
+        _ => None,
+    };
+    skim::lexemes(sql).filter_map(number).take(LISTS_OF_IDS_MAX).collect()
 }
 
 /// The planner describes text alone, so the types that are known are written into it.

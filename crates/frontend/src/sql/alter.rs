@@ -66,17 +66,18 @@ fn rename(reader: &mut Reader) -> Result<Alteration> {
 }
 
 fn alteration(reader: &mut Reader) -> Result<Alteration> {
-    if ["add constraint", "add primary key", "drop constraint", "alter constraint"]
-        .iter()
-        .any(|words| reader.sees(words))
-    {
+    let is_named = reader.eat("add constraint") && reader.name().is_ok();
+    if reader.eat(if is_named { "primary key" } else { "add primary key" }) {
+        return Ok(Alteration::HasPrimaryKey(reader.optional_list(Reader::name)?));
+    }
+    if is_named || ["drop constraint", "alter constraint"].iter().any(|words| reader.sees(words)) {
         return Err(unsupported("changing a table's constraints"));
     }
     Ok(if reader.eat_any(&["add column", "add"]) {
         let if_not_exists = reader.eat("if not exists");
         match create::column(reader)? {
-            (column, false) => Alteration::AddColumn { column, if_not_exists },
-            (_, true) => return Err(unsupported("changing a table's constraints")),
+            (column, None) => Alteration::AddColumn { column, if_not_exists },
+            (_, Some(_)) => return Err(unsupported("changing a table's constraints")),
         }
     } else if reader.eat_any(&["drop column", "drop"]) {
         let (if_exists, name) = (reader.eat("if exists"), reader.name()?);

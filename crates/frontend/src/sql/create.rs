@@ -23,7 +23,19 @@ pub fn table(reader: &mut Reader, is_temporary: bool) -> Result<Statement> {
         true => {
             spec.columns = reader.optional_list(|reader| Ok(Column::new(reader.name()?, ColumnType::Text)))?
         }
-        false => drop(reader.optional_list(|reader| element(reader, &mut spec))?),
+        false => {
+            let unique = reader.optional_list(|reader| element(reader, &mut spec))?;
+            match (&Vec::from_iter(unique.into_iter().flatten())[..], &spec.primary_key[..]) {
+                ([], _) => {}
+                // It asks for nothing else than a primary key does.
+                ([column], []) if !column.nullable => spec.primary_key.push(column.name.clone()),
+                _ => {
+                    return Err(unsupported(
+                        "UNIQUE, but on one NOT NULL column of a table without a primary key,",
+                    ));
+                }
+            }
+        }
     }
     if reader.eat("with") {
         reader.optional_list(|reader| option(reader, &mut spec))?;
@@ -50,37 +62,44 @@ pub fn new_name(reader: &mut Reader, is_temporary: bool) -> Result<Name> {
     Ok(name)
 }
 
-/// A column, or the primary key.
-fn element(reader: &mut Reader, spec: &mut TableSpec) -> Result<()> {
+/// A column, or the primary key. Gives the column if it is UNIQUE.
+fn element(reader: &mut Reader, spec: &mut TableSpec) -> Result<Option<Column>> {
     if eat_primary_key(reader)? {
         let names = reader.optional_list(Reader::name)?;
         return if names.is_empty() {
             Err(reader.expected("column names"))
         } else {
-            set_primary_key(spec, names)
+            set_primary_key(spec, names).map(|()| None)
         };
     }
-    let (column, is_key) = column(reader)?;
-    if is_key {
+    let (column, key) = column(reader)?;
+    if key == Some(Key::Primary) {
         set_primary_key(spec, vec![column.name.clone()])?;
     }
-    spec.columns.push(column);
-    Ok(())
+    spec.columns.push(column.clone());
+    Ok((key == Some(Key::Unique)).then_some(column))
 }
 
-/// Also says whether it is declared the primary key.
-pub fn column(reader: &mut Reader) -> Result<(Column, bool)> {
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Key {
+    Primary,
+    Unique,
+}
+
+pub fn column(reader: &mut Reader) -> Result<(Column, Option<Key>)> {
     refuse_constraint(reader)?;
-    let (mut column, mut is_key) = (typed_column(reader.name()?, reader)?, false);
+    let (mut column, mut key) = (typed_column(reader.name()?, reader)?, None);
     loop {
         if reader.eat("not null") {
             column.nullable = false;
         } else if column.default.is_none() && reader.eat("default") {
             column.default = Some(default(reader)?);
         } else if eat_primary_key(reader)? {
-            is_key = true;
+            key = Some(Key::Primary);
+        } else if reader.eat("unique") {
+            key = key.or(Some(Key::Unique));
         } else if !reader.eat("null") {
-            return refuse_constraint(reader).map(|()| (column, is_key));
+            return refuse_constraint(reader).map(|()| (column, key));
         }
     }
 }
@@ -192,6 +211,8 @@ fn option(reader: &mut Reader, spec: &mut TableSpec) -> Result<()> {
     };
     match name.as_str() {
         "bucket_by" => spec.bucket_by = columns(&value, &spec.columns)?,
+        // As pg_dump writes it, which adds a constraint only after the rows.
+        "primary_key" => set_primary_key(spec, columns(&value, &spec.columns)?)?,
         "sort_by" => spec.sort_by = columns(&value, &spec.columns)?,
         "partition_by" => match <[String; 1]>::try_from(columns(&value, &spec.columns)?) {
             Ok([column]) => spec.partition_by = Some(column),

@@ -72,6 +72,10 @@ impl Emptiness<'_> {
     fn of_table(&self, table: &TableFactor) -> bool {
         match table {
             TableFactor::Table { name, args: None, .. } => (self.contents.is_always_empty)(&last_name(name)),
+            // No table or column has options of this kind, nor a list of privileges.
+            TableFactor::Table { name, .. } => {
+                ["pg_options_to_table", "aclexplode"].contains(&&*last_name(name))
+            }
             TableFactor::Derived { subquery, .. } => self.of_query(subquery),
             TableFactor::NestedJoin { table_with_joins, .. } => self.of_join(table_with_joins),
             _ => false,

@@ -4,15 +4,18 @@
 //! So the parts that read only empty tables are removed (`emptiness`), and `'t'::regclass` becomes `to_regclass('t')`.
 
 mod emptiness;
+mod idioms;
 
 use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::execution::SessionState;
 use datafusion::sql::parser::Statement;
+use datafusion::sql::sqlparser::ast::CaseWhen;
+use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::*;
 
-use crate::ast::{call, folded, is_name};
+use crate::ast::{call, folded, has_part, is_name, joined};
 use crate::desugar::desugar;
 use emptiness::{Emptiness, last_name};
 
@@ -33,6 +36,7 @@ pub fn rewrite(
     contents: Contents,
 ) -> berth_types::Result<()> {
     let Statement::Statement(statement) = statement else { return Ok(()) };
+    let _ = VisitMut::visit(statement, &mut idioms::Idioms);
     desugar(statement);
     let _ = VisitMut::visit(statement, &mut Rewriter { contents, empty: Emptiness { state, contents } });
     crate::desugar::check_available(statement, state)
@@ -106,8 +110,14 @@ impl Rewriter<'_> {
             Expr::Function(function) => Expr::Function(Function { name: plain(&function.name), ..function }),
             Expr::Subquery(query) if self.empty.of_query(&query) => Expr::value(Value::Null),
             Expr::Subquery(mut query) => {
-                self.aggregate_lookup(&mut query);
-                Expr::Subquery(query)
+                let guard = self.aggregate_lookup(&mut query);
+                guard.into_iter().fold(Expr::Subquery(query), |result, condition| Expr::Case {
+                    case_token: AttachedToken::empty(),
+                    end_token: AttachedToken::empty(),
+                    operand: None,
+                    conditions: vec![CaseWhen { condition, result }],
+                    else_result: None,
+                })
             }
             Expr::Exists { subquery, negated } | Expr::InSubquery { subquery, negated, .. }
                 if self.empty.of_query(&subquery) =>
@@ -133,34 +143,42 @@ impl Rewriter<'_> {
         }
     }
 
-    /// Clients look one value up in a catalog table by its id. DataFusion plans a correlated subquery only
-    /// if it aggregates.
-    fn aggregate_lookup(&self, query: &mut Query) {
-        let SetExpr::Select(select) = &mut *query.body else { return };
-        if looks_up_by_oid(select, self.contents)
+    /// Clients look one value up in a catalog table by its ids. DataFusion plans a correlated subquery only if it
+    /// aggregates, and has no condition on outer columns alone. Those are taken out, and returned.
+    fn aggregate_lookup(&self, query: &mut Query) -> Vec<Expr> {
+        let SetExpr::Select(select) = &mut *query.body else { return Vec::new() };
+        let [TableWithJoins { relation: TableFactor::Table { name, alias, .. }, joins }] = &select.from[..]
+        else {
+            return Vec::new();
+        };
+        let own = alias.as_ref().map_or_else(|| last_name(name), |alias| folded(&alias.name));
+        let is_own = |part: &Expr| match part {
+            Expr::CompoundIdentifier(words) => folded(&words[words.len() - 2]) == own,
+            other => is_name(other),
+        };
+        let terms = select.selection.iter().flat_map(idioms::conjuncts).cloned();
+        let (inner, outer): (Vec<_>, Vec<_>) = terms.partition(|term| has_part(term, is_own));
+        if joins.is_empty()
+            && (self.contents.has_table)(&last_name(name))
+            && inner.iter().any(matches_an_id)
             && query.order_by.is_none()
             && !self.empty.is_one_group(select)
             && let [SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. }] =
                 &mut select.projection[..]
         {
             *value = call("min", [value.clone()]);
+            select.selection = joined(inner, &BinaryOperator::And);
+            return outer;
         }
+        Vec::new()
     }
 }
 
-/// `SELECT ... FROM one_catalog_table WHERE oid = column`.
-fn looks_up_by_oid(select: &Select, contents: Contents) -> bool {
-    let [TableWithJoins { relation: TableFactor::Table { name, .. }, joins }] = &select.from[..] else {
-        return false;
-    };
-    let Some(Expr::BinaryOp { left, op: BinaryOperator::Eq, right }) = &select.selection else {
-        return false;
-    };
-    let is_oid = |side| default_name(side).is_some_and(|name| folded(&name) == "oid");
-    joins.is_empty()
-        && (contents.has_table)(&last_name(name))
-        && (is_name(left) && is_name(right))
-        && (is_oid(left) || is_oid(right))
+/// `oid = column`, or the like for a default, which is known by its table and its column.
+fn matches_an_id(term: &Expr) -> bool {
+    let Expr::BinaryOp { left, op: BinaryOperator::Eq, right } = term else { return false };
+    let is_id = |side| default_name(side).is_some_and(|name| ["oid", "adnum"].contains(&&*folded(&name)));
+    is_name(left) && is_name(right) && (is_id(left) || is_id(right))
 }
 
 /// psql's `\d+` adds the options of a table's TOAST table, `tc`, which no table of ours has.

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use berth_types::{Code, Error, Result};
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, ArrayElemTypeDef, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
-    ObjectName, ObjectNamePart, Query, TypedString, VisitMut, VisitorMut, visit_expressions_mut,
+    ObjectName, ObjectNamePart, Query, TypedString, Value, VisitMut, VisitorMut, visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -144,8 +144,14 @@ impl VisitorMut for Names<'_, '_> {
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
-        if let (0, Expr::CompoundFieldAccess { root, access_chain }) = (self.open_queries, expr) {
+        if let (0, Expr::CompoundFieldAccess { root, access_chain }) = (self.open_queries, &mut *expr) {
             gather_name(root, access_chain);
+        }
+        // DuckDB asks so for all the rows of a table.
+        if matches!(expr, Expr::Between { expr, .. } if matches!(&**expr, Expr::Identifier(name) if name.value == "ctid"))
+            && expr.to_string() == "ctid BETWEEN '(0,0)'::tid AND '(4294967295,0)'::tid"
+        {
+            *expr = Expr::value(Value::Boolean(true));
         }
         ControlFlow::Continue(())
     }

@@ -1,0 +1,59 @@
+//! A table's primary key and its indexes, as clients are told of them. Each key is a unique index with a constraint.
+
+use berth_sql::functions::text::quoting::identifier;
+use berth_types::Table;
+use serde::{Deserialize, Serialize};
+
+/// Between the ids of tables and those of schemas.
+const FIRST_OID: i32 = 1 << 29;
+const OIDS_OF_A_TABLE: i32 = 128;
+
+#[derive(Serialize, Deserialize)]
+pub struct Index {
+    /// Also that of a key's constraint.
+    pub oid: i32,
+    pub name: String,
+    pub is_primary: bool,
+    /// Each with its number among the visible ones, from 1.
+    pub columns: Vec<(i32, String)>,
+    /// The CREATE INDEX that would make it.
+    pub definition: String,
+}
+
+impl Index {
+    pub fn all_of(table: &Table) -> Vec<Index> {
+        let key_name = format!("{}_pkey", table.local_name());
+        let others = table.indexes.iter().map(|index| (&index.name, &index.columns));
+        let all = [(&key_name, &table.primary_key)].into_iter().chain(others).zip(0..);
+        let column = |&position: &usize| {
+            let number = table.visible_columns().filter(|(at, _)| *at <= position).count();
+            (number as i32, table.columns[position].name.clone())
+        };
+        let index = |((name, positions), place): ((&String, &Vec<usize>), i32)| {
+            let columns: Vec<_> = positions.iter().map(column).collect();
+            let [own, schema, on] = [name, table.schema_name(), table.local_name()].map(identifier);
+            let unique = if place == 0 { "UNIQUE " } else { "" };
+            Index {
+                oid: FIRST_OID
+                    .wrapping_add((table.id.0 as i32).wrapping_mul(OIDS_OF_A_TABLE))
+                    .wrapping_add(place),
+                name: name.clone(),
+                is_primary: place == 0,
+                definition: format!(
+                    "CREATE {unique}INDEX {own} ON {schema}.{on} USING btree ({})",
+                    listed(&columns)
+                ),
+                columns,
+            }
+        };
+        all.map(index).filter(|index| !index.columns.is_empty()).collect()
+    }
+
+    pub fn constraint(&self) -> Option<String> {
+        self.is_primary.then(|| format!("PRIMARY KEY ({})", listed(&self.columns)))
+    }
+}
+
+fn listed(columns: &[(i32, String)]) -> String {
+    Vec::from_iter(columns.iter().map(|(_, name)| identifier(name))).join(", ")
+}
