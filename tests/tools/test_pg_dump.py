@@ -1,0 +1,19 @@
+"""pg_dump, whose output psql restores."""
+
+DEFINITIONS = """
+CREATE SCHEMA dumped;
+CREATE TABLE dumped.calls (id INTEGER PRIMARY KEY, port TEXT NOT NULL DEFAULT 'OSL', doc JSONB, ns INTEGER[]);
+INSERT INTO dumped.calls VALUES (1, 'RTM', '{"a": 1}', '{1,2}'), (2, E'tab\\t', NULL, NULL);
+CREATE VIEW dumped.a_count AS SELECT count(*) AS n FROM dumped.calls;
+COMMENT ON TABLE dumped.calls IS 'Calls at ports'
+"""
+
+
+def test_what_is_dumped_can_be_restored(cluster, url, run, tmp_path):
+    cluster.sql(DEFINITIONS)
+    before = cluster.sql("SELECT * FROM dumped.calls ORDER BY id")
+    run("pg_dump", url, "--schema=dumped", "--no-owner", "--file", tmp_path / "dump.sql")
+    cluster.sql("DROP SCHEMA dumped CASCADE")
+    run("psql", url, "--set=ON_ERROR_STOP=1", "--file", tmp_path / "dump.sql")
+    assert cluster.sql("SELECT * FROM dumped.calls ORDER BY id") == before
+    assert cluster.sql("SELECT n FROM dumped.a_count") == [(2,)]
