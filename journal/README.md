@@ -48,6 +48,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [The catalog's log](catalog-log.md): one compare-and-swap for every change, and what a linearizable read costs.
 - [The catalog's size](catalog-size.md): why one open cursor filled etcd, and how the catalog's formats are told apart.
 - [Transactional DDL](transactional-ddl.md): tables that have buckets before they have a name, and commits that can be cancelled.
+- [Changes written as queries](changes-as-queries.md): UPDATE, DELETE and MERGE, their conflicts, and ALTER without touching a row.
 - [Competing commits](competing-commits.md): a queue for commits to the same buckets, so that a slow writer is not starved.
 - [Loads and moves](loads-and-moves.md): loads larger than memory, while buckets move.
 - [etcd members](etcd-members.md): why every start catches up from all the others, after a witness file lost commits; and a full etcd.
@@ -57,6 +58,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [The allocator](allocator.md): fitting 600 workers on a host, and giving memory back.
 - [TLS between nodes](node-tls.md): what it costs to have it on by default.
 - [Client protocols](client-protocols.md): our own loop over PostgreSQL's messages, transactions and the catalog.
+- [What real tools need](tools.md): schemas, views, types stored as text, batches of INSERTs, and a catalog that tools believe.
 - [Memory held for clients](client-memory.md): quotas for requests and cursors, and why no flood keeps a health check out.
 - [The console](console.md): which queries it remembers, and what read badly on the screen.
 

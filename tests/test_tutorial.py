@@ -21,3 +21,4 @@ def test_every_command_of_the_tutorial_works(tmp_path):
     print(done.stdout)
     assert done.returncode == 0
     assert "Loaded 300,000 rows" in done.stdout and "Stopped 9 nodes" in done.stdout
+    assert "1 has 100, 2 has 75, 3 has 10" in done.stdout

@@ -16,7 +16,9 @@ def test_every_step_twice(cluster, login, run, tmp_path):
     every_step()
     assert cluster.sql("SELECT * FROM marts.heavy_by_port ORDER BY 1") == [("OSL", 1), ("RTM", 1)]
     seed = project / "seeds/calls.csv"
-    seed.write_text(seed.read_text().replace("2,OSL,4,2026-01-02", "2,OSL,6,2026-02-02") + "4,RTM,1,2026-02-03 08:00:00\n")
+    seed.write_text(
+        seed.read_text().replace("2,OSL,4,2026-01-02", "2,OSL,6,2026-02-02") + "4,RTM,1,2026-02-03 08:00:00\n"
+    )
     every_step()
 
     assert cluster.sql("SELECT * FROM marts.heavy_by_port ORDER BY 1") == [("OSL", 2), ("RTM", 1)]
