@@ -102,7 +102,7 @@ impl Messages {
     }
 }
 
-/// None unless the type is well-formed and not nested.
+/// None unless the type is well-formed, and is not nested or is a list of such values.
 fn plain(field: &ipc::Field) -> Option<()> {
     use ipc::Type as T;
     let is_integer = |integer: ipc::Int| matches!(integer.bitWidth(), 8 | 16 | 32 | 64);
@@ -115,6 +115,17 @@ fn plain(field: &ipc::Field) -> Option<()> {
         T::Date => field.type_as_date()?.unit().variant_name().is_some(),
         T::Timestamp => field.type_as_timestamp()?.unit().variant_name().is_some(),
         T::Duration => field.type_as_duration()?.unit().variant_name().is_some(),
+        T::FixedSizeBinary => field.type_as_fixed_size_binary()?.byteWidth() == 16,
+        T::Time => {
+            let time = field.type_as_time()?;
+            let is_fine = [ipc::TimeUnit::MICROSECOND, ipc::TimeUnit::NANOSECOND].contains(&time.unit());
+            time.unit().variant_name().is_some() && time.bitWidth() == if is_fine { 64 } else { 32 }
+        }
+        T::List | T::LargeList => {
+            let item = field.children().filter(|items| items.len() == 1)?.get(0);
+            let is_flat = ![T::Null, T::List, T::LargeList].contains(&item.type_type());
+            is_flat && field.dictionary().is_none() && item.dictionary().is_none() && plain(&item).is_some()
+        }
         T::Decimal => {
             let decimal = field.type_as_decimal()?;
             let (_, most) = [(32, 9), (64, 18), (128, 38), (256, 76)]
@@ -163,9 +174,18 @@ fn fits<'a>(
         end = end.max(buffer.offset().checked_add(buffer.length())?);
         usize::try_from(buffer.length()).ok().filter(|_| end <= body_len)
     };
-    for column in columns {
+    // The items of a list follow it, and each takes at least a bit.
+    let with_items = |column: &'a DataType| {
+        let items = if let DataType::List(item) | DataType::LargeList(item) = column {
+            Some((item.data_type(), 0..=8 * body_len))
+        } else {
+            None
+        };
+        [(column, batch.length()..=batch.length())].into_iter().chain(items)
+    };
+    for (column, lengths) in columns.flat_map(with_items) {
         let (node, layout) = (nodes.next()?, layout(column));
-        require(node.length() == batch.length() && (0..=node.length()).contains(&node.null_count()))?;
+        require(lengths.contains(&node.length()) && (0..=node.length()).contains(&node.null_count()))?;
         if layout.can_contain_null_mask {
             require(next_len()? * 8 >= node.length() as usize || node.null_count() == 0)?;
         }

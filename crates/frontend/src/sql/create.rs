@@ -157,6 +157,7 @@ pub fn typed_column(name: String, reader: &mut Reader) -> Result<Column> {
         DataType::JSON => Textual::Json,
         DataType::JSONB => Textual::Jsonb,
         DataType::Array(ArrayElemTypeDef::SquareBracket(item, _)) => Textual::Array(column_type(&item)?),
+        item if reader.eat("array") => Textual::Array(column_type(&item)?),
         other => return Ok(Column::new(name, column_type(&other)?)),
     };
     Ok(Column { textual: Some(textual), ..Column::new(name, ColumnType::Text) })

@@ -185,6 +185,24 @@ fn rewritten(name: &str, arguments: Vec<Expr>, function: Function) -> Expr {
         ("to_date", [text, template], []) => {
             cast(call(PARSE.name, [text.clone(), template.clone()]), DataType::Date)
         }
+        ("percentile_disc" | "percentile_cont", [Expr::Array(fractions)], [_])
+            if !fractions.elem.is_empty() && fractions.elem.iter().all(is_number) =>
+        {
+            let each = |fraction: &Expr| rewritten(name, vec![fraction.clone()], function.clone());
+            let values: Vec<_> = fractions.elem.iter().map(each).collect();
+            // Of no rows there is no array.
+            let conditions = vec![CaseWhen {
+                condition: Expr::IsNotNull(nested(values[0].clone())),
+                result: call("make_array", values),
+            }];
+            Expr::Case {
+                case_token: AttachedToken::empty(),
+                end_token: AttachedToken::empty(),
+                operand: None,
+                conditions,
+                else_result: None,
+            }
+        }
         ("percentile_disc" | "percentile_cont", [fraction], [order]) => {
             let pick = if name == "percentile_disc" { PERCENTILE } else { INTERPOLATE };
             call(pick.name, [values(order, &function), is_descending(order), fraction.clone()])
@@ -197,6 +215,10 @@ fn rewritten(name: &str, arguments: Vec<Expr>, function: Function) -> Expr {
 /// To DataFusion an array of two dimensions is an array of arrays, and `unnest` would give those.
 pub(super) fn elements(array: Expr) -> Expr {
     call(arrays::ELEMENTS.name, [array])
+}
+
+fn is_number(constant: &Expr) -> bool {
+    matches!(constant, Expr::Value(constant) if matches!(constant.value, Value::Number(..)))
 }
 
 fn varies(part: &Expr) -> bool {

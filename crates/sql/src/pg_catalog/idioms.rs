@@ -9,15 +9,16 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    AccessExpr, ArrayElemTypeDef, BinaryOperator, DataType, Expr, FunctionArguments, Ident, JoinConstraint,
-    JoinOperator, Select, SelectItem, SetExpr, Subscript, TableAlias, TableAliasColumnDef, TableFactor,
-    Value, VisitorMut,
+    AccessExpr, ArrayElemTypeDef, BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr,
+    FunctionArguments, Ident, JoinConstraint, JoinOperator, Select, SelectItem, SetExpr, Subscript,
+    TableAlias, TableAliasColumnDef, TableFactor, TableWithJoins, Value, VisitorMut,
 };
 
 use super::emptiness::last_name;
 use crate::ast::{binary, call, cast, folded, has_part, plain_arguments, query, quoted, text, whole};
 
-const VECTORS: [&str; 4] = ["indkey", "indclass", "indoption", "indcollation"];
+/// The last is what JDBC calls `indoption`.
+const VECTORS: [&str; 5] = ["indkey", "indclass", "indoption", "indcollation", "i_indoption"];
 const FUNCTION_IDS: [&str; 4] = ["typreceive", "typsend", "typinput", "typoutput"];
 const SCALARS_IN_FROM: [&str; 4] = ["string_to_array", "current_schemas", "current_schema", "version"];
 
@@ -30,6 +31,7 @@ impl VisitorMut for Idioms {
         if select.selection.as_ref().is_some_and(|all| conjuncts(all).into_iter().any(is_never)) {
             select.selection = Some(Expr::value(Value::Boolean(false)));
         }
+        select.from.iter_mut().for_each(unnest_inside);
         // Npgsql joins `pg_proc` only to name each type's receiving function.
         for join in select.from.iter_mut().flat_map(|from| &mut from.joins) {
             if let JoinOperator::Join(JoinConstraint::On(on))
@@ -48,7 +50,17 @@ impl VisitorMut for Idioms {
 
     fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<()> {
         let (function, alias) = match factor {
-            TableFactor::Table { name, args: Some(_), alias, .. } => (last_name(name), alias),
+            TableFactor::Table { name, args: Some(given), alias, .. } => {
+                // DataFusion's series takes only bigints.
+                for argument in &mut given.args {
+                    if let FunctionArg::Unnamed(FunctionArgExpr::Expr(bound @ Expr::Function(_))) = argument
+                        && bound.to_string().starts_with("array_")
+                    {
+                        *bound = cast(bound.clone(), DataType::BigInt(None));
+                    }
+                }
+                (last_name(name), alias)
+            }
             TableFactor::UNNEST { alias, array_exprs, .. } if array_exprs.len() == 1 => {
                 as_array(&mut array_exprs[0]);
                 ("unnest".to_owned(), alias)
@@ -102,6 +114,34 @@ impl VisitorMut for Idioms {
         }
         ControlFlow::Continue(())
     }
+}
+
+/// `t CROSS JOIN unnest(column) AS x` is lateral, which DataFusion cannot run. In a select list it is not.
+fn unnest_inside(from: &mut TableWithJoins) {
+    let (TableFactor::Table { alias: Some(table), args: None, .. }, Some(join)) =
+        (&from.relation, from.joins.first())
+    else {
+        return;
+    };
+    let (
+        JoinOperator::CrossJoin(_),
+        TableFactor::UNNEST { alias: Some(item), array_exprs, with_ordinality: false, .. },
+    ) = (&join.join_operator, &join.relation)
+    else {
+        return;
+    };
+    let ([array], []) = (&array_exprs[..], &item.columns[..]) else { return };
+    let mut subquery = query("SELECT * FROM t");
+    if let SetExpr::Select(select) = subquery.body.as_mut() {
+        select.projection.push(SelectItem::ExprWithAlias {
+            expr: call("unnest", [array.clone()]),
+            alias: item.name.clone(),
+        });
+        select.from[0].relation = from.relation.clone();
+    }
+    from.relation =
+        TableFactor::Derived { lateral: false, subquery, alias: Some(table.clone()), sample: None };
+    from.joins.remove(0);
 }
 
 /// The terms that AND joins.

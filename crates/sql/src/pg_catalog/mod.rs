@@ -208,9 +208,14 @@ fn object_kind(data_type: &DataType) -> Option<&'static str> {
     }
 }
 
-/// `'t'::regclass::text` is a name again.
+/// `'t'::regclass::text` is a name again, and `x::regclass::oid` an id.
 fn as_name(object: &Expr, data_type: &DataType) -> Option<Expr> {
     let Expr::Function(function) = object else { return None };
+    if let Some(kind) = last_name(&function.name).strip_suffix("out").filter(|kind| kind.starts_with("reg"))
+        && data_type.to_string().to_lowercase().ends_with("oid")
+    {
+        return Some(call(&format!("to_{kind}"), [object.clone()]));
+    }
     let kind = last_name(&function.name).strip_prefix("to_reg")?.to_owned();
     data_type
         .to_string()

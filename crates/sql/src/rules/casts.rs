@@ -60,6 +60,12 @@ pub(crate) fn prepared(
         {
             AS_TEXT.call(vec![value.cast_to(&taken[0], schema)?])
         }
+        // Arrow would print each row as one item.
+        (DataType::List(from), DataType::List(to))
+            if from.data_type().is_list() && to.data_type().is_string() =>
+        {
+            return not_impl_err!("an array of two dimensions as a text[]");
+        }
         (DataType::Duration(_), DataType::Interval(_)) => {
             IN_DAYS.call(vec![value.cast_to(&DURATION, schema)?])
         }
