@@ -22,6 +22,8 @@ use crate::zone::Zone;
 #[derive(Clone, Default)]
 pub struct Contents {
     top: Option<Arc<Layer>>,
+    /// Not in the layer, where adding up those of thousands of buckets would miss the cache for each.
+    rows: u64,
     /// The same rows in fewer parts: see [`crate::memtable`].
     pub(crate) for_scans: Option<Arc<Contents>>,
 }
@@ -30,7 +32,6 @@ pub struct Contents {
 pub(crate) struct Layer {
     pub parts: SmallVec<[Part; 2]>,
     pub below: Contents,
-    rows: u64,
     bytes: u64,
     /// Of all its parts with their bitmaps, and its traces.
     digest: u64,
@@ -153,7 +154,7 @@ impl Traces {
 impl Contents {
     /// Those that are not deleted.
     pub fn rows(&self) -> u64 {
-        self.top().map_or(0, |layer| layer.rows)
+        self.rows
     }
 
     /// As Arrow in memory.
@@ -181,9 +182,9 @@ impl Contents {
             + parts.iter().map(|part| part.segment.arrow_bytes / u64::from(part.section.count)).sum::<u64>();
         let digests = parts.iter().map(Part::digest).chain(traces.iter().flat_map(|traces| traces.digests()));
         let digest = digests.fold(self.top().map_or(0, |layer| layer.digest), u64::wrapping_add);
-        let below = Contents { top: self.top.clone(), for_scans: None };
-        let top = Some(Arc::new(Layer { parts, below, rows, bytes, digest, traces, positional_files: 0 }));
-        Contents { top, for_scans: None }
+        let below = Contents { top: self.top.clone(), rows: self.rows, for_scans: None };
+        let top = Some(Arc::new(Layer { parts, below, bytes, digest, traces, positional_files: 0 }));
+        Contents { top, rows, for_scans: None }
     }
 
     /// For a scan. It shares the layers that have nothing to replace, and so a seal's list of files.
