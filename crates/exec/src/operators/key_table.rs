@@ -1,5 +1,7 @@
 //! A hash table that numbers keys of a fixed count of words, in the order in which it first sees them.
 
+use std::hint::select_unpredictable;
+
 /// 2^64 over the golden ratio.
 const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 const SLOTS_MIN: usize = 512;
@@ -12,7 +14,8 @@ pub(super) struct KeyTable {
     width: usize,
     /// The keys, `width` words each. The one at position zero is a placeholder for empty slots.
     keys: Vec<u64>,
-    /// A key's position in `keys`, or zero if empty. Collisions are settled by linear probing.
+    /// A key's position in `keys`, or zero if empty. Collisions are settled by linear probing. The bits that no position
+    /// needs are a *tag* from the key's hash, so that other keys are seldom read.
     slots: Vec<u32>,
     count: usize,
 }
@@ -55,12 +58,16 @@ impl KeyTable {
         let chunks = keys.chunks(ROWS_TOGETHER * width).zip(numbers.chunks_mut(ROWS_TOGETHER));
         for (start, (keys, numbers)) in (0..).step_by(ROWS_TOGETHER).zip(chunks) {
             // First those that are in their own slot. With no branch, the cache misses of many rows overlap.
-            let (slots, stored, mut misses) = (&self.slots[..], &self.keys[..], 0);
+            let (slots, stored, mut misses) = (&self.slots[..], &self.keys[..], 0usize);
+            let mask = slots.len().wrapping_sub(1);
             for (row, (key, number)) in keys.chunks_exact(width).zip(&mut *numbers).enumerate() {
-                let position = slots[hash(key) & slots.len().wrapping_sub(1)] as usize;
+                let hash = hash(key);
+                let untagged = (slots[hash & mask] ^ tag(hash, mask)) as usize;
+                let position = select_unpredictable(untagged <= mask, untagged, 0);
                 *number = position.wrapping_sub(1);
                 missed[misses % ROWS_TOGETHER] = row as u8;
-                misses += usize::from((position == 0) | differ(&stored[position * width..][..width], key));
+                let found = &stored[position.wrapping_mul(width)..][..width];
+                misses = misses.wrapping_add(usize::from((position == 0) | differ(found, key)));
             }
             for row in missed[..misses].iter().map(|row| usize::from(*row)) {
                 let count = self.count;
@@ -73,17 +80,18 @@ impl KeyTable {
 
     #[inline(always)]
     fn find_or_insert(&mut self, width: usize, key: &[u64]) -> usize {
-        let mask = self.slots.len() - 1;
-        let mut slot = hash(key) & mask;
-        while let position @ 1.. = self.slots[slot] as usize {
-            if !differ(&self.keys[position * width..][..width], key) {
+        let (hash, mask) = (hash(key), self.slots.len() - 1);
+        let (mut slot, tag) = (hash & mask, tag(hash, mask));
+        while let tagged @ 1.. = self.slots[slot] {
+            let position = (tagged ^ tag) as usize;
+            if position <= mask && !differ(&self.keys[position * width..][..width], key) {
                 return position - 1;
             }
             slot = (slot + 1) & mask;
         }
         self.keys.extend_from_slice(key);
         self.count += 1;
-        self.slots[slot] = u32::try_from(self.count).expect("no query has the memory for 2^32 groups");
+        self.slots[slot] = tag | u32::try_from(self.count).expect("no query has the memory for 2^32 groups");
         let room = if self.slots.len() <= SMALL_SLOTS_MAX { 4 } else { 2 };
         if self.count * room > self.slots.len() {
             self.grow(self.slots.len() * room);
@@ -95,13 +103,19 @@ impl KeyTable {
     fn grow(&mut self, slots: usize) {
         self.slots = vec![0; slots];
         for (key, position) in self.keys.chunks_exact(self.width).zip(0..).skip(1) {
-            let mut slot = hash(key) & (slots - 1);
+            let hash = hash(key);
+            let mut slot = hash & (slots - 1);
             while self.slots[slot] != 0 {
                 slot = (slot + 1) & (slots - 1);
             }
-            self.slots[slot] = position;
+            self.slots[slot] = tag(hash, slots - 1) | position;
         }
     }
+}
+
+#[inline(always)]
+fn tag(hash: usize, mask: usize) -> u32 {
+    (hash & !mask) as u32
 }
 
 #[inline(always)]
