@@ -36,18 +36,10 @@ pub static CONFIG: LazyLock<SessionConfig> = LazyLock::new(|| {
     // Parallelism comes from instances and drivers.
     options.execution.target_partitions = 1;
     options.execution.planning_concurrency = 1;
-    // The default of 10 MB is taken by every sort, however few its rows.
-    options.execution.sort_spill_reservation_bytes = 1 << 20;
-    // Dynamic filters are state shared between operators, which encoding does not keep.
-    options.optimizer.enable_dynamic_filter_pushdown = false;
-    options.optimizer.enable_join_dynamic_filter_pushdown = false;
-    options.optimizer.enable_topk_dynamic_filter_pushdown = false;
-    options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
     config
 });
 
-/// All of a session but its physical optimiser, which is the executor's business.
-pub fn builder() -> SessionStateBuilder {
+fn builder() -> SessionStateBuilder {
     let mut planners = SessionStateDefaults::default_expr_planners();
     planners.splice(
         ..0,
@@ -71,7 +63,7 @@ pub fn builder() -> SessionStateBuilder {
     // Unlike `with_default_features`, this leaves out file formats, table factories and functions of lambdas.
     SessionStateBuilder::new()
         .with_config(CONFIG.clone())
-        .with_runtime_env(Arc::new(runtime(DiskManagerMode::Disabled).expect("it needs no resources")))
+        .with_runtime_env(Arc::new(runtime().expect("it needs no resources")))
         .with_type_planner(type_planner())
         .with_relation_planners(vec![Arc::new(dependencies::DropDependencies)])
         .with_expr_planners(planners)
@@ -84,12 +76,12 @@ pub fn builder() -> SessionStateBuilder {
 }
 
 /// A runtime with no object store, so that no plan can name a file.
-pub fn runtime(spill: DiskManagerMode) -> Result<RuntimeEnv> {
+fn runtime() -> Result<RuntimeEnv> {
     let stores = DefaultObjectStoreRegistry::new();
     stores.deregister_store(ObjectStoreUrl::local_filesystem().as_ref())?;
     RuntimeEnvBuilder::new()
         .with_object_store_registry(Arc::new(stores))
-        .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(spill))
+        .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled))
         .build()
 }
 
