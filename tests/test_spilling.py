@@ -37,6 +37,8 @@ def session(tmp_path_factory):
             f"INSERT INTO t SELECT n, n * (n % 2), md5(n::text) FROM generate_series(0, {ROWS - 1}) AS g(n)"
         )
         connection.execute("SET berth.query_memory = '16MB'")
+        # Splits would make the pieces small enough not to spill.
+        connection.execute("SET berth.skew_splitting = off")
         yield connection
     assert not cluster.panics()
 

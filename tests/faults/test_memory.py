@@ -28,6 +28,9 @@ MAY_REFUSE = {
     "one_window": "SELECT max(id + place) FROM (SELECT id, rank() OVER (ORDER BY body) AS place FROM wide) ranked",
     "one_group": "SELECT length(string_agg(body, '')) FROM wide",
 }
+LAST_BODY = (
+    "SELECT max(length(last)) * 10000 FROM (SELECT max(body) OVER ({frame}) AS last FROM wide WHERE id < 10000) t"
+)
 
 
 def rows(first, last):
@@ -89,7 +92,7 @@ def test_the_limit_is_for_all_queries_together(cluster, reference):
 @pytest.mark.parametrize(
     "gathered",
     [
-        "SELECT max(length(last)) * 10000 FROM (SELECT max(body) OVER () AS last FROM wide WHERE id < 10000) t",
+        LAST_BODY.format(frame="ORDER BY id ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING"),
         "SELECT length(string_agg(body, '')) FROM wide WHERE id < 10000",
     ],
     ids=["window", "string_agg"],
@@ -100,6 +103,12 @@ def test_a_query_has_a_limit_of_its_own(cluster, gathered):
         db.execute("SET berth.query_memory = '1MB'")
         with pytest.raises(psycopg.errors.OutOfMemory, match="1024 KiB"):
             db.execute(gathered)
+
+
+def test_a_window_that_need_hold_no_frame_is_answered_within_a_small_limit(cluster):
+    with cluster.connect() as db:
+        db.execute("SET berth.query_memory = '1MB'")
+        assert db.execute(LAST_BODY.format(frame="")).fetchall() == [(3_200_000,)]
 
 
 def test_a_lane_that_has_given_rows_is_still_divided_and_gives_none_twice(start_cluster):
