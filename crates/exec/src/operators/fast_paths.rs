@@ -64,6 +64,11 @@ pub(super) fn with_fast_paths(expr: Expr, schema: &Schema) -> Result<Expr> {
     rewritten.data()
 }
 
+/// The expression that a fast path stands for, or `expr` itself.
+pub(super) fn original(expr: &Expr) -> &Expr {
+    expr.downcast_ref::<FastPath>().map_or(expr, |FastPath([original], _)| original)
+}
+
 fn can_pick(expr: &Expr) -> bool {
     let Some(case) = expr.downcast_ref::<CaseExpr>() else { return false };
     case.expr().is_none()

@@ -123,7 +123,7 @@ fn evaluate_all(exprs: &[Expr], rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
 
 /// The column whose values `expr` gives unchanged, but for their width.
 fn column_of(expr: &Expr, schema: &Schema) -> Option<usize> {
-    let Some(cast) = expr.downcast_ref::<CastExpr>() else {
+    let Some(cast) = fast_paths::original(expr).downcast_ref::<CastExpr>() else {
         return expr.downcast_ref::<Column>().map(Column::index);
     };
     let kinds = [cast.expr().data_type(schema).ok()?, cast.cast_type().clone()];

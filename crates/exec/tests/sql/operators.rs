@@ -215,6 +215,8 @@ async fn a_join_spares_its_other_side_the_rows_that_cannot_match() {
     assert!(query.given.load(Relaxed) < 2000);
     let sql = "SELECT * FROM (SELECT max(s) AS s FROM t) a JOIN t b ON a.s = b.s";
     assert!(compare(sql, &[[300, 10_000, 100]], 1 << 30).await.given.load(Relaxed) < 2500);
+    let sql = "SELECT a.w, b.v FROM (SELECT sum(k) % 7 AS w FROM t) a JOIN (SELECT k::bigint AS w, v FROM t) b USING (w)";
+    assert!(compare(sql, &[[300, 10_000, 100]], 1 << 30).await.given.load(Relaxed) < 2500);
     let sql = "SELECT * FROM (SELECT max(k) AS k, min(v) AS v FROM t) a JOIN t b ON a.v = b.v AND b.k > a.k";
     let query = compare(sql, &[[300, 10_000, 100]], 1 << 30).await;
     assert!(query.given.load(Relaxed) < 1000);
