@@ -45,9 +45,10 @@ pub(crate) struct MergedTail {
 
 impl MergedTail {
     /// Where the run that is worth merging begins. An older segment joins once the newer ones are as large, so a row is
-    /// rewritten O(log n) times.
+    /// rewritten O(log n) times. What one merge has made counts as one segment, or its few tombstones would drag its rows
+    /// into every later merge.
     pub fn run_start(tail: &[Arc<Segment>]) -> usize {
-        let (mut start, mut bytes) = (tail.len(), 0);
+        let (mut start, mut bytes, mut newer_bytes) = (tail.len(), 0, None);
         for (index, segment) in tail.iter().enumerate().rev() {
             let newer = &tail[index + 1..];
             let alike = newer.iter().find(|other| other.adds_rows() == segment.adds_rows());
@@ -61,12 +62,15 @@ impl MergedTail {
             if !fits || segment.is_expiry() || bytes + segment.arrow_bytes > RUN_BYTES_MAX {
                 break;
             }
-            let is_merged = newer.is_empty()
-                || tail[index..].is_sorted_by(|a, b| place(a).zip(place(b)).is_some_and(|(a, b)| a < b));
-            if !is_merged && segment.arrow_bytes <= TINY_BYTES.max(bytes) {
+            bytes += segment.arrow_bytes;
+            let before = index.checked_sub(1).and_then(|before| place(&tail[before]));
+            if before.zip(place(segment)).is_some_and(|(before, own)| before < own) {
+                continue;
+            }
+            if newer_bytes.is_some_and(|newer_bytes| bytes - newer_bytes <= TINY_BYTES.max(newer_bytes)) {
                 start = index;
             }
-            bytes += segment.arrow_bytes;
+            newer_bytes = Some(bytes);
         }
         start
     }
