@@ -256,7 +256,7 @@ def test_every_coordinator_knows_of_lagging_replicas(start_cluster, page):
 
 def test_advice_proposes_a_view_for_a_costly_dashboard(cluster, page):
     cluster.sql("CREATE TABLE advised AS SELECT n, n % 3 AS kind FROM generate_series(1, 100000) AS g(n)")
-    cluster.sql(f"SELECT kind, sum(n) FROM advised GROUP BY 1 -- {MARKUP}")
+    cluster.sql(f"SELECT kind, sum(n) /* {MARKUP} */ FROM advised GROUP BY 1")
     log_in(page, cluster.coordinators[1], at="advice")
     expect(page.locator(".advice")).to_contain_text("CREATE MATERIALIZED VIEW advised_rollup_1 AS SELECT kind")
     expect(page.locator(".queries")).to_contain_text(MARKUP)

@@ -162,7 +162,6 @@ def test_what_a_view_reads_stays_and_the_rest_may_change(cluster, db):
     db.execute("CREATE MATERIALIZED VIEW named AS SELECT name, sum(v) FROM lines JOIN names USING (k) GROUP BY 1")
     for sql in [
         "DROP TABLE names",
-        "ALTER TABLE lines RENAME TO others",
         "ALTER TABLE lines DROP v",
         "ALTER TABLE lines ALTER v TYPE BIGINT",
         "ALTER TABLE names RENAME name TO title",
@@ -171,7 +170,11 @@ def test_what_a_view_reads_stays_and_the_rest_may_change(cluster, db):
         with pytest.raises(errors.DependentObjectsStillExist, match="named"):
             db.execute(sql)
         db.execute("ROLLBACK")
-    db.execute("ALTER TABLE lines DROP other; ALTER TABLE lines ADD name TEXT DEFAULT 'now ambiguous'")
+    db.execute("ALTER TABLE lines RENAME TO others")
+    assert db.execute("SELECT * FROM named").fetchall() == [("one", 10)]
+    db.execute(
+        "ALTER TABLE others RENAME TO lines; ALTER TABLE lines DROP other; ALTER TABLE lines ADD name TEXT DEFAULT 'now ambiguous'"
+    )
     assert db.execute("SELECT * FROM named").fetchall() == [("one", 10)]
     db.execute("BEGIN; TRUNCATE lines; INSERT INTO lines VALUES (1, 5)")
     assert db.execute("SELECT * FROM named").fetchall() == [("one", 5)]

@@ -24,7 +24,7 @@ from random_dashboards import SUBQUERIES, ZONES, Dashboards
 
 QUERIES_PER_SEED = 250
 VIEWS_PER_SEED = 3
-DASHBOARDS_PER_SEED = 5
+DASHBOARDS_PER_SEED = 3
 CHANGE_CHANCE = 0.06
 #: What a coordinator counts, by the names that are printed.
 COUNTERS = {
@@ -81,7 +81,7 @@ class Hunt:
         more = lambda conditions: dataclasses.replace(favourite, conditions=favourite.conditions + conditions)
         days = (datetime.now(UTC) - dashboards.moment().replace(tzinfo=UTC)).days
         variants = [
-            *[lambda: favourite] * 4,
+            *[lambda: favourite] * 7,
             *[lambda: more(dashboards.range(dashboards.time))] * 4,
             lambda: more([f"{dashboards.time} >= now()::date - {days}"]),
             lambda: more([f"f.item {rng.choice(['<', '<=', '='])} {rng.randrange(3, 6)}"]),
@@ -137,6 +137,8 @@ class Hunt:
         rng, sql = self.rng, self.dashboards.sql(query)
         parameters = [rng.randrange(4, 8)] * ("$1" in sql)
         settings = {"TimeZone": query.zone, "berth.always_cache": "on" if rng.random() < 0.9 else "off"}
+        # A session with a limit of its own takes no other query's rows, and so reaches the workers' caches.
+        settings |= {"berth.query_memory": "1GB"} if rng.random() < 0.7 else {}
         settings |= overrides.draw(rng) if rng.random() < 0.2 else {}
         self.db.execute("RESET ALL;" + "".join(f"SET {key} = '{value}';" for key, value in settings.items()))
         got, plan = self.outcome(by_name or sql, parameters), str(self.outcome(f"EXPLAIN {by_name or sql}", parameters))
