@@ -99,11 +99,6 @@ impl Part {
         }
     }
 
-    /// Greater for a part with later rows, if its table is sorted by time.
-    pub fn recency(&self) -> i128 {
-        self.sort_zone.greatest
-    }
-
     /// False only if `scan` reads none of its rows.
     pub fn may_match(&self, scan: &Scan) -> bool {
         let mut on_sort_column = scan.ranges.iter().filter(|range| self.is_sorted_by(range.column));

@@ -38,8 +38,8 @@ const NO_TABLE: TableId = TableId(u32::MAX);
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct RollupKey {
     rollup: RollupId,
-    replica: ReplicaKey,
-    part: PartName,
+    pub replica: ReplicaKey,
+    pub part: PartName,
 }
 
 pub struct Rollups {

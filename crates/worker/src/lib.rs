@@ -11,6 +11,7 @@ mod plan_cache;
 mod queries;
 mod resources;
 mod run_queue;
+mod settling;
 mod slowdown;
 mod views;
 mod worker;

@@ -1,10 +1,7 @@
 //! Builds materialized views' rollups in the background: one for each view and each large part of its fact table.
 //!
 //! Each *pass* lists the rollups that the worker should have, deletes the others, and builds missing ones for a
-//! bounded time, newest parts first. Nothing waits for it: a query computes from the rows whatever is not built.
-//!
-//! A part is left alone until it has stayed the same for a while, so that a load does not pay for the rollups of
-//! segments that are merged a moment later.
+//! bounded time, largest parts first. Nothing waits for it: a query computes from the rows whatever is not built.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -15,18 +12,19 @@ use berth_exec::{FragmentPlan, Memory, Request, RunContext};
 use berth_planner::views::{Recipe, recipe};
 use berth_protocol::members::ViewStatus;
 use berth_replication::{HeldView, Replicas};
-use berth_storage::{Contents, Part, RollupKey};
-use berth_types::{Code, Error, Result, TableId, batch_bytes};
+use berth_storage::{Contents, Part, RollupKey, StoredName};
+use berth_types::{Code, Error, ReplicaKey, Result, TableId, batch_bytes};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
 
+use crate::settling::Settling;
+
 const PAUSE_BETWEEN_PASSES: Duration = Duration::from_millis(500);
 /// A pass starts no more builds after this long, so that it never works for long from an old list.
 const PASS_MAX: Duration = Duration::from_secs(2);
-const UNCHANGED_FOR: Duration = Duration::from_secs(2);
 /// After a failure that is the worker's own, such as a full disk. One that the rows cause is not tried again.
 const RETRY_AFTER: Duration = Duration::from_secs(30);
 /// Builds take a quarter of the cores, up to this many. They have threads of their own: under overload, work without a
@@ -42,6 +40,7 @@ pub struct Views {
     builds_at_once: usize,
     builders: Mutex<FxHashMap<TableId, Result<Arc<Builder>>>>,
     missing: Mutex<FxHashMap<RollupKey, Missing>>,
+    settling: Mutex<Settling<(ReplicaKey, StoredName)>>,
 }
 
 struct Builder {
@@ -72,6 +71,7 @@ impl Views {
             builds_at_once,
             builders: Mutex::default(),
             missing: Mutex::default(),
+            settling: Mutex::new(Settling::new()),
         }
     }
 
@@ -119,27 +119,28 @@ impl Views {
     fn due(&self, sweeps: bool) -> Option<Vec<Job>> {
         let (views, rollups, now) = (self.replicas.views()?, self.replicas.rollups(), Instant::now());
         self.builders.lock().retain(|id, _| views.iter().any(|held| held.id == *id));
-        let (mut all, mut jobs) = (FxHashSet::default(), Vec::new());
+        let (mut all, mut jobs, mut settling) = (FxHashSet::default(), Vec::new(), self.settling.lock());
         for held in &views {
             let Ok(builder) = self.builder(held) else { continue };
             for (key, part) in wanted(held, &builder) {
+                let (replica, name) = (key.replica, key.part);
+                let is_settled = settling.is_settled((replica, name.stored), name.deleted, now);
                 if !all.insert(key) || rollups.size(&key).is_some() {
                     continue;
                 }
                 let known = self.missing.lock().get(&key).map(|missing| missing.build_at);
-                match known {
-                    None if rollups.reopen(&key) => {}
-                    None => {
-                        _ = self
-                            .missing
-                            .lock()
-                            .insert(key, Missing { build_at: Some(now + UNCHANGED_FOR), error: None })
+                if known.is_none() {
+                    if rollups.reopen(&key) {
+                        continue;
                     }
-                    Some(Some(at)) if at <= now => jobs.push(Job { key, part, builder: builder.clone() }),
-                    Some(_) => {}
+                    self.missing.lock().insert(key, Missing { build_at: Some(now), error: None });
+                }
+                if is_settled && known.unwrap_or(Some(now)).is_some_and(|at| at <= now) {
+                    jobs.push(Job { key, part, builder: builder.clone() });
                 }
             }
         }
+        settling.forget_unseen(now);
         self.missing.lock().retain(|key, _| all.contains(key));
         if let Err(error) =
             rollups.keep_only(&all).and_then(|()| if sweeps { rollups.sweep() } else { Ok(()) })
@@ -147,7 +148,7 @@ impl Views {
             tracing::warn!(%error, "cannot delete rollups that are no longer wanted");
         }
         // A part's rollups are built one after the other, while its columns are in the cache.
-        jobs.sort_by_key(|job| std::cmp::Reverse((job.part.recency(), job.part.stored_name())));
+        jobs.sort_by_key(|job| std::cmp::Reverse((job.part.stored_rows(), job.part.stored_name())));
         Some(jobs)
     }
 
