@@ -1,8 +1,8 @@
 //! Feeds one replica for some simulated days, with the upkeep and the seals of a real worker, and counts what it writes.
 //!
-//! `cargo run --release -p berth-storage --example month -- DIRECTORY [DAYS] [ROWS_PER_COMMIT] [SECONDS_PER_COMMIT]`
+//! `cargo run --release -p berth-storage --example month -- DIRECTORY [DAYS] [ROWS_PER_COMMIT] [SECONDS_PER_COMMIT] [keyed]`
 //!
-//! The defaults add about 150 MB a day. One row in a hundred is up to a year late.
+//! The defaults add about 150 MB a day. One row in a hundred is up to a year late. With `keyed`, they are upserts of new keys.
 
 use std::collections::VecDeque;
 use std::path::Path;
@@ -26,6 +26,7 @@ const WATERMARK_LAG_S: u64 = 6;
 /// The coordinator's defaults.
 const SEAL_BYTES: u64 = 16 << 20;
 const SEAL_AFTER_S: u64 = 3600;
+const CACHE_BYTES: usize = 256 << 20;
 const NUMBERS: u64 = 9;
 
 struct Decided(Vote);
@@ -45,14 +46,16 @@ impl Intent for Decided {
     }
 }
 
-fn table() -> Table {
+fn table(is_keyed: bool) -> Table {
     let mut columns = vec![Column::new("at", ColumnType::Timestamp), Column::new("note", ColumnType::Text)];
     columns.extend((0..NUMBERS).map(|index| Column::new(format!("n{index}"), ColumnType::BigInt)));
+    let primary_key = if is_keyed { vec![0, columns.len() - 1] } else { Vec::new() };
     Table {
         id: KEY.table,
         name: "events".into(),
         columns,
-        sort_by: vec![0],
+        sort_by: if is_keyed { primary_key.clone() } else { vec![0] },
+        primary_key,
         partitioning: Some(TimePartitions { column: 0, interval: PartitionInterval::Month, retention: None }),
         ..Table::default()
     }
@@ -76,6 +79,13 @@ fn rows(table: &Table, second: u64, count: u64) -> RecordBatch {
     RecordBatch::try_new(table.schema(), columns).unwrap()
 }
 
+fn encode(table: &Table, rows: &RecordBatch) -> bytes::Bytes {
+    if table.primary_key.is_empty() {
+        return segment::encode(table, rows).unwrap();
+    }
+    segment::encode_change(table, Effect { operation: Operation::Upsert, key: Key::of(table) }, rows).unwrap()
+}
+
 fn seal(store: &Store, table: &Table, vote: &mut Vote) -> Sealed {
     let begun = Seals { next_base: Some(vote.head), ..vote.seals };
     let built = store.build_seal(table, KEY.bucket, &begun, false, SealLimits::within(256 << 20)).unwrap();
@@ -91,7 +101,8 @@ fn main() {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let number = |index: usize, default: u64| arguments.get(index).map_or(default, |it| it.parse().unwrap());
     let (days, count, every_s) = (number(1, 30), number(2, 55), number(3, 1));
-    let (store, table) = (Store::open(Path::new(&arguments[0]), 0).unwrap(), table());
+    let (store, table) =
+        (Store::open(Path::new(&arguments[0]), CACHE_BYTES).unwrap(), table(arguments.len() > 4));
     let (mut vote, mut heads) = (Vote::default(), VecDeque::new());
     let (mut sent_bytes, mut seal_written_bytes, mut sealed_bytes, mut sealed_at_s) = (0, 0, 0, 0);
     let (mut parts_seen, mut looks, mut sealing) = (0, 0, Duration::ZERO);
@@ -100,10 +111,11 @@ fn main() {
     );
     for second in (every_s..=days * DAY_S).step_by(every_s as usize) {
         let commit = CommitId { writer: WriterId(1), sequence: second };
-        let bytes = segment::encode(&table, &rows(&table, second, count)).unwrap();
+        let bytes = encode(&table, &rows(&table, second, count));
         sent_bytes += bytes.len() as u64;
         let arrival = Arrival { key: KEY, id: SegmentId::staged(commit, 0), commit, bytes };
         store.link(commit, vec![arrival], &[(KEY, vote.head, 1)]).unwrap();
+        store.derive([KEY]);
         vote.head = vote.head.then(commit);
         heads.push_back((second, vote.head));
         if second % UPKEEP_EVERY_S < every_s {
