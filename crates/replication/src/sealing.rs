@@ -10,11 +10,12 @@ use std::time::Duration;
 use berth_protocol::seals::{DescribeSeals, PrepareSeals, SealOrder, SealProgress};
 use berth_rpc::Router;
 use berth_storage::{Built, Contents, SealLimits, Store, Vote};
-use berth_types::{Head, ManifestId, ReplicaKey, Result, Sealed, Seals, Table};
+use berth_types::{Error, Head, ManifestId, ReplicaKey, Result, Sealed, Seals, Table};
 use futures::future::{BoxFuture, FutureExt, Shared};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use rustix::process::{getpid, getpriority_process, setpriority_process};
 use tokio::sync::Semaphore;
 
 use crate::download::Sources;
@@ -29,6 +30,8 @@ const KEYS_PER_BUILD: usize = 64;
 const FRAME_BYTES: u64 = 4 << 20;
 /// Building takes a quarter of the cores, up to this many.
 const BUILDERS_MAX: usize = 4;
+/// A builder gets a quarter of a core that it shares with a query, so a saturated worker still seals.
+const NICENESS: i32 = 5;
 const COPIES_MAX: usize = 2;
 /// Time enough to install files that are here already. A query that waits in vain has to start a stage again.
 const INSTALL_WAIT: Duration = Duration::from_millis(150);
@@ -257,11 +260,25 @@ impl Job {
         let vote = |order: &SealOrder| (order.key, Vote { seals: order.seals, ..Vote::default() });
         let installed = self.replicas.install_seals(self.orders.iter().map(vote).collect()).await;
         let (orders, limits) = (self.orders.clone(), self.replicas.sealer.limits);
-        let built = self.replicas.on_disk(move |store| build(store, &tables, &orders, limits)).await;
+        let built =
+            self.replicas.on_disk(move |store| niced(|| build(store, &tables, &orders, limits))).await;
         if let Err(error) = installed.and(built.flatten()) {
             tracing::warn!(%error, "cannot build sealed files");
         }
     }
+}
+
+/// On a thread of its own, since only root could raise a thread's priority again.
+fn niced(work: impl FnOnce() -> Result<()> + Send) -> Result<()> {
+    let work = || {
+        // On Linux this sets the calling thread's, and not the process's.
+        _ = setpriority_process(None, getpriority_process(Some(getpid())).unwrap_or(0) + NICENESS);
+        work()
+    };
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().name("seal".into()).spawn_scoped(scope, work);
+        thread.map_err(Error::internal)?.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
 }
 
 /// One bucket's failure does not stop the others.

@@ -151,7 +151,11 @@ impl Store {
         let segments = || tail.iter().flat_map(|below| &below.link.segments).map(|id| &replica.segments[id]);
         if segments().any(|segment| segment.deletes_rows()) {
             let segments = Vec::from_iter(segments().cloned());
-            let start = if head == vote.head { MergedTail::run_start(&segments) } else { segments.len() };
+            let start = if head == vote.head {
+                MergedTail::run_start(&segments, fan_in.tier())
+            } else {
+                segments.len()
+            };
             let (floor, contents) = (replica.contents(floor)?, entry.contents.clone()?);
             drop(replicas);
             let merged = (is_due || start < segments.len())

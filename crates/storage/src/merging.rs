@@ -41,6 +41,11 @@ impl FanIn {
         (self.0 as usize / 4).max(1)
     }
 
+    /// Of a tail that has changes, which lets fewer gather: each commit looks its keys up in all of them.
+    pub fn tier(self) -> u64 {
+        (self.0 / 4).clamp(1, 15)
+    }
+
     /// Whether a segment is worth rewriting with `smaller_bytes` of others. They add a third to it at least, so a row
     /// is rewritten O(log n) times.
     pub fn is_reached(self, bytes: u64, smaller_bytes: u64) -> bool {

@@ -44,10 +44,10 @@ pub(crate) struct MergedTail {
 }
 
 impl MergedTail {
-    /// Where the run that is worth merging begins. An older segment joins once the newer ones are as large, so a row is
-    /// rewritten O(log n) times. What one merge has made counts as one segment, or its few tombstones would drag its rows
-    /// into every later merge.
-    pub fn run_start(tail: &[Arc<Segment>]) -> usize {
+    /// Where the run that is worth merging begins. An older segment joins once the newer ones are `tier` times as large,
+    /// so a row is rewritten O(log n) times. What one merge has made counts as one segment, or its few tombstones
+    /// would drag its rows into every later merge.
+    pub fn run_start(tail: &[Arc<Segment>], tier: u64) -> usize {
         let (mut start, mut bytes, mut newer_bytes) = (tail.len(), 0, None);
         for (index, segment) in tail.iter().enumerate().rev() {
             let newer = &tail[index + 1..];
@@ -67,7 +67,9 @@ impl MergedTail {
             if before.zip(place(segment)).is_some_and(|(before, own)| before < own) {
                 continue;
             }
-            if newer_bytes.is_some_and(|newer_bytes| bytes - newer_bytes <= TINY_BYTES.max(newer_bytes)) {
+            if newer_bytes
+                .is_some_and(|newer_bytes| bytes - newer_bytes <= TINY_BYTES.max(newer_bytes / tier))
+            {
                 start = index;
             }
             newer_bytes = Some(bytes);
