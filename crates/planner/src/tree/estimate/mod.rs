@@ -6,7 +6,7 @@ mod join;
 use std::ops::Bound;
 
 use arrow::datatypes::DataType;
-use berth_types::{BucketSet, ColumnType, Layout, Value};
+use berth_types::{BucketSet, ColumnRange, ColumnType, Layout, Value};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 
@@ -239,28 +239,39 @@ impl Estimate {
 }
 
 impl Scan {
-    /// How much of a bucket is left to read once its sorted segments have been cut to the ranges.
+    /// How much of a bucket is left to read once its order, its partitions and its indexes have ruled rows out.
     pub fn fraction_read(&self) -> f64 {
-        let fraction = || {
-            let sorted = *self.state.table.sort_by.first()?;
-            let range = self.ranges.iter().find(|range| range.column == sorted)?;
-            let stats = self.state.columns.get(sorted)?;
-            let (least, greatest) = stats.range?;
-            let partition = match self.state.table.columns[sorted].kind {
-                ColumnType::Decimal { scale, .. } => 10f64.powi(i32::from(scale)),
-                _ => 1.0,
-            };
-            let number = |bound: &Bound<Value>| match bound {
-                Bound::Included(Value::Number(number)) | Bound::Excluded(Value::Number(number)) => {
-                    Some(*number as f64 / partition)
-                }
-                _ => None,
-            };
-            let width = number(&range.high).map_or(greatest, |high| high.min(greatest))
-                - number(&range.low).map_or(least, |low| low.max(least));
-            Some((width / (greatest - least)).max(1.0 / stats.distinct.max(1) as f64).min(1.0))
+        /// An index leads to about this many rows for each one that matches.
+        const ROWS_FOR_A_MATCH: f64 = 1024.0;
+        let table = &self.state.table;
+        let partition_by = table.partitioning.as_ref().map(|partitioning| partitioning.column);
+        let fraction = |range: &ColumnRange| {
+            let stats = self.state.columns.get(range.column)?;
+            let one_value = 1.0 / stats.distinct.max(1) as f64;
+            if [table.sort_by.first().copied(), partition_by].contains(&Some(range.column)) {
+                return Some(self.part_of_span(range, stats.range?).max(one_value));
+            }
+            let is_indexed = table.indexes.iter().any(|index| index.columns[0] == range.column);
+            (is_indexed && matches!(range.low, Bound::Included(_)) && range.low == range.high)
+                .then_some(one_value * ROWS_FOR_A_MATCH)
         };
-        fraction().unwrap_or(1.0)
+        self.ranges.iter().filter_map(fraction).fold(1.0, f64::min)
+    }
+
+    fn part_of_span(&self, range: &ColumnRange, (least, greatest): (f64, f64)) -> f64 {
+        let unit = match self.state.table.columns[range.column].kind {
+            ColumnType::Decimal { scale, .. } => 10f64.powi(i32::from(scale)),
+            _ => 1.0,
+        };
+        let number = |bound: &Bound<Value>| match bound {
+            Bound::Included(Value::Number(number)) | Bound::Excluded(Value::Number(number)) => {
+                Some(*number as f64 / unit)
+            }
+            _ => None,
+        };
+        let width = number(&range.high).map_or(greatest, |high| high.min(greatest))
+            - number(&range.low).map_or(least, |low| low.max(least));
+        width / (greatest - least)
     }
 
     /// Those that it cannot skip.
