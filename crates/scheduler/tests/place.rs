@@ -192,14 +192,33 @@ fn costliest_us(instances: &[Instance]) -> f32 {
 }
 
 #[test]
-fn only_heavy_work_on_an_idle_cluster_uses_every_zone() {
+fn only_heavy_work_uses_every_zone_and_does_so_on_a_busy_cluster_too() {
     assert_eq!(Case::even(600, 8192, 10.0).place().len(), 200);
     let mut heavy = Case::even(600, 8192, 2_000.0);
     assert_eq!(heavy.place().len(), 600);
-    assert!(costliest_us(&heavy.place()) <= 15.0 * 2_000.0 + 500.0);
+    assert!(costliest_us(&heavy.place()) <= 16.0 * 2_000.0 + 500.0);
     heavy.workers.iter_mut().for_each(|view| view.backlog_us = 300_000);
-    assert_eq!(heavy.place().len(), 200);
+    assert_eq!(heavy.place().len(), 600);
     assert!(Case::even(4, 8192, 0.2).place().len() <= 2);
+}
+
+#[test]
+fn buckets_stay_at_home_while_queues_differ_a_little_and_leave_a_worker_that_is_far_behind() {
+    let mut case = Case::even(60, 840, 1_000.0);
+    let mut readers = |seed: u64, first_backlog_us: u64| -> BTreeSet<(u32, WorkerId)> {
+        for (id, view) in (0..).zip(&mut case.workers) {
+            view.backlog_us = 300_000 + berth_types::hash::mix(seed << 8 | id) % 20_000;
+        }
+        (case.seed, case.workers[0].backlog_us) = (seed, first_backlog_us);
+        let buckets =
+            |one: Instance| one.assignment.whole.into_iter().map(move |bucket| (bucket, one.worker));
+        case.place().into_iter().flat_map(buckets).collect()
+    };
+    let usual = readers(1, 300_000);
+    assert_eq!(readers(2, 300_000), usual);
+    let relieved = readers(3, 600_000);
+    assert!(usual.difference(&relieved).all(|(_, worker)| worker.0 == 0));
+    assert!(relieved.iter().all(|(_, worker)| worker.0 != 0));
 }
 
 #[test]
