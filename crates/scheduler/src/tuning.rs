@@ -88,7 +88,7 @@ pub(crate) mod placement {
     /// In fixed costs. A scan that has this much for every worker uses them all, however busy they are: a choice of three
     /// voters for each bucket then saves more than the further instances cost (journal/homes.md).
     pub const WORK_FOR_ALL_MIN: f32 = 2.0;
-    /// A bucket leaves its home for a voter that would finish sooner by this part of the fragment's time.
+    /// A bucket leaves its home for a voter that would finish sooner by this part of the mean queue, and a little more.
     pub const HOME_LEAD: f32 = 0.1;
     /// The part of an instance's fixed cost that the coordinator pays, one instance after another.
     pub const SERIAL_PART: f32 = 1.0 / 16.0;

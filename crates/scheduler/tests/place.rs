@@ -266,7 +266,7 @@ fn a_bucket_of_fifty_times_the_mean_is_split_onto_the_same_read_replicas_each_ti
     let mut case = Case::even(60, 820, 100_000.0);
     case.work[17].cost_us *= 50.0;
     let mean_us = 869.0 * 100_000.0 / 60.0;
-    assert!(costliest_us(&case.place()) < 1.2 * mean_us);
+    assert!(costliest_us(&case.place()) < 1.2 * mean_us, "{}", costliest_us(&case.place()) / mean_us);
     let helpers = |case: &Case| -> BTreeSet<_> {
         case.place().iter().filter(|i| !i.assignment.skew_splits.is_empty()).map(|i| i.worker).collect()
     };

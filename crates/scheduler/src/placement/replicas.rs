@@ -66,9 +66,7 @@ pub fn place(
             Span::All(pool) => {
                 let mut solver = solver(0.0, pool.run_us(cost_us));
                 match problem.policy.choice {
-                    Choice::Tracked => {
-                        solver.keep_home(HOME_LEAD * (pool.wait_us() + pool.run_us(cost_us)))?
-                    }
+                    Choice::Tracked => solver.keep_home(HOME_LEAD * pool.wait_us() + new_instance_us)?,
                     _ => solver.choose_each(everything())?,
                 }
                 let chosen = problem.policy.choice == Choice::Tracked && problem.policy.width == Width::Auto;
@@ -144,7 +142,8 @@ impl Solver<'_> {
             self.schedule.give(position, slot);
         }
         self.choose_each(large)?;
-        for position in ordinary {
+        // Twice, since a worker that has taken buckets over may then have to shed its own.
+        for &position in ordinary.iter().chain(&ordinary) {
             let Work { partition, cost_us, .. } = work[position];
             let penalty = |voter: &WorkerId| {
                 let cold_cache_us = if *voter == home(map, partition) { 0.0 } else { lead_us };
