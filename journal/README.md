@@ -39,6 +39,9 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Unreadable data](unreadable-data.md): versions of the format, and when a worker may delete what it cannot read.
 - [Failed disks](failed-disks.md): finding a worker that answers while its disk does not.
 - [Wide commits](wide-commits.md): dashboards that read the newest rows, while every bucket gets some each second.
+- [Sealing](sealing.md): who builds a bucket's files, what manifests cost at 4.5 TB, and a disk that filled with candidates.
+- [Merge policy](merge-policy.md): how often a byte is written, and merging in memory so that scans do not pay for that.
+- [Partitions](partitions.md): why the catalog does not list them, and why an expiry is a commit.
 - [Scans](scans.md): the cache, and reading a few rows from each of thousands of buckets.
 - [Cache misses](cache-misses.md): decoding pages ourselves, as late as possible, and keeping long scans out of the cache.
 - [Finding a key](keys.md): sorted data as the only index, and a cache of hashed keys that bought nothing.

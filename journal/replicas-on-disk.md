@@ -62,6 +62,8 @@ them into its cache after 3.2 s of CPU. Compacting a load of 51 million rows too
 
 ## Limits
 
+These were before [sealing](sealing.md), which has replaced all merges but those of a short tail.
+
 - Compaction competes with the queries that follow a load.
 - Large segments are never merged with each other, so their ranges overlap if the rows did not arrive in order.
 - Every assignment lists all of a worker's replicas, and upkeep walks them all.

@@ -9,12 +9,12 @@
 //! new files     [   shared    ]   [128] [128]                                  and a shared one for the late row
 //! ```
 //!
-//! Invariant: a large file is rewritten only into one [`GROWTH`] times its size, so a row is in three at most on its
-//! way from a tail of 16 MiB to a file of 1 GiB. A small one is rewritten when its partitions have gained a third of it.
+//! Invariant: a large file is rewritten only into one [`GROWTH`] times its size, so a row is in two at most on its
+//! way from a tail of 16 MiB. A small one is rewritten when its partitions have gained a third of it.
 
 use std::ops::RangeInclusive;
 
-/// journal/sealing.md compares other factors.
+/// journal/merge-policy.md compares other factors.
 const GROWTH: u64 = 16;
 const SMALL_GROWTH_DIVISOR: u64 = 3;
 /// A merge holds one row group of each of its files.
