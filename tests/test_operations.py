@@ -121,7 +121,7 @@ def test_a_rolling_restart_under_load_fails_no_query(start_cluster):
 
 def test_prometheus_scrapes_every_node_and_raises_the_example_alerts(start_cluster, tmp_path):
     cluster = start_cluster(workers=4, flags=["--catalog", "etcd"])
-    fill(cluster)
+    assert fill(cluster) == total(cluster)
     alerts, address = ROOT / "deploy/alerts.yml", f"127.0.0.1:{free_port()}"
     targets = [node.http.removeprefix("http://") for node in cluster.nodes]
     config = {

@@ -43,11 +43,12 @@ def test_statements_that_are_sent_together_fail_together(cluster, db):
     assert counts(cluster) == (0, 0)
 
 
-@pytest.mark.parametrize("reader", ["SELECT * FROM a", "INSERT INTO b SELECT * FROM a", "COPY a TO STDOUT"])
-def test_a_query_never_silently_misses_its_own_transactions_writes(db, reader):
+def test_a_query_sees_its_own_transactions_writes(db):
     db.execute("BEGIN; INSERT INTO a VALUES (1); INSERT INTO a SELECT n AS a FROM b")
-    with pytest.raises(errors.FeatureNotSupported, match="COMMIT before reading a"):
-        db.execute(reader)
+    assert db.execute("SELECT * FROM a").fetchall() == [(1,)]
+    assert db.execute("INSERT INTO b SELECT * FROM a").rowcount == 1
+    with db.cursor().copy("COPY a TO STDOUT") as copy:
+        assert list(copy.rows()) == [("1",)]
 
 
 def test_rollback_saves_a_dropped_table(cluster, db):
