@@ -65,7 +65,7 @@ class Run:
         return {
             "phase": name,
             "queries a second": round(len(seconds) / duration_s),
-            "p95 ms": round(1000 * np.percentile(seconds, 95)),
+            "p95 ms": round(1000 * np.percentile(seconds, 95), 1),
             "workers' CPU ms a query": 1000 * cpu_s / len(seconds),
             "commit p95 ms": round(1000 * np.percentile(writer.result(), 95)),
         }

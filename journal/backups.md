@@ -27,6 +27,20 @@ running, without a second protocol to stop it. Each worker claims an eighth of t
 A folder must be shared by all nodes. If it were not, each worker would write its buckets to its own disk, and the backup would
 look finished. So the coordinator first writes a marker, and a worker that cannot see it refuses.
 
+## Beside dashboards
+
+At first a backup only ran at a low priority. That was not enough, so each worker now also copies at most 32 MiB a second for each of its
+threads. `bench/run backups` alternates 8 s without and with full backups, under four clients that never pause: 4 workers of one thread,
+20M rows, and the backup in memory. The build was not fully optimised and the host was overloaded, so only the pairs can be compared.
+
+| | p95 alone, and beside backups, in ms | Backup, MB a second |
+|---|---|---|
+| Low priority | 25.5, 31.8; 22.7, 30.2; 18.8, 26.7 | 515 to 558 |
+| **And paced** | 15.3, 16.0; 25.8, 29.4; 19.1, 14.6 | 108 to 115 |
+
+The last pair shows how large the noise is. It has not been measured with real disks, or to S3. The pace holds on an idle cluster too;
+lifting it there is the next thing to try. Restoring the 20M rows took 5.1 s and 7.3 s.
+
 ## Restoring one
 
 | Option | Why not, or why |

@@ -15,7 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::download::Download;
 use crate::repository::Repository;
-use crate::upload::Upload;
+use crate::upload::{Pace, Upload};
 
 /// No file is begun after this much of a call.
 const CALL_FOR: Duration = Duration::from_secs(2);
@@ -23,6 +23,8 @@ const CALL_FOR: Duration = Duration::from_secs(2);
 const NICENESS: i32 = 10;
 /// Enough to hide S3's latency from small buckets.
 const UPLOADS_AT_ONCE: usize = 4;
+/// For each of the worker's threads. See journal/backups.md.
+const UPLOAD_BYTES_PER_SECOND: usize = 32 << 20;
 /// Each holds a few copies of one segment, which no query has reserved.
 const DOWNLOADS_AT_ONCE_MAX: usize = 16;
 
@@ -49,7 +51,8 @@ impl Agent {
         let this = agent.clone();
         router.on(move |BackUp { job, heads }| {
             this.clone().answer(job, move |agent, job, repository, until| async move {
-                let upload = Upload { store: agent.replicas.store().clone(), repository, job, until };
+                let pace = Pace::new(UPLOAD_BYTES_PER_SECOND * agent.threads);
+                let upload = Upload { store: agent.replicas.store().clone(), repository, job, until, pace };
                 let buckets = stream::iter(heads).map(|(bucket, head)| upload.bucket(bucket, head));
                 buckets.buffered(UPLOADS_AT_ONCE).try_collect().await
             })

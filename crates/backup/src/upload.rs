@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
@@ -18,7 +18,7 @@ use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::properties::WriterProperties;
 use tokio::io::AsyncWriteExt;
-use tokio::sync::mpsc;
+use tokio::sync::{Mutex, mpsc};
 use tokio::task::spawn_blocking;
 
 use crate::format::{DataFile, File, Listing, hash_of, hex, json, listing_prefix, parquet_name};
@@ -34,6 +34,31 @@ pub(crate) struct Upload {
     pub repository: Repository,
     pub job: Job,
     pub until: Instant,
+    pub pace: Pace,
+}
+
+/// Spreads the bytes of all of a worker's uploads over time. A low priority alone leaves a backup every idle moment, and
+/// queries then find the cores' caches cold and the disk busy.
+pub(crate) struct Pace {
+    bytes_per_second: f64,
+    /// When the bytes so far have been paid for.
+    due: Mutex<Instant>,
+}
+
+impl Pace {
+    /// How much unused time counts later. Timers are late, and without it each would lower the rate.
+    const SLACK: Duration = Duration::from_millis(5);
+
+    pub fn new(bytes_per_second: usize) -> Pace {
+        Pace { bytes_per_second: bytes_per_second as f64, due: Mutex::new(Instant::now()) }
+    }
+
+    async fn pay_for(&self, bytes: usize) {
+        let mut due = self.due.lock().await;
+        let unused = due.elapsed().saturating_sub(Self::SLACK);
+        *due += unused + Duration::from_secs_f64(bytes as f64 / self.bytes_per_second);
+        tokio::time::sleep_until((*due).into()).await;
+    }
 }
 
 /// One bucket's folder in the location.
@@ -111,6 +136,7 @@ impl Upload {
         let (store, owned) = (self.store.clone(), table.clone());
         let writing = spawn_blocking(move || rewrite(&store, &owned, &others, files));
         while let Some(NewFile { bytes, rows, arrow_bytes }) = written.recv().await {
+            self.pace.pay_for(arrow_bytes as usize).await;
             let (file, columns) = (folder.add(bytes, &listing).await?, table.columns.len());
             listing.files.push(DataFile { file, columns, rows, deleted_rows: 0, arrow_bytes });
         }
@@ -129,6 +155,7 @@ impl Upload {
                 let (store, part) = (self.store.clone(), part.clone());
                 let read = move || store.read_file(&part, start..sealed.length.min(start + READ_BYTES));
                 let bytes = spawn_blocking(read).await.map_err(Error::internal)??;
+                self.pace.pay_for(bytes.len()).await;
                 hasher.update(&bytes);
                 writer.put(bytes.into()).await.map_err(|error| self.repository.failure(path, error))?;
             }
