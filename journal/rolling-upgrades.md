@@ -30,3 +30,17 @@ would refuse even the `DROP TABLE` that mends it.
 
 An earlier coordinator would pass over a new field of the catalog, and leave it out of its next checkpoint. So what is new is used only
 after `FINISH UPGRADE`. A build that reads a higher feature version than it knows stops serving, in the way that it does for an unknown format.
+
+## Two real builds
+
+`scripts/faults upgrade` went from 1085a2e to the code of 7c97f33, back, and forward again, with 9 workers and 3 coordinators on a
+busy host. The two differ in 315 files under `crates`, and in their feature versions. In 36 restarts, 64,426 answers were checked and
+1,820 transactions confirmed. Every promise held. The only failures were 78 of `57P01`, all on a coordinator that was stopping, and the
+longest query took 0.39 s.
+
+By hand, with the same two: `CREATE ROLE` was refused until `FINISH UPGRADE`, that was refused while an old coordinator ran, and afterwards
+neither an old worker nor an old coordinator would serve.
+
+That try also showed the weak point: nothing forces a new feature to ask for the feature version. Schemas, plain views and the new column
+types came between those builds and do not ask, and after a `CREATE SCHEMA` the earlier one could not read the catalog. It was never released, so we
+left that. Before a release, the script should run from the last one, with a load that also tries what is new.

@@ -37,6 +37,8 @@ def test_old_data_is_read_added_to_compacted_and_read_again(archive, tmp_path):
         cluster.sql("CREATE TABLE later (id BIGINT) WITH (bucket_by = 'id', buckets = 2, colocate_with = 'pair')")
         cluster.sql("INSERT INTO later VALUES (7)")
         recorded["later"] = [["7"]]
+        wait_until(lambda: cluster.coordinators[0].metric("berth_feature_version") > 0, "the upgrade to finish")
+        cluster.sql("CREATE ROLE readers; GRANT SELECT ON ports TO readers")
         cluster.sql("INSERT INTO ports VALUES (4, 'Cork')")
         recorded["ports"].append(["4", "Cork"])
         for n in range(-20, 0):

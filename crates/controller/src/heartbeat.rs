@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use berth_catalog::{Catalog, Change, Joiner, Snapshot};
+use berth_catalog::{Catalog, Change, Joiner, Member, MemberState, Snapshot};
 use berth_protocol::members::{Heartbeat, HeartbeatReply};
 use berth_types::{Code, Error, FEATURE_VERSION, ReplicaKey, Result, WorkerId};
 use futures::TryFutureExt;
@@ -101,14 +101,15 @@ impl Membership {
                     joiners.filter(|joiner| !is_on_record(snapshot, joiner)).cloned().collect();
                 Ok((!news.is_empty()).then_some(Change::Join(news)))
             });
-            // A new cluster has no earlier build to go back to.
-            let is_new = |snapshot: &Snapshot| {
-                snapshot.workers.is_empty() && snapshot.feature_version < FEATURE_VERSION
-            };
+            // Version 0 is that of a new cluster, or of one from before rolling upgrades. Neither can go back.
             let raise = |snapshot: &Snapshot| {
-                Ok(is_new(snapshot).then_some(Change::RaiseFeatureVersion(FEATURE_VERSION)))
+                let is_ready = |member: &Member| {
+                    member.state == MemberState::Removed || member.feature_version >= FEATURE_VERSION
+                };
+                let is_due = snapshot.feature_version == 0 && snapshot.workers.iter().all(is_ready);
+                Ok(is_due.then_some(Change::RaiseFeatureVersion(FEATURE_VERSION)))
             };
-            let outcome = self.catalog.change(raise).and_then(|_| join).await.map(drop);
+            let outcome = join.and_then(|_| self.catalog.change(raise)).await.map(drop);
             for (_, admitted) in waiting.drain(..) {
                 let _ = admitted.send(outcome.clone());
             }
