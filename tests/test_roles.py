@@ -3,6 +3,7 @@
 import base64
 import concurrent.futures
 import json
+import subprocess
 import time
 import urllib.error
 import urllib.request
@@ -126,6 +127,29 @@ def test_a_grant_and_its_revocation_are_in_force_at_once_at_every_door(cluster, 
         assert door()
         etl.execute("REVOKE SELECT ON sales.orders FROM analysts")
         assert not door()
+
+
+def test_a_result_that_is_kept_does_not_outlive_its_grant(start_cluster, monkeypatch):
+    monkeypatch.setenv("BERTH_RESULT_CACHE", "1MiB")
+    cluster, count = start_cluster(workers=3, coordinators=2), "SELECT count(*) FROM t"
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS n; CREATE USER ann PASSWORD 'ann-secret'; GRANT SELECT ON t TO ann")
+    with log_in(cluster, "ann") as ann:
+        assert [one(ann, count) for _ in range(5)] == [1] * 5
+        assert cluster.coordinators[1].metric("berth_coalesced_queries_total") > 0
+        cluster.sql("REVOKE SELECT ON t FROM ann")
+        refused(ann, count)
+
+
+def test_psql_sets_a_password_and_shows_owners(cluster, etl):
+    cluster.sql("CREATE USER eli")
+    script = "\\password eli\neli-secret\neli-secret\n\\dt sales.orders\n\\dn ann\n"
+    # Without a terminal of its own, psql reads the password from its input.
+    psql = subprocess.run(
+        ["psql", "-XAt", cluster.url], input=script, text=True, capture_output=True, start_new_session=True
+    )
+    assert psql.stdout.split() == ["sales|orders|table|etl", "ann|ann"], psql.stderr
+    log_in(cluster, "eli").close()
+    assert one(etl, "SELECT tableowner FROM pg_tables WHERE tablename = 'orders'") == "etl"
 
 
 def test_no_way_of_naming_a_table_gets_round_its_grants(cluster, etl, ann):

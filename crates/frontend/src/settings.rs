@@ -71,6 +71,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("lock_timeout", "0", Accepts::Anything),
     setting("max_identifier_length", "63", Accepts::Nothing),
     setting("max_index_keys", "32", Accepts::Nothing),
+    setting("password_encryption", "scram-sha-256", Accepts::Only(&["scram-sha-256"])),
     setting("row_security", "on", Accepts::Anything),
     setting("search_path", "public", Accepts::SearchPath),
     reported("server_encoding", "UTF8", Accepts::Nothing),

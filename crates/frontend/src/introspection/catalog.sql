@@ -2,11 +2,11 @@
 
 -- A `tableoid` is the id of the catalog that a row is in, by which pg_dump tells objects apart.
 CREATE VIEW pg_catalog.pg_namespace AS
-SELECT oid, name AS nspname, 10::int AS nspowner, NULL::text[] AS nspacl, 2615::int AS tableoid FROM facts.schemas;
+SELECT oid, name AS nspname, owner AS nspowner, NULL::text[] AS nspacl, 2615::int AS tableoid FROM facts.schemas;
 
 CREATE VIEW pg_catalog.pg_class AS
 SELECT r.oid, r.name AS relname, s.oid AS relnamespace, 0::int AS reltype, 0::int AS reloftype,
-  10::int AS relowner, CASE WHEN r.kind = 'i' THEN 403 ELSE 0 END::int AS relam, 0::int AS relfilenode,
+  r.owner AS relowner, CASE WHEN r.kind = 'i' THEN 403 ELSE 0 END::int AS relam, 0::int AS relfilenode,
   0::int AS reltablespace, 0::int AS relpages,
   r.row_count::real AS reltuples, 0::int AS relallvisible, 0::int AS reltoastrelid, r.has_index AS relhasindex,
   false AS relisshared, CASE WHEN r.is_temporary THEN 't' ELSE 'p' END AS relpersistence, r.kind AS relkind,
@@ -16,10 +16,11 @@ SELECT r.oid, r.name AS relname, s.oid AS relnamespace, 0::int AS reltype, 0::in
   false AS relispartition, 0::int AS relfrozenxid, 0::int AS relminmxid, NULL::text[] AS relacl,
   r.options AS reloptions, NULL::text AS relpartbound, 1259::int AS tableoid
 FROM (
-  SELECT oid, name, schema_name, row_count, has_index, is_temporary, kind, column_count, options FROM facts.relations
+  SELECT oid, name, schema_name, owner, row_count, has_index, is_temporary, kind, column_count, options
+  FROM facts.relations
   UNION ALL
-  SELECT i.oid, i.name, t.schema_name, t.row_count, false AS has_index, t.is_temporary, 'i' AS kind, i.column_count,
-    CASE WHEN i.oid = 0 THEN t.options END AS options
+  SELECT i.oid, i.name, t.schema_name, t.owner, t.row_count, false AS has_index, t.is_temporary, 'i' AS kind,
+    i.column_count, CASE WHEN i.oid = 0 THEN t.options END AS options
   FROM facts.indexes i JOIN facts.relations t ON t.oid = i.relation
 ) r JOIN facts.schemas s ON s.name = r.schema_name;
 
@@ -121,17 +122,17 @@ SELECT 1::int AS datid, current_database() AS datname, s.pid, NULL::int AS leade
 FROM facts.sessions s LEFT JOIN facts.users u ON u.name = s.user_name;
 
 CREATE VIEW pg_catalog.pg_tables AS
-SELECT schema_name AS schemaname, name AS tablename, pg_get_userbyid(10) AS tableowner,
+SELECT schema_name AS schemaname, name AS tablename, pg_get_userbyid(owner) AS tableowner,
        NULL::text AS "tablespace", has_index AS hasindexes, false AS hasrules, false AS hastriggers,
        false AS rowsecurity
 FROM facts.relations WHERE is_table;
 
 CREATE VIEW pg_catalog.pg_views AS
-SELECT schema_name AS schemaname, name AS viewname, pg_get_userbyid(10) AS viewowner, definition
+SELECT schema_name AS schemaname, name AS viewname, pg_get_userbyid(owner) AS viewowner, definition
 FROM facts.relations WHERE kind = 'v';
 
 CREATE VIEW pg_catalog.pg_matviews AS
-SELECT schema_name AS schemaname, name AS matviewname, pg_get_userbyid(10) AS matviewowner,
+SELECT schema_name AS schemaname, name AS matviewname, pg_get_userbyid(owner) AS matviewowner,
        NULL::text AS "tablespace", false AS hasindexes, true AS ispopulated, definition
 FROM facts.relations WHERE kind = 'm';
 
@@ -145,7 +146,7 @@ SELECT oid AS relid, schema_name AS schemaname, name AS relname, row_count AS n_
 FROM facts.relations WHERE is_table;
 
 CREATE VIEW information_schema.schemata AS
-SELECT current_database() AS catalog_name, name AS schema_name, pg_get_userbyid(10) AS schema_owner
+SELECT current_database() AS catalog_name, name AS schema_name, pg_get_userbyid(owner) AS schema_owner
 FROM facts.schemas;
 
 CREATE VIEW information_schema.tables AS

@@ -45,7 +45,7 @@ const PUBLIC_OID: i32 = 2200;
 const FIRST_SCHEMA_OID: i32 = 1 << 30;
 /// PostgreSQL keeps the ids below this for itself.
 pub const FIRST_USER_OID: i32 = 16_384;
-/// PostgreSQL's first superuser. It stands for the admins together, who own every table.
+/// PostgreSQL's first superuser. It stands for the admins together, who own whatever no role does.
 pub const OWNER: (i32, &str) = (10, "admin");
 
 const DEFAULT: &str = "default";
@@ -89,6 +89,7 @@ pub struct Relation {
     pub definition: Option<String>,
     /// As `relkind`.
     pub kind: char,
+    pub owner: Option<String>,
     pub comment: Option<String>,
     pub indexes: Vec<Index>,
     /// The tables and views that it reads.
@@ -99,13 +100,16 @@ pub struct Relation {
 pub struct Namespace {
     pub oid: i32,
     pub name: String,
+    pub owner: Option<String>,
     pub comment: Option<String>,
 }
 
 /// Of the temporary ones, only the session's own.
 pub fn schemas(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Namespace> {
     let fixed = SYSTEM_SCHEMAS.into_iter().chain([(PUBLIC_OID, PUBLIC)]);
-    let fixed = fixed.map(|(oid, name)| Namespace { oid, name: name.to_owned(), comment: None });
+    let owner = |name: &str| snapshot.access.schema(name).owner.clone();
+    let fixed =
+        fixed.map(|(oid, name)| Namespace { oid, name: name.to_owned(), owner: owner(name), comment: None });
     let made = snapshot
         .schemas
         .iter()
@@ -113,6 +117,7 @@ pub fn schemas(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Namespace> {
     let made = made.map(|(name, schema)| Namespace {
         oid: FIRST_SCHEMA_OID.wrapping_add(schema.id as i32),
         name: name.clone(),
+        owner: owner(name),
         comment: schema.comment.clone(),
     });
     fixed.chain(made).collect()
@@ -153,6 +158,7 @@ pub fn relations(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Relation> 
                 RelationKind::View => 'v',
                 RelationKind::MaterializedView => 'm',
             },
+            owner: snapshot.access.table(table.id).owner.clone(),
             comment: table.comment.clone(),
             indexes: Index::all_of(table),
             sources: sources.into_iter().collect(),
@@ -170,6 +176,7 @@ pub fn relations(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Relation> 
             options: None,
             definition: None,
             kind: 'v',
+            owner: None,
             comment: None,
             indexes: Vec::new(),
             sources: Vec::new(),
@@ -232,6 +239,7 @@ impl Facts {
                 vec![
                     ("oid", integers(rows, |row| row.oid)),
                     ("name", texts(rows, |row| row.name.clone())),
+                    ("owner", integers(rows, |row| self.oid_of(row.owner.as_deref()))),
                     (
                         "comment",
                         Arc::new(StringArray::from_iter(rows.iter().map(|row| row.comment.as_ref()))),
@@ -306,6 +314,11 @@ impl Facts {
         )
     }
 
+    fn oid_of(&self, owner: Option<&str>) -> i32 {
+        let is_it = |user: &RoleFacts| owner == Some(&user.name) && user.name != OWNER.1;
+        self.users.iter().position(is_it).map_or(OWNER.0, |index| FIRST_USER_OID + index as i32)
+    }
+
     fn relation_columns(&self) -> Vec<(&'static str, ArrayRef)> {
         let rows = &self.relations;
         let mut options = ListBuilder::new(StringBuilder::new());
@@ -316,6 +329,7 @@ impl Facts {
             ("name", texts(rows, |row| row.name.clone())),
             ("is_table", booleans(rows, Relation::is_table)),
             ("kind", texts(rows, |row| row.kind.to_string())),
+            ("owner", integers(rows, |row| self.oid_of(row.owner.as_deref()))),
             ("has_index", booleans(rows, |row| !row.indexes.is_empty())),
             ("is_temporary", booleans(rows, |row| row.schema.starts_with(TEMPORARY))),
             ("comment", Arc::new(StringArray::from_iter(rows.iter().map(|row| row.comment.as_ref())))),
