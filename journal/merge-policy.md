@@ -27,7 +27,7 @@ Most parts are files, which a range of time skips.
 A small bucket still merges eagerly, since its scan is little else than visits. The fan-in grows by one for each 16 MiB of the bucket.
 
 **Where five is missed.** A feed of 5 rows a second is written 13 times in its first ten days: its commits are 3.4 times as large as their
-sealed rows, and its bucket is small for most of that time. That is 2 kB a second. Upserts are written 5.8 times in ten days, and 5.3 on each later day.
+sealed rows, and its bucket is small at first. That is 2 kB a second. Upserts are written 5.8 times in ten days, and 5.3 on each later day.
 
 ## Visits
 
@@ -62,5 +62,5 @@ There order matters, so only a run of the newest segments merges, and a segment 
 in any segment no larger than itself. On sixty machines, a feed of 170 rows a second then made each worker write 7 MB a second: a merge's few
 tombstones were always small enough, and dragged its rows along. The simulated month had not shown it, since it had no keys.
 
-With that mended, upserts of new keys were written 8.3 times on the third day. A large bucket now waits for fifteen times a segment's size, which gives 5.3.
+Even upserts of new keys, which leave no tombstones, were written 8.3 times on the third day. A large bucket now waits for fifteen times a segment's size, which gives 5.3.
 It does not wait for 64, because every commit looks its keys up in each part. What that would cost was not measured.
