@@ -108,11 +108,13 @@ def test_a_disk_that_is_two_thirds_full_of_tails_gets_sealed(tmp_path):
             machines.leave_room(worker.data_dir, 1 / 3)
         cluster.up(*FLAGS)
 
-        def is_sealed(worker):
-            return worker.metric("berth_pack_bytes") < worker.metric("berth_disk_bytes") / 10
+        def is_sealed():
+            backlog = cluster.sql("SELECT sum(tail_bytes), sum(buckets_to_seal) FROM system.storage")
+            return backlog == [(0, 0)] and all(
+                worker.metric("berth_pack_bytes") < worker.metric("berth_disk_bytes") / 10 for worker in cluster.workers
+            )
 
-        wait_until(lambda: all(map(is_sealed, cluster.workers)), "the seals", timeout=180)
-        assert cluster.sql("SELECT sum(tail_bytes), sum(buckets_to_seal) FROM system.storage") == [(0, 0)]
+        wait_until(is_sealed, "the seals", timeout=180)
         assert cluster.sql(f"SELECT count(*) FROM (SELECT id n, note FROM t) s WHERE note = {note}") == [
             (flushes * rows,)
         ]
