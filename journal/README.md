@@ -25,6 +25,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Join filters](join-filters.md): a broadcast set of keys, rather than a Bloom filter.
 - [Exporting plans](exporting-plans.md): why `EXPLAIN (FORMAT plan)` writes each fragment as SQL.
 - [Running a body](running-a-body.md): what it costs to start a fragment's operators, when they have only a few thousand rows.
+- [Materialized views](materialized-views.md): a rollup beside each file, in place of a table that every commit keeps up.
 - [Cached partials](cached-partials.md): not reading history again with nothing declared, and what a key must name.
 - [Bounds on functions](function-bounds.md): why no call can end a node or outlive its cancel, and when a query is blamed for deaths.
 - [Our own operators](own-operators.md): joins that stay in the cache, and pass their keys down to the scan.

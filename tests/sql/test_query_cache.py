@@ -201,5 +201,13 @@ def test_a_result_is_used_again_until_one_of_its_tables_changes(start_cluster, m
         cluster.sql(change, coordinator=1)
         assert ask() == expected, change
 
+    cluster.sql("CREATE USER ann PASSWORD 'secret'; GRANT SELECT ON a, b TO ann")
+    with cluster.connect(user="ann", password="secret") as ann:
+        before = coalesced(cluster)
+        assert [ann.execute(sql).fetchall() for _ in range(2)] == [[(4,)]] * 2 and coalesced(cluster) == before + 1
+        cluster.sql("REVOKE SELECT ON b FROM ann", coordinator=1)
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            ann.execute(sql)
+
     sql = "SELECT repeat('x', 10000) FROM a"
     assert [ask()[1], ask()[1]] == [False, False]

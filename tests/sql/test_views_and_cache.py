@@ -13,5 +13,5 @@ def test_views_and_the_cache_change_no_answer(start_cluster, monkeypatch):
     assert not counts["failures"]
     # Without these, the test would compare the table with itself, or nothing with nothing.
     share = lambda name: counts[name] / counts["queries"]
-    assert share("rewritten") >= 0.2 and share("hit cached partials") >= 0.1 and share("with rows") >= 0.7, counts
+    assert share("rewritten") >= 0.2 and share("runs hit cached partials") >= 0.1 and share("with rows") >= 0.7, counts
     assert counts["rewritten, with ragged ends"] >= 15 and counts["changes by DELETE"] >= 5, counts

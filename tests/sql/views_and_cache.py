@@ -28,8 +28,8 @@ DASHBOARDS_PER_SEED = 3
 CHANGE_CHANCE = 0.06
 #: What a coordinator counts, by the names that are printed.
 COUNTERS = {
-    "hit cached partials": "berth_queries_with_partial_hits_total",
-    "took another's rows": "berth_coalesced_queries_total",
+    "runs hit cached partials": "berth_queries_with_partial_hits_total",
+    "runs took another's rows": "berth_coalesced_queries_total",
 }
 
 
@@ -60,7 +60,7 @@ class Hunt:
                 case "near":
                     self.compare(number, dashboards.near(view))
                 case "favourite":
-                    self.compare(number, self.variant(rng.choice(favourites)))
+                    self.compare(number, self.variant(rng.choice(favourites)), runs=2)
 
     def create_view(self, name, view):
         self.db.execute(f"SET TIME ZONE '{self.dashboards.zone}'")
@@ -133,7 +133,8 @@ class Hunt:
         self.db.execute(f"ALTER TABLE {self.sales} RESET (retention)")
         return "expiry"
 
-    def compare(self, number, query, by_name=None):
+    def compare(self, number, query, by_name=None, runs=1):
+        """Of several runs, the first meets what the cache had from before a change, and the next what that one left."""
         rng, sql = self.rng, self.dashboards.sql(query)
         parameters = [rng.randrange(4, 8)] * ("$1" in sql)
         settings = {"TimeZone": query.zone, "berth.always_cache": "on" if rng.random() < 0.9 else "off"}
@@ -141,7 +142,8 @@ class Hunt:
         settings |= {"berth.query_memory": "1GB"} if rng.random() < 0.7 else {}
         settings |= overrides.draw(rng) if rng.random() < 0.2 else {}
         self.db.execute("RESET ALL;" + "".join(f"SET {key} = '{value}';" for key, value in settings.items()))
-        got, plan = self.outcome(by_name or sql, parameters), str(self.outcome(f"EXPLAIN {by_name or sql}", parameters))
+        answers = [self.outcome(by_name or sql, parameters) for _ in range(runs)]
+        plan = str(self.outcome(f"EXPLAIN {by_name or sql}", parameters))
         self.db.execute(f"RESET ALL; SET TIME ZONE '{query.zone}'; SET berth.view_rewrite = off")
         self.db.execute("SET berth.query_cache = off")
         expected = self.outcome(sql, parameters)
@@ -153,7 +155,7 @@ class Hunt:
         self.counts["in a transaction"] += bool(self.db.info.transaction_status)
         if expected[1] is None:
             self.counts[f"failed with both off: {expected[0]}"] += 1
-        if got != expected:
+        if got := next((answer for answer in answers if answer != expected), None):
             if got[1] is not None and expected[1] is not None:
                 got, expected = (got[0], got[1] - expected[1]), (expected[0], expected[1] - got[1])
             self.reports.append(

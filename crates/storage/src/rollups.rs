@@ -32,6 +32,9 @@ use crate::{Contents, Overlap, Part, PartName, Store, StoredName};
 const PART_ROWS_MIN: u64 = 256;
 /// Smaller sections would spare more work after a delete, but their rollups would have many of the same groups.
 const SECTION_ROWS_MIN: u64 = 65_536;
+/// About what is in memory for each open rollup, and for each of its columns. It counts toward the size of the cache.
+const RESIDENT_BYTES: usize = 1024;
+const RESIDENT_COLUMN_BYTES: usize = 64;
 /// What a rollup's segment is labelled with, so that damage to it is put down to no replica.
 const NO_TABLE: TableId = TableId(u32::MAX);
 
@@ -143,11 +146,13 @@ impl Rollups {
         let summary = Summary::read(length.into(), read).ok_or(io::ErrorKind::InvalidData)?;
         let (replica, commit) =
             (ReplicaKey { table: NO_TABLE, ..key.replica }, CommitId { writer: WriterId(0), sequence: 0 });
+        let resident_bytes = RESIDENT_BYTES + RESIDENT_COLUMN_BYTES * summary.shape.kinds.len();
         let segment = self.store.segment(
             Label { key: replica, id: key.part.stored.segment, commit, length },
             &place,
             summary,
         );
+        segment.charge(resident_bytes);
         let contents = Contents::default().with([segment].into_iter());
         self.opened.write().extend(contents.parts().map(|part| (*key, part.clone())));
         Ok(())
