@@ -28,4 +28,17 @@ popular dashboard is asked for many times. So identical queries that overlap run
 
 ## What each pays
 
-FIGURES
+Single runs of `bench/run tight --keyed --partitioned --indexed --views=5` on one virtual machine of 8 cores, which 4 workers, the coordinator and 150 waiting
+clients share. A third of the feed updates or deletes. No answer was wrong and no query failed.
+
+| `--only recent,trend`, queries a second | Neither | Views | Cache | Both |
+|---|---|---|---|---|
+| While upkeep of the tails took much of the machine | 286 | 495 | 1,390 | 1,377, 968 |
+
+**The aim was ten times, and it is missed.**
+
+## Trust
+
+`tests/sql/views_and_cache.py` ran 100,000 random queries with both on and both off, under 5,878 changes: inserts, upserts, updates, deletes, changes to dimensions,
+`ALTER TABLE`, expiry and seals. None differed. 33,686 were rewritten, 4,660 of those with ragged ends; 9,836 hit partials, 1,157 took another's rows, and 9,349 ran inside a
+transaction that had written. One in ten is few hits, because most dashboards changed before their third run. The test now runs each twice.

@@ -2,7 +2,6 @@
 rows is for `sql/views_and_cache.py`."""
 
 import re
-import tomllib
 from datetime import date
 
 import psycopg
@@ -47,8 +46,7 @@ def rollup_files(cluster):
 
 
 def connect_as_reader(cluster):
-    reader = tomllib.loads((cluster.dir / "credentials" / "users.toml").read_text())["user"][1]
-    return cluster.connect(user=reader["name"], password=reader["password"])
+    return psycopg.connect(cluster.coordinators[0].reader_url, autocommit=True)
 
 
 @pytest.fixture(scope="module")
@@ -91,7 +89,7 @@ def test_explain_says_why_a_view_was_not_used(db, sales, sql, reason):
 def test_a_view_is_listed(db, sales):
     assert db.execute("SELECT relkind FROM pg_class WHERE relname = 'daily'").fetchall() == [("m",)]
     listed = "SELECT definition, pg_get_viewdef('daily'::regclass) FROM pg_matviews WHERE matviewname = 'daily'"
-    assert db.execute(listed).fetchall() == [(DAILY.format("sales"),) * 2]
+    assert db.execute(listed).fetchall() == [(DAILY.format("sales"), DAILY.format("sales") + ";")]
     sizes = "SELECT table_name, source_rows, rows, bytes, error FROM system.views WHERE name = 'daily'"
     table, source_rows, rows, size, error = db.execute(sizes).fetchone()
     assert (table, source_rows, error) == ("sales", 3 * ROWS, None) and 0 < rows < source_rows / 10 and size > 0
