@@ -45,6 +45,9 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Partitions](partitions.md): why the catalog does not list them, and why an expiry is a commit.
 - [Scans](scans.md): the cache, and reading a few rows from each of thousands of buckets.
 - [Cache misses](cache-misses.md): decoding pages ourselves, as late as possible, and keeping long scans out of the cache.
+- [The file format](file-format.md): Parquet with pages of our own making, measured against Vortex and DuckDB.
+- [The disk's queue](disk-queue.md): reading ahead of the core, and dashboards before long scans and upkeep.
+- [Indexes](indexes.md): hash tables beside the segments, on which no answer depends.
 - [Finding a key](keys.md): sorted data as the only index, and a cache of hashed keys that bought nothing.
 - [Delete bitmaps](delete-bitmaps.md): derived by each replica, what a scan pays for them, and a late upsert that brought its row back.
 - [Conflicts](conflicts.md): checking keys as a commit is linked, so that an UPDATE can succeed under a feed.

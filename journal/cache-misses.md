@@ -34,24 +34,54 @@ Commit `31e95fc` has the losers behind a switch, and `a86a9b3` removes them.
 One in 32 was chosen over one in 128 although it may be a little dearer. At 128 a dashboard that has just become popular
 needs four times as many runs to get its columns in, and this workload's favourites never change, so it cannot show that cost.
 
-We would rather have used the library's reader. Ours is 450 lines, reads only the encodings that our writer chooses, and leaves
-pages and decompression to the `parquet` crate. It wins because it writes the cache's narrow form directly.
+We would rather have used the library's reader. Ours reads only the encodings that our writer chooses, and wins because it writes the cache's
+narrow form directly.
 
-No stored byte changed, so there is nothing to carry over. That is also the limit of the Bloom filters: they are made from a decoded column
-and live in the cache, so the first lookup after a start still decodes the whole column.
-
-[Performance](../docs/performance.md#a-cache-of-a-twentieth-of-the-data) has the result on a quiet host: without lookups, history went from 572 to 3,001 queries a second.
+On a quiet host of 32 cores, history without lookups went from 572 to 3,001 queries a second. No stored byte had changed by then. The
+[file format](file-format.md), [the disk's queue](disk-queue.md) and [indexes](indexes.md) came afterwards.
 
 ## What failed
 
 - We first called the cache full at 95%. With entries that are large beside the cache it never got there, and admitted everything. The test
   is now whether this entry fits.
-- Freight is still slow with a cache of 5%: 96 ms of CPU a query against 12.6 cached, and 16% of the queries a second. Its buckets have about
-  1,200 rows of a table, in one row group, so a dashboard that wants a month of them reads and decodes them all. The profile is flat: the kernel's
-  reads are a quarter, decoding integers a sixth, and Snappy a twentieth. No tuning of those makes up a factor of seven.
+- Freight kept only 18% of its queries a second. Its buckets have about 1,200 rows of a table, so a dashboard that wanted a month of them read and decoded
+  them all. Packed pages of 128 rows are the answer to that.
+
+## Thousands of tiny buckets
+
+With packed pages, a freight query still makes some 5,000 reads of about 3 kB. We expected a better cache to spare most of them. Each figure is the workers' CPU
+for a query in one run of `bench/run tight --workload freight`, on 8 cores. With everything cached it was 17.9 and 21.0 ms.
+
+| | CPU ms a query |
+|---|---|
+| **Chosen:** decoded columns, of which those of tiny segments are always admitted | **35.9** |
+| Those are admitted only while each segment fits its share of the cache (`8828645`, removed by `5e8dbfb`) | 38.2, 34.4 |
+| That, and the packed pages themselves are cached (`f5ffaf0`, removed by `8828645`) | 37.6, 34.3 |
+| That share, and one miss in 128 is admitted | 35.6 |
+| That share, and nothing else is admitted | 34.5 |
+
+Nothing made a difference beyond the noise, not even giving up. A query goes to one zone, and over time to every zone, so each worker is asked for all its
+replicas. The months that dashboards read are then several times its cache, in any form. A cached page also saves less than it seems to: it is
+not in the processor's caches, while one that the kernel has just copied is.
+
+## A top N
+
+A cutoff skipped nothing for `ORDER BY time DESC LIMIT n`, the commonest case, because a scan met ever later rows. It now takes the best files first, and reads them
+backwards. `the_latest_rows_are_read_first_and_the_rest_are_skipped` checks that under 20,000 of 400,000 rows leave the scan. No time was measured.
+
+## Where it stands
+
+History [keeps 72%](../docs/performance.md#a-cache-of-a-twentieth-of-the-data) of its queries a second with a cache of 5%, and kept 80% in one run of a slightly earlier build.
+Freight is 5.6 times as fast with that cache as at 5970c6f, and keeps about half of what that build answers with everything cached. Its profile is flat: the kernel's reads
+are about an eighth, and decoding about as much.
+
+With everything cached, freight's dashboards cost 9.8 to 11.1 ms of CPU at `a00b6f2`, against 7.7 to 8.7. Of the 2.1 ms between two profiles, 0.45 was a cache miss in adding up
+each bucket's rows, which `b58f6c0` mends, and 0.45 was on the I/O threads. We did not find the rest. Parts, row groups and cached columns have all grown, and such a scan
+mostly waits for memory.
 
 ## What to try next
 
-Encodings from which a range of rows can be decoded alone, as deltas and Snappy cannot; a cache of such encoded chunks, which would hold
-more rows; files cut by month, so that a read fetches only the rows that are wanted; Bloom filters or an index in those files;
-and reads ahead of the scan, which nothing here needed because the files were in the page cache.
+- Placement that keeps a tiny bucket on one replica would triple the cache, but a query would then need all zones.
+- Sealing the same month of neighbouring buckets side by side would let one read serve many.
+- Smaller `Part`, `Group` and `Decoded`, for the cached case.
+- A wide top N decodes every column of each row that beats the cutoff at the time. Fetching those columns after the sort would spare most of that.

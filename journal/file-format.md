@@ -48,15 +48,19 @@ Vortex scans large files 1.6 to 4.5 times as fast, and filters them 3 to 6 times
 
 - History's files are twice as large, and the user's tables are bound by their disks. We did not find out why they are so large, and a tuned writer may do better.
 - Writing costs 1.5 to 2.7 times as much, and 35 times for small segments. Loading is already short of its goal.
-- The compact setting is smaller on three of the four tables, but takes four to twelve times as long over a few rows, which is what dashboards read.
+- The compact setting is smaller on three of the four tables, but takes 1.6 to 11 times as long over 50 rows, which is what dashboards read.
 - It needs libclang to build, and its API is not stable. DuckDB and pyarrow open Parquet as it is.
 
-The faster scan would also buy little for dashboards: with a cache of 5%, history already keeps [four fifths](cache-misses.md#where-it-stands) of its queries a second.
+The faster scan would also buy little for dashboards: with a cache of 5%, history already keeps [72%](cache-misses.md#where-it-stands) of its queries a second.
 It would help ad hoc searches of text, in which zstd is the largest cost.
 
 ## Beside DuckDB
 
-STORED
+[Performance](../docs/performance.md#a-cache-of-a-twentieth-of-the-data) has the sizes and the bytes of cold reads, which meet their goals. Loading does not: TPC-H took a CPU second
+for 0.27 million rows, on a busy host and with some crates not fully optimised. That includes sealing, which decodes and encodes every row a second time.
+
+Its profile is flat. Of the time in our own binary, zstd is a sixth, and moving rows into the order of their buckets and sort keys a tenth. Hashing values for the statistics was a tenth, and finding the least and
+greatest string a twentieth: `5e8dbfb` cuts those two, and has not been measured on TPC-H. The large gain would be for a seal to adopt a load's sorted segments as they are.
 
 ## What to try next
 

@@ -26,7 +26,13 @@ runs, while rows change and lookups check every answer.
 
 ## What it measured
 
-LOOKUP
+History at scale 0.2 has 3 million orders, and their UUIDs take 63 MB. These are 50 lookups each, on 4 idle workers with caches of 30 MB, on a busy host.
+The files were in memory, so the times say nothing of disks.
+
+| | Bytes read | Of the column's | Median | Slowest |
+|---|---|---|---|---|
+| The UUID alone | 109 kB | 0.17% | 8 ms | 18 ms |
+| All 64 columns of its row | 619 kB | | 14 ms | 30 ms |
 
 ## What we got wrong
 
