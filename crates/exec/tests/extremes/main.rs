@@ -189,7 +189,8 @@ fn every_table_function_operator_and_cast_keeps_to_its_bound() {
     }
     add("$ = ANY(#)", &[[0, 5], [1, 4]]);
     let all: Vec<[usize; 2]> = (0..CONSTANTS.len()).map(|kind| [kind, kind]).collect();
-    for to in ["text", "bytea", "numeric", "float8", "interval", "timestamptz", "text[]", "float8[]"] {
+    for to in ["text", "bytea", "numeric", "float8", "interval", "timestamptz", "text[]", "float8[]", "jsonb"]
+    {
         add(&format!("$::{to}"), &all);
     }
     check_functions(statements, &[]);

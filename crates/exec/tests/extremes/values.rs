@@ -58,6 +58,12 @@ pub const CONSTANTS: &[&[&str]] = &[
     &["DATE '2000-01-01'", "DATE '9999-12-31'"],
     &["TIMESTAMP '2250-01-01' - TIMESTAMP '2000-01-01'"],
     &["MAP(['a'], [1])", "MAP(range(300), range(300))"],
+    &[
+        r#"'[1, "a", {"g": [2]}]'::jsonb"#,
+        r#"'{"g": 1e100, "a": null}'::jsonb"#,
+        "('[' || repeat('0,', 3000) || '1]')::jsonb",
+        "(repeat('[', 60) || repeat('1e90,', 200) || '1' || repeat(']', 60))::jsonb",
+    ],
 ];
 
 /// Too large to have in every row.
@@ -67,6 +73,7 @@ pub const ONLY_CONSTANTS: &[(usize, &str)] = &[
     (4, "range(200000, 400000)"),
     (5, "string_to_array(repeat('a,', 60000), ',')"),
     (6, "array_repeat(range(400), 400)"),
+    (14, "('[' || repeat('[],', 60000) || '1]')::jsonb"),
 ];
 
 pub fn column(kind: usize, value: usize) -> String {

@@ -236,7 +236,11 @@ impl Importer<'_> {
         let Relation { tree, columns } =
             imported.map_err(|error| DataFusionError::External(error.into()))??;
         let value = |&(column, position): &(Col, usize)| {
-            (column, self.columns.cast(columns[position].expr(), self.columns.kind(column)))
+            let (mut value, kind) = (columns[position].expr(), self.columns.kind(column));
+            if kind.is_string() {
+                value = berth_sql::functions::as_stored_text(value, self.columns.kind(columns[position]));
+            }
+            (column, self.columns.cast(value, kind))
         };
         let tree = Node::compute(tree.unsorted(), wanted.iter().map(value).collect());
         Ok(tree.keep(&wanted.iter().map(|(column, _)| *column).collect()))

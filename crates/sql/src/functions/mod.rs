@@ -22,8 +22,9 @@ pub(crate) mod windows;
 
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use datafusion::execution::SessionStateDefaults;
-use datafusion::logical_expr::{AggregateUDF, ScalarUDF, WindowUDF};
+use datafusion::logical_expr::{AggregateUDF, Expr, ScalarUDF, WindowUDF, cast};
 
 use crate::bounds;
 use aggregate::distributions;
@@ -101,6 +102,16 @@ pub(crate) fn scalar_functions() -> Vec<Arc<ScalarUDF>> {
     ];
     let scalars = scalars.chain(families.concat().into_iter().map(scalar::Scalar::function));
     scalars.chain(bounds::like_functions()).map(bounds::scalar).collect()
+}
+
+/// `value` as a column [stores it](berth_types::Textual), if it is of such a type.
+pub fn as_stored_text(value: Expr, kind: &DataType) -> Expr {
+    match (print::AS_TEXT.takes)(std::slice::from_ref(kind)) {
+        Some(taken) => {
+            print::AS_TEXT.call(vec![if taken[0] == *kind { value } else { cast(value, taken[0].clone()) }])
+        }
+        None => value,
+    }
 }
 
 pub(crate) fn aggregate_functions() -> Vec<Arc<AggregateUDF>> {

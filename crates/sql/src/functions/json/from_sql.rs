@@ -27,7 +27,7 @@ pub(crate) const AS_JSON: Scalar = Scalar {
 /// Takes what [`AS_JSON`] gives.
 pub(crate) const AS_KEY: Scalar = Scalar {
     name: "as_json_key",
-    takes: |kinds| (kinds == [DataType::Utf8View]).then(|| kinds.to_vec()),
+    takes: |kinds| matches!(kinds, [text] if text.is_string()).then(|| vec![DataType::Utf8View]),
     gives: |_| DataType::Utf8View,
     compute: |arguments| {
         let key = |json: Option<&str>| match json {

@@ -49,10 +49,17 @@ pub(crate) const READ_OR_NULL: Scalar = Scalar {
 /// The value in a column that is [stored as text](berth_types::Textual). As [`READ`], but the text is known to be good.
 pub(crate) const STORED: Scalar = Scalar {
     name: "stored_as",
-    takes: |kinds| matches!(kinds, [DataType::Utf8View, _]).then(|| kinds.to_vec()),
+    takes: |kinds| {
+        matches!(kinds, [text, _] if text.is_string()).then(|| vec![DataType::Utf8View, kinds[1].clone()])
+    },
     compute: |arguments| match arguments[1].data_type() {
         kind @ (&JSON | &JSONB) => Ok(arrow::compute::cast(&arguments[0], kind)?),
-        kind => column(&arguments[0], kind, &Zone::default(), false),
+        kind if *kind == DataType::Binary
+            || types(&DataType::Utf8View, kind).is_some_and(|(_, own)| own == *kind) =>
+        {
+            column(&arguments[0], kind, &Zone::default(), false)
+        }
+        kind => datafusion::common::not_impl_err!("a stored {kind}"),
     },
     ..READ
 };
