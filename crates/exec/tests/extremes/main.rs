@@ -51,8 +51,11 @@ impl Dice {
     fn calls(&mut self, signatures: &[Vec<usize>]) -> Vec<String> {
         let count =
             std::env::var("EXTREME_CALLS").map_or(CALLS_OF_EACH_FUNCTION, |count| count.parse().unwrap());
-        let mut call = |_| {
-            let kinds = &signatures[self.roll(signatures.len())];
+        // Long signatures are far more, and some functions declare ones that they then refuse.
+        let shortest = signatures.iter().filter(|kinds| !kinds.is_empty()).min_by_key(|kinds| kinds.len());
+        let mut call = |round: usize| {
+            let rolled = &signatures[self.roll(signatures.len())];
+            let kinds = shortest.filter(|_| round == 0).unwrap_or(rolled);
             kinds.iter().map(|kind| self.argument(*kind)).collect::<Vec<_>>().join(", ")
         };
         let mut calls: Vec<String> =

@@ -31,7 +31,7 @@ const SCALARS: &[(CostBound, &str)] = &[
     ),
     (CostBound::Expands, "as_text items_as_text to_char parse_timestamp similar_to_escape string_to_array quote_ident
          quote_literal quote_nullable
-         format_identifier as_json as_json_key json_typeof json_array_length json_items json_item_texts json_keys jsonb_scalar"),
+         format_identifier digits_by_template json_values json_value_texts as_json as_json_key json_typeof json_array_length json_items json_item_texts json_keys jsonb_scalar"),
     (
         CostBound::Sorts,
         "array_sort array_distinct array_union array_intersect array_except array_mode array_percentile_cont

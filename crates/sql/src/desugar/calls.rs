@@ -4,6 +4,7 @@
 //!
 //! Upstream gap: `lag` and `lead` take only a constant for their default.
 
+use crate::functions::text::to_number::to_number;
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, CaseWhen, DataType, DuplicateTreatment, ExactNumberInfo, Expr, Function, FunctionArg,
@@ -62,6 +63,7 @@ const REWRITTEN: &[&str] = &[
     "regexp_split_to_table",
     "string_agg",
     "to_date",
+    "to_number",
     "to_timestamp",
     "today",
     "unnest",
@@ -170,6 +172,11 @@ fn rewritten(name: &str, arguments: Vec<Expr>, function: Function) -> Expr {
             cast(call("nullif", [call("signum", [length]), whole(0)]), DataType::Integer(None))
         }
         ("string_to_table", _, []) => call("unnest", [call("string_to_array", arguments)]),
+        ("to_number", [value, template], []) => {
+            quoted(template).and_then(|template| to_number(value, template)).unwrap_or_else(|| {
+                refusals::refusal("to_number with a template that is not a constant of 9, 0, D, G and L")
+            })
+        }
         ("gen_random_uuid", [], []) => cast(call("uuid", []), DataType::Uuid),
         ("num_nulls" | "num_nonnulls", [_, ..], []) => {
             let test = if name == "num_nulls" { Expr::IsNull } else { Expr::IsNotNull };

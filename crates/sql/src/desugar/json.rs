@@ -6,7 +6,9 @@ use datafusion::sql::sqlparser::ast::{
 
 use super::refusals::refusal;
 use crate::ast::{binary, call, cast, plain_arguments, text};
-use crate::functions::json::{AS_JSON, AS_KEY, GET, GET_TEXT, ITEM_TEXTS, ITEMS, KEYS, LENGTH, TYPE};
+use crate::functions::json::{
+    AS_JSON, AS_KEY, GET, GET_TEXT, ITEM_TEXTS, ITEMS, KEYS, LENGTH, TYPE, VALUE_TEXTS, VALUES,
+};
 
 /// `None` unless `name` is such a function, with fitting arguments.
 pub(super) fn desugared(name: &str, function: &Function) -> Option<Expr> {
@@ -53,22 +55,32 @@ pub(super) fn desugared(name: &str, function: &Function) -> Option<Expr> {
         ("extract_path_text", [value, steps @ ..]) => {
             call(GET_TEXT.name, [typed(value.clone()), path(steps)])
         }
-        _ => call("unnest", [as_array(name, &arguments)?]),
+        _ => {
+            let [(_, only)] = <[_; 1]>::try_from(as_arrays(name, &arguments)?).ok()?;
+            call("unnest", [only])
+        }
     })
 }
 
-/// The rows of a set-returning function, as an array.
-pub(crate) fn as_array(name: &str, arguments: &[Expr]) -> Option<Expr> {
+/// Each column of a set-returning function as an array, with its name unless that is the function's.
+pub(crate) fn as_arrays(name: &str, arguments: &[Expr]) -> Option<Vec<(Option<&'static str>, Expr)>> {
     let ((kind, job), [value]) = (name.split_once('_')?, arguments) else { return None };
     let kind =
         [("json", DataType::JSON), ("jsonb", DataType::JSONB)].into_iter().find(|(own, _)| *own == kind)?.1;
-    let function = match job {
-        "array_elements" => ITEMS,
-        "array_elements_text" => ITEM_TEXTS,
-        "object_keys" => KEYS,
+    let columns: &[_] = match job {
+        "array_elements" => &[(Some("value"), ITEMS)],
+        "array_elements_text" => &[(Some("value"), ITEM_TEXTS)],
+        "object_keys" => &[(None, KEYS)],
+        "each" => &[(Some("key"), KEYS), (Some("value"), VALUES)],
+        "each_text" => &[(Some("key"), KEYS), (Some("value"), VALUE_TEXTS)],
         _ => return None,
     };
-    Some(call(function.name, [cast(value.clone(), kind)]))
+    Some(
+        columns
+            .iter()
+            .map(|(name, function)| (*name, call(function.name, [cast(value.clone(), kind.clone())])))
+            .collect(),
+    )
 }
 
 fn item(value: &Expr) -> Expr {

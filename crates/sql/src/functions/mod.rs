@@ -74,6 +74,7 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     subscripts::SUBSCRIPT,
     templates::PARSE,
     templates::TO_CHAR,
+    text::to_number::DIGITS,
     time::FROM_EPOCH,
     time::ROUND,
     zone::ADD,

@@ -113,14 +113,20 @@ impl Resolver<'_> {
             ..
         }
         | TableFactor::Function { name, args, alias, with_ordinality: false, .. } = relation
-            && let Some((array, column)) = as_array(&last_name(name), args)
+            && let Some(columns) = as_arrays(&last_name(name), args)
         {
-            let (function, mut array_exprs, mut alias) = (last_name(name), vec![array], alias.take());
-            let has_names = alias.as_ref().is_some_and(|alias| !alias.columns.is_empty());
-            let mut scope = self.function(&function, &mut array_exprs, 1, &mut alias)?;
-            if let Some(column) = column.filter(|_| !has_names) {
-                scope.columns[0].name = column.to_owned();
-                scope.relations[0].columns[0].name = column.to_owned();
+            let (function, mut alias) = (last_name(name), alias.take());
+            let (names, mut array_exprs): (Vec<_>, Vec<_>) = columns.into_iter().unzip();
+            let named_by_alias = alias.as_ref().map_or(0, |alias| alias.columns.len());
+            let mut scope = self.function(&function, &mut array_exprs, names.len(), &mut alias)?;
+            for (index, name) in names
+                .into_iter()
+                .enumerate()
+                .skip(named_by_alias)
+                .filter_map(|(index, name)| Some((index, name?)))
+            {
+                scope.columns[index].name = name.to_owned();
+                scope.relations[0].columns[index].name = name.to_owned();
             }
             *relation = TableFactor::UNNEST {
                 alias,
@@ -295,19 +301,13 @@ impl Resolver<'_> {
     }
 }
 
-/// The rows of a set-returning function as an array, and the name of their column unless that is the function's.
-fn as_array(function: &str, arguments: &[FunctionArg]) -> Option<(Expr, Option<&'static str>)> {
-    let own = match function {
-        "string_to_table" => "string_to_array",
-        _ if function.starts_with("json") => {
-            return Some((
-                json::as_array(function, &plain_arguments(arguments)?)?,
-                function.contains("elements").then_some("value"),
-            ));
-        }
-        _ => return None,
-    };
-    Some((call(own, plain_arguments(arguments)?), None))
+/// Each column of a set-returning function as an array, with its name unless that is the function's.
+fn as_arrays(function: &str, arguments: &[FunctionArg]) -> Option<Vec<(Option<&'static str>, Expr)>> {
+    match function {
+        "string_to_table" => Some(vec![(None, call("string_to_array", plain_arguments(arguments)?))]),
+        _ if function.starts_with("json") => json::as_arrays(function, &plain_arguments(arguments)?),
+        _ => None,
+    }
 }
 
 /// Gives the first columns the names that an alias lists.

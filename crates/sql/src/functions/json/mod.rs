@@ -18,7 +18,7 @@ use crate::error::wrap;
 use crate::literals::json::{self, Parts, contains, joined, normalised, parts, unquoted};
 pub(crate) use from_sql::{AS_JSON, AS_KEY};
 
-pub(crate) const FUNCTIONS: [Scalar; 16] = [
+pub(crate) const FUNCTIONS: [Scalar; 18] = [
     AS_JSON,
     AS_KEY,
     GET,
@@ -34,6 +34,8 @@ pub(crate) const FUNCTIONS: [Scalar; 16] = [
     ITEMS,
     ITEM_TEXTS,
     KEYS,
+    VALUES,
+    VALUE_TEXTS,
     SCALAR,
 ];
 
@@ -190,9 +192,28 @@ pub(crate) const ITEM_TEXTS: Scalar = Scalar {
 pub(crate) const KEYS: Scalar = Scalar {
     name: "json_keys",
     compute: |arguments| {
-        listed(&arguments[0], &Utf8View, |value| match parts(value)? {
-            Parts::Object(members) => Ok(members.into_iter().map(|(key, _)| Some(key)).collect()),
-            _ => Err(Code::InvalidSetting.error("cannot list the keys of what is no object")),
+        listed(&arguments[0], &Utf8View, |value| {
+            Ok(members_of(value)?.into_iter().map(|(key, _)| Some(key)).collect())
+        })
+    },
+    ..ITEM_TEXTS
+};
+
+pub(crate) const VALUES: Scalar = Scalar {
+    name: "json_values",
+    compute: |arguments| {
+        listed(&arguments[0], arguments[0].data_type(), |value| {
+            Ok(members_of(value)?.into_iter().map(|(_, value)| Some(value.into())).collect())
+        })
+    },
+    ..ITEMS
+};
+
+pub(crate) const VALUE_TEXTS: Scalar = Scalar {
+    name: "json_value_texts",
+    compute: |arguments| {
+        listed(&arguments[0], &Utf8View, |value| {
+            members_of(value)?.into_iter().map(|(_, value)| Ok(unquoted(value)?.map(String::from))).collect()
         })
     },
     ..ITEM_TEXTS
@@ -327,6 +348,16 @@ fn items_of(value: &str) -> Result<Vec<&str>> {
         Parts::Array(items) => Ok(items),
         _ => {
             Err(Code::InvalidSetting.error(format!("expected a JSON array, found a JSON {}", kind_of(value))))
+        }
+    }
+}
+
+fn members_of(value: &str) -> Result<Vec<(String, &str)>> {
+    match parts(value)? {
+        Parts::Object(members) => Ok(members),
+        _ => {
+            Err(Code::InvalidSetting
+                .error(format!("expected a JSON object, found a JSON {}", kind_of(value))))
         }
     }
 }

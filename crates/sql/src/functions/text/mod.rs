@@ -9,3 +9,4 @@ pub mod quoting;
 pub(crate) mod reading;
 pub(crate) mod regex;
 pub(crate) mod templates;
+pub(crate) mod to_number;

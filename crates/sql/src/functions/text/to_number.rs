@@ -1,0 +1,64 @@
+//! `to_number`. Each letter of its template reads one character, whatever that is.
+
+use std::sync::Arc;
+
+use arrow::array::{AsArray, StringViewArray};
+use arrow::datatypes::DataType;
+use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo, Expr};
+
+use crate::ast::{call, cast, text};
+use crate::functions::scalar::{Scalar, is_untyped};
+
+/// Takes a text and a template that [`to_number`] has checked, and gives the number's plain text.
+pub(crate) const DIGITS: Scalar = Scalar {
+    name: "digits_by_template",
+    takes: |kinds| (kinds.len() == 2 && kinds.iter().all(is_untyped)).then(|| vec![DataType::Utf8View; 2]),
+    gives: |_| DataType::Utf8View,
+    compute: |arguments| {
+        let rows = arguments[0].as_string_view().iter().zip(arguments[1].as_string_view());
+        Ok(Arc::new(rows.map(|(text, template)| Some(digits(text?, template?))).collect::<StringViewArray>()))
+    },
+};
+
+/// `None` unless the template has only `9`, `0`, one `.` or `D`, `,`, `G`, `L` and `$`.
+pub(crate) fn to_number(value: &Expr, template: &str) -> Option<Expr> {
+    let template = template.to_ascii_uppercase().replace('D', ".").replace('G', ",").replace('0', "9");
+    let (whole, fraction) = template.split_once('.').unwrap_or((&template, ""));
+    let [whole, places] = [whole, fraction].map(|part| part.matches('9').count() as u64);
+    let is_known = template.chars().all(|letter| "9.,L$".contains(letter)) && !fraction.contains('.');
+    let kind = ast::DataType::Decimal(ExactNumberInfo::PrecisionAndScale(whole + places, places as i64));
+    (is_known && (1..=38).contains(&(whole + places)))
+        .then(|| cast(call(DIGITS.name, [value.clone(), text(&template)]), kind))
+}
+
+fn digits(text: &str, template: &str) -> String {
+    let mut places_left = template.split_once('.').map(|(_, fraction)| fraction.matches('9').count());
+    let (mut number, mut sign, mut rest, mut has_point) =
+        (String::new(), None, text.chars().peekable(), false);
+    for letter in template.chars() {
+        match letter {
+            ',' => drop(rest.next_if_eq(&',')),
+            'L' => drop(rest.next_if(|next| !"0123456789.,+-".contains(*next))),
+            '$' => drop(rest.next()),
+            _ => {
+                rest.next_if_eq(&' ');
+                if letter == '9' && sign.is_none() && number.trim_matches('.').is_empty() {
+                    sign = rest.next_if(|next| matches!(next, '-' | '+'));
+                }
+                match (rest.next(), &mut places_left) {
+                    (Some('0'..='9'), Some(0)) if has_point => {}
+                    (Some(digit @ '0'..='9'), places_left) => {
+                        number.push(digit);
+                        *places_left = places_left.map(|left| left - usize::from(has_point));
+                    }
+                    (Some('.'), Some(_)) if !has_point => {
+                        number.push('.');
+                        has_point = true;
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+    String::from_iter(sign) + &number
+}
