@@ -70,7 +70,9 @@ impl Pattern {
     pub fn find(&self, text: &str, from: usize, scratch: &mut Scratch) -> Result<Option<Span>> {
         let Some(found) = self.regex.search(&Input::new(text).range(from..)) else { return Ok(None) };
         let mut span = found.range();
-        if let Some(preference) = self.whole.preference {
+        let is_settled =
+            |preference: &Preference| *preference == Preference::Longest && span.end == text.len();
+        if let Some(preference) = self.whole.preference.filter(|preference| !is_settled(preference)) {
             self.states.run(self.whole.forward, text, (span.start, text.len()), scratch, |end| {
                 span.end = end;
                 preference == Preference::Longest
