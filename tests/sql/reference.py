@@ -59,4 +59,6 @@ def _sort_key(row):
         return (0, 0) if cell is None else (2, str(cell))
 
     # Floats cannot tell all integers and decimals apart.
-    return (*map(key, row), [cell for cell in row if isinstance(cell, int | Decimal)])
+    exact = [cell for cell in row if isinstance(cell, int | Decimal)]
+    # Rows that differ only in a tiny float would otherwise stay in the order in which they came.
+    return (*map(key, row), exact, [cell for cell in row if isinstance(cell, float) and not math.isnan(cell)])
