@@ -14,6 +14,7 @@ from pathlib import Path
 import duckdb
 
 import lab
+import setups
 from comparison import difference, in_order
 from programs import berth
 
@@ -100,6 +101,7 @@ def main() -> None:
     db, rows = generate(options.scale, options.schemas), []
     with lab.cluster(options, workers=4, coordinators=1) as running:
         load(running, db, round(8192 * options.scale), options.schemas)
+        setups.settle(running)
         clients = lab.Clients(running, CLIENTS)
         db.execute("SET threads = 1")
         for name, _, sql in statements("query", options.schemas):
