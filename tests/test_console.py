@@ -283,6 +283,13 @@ def test_queries_are_grouped_by_application_and_by_statement(cluster, page):
     assert "port map" not in str(call(page, cluster.coordinators[0], "GET", "statements"))
 
 
+def test_an_analysed_query_shows_what_each_operator_did(cluster, page):
+    cluster.sql("EXPLAIN ANALYZE SELECT sum(n) AS analysed FROM generate_series(1, 700) s(n) WHERE n % 7 = 0")
+    log_in(page, cluster.coordinators[0], "queries")
+    page.get_by_role("link", name="AS analysed").click()
+    expect(page.locator(".operators tr", has_text="filter").locator("td").nth(2)).to_have_text("100")
+
+
 def test_the_page_of_tables_has_sizes_partitions_and_skew(cluster, page):
     cluster.sql(
         """CREATE TABLE calls (port BIGINT, day DATE) WITH (buckets = 8, partition_by = 'day');
