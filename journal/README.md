@@ -29,6 +29,8 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Cached partials](cached-partials.md): not reading history again with nothing declared, and what a key must name.
 - [Bounds on functions](function-bounds.md): why no call can end a node or outlive its cancel, and when a query is blamed for deaths.
 - [Our own operators](own-operators.md): joins that stay in the cache, and pass their keys down to the scan.
+- [One executor](one-executor.md): no second engine to fall back on, what our operators gain over DataFusion's, and what was tuned since.
+- [Spilling](spilling.md): states of ten times the memory limit, also with one hot key.
 - [Other schemas](other-schemas.md): fifty dashboards that the operators had not been fitted to, and what was slow.
 - [Text keys](text-keys.md): fingerprints in the cache, for tenants' names and UUIDs, and a schema that was held out.
 - [The cost of an instance](cost-of-an-instance.md): cache misses in 600 processes, and how to measure a gain of 5% on a noisy host.

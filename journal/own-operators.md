@@ -98,4 +98,4 @@ Runs of a few thousand rows with cold caches, as on 600 workers, gained nothing:
 A semi or anti join stops at a row's first match. One that gives its build side and has a further condition still compares
 every pair of a repeated key, though it can be cancelled.
 
-Joins on text, marks, unions and most windows [came later](other-schemas.md). Joins on decimals and grouping sets are still DataFusion's, with ours below them.
+Joins on text, marks, unions and most windows [came later](other-schemas.md). [Now all operators are ours](one-executor.md).

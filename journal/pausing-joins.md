@@ -7,7 +7,7 @@ return from `poll` often. DataFusion yields where it reads an input. But its has
 call until they have a batch to give. With 3 million rows on the build side and a filter that passes nothing, one
 probe batch is 25 billion pairs. A semi or anti join on a repeated key does the same without any filter.
 
-This is about the joins that are left to DataFusion. [Ours](own-operators.md) yield after a bounded number of comparisons.
+This is about the joins that were left to DataFusion, [which now runs none](one-executor.md). [Ours](own-operators.md) yield after a bounded number of comparisons.
 
 ## Options
 

@@ -15,7 +15,7 @@ rewritten, so its older entries need this table.
 | body, step, flow, direct | fragment plan, operator, stream, native |
 | lane, part | driver, morsel |
 | driver (on a coordinator) | query execution |
-| `exec/src/direct`; its `parts.rs`, `shortcuts.rs`, `repeats.rs` | `exec/src/native`; `morsels.rs`, `fast_paths.rs`, `memoize.rs` |
+| `exec/src/direct`; its `parts.rs`, `shortcuts.rs`, `repeats.rs` | `exec/src/operators`; `morsels.rs`, `fast_paths.rs`, `memoize.rs` |
 | `examples/bodies`, `SHARES` | `examples/fragment_plans`, `ASSIGNMENTS` |
 | held side, side that gives rows alone, searched side | build side, preserved side, inner side |
 | hand over (to DataFusion's operator) | fall back |
