@@ -25,7 +25,7 @@ impl Bloom {
                 Bloom::of_keys(offsets.iter().map(|offset| number(*base, *offset)), column_bytes / 2)
             }),
             Values::Text { views, fingerprints, .. } => {
-                assert_eq!(fingerprints.len(), views.len());
+                assert!(fingerprints.len() >= views.len());
                 Bloom::of_keys(fingerprints.iter().map(|each| i64::from(*each)), column_bytes / 2)
             }
             Values::Wide(_) => None,

@@ -153,15 +153,16 @@ impl Check {
                 let (base, offsets, may_hold) = (*base, &offsets[..], keys.tester());
                 rows.keep(picks, move |row| may_hold(number(base, offsets[row])))
             }),
-            (Passes::Among(keys), Values::Text { codes: None, fingerprints, .. })
-                if keys.least() == keys.greatest() =>
+            (Passes::Among(keys), _)
+                if keys.least() == keys.greatest()
+                    && let Some((None, fingerprints)) = column.fingerprints() =>
             {
                 let only = keys.least() as u32;
                 rows.keep_compared(picks, fingerprints, move |each| *each == only)
             }
-            (Passes::Among(keys), Values::Text { codes, fingerprints, .. }) => {
+            (Passes::Among(keys), _) if let Some((codes, fingerprints)) = column.fingerprints() => {
                 let may_hold = keys.tester();
-                keep_text(rows, picks, codes.as_ref(), fingerprints, move |each| may_hold(i64::from(*each)))
+                keep_text(rows, picks, codes, fingerprints, move |each| may_hold(i64::from(*each)))
             }
             (Passes::Text(test), Values::Text { codes, views, data, .. }) => {
                 keep_text(rows, picks, codes.as_ref(), views, |view| test.passes(string(view, data)))

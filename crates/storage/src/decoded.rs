@@ -36,7 +36,7 @@ pub(crate) enum Values {
     Wide(Box<[i128]>),
     /// Arrow's views into `data`: one for each row, or with `codes` one for each distinct string. Each view has
     /// a fingerprint, so that a search for some strings reads a tenth of the memory. Outside the cache, the
-    /// fingerprints are left out until they are needed.
+    /// fingerprints are left out until they are needed. In it, a large dictionary has one for each row instead.
     Text { codes: Option<Offsets>, views: Box<[u128]>, fingerprints: Box<[u32]>, data: Box<[u8]> },
 }
 
@@ -183,6 +183,23 @@ impl Decoded {
         }
     }
 
+    /// For the cache. Each of a few rows would miss the processor's cache in the fingerprints of a large dictionary.
+    pub fn spread_fingerprints(&mut self) {
+        if let Values::Text { codes: Some(Offsets::U16(codes)), views, fingerprints, .. } = &mut self.values
+            && fingerprints.len() == views.len()
+            && codes.len() > views.len()
+        {
+            *fingerprints = codes.iter().map(|code| fingerprints[entry(*code)]).collect();
+        }
+    }
+
+    /// Of text: its fingerprints, and their codes unless there is one for each row.
+    #[inline]
+    pub fn fingerprints(&self) -> Option<(Option<&Offsets>, &[u32])> {
+        let Values::Text { codes, views, fingerprints, .. } = &self.values else { return None };
+        Some((codes.as_ref().filter(|_| fingerprints.len() <= views.len()), fingerprints))
+    }
+
     pub fn bytes(&self) -> usize {
         let values = match &self.values {
             Values::Numbers { offsets, .. } => offsets.bytes(),
@@ -218,13 +235,13 @@ impl Decoded {
         match &self.values {
             Values::Numbers { offsets, .. } => offsets.prefetch(rows),
             Values::Wide(values) => prefetch_rows(values, size_of::<i128>(), rows),
-            Values::Text { codes: None, fingerprints, .. } => {
-                prefetch_rows(fingerprints, size_of::<u32>(), rows)
-            }
-            Values::Text { codes: Some(codes), fingerprints, .. } => {
-                codes.prefetch(rows);
-                prefetch(&**fingerprints);
-            }
+            Values::Text { .. } => match self.fingerprints().expect("it is text") {
+                (None, fingerprints) => prefetch_rows(fingerprints, size_of::<u32>(), rows),
+                (Some(codes), fingerprints) => {
+                    codes.prefetch(rows);
+                    prefetch(fingerprints);
+                }
+            },
         }
         self.prefetch_nulls(rows);
     }

@@ -187,12 +187,12 @@ impl Header {
                 each_width!(offsets, offsets => offsets.iter().for_each(|offset| enter(number(*base, *offset))))
             }
             Values::Wide(values) => values.iter().for_each(|value| enter(*value as i64)),
-            Values::Text { codes: None, fingerprints, .. } => {
-                fingerprints.iter().for_each(|each| enter((*each).into()))
-            }
-            Values::Text { codes: Some(codes), fingerprints, .. } => {
-                each_width!(codes, codes => codes.iter().for_each(|code| enter(fingerprints[entry(*code)].into())))
-            }
+            Values::Text { .. } => match keys.fingerprints().expect("it is text") {
+                (None, fingerprints) => fingerprints.iter().for_each(|each| enter((*each).into())),
+                (Some(codes), fingerprints) => {
+                    each_width!(codes, codes => codes.iter().for_each(|code| enter(fingerprints[entry(*code)].into())))
+                }
+            },
         }
     }
 

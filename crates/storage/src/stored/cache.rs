@@ -78,6 +78,7 @@ impl Cache {
                 decoded.compact();
             }
             decoded.add_fingerprints();
+            decoded.spread_fingerprints();
         }
         self.change(segment, group, |cached| cached.add_columns(columns));
         self.evict();
