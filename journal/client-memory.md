@@ -42,4 +42,4 @@ others held. Such a lane now queues for the memory, and after 20 s its query is 
 
 The binary was linked at a fixed address, which made an instance 11% cheaper side by side but
 [did not show end to end](cost-of-an-instance.md). It parses what strangers send, so it is position-independent again. That costs
-each worker about 5 MiB of relocated tables.
+each worker about 5 MiB of relocated tables. It later [did show](one-executor.md#many-workers-on-one-host): a sixth of the queries a second, with 19 workers to a core.

@@ -76,7 +76,24 @@ Berth's time over DuckDB's, as a geometric mean, with everything cached (`bench/
 | TPC-DS | 0.5 | 0.53 | 4.4 | The same |
 | Wide table | 1.0 | 1.06 | 3.0 | Scale 5, the VM. `5970c6f` had 1.96 and 14.3 |
 
-HOST
+### Many workers on one host
+
+`bench/run host --workers 150 --scale 0.25 --buckets 2048 --coordinators 1 --clients 40` on the VM, in turns, for 6 s each. That is 19 workers to a core, as with 600 on 32.
+
+| | Queries a second | Workers' CPU ms a query |
+|---|---|---|
+| `5970c6f`, which was linked at a fixed address | 610, 588 | 9.5, 9.8 |
+| f836539 with the tuning above | 479, 498 | 12.6, 12.1 |
+| The same, linked at a fixed address | 571, 580 | 10.3, 10.2 |
+
+We had looked for the loss in the operators' bounds and in the new executor. **Four fifths of it is [address randomisation](client-memory.md#address-randomisation),**
+which we had believed did not show end to end. Processes at one address share their relocated tables, and probably what a core's branch predictor has learnt.
+A machine with one worker has nothing to share, though we have not measured one. So the program stays position-independent, and this set-up is a fifth slower.
+
+### Other schemas
+
+Over the 82 dashboards of `bench/run shapes --scale 0.3`, the workers took 1.11 times the CPU of `5970c6f` (one run). The worst were searches for one merchant, at twice.
+Dictionaries in the cache could now have more than 256 strings, and each row's fingerprint was then a cache miss. Such a column now keeps one for each row.
 
 ## What is left
 
