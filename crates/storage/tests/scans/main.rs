@@ -401,6 +401,25 @@ fn large_chunks_are_read_as_written() {
     assert!(comparable(read) == comparable([written].into_iter()));
 }
 
+#[test]
+fn a_string_is_found_in_a_large_dictionary_in_the_cache() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = Store::open(directory.path(), 1 << 30).unwrap();
+    let table = table(vec![Column::new("", ColumnType::Text)], Vec::new());
+    let text = |number: u64| Value::Text(format!("{number:020}"));
+    let numbers = || (0..6000).map(|row| hash::mix(row) % 700);
+    let rows: Vec<Row> = numbers().map(|number| vec![Some(text(number))]).collect();
+    let head = store_whole(&store, &table, 0, &batch(&table, &Vec::from_iter(&rows)));
+    for number in (0..750).step_by(25) {
+        let wanted = Bound::Included(text(number));
+        let scan =
+            scan_of(&table, vec![0], vec![ColumnRange { column: 0, low: wanted.clone(), high: wanted }]);
+        let found = store.scan(store.read(table.id, &[head]).unwrap(), &scan);
+        let found: usize = found.map(|batch| batch.unwrap().num_rows()).sum();
+        assert_eq!(found, numbers().filter(|other| *other == number).count(), "{number}");
+    }
+}
+
 /// A cache that holds a fraction of one column, and 200,000 ids in no order.
 fn lookups(kind: ColumnType, id: impl Fn(u64) -> Value) {
     let directory = tempfile::tempdir().unwrap();
