@@ -94,6 +94,7 @@ A machine with one worker has nothing to share, though we have not measured one.
 
 Over the 82 dashboards of `bench/run shapes --scale 0.3`, the workers took 1.11 times the CPU of `5970c6f` (one run). The worst were searches for one merchant, at twice.
 Dictionaries in the cache could now have more than 256 strings, and each row's fingerprint was then a cache miss. Such a column now keeps one for each row.
+The worst query then took 4.4 ms, against 7.5 and 8.9 before, and 3.7 and 3.9 at `5970c6f`. Another of them, with a top N, is still at 10.1 against 6.5.
 
 ## What is left
 
