@@ -12,7 +12,7 @@ pub fn tables(report: &Report) {
         None => format!("{} waiting clients", setup.waiting_clients),
     };
     println!("\nScale {}, seed {}, {traffic}, for {} s", setup.data.scale, setup.data.seed, setup.duration_s);
-    println!("The cache of partial aggregates is {}", on_or_off(setup.query_cache));
+    println!("The query cache is {}", if setup.query_cache { "on" } else { "off" });
     latencies("query", &report.queries);
     latencies("class", &report.classes);
     latencies("meanwhile", &report.background);
@@ -75,10 +75,6 @@ pub fn key_figures(report: &Report) {
         report.per_query.coordinator_cpu_ms,
         report.per_query.messages,
         report.busiest_worker_over_mean,
-        on_or_off(report.setup.query_cache),
+        u8::from(report.setup.query_cache),
     );
-}
-
-fn on_or_off(is_on: bool) -> &'static str {
-    if is_on { "on" } else { "off" }
 }
