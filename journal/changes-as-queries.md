@@ -41,5 +41,5 @@ columns count toward the limit of 1,600, as in PostgreSQL.
 
 ## How it was checked
 
-`scripts/random-changes` runs random statements on PostgreSQL 15 and on a cluster, and compares every count, error and table. Seeds 7001 to 7004, of 600 statements
+`scripts/random-changes` runs random statements on PostgreSQL 15 and on a cluster, and compares every count, error and table. Seeds 7001 to 7004 and 7006 to 7009, of 600 statements
 each, were new to the code, and none differed.
