@@ -31,6 +31,27 @@ the others ignore. To drop them needs a commit, as expiry has. That is not built
 Each head has its own bitmaps, copied on write. That looked free on our files. On one of ten million rows with a tenth deleted it is 1.25 MB for each commit
 that touches the file, kept while any query may read that head. We worked that out and did not measure it. A bitmap is now blocks of 65,536 rows, which heads share.
 
+## What the dashboards pay
+
+The goal is 1.25 times the CPU of a table that only grows. `bench/run tight --partitioned --indexed --scale 0.3 --clients 24 --warm-up 6 --duration 12`, with and
+without `--keyed`, on a quiet machine of 8 cores. Workers' CPU ms for a query, one run each:
+
+| | Cache of 5% | All cached |
+|---|---|---|
+| Only growing | 9.7; 8.7 with the later build | 6.4; 6.3 |
+| A tenth replaced, at first | 18.8 | 11.2 |
+| **With the merge mended** | 10.7 | 8.9 |
+
+We guessed that the bitmaps were to blame. In the profile they were 1%, and a third of all the CPU was upkeep. A merge leaves a few tombstones and then its rows. Each segment joined a run
+if it was smaller than all the newer ones together, so those tombstones always did, and took megabytes of rows with them, at every commit. No answer was wrong, and no test
+counted bytes. Now what one merge has made counts as one segment, and a test does count them.
+
+What is left is the price of picking rows. A scan copies a run of values with vector instructions, and picked ones one by one: `Gather::push` takes about twice as long for a query.
+Grouping took a third longer too, on the same live rows, and we do not know why. Passing whole runs to aggregates, with a mask, is what we would try next.
+
+Listing the live rows by the gaps between deleted ones, 32 at a time, replaced a test of each row's bit. By themselves, in ns a row with 1%, 10% and 19% deleted, the
+test took 0.86, 1.00 and 1.12, and the list 0.23, 0.46 and 0.82. That is too little to see in a whole query.
+
 ## How it is checked
 
 `crates/storage/tests/changes.rs` holds three replicas against a model, under restarts, damage and seals. The commit's simulation has a bank on five real
