@@ -1,10 +1,12 @@
 """A change feed to every bucket of a table with a primary key, under dashboards that read what it changes.
 
-At first two thirds of its rows are new, and the others replace rows of the last 30 days. In the last phase they all
+At first two thirds of its rows are new, and the others replace recent ones. Its dates advance, so that the
+dashboards' window stays as large however long it runs. In the last phase they all
 replace rows from anywhere in five years. Every answer is checked: each key must be there once.
 """
 
 import itertools
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -14,7 +16,8 @@ import pyarrow as pa
 
 import lab
 
-DAYS, RECENT_DAYS, CUSTOMERS = 5 * 365, 30, 1_000_003
+DAYS, CUSTOMERS = 5 * 365, 1_000_003
+FED_ROWS_A_DAY, RECENT_ROWS = 2_000_000, 4_000_000
 FIRST_DAY = 19_000
 TABLE = """CREATE TABLE shipments (customer BIGINT, id BIGINT, booked_on DATE, status TEXT, route TEXT,
     weight DOUBLE PRECISION, charge BIGINT, commit BIGINT, PRIMARY KEY (customer, id, booked_on))
@@ -38,8 +41,15 @@ class Feed:
         self.confirmed = 0
         self.is_over = threading.Event()
 
+    def day_of(self, ids):
+        fed = ids - self.sizes[0]
+        return np.where(fed < 0, ids // self.rows_a_day, DAYS + fed // FED_ROWS_A_DAY)
+
+    def first_id_of(self, day: int) -> int:
+        return day * self.rows_a_day if day < DAYS else self.sizes[0] + (day - DAYS) * FED_ROWS_A_DAY
+
     def upsert(self, db, ids: np.ndarray, commit: int, mode: str = "upsert") -> None:
-        days = FIRST_DAY + np.minimum(ids // self.rows_a_day, DAYS - 1).astype(np.int32)
+        days = FIRST_DAY + self.day_of(ids).astype(np.int32)
         draw = lambda count: self.random.integers(count, size=len(ids))
         columns = {"customer": customer_of(ids), "id": ids, "booked_on": pa.array(days, pa.date32())}
         columns |= {"status": STATUSES.take(draw(len(STATUSES))), "route": ROUTES.take(draw(len(ROUTES)))}
@@ -63,10 +73,10 @@ class Feed:
         with self.cluster.connect() as db:
             while not self.is_over.is_set():
                 began, size, new = time.monotonic(), self.sizes[-1], 0 if is_old else rows * 2 // 3
-                oldest, end = (0, self.sizes[0]) if is_old else (self.rows_a_day * (DAYS - RECENT_DAYS), size)
+                oldest, end = (0, self.sizes[0]) if is_old else (max(0, size - RECENT_ROWS), size)
                 ids = np.concatenate([np.arange(size, size + new), self.random.integers(oldest, end, rows - new)])
                 # So that the newest commit shows in every dashboard.
-                ids[-1] = self.sizes[0] - 1
+                ids[-1] = size + new - 1
                 self.sizes.append(size + new)
                 self.upsert(db, ids, self.confirmed + 1)
                 self.confirmed += 1
@@ -77,13 +87,14 @@ class Feed:
     def ask(self, coordinator) -> list[float]:
         seconds = []
         with coordinator.connect() as db:
-            for days in itertools.takewhile(lambda _: not self.is_over.is_set(), itertools.cycle(range(2, 15))):
+            for days in itertools.takewhile(lambda _: not self.is_over.is_set(), itertools.cycle([0, 1, 2])):
                 began, confirmed = time.monotonic(), self.confirmed
-                rows = db.execute(DASHBOARD.format(FIRST_DAY + DAYS - days)).fetchall()
+                day = int(self.day_of(self.sizes[confirmed] - 1)) - days
+                rows = db.execute(DASHBOARD.format(FIRST_DAY + day)).fetchall()
                 seconds.append(time.monotonic() - began)
                 seen = max(row[3] for row in rows)
                 assert seen >= confirmed, "a stale answer"
-                first, end = (DAYS - days) * self.rows_a_day, self.sizes[seen]
+                first, end = self.first_id_of(day), self.sizes[seen]
                 assert sum(row[1] for row in rows) == end - first, "a row is missing, or is there twice"
                 assert sum(row[2] for row in rows) == (first + end - 1) * (end - first) // 2, "a key is wrong"
                 self.is_over.wait(1 - seconds[-1])
@@ -105,7 +116,7 @@ class Feed:
             "berth_segments",
         ]
         cpu_s, resident, keys, segments = lab.per_worker(self.cluster, *metrics)
-        return {
+        figures = {
             "phase": name,
             "rows a second": round(rows * len(commits) / (time.monotonic() - began)),
             "commit p95 ms": round(1000 * np.percentile(commits, 95)),
@@ -115,6 +126,8 @@ class Feed:
             "most cached keys MiB": round(keys.max() / 2**20),
             "most segments": round(segments.max()),
         }
+        print(*figures.values(), file=sys.stderr, flush=True)
+        return figures
 
 
 def main() -> None:
