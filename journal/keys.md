@@ -34,6 +34,16 @@ busy host and lightly optimised. CPU is the workers', for three replicas, with m
 So the cache had bought nothing even where it was meant to. The first version also read as upkeep does, behind every query. A commit's lookups
 now go straight to the disk, two for each core at most.
 
+## Ten minutes of a feed
+
+Our first benchmark gave all new rows one date. On 24 workers that share 8 cores it held 199,000 rows a second for eight minutes and 193,000 in the last two, while the
+commits' p95 rose from 0.50 to 1.17 s and the dashboards' from 0.29 to 5.8 s. Its dashboards read that date, and so 80 million rows each by the end: the workers'
+CPU went from 15 to 39 µs for each row of the feed, which is all the cores. Segments and memory stayed level. A real feed's dates advance, and now the benchmark's do:
+[Performance](../docs/performance.md#rows-that-change).
+
+That run had loaded 60 million rows, 7.5 million for each worker, beside a key cache of 16 MiB. It ended with 20,000 keys a second from all five years, at a commit p95 of 0.56 s. The
+kernel had the files, so **lookups from a disk have not been measured.** A commit's lookups in one bucket go one after another, and would each wait for it.
+
 ## A large load is quadratic
 
 Each flush of a transaction is a segment for each bucket, and is looked for in all those before it. With random keys no zone helps. We
