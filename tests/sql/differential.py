@@ -6,6 +6,7 @@ Each seed makes a set of tables and 100 queries. To run 10,000 on a cluster that
     python3 tests/sql/differential.py CLUSTER_DIR 17 --query 42
 
 With --large, the tables have up to 200,000 rows, and some queries have little memory.
+With --heavy, the queries have the shapes that go by ranges or have variants when they are large, and are made to.
 """
 
 import argparse
@@ -21,6 +22,7 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
+from types import ModuleType
 from typing import NamedTuple
 
 import duckdb
@@ -29,6 +31,7 @@ import psycopg
 import large_tables
 import overrides
 import parameters
+import random_heavy
 import random_queries
 import random_tables
 import reference
@@ -150,9 +153,10 @@ class Failure:
     tape: Tape
     settings: dict
     outcome: Outcome
+    generator: ModuleType
 
     def __post_init__(self):
-        self.query = random_queries.query(self.tape, self.tables)
+        self.query = self.generator.query(self.tape, self.tables)
 
     def persists(self, query, settings):
         outcome = self.pair.compare(query, settings)
@@ -164,7 +168,7 @@ class Failure:
         tried = set()
 
         def is_better(tape):
-            query = random_queries.query(tape, self.tables)
+            query = self.generator.query(tape, self.tables)
             if len(query.sql) >= len(self.query.sql) or query in tried or len(tried) >= most_steps:
                 return False
             tried.add(query)
@@ -210,21 +214,25 @@ class Failure:
         return "".join(f"{statement};\n" for statement in (*statements, sql))
 
 
-def run_seed(url, seed, only=None, shrink_rows=True, large=False):
+def run_seed(url, seed, only=None, shrink_rows=True, large=False, heavy=False):
     """Returns how many queries had each outcome, and a report of each failure."""
     tables = (large_tables if large else random_tables).tables(random.Random(seed), f"s{seed}p{os.getpid()}")
     pair, counts, reports = Pair(url, large), Counter(), []
+    generator, draw = (random_heavy, random_heavy.settings) if heavy else (random_queries, overrides.draw)
     with pair.berth, pair.holding(tables):
         for number in range(QUERIES_PER_SEED) if only is None else [only]:
             rng = random.Random(f"{seed}/{number}")
             tape = Tape(rng)
-            query, settings = random_queries.query(tape, tables), overrides.draw(rng)
+            query, settings = generator.query(tape, tables), draw(rng)
             if large and rng.random() < 0.3:
                 settings["berth.query_memory"] = rng.choice(["8MB", "32MB"])
             outcome = pair.compare(query, settings)
             counts[outcome.signature.strip()] += 1
+            if heavy and outcome.kind == "equal":
+                plan = str(pair.berth.execute(f"EXPLAIN ANALYZE {query.sql}").fetchall())
+                counts.update(f"ran with {name}" for name, mark in random_heavy.MARKS.items() if mark in plan)
             if outcome.is_failure or (only is not None and outcome.kind != "equal"):
-                failure = Failure(pair, tables, tape.frozen(), settings, outcome)
+                failure = Failure(pair, tables, tape.frozen(), settings, outcome, generator)
                 failure.shrink_query(MOST_SHRINKING_STEPS // (10 if large else 1))
                 script = failure.script(shrink_rows and not large).replace(f"s{seed}p{os.getpid()}", "")
                 reports.append(f"-- seed {seed}, query {number}: {' '.join(failure.outcome)}\n{script}")
@@ -237,12 +245,20 @@ def main():
     parser.add_argument("seeds", help="one seed, or FIRST-LAST")
     parser.add_argument("--query", type=int, help="only this query of each seed")
     parser.add_argument("--large", action="store_true")
+    parser.add_argument("--heavy", action="store_true")
     parser.add_argument("--jobs", type=int, default=4)
     arguments = parser.parse_args()
     nodes = json.loads((arguments.cluster / "cluster.json").read_text())["nodes"]
     url = next(node["url"] for node in nodes if node["role"] == "coordinator")
     first, _, last = arguments.seeds.partition("-")
-    run = partial(run_seed, url, only=arguments.query, shrink_rows=arguments.query is not None, large=arguments.large)
+    run = partial(
+        run_seed,
+        url,
+        only=arguments.query,
+        shrink_rows=arguments.query is not None,
+        large=arguments.large,
+        heavy=arguments.heavy,
+    )
     totals, failures = Counter(), 0
     with ProcessPoolExecutor(arguments.jobs) as pool:
         for counts, reports in pool.map(run, range(int(first), int(last or first) + 1)):

@@ -44,14 +44,14 @@ class Query(NamedTuple):
 
 def query(tape, tables):
     tape.rewind()
-    return _Builder(tables).statement(tape)
+    return Builder(tables).statement(tape)
 
 
 def _named(values):
     return [Value(f"c{number}", value.kind, value.is_key) for number, value in enumerate(values)]
 
 
-def _select(values, rest, rows, prefix=""):
+def select(values, rest, rows, prefix=""):
     items = ", ".join(f"{value.sql} AS c{number}" for number, value in enumerate(values))
     return Relation(f"SELECT {prefix}{items} {rest}".strip(), _named(values), rows)
 
@@ -60,7 +60,7 @@ def _distinct(values):
     return list({value.sql: value for value in values}.values())
 
 
-class _Builder:
+class Builder:
     def __init__(self, tables):
         self.tables = tables
         self.shared = None
@@ -83,7 +83,7 @@ class _Builder:
         calls = ["count(*)"]
         for value in source.columns:
             calls += [f"count({value.sql})", forms.get(value.kind, "count(DISTINCT {})").format(value.sql)]
-        return _select([Value(call, "float") for call in calls], f"FROM {source.sql}", 1)
+        return select([Value(call, "float") for call in calls], f"FROM {source.sql}", 1)
 
     def query(self, parent, depth):
         tape = parent.child("query")
@@ -123,7 +123,7 @@ class _Builder:
                 values.append(Value(self.condition(tape, source.columns, depth - 1), "bool"))
             else:
                 values.append(self.scalar(tape, source.columns, depth - 1))
-        return _select(values, source.sql, source.rows, "DISTINCT " if tape.chance(0.2) else "")
+        return select(values, source.sql, source.rows, "DISTINCT " if tape.chance(0.2) else "")
 
     def grouping(self, tape, depth):
         source = self.filtered(tape, depth)
@@ -143,7 +143,7 @@ class _Builder:
         if tape.chance(0.2):
             value = aggregate(tape, source.columns)
             rest += f" HAVING {value.sql} {tape.pick(COMPARISONS)} {constant(tape, value.kind).sql}"
-        return _select(values, rest, min(source.rows, 20 ** len(keys)))
+        return select(values, rest, min(source.rows, 20 ** len(keys)))
 
     def windows(self, tape, depth):
         source = self.filtered(tape, depth)
@@ -151,13 +151,13 @@ class _Builder:
         # A window that tells equal rows apart must be the only one, or the pairing of the two is open.
         count = tape.pick([1, 2], [3, 1])
         values = [window(tape, source.columns, outputs, count == 1) for _ in range(count)]
-        return _select(outputs + values, source.sql, source.rows)
+        return select(outputs + values, source.sql, source.rows)
 
     def first_of_each(self, tape, depth):
         source = self.filtered(tape, depth)
         values = _distinct(column(tape, source.columns) for _ in range(3))
         rest = f"{source.sql} ORDER BY {ordering(tape, [value.sql for value in values])}"
-        return _select(values, rest, source.rows, f"DISTINCT ON ({values[0].sql}) ")._replace(ordered=True)
+        return select(values, rest, source.rows, f"DISTINCT ON ({values[0].sql}) ")._replace(ordered=True)
 
     def set_operation(self, tape, depth):
         left = self.query(tape, max(depth - 1, 0))
@@ -206,7 +206,7 @@ class _Builder:
             return self.lateral(tape, left, depth - 1)
         right = self.source(tape, min(depth - 1, 1))
         if left.rows * right.rows / SELECTIVITY > MOST_JOINED_ROWS:
-            few = _select(right.columns[:4], f"FROM {right.sql}", right.rows)
+            few = select(right.columns[:4], f"FROM {right.sql}", right.rows)
             right = self.aliased(self.sorted(tape, few, 5))
         both, pairs = left.columns + right.columns, left.rows * right.rows
         inner = right.sql if " JOIN " not in _outside_brackets(right.sql) else f"({right.sql})"
@@ -225,9 +225,9 @@ class _Builder:
     def lateral(self, tape, left, depth):
         source = self.inner(tape, left.columns, depth, 0.9)
         if tape.chance(0.5):
-            body = _select([aggregate(tape, source.columns)], source.sql, 1)
+            body = select([aggregate(tape, source.columns)], source.sql, 1)
         else:
-            body = self.sorted(tape, _select([expression(tape, source.columns)], source.sql, 2), 2)
+            body = self.sorted(tape, select([expression(tape, source.columns)], source.sql, 2), 2)
         right = self.aliased(body)
         sql = f"{left.sql} {tape.pick(JOINS[:2])} LATERAL {right.sql} ON true"
         return Relation(sql, left.columns + right.columns, left.rows * right.rows)
@@ -240,13 +240,13 @@ class _Builder:
         name = tape.pick(["k", "s", "d"], [4, 1, 1])
         values = [Value(name, COLUMNS[name], True), column(tape, left.columns), column(tape, right.columns)]
         rest = f"FROM {left.sql} {tape.pick(JOINS)} {right.sql} USING ({name})"
-        return self.aliased(_select(values, rest, left.rows * right.rows / SELECTIVITY + left.rows + right.rows))
+        return self.aliased(select(values, rest, left.rows * right.rows / SELECTIVITY + left.rows + right.rows))
 
     def inner(self, tape, outer, depth, correlation):
         """The FROM and WHERE clauses of a subquery."""
         source = self.source(tape, min(depth, 1))
         if source.rows > 1_000:
-            source = self.aliased(self.sorted(tape, _select(source.columns[:4], f"FROM {source.sql}", source.rows), 40))
+            source = self.aliased(self.sorted(tape, select(source.columns[:4], f"FROM {source.sql}", source.rows), 40))
         terms = []
         if tape.chance(correlation):
             terms.append(matching(tape, outer, source.columns))
@@ -265,7 +265,7 @@ class _Builder:
         source = self.inner(tape, outer, depth, 0.6)
         if tape.chance(0.2):
             value = column(tape, source.columns)
-            return Value(f"({self.sorted(tape, _select([value], source.sql, 1), 1).sql})", value.kind)
+            return Value(f"({self.sorted(tape, select([value], source.sql, 1), 1).sql})", value.kind)
         value = aggregate(tape, source.columns)
         return Value(f"(SELECT {value.sql} {source.sql})", value.kind)
 

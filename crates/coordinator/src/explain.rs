@@ -9,7 +9,9 @@ use berth_catalog::Snapshot;
 use berth_protocol::coordinators::{AttemptCause, AttemptRecord, AttemptState, FragmentRecord};
 use berth_scheduler::placement::{Reason, Solution};
 use berth_scheduler::supervisor::{Preview, Supervisor};
-use berth_types::{Fragment, FragmentId, Graph, OperatorStats, Output, PartialCounts, Version, WorkerId};
+use berth_types::{
+    Fragment, FragmentId, Graph, OperatorStats, Output, PartialCounts, Purpose, Version, WorkerId,
+};
 use futures::{StreamExt, stream};
 
 use crate::Answer;
@@ -100,6 +102,11 @@ pub fn note_placement(live: &Live, fragment: FragmentId, supervisor: &Supervisor
     }
     noted.streams = summary.streams as u64;
     noted.placement = placement(summary.instances, reason);
+    noted.placement += match supervisor.variant_taken(fragment) {
+        None => "",
+        Some(Purpose::Swap) => "; the join's sides are swapped, by the rows that they turned out to have",
+        Some(Purpose::Spread { .. }) => "; the join's hot key is spread, and unmatched rows are found apart",
+    };
     for grid in summary.grids.iter().flatten() {
         noted.placement += &format!("; an input comes over {} x {} relays", grid.rows, grid.columns);
     }

@@ -9,13 +9,14 @@ mod relaying;
 mod result;
 mod variants;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use berth_protocol::query::OutputStats;
 use berth_types::{
-    Assignment, AttemptId, Fragment, FragmentId, Graph, Input, Output, Partitioning, Result, WorkerId,
+    Assignment, AttemptId, Fragment, FragmentId, Graph, Input, Output, Partitioning, Purpose, Result,
+    WorkerId,
 };
 
 use self::recovery::RecoveryState;
@@ -33,8 +34,8 @@ use crate::tuning::waves::AHEAD_WAVES;
 pub struct Supervisor {
     /// With the variants that have been taken in their fragments' places.
     graph: Arc<Graph>,
-    /// The fragments whose variants have been considered.
-    decided: BTreeSet<FragmentId>,
+    /// The fragments whose variants have been considered, each with the one that was taken.
+    decided: BTreeMap<FragmentId, Option<Purpose>>,
     options: Options,
     /// One for each fragment but the last, and then one for each wave of that.
     stages: Vec<Stage>,
@@ -54,7 +55,7 @@ impl Supervisor {
             stages: graph.fragments[1..].iter().map(|_| Stage::default()).collect(),
             waves: Waves::starting_at(graph.fragments.len() - 1),
             graph,
-            decided: BTreeSet::new(),
+            decided: BTreeMap::new(),
             options,
             attempts: Attempts::default(),
             recovery: RecoveryState::default(),

@@ -26,10 +26,14 @@ struct Side {
 }
 
 impl Supervisor {
+    pub fn variant_taken(&self, id: FragmentId) -> Option<Purpose> {
+        self.decided.get(&id).copied().flatten()
+    }
+
     /// Returns whether it has put a variant in the fragment's place, whose inputs may not be complete.
     pub(super) fn take_variant(&mut self, id: FragmentId, cluster: &dyn Cluster) -> bool {
         let variants = &self.graph.fragment(id).variants;
-        if variants.is_empty() || !self.decided.insert(id) {
+        if variants.is_empty() || self.decided.contains_key(&id) {
             return false;
         }
         let sides @ [build, probe] = &variants[0].sides.map(|side| self.measure(side));
@@ -45,6 +49,7 @@ impl Supervisor {
                 .filter(|_| is_hot)
                 .or(with(Purpose::Swap).filter(|_| is_backwards)),
         };
+        self.decided.insert(id, chosen.map(|variant| variant.purpose));
         let Some(chosen) = chosen.map(|variant| variant.fragment.clone()) else { return false };
         let fragments = &mut Arc::make_mut(&mut self.graph).fragments;
         chosen.sources().for_each(|source| fragments[source.index()].is_on_demand = false);
