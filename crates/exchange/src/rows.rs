@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, ListArray, RecordBatch, RecordBatchOptions, UInt32Array};
 use arrow::buffer::OffsetBuffer;
-use arrow::datatypes::{DataType, Field, Schema, UInt32Type};
+use arrow::datatypes::{DataType, Decimal128Type, Field, Int64Type, Schema, UInt32Type};
 use berth_types::{Error, Partition, Result, hash};
 
 pub(crate) fn nameless(columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
@@ -25,6 +25,15 @@ pub(crate) fn partitions(routed: &RecordBatch) -> &[Partition] {
 pub(crate) fn hashes(batch: &RecordBatch, by: &[usize]) -> Result<Vec<u64>> {
     let columns: Vec<ArrayRef> = by.iter().map(|column| batch.column(*column).clone()).collect();
     hash::rows(&columns, batch.num_rows())
+}
+
+/// Equal decimals of different scales need not hash alike, which spares each value some divisions.
+pub(crate) fn hashes_of_bits(batch: &RecordBatch, by: &[usize]) -> Result<Vec<u64>> {
+    let bits = |column: &usize| match batch.column(*column).as_primitive_opt::<Decimal128Type>() {
+        Some(decimals) => Arc::new(decimals.unary::<_, Int64Type>(|value| value as i64)),
+        None => batch.column(*column).clone(),
+    };
+    hash::rows(&by.iter().map(bits).collect::<Vec<ArrayRef>>(), batch.num_rows())
 }
 
 pub(crate) fn concat(batches: &[RecordBatch]) -> Result<RecordBatch> {

@@ -12,18 +12,24 @@ pub struct Selection {
     /// Empty if the input is repeated for every skew split.
     skew_splits: Vec<SkewSplit>,
     by: Vec<usize>,
+    /// No other input has to agree on the hash.
+    is_by_rows: bool,
 }
 
 impl Selection {
     pub fn new(assignment: &Assignment, split_by: &SplitBy) -> Selection {
         match split_by {
-            SplitBy::Repeat => {
-                Selection { partitions: assignment.partitions(), skew_splits: Vec::new(), by: Vec::new() }
-            }
+            SplitBy::Repeat => Selection {
+                partitions: assignment.partitions(),
+                skew_splits: Vec::new(),
+                by: Vec::new(),
+                is_by_rows: false,
+            },
             SplitBy::By(by) | SplitBy::Rows(by) => Selection {
                 partitions: assignment.partitions(),
                 skew_splits: assignment.skew_splits.clone(),
                 by: by.clone(),
+                is_by_rows: matches!(split_by, SplitBy::Rows(_)),
             },
         }
     }
@@ -38,8 +44,9 @@ impl Selection {
     pub(crate) fn apply(&self, block: &RecordBatch) -> Result<RecordBatch> {
         let partitions = rows::partitions(block);
         let wanted = self.between(partitions[0], partitions[partitions.len() - 1]);
-        if let (&[first, .., last], []) = (wanted, &self.skew_splits[..])
+        if let (Some(&first), Some(&last)) = (wanted.first(), wanted.last())
             && (last - first) as usize + 1 == wanted.len()
+            && self.skew_splits.iter().all(|skew_split| !(first..=last).contains(&skew_split.partition))
         {
             let start = partitions.partition_point(|partition| *partition < first);
             return Ok(block.slice(start, partitions.partition_point(|partition| *partition <= last) - start));
@@ -55,7 +62,8 @@ impl Selection {
                 picked.extend(start as u32..end as u32);
                 continue;
             }
-            let hashes = rows::hashes(&block.slice(start, end - start), &self.by)?;
+            let hashes = if self.is_by_rows { rows::hashes_of_bits } else { rows::hashes };
+            let hashes = hashes(&block.slice(start, end - start), &self.by)?;
             let is_mine = |hash| {
                 skew_splits
                     .clone()

@@ -94,8 +94,11 @@ impl Distributor<'_> {
         {
             return free.clone();
         }
-        let unforced =
-            |exchanges: &JoinExchanges| self.options.join.is_some_and(|forced| forced != exchanges.strategy);
+        let unforced = |JoinExchanges { routes, strategy, .. }: &JoinExchanges| {
+            let is_as_if_small =
+                self.options.always_split && routes.iter().all(|it| *it == Some(Route::Gather));
+            self.options.join.is_some_and(|forced| forced != *strategy || is_as_if_small)
+        };
         let all = in_place.into_iter().chain(moves(pairing, volumes).into_iter().filter_map(exchanges));
         all.min_by(|a, b| unforced(a).cmp(&unforced(b)).then(a.cost.total_cmp(&b.cost)))
             .expect("any two sides can be gathered")

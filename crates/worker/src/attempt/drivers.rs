@@ -19,7 +19,9 @@ use std::time::{Duration, Instant};
 
 use berth_exchange::{Buffer, Builder, Router, Selection};
 use berth_exec::{Batches, Partitions, Request, RunContext};
-use berth_types::{Assignment, Bucket, Code, Input, Result, RuntimeFilter, Scan, SplitBy, batch_bytes};
+use berth_types::{
+    Assignment, Bucket, Code, Input, Result, RuntimeFilter, Scan, SkewSplit, SplitBy, batch_bytes,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::OwnedRwLockReadGuard;
@@ -220,7 +222,15 @@ impl Drivers {
                 input.read(&self.attempt, (scan, view), wanted, runtime_filters)
             }
             (LocalInput::Rows(rows), input) if input.is_partitioned() => {
-                let selection = (!is_everything).then(|| Selection::new(assignment, program.split_by(index)));
+                // Only the attempt's own splits were fetched, so one without siblings has all that is here.
+                let all = &self.attempt.run.assignment.skew_splits;
+                let has_siblings =
+                    |own: &SkewSplit| all.iter().any(|it| it.partition == own.partition && it != own);
+                let split_by = match assignment.skew_splits.iter().any(has_siblings) {
+                    true => program.split_by(index),
+                    false => &SplitBy::Repeat,
+                };
+                let selection = (!is_everything).then(|| Selection::new(assignment, split_by));
                 stream::iter(rows.clone().read(selection)).map_ok(berth_exchange::without_partitions).boxed()
             }
             (LocalInput::Rows(rows), _) => stream::iter(rows.clone().read(None)).boxed(),
