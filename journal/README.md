@@ -10,6 +10,8 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 
 - [Herding](herding.md): choosing replicas so that queries that arrive together do not pick the same ones.
 - [Skew](skew.md): cutting a bucket that is fifty times the rest.
+- [Join variants](join-variants.md): swapping a join's sides and spreading a hot key, once the inputs are known.
+- [Streaming results](streaming-results.md): waves, and how a result that is partly sent outlives its worker.
 - [Width](width.md): how many workers a query should use.
 - [Exchanges](exchanges.md): why a fragment waits for its inputs and pulls them, and how 600 workers avoid 360,000 streams.
 - [Queueing](queueing.md): admission, and where queries wait and in what order.
@@ -18,6 +20,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 ## Planning and running
 
 - [Cutting plans](cutting-plans.md): why the planner has a tree of its own beside DataFusion's.
+- [Ranges](ranges.md): sorts, windows, offsets and percentiles that no one core could hold, and the heavy queries beside DuckDB.
 - [Subqueries](subqueries.md): which ones are hidden from DataFusion, and joined by us.
 - [Names](names.md): scopes that DataFusion lacks, and how a refusal knows whose fault it is.
 - [The dialect](dialect.md): one crate for PostgreSQL's SQL, and a test that tells when a workaround can go.

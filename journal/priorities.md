@@ -26,3 +26,15 @@ is commits. What loses is the tail of `network`.
 Body threads run at 3, half of what we measured, and a query that has used its allowance moves to threads at 10. Only this
 form also puts a worker's own probes and commits ahead of its bodies, which matters on real machines too. The value 3 is a
 compromise that we did not measure by itself.
+
+## Ten heavy clients, on a saturated cluster
+
+`bench/run host --workers 60 --coordinators 1 --scale 0.25 --warm-up 6 --duration 12`, with and without `--heavy 10`, twice each on 32 cores. The aim is that they add a quarter at most to the dashboards' p95.
+
+| | Queries a second | p95 `account`, ms | p95 `network`, ms |
+|---|---|---|---|
+| without | 1,731; 1,542 | 116; 132 | 190; 215 |
+| with | 982; 1,228 | 206; 166 | 303; 255 |
+
+**It misses:** by 78% and 59% in the first pair, in which the machine's own host took cores away, and by 26% and 19% in the second. At this scale an ad hoc query is probably under the second of CPU from which
+admission counts it as heavy, so it runs in the foreground like a dashboard. We did not try another threshold.

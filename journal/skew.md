@@ -123,13 +123,62 @@ of a busy host and 60 million rows:
 
 The differences are small, and the margin, which keeps other buckets off a piece's worker, gives most of them.
 
-## Where it misses
+## Where it missed, before files were sealed
 
 - **Light joins with many keys in the bucket**, at 1.7 to 2.4. Every piece still looks at every row, and its hash table is far larger than
   an ordinary bucket's. Equal pieces took 0.16 to 0.58 s of CPU on different machines, and the slowest sets the time.
 - **A light left join to one hot key**, at 1.7. The hot bucket is read twice.
 - **The first run on guests** waits for their copies. Straight after a restart, the inner join took 2.9 s, then 0.8,
   then 0.5; that includes cold caches, which we did not tell apart. A query that runs once may lose by having guests.
-- **A hot key on the searched side of a shuffle join** still goes to one piece. The planner learns of a hot key only from a bucket's size,
-  and planning for one everywhere would read every such side twice. For the same reason it misses one where the preserved side is grouped
-  from a table with the same large bucket.
+- **A hot key on the searched side of a shuffle join** went to one piece, until [joins had variants](join-variants.md).
+
+## Splits by position, in sealed files
+
+Every split above reads its whole bucket. From a cache that costs a hash for each row. From disk, each of the bucket's holders reads and decodes
+all of it, so a split saves them nothing. Sealing made positions usable, since replicas on one seal have the same bytes. But they install a seal at different
+moments, a later one may be published while a query runs, and a read replica used to keep the seal that it first copied.
+
+| Option | Why not, or why |
+|---|---|
+| Stripes of the sort column's values | Needs no agreement. But it fails for a table that is sorted by its hot key, or not at all. Not built. |
+| Each replica uses the seal that it has, and the supervisor compares the replies | A difference shows only when the work has been done, and nothing would move a read replica on. Not built. |
+| Any replica that still has the named seal's files may use them | Wrong: a table that is emptied and loaded again can have a file of the same name, whose rows are deleted under one seal and live under the next. Not built. |
+| **The coordinator names the seal. A replica proves that it stands on it, or refuses** | A refusal comes before any work, and is always safe. |
+
+A replica that is behind installs the seal, and the query waits up to 150 ms for that. After a refusal the whole stage starts again by values, since the two kinds of
+split do not add up. So a query that meets a seal in the making pays for one stage twice. We have not measured how often that is.
+
+Splits take the row groups in turn, and not one stretch each, so that a filter on the last week is shared as evenly as a scan of everything. With fewer than three row groups
+for each, every split takes a slice of every row group. The tail is still dealt by hash. `test_skew_splits.py` counts the columns that are decoded without a cache:
+the splits together now decode exactly as many as the bucket does unsplit.
+
+**The bug that this would have had.** A table without a key can have equal rows, one sealed and one in the tail, and a tombstone deletes one of them. Which one depended on the order
+of the parts, and so on how the replica had merged its tail. Nobody could tell until positions mattered: then two replicas would give a split different rows. We saw that, made a tombstone
+delete the oldest, and thought it mended. The model test of three replicas, which now compares their splits, failed at once: merging a tail reordered the parts too.
+
+A split by a join key cannot go by position. It now hashes the key as it lies in the cache, as a split by rows did, if all its inputs are scans of like columns.
+Scans of a materialized view are not split, nor are fragments that expect their partials to be cached.
+
+`bench/run skew --rows 40000000 --rounds 3`, on 24 pinned workers of a quiet machine, all cached, with every answer checked against DuckDB's. Many keys, then one:
+
+| Query | Even, s | Split / even | Unsplit / even |
+|---|---|---|---|
+| inner join | 0.12, 0.10 | 1.09, 1.03 | 2.18, 1.90 |
+| left join | 0.12, 0.12 | 1.16, 0.97 | 2.87, 2.14 |
+| full join | 0.13, 0.11 | 1.04, 1.06 | 2.64, 2.08 |
+| semi join | 0.09, 0.09 | 1.10, 1.04 | 2.64, 1.94 |
+| anti join | 0.10, 0.09 | 1.22, 1.09 | 3.34, 2.27 |
+| join on the key alone | 0.07, 0.08 | 1.20, 1.14 | 1.95, 1.32 |
+| group by the key | 0.51, 0.52 | 1.17, 1.00 | 3.79, 3.12 |
+| group by key and more | 0.23, 0.22 | 1.28, 1.10 | 4.03, 4.02 |
+| left join to the hot side | 0.05, 0.05 | 1.07, 1.19 | 2.32, 2.49 |
+| full join to the hot side | 0.06, 0.06 | 1.14, 1.14 | 2.57, 2.49 |
+| semi join to the hot side | 0.06, 0.06 | 1.10, 1.04 | 2.40, 2.07 |
+| anti join to the hot side | 0.06, 0.06 | 1.00, 1.01 | 2.36, 2.12 |
+| shuffle join | 0.06, 0.06 | 1.02, **1.88** | 1.38, 2.34 |
+| shuffle join with NULLs | 0.07, 0.07 | 1.08, 1.17 | 1.23, 1.11 |
+| plan split by a column | 0.10, 0.15 | 1.08, 0.92 | 2.32, 1.45 |
+| plan split by a table | 0.14, 0.15 | 1.02, 1.04 | 2.16, 2.11 |
+
+**31 of the 32 are within 1.5, and their median is 1.08.** The miss is a query of 60 ms whose instances use 30 ms of CPU at most; we did not find where the rest goes. Seven workers on a busy machine of 8 cores, with half the rows, also
+had 31 within 1.5, and missed on grouping by many keys, at 1.61. This is not the set-up of the first table, which had 15 times the rows on unlike machines, and it was not run with the old build. So it does not say how much of the gain is from positions.

@@ -115,7 +115,7 @@ pub(crate) mod placement {
 
 /// journal/skew.md
 pub(crate) mod skew {
-    /// Every split reads the whole partition to find its own rows, which repeats at least this part of its cost.
+    /// Every split repeats at least this part of its partition's cost, in finding its rows or in building a join's table.
     pub const REREAD_MIN: f32 = 0.1;
     /// No split spends more than this many times as long on finding its rows as on the rows themselves.
     pub const REREAD_OVER_WORK_MAX: f32 = 2.0;

@@ -1,7 +1,7 @@
 //! Which partitions are divided, into how many skew splits, and which read replicas may help with them.
 //!
 //! The *fair load* is the cost that each core would get if the fragment's work were spread evenly. A partition well
-//! over that would finish last, so it is split. Each split *rereads* the whole partition to find its own rows, so
+//! over that would finish last, so it is split. Each split *rereads* some of the partition to find its own rows, so
 //! `n` splits cost `reread + (1 - reread) / n` of it each. If `reread` is 0.1, four splits of a partition of 400 ms
 //! take 130 ms each.
 //!
