@@ -213,6 +213,9 @@ pub mod waves {
     pub const AHEAD_MIN: usize = 6;
     /// Waves that are placed in one step do not see each other's load.
     pub const STARTED_AT_ONCE_MAX: usize = 2;
+    /// Every wave asks every producer of its inputs. With more than this it grows, or the streams would cost more than
+    /// their rows.
+    pub const PRODUCERS_FOR_A_WAVE: usize = 64;
     /// A client's first few fetches.
     pub const PREVIEW_ROWS: u64 = 8192;
 }

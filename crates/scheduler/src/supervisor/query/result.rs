@@ -26,7 +26,9 @@ use crate::supervisor::wave_sizes::{WaveSizes, Yield};
 use crate::supervisor::{
     Action, Cluster, Delivery, InputSources, Outputs, ResultOutput, Sequel, Supervisor, cost, query,
 };
-use crate::tuning::waves::{AHEAD_MIN, AHEAD_WAVES, HELD_BACK_WAVES, PREVIEW_ROWS, STARTED_AT_ONCE_MAX};
+use crate::tuning::waves::{
+    AHEAD_MIN, AHEAD_WAVES, HELD_BACK_WAVES, PREVIEW_ROWS, PRODUCERS_FOR_A_WAVE, STARTED_AT_ONCE_MAX,
+};
 
 #[derive(Default)]
 pub(super) struct Waves {
@@ -175,7 +177,10 @@ impl Supervisor {
             let rows = fragment.estimated_rows * if is_shuffled { error } else { 1.0 };
             (rows, rows * fragment.estimated_row_bytes)
         };
-        let mut sizes = WaveSizes::new(work, self.options.wave_bytes, guess, !graph.assembly.is_sorted);
+        let producers: usize = input_sources.iter().flatten().map(|sources| sources.materialized.len()).sum();
+        let wave_bytes =
+            self.options.wave_bytes.saturating_mul(producers.div_ceil(PRODUCERS_FOR_A_WAVE).max(1) as u32);
+        let mut sizes = WaveSizes::new(work, wave_bytes, guess, !graph.assembly.is_sorted);
         let may_preview = graph.fragments.iter().all(|fragment| fragment.is_repeatable)
             && !(graph.assembly.is_sorted || fragment.runs_once())
             && graph.assembly.rows_max().is_none_or(|rows| rows > PREVIEW_ROWS);
@@ -228,7 +233,11 @@ impl Supervisor {
             |count| (next..next + count).map(|stage| self.made(stage).bytes).sum::<f64>() > held_back_bytes;
         let (_, inputs) = self.graph.fragments.split_last().expect("a graph has a result fragment");
         let count = match self.waves.offered {
-            0 if self.waves.has_reached_client || inputs.iter().all(|input| input.is_repeatable) => 1,
+            0 if self.is_preview(next) => 1,
+            // Each delivery costs a round trip, so it takes as many waves as can be held back.
+            0 if self.waves.has_reached_client || inputs.iter().all(|input| input.is_repeatable) => {
+                (1..=complete).take_while(|count| !is_large(*count)).last().unwrap_or(1)
+            }
             0 if self.is_result_made() || is_large(complete) => complete,
             0 => return Ok(()),
             same => same,
