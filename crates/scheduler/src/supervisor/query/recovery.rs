@@ -44,8 +44,8 @@ pub(super) struct RecoveryState {
     failing: Option<Streak>,
     /// Readers that could not read from a worker that has not been blamed for it yet.
     pub complaints: Vec<(AttemptId, WorkerId)>,
-    /// The output of the result that the coordinator has failed to read once.
-    pub unread: Option<AttemptId>,
+    /// The outputs of the present delivery that the coordinator has failed to read once.
+    pub unread: Vec<AttemptId>,
     pub losses: u32,
     pub has_met_another_seal: bool,
     pub death: Option<Death>,

@@ -89,6 +89,7 @@ impl Supervisor {
             self.waves.next += 1;
         }
         self.waves.has_reached_client = true;
+        self.recovery.unread.clear();
         self.advance_result(cluster)
     }
 
@@ -104,9 +105,10 @@ impl Supervisor {
             return Ok(());
         }
         self.waves.has_reached_client |= is_partly_read;
-        if cluster.is_suspected(self.attempts[id].worker) || self.recovery.unread.replace(id) == Some(id) {
+        if cluster.is_suspected(self.attempts[id].worker) || self.recovery.unread.contains(&id) {
             return self.lose_output(id, cluster);
         }
+        self.recovery.unread.push(id);
         self.offer()
     }
 
