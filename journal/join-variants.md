@@ -26,6 +26,7 @@ Every variant reads the same exchanges as the planned fragment, so choosing one 
 
 The random queries were thought to cover variants, since they force shuffles and splits. Counting what `EXPLAIN ANALYZE` reported showed otherwise. Small joins had no variants at all. When they had, 9 of 1,200 queries ran one:
 a forced "shuffle" of small sides gathered both to one instance, as that was cheaper and bore the same name. It is a real shuffle now if splits are forced too, and a test fails unless each kind of plan has run.
+Of 3,000 queries, 1,022 then ran a swapped join, 180 a spread one, 1,438 ranges and 302 bins. None was wrong.
 
 A profile of five large shuffles had 6% of the samples in picking a reader's rows, and about as many in 128-bit division, which we put down to hashing decimals. A split hashed every column of a hot partition, decimals by their value at any scale, and did so twice: on the
 producer and again on the reader. Decimals now go by their bits, and a reader with one split hashes nothing. We did not time that change alone.

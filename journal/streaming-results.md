@@ -33,6 +33,15 @@ That holds only if the inputs come out the same. The planner marks each fragment
 [The guarantees](../docs/guarantees.md#large-results) list what can still fail. `faults/test_results.py` kills or pauses the worker that holds the next rows of a cursor, for six shapes of query,
 with every row present twice. The simulation has a client that reads slowly and loses deliveries.
 
+## What more seeds found
+
+The 500 seeds of the test suite passed. Tens of thousands did not, in two ways.
+
+- **A retry without a bound.** The supervisor remembered only the last output that the coordinator had failed to read. When two failed in turn, it asked again for ever, and the simulator filled 32 GB.
+  It now remembers all those of the delivery.
+- **Too many small waves.** Nine seeds of 15,000, all with 600 workers, had a result that took over a minute. In one it was 7,300 deliveries of one wave each. In others every wave asked all 600 producers of a shuffle.
+  A delivery now takes as many waves as can be held back, and a wave grows with each 64 producers. All nine pass. The times in [Ranges](ranges.md#beside-duckdb) are from before this.
+
 ## Encoding
 
 One connection's task used to encode every row. Batches are now encoded on several threads, and sent in order. [Ranges](ranges.md#beside-duckdb) has the times.
