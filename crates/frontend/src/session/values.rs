@@ -1,6 +1,8 @@
 //! What functions such as `current_user` give in a query on tables.
 
-use berth_sql::parse::skim;
+use std::collections::BTreeSet;
+
+use berth_sql::parse::skim::{self, Lexeme};
 use berth_sql::{SESSION_FUNCTIONS, SessionValues};
 use berth_types::{DATABASE, Result};
 
@@ -14,10 +16,11 @@ impl Session {
         if reads != Reads::TablesAndSession {
             return Ok(self.settings.query.clone());
         }
-        for name in SESSION_FUNCTIONS {
-            if !skim::lexemes(sql).any(|(lexeme, _)| lexeme.is_word(name)) {
-                continue;
-            }
+        let mut named = BTreeSet::new();
+        let function =
+            |(lexeme, _): (Lexeme, _)| SESSION_FUNCTIONS.into_iter().find(|name| lexeme.is_word(name));
+        named.extend(skim::lexemes(sql).filter_map(function));
+        for name in named {
             let value = match name {
                 "current_catalog" | "current_database" => Some(DATABASE.to_owned()),
                 "current_schema" => {

@@ -17,10 +17,15 @@ const ABSENT: &str = "call checkpoint cluster do import listen load notify refre
 
 /// Parsing takes a few hundred bytes for each word or symbol.
 const LEXEMES_MAX: usize = 2_000_000;
+/// Each is a token too. A planner makes them so fast that it is far past its budget before it is stopped.
+const SPACES_MAX: usize = 2_000_000;
 
 pub fn parse(sql: &str) -> Result<Statement> {
     if sql.len() > LEXEMES_MAX && skim::lexemes(sql).nth(LEXEMES_MAX).is_some() {
         return Err(Code::TooComplex.error("the statement is too long: use COPY to send many rows"));
+    }
+    if sql.len() > SPACES_MAX && spaces_in(sql) > SPACES_MAX {
+        return Err(Code::TooComplex.error("the statement is too long: it has over 2 million spaces"));
     }
     if let Some(change) = change(sql) {
         return Ok(Statement::Change(change));
@@ -29,6 +34,12 @@ pub fn parse(sql: &str) -> Result<Statement> {
         return Ok(Statement::Query(query(sql)?));
     }
     whole_statement(sql).map_err(|error| berth_sql::parse::unless_valid(sql, error))
+}
+
+/// Outside its constants and names.
+fn spaces_in(sql: &str) -> usize {
+    let count = |text: &str| text.bytes().filter(u8::is_ascii_whitespace).count();
+    count(sql) - skim::lexemes(sql).map(|(_, place)| count(&sql[place])).sum::<usize>()
 }
 
 fn whole_statement(sql: &str) -> Result<Statement> {
