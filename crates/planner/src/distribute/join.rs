@@ -95,8 +95,9 @@ impl Distributor<'_> {
             return free.clone();
         }
         let unforced = |JoinExchanges { routes, strategy, .. }: &JoinExchanges| {
-            let is_as_if_small =
-                self.options.always_split && routes.iter().all(|it| *it == Some(Route::Gather));
+            let is_as_if_small = self.options.always_split
+                && !self.options.for_export
+                && routes.iter().all(|it| *it == Some(Route::Gather));
             self.options.join.is_some_and(|forced| forced != *strategy || is_as_if_small)
         };
         let all = in_place.into_iter().chain(moves(pairing, volumes).into_iter().filter_map(exchanges));
