@@ -41,6 +41,8 @@ pub(crate) mod admission {
     /// Up to the first multiple of the usual cost a query hardly gives way, and from the second it does in full.
     pub const UNUSUAL_FROM: f64 = 2.0;
     pub const UNUSUAL_AT: f64 = 4.0;
+    /// A query that is not heavy gives way for at most one part in so many of the latency goal, and so can still meet it.
+    pub const GIVES_WAY_ONE_IN: u32 = 6;
     /// Every deadline is later by this part of the query's expected time: just enough for a lookup to pass the
     /// scans that arrive with it.
     pub const PART_OF_ITS_TIME_MIN: f64 = 1.0 / 32.0;

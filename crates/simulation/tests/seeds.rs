@@ -11,7 +11,7 @@ fn simulate(seed: u64, bug: Option<Bug>) -> Result<Counts, Violation> {
 fn the_promises_hold() {
     let mut total = Counts::default();
     for (seed, outcome) in
-        (0..500).into_par_iter().map(|seed| (seed, simulate(seed, None))).collect::<Vec<_>>()
+        (0..1000).into_par_iter().map(|seed| (seed, simulate(seed, None))).collect::<Vec<_>>()
     {
         total.add(outcome.unwrap_or_else(|violation| panic!("seed {seed}: {violation:?}")));
     }

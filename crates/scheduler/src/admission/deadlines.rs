@@ -10,7 +10,8 @@
 //! slack   0      15 ms    187 ms   3 s      10 s, the limit
 //! ```
 //!
-//! Invariant: slack is at most `slack_max`, so newer queries cannot pass a costly one for ever.
+//! Invariant: slack is at most `slack_max`, so newer queries cannot pass a costly one for ever. Admission
+//! grants all of it only to a heavy query.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -26,8 +26,8 @@ use self::deadlines::{Concurrency, Deadlines};
 use self::pacing::{Pacer, PacerLimits, Window};
 use crate::tuning::FIXED_COST_US;
 use crate::tuning::admission::{
-    HEAVY_CLUSTER_US, HEAVY_COST_US_MIN, INSTANCES_FOR_EACH_WORKER_MIN, LIGHT_COST_US_MAX, OWN_PART_MIN,
-    REPORT_LIFE,
+    GIVES_WAY_ONE_IN, HEAVY_CLUSTER_US, HEAVY_COST_US_MIN, INSTANCES_FOR_EACH_WORKER_MIN, LIGHT_COST_US_MAX,
+    OWN_PART_MIN, REPORT_LIFE,
 };
 
 /// The caller's name for a query.
@@ -148,7 +148,11 @@ impl AdmissionQueue {
         let groups = &self.limits.groups;
         let group = groups.iter().position(|group| group.users.iter().any(|member| member == user));
         let (class, group) = (self.class_of(least_us), group.unwrap_or(groups.len()));
-        let deadline = now + self.deadlines.allot(least_us, self.concurrency());
+        let slack = self.deadlines.allot(least_us, self.concurrency());
+        let deadline = match class {
+            Class::Heavy => now + slack,
+            _ => now + slack.min(self.limits.latency_goal / GIVES_WAY_ONE_IN),
+        };
         self.paced.insert(ticket, (now, Claim { class, cost_us: likely_us, group }));
         let released = match (scans, class) {
             // A query that reads no table, such as the rows of an INSERT, is hardly noticed by workers.
@@ -244,5 +248,22 @@ impl AdmissionQueue {
             self.capacity.arrive(arrived, ticket, claim)
         };
         released.into_iter().flat_map(arrive).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dashboard_that_costs_far_more_than_the_rest_can_still_meet_the_goal() {
+        let mut queue = AdmissionQueue::new(AdmissionLimits::default());
+        queue.tick(Duration::ZERO, 8.0, 4);
+        let mut slack_ms = |ticket, cost_us| {
+            let estimate = Estimate { least_us: cost_us, likely_us: cost_us, scans: true };
+            queue.arrive(Duration::ZERO, ticket, "", estimate).0.deadline.as_millis()
+        };
+        (0..150).for_each(|ticket| _ = slack_ms(ticket, 10_000));
+        assert_eq!([slack_ms(150, 400_000), slack_ms(151, 4_000_000)], [500, 10_000]);
     }
 }
