@@ -90,8 +90,9 @@ pub(crate) mod placement {
     /// In fixed costs. A scan that has this much for every worker uses them all, however busy they are: a choice of three
     /// voters for each bucket then saves more than the further instances cost (journal/homes.md).
     pub const WORK_FOR_ALL_MIN: f32 = 2.0;
-    /// A bucket leaves its home for a voter that would finish sooner by this part of the mean queue, and a little more.
-    pub const HOME_LEAD: f32 = 0.1;
+    /// A bucket leaves its home for a voter that would finish sooner by this part of the mean queue, and a little more. With
+    /// 0.1, more buckets were read where they were not cached, which cost a tenth of the queries a second.
+    pub const HOME_LEAD: f32 = 0.4;
     /// The part of an instance's fixed cost that the coordinator pays, one instance after another.
     pub const SERIAL_PART: f32 = 1.0 / 16.0;
     /// This part of its recent work counts against a worker. Counting all of it did no better.
