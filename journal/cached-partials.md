@@ -31,14 +31,30 @@ popular dashboard is asked for many times. So identical queries that overlap run
 Single runs of `bench/run tight --keyed --partitioned --indexed --views=5` on one virtual machine of 8 cores, which 4 workers, the coordinator and 150 waiting
 clients share. A third of the feed updates or deletes. No answer was wrong and no query failed.
 
-| `--only recent,trend`, queries a second | Neither | Views | Cache | Both |
+| Queries a second (p95 of `trend`) | Neither | Views | Cache | Both |
 |---|---|---|---|---|
-| While upkeep of the tails took much of the machine | 286 | 495 | 1,390 | 1,377, 968 |
+| `--only recent,trend`, an earlier build | 286 (13.8 s) | 495 (7.8 s) | 1,390 (3.5 s) | 1,377 and 968 (3.1 and 2.6 s) |
+| **The same at about `de98c7c`** | 700 (11.2 s) | 1,006 (0.32 s) | **8,810** (0.07 s) | **7,957** (0.08 s) |
+| All classes, at that build | 500 (11.9 s) | not run | 1,327 (0.66 s) | not run |
+| `--only drill,lookup`, which never repeat, in turns | 722, 816 | | 788, 678 | |
 
-**The aim was ten times, and it is missed.**
+Runs measured 12 s (the first row 15, the last 6), after 25 to 50 s of warm-up with the cache (20 for the 968) and 2 to 5 s otherwise.
+
+- **The aim of ten times is met for dashboards, at 11 to 13, and missed for all the traffic, at 2.7.** The 28% that never repeat cost 10 ms each, half
+  of it on the coordinator, and that alone caps this machine near 2,800 a second. Distinct counts of thousands of values hardly shrink, so `adhoc` gains little.
+- **Much of the gain is kept results,** and it grows with the load, since more queries fall between two commits. Do not expect it of traffic that is far from saturating.
+- **Beside the cache, views add nothing here:** rebuilding them takes CPU. They are for the first run of a dashboard, for constants that vary, and for a worker that has just started.
+- Traffic that never repeats was 4.7% slower on average, where the aim is 5% at most. The runs differ by more than that, so this shows only that the price is not large.
+- The earlier build merged each tail again and again under a feed of updates. Upkeep, with the views' builders, took 58% of the CPU, and we first took that for the limit of these designs.
 
 ## Trust
 
-`tests/sql/views_and_cache.py` ran 100,000 random queries with both on and both off, under 5,878 changes: inserts, upserts, updates, deletes, changes to dimensions,
-`ALTER TABLE`, expiry and seals. None differed. 33,686 were rewritten, 4,660 of those with ragged ends; 9,836 hit partials, 1,157 took another's rows, and 9,349 ran inside a
-transaction that had written. One in ten is few hits, because most dashboards changed before their third run. The test now runs each twice.
+`tests/sql/views_and_cache.py` compares random queries with both on and both off, under inserts, upserts, updates, deletes, changes to dimensions,
+`ALTER TABLE`, expiry and seals. No answer differed in either run.
+
+| Seeds | Queries | Changes | Rewritten (with ragged ends) | Runs that hit partials | Runs that took another's rows | In a transaction |
+|---|---|---|---|---|---|---|
+| 0-399 | 100,000 | 5,878 | 33,686 (4,660) | 9,836 | 1,157 | 9,349 |
+| 400-799 | 100,000 | 5,971 | 34,405 (4,771) | 30,672 | 11,572 | 10,672 |
+
+The first had few hits, since most dashboards met a change before their third run. In the second, half of the queries ran twice with both on.
