@@ -68,13 +68,18 @@ On those 150 workers, a query's CPU was 53% in the workers' compute threads, 26%
 
 ## Where it stands
 
-Berth's time over DuckDB's, as a geometric mean, with everything cached (`bench/run analytics`). Each is one run, and none is at the scale of the goal.
+Berth's time over DuckDB's, as a geometric mean, with everything cached (`bench/run analytics`). Each is one run. **All three goals are missed.**
 
 | | Goal at scale 10 | Measured | Worst query | Conditions |
 |---|---|---|---|---|
-| TPC-H | 0.55 | 0.70 | 3.8 | Scale 2, a busy host, before the tuning above |
-| TPC-DS | 0.5 | 0.53 | 4.4 | The same |
+| TPC-H | 0.55 | 0.70 | 3.1 (20) | Scale 10, on 12 cores of a quiet host of 32, while TPC-DS ran on others |
+| TPC-DS | 0.5 | 0.59 | 5.0 (39); 2, 23 and 57 are over 3 too | The same |
 | Wide table | 1.0 | 1.06 | 3.0 | Scale 5, the VM. `5970c6f` had 1.96 and 14.3 |
+
+With caches of a tenth of what is stored, and DuckDB at 1 GiB, TPC-H was at 0.71, and its worst query at 2.3.
+
+In that run the rows of TPC-DS 65 and 71 differed from DuckDB's. The ORDER BY of both allows ties, and the benchmark compares row by row, which is the likely cause.
+**That was not confirmed.** Both agree at scales 0.1 and 2.
 
 ### Many workers on one host
 
