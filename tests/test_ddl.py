@@ -258,7 +258,7 @@ def test_an_open_cursor_holds_nothing_back_and_gives_its_versions_rows(start_clu
         load(db, "t", rows)
         reader.execute("DECLARE c CURSOR FOR SELECT n, body FROM t")
         first = reader.execute("FETCH 10 FROM c").fetchall()
-        db.execute("DROP TABLE t; CREATE TABLE t (n BIGINT) WITH (buckets = 1)")
+        db.execute("DROP TABLE t PURGE; CREATE TABLE t (n BIGINT) WITH (buckets = 1)")
         for n in range(100):
             db.execute(f"INSERT INTO t VALUES ({n})")
         wait_until(lambda: on_workers(cluster, "berth_links") == 3, "one link on each worker", timeout=40)
