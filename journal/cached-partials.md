@@ -42,9 +42,11 @@ Runs measured 12 s (the first row 15, the last 6), after 25 to 50 s of warm-up w
 
 - **The aim of ten times is met for dashboards, at 11 to 13, and missed for all the traffic, at 2.7.** The 28% that never repeat cost 10 ms each, half
   of it on the coordinator, and that alone caps this machine near 2,800 a second. Distinct counts of thousands of values hardly shrink, so `adhoc` gains little.
-- **Much of the gain is kept results,** and it grows with the load, since more queries fall between two commits. Do not expect it of traffic that is far from saturating.
+- **Much of the gain is kept results.** With `result-cache` at 0, partials and overlapping queries gave 2,691 (0.22 s), or 3.8 times. The rest grows with the load, since more queries fall between two commits. Do not expect it of traffic that is far from saturating.
 - **Beside the cache, views add nothing here:** rebuilding them takes CPU. They are for the first run of a dashboard, for constants that vary, and for a worker that has just started.
 - Traffic that never repeats was 4.7% slower on average, where the aim is 5% at most. The runs differ by more than that, so this shows only that the price is not large.
+- **A lost worker.** One of the four was killed for 10 s, with the cache alone. Of every other second, the p95 of `trend` was 0.21 s at the kill and 0.08 s two seconds later.
+  Its return, with empty caches, cost more: 1.6 s, and back to 0.10 s within 8 s. The aim is a minute. Queries a second then stayed near 6,000, against 7,500 before; we do not know why.
 - The earlier build merged each tail again and again under a feed of updates. Upkeep, with the views' builders, took 58% of the CPU, and we first took that for the limit of these designs.
 
 ## Trust
