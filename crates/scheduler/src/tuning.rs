@@ -219,6 +219,10 @@ pub mod waves {
     /// Every wave asks every producer of its inputs. With more than this it grows, or the streams would cost more than
     /// their rows.
     pub const PRODUCERS_FOR_A_WAVE: usize = 64;
+    /// Every wave also reads all of a broadcast input again. It grows once that is this many times its own size...
+    pub const BROADCAST_OVER_WAVE_MAX: u64 = 4;
+    /// ...but by no more than this, since the workers hold several waves for a slow client.
+    pub const GROWTH_FOR_BROADCAST_MAX: u64 = 8;
     /// A client's first few fetches.
     pub const PREVIEW_ROWS: u64 = 8192;
 }

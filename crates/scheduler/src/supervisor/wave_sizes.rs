@@ -6,8 +6,14 @@
 
 use std::collections::VecDeque;
 
+use berth_types::Input;
+
 use crate::placement::Work;
-use crate::tuning::waves::{FIRST_ONE_IN, GROWTH_MAX, HELD_BACK_WAVES, LIMIT_MARGIN};
+use crate::supervisor::InputSources;
+use crate::tuning::waves::{
+    BROADCAST_OVER_WAVE_MAX, FIRST_ONE_IN, GROWTH_FOR_BROADCAST_MAX, GROWTH_MAX, HELD_BACK_WAVES,
+    LIMIT_MARGIN, PRODUCERS_FOR_A_WAVE,
+};
 
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Yield {
@@ -89,6 +95,21 @@ impl WaveSizes {
     }
 }
 
+/// What a wave aims at, given what every wave must do again however small it is.
+pub(crate) fn grown(wave_bytes: u32, inputs: &[Input], input_sources: &InputSources) -> u32 {
+    let (mut producers, mut broadcast_bytes) = (0, 0);
+    for (input, sources) in inputs.iter().zip(input_sources.iter()) {
+        let Some(sources) = sources else { continue };
+        producers += sources.materialized.len();
+        if !input.is_partitioned() {
+            broadcast_bytes += sources.inline_bytes + sources.materialized_bytes;
+        }
+    }
+    let for_producers = producers.div_ceil(PRODUCERS_FOR_A_WAVE) as u64;
+    let for_broadcast = broadcast_bytes.div_ceil(BROADCAST_OVER_WAVE_MAX * u64::from(wave_bytes.max(1)));
+    wave_bytes.saturating_mul(for_producers.max(for_broadcast.clamp(1, GROWTH_FOR_BROADCAST_MAX)) as u32)
+}
+
 /// Partitions that cost nothing still count for something.
 fn cost_us(work: &[Work]) -> f64 {
     work.iter().map(|work| f64::from(work.cost_us).max(1e-3)).sum()
@@ -96,7 +117,12 @@ fn cost_us(work: &[Work]) -> f64 {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use berth_types::{AttemptId, FragmentId, WorkerId};
+
     use super::*;
+    use crate::supervisor::Sources;
 
     /// Over 1,000 equal partitions, for waves of 1,000 bytes.
     fn sizes(rows: f64, bytes: f64) -> WaveSizes {
@@ -114,6 +140,20 @@ mod tests {
         assert_eq!(sizes(400.0, 4000.0).take(true, None).len(), 1000);
         assert_eq!(sizes(400.0, 4000.0).take(true, Some(200.0)).len(), 1000);
         assert_eq!(sizes(500.0, 4000.0).take(true, Some(5.0)).len(), 40);
+    }
+
+    #[test]
+    fn a_wave_grows_with_what_every_wave_reads_again() {
+        let wave_bytes = |partitioned, producers, inline_bytes| {
+            let materialized = (0..producers).map(|id| (WorkerId(id), AttemptId(id))).collect();
+            let sources = Arc::new(Sources { materialized, inline_bytes, ..Sources::default() });
+            grown(1000, &[Input::Exchange { from: FragmentId(0), partitioned }], &[Some(sources)].into())
+        };
+        assert_eq!(wave_bytes(false, 0, 4_000), 1000);
+        assert_eq!(wave_bytes(false, 0, 12_000), 3000);
+        assert_eq!(wave_bytes(false, 0, 18_000_000), 8000);
+        assert_eq!(wave_bytes(true, 0, 18_000_000), 1000);
+        assert_eq!(wave_bytes(true, 600, 0), 10_000);
     }
 
     #[test]

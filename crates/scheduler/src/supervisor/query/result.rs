@@ -22,13 +22,11 @@ use berth_types::{AttemptId, Code, FragmentId, Result};
 
 use crate::placement::Work;
 use crate::supervisor::stage::{Phase, Stage, Summary, Wave};
-use crate::supervisor::wave_sizes::{WaveSizes, Yield};
+use crate::supervisor::wave_sizes::{self, WaveSizes, Yield};
 use crate::supervisor::{
     Action, Cluster, Delivery, InputSources, Outputs, ResultOutput, Sequel, Supervisor, cost, query,
 };
-use crate::tuning::waves::{
-    AHEAD_MIN, AHEAD_WAVES, HELD_BACK_WAVES, PREVIEW_ROWS, PRODUCERS_FOR_A_WAVE, STARTED_AT_ONCE_MAX,
-};
+use crate::tuning::waves::{AHEAD_MIN, AHEAD_WAVES, HELD_BACK_WAVES, PREVIEW_ROWS, STARTED_AT_ONCE_MAX};
 
 #[derive(Default)]
 pub(super) struct Waves {
@@ -179,9 +177,7 @@ impl Supervisor {
             let rows = fragment.estimated_rows * if is_shuffled { error } else { 1.0 };
             (rows, rows * fragment.estimated_row_bytes)
         };
-        let producers: usize = input_sources.iter().flatten().map(|sources| sources.materialized.len()).sum();
-        let wave_bytes =
-            self.options.wave_bytes.saturating_mul(producers.div_ceil(PRODUCERS_FOR_A_WAVE).max(1) as u32);
+        let wave_bytes = wave_sizes::grown(self.options.wave_bytes, &fragment.program.inputs, input_sources);
         let mut sizes = WaveSizes::new(work, wave_bytes, guess, !graph.assembly.is_sorted);
         let may_preview = graph.fragments.iter().all(|fragment| fragment.is_repeatable)
             && !(graph.assembly.is_sorted || fragment.runs_once())
