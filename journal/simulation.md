@@ -55,6 +55,20 @@ copy of its inputs. One run without a limit reached 21 GB, so set one (`ulimit -
 10,000 seeds (200 with 600 workers) run 84,000 queries under 32,000 faults, in about half a minute on ten
 threads. Of the 31,832 answers given with one fault, 4 took over 3 s.
 
+## A hang that was 5,000 waves
+
+Seed 18099, a storm on 600 workers, failed the 60 s check. We suspected recovery, but the query was never stuck: it delivered at an even pace, and at 58 s had
+read 5,300 waves and 7,568 of its 8,192 buckets. Its waves aimed at 4,000 bytes, and each first sent an 18 MB broadcast through a relay again.
+Waves grew with the producers that they must ask, but these rows had come back to the coordinator, and so counted for nothing.
+
+A wave now also grows to a quarter of its broadcast inputs, but at most eightfold. At the default size that begins with a broadcast of 16 MiB. The seed is answered in 1,244
+deliveries, with the simulation unchanged. Both constants were chosen by reasoning, and the effect on a real cluster was not measured. Every wave still reads the broadcast
+again. Keeping it on the workers between waves would remove that cost, and was not tried.
+
+**The gigabytes are the model's, not the supervisor's.** Seeds 25999, 26449, 35599, 35699 and 36499, all of 600 workers, each pass 8 GB of address space. In the four that we watched, the process
+had under 100 MB half a simulated second before. The model gives each reader of a broadcast its own copy of the rows. In a build whose readers share them, the five
+peak at 28 to 96 MB, and seeds 0 to 999 give the same counts as before. With that build and the larger waves, none of the seeds from 0 to 49,999 fails.
+
 ## The whole scheduler
 
 Until the policy became one crate, the simulation had a load model of its own, and never ran the pacer. It read from the

@@ -42,8 +42,8 @@ The 500 seeds of the test suite passed. Tens of thousands did not, in two ways.
 - **Too many small waves.** Nine seeds of 15,000, all with 600 workers, had a result that took over a minute. In one it was 7,300 deliveries of one wave each. In others every wave asked all 600 producers of a shuffle.
   A delivery now takes as many waves as can be held back, and a wave grows with each 64 producers. All nine pass. The times in [Ranges](ranges.md#beside-duckdb) are from before this.
 
-Then 45,000 of the first 50,000 seeds ran, and **one still fails**: 18099, a storm on 600 workers in which a query has not ended after 60 s. We have not found why. In the other two lots of 2,500, from 25000 and from 35000, the simulator
-passed its 14 GB. Seeds 25149, 25999, 26449 and 27349, all of 600 workers, each take over 2 GB.
+One seed of the first 50,000 still failed, because each of its waves read a large broadcast again. A wave now grows with that too:
+see [the simulation](simulation.md#a-hang-that-was-5000-waves).
 
 ## Encoding
 
