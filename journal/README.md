@@ -13,6 +13,8 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Join variants](join-variants.md): swapping a join's sides and spreading a hot key, once the inputs are known.
 - [Streaming results](streaming-results.md): waves, and how a result that is partly sent outlives its worker.
 - [Width](width.md): how many workers a query should use.
+- [Homes](homes.md): placing scans of data that is not in memory, and how one zone became a herd.
+- [Mechanisms](mechanisms.md): the scheduler with each of its parts switched off in turn.
 - [Exchanges](exchanges.md): why a fragment waits for its inputs and pulls them, and how 600 workers avoid 360,000 streams.
 - [Queueing](queueing.md): admission, and where queries wait and in what order.
 - [Priorities](priorities.md): who gets the core when there are too few.
@@ -43,6 +45,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 
 - [Replicas on disk](replicas-on-disk.md): a format in which a lost or damaged write makes a version unreadable, and never wrong.
 - [Unreadable data](unreadable-data.md): versions of the format, and when a worker may delete what it cannot read.
+- [Repair](repair.md): fetching sealed files by byte range from all their voters.
 - [Failed disks](failed-disks.md): finding a worker that answers while its disk does not.
 - [Wide commits](wide-commits.md): dashboards that read the newest rows, while every bucket gets some each second.
 - [Sealing](sealing.md): who builds a bucket's files, what manifests cost at 4.5 TB, and a disk that filled with candidates.
