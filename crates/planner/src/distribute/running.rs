@@ -22,6 +22,9 @@ use super::ranges::{Over, choose, count_rows, ranking};
 use super::{Distributor, Placed};
 use crate::tree::{Aggregate, Col, Node, Op, Tree, Window};
 
+/// Each call may add four levels to the plan, whose depth is bounded.
+const CALLS_MAX: usize = 16;
+
 enum Method {
     Rank,
     DenseRank,
@@ -39,7 +42,9 @@ impl Distributor<'_> {
         tree: &Tree,
         input: &Placed,
     ) -> Option<Placed> {
-        if !self.needs_ranges(input, input.tree.rows(), &window.partition, &window.order) {
+        if window.calls.len() > CALLS_MAX
+            || !self.needs_ranges(input, input.tree.rows(), &window.partition, &window.order)
+        {
             return None;
         }
         let method = |(column, call): &(Col, Expr)| Method::of(call, self.columns.kind(*column));
