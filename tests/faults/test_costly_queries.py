@@ -278,3 +278,7 @@ def test_a_pause_a_graceful_stop_or_a_partition_is_no_death(everywhere, way):
     second.kill()
     until_given_up(cluster, [second])
     assert not outcome.done(), outcome.result()
+
+
+def test_long_values_inside_an_aggregate_are_made_a_few_at_a_time(cluster):
+    assert cluster.sql("SELECT max(length(md5(repeat(body, 10000)))) FROM t WHERE id < 1000") == [(32,)]

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use arrow::compute::SortOptions;
+use berth_sql::bounds::sizes;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, internal_err, not_impl_err, plan_err};
 use datafusion::error::Result;
-use datafusion::logical_expr::expr::{AggregateFunction, NullTreatment};
-use datafusion::logical_expr::{Expr, SortExpr, WindowFunctionDefinition};
+use datafusion::logical_expr::expr::{AggregateFunction, AggregateFunctionParams, NullTreatment};
+use datafusion::logical_expr::{Expr, ExprSchemable, SortExpr, WindowFunctionDefinition};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_planner::is_window_frame_bound_valid;
 
@@ -34,9 +36,12 @@ impl Plan {
     ) -> Result<Plan> {
         let calls = calls.iter().map(aggregate_call).collect::<Result<Vec<_>>>()?;
         // A call's ORDER BY takes columns. A volatile value must be the same in every grouping set.
-        let is_shared = |value: &&Expr| sets.is_some() && value.is_volatile();
+        let is_ahead = |value: &Expr, params: &AggregateFunctionParams| {
+            sets.is_some() && value.is_volatile() || params.filter.is_none() && needs_slices(value, names)
+        };
         let ahead = calls.iter().flat_map(|AggregateFunction { params, .. }| {
-            let values = params.args.iter().chain(params.filter.as_deref()).filter(is_shared);
+            let values =
+                params.args.iter().chain(params.filter.as_deref()).filter(|value| is_ahead(value, params));
             values.chain(params.order_by.iter().map(|key| &key.expr))
         });
         let ahead = ahead.map(|value| physical(value, names)).collect::<Result<Vec<_>>>()?;
@@ -52,7 +57,7 @@ impl Plan {
             move || positions.next().expect("values are taken in the order in which they were added");
         let (mut steps, mut required) = (Vec::new(), Vec::new());
         for AggregateFunction { func, params } in calls {
-            let mut value = |value: &Expr| match is_shared(&value) {
+            let mut value = |value: &Expr| match is_ahead(value, params) {
                 true => EncodedExpr::new(&column(next())),
                 false => encoded(value, names),
             };
@@ -142,6 +147,14 @@ impl Plan {
             values.into_iter().map(|value| physical(value, names)).collect();
         self.with_columns(&values?)
     }
+}
+
+/// Whether a small value is made by way of long ones, as in `length(repeat(body, 10000))`. Only a projection can take
+/// fewer rows at a time when those do not fit.
+fn needs_slices(value: &Expr, names: &DFSchema) -> bool {
+    let is_small = |value: &Expr| value.get_type(names).is_ok_and(|kind| sizes::is_fixed(&kind));
+    let is_long_call = |part: &Expr| Ok(matches!(part, Expr::ScalarFunction(_)) && !is_small(part));
+    value.exists(is_long_call).unwrap_or(false) && is_small(value)
 }
 
 fn aggregate_call(call: &Expr) -> Result<&AggregateFunction> {
