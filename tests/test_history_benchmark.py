@@ -47,7 +47,7 @@ def test_tight_runs_twice_on_the_same_data_and_a_doctored_answer_voids_it(tmp_pa
         done = run(*tight, *traffic, flag, BERTH_BENCH_DIR=str(tmp_path))
         assert done.returncode == 0, done.stdout + done.stderr
         figures = dict(word.split("=") for word in done.stdout.splitlines()[-1].split())
-        assert figures.pop("query_cache") == "off"
+        assert figures.pop("query_cache") == "0"
         runs.append({name: float(n) for name, n in figures.items()})
     assert all(figures["qps"] > 0 and figures["failed"] == figures["wrong"] == 0 for figures in runs)
     assert runs[0]["stored_bytes"] == runs[1]["stored_bytes"]
