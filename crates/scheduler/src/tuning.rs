@@ -15,8 +15,9 @@ pub(crate) mod admission {
 
     /// A lookup or one account's dashboard, which has a queue of its own so that it waits behind no scan.
     pub const LIGHT_COST_US_MAX: u64 = 30_000;
-    /// A query is heavy, and runs in the background, if it would keep the whole cluster busy for this long...
-    pub const HEAVY_CLUSTER_US: f64 = 25_000.0;
+    /// A query is heavy, and runs in the background, if it would keep the whole cluster busy for this long, which is
+    /// when workers would move it there anyway. At 25 ms, dashboards over some weeks of history were heavy...
+    pub const HEAVY_CLUSTER_US: f64 = 150_000.0;
     /// ...and costs at least this. On a small cluster every dashboard would otherwise be heavy.
     pub const HEAVY_COST_US_MIN: f64 = 1e6;
     /// A coordinator reports ten times a second. One that has not for this long is taken to have nothing in flight.
