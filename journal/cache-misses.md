@@ -71,13 +71,14 @@ backwards. `the_latest_rows_are_read_first_and_the_rest_are_skipped` checks that
 
 ## Where it stands
 
-History [keeps 72%](../docs/performance.md#a-cache-of-a-twentieth-of-the-data) of its queries a second with a cache of 5%, and kept 80% in one run of a slightly earlier build.
-Freight is 5.6 times as fast with that cache as at 5970c6f, and keeps about half of what that build answers with everything cached. Its profile is flat: the kernel's reads
+History [keeps 73%](../docs/performance.md#a-cache-of-a-twentieth-of-the-data) of its queries a second with a cache of 5%, and kept 72% and 80% in two earlier builds.
+Freight keeps 63%, and is five times as fast with that cache as at 5970c6f. Its profile is flat: the kernel's reads
 are about an eighth, and decoding about as much.
 
 With everything cached, freight's dashboards cost 9.8 to 11.1 ms of CPU at `a00b6f2`, against 7.7 to 8.7. Of the 2.1 ms between two profiles, 0.45 was a cache miss in adding up
 each bucket's rows, which `b58f6c0` mends, and 0.45 was on the I/O threads. We did not find the rest. Parts, row groups and cached columns have all grown, and such a scan
-mostly waits for memory.
+mostly waits for memory. At `588ff6c` the whole mix was level with 5970c6f again, on a noisy machine: the workers took 23.7 ms against 24.9, and the
+coordinator 2.9 against 1.8. Linking at a fixed address made no difference on these 4 workers.
 
 ## What to try next
 

@@ -51,7 +51,7 @@ Vortex scans large files 1.6 to 4.5 times as fast, and filters them 3 to 6 times
 - The compact setting is smaller on three of the four tables, but takes 1.6 to 11 times as long over 50 rows, which is what dashboards read.
 - It needs libclang to build, and its API is not stable. DuckDB and pyarrow open Parquet as it is.
 
-The faster scan would also buy little for dashboards: with a cache of 5%, history already keeps [72%](cache-misses.md#where-it-stands) of its queries a second.
+The faster scan would also buy little for dashboards: with a cache of 5%, history already keeps [73%](cache-misses.md#where-it-stands) of its queries a second.
 It would help ad hoc searches of text, in which zstd is the largest cost.
 
 ## Beside DuckDB
