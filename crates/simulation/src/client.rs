@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::num::Wrapping;
+use std::rc::Rc;
 use std::time::Duration;
 
 use berth_scheduler::supervisor::{Event, Order, Outputs, Sequel};
@@ -90,7 +91,7 @@ impl Client {
         self.finish_if_read(network)
     }
 
-    pub fn receive(&mut self, read: Read, rows: Option<Vec<Row>>, network: &mut Network) -> Progress {
+    pub fn receive(&mut self, read: Read, rows: Option<Rc<[Row]>>, network: &mut Network) -> Progress {
         let Some(reading) = self.reading.as_mut().filter(|reading| reading.awaited.contains_key(&read))
         else {
             return Progress::Reading;

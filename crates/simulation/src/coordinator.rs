@@ -1,6 +1,8 @@
 //! A coordinator: the real scheduler, driven by simulated calls.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use berth_protocol::query::{Failure, Renew};
@@ -43,6 +45,8 @@ struct Query {
     attempts: u64,
     calls: BTreeMap<AttemptId, Call>,
     inline: BTreeMap<AttemptId, Vec<Row>>,
+    /// The forwarded rows that some call or attempt still has.
+    shared: Vec<(Arc<Sources>, Weak<[Row]>)>,
     touched: BTreeSet<WorkerId>,
     client: Client,
 }
@@ -151,6 +155,7 @@ impl Coordinator {
             calls,
             inline,
             touched,
+            shared: Vec::new(),
             client: Client::new(id, self.node, model.graph.assembly.is_sorted),
         };
         self.queries.insert(id, query);
@@ -269,7 +274,19 @@ impl Query {
         self.client.note(&order);
         self.calls
             .insert(order.attempt, Call { worker: order.worker, cost_us: order.task.cost_us, sent: now });
-        Message::Run { query: id, inline: self.forwarded(&order.task.input_sources).into(), order }
+        let share =
+            |sources: &Option<_>| sources.as_ref().map_or(Rc::default(), |sources| self.share(sources));
+        Message::Run { query: id, inline: order.task.input_sources.iter().map(share).collect(), order }
+    }
+
+    fn share(&mut self, sources: &Arc<Sources>) -> Rc<[Row]> {
+        self.shared.retain(|(_, rows)| rows.strong_count() > 0);
+        let known = self.shared.iter().find(|(other, _)| Arc::ptr_eq(other, sources));
+        known.and_then(|(_, rows)| rows.upgrade()).unwrap_or_else(|| {
+            let rows = self.rows(sources).into();
+            self.shared.push((sources.clone(), Rc::downgrade(&rows)));
+            rows
+        })
     }
 
     fn forwarded(&self, input_sources: &InputSources) -> Vec<Vec<Row>> {

@@ -25,7 +25,7 @@ pub enum Message {
     Run {
         query: QueryId,
         order: Order,
-        inline: Rc<[Vec<Row>]>,
+        inline: Vec<Rc<[Row]>>,
     },
     Report {
         query: QueryId,
@@ -40,7 +40,7 @@ pub enum Message {
     },
     Page {
         read: Read,
-        rows: Option<Vec<Row>>,
+        rows: Option<Rc<[Row]>>,
     },
     Abort {
         query: QueryId,

@@ -1,6 +1,7 @@
 //! Rows as numbers.
 
 use std::num::Wrapping;
+use std::rc::Rc;
 
 use berth_types::{Assignment, Partition, SplitBy, hash};
 
@@ -33,6 +34,11 @@ pub fn select<'a>(
                 })
         })
     })
+}
+
+/// A broadcast's readers share its rows: thousands of copies would take gigabytes.
+pub fn page(rows: &Rc<[Row]>, part: Option<(&Assignment, &SplitBy)>) -> Rc<[Row]> {
+    if part.is_none() { rows.clone() } else { select(rows, part).collect() }
 }
 
 pub fn sum(rows: &[Row]) -> Number {

@@ -30,7 +30,7 @@ pub struct Worker {
 #[derive(Default)]
 struct Holdings {
     running: BTreeMap<AttemptId, Attempt>,
-    materialized: BTreeMap<AttemptId, Vec<Row>>,
+    materialized: BTreeMap<AttemptId, Rc<[Row]>>,
 }
 
 struct Attempt {
@@ -38,7 +38,8 @@ struct Attempt {
     coordinator: Node,
     order: Order,
     began: Duration,
-    inputs: Vec<Vec<Row>>,
+    /// For each input, its pages.
+    inputs: Vec<Vec<Rc<[Row]>>>,
     awaited: BTreeMap<Read, WorkerId>,
 }
 
@@ -69,7 +70,7 @@ impl Worker {
                 let materialized =
                     self.leases.get(read.query).and_then(|holdings| holdings.materialized.get(&read.source));
                 let part = part.as_deref().map(|(assignment, split_by)| (assignment, split_by));
-                let rows = materialized.map(|rows| rows::select(rows, part).collect());
+                let rows = materialized.map(|rows| rows::page(rows, part));
                 network.send(self.node(), from, Message::Page { read, rows });
             }
             Message::Page { read, rows } => self.receive(read, rows, network),
@@ -142,7 +143,7 @@ impl Worker {
         failed.into_iter().for_each(|read| self.receive(read, None, network));
     }
 
-    fn start(&mut self, mut attempt: Attempt, inline: &[Vec<Row>], network: &mut Network) {
+    fn start(&mut self, mut attempt: Attempt, inline: &[Rc<[Row]>], network: &mut Network) {
         let (query, id, task) = (attempt.query, attempt.order.attempt, attempt.order.task.clone());
         if self.leases.enter(network.now, query, Holdings::default).is_none() {
             return self.report(&attempt, Err(refusal("the query has ended")), network);
@@ -172,10 +173,10 @@ impl Worker {
                 // Another seal has the rows at other positions.
                 let stored = partitions.iter().flat_map(|bucket| &table[*bucket as usize]);
                 let stored = Vec::from_iter(stored.map(|row| Row { key: hash::mix(row.key ^ seal), ..*row }));
-                attempt.inputs.push(rows::select(&stored, part).skip(usize::from(is_stale)).collect());
+                attempt.inputs.push(vec![rows::select(&stored, part).skip(usize::from(is_stale)).collect()]);
                 continue;
             };
-            attempt.inputs.push(rows::select(&inline[input], part).collect());
+            attempt.inputs.push(vec![rows::page(&inline[input], part)]);
             let part = part.map(|(assignment, split_by)| Rc::new((assignment.clone(), split_by.clone())));
             for &(worker, source) in &sources.materialized {
                 let read = Read { query, reader: Some(id), input, source };
@@ -207,7 +208,7 @@ impl Worker {
         is_fresh(self.id) && network.scenario.data.map.voters(bucket).iter().any(serves)
     }
 
-    fn receive(&mut self, read: Read, rows: Option<Vec<Row>>, network: &mut Network) {
+    fn receive(&mut self, read: Read, rows: Option<Rc<[Row]>>, network: &mut Network) {
         let id = read.reader.expect("a worker reads for an attempt");
         let Some(attempt) = self.leases.get(read.query).and_then(|holdings| holdings.running.get_mut(&id))
         else {
@@ -217,7 +218,8 @@ impl Worker {
             return;
         }
         match rows {
-            Some(rows) => attempt.inputs[read.input].extend(rows),
+            Some(rows) if rows.is_empty() => {}
+            Some(rows) => attempt.inputs[read.input].push(rows),
             None if network.bug == Some(Bug::GoneIsEmpty) => {}
             None => return self.fail(read.query, id, Failure::Source(read.source), network),
         }
@@ -243,11 +245,12 @@ impl Worker {
             return;
         };
         let (task, scenario) = (&attempt.order.task, network.scenario.clone());
+        let inputs: Vec<Vec<Row>> = attempt.inputs.iter().map(|pages| pages.concat()).collect();
         let mut output = match task.role {
-            Role::Relay { .. } => attempt.inputs[0].clone(),
+            Role::Relay { .. } => inputs[0].clone(),
             Role::Fragment => {
                 let model = &scenario.queries[network.positions[&query]];
-                arithmetic::run(model, task.fragment, &attempt.inputs, &mut network.random)
+                arithmetic::run(model, task.fragment, &inputs, &mut network.random)
             }
         };
         if network.bug == Some(Bug::DroppedRow) && network.random.random_bool(0.002) {
@@ -264,14 +267,14 @@ impl Worker {
             bytes,
             is_materialized: rows > 0 && bytes >= u64::from(attempt.order.inline_bytes_max),
             heavy: by_partition.into_iter().filter(|(_, rows)| *rows > 1).collect(),
-            received: task.input_sources.iter().zip(&attempt.inputs).map(received).collect(),
+            received: task.input_sources.iter().zip(&inputs).map(received).collect(),
         };
         if output_stats.is_materialized {
             self.leases
                 .get(query)
                 .expect("it was running")
                 .materialized
-                .insert(id, std::mem::take(&mut output));
+                .insert(id, std::mem::take(&mut output).into());
         }
         self.report(&attempt, Ok((output_stats, output)), network);
         self.vacate_if_empty(query);
