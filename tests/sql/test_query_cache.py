@@ -155,9 +155,11 @@ def coalesced(cluster):
     return cluster.coordinators[0].metric("berth_coalesced_queries_total")
 
 
-def test_identical_queries_run_once_unless_a_commit_came_between(cluster, crowd):
+def test_identical_queries_run_once_unless_their_tables_changed_between(cluster, crowd):
     before = coalesced(cluster)
-    answers = [crowd.send()[1], crowd.send()[1], crowd.send("berth.query_cache = off")[1]]
+    answers = [crowd.send()[1]]
+    cluster.sql("CREATE TABLE unrelated AS SELECT 1 AS n")
+    answers += [crowd.send()[1], crowd.send("berth.query_cache = off")[1]]
     cluster.sql("INSERT INTO ticks VALUES (2)")
     answers += [crowd.send()[1], crowd.send()[1]]
     assert [answer.result() for answer in answers] == [[(1,)]] * 3 + [[(2,)]] * 2

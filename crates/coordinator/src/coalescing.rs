@@ -5,13 +5,14 @@
 //! its followers run by themselves. They share only a refusal by admission, whose queue they have stood in together.
 //!
 //! Invariant: a follower's rows are of a version that has every commit confirmed before the follower arrived. Either
-//! the leader had yet to begin reading its version, or the follower reads the newest version too, and compares.
+//! the leader had yet to begin reading its version, or the follower reads the newest version too, and finds the same
+//! state of each of its tables there. A version also rises with changes to other tables and to bucket maps.
 //!
 //! ```text
 //!  leader      queued ───────┤ reads version 7 ├─ runs ──────────────────► rows
 //!  follower A     └ joins                           │          commit 8
 //!  follower B                                       └ reads 7, joins   │
-//!  follower C                                                          └ reads 8, and leads another flight
+//!  follower C                                                          └ finds its table changed, and leads
 //! ```
 
 use std::collections::HashMap;
@@ -23,7 +24,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
 use crate::plans::{Key as PlanKey, Planned};
-use crate::results::{Key, Results, Shared};
+use crate::results::{Key, Results, Shared, TablesRead};
 use crate::{Mode, Request};
 
 /// A query follows at most so many leaders that give it nothing.
@@ -42,8 +43,8 @@ enum Progress {
     Queued,
     Refused(Error),
     ReadingVersion,
-    Running(Version),
-    Done(Shared),
+    Running(Version, TablesRead),
+    Done(Shared, TablesRead),
 }
 
 #[allow(clippy::large_enum_variant, reason = "it is taken apart at once")]
@@ -87,12 +88,15 @@ impl Flights {
             if let Some(shared) = kept.at(planned, &snapshot) {
                 return Ok(Role::Served(shared));
             }
-            newest = Some(snapshot.version);
+            newest = Some(snapshot);
         }
         while followed < LEADERS_MAX {
             let leader = {
                 let mut flights = self.leaders.lock();
-                match flights.get(&key).map(|leader| (leader.borrow().is_fresh_for(newest), leader)) {
+                match flights
+                    .get(&key)
+                    .map(|leader| (leader.borrow().is_fresh_for(planned, newest.as_deref()), leader))
+                {
                     Some((Some(true), leader)) => Some(leader.clone()),
                     Some((None, _)) => None,
                     None | Some((Some(false), _)) => {
@@ -103,16 +107,21 @@ impl Flights {
                 }
             };
             let Some(mut leader) = leader else {
-                newest = Some(catalog.latest().await?.version);
+                newest = Some(catalog.latest().await?);
                 continue;
             };
             let Ok(_following) = self.followers.try_acquire() else { break };
             let is_decided = |progress: &Progress| {
-                matches!(progress, Progress::Done(_)) || progress.is_fresh_for(newest) == Some(false)
+                matches!(progress, Progress::Done(..))
+                    || progress.is_fresh_for(planned, newest.as_deref()) == Some(false)
             };
             match leader.wait_for(is_decided).await.as_deref() {
-                Ok(done @ Progress::Done(shared)) if done.is_fresh_for(newest) != Some(false) => {
-                    return Ok(Role::Served(shared.clone()));
+                Ok(done @ Progress::Done(shared, _))
+                    if done.is_fresh_for(planned, newest.as_deref()) != Some(false) =>
+                {
+                    let version =
+                        newest.as_ref().map_or(shared.version, |newest| newest.version.max(shared.version));
+                    return Ok(Role::Served(Shared { version, ..shared.clone() }));
                 }
                 Ok(Progress::Refused(error)) => return Err(error.clone()),
                 _ => followed += 1,
@@ -133,14 +142,14 @@ fn may_share(request: &Request) -> bool {
 impl Progress {
     /// Whether a query that arrives now may follow, if it has read that the `newest` version is this. `None` if it
     /// has to read that first.
-    fn is_fresh_for(&self, newest: Option<Version>) -> Option<bool> {
+    fn is_fresh_for(&self, planned: &Planned, newest: Option<&Snapshot>) -> Option<bool> {
         match self {
             Progress::Queued => Some(true),
             Progress::Refused(_) => Some(false),
             // For now: it is checked again once the leader has its version.
             Progress::ReadingVersion => newest.map(|_| true),
-            Progress::Running(version) | Progress::Done(Shared { version, .. }) => {
-                newest.map(|newest| newest <= *version)
+            Progress::Running(version, tables) | Progress::Done(Shared { version, .. }, tables) => {
+                newest.map(|newest| newest.version <= *version || tables.are_in(planned, newest))
             }
         }
     }
@@ -152,14 +161,15 @@ impl Flight<'_> {
         self.progress.send_replace(refusal.cloned().map_or(Progress::ReadingVersion, Progress::Refused));
     }
 
-    pub fn runs_at(&self, version: Version) {
-        self.progress.send_replace(Progress::Running(version));
+    pub fn runs_at(&self, planned: &Planned, snapshot: &Snapshot) {
+        self.progress.send_replace(Progress::Running(snapshot.version, TablesRead::of(planned, snapshot)));
     }
 
     pub fn share(self, batches: Vec<RecordBatch>, planned: &Planned, snapshot: &Snapshot) {
         let shared = Shared { schema: planned.schema.clone(), version: snapshot.version, batches };
-        self.flights.results.keep(&self.key, &shared, planned, snapshot);
-        self.progress.send_replace(Progress::Done(shared));
+        let tables = TablesRead::of(planned, snapshot);
+        self.flights.results.keep(&self.key, &shared, tables.clone());
+        self.progress.send_replace(Progress::Done(shared, tables));
     }
 }
 

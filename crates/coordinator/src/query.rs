@@ -321,7 +321,7 @@ impl Coordinator {
                 None => Pin::Committed { _version: base },
             });
         }
-        flight.inspect(|flight| flight.runs_at(snapshot.version));
+        flight.inspect(|flight| flight.runs_at(&planned, &snapshot));
         {
             let mut record = live.record();
             record.version = Some(snapshot.version);

@@ -43,13 +43,29 @@ pub struct Results {
 
 pub struct Kept {
     shared: Shared,
-    /// Versions share a table's state until it changes. A weak reference keeps its address from being used again.
-    tables: Vec<Weak<TableState>>,
+    tables: TablesRead,
     bytes: usize,
 }
 
+/// The states of a plan's tables at one version. Versions share a table's state until it changes, and a weak reference
+/// keeps its address from being used again.
+#[derive(Clone)]
+pub struct TablesRead(Arc<[Weak<TableState>]>);
+
 #[derive(Clone)]
 struct ByBytes;
+
+impl TablesRead {
+    pub fn of(planned: &Planned, snapshot: &Snapshot) -> TablesRead {
+        TablesRead(planned.states(snapshot).map(Arc::downgrade).collect())
+    }
+
+    /// Whether `planned` would read the same at `snapshot`.
+    pub fn are_in(&self, planned: &Planned, snapshot: &Snapshot) -> bool {
+        planned.is_valid(snapshot)
+            && planned.states(snapshot).map(Arc::as_ptr).eq(self.0.iter().map(Weak::as_ptr))
+    }
+}
 
 impl Results {
     pub fn new(capacity_bytes: usize) -> Results {
@@ -64,12 +80,10 @@ impl Results {
         self.cache.get(key)
     }
 
-    /// `shared` is what `planned` gave at `snapshot`.
-    pub fn keep(&self, key: &Key, shared: &Shared, planned: &Planned, snapshot: &Snapshot) {
+    pub fn keep(&self, key: &Key, shared: &Shared, tables: TablesRead) {
         let rows_bytes: usize = shared.batches.iter().map(|batch| batch.get_array_memory_size()).sum();
         let bytes = ENTRY_BYTES + key.plan.bytes() + rows_bytes;
         if bytes <= self.result_bytes_max {
-            let tables = planned.states(snapshot).map(Arc::downgrade).collect();
             self.cache.insert(key.clone(), Arc::new(Kept { shared: shared.clone(), tables, bytes }));
         }
     }
@@ -78,8 +92,7 @@ impl Results {
 impl Kept {
     /// What `planned` would give at `snapshot`, if that is this.
     pub fn at(&self, planned: &Planned, snapshot: &Snapshot) -> Option<Shared> {
-        let is_same = planned.is_valid(snapshot)
-            && planned.states(snapshot).map(Arc::as_ptr).eq(self.tables.iter().map(Weak::as_ptr));
+        let is_same = self.tables.are_in(planned, snapshot);
         is_same.then(|| Shared { version: snapshot.version, ..self.shared.clone() })
     }
 }
