@@ -19,19 +19,21 @@ import hostile
 import schedule
 import verdict
 from clients import Clients, Record
-from doctoring import DOCTORED
+from doctoring import DOCTORED, DOCTORED_JARS
 from host import Host
+from keeping import Keepers
 
 SCHEDULES = [schedule.run, schedule.storm, aimed.together, aimed.damaged_member, aimed.catalog]
-SCHEDULES += [hostile.hostile, hostile.hostile_alone]
+SCHEDULES += [hostile.hostile, hostile.hostile_writer, hostile.hostile_alone]
 SCHEDULES = {each.__name__: each for each in [*SCHEDULES, disks.snapshots, disks.failing, disks.unreadable]}
 
 
 def host(options):
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     record = Record(options.record)
-    cluster = Host(options.where[0], record, options.seed)
-    clients = Clients(cluster.urls, record, options.seed)
+    cluster = Host(options.where[0], record, options.seed, cuts_links=not options.no_cuts)
+    keepers = Keepers(record, cluster.urls, cluster.folder.resolve() / "backups") if options.keyed else None
+    clients = Clients(cluster.urls, record, options.seed, keepers)
     clients.create()
     if options.upgrade_to:
         clients.fill(1000)
@@ -70,7 +72,7 @@ def check(options):
 
 def doctor(options):
     caught = []
-    for falsify, promise in DOCTORED:
+    for falsify, promise in DOCTORED + (DOCTORED_JARS if verdict.load(options.record)["turn"] else []):
         events = verdict.load(options.record)
         before = set(promise(events))
         falsify(events)
@@ -87,6 +89,8 @@ parser.add_argument("where", nargs="*")
 for flag, default in [("--writers", 3), ("--readers", 6), ("--rounds", 1), ("--seed", 1)]:
     parser.add_argument(flag, type=int, default=default)
 parser.add_argument("--schedule", choices=SCHEDULES, default="run", help="by default, one fault of each kind")
+parser.add_argument("--keyed", action="store_true", help="with `host`, also changing rows, a view, backups and grants")
+parser.add_argument("--no-cuts", action="store_true", help="without nftables: pauses a node that was to be cut off")
 parser.add_argument("--upgrade-to", metavar="BINARY", help="the build that takes over the disks after 1,000 commits")
 arguments = parser.parse_args()
 sys.exit(0 if commands[arguments.command](arguments) else 1)

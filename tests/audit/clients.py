@@ -82,8 +82,9 @@ class Record:
 
 
 class Clients:
-    def __init__(self, urls, record, seed):
+    def __init__(self, urls, record, seed, keepers=None):
         self.urls, self.record, self.seed = urls, record, seed
+        self.keepers = keepers
         self.batches = itertools.count()
         self.stop = threading.Event()
         self.threads = []
@@ -106,12 +107,15 @@ class Clients:
     def start(self, writers, readers):
         with connect(self.urls[0]) as db:
             zones.create(db, add)
+            if self.keepers:
+                self.keepers.create(db)
             self.refresher.create(db, random.Random(self.seed))
         writing = [self.write_in_turn] * writers + [self.refresh_in_turn] * 2
         self.turns = [threading.Lock() for _ in writing]
         steps = [functools.partial(step, turn) for step, turn in zip(writing, self.turns)] + [self.read] * readers
         steps += [self.refresher.glance, self.refresher.glance, functools.partial(zones.ask, self.record)]
         steps += [self.read_late, self.read_slowly, self.remaker.change, self.remaker.read, self.read_remade_late]
+        steps += self.keepers.steps() if self.keepers else []
         for n, step in enumerate(steps):
             draw = random.Random(f"{self.seed}/{n}")
             self.threads.append(threading.Thread(target=self.sessions, args=(step, draw), daemon=True))
@@ -139,6 +143,8 @@ class Clients:
                     self.ask(db, name, final=True)
                 self.remaker.ask(db)
                 self.refresher.glance(db)
+                if self.keepers:
+                    self.keepers.finish(db)
 
     def sessions(self, step, draw):
         while not self.stop.is_set():

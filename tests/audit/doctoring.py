@@ -1,7 +1,9 @@
 """Ways to falsify a record, each with the promise that must then object."""
 
+import chains
 import verdict
 from apiaries import FLAGS_PER_WORD
+from jars import TALLY
 from reference import answers_of
 
 
@@ -158,4 +160,57 @@ DOCTORED = [
     (fail_during("drain", "worker"), verdict.planned_changes),
     (look_up(needs_lost=False, error="58000"), verdict.lost_buckets),
     (look_up(needs_lost=True, rows=[[0]]), verdict.lost_buckets),
+]
+
+
+def recount(name, falsify_rows, tallied=True, kind="count"):
+    """The last such answer gets other rows, made from the first one's and its own."""
+
+    def falsify(record):
+        reads = [read for read in record[kind] if "rows" in read and name in (None, read["name"])]
+        *earlier, last = (read for read in reads if bool(chains.tallies(read)) == tallied and not read.get("final"))
+        first = next(read for read in earlier if read["name"] == last["name"])
+        last["rows"] = falsify_rows(first["rows"], last["rows"])
+
+    return falsify
+
+
+def tallies_of(rows, wanted=True):
+    return [row for row in rows if (row[1] == TALLY) == wanted]
+
+
+def leave_a_keeper_behind(old, new):
+    return [row for row in old if row[0] == 1] + [row for row in new if row[0] != 1]
+
+
+def end_a_turn(was, **outcome):
+    def falsify(record):
+        turns = (turn for turn in record["turn"] if was in (turn.get("outcome"), turn.get("error")))
+        next(turn for turn in turns if turn["keeper"] == (was != "40001")).update(outcome)
+
+    return falsify
+
+
+def miscount_a_change(record):
+    next(turn for turn in chains.chain(record, 1) if turn["counts"][0])["counts"][0] += 1
+
+
+def conflict_without_a_cause(record):
+    end_a_turn("ROLLBACK", error="40001", message="")(record)
+    record["fault"] = []
+
+
+DOCTORED_JARS = [
+    (recount("grades/view", lambda old, new: tallies_of(old, False) + tallies_of(new)), chains.exact_and_fresh_jars),
+    (recount("cached", lambda old, _: old), chains.exact_and_fresh_jars),
+    (recount("cached", lambda old, _: old, tallied=False), chains.exact_and_fresh_jars),
+    (recount("indexed", lambda _, new: new[1:], tallied=False), chains.exact_and_fresh_jars),
+    (recount("keyed", lambda _, new: new + new[:1], tallied=False), chains.exact_and_fresh_jars),
+    (recount(None, lambda old, _: old, tallied=False, kind="backup"), chains.exact_and_fresh_jars),
+    (miscount_a_change, chains.exact_and_fresh_jars),
+    (recount("grades", leave_a_keeper_behind), chains.one_order_of_keepers),
+    (end_a_turn("40001", outcome="COMMIT", error=None), chains.no_lost_update),
+    (end_a_turn("COMMIT", outcome=None, error="58000"), chains.no_lost_update),
+    (conflict_without_a_cause, chains.conflicts_have_causes),
+    (lambda record: record["visit"][-1].update(granted=False, answered=True), chains.grants_bind),
 ]

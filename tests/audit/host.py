@@ -62,7 +62,8 @@ def start(node):
 
 
 class Host:
-    def __init__(self, folder, record, seed):
+    def __init__(self, folder, record, seed, cuts_links=True):
+        self.cuts_links = cuts_links
         self.folder, self.record, self.draw = Path(folder), record, random.Random(seed)
         self.nodes = self.listed("coordinator", "catalog", "worker")
         self.urls = [node["url"] for node in self.all("coordinator")]
@@ -171,6 +172,9 @@ class Host:
 
     def harm(self, how, nodes):
         if how == "pause":
+            return self.paused(nodes)
+        if how.startswith("cut") and not self.cuts_links:
+            self.record.begin("uncut", what=f"a pause in place of: {how}")
             return self.paused(nodes)
         if how.startswith("cut"):
             return self.cut_off(nodes, both_ways=how == "cut off")

@@ -14,7 +14,7 @@ import psycopg
 
 from clients import connect
 from host import ends_within, is_healthy, start
-from insults import INSULTS
+from insults import CHANGES, DOCUMENT_INSULTS, INSULTS
 from refreshing import cancelled_after
 
 ROOM_BYTES = 256 << 20
@@ -83,8 +83,11 @@ def watched(host, what):
 def insult(host, url, sql, by_cancel):
     event = host.record.begin("insult", sql=sql[:200], limit_s=LIMIT_S + FREED_WITHIN_S)
     try:
-        with connect(url) as db:
+        with contextlib.closing(connect(url)) as db:
             db.execute(f"SET statement_timeout = '{60 if by_cancel else LIMIT_S}s'")
+            db.execute("SET berth.query_cache = off")  # or identical statements would run only once
+            if sql in CHANGES:
+                db.execute("BEGIN")
             with cancelled_after(db, LIMIT_S) if by_cancel else contextlib.nullcontext():
                 db.execute(sql)
         host.record.end(event)
@@ -139,14 +142,23 @@ def create(host):
     return host.all("coordinator")[0]
 
 
+def create_notes(host):
+    with connect(host.urls[0]) as db:
+        db.execute("CREATE TABLE notes WITH (primary_key = 'id') AS SELECT * FROM logs")
+
+
+def five_at_once(host, url, insults):
+    for sql in host.draw.sample(insults, len(insults)):
+        with watched(host, sql[:200]), ThreadPoolExecutor(5) as pool:
+            for n in range(5):
+                pool.submit(insult, host, url, sql, by_cancel=n == 0)
+
+
 def hostile(host, _clients, _rounds):
     """Each insult five times at once. The other clients must not fail."""
     coordinator = create(host)
     url = coordinator["reader_url"]
-    for sql in host.draw.sample(INSULTS, len(INSULTS)):
-        with watched(host, sql[:200]), ThreadPoolExecutor(5) as pool:
-            for n in range(5):
-                pool.submit(insult, host, url, sql, by_cancel=n == 0)
+    five_at_once(host, url, INSULTS)
     with watched(host, "hoarding"):
         hoard(url)
     with watched(host, "a flood"):
@@ -154,11 +166,22 @@ def hostile(host, _clients, _rounds):
     host.hold("kill", host.pick("worker"))
 
 
+def hostile_writer(host, _clients, _rounds):
+    """The same with JSON and regular expressions, and then with changes to rows."""
+    coordinator = create(host)
+    create_notes(host)
+    five_at_once(host, coordinator["reader_url"], DOCUMENT_INSULTS)
+    five_at_once(host, coordinator["url"], CHANGES)
+    host.hold("kill", host.pick("worker"))
+
+
 def hostile_alone(host, clients, _rounds):
     """On a cluster that does nothing else, so that it shows when the processors are free."""
-    url = create(host)["reader_url"]
+    coordinator = create(host)
+    create_notes(host)
     clients.halt()
-    for sql in INSULTS:
+    for sql in INSULTS + DOCUMENT_INSULTS + CHANGES:
+        url = coordinator["url" if sql in CHANGES else "reader_url"]
         with watched(host, sql[:200]):
             insult(host, url, sql, by_cancel=host.draw.random() < 0.5)
             with host.timed(f"freeing the processors of {sql[:200]}", FREED_WITHIN_S, routine=True):

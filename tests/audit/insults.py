@@ -116,3 +116,63 @@ INSULTS = [
         {"id": "b", "sql": "SELECT count(*) AS n FROM logs JOIN fragment.a ON body = b", "output": "gather"},
         {"id": "c", "sql": "SELECT sum(n) FROM fragment.b", "output": "result"}]}'""",
 ]
+
+# A JSON array of 100,000 ones, an object with a long value, and both of them different in each row.
+ONES = "('[' || repeat('1,', 100000) || id || ']')"
+LONG_VALUE = """('{"a": "' || repeat(body, 30000) || '"}')"""
+ON_DOCUMENTS = [
+    f"max(jsonb_array_length({ONES}::jsonb))",
+    "max(jsonb_array_length(('[' || repeat('1,', 9000000) || id || ']')::jsonb))",
+    "max(length(('[' || repeat('1e100,', 900000) || id || ']')::jsonb::text))",
+    "max(length(('[' || repeat('{\"a\":[[]]},', 900000) || id || ']')::jsonb::text))",
+    "max(json_typeof((repeat('[', 900000) || id || repeat(']', 900000))::json))",
+    f"count(*) FILTER (WHERE {ONES}::jsonb @> ('[' || repeat(id || ',', 100000) || '1]')::jsonb)",
+    f"count(*) FILTER (WHERE {ONES}::jsonb ?| string_to_array(repeat('a,', 100000) || id, ','))",
+    f"max(length(({ONES}::jsonb - string_to_array(repeat('a,', 100000) || id, ','))::text))",
+    f"max(length({LONG_VALUE}::json ->> 'a'))",
+    f"max(length(({each(LONG_VALUE.replace('{', '{{').replace('}', '}}') + '::jsonb', 50, ' || ')})::text))",
+    f"max(length({nested('to_json(({})::text)', 'body', 30)}::text))",
+    "max(length(to_json(repeat(chr(1), 9000000) || id)::text))",
+    "max(length(array_to_json(range(id, id + 3000000))::text))",
+    f"max(length(jsonb_build_array({each('repeat(body, 9000 + {n})', 99)})::text))",
+    "length(json_agg(repeat(body, 400))::text)",
+    "length(jsonb_agg(repeat(chr(1), 900) || id ORDER BY body)::text)",
+    "length(jsonb_object_agg(repeat(body, 10), id)::text)",
+    "max(cardinality(regexp_split_to_array(repeat(body, 90000), '')))",
+    "max(cardinality(regexp_match(repeat(body, 900), repeat('(', 90) || '.*' || repeat(')', 90))))",
+    "max(regexp_count(repeat('a', 900000) || id, 'a*b|a'))",
+    "max(length(regexp_replace(repeat('a', 900000) || id, 'a*b|a', 'x', 'g')))",
+    "max(length(substring(repeat(body, 900) FROM '((.{1,99}){1,99})z')))",
+    "count(*) FILTER (WHERE repeat(body, 900) SIMILAR TO repeat('%(0|1)', 900) || id)",
+    "max(to_number(repeat('9', 9000000) || id, repeat('9', 9000000)))",
+    "max(cardinality(('{' || repeat('a,', 9000000) || id || '}')::text[]))",
+]
+DOCUMENT_INSULTS = [
+    *(f"SELECT {outputs} FROM logs" for outputs in ON_DOCUMENTS),
+    f"SELECT count(DISTINCT e::text) FROM (SELECT jsonb_array_elements({ONES}::jsonb) AS e FROM logs) u",
+    f"SELECT max(md5(d || e)) FROM (SELECT {ONES} AS d, json_array_elements_text({ONES}::json) AS e FROM logs) u",
+    "SELECT count(*) FROM (SELECT regexp_matches(repeat(body, 9000), '(.)(.?)', 'g') FROM logs) u",
+    "SELECT count(*) FROM (SELECT regexp_split_to_table(repeat(body, 90000), '') FROM logs) u",
+    "SELECT count(*) FROM jsonb_array_elements(('[' || repeat('1,', 9000000) || '1]')::jsonb)",
+    "SELECT max(length(w::text)) FROM (SELECT jsonb_agg(body) OVER (ORDER BY id) AS w FROM logs) t",
+    "SELECT max(length(j::text)) FROM (SELECT jsonb_agg(repeat(body, 90)) AS j FROM logs GROUP BY id % 9) t",
+]
+
+# For a user who may write. `notes` is a copy of `logs` with a key, and each of these is rolled back.
+CHANGES = [
+    "UPDATE notes SET body = repeat(body, 900)",
+    "UPDATE notes SET body = repeat(body, 2000000) WHERE id < 99",
+    "UPDATE notes SET id = id + 1, body = repeat(body, 100) RETURNING *",
+    f"UPDATE notes SET body = long FROM {LONG} l",
+    "UPDATE notes SET body = l.body FROM logs l WHERE l.id % 2 = notes.id % 2",
+    "UPDATE logs SET body = repeat(body, 300)",
+    "DELETE FROM notes RETURNING repeat(body, 9000)",
+    "DELETE FROM notes USING logs a, logs b WHERE a.id + b.id > notes.id",
+    "DELETE FROM logs",
+    "INSERT INTO notes SELECT id, repeat(body, 900) FROM logs"
+    " ON CONFLICT (id) DO UPDATE SET body = notes.body || excluded.body",
+    "INSERT INTO notes SELECT i, 'x' FROM generate_series(400001, 9000000000) g(i)",
+    "INSERT INTO notes SELECT a.id, b.body FROM logs a, logs b ON CONFLICT DO NOTHING",
+    f"MERGE INTO notes USING {WIDE} ON w.id = notes.id + 200000"
+    " WHEN MATCHED THEN UPDATE SET body = repeat(b, 9) WHEN NOT MATCHED THEN INSERT VALUES (-w.id, repeat(b, 9))",
+]

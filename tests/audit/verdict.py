@@ -5,6 +5,7 @@ import itertools
 import json
 from collections import Counter, defaultdict
 
+import chains
 from clients import LONGEST_WAIT_S, TIMEOUT_S
 from questions import TOP, version_of
 from reference import Reference
@@ -16,6 +17,7 @@ DOCUMENTED = {"query": {"53000", "57014", "57P01", "58000", "lost"}}
 DOCUMENTED["commit"] = DOCUMENTED["query"] | {"40003"}
 DOCUMENTED |= {"look": DOCUMENTED["query"], "change": DOCUMENTED["commit"]}
 DOCUMENTED |= {"glance": DOCUMENTED["query"], "zoned": DOCUMENTED["query"], "refresh": DOCUMENTED["commit"]}
+DOCUMENTED |= {"count": DOCUMENTED["query"], "turn": DOCUMENTED["commit"]}
 FREED_WITHIN_S = 10
 COORDINATOR_DRAIN_S = 60
 DEATHS = {"kill", "SIGINT", "empty disk", "old disk", "damage", "lost for good"}
@@ -138,7 +140,7 @@ def time_zones(record):
 
 def commits_obey_timeouts(record):
     """Only a commit that is on its way to a failed catalog, or whose coordinator has failed, may take longer."""
-    for kind in ["commit", "refresh"]:
+    for kind in ["commit", "refresh", "turn"]:
         for event, met in faults_met(record, kind):
             if "commit_sent" in event and all(role == "worker" for fault in met for role, _ in fault["nodes"]):
                 limit_s = FREED_WITHIN_S + (0 if event.get("ending") == "timeout" else TIMEOUT_S)
@@ -165,7 +167,10 @@ def documented_errors(record):
         full = event.get("error") == "53100" and any(fault["how"] == "small quota" for fault in during(record, event))
         if failed(event) and not full and (early or event["error"] not in DOCUMENTED[event["kind"]]):
             yield f"{event['kind']} {event['id']}: {event['error']} {event['message']}"
-    for commit in record["commit"] + record["refresh"]:
+    for event in record["backup"] + record["grants"]:
+        if "error" in event and not (event["error"] in DOCUMENTED["commit"] and during(record, event)):
+            yield f"{event['kind']} {event['id']}: {event['error']} {event['message']}"
+    for commit in record["commit"] + record["refresh"] + record["turn"]:
         if "commit_sent" in commit and commit.get("outcome", "COMMIT") != "COMMIT":
             yield f"commit {commit['id']} met no error, but ended in {commit['outcome']}"
 
@@ -197,7 +202,7 @@ def within_limits(record):
 
 
 def recovered(record):
-    final = [query for query in record["query"] if query.get("final")]
+    final = [query for query in record["query"] + record["count"] if query.get("final")]
     if not final or not confirmed(record):
         yield "the record has no final queries, or no commit"
     yield from (f"final query {query['id']}: {query.get('message')}" for query in final if "rows" not in query)
@@ -215,11 +220,13 @@ def faults_met(record, kind):
 
 
 def failed(event):
-    """An error that the client asked for, or the loss of a race between two refreshes, is no failure."""
+    """An error that the client asked for, or the loss of a race between two writers, is no failure."""
     if event["kind"] == "refresh":
         hasty = "commit_sent" in event and event["ending"] in ("timeout", "cancel")
         if event.get("error") in CONFLICTS or hasty and event.get("error") == "57014":
             return False
+    if event["kind"] == "turn" and event.get("error") == "40001":
+        return False
     return "error" in event and not (event["error"] == "53200" and "memory" in event)
 
 
@@ -308,6 +315,7 @@ PROMISES = [
     planned_changes,
     lost_buckets,
     no_mishap,
+    *chains.PROMISES,
 ]
 
 
@@ -318,6 +326,8 @@ def figures(record):
         yield f"{kind}: {dict(outcomes)}, p95 {times[len(times) * 95 // 100]:.2f} s, longest {times[-1]:.1f} s"
         single = [failed(event) for event, roles in under_single_faults(record, kind) if roles]
         yield f"  {sum(single)} failed of {len(single)} that met the fault of one node or zone"
+    for kind in filter(record.get, ["backup", "grants", "visit"]):
+        yield f"{kind}: {dict(Counter(event.get('error', 'done') for event in record[kind]))}"
     for how in ["late", "cursor"]:
         slow = [query for query in record["query"] if query["name"].endswith(how)]
         times = sorted(round(query["ended"] - query["began"]) for query in slow if "rows" in query)
