@@ -79,10 +79,26 @@ def conflicts_have_causes(record):
                 yield f"turn {turn['id']} had no rival: {turn['message']}"
 
 
+def duplicates_have_causes(record):
+    """Only a change that inserts may meet a key, and only if a rival's commit came while it ran."""
+    for turn in (turn for turn in record["turn"] if turn.get("error") == "23505"):
+        links = chain(record, turn["keeper"])
+        raced = any(link["commit_sent"] < turn["ended"] and turn["began"] < link["ended"] for link in links)
+        if not (raced and any(kind in ("merge", "move") for kind, *_ in changes(turn["number"]))):
+            yield f"turn {turn['id']} had no rival: {turn['message']}"
+
+
 def grants_bind(record):
     for visit in record["visit"]:
         if visit["answered"] != visit["granted"]:
             yield f"visit {visit['id']} was {'answered' if visit['answered'] else 'refused'}"
 
 
-PROMISES = [no_lost_update, exact_and_fresh_jars, one_order_of_keepers, conflicts_have_causes, grants_bind]
+PROMISES = [
+    no_lost_update,
+    exact_and_fresh_jars,
+    one_order_of_keepers,
+    conflicts_have_causes,
+    duplicates_have_causes,
+    grants_bind,
+]

@@ -211,6 +211,7 @@ DOCTORED_JARS = [
     (recount("grades", leave_a_keeper_behind), chains.one_order_of_keepers),
     (end_a_turn("40001", outcome="COMMIT", error=None), chains.no_lost_update),
     (end_a_turn("COMMIT", outcome=None, error="58000"), chains.no_lost_update),
+    (end_a_turn("ROLLBACK", error="23505", message=""), chains.duplicates_have_causes),
     (conflict_without_a_cause, chains.conflicts_have_causes),
     (lambda record: record["visit"][-1].update(granted=False, answered=True), chains.grants_bind),
 ]

@@ -21,6 +21,13 @@ def copy(db, rows, options=""):
             stream.write_row(row)
 
 
+def rest(db, seconds):
+    """Without a session, whose coordinator might come and go meanwhile, and fail the next statement for no fault."""
+    db.close()
+    time.sleep(seconds)
+    return False
+
+
 def change(db, keeper, kind, jars, given):
     """Gives the number of rows that the statement reported, unless it is a feed's."""
     where = f"WHERE keeper = {keeper} AND jar BETWEEN {jars[0]} AND {jars[-1]}"
@@ -78,7 +85,9 @@ class Keepers:
             self.record.end(event, **outcome)
 
     def write(self, keeper, db, draw):
-        time.sleep(max(REST_S - time.time() % CYCLE_S, 0) + draw.uniform(0, 0.3))
+        if (left_s := REST_S - time.time() % CYCLE_S) > 0:
+            return rest(db, left_s)
+        time.sleep(draw.uniform(0, 0.3))
         number = next(self.numbers)
         with self.noted("turn", db, keeper=keeper, number=number) as (event, outcome):
             db.execute("BEGIN")
@@ -106,7 +115,6 @@ class Keepers:
 
     def back_up(self, db, draw):
         """The restored rows must be those of a time within the backup."""
-        time.sleep(draw.uniform(5, 25))
         name = draw.choice(["grades", "cached"])
         with self.noted("backup", db, name=name) as (event, outcome):
             db.execute(f"BACKUP TO '{self.backups}'")
@@ -114,7 +122,7 @@ class Keepers:
             db.execute("DROP TABLE IF EXISTS restored PURGE")
             db.execute(f"RESTORE TABLE jars AS restored FROM '{self.backups}'")
             outcome["rows"] = db.execute(SQL[name].replace("FROM jars", "FROM restored")).fetchall()
-        return not db.closed
+        return rest(db, draw.uniform(5, 25))
 
     def admit(self, db, draw):
         """Each guest is new, since a grant whose outcome is unknown may take effect at any later time."""

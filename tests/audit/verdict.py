@@ -225,7 +225,7 @@ def failed(event):
         hasty = "commit_sent" in event and event["ending"] in ("timeout", "cancel")
         if event.get("error") in CONFLICTS or hasty and event.get("error") == "57014":
             return False
-    if event["kind"] == "turn" and event.get("error") == "40001":
+    if event["kind"] == "turn" and event.get("error") in ("40001", "23505"):
         return False
     return "error" in event and not (event["error"] == "53200" and "memory" in event)
 
