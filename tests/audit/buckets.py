@@ -34,6 +34,7 @@ def look_up(host, keys, lost):
     try:
         with connect(host.urls[keys[0] % len(host.urls)]) as db:
             db.execute(f"SET statement_timeout = '{LONGEST_WAIT_S}s'")
+            db.execute("SET berth.query_cache = off")  # a kept result needs no replica
             host.record.end(event, rows=db.execute(sql).fetchall())
     except psycopg.Error as error:
         host.record.failed(event, error)
