@@ -3,14 +3,16 @@
 Berth's own fault tests were written beside the code, and can share its blind spots. [`tests/audit`](../tests/audit)
 was written from the requirements, the README and `docs/`, without reading the code or its tests. Only the idea of killing
 one etcd member while another returns came from elsewhere. **Under faults it has found no wrong or stale row and no lost commit.**
-[The last two rounds](#ddl-disks-and-a-hostile-reader) found three breaches by aimed cases. They are mended, but for one:
-on `5f0ba34`, the last build checked, [five costly statements at once still took a worker past its memory's room](#the-repeat-on-5f0ba34), by 100 MiB. The rounds before found [four needless errors](#what-was-found).
+[The last round](#keys-seals-views-and-caches) covers rows that change, and left one breach open:
+[five statements at once that make values of tens of megabytes take a worker past its memory's room](#memory-again), by 150 MiB.
+[The two before it](#ddl-disks-and-a-hostile-reader) found three breaches by aimed cases, and the earlier ones [four needless errors](#what-was-found).
 
 ```sh
 berth up --dir /dev/shm/audit --workers 6 --coordinators 3 --worker-set threads=2 --coordinator-set threads=4
 python3 tests/audit host record.jsonl /dev/shm/audit --seed 1    # as root: a quarter of an hour, then the verdict
 python3 tests/audit host record.jsonl DIR --schedule together    # or another; each needs a new cluster
 python3 tests/audit host record.jsonl DIR --schedule storm --upgrade-to NEW  # where an older build made DIR
+python3 tests/audit host record.jsonl DIR --keyed                # with rows that change, a view, backups and grants
 python3 tests/audit doctor record.jsonl                          # falsifies the record, and expects objections
 python3 tests/audit record record.jsonl URL...                   # on real machines, until SIGTERM; then `check`
 ```
@@ -33,6 +35,85 @@ table and makes it again every few seconds, in one of four shapes, while two rea
 Each statement also returns the set of batches that it saw. Batches never join with each other, so the right answer follows
 from the sum of each batch's own, which SQLite gives. The checker objects to all of 34 doctored records, such as a repeated
 row, a torn commit, a lost one, an old answer, a dropped table's rows, a slow worker, a failure during a drain and an answer without its lost bucket.
+
+## Keys, seals, views and caches
+
+With `--keyed`, four more clients change a [table](../tests/audit/jars.py) of some 60,000 rows that has a primary key, monthly partitions, an index and a
+materialized view. They use feeds, `UPDATE` (also across partitions), `DELETE`, `ON CONFLICT` and `MERGE`, and two of them race for the same rows. Each transaction
+learns which one it follows, so the commits form chains, and a model in Python gives the right rows at every link. Three clients ask six questions,
+of which `EXPLAIN` shows that the view answers three. The writers rest for a third of the time, so that rollups are built and results kept. One more client backs up
+and restores the table, and another grants and revokes it. Every cache was on, with `seal-after=2s` and `seal-bytes=256KiB`: 80 s into a storm, each worker
+counted 476 to 4,068 seals and 93 to 435 hits on partial aggregates.
+
+Each run had a virtual machine of eight cores. **Those had no nftables, so no link was cut:** `--no-cuts` pauses the node instead, and the record says so.
+The faults were kills, pauses, stops, empty, old and damaged disks, and changes of workers. Their count includes the pauses in which old disks are copied.
+
+| Build | Schedule | Seed | Faults | Answers | Commits | Answers on changing rows | Changes | Restores | Objections |
+|---|---|---|---|---|---|---|---|---|---|
+| `5103709` | `storm` | 9311 | 35 | 8,501 | 1,400 | 6,892 | 648 | 8 | 3, [the check's own](#where-this-check-was-wrong) |
+| `5103709` | `together` | 9312 | 57 | 13,575 | 2,775 | 12,441 | 1,211 | 18 | 1, likewise |
+| `b8482ef` | `run` | 9313 | 79 | 33,645 | 9,548 | 40,571 | 3,906 | 43 | 3, likewise |
+| `b8482ef` | `run`, embedded | 9314 | 45 | 21,066 | 7,247 | 27,305 | 2,342 | 24 | 10, likewise |
+| `b8482ef` | `together` | 9312 | 57 | 18,711 | 4,078 | 17,870 | 1,571 | 19 | 0 |
+| `b8482ef` | `storm` | 9311 | 35 | 12,195 | 2,313 | 10,587 | 877 | 9 | 0 |
+
+The [older promises](#the-promises) held under sealing, and freeing took 4.5 s at most. The new ones:
+
+| Promise | Seen |
+|---|---|
+| No key is there twice, no deleted row comes back, and a seal changes no row | Every count and sum was that of one link, and so was the number of rows that each statement reported |
+| A view, an index, a cached partial, a shared query and a kept result are exact and never stale | No answer was older than a confirmed commit or an earlier answer that named its link |
+| No update is lost, and after any error but `40003` or a lost connection nothing was committed | The chains hold every confirmed change, and no refused one |
+| A transaction conflicts only with changes to its own keys | No writer without a rival got `40001` away from a fault. Faults were seldom a minute away, so this says little |
+| With one worker or zone failed, 99.9% succeed | No answer on changing rows failed, and no change but for a lost race |
+| A backup is one fresh version, and a restore gives its rows | Every restored table had the counts and sums of a time within its backup |
+| A `GRANT` or `REVOKE` binds the next statement on every coordinator, also through views and kept results | All of over 7,000 did |
+
+The checker objects to all of 47 doctored records. Thirteen are new, such as a stale view, a row that the index missed, a key twice, a lost update and an old backup.
+
+**Not checked:** cut links, power cuts and real machines; expiry; labels and `version_by`; purges and `VACUUM`; `ALTER`; `UNDROP`; backups to S3, and damaged ones;
+rolling upgrades; certificates; the aimed schedules for disks and etcd; files large enough to have sections; and whether the index was used.
+
+### Memory again
+
+The executor had been rewritten since `5f0ba34`. The insults now switch the query cache off, or five identical ones would run once. `hostile_writer` adds 32
+with JSON and regular expressions, and 13 that change rows. A worker has `memory=768MiB` and `cache=64MiB`, so it may hold 1,088 MiB.
+
+| Build | Schedule | Seed | A worker's peak | During |
+|---|---|---|---|---|
+| `5103709` | `hostile` | 9301 | 1,020 MiB | `SELECT count(DISTINCT long \|\| id) FROM logs, (SELECT repeat(max(body), 900000) AS long FROM logs) l` |
+| `b8482ef` | `hostile` | 9301 | **1,240 MiB** | The same |
+| `5103709` | `hostile_writer`, twice | 9302 | **1,165 and 1,234 MiB** | `UPDATE notes SET body = repeat(body, 2000000) WHERE id < 99` |
+| `5103709` | `hostile_alone` | 9301 | 831 MiB | 400 filtered aggregates |
+
+**So the bug stands,** with other statements: those two make values of 29 and 64 MB. The cause is not known, and one pass of `hostile` shows little. The cubes and
+`levenshtein` that had passed the room kept within it, and so did JSON and regular expressions. No node ended, no other client failed, and the processors were free in time.
+
+### Where this check was wrong
+
+Each of these was mended after a run had failed on it. The runs are counted above as they ended.
+
+- **A coordinator has a limit besides `memory`.** Large changes took one to 3,188 MiB, where the check allowed 1,216. `load-memory` was at its default of 3 GiB, which only `--help`
+  mentioned. The check now adds that setting if it is given. At 256 MiB, the peak under five at once was 1,018 MiB.
+- **A kept result needs no replica.** Thirteen lookups that had been answered before got their right rows while all their bucket's replicas were away, where the check demanded `58000`.
+  Lookups now switch the cache off, which also keeps a kept result from standing in for a refilled replica.
+- **A `MERGE` that races a rival's insert gets `23505`,** as documented. That is now allowed where the record shows the rival's commit, and nowhere else.
+- **Two resting clients kept their sessions** while the coordinator was killed and came back, and their next statement failed with no fault under way. They now rest without one.
+
+### The changes to fault tests
+
+The changes to `tests/faults` between `d31dc82` and `fef8c1c`, which the code's authors had made, were read against what each test demanded before.
+
+| Change | As strict? |
+|---|---|
+| Five tests that send one query many times switch the cache off | Yes. Without that they would have become weaker |
+| The window that must pass a query's memory limit has another frame | Yes. The limit and the error are the same, and the old query must now be answered within that limit |
+| The test of buffers that wait for a reader sorts its result | Yes. Its assertions are the same, and an unsorted result no longer fills buffers |
+| A large result's holder is paused with all other workers | Yes, for its assertions. A pause of the holder alone has moved to `test_results.py` |
+| The bank has 30,000 accounts and late batches, and reports two breaches at once | Yes, and stricter |
+| A disk full of tails waits for all its seals | Yes. Both conditions must hold within the same 180 s. Their order was no promise |
+| The simulation runs 1,000 seeds in place of 500, with the same floors | Yes for every promise. A rare event need only be half as frequent |
+| The harness's readers now have the query cache on | **A little weaker,** since repeated dashboards may share a run or skip files, and so give faults less to hit. It is what users run, and kept results are off |
 
 ## DDL, disks and a hostile reader
 
