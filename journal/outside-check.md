@@ -56,8 +56,10 @@ The faults were kills, pauses, stops, empty, old and damaged disks, and changes 
 | `b8482ef` | `run`, embedded | 9314 | 45 | 21,066 | 7,247 | 27,305 | 2,342 | 24 | 10, likewise |
 | `b8482ef` | `together` | 9312 | 57 | 18,711 | 4,078 | 17,870 | 1,571 | 19 | 0 |
 | `b8482ef` | `storm` | 9311 | 35 | 12,195 | 2,313 | 10,587 | 877 | 9 | 0 |
+| `b8482ef` | `run`, embedded, with the check mended | 9314 | 45 | 24,904 | 8,831 | 31,653 | 2,808 | 26 | 0 |
+| `fef8c1c` | `storm` | 9315 | 35 | 12,821 | 2,509 | 11,478 | 1,043 | 9 | 0 |
 
-The [older promises](#the-promises) held under sealing, and freeing took 4.5 s at most. The new ones:
+The [older promises](#the-promises) held under sealing, and freeing took 4.5 s at most. In the storms, a few slow queries gave up at a second death, as documented. The new promises:
 
 | Promise | Seen |
 |---|---|
@@ -67,7 +69,7 @@ The [older promises](#the-promises) held under sealing, and freeing took 4.5 s a
 | A transaction conflicts only with changes to its own keys | No writer without a rival got `40001` away from a fault. Faults were seldom a minute away, so this says little |
 | With one worker or zone failed, 99.9% succeed | No answer on changing rows failed, and no change but for a lost race |
 | A backup is one fresh version, and a restore gives its rows | Every restored table had the counts and sums of a time within its backup |
-| A `GRANT` or `REVOKE` binds the next statement on every coordinator, also through views and kept results | All of over 7,000 did |
+| A `GRANT` or `REVOKE` binds the next statement on every coordinator, also through views and kept results | All of 8,691 statements were bound |
 
 The checker objects to all of 47 doctored records. Thirteen are new, such as a stale view, a row that the index missed, a key twice, a lost update and an old backup.
 
@@ -83,10 +85,13 @@ with JSON and regular expressions, and 13 that change rows. A worker has `memory
 |---|---|---|---|---|
 | `5103709` | `hostile` | 9301 | 1,020 MiB | `SELECT count(DISTINCT long \|\| id) FROM logs, (SELECT repeat(max(body), 900000) AS long FROM logs) l` |
 | `b8482ef` | `hostile` | 9301 | **1,240 MiB** | The same |
+| `fef8c1c` | `hostile` | 9301 | 956 MiB | A long `LIKE`; 948 MiB in that count |
 | `5103709` | `hostile_writer`, twice | 9302 | **1,165 and 1,234 MiB** | `UPDATE notes SET body = repeat(body, 2000000) WHERE id < 99` |
 | `5103709` | `hostile_alone` | 9301 | 831 MiB | 400 filtered aggregates |
+| `b8482ef` | `hostile_alone` | 9301 | 836 MiB | |
 
-**So the bug stands,** with other statements: those two make values of 29 and 64 MB. The cause is not known, and one pass of `hostile` shows little. The cubes and
+**So the bug stands,** with other statements: those two make values of 29 and 64 MB. The cause is not known, and one pass of `hostile` shows little: `fef8c1c` computes an aggregate's long arguments
+in slices, which may have mended the count, but `5103709` passed too. The `UPDATE` was not repeated there. The cubes and
 `levenshtein` that had passed the room kept within it, and so did JSON and regular expressions. No node ended, no other client failed, and the processors were free in time.
 
 ### Where this check was wrong
