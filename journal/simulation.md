@@ -66,8 +66,8 @@ deliveries, with the simulation unchanged. Both constants were chosen by reasoni
 again. Keeping it on the workers between waves would remove that cost, and was not tried.
 
 **The gigabytes are the model's, not the supervisor's.** Seeds 25999, 26449, 35599, 35699 and 36499, all of 600 workers, each pass 8 GB of address space. In the four that we watched, the process
-had under 100 MB half a simulated second before. The model gives each reader of a broadcast its own copy of the rows. In a build whose readers share them, the five
-peak at 28 to 96 MB, and seeds 0 to 999 give the same counts as before. With that build and the larger waves, none of the seeds from 0 to 49,999 fails.
+had under 100 MB half a simulated second before. The model gave each reader of a broadcast its own copy of the rows. Now that its readers share them, the five
+peak at 28 to 96 MB, and seeds 0 to 999 give the same counts as before. With that and the larger waves, none of the seeds from 0 to 49,999 fails.
 
 ## The whole scheduler
 
