@@ -51,3 +51,16 @@ Nothing asks a worker what it has cached. The home is a convention that makes th
 
 A bucket of over 2 GiB gets no read replicas, since its copy would take minutes. Copies of its hot partitions alone were planned, and are not built: the large bucket's three voters were
 not the bottleneck in these runs.
+
+## The threshold of heavy queries
+
+On twice the data, dashboards over some weeks of all merchants cost 2 or 3 s of CPU, and a query was heavy from 25 ms of the whole cluster, which was 1.4 s. They stood aside for 10 s, and being about
+a twentieth of their class, they became its p95 whenever a fault added a few more. One run of each, with checked answers but for the last column's second row:
+
+| Heavy from | No fault: p95 and p99 of `recent` | Its p95 with a worker killed, paused, or on a slow disk | Its p95 beside trends |
+|---|---|---|---|
+| 25 ms | 1.6 s, 3.6 s | 2.6, 4.6, 7.3 s | 1.5 s, with 50 refused |
+| **150 ms** | 2.1 s, 3.7 s | 2.3, 2.6, 2.4 s | 8.1 s, with 7 refused |
+
+We chose 150 ms for the faults. **Its price is the last column:** trends of middling cost now run in the foreground, and crowd out the rest. A threshold is the wrong tool for both. A share of the
+cores for each class of cost is what we would try next.
