@@ -85,6 +85,11 @@ pub(crate) mod placement {
     /// A further instance must save this many times its fixed cost in waiting. Every query queues for that fixed
     /// cost, while the saving goes to one.
     pub const PAYBACK: f32 = 4.0;
+    /// In fixed costs. A scan that has this much for every worker uses them all, however busy they are: a choice of three
+    /// voters for each bucket then saves more than the further instances cost (journal/homes.md).
+    pub const WORK_FOR_ALL_MIN: f32 = 2.0;
+    /// A bucket leaves its home for a voter that would finish sooner by this part of the fragment's time.
+    pub const HOME_LEAD: f32 = 0.1;
     /// The part of an instance's fixed cost that the coordinator pays, one instance after another.
     pub const SERIAL_PART: f32 = 1.0 / 16.0;
     /// This part of its recent work counts against a worker. Counting all of it did no better.

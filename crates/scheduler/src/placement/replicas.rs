@@ -2,14 +2,14 @@
 //!
 //! A few buckets each go to their best copy. Many keep to one zone if `width` says so, which takes a third of the
 //! instances: each goes to its voter there, unless it is unusually costly or that voter is away or *overloaded* (it
-//! would finish long after the zone's others). A bucket that is too large for one core is split (`skew`).
+//! would finish long after the zone's others). Otherwise each goes to its *home*, the one voter that usually reads it and
+//! so has it cached, unless another would finish clearly sooner. A bucket that is too large for one core is split (`skew`).
 //!
 //! Invariant: every bucket goes whole to one worker, or as a complete set of skew splits. If none of its voters can be
 //! used, the problem is [`Unplaceable`].
 
 use std::collections::BTreeMap;
 
-use berth_types::hash::mix;
 use berth_types::{Bucket, BucketMap, WorkerId, Zone};
 use smallvec::SmallVec;
 
@@ -21,7 +21,7 @@ use crate::placement::{
     Affinity, Choice, Health, Problem, Reason, Solution, Unplaceable, Width, Work, WorkerView,
 };
 use crate::tuning::placement::{
-    LARGE_FOR_A_READ_REPLICA, OUTLIER, OVERLOAD, PAYBACK, RELIEVED_ONE_IN, SICK_SLOWDOWN,
+    HOME_LEAD, LARGE_FOR_A_READ_REPLICA, OUTLIER, OVERLOAD, PAYBACK, RELIEVED_ONE_IN, SICK_SLOWDOWN,
 };
 use crate::tuning::skew::LATE_COPY;
 
@@ -65,7 +65,12 @@ pub fn place(
         match width::span(problem, cost_us) {
             Span::All(pool) => {
                 let mut solver = solver(0.0, pool.run_us(cost_us));
-                solver.choose_each(everything())?;
+                match problem.policy.choice {
+                    Choice::Tracked => {
+                        solver.keep_home(HOME_LEAD * (pool.wait_us() + pool.run_us(cost_us)))?
+                    }
+                    _ => solver.choose_each(everything())?,
+                }
                 let chosen = problem.policy.choice == Choice::Tracked && problem.policy.width == Width::Auto;
                 (solver, if chosen { Reason::AllZones } else { Reason::Policy })
             }
@@ -77,6 +82,11 @@ pub fn place(
         }
     };
     Ok(Solution { instances: solver.schedule.instances(), reason })
+}
+
+/// A map gives runs of buckets to the same voters, so taking these in turn gives each worker equally many.
+fn home(map: &BucketMap, bucket: Bucket) -> WorkerId {
+    map.voters(bucket)[bucket as usize % map.replicas()]
 }
 
 struct Solver<'a> {
@@ -120,6 +130,32 @@ impl Solver<'_> {
             .iter()
             .filter(|planned| planned.parts > 0 && !inside(planned.worker))
             .count())
+    }
+
+    /// Gives each bucket to its home, and then moves those for which another voter would finish `lead_us` sooner. It takes
+    /// them in order, so a worker that is behind always sheds the same ones.
+    fn keep_home(&mut self, lead_us: f32) -> Result<(), Unplaceable> {
+        let (Problem { work, .. }, map) = (*self.problem, self.map);
+        let ordinary_us = self.splitter.threshold_us().min(self.notable_us);
+        let (ordinary, large): (Vec<usize>, _) =
+            (0..work.len()).partition(|position| work[*position].cost_us <= ordinary_us);
+        for &position in &ordinary {
+            let slot = self.schedule.slot(home(map, work[position].partition));
+            self.schedule.give(position, slot);
+        }
+        self.choose_each(large)?;
+        for position in ordinary {
+            let Work { partition, cost_us, .. } = work[position];
+            let penalty = |voter: &WorkerId| {
+                let cold_cache_us = if *voter == home(map, partition) { 0.0 } else { lead_us };
+                (*voter, Penalty { cold_cache_us, recent_load_us: 0.0 })
+            };
+            self.schedule.take(position);
+            let slot =
+                self.schedule.best(map.voters(partition).iter().map(penalty), cost_us, partition.into());
+            self.schedule.give(position, slot.ok_or(Unplaceable { partition: Some(partition) })?);
+        }
+        Ok(())
     }
 
     /// The few workers that would finish long after the others, because of their backlog, speed or assignment.
@@ -183,8 +219,7 @@ impl Solver<'_> {
     fn copies_with_penalties(&self, work: &Work) -> SmallVec<[(WorkerId, Penalty); 8]> {
         let Problem { workers, fixed_cost_us, .. } = *self.problem;
         let (voters, copies) = (self.map.voters(work.partition), self.copies(work.partition));
-        // Where loads are close, a bucket keeps going to one voter, whose cache is then warm.
-        let warm = voters[mix(u64::from(work.partition)) as usize % voters.len()];
+        let home = home(self.map, work.partition);
         let cold_voter_us = if copies.len() > voters.len() { 0.0 } else { fixed_cost_us / 2.0 };
         // A read replica may first have to fetch or decode the bucket, which for a large one takes as long again.
         let cold_read_replica_us = (work.cost_us - LARGE_FOR_A_READ_REPLICA * fixed_cost_us).max(0.0);
@@ -196,7 +231,7 @@ impl Solver<'_> {
         let penalty = |worker: &WorkerId| {
             let excess_us = recent_us(worker) - least_us;
             let cold_cache_us = match voters.contains(worker) {
-                _ if *worker == warm => 0.0,
+                _ if *worker == home => 0.0,
                 true => cold_voter_us,
                 false => cold_read_replica_us,
             };

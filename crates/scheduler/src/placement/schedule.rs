@@ -142,18 +142,19 @@ impl<'a> Schedule<'a> {
         self.planned[slot].parts += 1;
     }
 
+    /// Undoes [`Schedule::give`].
+    #[inline]
+    pub fn take(&mut self, position: usize) {
+        let planned = &mut self.planned[std::mem::replace(&mut self.whole[position], NOBODY) as Slot];
+        planned.cost_us -= self.problem.work[position].cost_us;
+        planned.parts -= 1;
+    }
+
     /// Undoes [`Schedule::give`] for all that `slots` have, and returns its positions.
     pub fn take_back(&mut self, slots: &[Slot]) -> Vec<usize> {
-        let mut positions = Vec::new();
-        for (position, slot) in self.whole.iter_mut().enumerate() {
-            if slots.contains(&(*slot as Slot)) {
-                let planned = &mut self.planned[*slot as Slot];
-                planned.cost_us -= self.problem.work[position].cost_us;
-                planned.parts -= 1;
-                *slot = NOBODY;
-                positions.push(position);
-            }
-        }
+        let is_theirs = |position: &usize| slots.contains(&(self.whole[*position] as Slot));
+        let positions: Vec<usize> = (0..self.whole.len()).filter(is_theirs).collect();
+        positions.iter().for_each(|position| self.take(*position));
         positions
     }
 

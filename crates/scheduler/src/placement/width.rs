@@ -2,12 +2,12 @@
 //!
 //! One more instance shortens the fragment, but adds a fixed cost for which every query queues. So it must save several
 //! times that cost. A scan of 200 ms over 600 one-core workers takes 1 ms on the 200 of one zone, and keeps to
-//! them. A scan of 60 s takes 300 ms there and 100 ms on all, and uses all unless their queues are long anyway.
+//! them. A scan of 60 s takes 300 ms there and 100 ms on all, and uses all.
 
 use berth_types::{WorkerId, Zone};
 
 use crate::placement::{Choice, Health, Problem, Width};
-use crate::tuning::placement::{PAYBACK, SERIAL_PART};
+use crate::tuning::placement::{PAYBACK, SERIAL_PART, WORK_FOR_ALL_MIN};
 
 /// Some workers, added up.
 #[derive(Debug, Clone, Copy, Default)]
@@ -48,8 +48,8 @@ impl Pool {
     }
 }
 
-/// Any one zone covers a table with a fraction of the instances. The others are worth adding only if that
-/// saves more time than the query will spend queueing anyway.
+/// Any one zone covers a table with a fraction of the instances. But it has only one voter of each bucket, so its
+/// slowest worker sets the pace. Only light scans keep to it, unless the others would save more than the time in queues.
 pub fn span(problem: &Problem, cost_us: f32) -> Span {
     let (mut all, mut zones) = (Pool::default(), Vec::<Pool>::new());
     for worker in problem.everyone().filter(|worker| problem.health(*worker) == Health::Up) {
@@ -80,8 +80,11 @@ pub fn span(problem: &Problem, cost_us: f32) -> Span {
     let pool = zones[zone];
     let saved_us = pool.run_us(cost_us) - all.run_us(cost_us);
     let price_us = problem.fixed_cost_us * (PAYBACK + SERIAL_PART * (all.workers - pool.workers) as f32);
+    let is_light = cost_us < WORK_FOR_ALL_MIN * problem.fixed_cost_us * all.workers as f32;
     let narrow = match (problem.policy.choice, problem.policy.width) {
-        (Choice::Tracked, Width::Auto) => problem.affinity.is_some() || saved_us <= price_us + all.wait_us(),
+        (Choice::Tracked, Width::Auto) => {
+            problem.affinity.is_some() || is_light && saved_us <= price_us + all.wait_us()
+        }
         (Choice::Tracked, Width::Narrowest) => true,
         _ => false,
     };
