@@ -68,6 +68,10 @@ fn main() -> ExitCode {
 
 fn run() -> Result<()> {
     host::raise_open_files_limit();
+    if let Some(path) = std::env::var_os("BERTH_SWITCHES") {
+        let read = move || std::fs::read_to_string(&path).ok();
+        std::thread::spawn(|| berth_types::switches::follow(read, std::time::SystemTime::now));
+    }
     match settings::parse::<Command>(std::env::args_os().collect())?.unwrap_or_else(|usage| usage.exit()) {
         Command::Demo(args) => block_on(demo::run(args)),
         Command::Up(args) => block_on(local::up::run(args)),

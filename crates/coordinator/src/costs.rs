@@ -82,7 +82,14 @@ impl Costs {
 
     fn corrected(&self, choose: impl Fn(Option<f64>, Option<f64>) -> f64) -> Vec<f64> {
         let corrected = |(fragment, guess): (usize, &f64)| {
-            (guess * choose(self.own.get(fragment), self.of_shape.get(fragment))).max(NS_PER_ROW_MIN)
+            (guess
+                * choose(
+                    self.own.get(fragment),
+                    self.of_shape.get(fragment).filter(|_| {
+                        !berth_types::switches::is_off(berth_types::switches::Mechanism::ShapeCosts)
+                    }),
+                ))
+            .max(NS_PER_ROW_MIN)
         };
         self.guessed_ns_per_row.iter().enumerate().map(corrected).collect()
     }

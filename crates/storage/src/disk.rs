@@ -99,6 +99,7 @@ impl DiskAccount {
     fn postponement(&self) -> Duration {
         let excess_mib = self.waited_bytes.load(Relaxed).saturating_sub(SHORT_QUERY_BYTES).div_ceil(1 << 20);
         match self.is_background {
+            _ if berth_types::switches::is_off(berth_types::switches::Mechanism::DiskOrder) => Duration::ZERO,
             true => POSTPONED_MAX,
             false => POSTPONED_FOR_EACH_MIB.mul_f64(excess_mib as f64).min(POSTPONED_MAX),
         }

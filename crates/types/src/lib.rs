@@ -19,6 +19,7 @@ mod partials;
 mod partitioning;
 mod runtime_filter;
 mod segment_id;
+pub mod switches;
 mod table;
 mod text;
 

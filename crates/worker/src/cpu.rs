@@ -137,13 +137,21 @@ impl Cpu {
 
     fn enqueue(&self, account: &CpuAccount, job: u64, quantum: Runnable) {
         let used_us = account.query_us.load(Relaxed) / self.threads as u64;
-        let queue = match account.is_background || used_us > FOREGROUND_US_FOR_EACH_THREAD {
+        let queue = match account.is_background
+            || used_us > FOREGROUND_US_FOR_EACH_THREAD
+                && !berth_types::switches::is_off(berth_types::switches::Mechanism::Demotion)
+        {
             true => self.background.get_or_init(|| self.start("background", BACKGROUND_NICENESS)),
             false => self.foreground(),
         };
         self.meter.lock().quantum_waits();
         let is_crowded = Arc::strong_count(&self.begun) > BEGUN_FOR_EACH_THREAD * self.threads;
-        let later_us = if is_crowded { 0 } else { used_us * DEADLINE_LATER_BY };
+        let later_us =
+            if is_crowded || berth_types::switches::is_off(berth_types::switches::Mechanism::Postponing) {
+                0
+            } else {
+                used_us * DEADLINE_LATER_BY
+            };
         queue.push(Priority { deadline_us: account.deadline_us + later_us as i64, job }, quantum);
     }
 

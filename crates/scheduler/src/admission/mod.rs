@@ -145,10 +145,25 @@ impl AdmissionQueue {
         estimate: Estimate,
     ) -> (Priority, Vec<Verdict>) {
         let Estimate { least_us, likely_us, scans } = estimate;
+        let least_us = if berth_types::switches::is_off(berth_types::switches::Mechanism::LowEstimate) {
+            likely_us
+        } else {
+            least_us
+        };
         let groups = &self.limits.groups;
         let group = groups.iter().position(|group| group.users.iter().any(|member| member == user));
         let (class, group) = (self.class_of(least_us), group.unwrap_or(groups.len()));
-        let deadline = now + self.deadlines.allot(least_us, self.concurrency());
+        let slack = self.deadlines.allot(least_us, self.concurrency());
+        let slack = if berth_types::switches::is_off(berth_types::switches::Mechanism::Slack) {
+            Duration::ZERO
+        } else if berth_types::switches::is_off(berth_types::switches::Mechanism::LongSlack)
+            && class != Class::Heavy
+        {
+            slack.min(self.limits.latency_goal / 6)
+        } else {
+            slack
+        };
+        let deadline = now + slack;
         self.paced.insert(ticket, (now, Claim { class, cost_us: likely_us, group }));
         let released = match (scans, class) {
             // A query that reads no table, such as the rows of an INSERT, is hardly noticed by workers.
@@ -157,7 +172,14 @@ impl AdmissionQueue {
             (true, Class::Heavy) => self.pacer.arrive(now, ticket, deadline, 0),
             (true, _) => self.pacer.arrive(now, ticket, deadline, least_us),
         };
-        (Priority { deadline, is_background: class == Class::Heavy }, self.pass_on(released))
+        (
+            Priority {
+                deadline,
+                is_background: class == Class::Heavy
+                    && !berth_types::switches::is_off(berth_types::switches::Mechanism::BackgroundClass),
+            },
+            self.pass_on(released),
+        )
     }
 
     /// Notes that this much of a running query's estimated work has finished.

@@ -87,8 +87,15 @@ impl Pacer {
     }
 
     fn may_go(&self, now: Duration, deadline: Duration) -> bool {
-        let window_us = if deadline <= now + SOON { self.window.full_us } else { self.window.calm_us };
+        let window_us = if deadline <= now + SOON
+            || berth_types::switches::is_off(berth_types::switches::Mechanism::CalmWindow)
+        {
+            self.window.full_us
+        } else {
+            self.window.calm_us
+        };
         self.unfinished_us <= window_us
+            || berth_types::switches::is_off(berth_types::switches::Mechanism::Pacer)
             || now >= deadline + self.limits.overdue_max
             || self.waiting.len() > self.limits.waiting_max
     }

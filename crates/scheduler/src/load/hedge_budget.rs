@@ -19,6 +19,17 @@ impl HedgeBudget {
     pub fn try_spend(&mut self, why: HedgeReason, cost_us: u64, workers: &[WorkerView]) -> bool {
         match why {
             HedgeReason::Forced => true,
+            HedgeReason::Straggler
+                if berth_types::switches::is_off(berth_types::switches::Mechanism::Stragglers) =>
+            {
+                false
+            }
+            HedgeReason::Suspected
+                if berth_types::switches::is_off(berth_types::switches::Mechanism::Suspects) =>
+            {
+                false
+            }
+            _ if berth_types::switches::is_off(berth_types::switches::Mechanism::HedgeBudget) => true,
             // The suspected worker is doing no work, so this hedge adds none.
             HedgeReason::Suspected => {
                 let suspected = workers.iter().filter(|view| view.health == Health::Suspect).count();

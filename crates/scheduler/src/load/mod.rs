@@ -165,8 +165,14 @@ impl LoadTracker {
             if policy.choice == Choice::LeastLoaded {
                 return WorkerView { backlog_us: state.reported_us, slowdown: 1.0, ..*view };
             }
-            let factor =
-                if is_heavy && policy.uses_speed_factors { self.speed_factors.of(worker) } else { 1.0 };
+            let factor = if is_heavy
+                && policy.uses_speed_factors
+                && !berth_types::switches::is_off(berth_types::switches::Mechanism::SpeedFactors)
+            {
+                self.speed_factors.of(worker)
+            } else {
+                1.0
+            };
             // Squared, because giving a slow worker too little wastes part of one machine, while giving it too
             // much sets every query's latency.
             WorkerView { slowdown: view.slowdown * view.slowdown * factor, ..*view }
@@ -238,9 +244,25 @@ impl LoadTracker {
             zone: state.membership.zone,
             cores: state.membership.cores,
             health: state.status().health(),
-            backlog_us: state.intended_us + state.observed.others_us,
-            recent_us: state.recent_us,
-            slowdown: if slowdown < SLOWDOWN_NOTICED { 1.0 } else { slowdown },
+            backlog_us: if berth_types::switches::is_off(berth_types::switches::Mechanism::Backlogs) {
+                0
+            } else if berth_types::switches::is_off(berth_types::switches::Mechanism::OthersBacklogs) {
+                state.intended_us
+            } else {
+                state.intended_us + state.observed.others_us
+            },
+            recent_us: if berth_types::switches::is_off(berth_types::switches::Mechanism::RecentLoad) {
+                0.0
+            } else {
+                state.recent_us
+            },
+            slowdown: if slowdown < SLOWDOWN_NOTICED
+                || berth_types::switches::is_off(berth_types::switches::Mechanism::Slowdown)
+            {
+                1.0
+            } else {
+                slowdown
+            },
         };
     }
 }

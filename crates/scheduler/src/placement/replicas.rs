@@ -33,7 +33,13 @@ fn is_few(buckets: usize, workers: usize) -> bool {
 /// The cost above which a bucket is worth a read replica's copy. A query that reads all buckets alike favours none.
 pub fn notable_us(work: &[Work], workers: usize) -> f32 {
     let mean_us = || work.iter().map(|work| work.cost_us).sum::<f32>() / work.len() as f32;
-    if is_few(work.len(), workers) { f32::NEG_INFINITY } else { OUTLIER * mean_us() }
+    if is_few(work.len(), workers) {
+        f32::NEG_INFINITY
+    } else if berth_types::switches::is_off(berth_types::switches::Mechanism::Outliers) {
+        f32::INFINITY
+    } else {
+        OUTLIER * mean_us()
+    }
 }
 
 pub fn place(
@@ -42,8 +48,13 @@ pub fn place(
     read_replicas: &BTreeMap<Bucket, Vec<WorkerId>>,
 ) -> Result<Solution, Unplaceable> {
     let cost_us = problem.total_cost_us();
-    let new_instance_us =
-        if problem.policy.width == Width::Widest { 0.0 } else { PAYBACK * problem.fixed_cost_us };
+    let new_instance_us = if problem.policy.width == Width::Widest
+        || berth_types::switches::is_off(berth_types::switches::Mechanism::NewInstance)
+    {
+        0.0
+    } else {
+        PAYBACK * problem.fixed_cost_us
+    };
     let solver = |new_instance_us, fair_us| Solver {
         problem,
         map,
@@ -66,7 +77,11 @@ pub fn place(
             Span::All(pool) => {
                 let mut solver = solver(0.0, pool.run_us(cost_us));
                 match problem.policy.choice {
-                    Choice::Tracked => solver.keep_home(HOME_LEAD * pool.wait_us() + new_instance_us)?,
+                    Choice::Tracked
+                        if !berth_types::switches::is_off(berth_types::switches::Mechanism::Homes) =>
+                    {
+                        solver.keep_home(HOME_LEAD * pool.wait_us() + new_instance_us)?
+                    }
                     _ => solver.choose_each(everything())?,
                 }
                 let chosen = problem.policy.choice == Choice::Tracked && problem.policy.width == Width::Auto;
@@ -118,7 +133,8 @@ impl Solver<'_> {
             }
         }
         let overloaded = self.overloaded();
-        if !overloaded.is_empty() {
+        if !overloaded.is_empty() && !berth_types::switches::is_off(berth_types::switches::Mechanism::Relief)
+        {
             open.extend(self.schedule.take_back(&overloaded));
         }
         self.choose_each(open)?;
@@ -219,7 +235,13 @@ impl Solver<'_> {
         let Problem { workers, fixed_cost_us, .. } = *self.problem;
         let (voters, copies) = (self.map.voters(work.partition), self.copies(work.partition));
         let home = home(self.map, work.partition);
-        let cold_voter_us = if copies.len() > voters.len() { 0.0 } else { fixed_cost_us / 2.0 };
+        let cold_voter_us = if copies.len() > voters.len()
+            || berth_types::switches::is_off(berth_types::switches::Mechanism::WarmVoter)
+        {
+            0.0
+        } else {
+            fixed_cost_us / 2.0
+        };
         // A read replica may first have to fetch or decode the bucket, which for a large one takes as long again.
         let cold_read_replica_us = (work.cost_us - LARGE_FOR_A_READ_REPLICA * fixed_cost_us).max(0.0);
         let recent_us =
@@ -257,7 +279,13 @@ impl Solver<'_> {
         // that the bucket is in demand, and needs all that it has.
         let first = copies.iter().take(skew_splits.of.into());
         let queued_us: f32 = first.map(|worker| problem.workers[worker.index()].wait_us()).sum();
-        let late_copy = if queued_us < skew_splits.each_us { LATE_COPY } else { 0.0 };
+        let late_copy = if queued_us < skew_splits.each_us
+            && !berth_types::switches::is_off(berth_types::switches::Mechanism::LateCopy)
+        {
+            LATE_COPY
+        } else {
+            0.0
+        };
         let cold = |cold_cache_us| Penalty { cold_cache_us, recent_load_us: 0.0 };
         let (mut candidates, mut cores_before) = (Vec::new(), 0u32);
         for &worker in &copies {
@@ -291,6 +319,7 @@ impl Solver<'_> {
     fn copies(&self, bucket: Bucket) -> SmallVec<[WorkerId; 8]> {
         let mut copies = SmallVec::from_slice(self.map.voters(bucket));
         if let Some(read_replicas) = self.read_replicas.get(&bucket)
+            && !berth_types::switches::is_off(berth_types::switches::Mechanism::ReadReplicas)
             && copies.iter().any(|voter| self.problem.health(*voter) == Health::Up)
         {
             copies.extend_from_slice(read_replicas);

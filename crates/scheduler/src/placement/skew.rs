@@ -46,7 +46,11 @@ impl<'a> SkewSplitter<'a> {
     /// Work that costs this or less is never split.
     pub fn threshold_us(&self) -> f32 {
         match self.problem.policy.skew_splitting {
-            _ if self.problem.reread.is_none() => f32::INFINITY,
+            _ if self.problem.reread.is_none()
+                || berth_types::switches::is_off(berth_types::switches::Mechanism::SkewSplits) =>
+            {
+                f32::INFINITY
+            }
             SkewSplitting::Auto if self.problem.affinity.is_some() => f32::INFINITY,
             SkewSplitting::Auto => 1.25 * self.fair_us,
             SkewSplitting::Off => f32::INFINITY,
@@ -74,6 +78,7 @@ impl<'a> SkewSplitter<'a> {
             let at_home = wanted.min(cores.min(u32::from(SPLITS_MAX)) as u16).max(1);
             let saved_us = work.cost_us / f32::from(at_home) - work.cost_us / f32::from(wanted);
             if work.may_be_copied
+                && !berth_types::switches::is_off(berth_types::switches::Mechanism::ReadReplicas)
                 && rank < WITH_READ_REPLICAS_MAX
                 && saved_us > SAVING_FOR_A_COPY_MIN * self.problem.fixed_cost_us
             {
@@ -82,7 +87,12 @@ impl<'a> SkewSplitter<'a> {
                 (at_home, 0)
             }
         };
-        let each_us = SPLIT_MARGIN * work.cost_us * (reread + (1.0 - reread) / f32::from(of));
+        let each_us = if berth_types::switches::is_off(berth_types::switches::Mechanism::SplitMargin) {
+            1.0
+        } else {
+            SPLIT_MARGIN
+        } * work.cost_us
+            * (reread + (1.0 - reread) / f32::from(of));
         (of > 1).then_some(SkewSplits { partition: work.partition, of, each_us, read_replicas })
     }
 

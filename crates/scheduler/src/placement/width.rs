@@ -80,7 +80,8 @@ pub fn span(problem: &Problem, cost_us: f32) -> Span {
     let pool = zones[zone];
     let saved_us = pool.run_us(cost_us) - all.run_us(cost_us);
     let price_us = problem.fixed_cost_us * (PAYBACK + SERIAL_PART * (all.workers - pool.workers) as f32);
-    let is_light = cost_us < WORK_FOR_ALL_MIN * problem.fixed_cost_us * all.workers as f32;
+    let is_light = berth_types::switches::is_off(berth_types::switches::Mechanism::AllWhenBusy)
+        || cost_us < WORK_FOR_ALL_MIN * problem.fixed_cost_us * all.workers as f32;
     let narrow = match (problem.policy.choice, problem.policy.width) {
         (Choice::Tracked, Width::Auto) => {
             problem.affinity.is_some() || is_light && saved_us <= price_us + all.wait_us()
@@ -88,7 +89,7 @@ pub fn span(problem: &Problem, cost_us: f32) -> Span {
         (Choice::Tracked, Width::Narrowest) => true,
         _ => false,
     };
-    if narrow {
+    if narrow && !berth_types::switches::is_off(berth_types::switches::Mechanism::OneZone) {
         Span::Zone { zone: Zone(zone as u16), pool, busy: saved_us > price_us }
     } else {
         Span::All(all)

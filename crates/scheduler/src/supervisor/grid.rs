@@ -44,7 +44,10 @@ pub(crate) struct Exchange<'a> {
 
 impl Exchange<'_> {
     pub fn route(&self, routing: Routing) -> Option<Grid> {
-        if self.sources.rows == 0 || routing == Routing::Direct {
+        if self.sources.rows == 0
+            || routing == Routing::Direct
+            || berth_types::switches::is_off(berth_types::switches::Mechanism::Relays)
+        {
             return None;
         }
         if routing == Routing::Relayed {
