@@ -89,7 +89,7 @@ pub(crate) mod placement {
     /// voters for each bucket then saves more than the further instances cost (journal/homes.md).
     pub const WORK_FOR_ALL_MIN: f32 = 2.0;
     /// A bucket leaves its home for a voter that would finish sooner by this part of the mean queue, and a little more.
-    pub const HOME_LEAD: f32 = 0.1;
+    pub const HOME_LEAD: f32 = 0.4;
     /// The part of an instance's fixed cost that the coordinator pays, one instance after another.
     pub const SERIAL_PART: f32 = 1.0 / 16.0;
     /// This part of its recent work counts against a worker. Counting all of it did no better.

@@ -138,7 +138,7 @@ impl Cpu {
     fn enqueue(&self, account: &CpuAccount, job: u64, quantum: Runnable) {
         let used_us = account.query_us.load(Relaxed) / self.threads as u64;
         let queue = match account.is_background
-            || used_us > FOREGROUND_US_FOR_EACH_THREAD
+            || used_us > if berth_types::switches::is_off(berth_types::switches::Mechanism::SplitMargin) { 400_000 } else { FOREGROUND_US_FOR_EACH_THREAD }
                 && !berth_types::switches::is_off(berth_types::switches::Mechanism::Demotion)
         {
             true => self.background.get_or_init(|| self.start("background", BACKGROUND_NICENESS)),
@@ -150,7 +150,7 @@ impl Cpu {
             if is_crowded || berth_types::switches::is_off(berth_types::switches::Mechanism::Postponing) {
                 0
             } else {
-                used_us * DEADLINE_LATER_BY
+                used_us * if berth_types::switches::is_off(berth_types::switches::Mechanism::SplitMargin) { 8 } else { DEADLINE_LATER_BY }
             };
         queue.push(Priority { deadline_us: account.deadline_us + later_us as i64, job }, quantum);
     }

@@ -231,7 +231,7 @@ impl AdmissionQueue {
     fn class_of(&self, cost_us: u64) -> Class {
         if cost_us <= LIGHT_COST_US_MAX {
             Class::Light
-        } else if cost_us as f64 > HEAVY_COST_US_MIN.max(HEAVY_CLUSTER_US * self.cores) {
+        } else if cost_us as f64 > HEAVY_COST_US_MIN.max(HEAVY_CLUSTER_US * self.cores * if berth_types::switches::is_off(berth_types::switches::Mechanism::AdaptiveTimeout) { 4.0 } else { 1.0 }) {
             Class::Heavy
         } else {
             Class::Normal

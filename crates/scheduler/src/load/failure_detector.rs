@@ -30,7 +30,7 @@ impl FailureDetector {
     }
 
     pub fn timeout(&self) -> Duration {
-        if berth_types::switches::is_off(berth_types::switches::Mechanism::AdaptiveTimeout) {
+        if berth_types::switches::is_off(berth_types::switches::Mechanism::HedgeBudget) {
             return TIMEOUT_MIN;
         }
         (TIMEOUT_MIN + TIMES_THE_COMMON * self.common).min(TIMEOUT_MAX)

@@ -87,7 +87,7 @@ impl<'a> SkewSplitter<'a> {
                 (at_home, 0)
             }
         };
-        let each_us = if berth_types::switches::is_off(berth_types::switches::Mechanism::SplitMargin) {
+        let each_us = if berth_types::switches::is_off(berth_types::switches::Mechanism::LateCopy) {
             1.0
         } else {
             SPLIT_MARGIN
