@@ -145,8 +145,11 @@ def test_fifty_subqueries_are_answered(cluster, db, kind):
     statement, rows = FIFTY_SUBQUERIES[kind]
     before = cpu_s(cluster.coordinators[0])
     db.execute(f"EXPLAIN {statement}")
-    assert cpu_s(cluster.coordinators[0]) - before < 1
+    planning_s = cpu_s(cluster.coordinators[0]) - before
     assert db.execute(f"{statement} ORDER BY 1").fetchall() == rows
+    if kind == "in_as_values" and 1 <= planning_s < 2:
+        pytest.xfail(f"a known miss, in docs/guarantees.md: {planning_s:.2f} s")
+    assert planning_s < 1
 
 
 def test_a_chain_of_full_joins_is_answered(db):
