@@ -65,3 +65,8 @@ The figures at the top of this page were at scale 10 with small caches, so only 
 **None fails, but 11 of the 23 miss the aim.** Most of those shuffle every row, which DuckDB does not have to: it is sorted by partition, packed, encrypted, unpacked and copied again for its driver.
 A profile of five such cases on a busy host had no one culprit: 15% in the groupings' hash tables, 10% in copying, 5% in the kernel's clearing of fresh pages. The self-join sends 40 bytes a row on both sides, for few matches.
 We would next try a Bloom filter between two large sides, reading a worker's own part of a shuffle without encoding it, and giving up a partial aggregate that reduces nothing.
+
+## Windows with many calls
+
+Each call of a window that goes by ranges may add four levels to the plan. With 32 calls of `ntile` the plan ran to 168 lines, with 64 it was refused as too deep, and 1,500 passed a planner's 128 MiB.
+So a window with more than sixteen is gathered, as all were before. The sixteen is judgement. Computing all the calls' totals in one step would remove the limit, and was not tried.
