@@ -1,0 +1,18 @@
+"""Marks the tests of the bugs in the README's known issues. A mark goes with its bug's fix."""
+
+import pytest
+
+
+class BrokenPromise(AssertionError):
+    pass
+
+
+def expect(holds, seen=""):
+    """The assertion that a known bug fails. Any other failure, as of the set-up, still fails the test."""
+    if not holds:
+        raise BrokenPromise(seen)
+
+
+def known_bug(what, race=False):
+    """The test must fail by `expect`, unless the bug is a `race` that does not show every time."""
+    return pytest.mark.xfail(reason=what, raises=BrokenPromise, strict=not race)
