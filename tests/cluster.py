@@ -8,6 +8,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import threading
 import time
 import urllib.request
 from dataclasses import dataclass
@@ -83,13 +84,33 @@ def total(cluster, coordinator=0):
     return cluster.sql("SELECT count(*), sum(n) FROM numbers", coordinator=coordinator)[0]
 
 
-def wait_until(condition, what, timeout=60):
-    """Polls until `condition()` is true, and returns its value."""
+def comes_true(condition, timeout):
+    """Polls until `condition()` is true or the time is up, and returns its last value."""
     deadline = time.monotonic() + timeout
-    while not (value := condition()):
-        assert time.monotonic() < deadline, f"waited {timeout} s for {what}"
+    while not (value := condition()) and time.monotonic() < deadline:
         time.sleep(0.05)
     return value
+
+
+def wait_until(condition, what, timeout=60):
+    value = comes_true(condition, timeout)
+    assert value, f"waited {timeout} s for {what}"
+    return value
+
+
+def ask(db, sql, parameters=None):
+    """The rows, `None` for a statement without any, or the SQLSTATE, which is "lost" for a broken connection."""
+    try:
+        cursor = db.execute(sql, parameters)
+        return cursor.fetchall() if cursor.description else None
+    except psycopg.Error as error:
+        return error.sqlstate or "lost"
+
+
+def settings(worker="", coordinator=""):
+    """Flags for `berth up`, as in `settings(worker="memory=64MiB threads=1")`."""
+    roles = {"worker": worker, "coordinator": coordinator}
+    return [f"--{role}-set={setting}" for role, given in roles.items() for setting in given.split()]
 
 
 @dataclass
@@ -196,11 +217,38 @@ class Node:
         assert values, f"{self.name} has no metric {name}"
         return sum(values)
 
+    def anonymous_mib(self):
+        """The memory that it holds, which is 0 once it has ended."""
+        with contextlib.suppress(OSError, IndexError):
+            return int(Path(f"/proc/{self.pid}/status").read_text().partition("RssAnon:")[2].split()[0]) >> 10
+        return 0
+
     def instances(self):
         return json.loads(self.get("/v1/instances"))
 
     def connect(self, **options):
         return psycopg.connect(self.url, **{"autocommit": True, "connect_timeout": 10} | options)
+
+
+@contextlib.contextmanager
+def memory_limit(nodes, most_mib):
+    """Kills a node that holds more, as its machine would. Yields what each of those held, by name."""
+    killed, done = {}, threading.Event()
+
+    def watch():
+        while not done.wait(0.01):
+            for node in nodes:
+                if (held := node.anonymous_mib()) > most_mib:
+                    killed[node.name] = held
+                    node.kill()
+
+    watcher = threading.Thread(target=watch)
+    watcher.start()
+    try:
+        yield killed
+    finally:
+        done.set()
+        watcher.join()
 
 
 def nodes_in(folder):
