@@ -13,7 +13,8 @@ import psycopg
 import pytest
 import substrait.dataframe as sub
 
-from cluster import Cluster, is_running, wait_until
+from cluster import Cluster, ask, is_running, wait_until
+from known_bugs import expect, known_bug
 
 FREED_WITHIN_S = 10
 MEMORY_MIB = 1024
@@ -150,6 +151,19 @@ def test_fifty_subqueries_are_answered(cluster, db, kind):
     if kind == "in_as_values" and 1 <= planning_s < 2:
         pytest.xfail(f"a known miss, in docs/guarantees.md: {planning_s:.2f} s")
     assert planning_s < 1
+
+
+@known_bug("r15: a sum of subqueries plans in cubic time")
+def test_a_sum_of_subqueries_plans_about_as_fast_as_a_list_of_them(cluster, db):
+    def planning_s(between):
+        terms = (f"coalesce((k + {n} IN (SELECT unnest(string_to_array(a, ',')::int[])))::int, 0)" for n in range(100))
+        before = cpu_s(cluster.coordinators[0])
+        outcome = ask(db, f"EXPLAIN SELECT k, {between.join(terms)} FROM n u0")
+        expect(outcome != "54001")
+        assert not isinstance(outcome, str)
+        return cpu_s(cluster.coordinators[0]) - before
+
+    expect(planning_s(" + ") < 4 * planning_s(", "))
 
 
 def test_a_chain_of_full_joins_is_answered(db):

@@ -3,6 +3,7 @@
 import os
 import select
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
@@ -10,7 +11,9 @@ import psycopg
 import pytest
 from psycopg import errors
 
-from cluster import wait_until
+from cluster import ask, comes_true, settings, wait_until
+from faults import machines
+from known_bugs import expect, known_bug
 
 
 @pytest.fixture(scope="module")
@@ -124,3 +127,57 @@ def test_users_see_and_cancel_only_their_own_queries(cluster, access, endless):
             reader.execute(f"CANCEL QUERY '{of_reader}'")
         assert isinstance(admins.exception(), errors.QueryCanceled)
         assert isinstance(readers.exception(), errors.QueryCanceled)
+
+
+@pytest.mark.root
+@known_bug("c14: a cancel through a balancer is dropped while the query's coordinator is cut off from etcd")
+def test_a_cancel_is_passed_on_to_a_coordinator_without_etcd(start_cluster, endless):
+    cluster = start_cluster(workers=1, coordinators=2)
+    (first, second), port = cluster.coordinators, urlsplit(cluster.url).port
+    with socket.create_server(("127.0.0.1", 0)) as balancer, ThreadPoolExecutor() as pool:
+        pool.submit(relay, balancer, first.host, port)
+        with cluster.connect(host="127.0.0.1", port=balancer.getsockname()[1]) as db:
+            outcome = pool.submit(ask, db, endless)
+            wait_until(lambda: first.metric("berth_queries_running"), "the query to run")
+            try:
+                with machines.cut([first], cluster.catalogs):
+                    time.sleep(5)
+                    assert not outcome.done()
+                    pool.submit(relay, balancer, second.host, port)
+                    db.cancel_safe()
+                    expect(comes_true(outcome.done, 10))
+            finally:
+                first.kill()
+                outcome.result()
+
+
+@known_bug("r12: a disconnect frees nothing if the client had pipelined over 256 KiB")
+def test_a_client_that_leaves_behind_a_long_pipeline(start_cluster, endless):
+    cluster = start_cluster(workers=1)
+    db, coordinator = cluster.connect(), cluster.coordinators[0]
+    db.pgconn.enter_pipeline_mode()
+    db.pgconn.send_query_params(endless.encode(), None)
+    db.pgconn.pipeline_sync()
+    db.pgconn.send_query_params(b"SELECT length($1)", [b"x" * 330_000], [25])
+    db.pgconn.pipeline_sync()
+    db.pgconn.flush()
+    wait_until(lambda: coordinator.metric("berth_queries_running"), "the query to run")
+    time.sleep(1)
+    db.close()
+    is_freed = comes_true(lambda: not coordinator.metric("berth_queries_running"), 10)
+    coordinator.kill()
+    expect(is_freed)
+
+
+@known_bug("r14: a few idle cursors have everyone's costly queries refused", race=True)
+def test_idle_cursors_do_not_count_as_work(start_cluster):
+    cluster = start_cluster(workers=1, flags=settings("threads=2", "memory=2GiB wait-max=5s"))
+    costly = "SELECT i, s, md5(md5(md5(s))) FROM t"
+    with cluster.connect() as db, cluster.connect() as reader:
+        db.execute("CREATE TABLE t AS SELECT i, md5(i::text) s FROM generate_series(1, 4000000) i")
+        for _ in range(2):
+            db.execute(f"EXPLAIN ANALYZE {costly}")
+        for n in range(5):
+            ask(reader, f"DECLARE c{n} CURSOR WITH HOLD FOR {costly}")
+        wait_until(lambda: all(each["kind"] != "instance" for each in cluster.workers[0].instances()), "rest")
+        expect(ask(db, f"EXPLAIN ANALYZE {costly}") != "53000")

@@ -1,6 +1,7 @@
 """The network and the disks under a cluster. Both need root."""
 
 import contextlib
+import ctypes
 import errno
 import fcntl
 import itertools
@@ -28,7 +29,14 @@ def cut(senders, receivers, both_ways=True):
     """Drops packets as they arrive, so the sender is told nothing. Clients and probes still get through."""
     sides = ["{" + ", ".join(node.host for node in side) + "}" for side in (senders, receivers)]
     directions = [sides, sides[::-1]] if both_ways else [sides]
-    rules = "".join(f"ip saddr {source} ip daddr {target} drop; " for source, target in directions)
+    with dropping(f"ip saddr {source} ip daddr {target}" for source, target in directions):
+        yield
+
+
+@contextlib.contextmanager
+def dropping(matches):
+    """Drops the packets that fit any of these matches of nftables."""
+    rules = "".join(f"{match} drop; " for match in matches)
     table = f"berth_faults_{os.getpid()}_{next(_tables)}"
     _run("nft", "-f", "-", text=f"table ip {table} {{ chain cut {{ type filter hook input priority 0; {rules}}}; }}")
     try:
@@ -38,10 +46,34 @@ def cut(senders, receivers, both_ways=True):
 
 
 @contextlib.contextmanager
-def own_disk(folder):
+def own_network():
+    """Gives this thread, and the processes that it starts, a loopback device that no other test uses."""
+    libc, clone_newnet = ctypes.CDLL(None), 0x40000000
+    with open("/proc/thread-self/ns/net") as shared:
+        assert libc.unshare(clone_newnet) == 0
+        try:
+            _run("ip", "link", "set", "lo", "up", "mtu", 9000)
+            yield
+        finally:
+            assert libc.setns(shared.fileno(), clone_newnet) == 0
+
+
+def throttle(sender, receivers, rate):
+    """In an `own_network`, has all that goes to the receivers share one link."""
+    _run(*"tc qdisc add dev lo root handle 1: htb".split())
+    _run(*"tc class add dev lo parent 1: classid 1:1 htb rate".split(), rate)
+    _run(*"tc qdisc add dev lo parent 1:1 bfifo limit 500k".split())
+    for receiver in receivers:
+        _run(
+            *f"tc filter add dev lo parent 1: u32 match ip src {sender.host} match ip dst {receiver.host} flowid 1:1".split()
+        )
+
+
+@contextlib.contextmanager
+def own_disk(folder, size=ROOMY):
     """Makes a folder a file system of its own, which `full_disk` can fill."""
     folder.mkdir(parents=True, exist_ok=True)
-    _run("mount", "-t", "tmpfs", "-o", f"size={ROOMY},mode=700", "berth-faults", folder)
+    _run("mount", "-t", "tmpfs", "-o", f"size={size},mode=700", "berth-faults", folder)
     try:
         yield
     finally:

@@ -8,7 +8,8 @@ import pytest
 import check
 import run
 import upgrade
-from cluster import BERTH, build_of, fill, total, wait_until
+from cluster import BERTH, build_of, comes_true, fill, total, wait_until
+from known_bugs import expect, known_bug
 
 
 @pytest.fixture(scope="module")
@@ -54,3 +55,19 @@ def test_a_coordinator_that_is_upgraded_before_its_workers_sends_clients_to_anot
     finally:
         new.kill()
         cluster.workers[0].kill()
+
+
+@known_bug("t16: during a rolling upgrade, one dead worker fails all queries of a new coordinator")
+def test_a_coordinator_whose_builds_worker_has_died_sends_clients_to_another(start_cluster, renamed, uncached):
+    cluster = start_cluster(workers=3, coordinators=2)
+    expected, worker, new = fill(cluster), cluster.workers[0], cluster.coordinators[1]
+    try:
+        for node in worker, new:
+            upgrade.replace(cluster, node, renamed)
+        assert total(cluster, 0) == total(cluster, 1) == expected
+        worker.kill()
+        assert total(cluster, 0) == expected
+        expect(comes_true(lambda: not new.is_healthy(), 15))
+    finally:
+        new.kill()
+        worker.kill()

@@ -1,0 +1,178 @@
+"""One fault at a time, or none, may delay a statement. It does not fail it, or keep it waiting for long."""
+
+import base64
+import http.client
+import json
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlsplit
+
+import psycopg
+import pytest
+
+import machines
+from cluster import Cluster, ask, fill, settings, wait_until
+from known_bugs import expect, known_bug
+
+pytestmark = pytest.mark.usefixtures("uncached")
+LIGHT = settings(worker="threads=1")
+TOLD_WITHIN_S = 25
+
+
+@pytest.mark.root
+@known_bug("c4: a large load fails on a busy link, with every node well")
+def test_a_load_goes_through_a_slow_link(tmp_path):
+    flags = settings("threads=1", "load-memory=1GiB")
+    with machines.own_network(), Cluster(tmp_path / "cluster", workers=9, flags=flags) as cluster:
+        machines.throttle(cluster.coordinators[0], cluster.workers, "100mbit")
+        cluster.sql("CREATE TABLE t (x bigint, body bytea) WITH (buckets = 36)")
+
+        def load(rows):
+            with cluster.connect() as db, db.cursor().copy("COPY t FROM STDIN") as copy:
+                for x in range(rows):
+                    copy.write_row((x, os.urandom(1000)))
+
+        load(2000)
+        try:
+            load(40_000)
+        except psycopg.errors.SystemError as error:
+            expect(False, error)
+
+
+@pytest.mark.root
+@known_bug("c9: workers that cannot reach each other cannot read a replicated table")
+def test_a_replicated_table_goes_through_the_coordinator(start_cluster):
+    cluster = start_cluster(workers=9, flags=LIGHT)
+    with cluster.connect() as db:
+        db.execute("CREATE TABLE t WITH (buckets = 90) AS SELECT x, x % 10 AS k FROM generate_series(1, 100000) x")
+        db.execute("CREATE TABLE plain WITH (buckets = 4) AS SELECT generate_series(0, 4) AS k")
+        db.execute("CREATE TABLE copied WITH (replicated = true) AS SELECT generate_series(0, 4) AS k")
+
+        def joins(table):
+            db.execute(f"INSERT INTO {table} VALUES (-1)")
+            return ask(db, f"SELECT count(*) FROM t JOIN {table} USING (k)") == [(50000,)]
+
+        assert joins("copied")
+        with machines.cut(cluster.workers, cluster.workers):
+            assert joins("plain")
+            expect(joins("copied"))
+
+
+@pytest.mark.root
+@known_bug("c15: without etcd, a coordinator's first commits fail one after another, the last after a minute")
+def test_commits_learn_together_that_etcd_is_away(start_cluster):
+    cluster = start_cluster(workers=3, coordinators=2)
+    fill(cluster)
+    sessions = [cluster.connect(1) for _ in range(12)]
+    for db in sessions:
+        db.execute("BEGIN; INSERT INTO numbers VALUES (1)")
+    with machines.cut(cluster.coordinators[1:], cluster.catalogs), ThreadPoolExecutor(len(sessions)) as pool:
+        began = time.monotonic()
+        assert set(pool.map(lambda db: ask(db, "COMMIT"), sessions)) == {"58000"}
+        expect(time.monotonic() - began < TOLD_WITHIN_S)
+
+
+@pytest.mark.root
+@known_bug("p3: a coordinator that starts without etcd takes connections and answers nothing")
+def test_a_coordinator_that_is_starting_holds_no_client(start_cluster):
+    cluster = start_cluster(workers=3, coordinators=2)
+    starting = cluster.coordinators[0]
+    with machines.cut([starting], cluster.catalogs):
+        starting.restart(wait=False)
+        time.sleep(2)
+        try:
+            starting.connect(connect_timeout=TOLD_WITHIN_S).close()
+        except psycopg.OperationalError as error:
+            expect(not isinstance(error, psycopg.errors.ConnectionTimeout))
+        finally:
+            starting.kill()
+
+
+@known_bug("p1: a query is blamed for two workers that were killed in turn")
+def test_two_restarts_in_turn_do_not_fail_a_query(start_cluster):
+    cluster, rows = start_cluster(workers=3, flags=LIGHT), 3000
+    cluster.sql(f"CREATE TABLE t WITH (buckets = 24) AS SELECT generate_series(1, {rows}) AS x")
+    slow = "SELECT sum(levenshtein(repeat('a', {0}) || x::text, repeat('a', {0})))::bigint FROM t"
+    length, took = 250, 0
+    while took < 2.5:
+        length, began = int(length * 1.5), time.monotonic()
+        cluster.sql(slow.format(length))
+        took = time.monotonic() - began
+    with cluster.connect() as db, ThreadPoolExecutor() as pool:
+        answer = pool.submit(ask, db, slow.format(2 * length))
+        for worker in cluster.workers[1:]:
+            time.sleep(1)
+            wait_until(worker.instances, f"{worker.name} to have work of the query")
+            worker.restart()
+        expect(answer.result() == [(sum(len(str(x)) for x in range(1, rows + 1)),)], answer.result())
+
+
+def rows_despite_a_kill(cluster, sql, meanwhile=lambda: time.sleep(1.5)):
+    with cluster.connect() as db:
+        db.execute(f"BEGIN; DECLARE c CURSOR FOR {sql}; MOVE 1000 IN c")
+        meanwhile()
+        victim = max(cluster.workers, key=lambda worker: len(worker.instances()))
+        victim.kill()
+        try:
+            return 1000 + db.execute("MOVE ALL IN c").rowcount
+        except psycopg.errors.SystemError as error:
+            return str(error)
+        finally:
+            victim.start()
+            wait_until(lambda: cluster.sql("SELECT bool_and(state = 'up') FROM system.workers")[0][0], "all to be up")
+
+
+@pytest.fixture(scope="module")
+def notes(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("notes"), flags=settings("threads=2", "seal-after=2s")) as cluster:
+        cluster.sql("""
+            CREATE TABLE s (id BIGINT PRIMARY KEY, customer BIGINT, f FLOAT8, note TEXT) WITH (buckets = 32);
+            INSERT INTO s SELECT i, i * 7919 % 600000, i * 0.25, repeat(md5(i::text), 4) FROM generate_series(1, 1500000) i;
+            CREATE TABLE c (x BIGINT, customer BIGINT, name TEXT) WITH (buckets = 32);
+            INSERT INTO c SELECT i + 5, i, repeat(md5(i::text), 2) FROM generate_series(0, 599999) i""")
+        yield cluster
+    assert not cluster.panics()
+
+
+@known_bug("x8: a large sorted or ranked result fails when one worker dies", race=True)
+def test_a_result_with_one_possible_order_is_made_again(notes):
+    for sql, rows in {
+        "SELECT id, note, rank() OVER (ORDER BY id) FROM s": 1_500_000,
+        "SELECT id, note, name FROM s JOIN c USING (customer) ORDER BY customer, id": 1_500_000,
+        "SELECT note, count(*), max(id) FROM s GROUP BY note ORDER BY 3": 1_500_000,
+        "SELECT id, note FROM s ORDER BY id LIMIT 1400000": 1_400_000,
+    }.items():
+        expect(rows_despite_a_kill(notes, sql) == rows, sql)
+
+
+@known_bug("p2: one kill fails a large result that has avg or a sum of floats, or whose reader paused", race=True)
+def test_everyday_large_results_are_made_again(notes):
+    def change_rows():
+        for second in range(30):
+            notes.sql(f"UPDATE s SET f = f + 1 WHERE id % 5000 = {second}")
+            time.sleep(1)
+
+    for aggregate in "avg(customer)", "sum(f)":
+        expect(rows_despite_a_kill(notes, f"SELECT note, {aggregate} FROM s GROUP BY 1") == 1_500_000, aggregate)
+    expect(rows_despite_a_kill(notes, "SELECT * FROM s WHERE id <= 500000", change_rows) == 500_000)
+
+
+@known_bug("n6: a graceful stop cuts replies over HTTP and Flight SQL")
+def test_a_coordinator_that_stops_finishes_its_replies(start_cluster):
+    cluster, rows = start_cluster(workers=1), 300_000
+    cluster.sql(f"CREATE TABLE t AS SELECT n, repeat('x', 80) || n AS note FROM generate_series(1, {rows}) n")
+    coordinator, login = cluster.coordinators[0], urlsplit(cluster.url)
+    basic = "Basic " + base64.b64encode(f"{login.username}:{login.password}".encode()).decode()
+    connection = http.client.HTTPConnection(urlsplit(coordinator.http).netloc)
+    body = json.dumps({"sql": "UPDATE t SET note = note || '!' RETURNING *"})
+    connection.request("POST", "/v1/sql", body, {"Authorization": basic, "Content-Type": "application/json"})
+    reply = connection.getresponse()
+    assert reply.status == 200
+    os.kill(coordinator.pid, signal.SIGTERM)
+    time.sleep(5)
+    try:
+        assert len(json.load(reply)["results"][0]["rows"]) == rows
+    except (http.client.IncompleteRead, ConnectionError) as error:
+        expect(False, error)

@@ -1,0 +1,147 @@
+"""What nothing needs leaves the disks, also when they are full."""
+
+import contextlib
+import random
+import shutil
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+import machines
+from cluster import Cluster, ask, comes_true, settings, wait_until
+from known_bugs import expect, known_bug
+
+FREED_WITHIN_S = 60
+
+
+def load(db, table, rows, dice, options=""):
+    """About 500 bytes a row, which do not compress."""
+    with db.cursor().copy(f"COPY {table} FROM STDIN {options}") as copy:
+        for id in range(rows):
+            copy.write_row((id, dice.randbytes(500).hex()))
+
+
+def free_mib(worker):
+    return shutil.disk_usage(worker.data_dir).free >> 20
+
+
+@contextlib.contextmanager
+def on_small_disks(folder, size, small, **options):
+    """A cluster whose first `small` workers have disks of that size."""
+    with contextlib.ExitStack() as stack:
+        for index in range(small):
+            stack.enter_context(machines.own_disk(folder / f"data/w{index}", size))
+        yield stack.enter_context(Cluster(folder, **options))
+
+
+@pytest.mark.root
+@known_bug("s3: full disks never recover, even after DROP TABLE ... PURGE", race=True)
+def test_dropping_a_table_frees_full_disks(tmp_path):
+    dice = random.Random(1)
+    with on_small_disks(tmp_path / "cluster", "48m", 3, workers=3) as cluster, cluster.connect() as db:
+        db.execute("CREATE TABLE large (id int, body text); CREATE TABLE small (id int, body text)")
+        for rows in 256, 16:
+            with pytest.raises(psycopg.errors.DiskFull):
+                while True:
+                    with db.transaction():
+                        load(db, "large", 3 * rows, dice)
+                        load(db, "small", rows, dice)
+        db.execute("DROP TABLE large PURGE")
+        expect(comes_true(lambda: min(map(free_mib, cluster.workers)) >= 24, FREED_WITHIN_S))
+        load(db, "small", 2000, dice)
+
+
+@pytest.mark.root
+@known_bug("s10: a worker that a load filled, and that then fell behind, stays full after the rollback")
+def test_a_full_worker_that_lags_frees_a_load_that_was_rolled_back(tmp_path):
+    dice, flags = random.Random(1), settings(coordinator="load-memory=12MiB")
+    with on_small_disks(tmp_path / "cluster", "32m", 1, workers=3, flags=flags) as cluster:
+        with cluster.connect() as db, cluster.connect() as loader:
+            db.execute("CREATE TABLE t (id int, body text) WITH (buckets = 4)")
+            load(db, "t", 100, dice)
+            with loader.transaction(force_rollback=True):
+                load(loader, "t", 100_000, dice)
+                for _ in range(30):
+                    load(db, "t", 500, dice)
+        full = cluster.workers[0]
+        expect(comes_true(lambda: free_mib(full) >= 8 and not full.metric("berth_replicas_lagging"), FREED_WITHIN_S))
+
+
+@known_bug("s6: one open transaction keeps all that its coordinator commits later on the disks")
+def test_an_open_transaction_keeps_only_what_it_can_read(start_cluster):
+    cluster, dice = start_cluster(workers=1), random.Random(1)
+    with cluster.connect() as db, cluster.connect() as idle:
+        db.execute("CREATE TABLE t (id int PRIMARY KEY, body text) WITH (buckets = 1); CREATE TABLE other (id int)")
+        idle.execute("BEGIN; INSERT INTO other VALUES (1); SELECT count(*) FROM other")
+        for _ in range(20):
+            load(db, "t", 4000, dice, "(MODE upsert)")
+            db.execute("VACUUM t")
+        expect(comes_true(lambda: cluster.workers[0].metric("berth_disk_bytes") < 8 << 20, FREED_WITHIN_S))
+
+
+@known_bug("s4: deleted rows stay on the disks after VACUUM, if a transaction was open or the bucket has moved")
+def test_deleted_rows_leave_every_disk_after_a_vacuum(start_cluster):
+    letters = [*map(chr, range(48, 92))] * 60 + [*map(chr, range(0x100, 0x800))]
+    secret = "".join(random.Random(1).choices(letters, k=24))
+
+    def has_it(path):
+        with contextlib.suppress(OSError):
+            return secret.encode() in path.read_bytes()
+
+    def holders(cluster):
+        return [worker for worker in cluster.workers if any(map(has_it, worker.data_dir.rglob("*")))]
+
+    def is_erased(case, cluster):
+        with cluster.connect() as db, cluster.connect() as other:
+            db.execute("CREATE TABLE visits WITH (buckets = 32) AS SELECT generate_series(1, 1000) AS id")
+            layout = "replicated = true" if case == "an old reader" else "buckets = 1"
+            db.execute(f"CREATE TABLE people (id int PRIMARY KEY, name text) WITH ({layout})")
+            if case == "an open writer":
+                other.execute("BEGIN; INSERT INTO visits VALUES (0); SELECT count(*) FROM visits")
+            db.execute("INSERT INTO people VALUES (1, %s), (2, 'stays')", [secret])
+            wait_until(lambda: len(holders(cluster)) >= 3, "every replica to have the row")
+            if case == "a moved bucket":
+                (away := holders(cluster)[0]).kill()
+                state = f"SELECT state FROM system.workers WHERE name = '{away.name}'"
+                wait_until(lambda: ask(db, state) == [("removed",)], "its replacement")
+                away.start()
+                # It forgets the bucket after 90 s.
+                for _ in range(51):
+                    db.execute("INSERT INTO visits VALUES (0)")
+                    time.sleep(2)
+            if case == "an old reader":
+                other.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM visits")
+            db.execute("DELETE FROM people WHERE id = 1")
+            db.execute("VACUUM people")
+            time.sleep(15)
+            for _ in range(10 if case == "an old reader" else 0):
+                other.execute("SELECT count(name), random() FROM visits LEFT JOIN people USING (id)")
+            other.execute("COMMIT")
+        return comes_true(lambda: not holders(cluster), FREED_WITHIN_S + 2)
+
+    flags = settings("threads=1", "replace-after=3s")
+    for cases in {"an open writer": 3, "an old reader": 5}, {"a moved bucket": 5}:
+        clusters = [start_cluster(workers=workers, flags=flags) for workers in cases.values()]
+        with ThreadPoolExecutor() as pool:
+            erased = dict(zip(cases, pool.map(is_erased, cases, clusters)))
+        expect(all(erased.values()), erased)
+
+
+@pytest.mark.root
+@known_bug("r13: the rows that a join shuffles can fill a worker's whole disk")
+def test_a_shuffle_leaves_room_on_the_disk(tmp_path):
+    disk_mib, flags = 2200, settings(worker="memory=256MiB cache=64MiB threads=2")
+    with on_small_disks(tmp_path / "cluster", f"{disk_mib}m", 1, workers=1, flags=flags) as cluster:
+        cluster.sql("CREATE TABLE t WITH (buckets = 8) AS SELECT i, md5(i::text) s FROM generate_series(1, 400000) i")
+        join = """SELECT count(*) FROM (SELECT s, repeat(s, 300) r FROM t) a
+            JOIN (SELECT md5(i::text) s, repeat(s, 300) r FROM t) b ON a.s = b.s AND a.r <= b.r"""
+        with cluster.connect() as db:
+            (reader := threading.Thread(target=ask, args=(db, join))).start()
+            while reader.is_alive() and (has_room := free_mib(cluster.workers[0]) > disk_mib / 4):
+                time.sleep(0.005)
+            db.cancel_safe()
+            reader.join()
+        expect(has_room)

@@ -1,0 +1,160 @@
+"""Whatever a node holds counts against its limits. One that passes them by more than the documented room is killed."""
+
+import contextlib
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+
+from cluster import ask, comes_true, memory_limit, settings
+from known_bugs import expect, known_bug
+
+ROOM_MIB = 256
+SMALL_WORKER, SMALL_WORKER_MIB = "memory=128MiB cache=64MiB threads=2", 128 + 64 + ROOM_MIB
+
+
+@contextlib.contextmanager
+def staying_within(nodes, most_mib):
+    """Its statements may be refused."""
+    with memory_limit(nodes, most_mib) as killed, contextlib.suppress(psycopg.Error):
+        yield killed
+    expect(not killed, killed)
+
+
+def copy(db, target, lines):
+    with db.cursor().copy(f"COPY {target}") as rows:
+        rows.write("".join(f"{line}\n" for line in lines))
+
+
+@known_bug("r5: a long text default is copied for every row")
+def test_a_long_default_is_not_copied_for_each_row(start_cluster):
+    flags = settings("memory=256MiB cache=64MiB threads=2", "memory=256MiB load-memory=64MiB threads=2")
+    cluster, column = start_cluster(workers=1, flags=flags), "s TEXT DEFAULT repeat('x', 100000)"
+    with cluster.connect() as db:
+        db.execute(f"CREATE TABLE loaded (id INTEGER, {column}) WITH (buckets = 1)")
+        db.execute("CREATE TABLE altered WITH (buckets = 1) AS SELECT generate_series(1, 30000) AS id")
+        db.execute(f"ALTER TABLE altered ADD {column}")
+        with staying_within(cluster.nodes, 256 + 64 + ROOM_MIB):
+            copy(db, "loaded (id) FROM STDIN", range(30_000))
+        with staying_within(cluster.nodes, 256 + 64 + ROOM_MIB):
+            assert db.execute("SELECT sum(length(s)) FROM altered").fetchone() == (3 * 10**9,)
+
+
+def a_repeated_parameter(db):
+    db.pgconn.exec_params(b"INSERT INTO t (s) VALUES " + b",".join([b"($1)"] * 5000), [b"x" * 10**6], [25])
+
+
+def a_wide_insert(db):
+    ask(db, "INSERT INTO wide (c0) VALUES " + ",".join(["('')"] * 100_000))
+
+
+def long_names_of_savepoints(db):
+    db.execute("BEGIN")
+    for n in range(150):
+        db.execute(f'SAVEPOINT "{n}{"x" * 10**7}"')
+
+
+def long_errors(db):
+    for n in range(400):
+        ask(db, f'SELECT "{n}{"x" * 3 * 10**6}" FROM t')
+
+
+def prepared_inserts(db):
+    for n in range(120):
+        db.pgconn.prepare(b"s%d" % n, b"INSERT INTO t (id) VALUES " + b",".join([b"(1)"] * 250_000))
+
+
+def idle_cursors(db):
+    db.execute("BEGIN")
+    for n in range(8):
+        db.execute(f"DECLARE c{n} CURSOR FOR SELECT repeat(s, 750000) FROM few")
+        time.sleep(2)
+
+
+def a_large_json_value(db):
+    copy(db, "t (j) FROM STDIN", ["[" + "1e100," * 10**7 + "0]"])
+
+
+def many_comments(db):
+    with db.transaction():
+        for n in range(800):
+            db.execute(f"COMMENT ON COLUMN wide.c{n} IS '{'x' * 1000}'")
+
+
+@known_bug("r9: large INSERTs, names, errors, cursors, JSON values and comments take a coordinator past its memory")
+def test_a_coordinator_counts_what_it_holds_for_a_client(start_cluster):
+    cluster = start_cluster(workers=1, flags=settings(coordinator="memory=512MiB load-memory=16MiB threads=2"))
+    cluster.sql(f"""
+        CREATE TABLE t (id INTEGER, s TEXT, j JSONB) WITH (buckets = 1);
+        CREATE TABLE wide ({", ".join(f"c{n} TEXT" for n in range(1600))}) WITH (buckets = 1);
+        CREATE TABLE few WITH (buckets = 1) AS SELECT md5(i::text) AS s FROM generate_series(1, 12) i""")
+    inserts = [a_repeated_parameter, a_wide_insert, prepared_inserts, a_large_json_value]
+    for case in [*inserts, long_names_of_savepoints, long_errors, idle_cursors, many_comments]:
+        cluster.coordinators[0].restart()
+        with staying_within(cluster.coordinators, 512 + 16 + ROOM_MIB), contextlib.closing(cluster.connect()) as db:
+            case(db)
+
+
+@known_bug("r10: a worker's size grows with the number of queries that scan long values or have large plans")
+def test_a_workers_size_does_not_grow_with_its_queries(start_cluster):
+    cluster = start_cluster(workers=1, flags=settings("memory=384MiB cache=32MiB threads=4", "memory=5GiB"))
+    with cluster.connect() as db:
+        db.execute("CREATE TABLE short WITH (buckets = 1) AS SELECT i, 'x' AS s FROM generate_series(1, 2000) i")
+        db.execute("CREATE TABLE long (id INTEGER, s TEXT) WITH (buckets = 16)")
+        for id in range(16):
+            copy(db, "long FROM STDIN", [f"{id}\t{'x' * 40_000_000}"])
+        db.execute("VACUUM")
+    constants = ", ".join(f"'{letter * 10**6}'" for letter in "abcdefghijklmn")
+    endless = (
+        f"SELECT count(*) FROM short, generate_series(1, 9000000000000) n WHERE i + n < 0 AND s NOT IN ({constants})"
+    )
+
+    def run(query):
+        with cluster.connect(options="-c berth.query_cache=off -c statement_timeout=15s") as db:
+            ask(db, query)
+
+    for query in "SELECT sum(length(s)) FROM long", endless:
+        cluster.workers[0].restart()
+        with staying_within(cluster.workers, 384 + 32 + ROOM_MIB), ThreadPoolExecutor(40) as clients:
+            list(clients.map(run, [query] * 40))
+
+
+@known_bug("r11: a seal of values of tens of megabytes ends every replica, again at each start")
+def test_a_seal_of_long_values_stays_within_the_limits(start_cluster):
+    flags = settings("memory=256MiB cache=64MiB threads=1", "memory=1GiB load-memory=64MiB seal-after=1s")
+    cluster = start_cluster(workers=1, flags=flags)
+    with cluster.connect() as db:
+        db.execute("CREATE TABLE documents (id INTEGER PRIMARY KEY, body TEXT) WITH (buckets = 1)")
+        with memory_limit(cluster.workers, 256 + 64 + ROOM_MIB) as killed:
+            for id in range(16):
+                copy(db, "documents FROM STDIN", [f"{id}\t{chr(97 + id) * 60_000_000}"])
+                assert comes_true(lambda: killed or ask(db, "SELECT tail_bytes FROM system.storage") == [(0,)], 60)
+                expect(not killed, killed)
+
+
+@known_bug("s5: beside one idle REPEATABLE READ transaction, a feed takes the workers' memory without limit")
+def test_an_idle_reader_does_not_make_a_feed_take_memory(start_cluster):
+    cluster, dice, rows = start_cluster(workers=1, flags=settings(SMALL_WORKER)), random.Random(1), 8_000_000
+    with cluster.connect() as db, contextlib.closing(cluster.connect()) as reader:
+        db.execute("CREATE TABLE t (id int PRIMARY KEY) WITH (buckets = 1); CREATE TABLE other (id int)")
+        copy(db, "t FROM STDIN", range(rows))
+        db.execute("VACUUM t")
+        copy(db, "t FROM STDIN (MODE delete)", range(0, rows, 12))
+        cluster.workers[0].restart()
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM other")
+        with staying_within(cluster.workers, SMALL_WORKER_MIB):
+            for _ in range(1500):
+                copy(db, "t FROM STDIN (MODE delete)", [at + dice.randrange(65536) for at in range(0, rows, 65536)])
+
+
+@known_bug("t13: a transaction of n one-row UPDATEs takes memory by the square of n on every replica")
+def test_a_transaction_of_many_updates_stays_within_the_limits(start_cluster):
+    cluster, rows = start_cluster(workers=1, flags=settings(SMALL_WORKER)), 6000
+    with contextlib.closing(cluster.connect()) as db:
+        db.execute("CREATE TABLE rate (id INT PRIMARY KEY, cents INT) WITH (replicated)")
+        db.execute(f"INSERT INTO rate SELECT id, 0 FROM generate_series(1, {rows}) id")
+        db.execute("SET statement_timeout = '10s'; BEGIN")
+        with staying_within(cluster.workers, SMALL_WORKER_MIB):
+            for id in range(1, rows + 1):
+                db.execute(f"UPDATE rate SET cents = cents + 1 WHERE id = {id}")

@@ -1,0 +1,286 @@
+"""Queries whose answers still differ from PostgreSQL 15's, which are the ones given. Once mended, they go to `tests/slt`."""
+
+import pytest
+
+from cluster import ask
+from known_bugs import expect, known_bug
+
+
+@pytest.fixture
+def compare(cluster, request):
+    """Takes statements that make tables, and the outcome of each case's last statement or first error."""
+    schema = request.node.name[:60]
+    cluster.sql(f"CREATE SCHEMA {schema}")
+
+    def outcome(statements):
+        with cluster.connect(options=f"-c search_path={schema}") as db:
+            for sql in statements.split("; "):
+                if isinstance(got := ask(db, sql), str):
+                    break
+            return got
+
+    def compare(tables, cases):
+        assert not any(map(outcome, tables))
+        wrong = {sql: got for sql, wanted in cases.items() if (got := outcome(sql)) != wanted}
+        expect(not wrong, wrong)
+
+    return compare
+
+
+@known_bug("d6: a float or an integer stands where PostgreSQL has a numeric")
+def test_numbers_are_of_the_right_kind(compare):
+    tables = [
+        "CREATE TABLE call (id INT, at TIMESTAMP, tags INT[])",
+        "INSERT INTO call SELECT g, '2025-05-05 10:30:01.001', '{10,20,30}' FROM generate_series(1, 200) g",
+    ]
+    cases = {
+        "SELECT round(avg((id <= 57)::int) * 100)::int FROM call": [(29,)],
+        "SELECT floor(avg((id <= 58)::int) * 100)::int FROM call": [(29,)],
+        "SELECT count(*) FROM call HAVING avg((id <= 14)::int) * 100 <= 7": [(200,)],
+        "SELECT avg(id * 0 + 9007199254740993)::bigint FROM call": [(9007199254740993,)],
+        "SELECT floor(log(id * 5.0))::int FROM call WHERE id = 200": [(3,)],
+        "SELECT power(id / 10.0, 2) = 1.21 FROM call WHERE id = 11": [(True,)],
+        "SELECT trunc(extract(second FROM at) * 1000)::int FROM call WHERE id = 1": [(1001,)],
+        "SELECT round(date_part('minute', at) / 12)::int FROM call WHERE id = 1": [(2,)],
+        "SELECT tags[array_length(tags, 1) / 2 + 1] FROM call WHERE id = 1": [(20,)],
+        "SELECT (7 / nullif(cardinality(tags), 0))::float8 = 2 FROM call WHERE id = 1": [(True,)],
+        "CREATE TABLE part AS SELECT extract(minute FROM at) AS m FROM call; SELECT min(m / 60)::float8 FROM part": [
+            (0.5,)
+        ],
+        "CREATE MATERIALIZED VIEW by_minute AS SELECT extract(minute FROM at) AS m, count(*) FROM call GROUP BY"
+        " 1; SELECT (m / 60)::float8 FROM by_minute": [(0.5,)],
+        "CREATE TABLE mean AS SELECT avg(id) AS a FROM call; SELECT round(a)::int FROM mean": [(101,)],
+    }
+    compare(tables, cases)
+
+
+@known_bug("d8: times in views and defaults are read in the reader's zone")
+def test_times_keep_their_zone(compare):
+    tables = [
+        "CREATE TABLE call (id INT, at TIMESTAMPTZ DEFAULT '2024-01-01 00:00', day DATE)",
+        "INSERT INTO call VALUES (1, '2023-12-31 20:00+00', '2024-01-15'), (2, '2024-01-01 02:00+00', NULL)",
+        "CREATE VIEW this_year AS SELECT id FROM call WHERE at >= '2024-01-01'",
+        "CREATE VIEW this_year_utc AS SELECT id FROM call WHERE at >= '2024-01-01 00:00+00'",
+    ]
+    cases = {
+        "SET TIME ZONE 'Asia/Tokyo'; SELECT id FROM this_year ORDER BY 1": [(2,)],
+        "SET TIME ZONE 'Asia/Tokyo'; INSERT INTO call (id) VALUES (3); SELECT at = '2024-01-01 00:00+00' FROM"
+        " call WHERE id = 3": [(True,)],
+        "SET TIME ZONE 'America/New_York'; SELECT extract(epoch FROM date_trunc('month', day))::bigint FROM call"
+        " WHERE id = 1": [(1704085200,)],
+        "SELECT (date_trunc('month', day) AT TIME ZONE 'Asia/Tokyo')::date::text FROM call WHERE id = 1": [
+            ("2024-01-01",)
+        ],
+        "SET TIME ZONE 'America/New_York'; SELECT count(*) FROM generate_series(date '2024-03-10', date"
+        " '2024-03-11', interval '1 hour') g": [(24,)],
+        "SET TIME ZONE 'America/New_York'; SELECT extract(epoch FROM (ARRAY[day, at])[2])::bigint FROM call WHERE"
+        " id = 1": [(1704052800,)],
+    }
+    compare(tables, cases)
+
+
+@known_bug("d10: some clauses and type modifiers are accepted and do nothing")
+def test_no_clause_is_passed_over(compare):
+    tables = [
+        "CREATE TABLE visit (port INT, tons INT)",
+        "INSERT INTO visit VALUES (1, 10), (1, 20), (2, 30), (2, 30)",
+        "CREATE TABLE port (port INT)",
+        "INSERT INTO port VALUES (1), (2), (3)",
+    ]
+    cases = {
+        "SELECT count(DISTINCT visit.*) FROM visit": [(3,)],
+        "SELECT port, rank() OVER w FROM port LEFT JOIN visit USING (port) GROUP BY 1 WINDOW w AS (ORDER BY"
+        " count(visit.*) > 0) ORDER BY 1": [(1, 2), (2, 2), (3, 1)],
+        "SELECT row_number() FILTER (WHERE port = 1) OVER (ORDER BY tons) FROM visit": "0A000",
+        "CREATE TABLE padded (code CHAR(5)); INSERT INTO padded VALUES ('OSL  '); SELECT count(*) FROM padded"
+        " WHERE code = 'OSL'": [(1,)],
+        "CREATE TABLE short (code VARCHAR(3)); INSERT INTO short VALUES ('Oslo'); SELECT count(*) FROM short": "22001",
+        "CREATE TABLE stamp (at TIMESTAMP(0)); INSERT INTO stamp VALUES ('2024-01-01 10:00:00.2'); SELECT"
+        " count(*) FROM stamp WHERE at = '2024-01-01 10:00'": [(1,)],
+        "SELECT 'abcd'::char varying(2)": [("ab",)],
+        "SELECT ARRAY['abcd']::varchar(2)[]": [(["ab"],)],
+    }
+    compare(tables, cases)
+
+
+@known_bug("d11: arrays are joined, cast, read and compared wrongly")
+def test_arrays(compare):
+    tables = [
+        "CREATE TABLE box (id INT PRIMARY KEY, tags TEXT[], f FLOAT8, sizes DECIMAL(4,1)[], whole INT[])",
+        "INSERT INTO box VALUES (1, '{a}', 1e-20, '{1.5,2.7}', '{1,NULL}')",
+    ]
+    cases = {
+        "SELECT tags || '{b,c}' FROM box": [(["a", "b", "c"],)],
+        "UPDATE box SET tags = '{b,c}' || tags; SELECT tags FROM box": [(["b", "c", "a"],)],
+        "SELECT sizes::int[] FROM box": [([2, 3],)],
+        "CREATE TABLE rounded (a INT[]); INSERT INTO rounded SELECT sizes FROM box; SELECT a FROM rounded": [([2, 3],)],
+        "SELECT ARRAY[timestamp '2024-01-01 10:00']::text[], ARRAY[interval '1 day']::text[],"
+        " ARRAY['Infinity'::float8]::text[]": [(["2024-01-01 10:00:00"], ["1 day"], ["Infinity"])],
+        "SELECT (ARRAY[f, 0.5])[1] > 0 FROM box": [(True,)],
+        "SELECT min(x) > 0 FROM (VALUES (1e-20::float8), (0.5)) v(x)": [(True,)],
+        'SELECT E\'{"a",\\n\\t"b"}\'::text[]': [(["a", "b"],)],
+        "SELECT '{a\\ ,\\NULL}'::text[]": [(["a ", "NULL"],)],
+        "SELECT whole > ARRAY[1, 2] FROM box": [(True,)],
+        "SELECT array_ndims('{}'::int[])": [(None,)],
+        "SELECT array_agg(whole) FROM box": [([[1, None]],)],
+        "SELECT whole[1:1][1:1] FROM box": [([],)],
+        "SELECT date '2024-01-01' = ANY ('{2024-01-01 10:00}'::timestamp[]), '10' > ANY ('{9}'::int[])": [
+            (False, True)
+        ],
+    }
+    compare(tables, cases)
+
+
+@known_bug("d12: equal jsonb values and intervals are told apart")
+def test_equal_values_are_equal_everywhere(compare):
+    tables = [
+        "CREATE TABLE t (id INT, j JSONB, i INTERVAL)",
+        "INSERT INTO t VALUES (1, '{\"n\": 1}', '1 day'), (2, '{\"n\": 1.0}', '24 hours')",
+    ]
+    cases = {
+        "SELECT count(*) FROM t GROUP BY j -> 'n'": [(2,)],
+        "SELECT count(DISTINCT j) FROM t": [(1,)],
+        "SELECT max(c) FROM (SELECT count(*) OVER (PARTITION BY j) AS c FROM t) x": [(2,)],
+        "SELECT count(*) FROM t WHERE j NOT IN (SELECT j FROM t WHERE id = 1)": [(0,)],
+        "SELECT count(*) FROM (SELECT j FROM t WHERE id = 1 EXCEPT SELECT j FROM t WHERE id = 2) x": [(0,)],
+        "SELECT count(CASE j -> 'n' WHEN '1' THEN 1 END) FROM t": [(2,)],
+        "SELECT count(nullif(j -> 'n', '1')) FROM t": [(0,)],
+        "SELECT count(*) FROM t WHERE i = ANY (ARRAY['1 day', '2 days']::interval[])": [(2,)],
+        "SELECT count(*) FROM t WHERE ARRAY[i] @> ARRAY[interval '1 day']": [(2,)],
+        "SELECT ARRAY[interval '1 day'] < ARRAY[interval '25 hours']": [(True,)],
+        "WITH RECURSIVE r (i) AS (SELECT interval '1 day' UNION SELECT interval '24 hours' FROM r) SELECT"
+        " count(*) FROM r": [(1,)],
+    }
+    compare(tables, cases)
+
+
+@known_bug("d13: sums of differences of timestamps carry hours into days")
+def test_a_difference_of_timestamps_is_an_interval(compare):
+    tables = [
+        "CREATE TABLE trip (id INT, began TIMESTAMP, ended TIMESTAMP, took INTERVAL)",
+        "INSERT INTO trip SELECT g, '2024-01-01 00:00', '2024-01-01 18:00', '18 hours' FROM generate_series(1, 2) g",
+    ]
+    cases = {
+        "SELECT extract(hour FROM sum(ended - began))::int FROM trip": [(36,)],
+        "SELECT extract(hour FROM (ended - began) * 2)::int FROM trip WHERE id = 1": [(36,)],
+        "SELECT extract(hour FROM (ended - began) + (ended - began))::int FROM trip WHERE id = 1": [(36,)],
+        "SELECT (began + least(ended - timestamp '2020-01-01', interval '1 year'))::text FROM trip WHERE id = 1": [
+            ("2025-01-01 00:00:00",)
+        ],
+        "SET TIME ZONE 'America/New_York'; SELECT (timestamptz '2024-03-09 12:00' + sum(ended - began))::text"
+        " FROM trip": [("2024-03-11 01:00:00-04",)],
+        "SELECT (time '24:00' - time '01:00')::text": [("23:00:00",)],
+    }
+    compare(tables, cases)
+
+
+@known_bug("d14: DISTINCT ON ignores its subquery's order, and rows share one random draw")
+def test_subqueries_keep_their_order_and_draws(compare):
+    tables = [
+        "CREATE TABLE reading (id INT, meter INT)",
+        "INSERT INTO reading SELECT g, g % 3 FROM generate_series(1, 300) g",
+    ]
+    cases = {
+        "SELECT min(id) FROM (SELECT DISTINCT ON (meter) id FROM (SELECT * FROM reading ORDER BY meter, id DESC)"
+        " x) y": [(298,)],
+        "SELECT count(*) FROM (SELECT DISTINCT ON (1) (SELECT max(id) FROM reading WHERE meter = r.meter) FROM"
+        " reading r) x": [(3,)],
+        "SELECT count(DISTINCT drawn.id) > 3 FROM reading r, LATERAL (SELECT id FROM reading WHERE meter ="
+        " r.meter ORDER BY random() LIMIT 1) drawn": [(True,)],
+        "SELECT count(DISTINCT u) FROM reading r, LATERAL (SELECT r.meter, gen_random_uuid() AS u) x": [(300,)],
+        "SELECT count(DISTINCT u) FROM (SELECT unnest(ARRAY[1, 2]), gen_random_uuid() AS u FROM reading) x": [(600,)],
+    }
+    compare(tables, cases)
+
+
+@known_bug("x9: some operators tell -0 from 0, or apply NULLS FIRST inside arrays")
+def test_keys_compare_alike_in_every_operator(compare):
+    tables = [
+        "CREATE TABLE z (id INTEGER, k INTEGER, f DOUBLE PRECISION, a INTEGER[])",
+        "INSERT INTO z VALUES (1, 1, 0, '{1}'), (2, 1, '-0', '{NULL}'), (3, 1, 0, '{2}'), (4, 1, -5, '{3}'), (5,"
+        " 1, -5, '{4}')",
+    ]
+    cases = {
+        "SELECT string_agg(id::text, '' ORDER BY f, id) FROM z": [("45123",)],
+        "SELECT array_agg(id ORDER BY f, id) FROM z": [([4, 5, 1, 2, 3],)],
+        "SELECT mode() WITHIN GROUP (ORDER BY f) FROM z": [(0,)],
+        "SELECT count(DISTINCT (k, f)) FROM z": [(2,)],
+        "SELECT count(*) FROM z WHERE ARRAY[f] IN (SELECT ARRAY[f] FROM z WHERE id = 1)": [(3,)],
+        "SELECT id FROM z ORDER BY a NULLS FIRST": [(1,), (3,), (4,), (5,), (2,)],
+    }
+    compare(tables, cases)
+
+
+@known_bug("x10: in a correlated subquery, an OFFSET drops the LIMIT below it")
+def test_an_offset_keeps_the_limit_below_it(compare):
+    tables = [
+        "CREATE TABLE customers AS SELECT generate_series(0, 1) AS c",
+        "CREATE TABLE sales AS SELECT i AS id, i % 2 AS customer FROM generate_series(1, 100) i",
+    ]
+    cases = {
+        "SELECT id FROM customers, LATERAL (SELECT id FROM (SELECT id FROM sales WHERE customer = c ORDER BY id"
+        " LIMIT 3) first OFFSET 1) l ORDER BY id": [(3,), (4,), (5,), (6,)],
+        "SELECT (SELECT count(*) FROM (SELECT id FROM (SELECT id FROM sales WHERE customer = c ORDER BY id LIMIT"
+        " 3) first OFFSET 1) p) FROM customers": [(2,), (2,)],
+    }
+    compare(tables, cases)
+
+
+@known_bug("x11: a subquery in an expression undoes ORDER BY ... LIMIT")
+def test_a_subquery_keeps_the_order_of_a_limit(compare):
+    tables = [
+        "CREATE TABLE a AS SELECT i AS id, i / 2 AS k FROM generate_series(1, 20000) i",
+        "CREATE TABLE b AS SELECT i AS n, i * 7919 % 10007 AS k FROM generate_series(0, 10006) i",
+    ]
+    cases = {
+        "SELECT DISTINCT ON (k) k, (SELECT max(k) FROM b WHERE b.k = a.k) FROM a ORDER BY k DESC, id LIMIT 4": [
+            (10000, 10000),
+            (9999, 9999),
+            (9998, 9998),
+            (9997, 9997),
+        ],
+        "SELECT id, (SELECT max(k) FROM b WHERE b.k = a.k) FROM (SELECT * FROM a ORDER BY id DESC) a LIMIT 4": [
+            (20000, 10000),
+            (19999, 9999),
+            (19998, 9999),
+            (19997, 9998),
+        ],
+        "SELECT id FROM (SELECT * FROM a ORDER BY id DESC LIMIT 3000) a WHERE k IN (SELECT k FROM b) LIMIT 5": [
+            (20000,),
+            (19999,),
+            (19998,),
+            (19997,),
+            (19996,),
+        ],
+        "SELECT array_agg(id) FROM (SELECT * FROM a ORDER BY id DESC LIMIT 9) a WHERE k IN (SELECT k FROM b)": [
+            ([20000, 19999, 19998, 19997, 19996, 19995, 19994, 19993, 19992],)
+        ],
+    }
+    compare(tables, cases)
+
+
+@known_bug("x13: a RANGE frame that ends at n PRECEDING is cut off where a batch ends")
+def test_a_range_frame_has_all_its_peers(compare):
+    tables = [
+        "CREATE TABLE s AS SELECT i AS id, CASE WHEN i % 3 <> 0 THEN DATE '2024-01-01' + (i % 5)::int END AS day"
+        " FROM generate_series(1, 30000) i"
+    ]
+    cases = {
+        "SELECT DISTINCT n FROM (SELECT day, count(*) OVER (ORDER BY day RANGE BETWEEN UNBOUNDED PRECEDING AND"
+        " INTERVAL '1 day' PRECEDING) n FROM s) q WHERE day IS NULL": [(30000,)]
+    }
+    compare(tables, cases)
+
+
+@known_bug("x14: an ordered aggregate that names a key twice ignores its last key")
+def test_an_aggregate_obeys_a_repeated_key(compare):
+    tables = ["CREATE TABLE t (g INT, k INT, n INT)", "INSERT INTO t VALUES (1, 7, 2), (1, 7, 1), (1, 7, 3)"]
+    cases = {
+        "SELECT array_agg(n ORDER BY k DESC, k DESC, n) FROM t GROUP BY g": [([1, 2, 3],)],
+        "SELECT array_agg(n ORDER BY a DESC, b DESC, n) FROM (SELECT g, n, k AS a, k AS b FROM t) q GROUP BY g": [
+            ([1, 2, 3],)
+        ],
+        "SELECT array_agg(n ORDER BY k, k, n DESC) FROM t": [([3, 2, 1],)],
+        "SELECT string_agg(n::text, ',' ORDER BY k DESC, k DESC, n) FROM t GROUP BY g": [("1,2,3",)],
+    }
+    compare(tables, cases)
