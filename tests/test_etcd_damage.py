@@ -39,6 +39,10 @@ def rot_a_key(member):
     replace(member, b"/berth/tip", b"/berth/tap")
 
 
+def rot_the_keys_of_the_log(member):
+    replace(member, b"/berth/log/0", b"/berth/log/1")
+
+
 def shorten_the_database(member):
     os.truncate(database(member), 2379)
 
@@ -98,7 +102,7 @@ def test_a_damaged_member_that_starts_with_another_does_not_keep_it_waiting(clus
     assert total(cluster) == expected
 
 
-@pytest.mark.parametrize("harm", [rot_a_value, shorten_the_database])
+@pytest.mark.parametrize("harm", [rot_a_value, rot_a_key, rot_the_keys_of_the_log, shorten_the_database])
 def test_an_empty_member_does_not_keep_a_damaged_copy(cluster, harm):
     expected = total(cluster)
     # In both orders, so that the damaged member is once the first donor.

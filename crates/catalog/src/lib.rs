@@ -8,6 +8,7 @@
 //! | Module | Idea |
 //! |---|---|
 //! | `log`, `store`, `format` | the log and its checkpoints, in etcd or in one file |
+//! | `audit` | whether one etcd member's copy of those is whole |
 //! | `apply`, `ddl`, `schemas`, `views` | the state machine: what each change does, and when it is refused |
 //! | `access`, `grants`, `rights` | roles, owners and grants: what they are, how they change, and what they allow |
 //! | `recycle_bin` | dropped tables that can be brought back |
@@ -17,6 +18,7 @@
 
 mod access;
 mod apply;
+mod audit;
 mod catalog;
 mod change;
 mod ddl;
@@ -39,6 +41,7 @@ mod summary;
 mod views;
 
 pub use access::{Access, AccessEdit, Acl, EVERYONE, Object, Principal, Privileges, Role, RoleChange};
+pub use audit::whole_version;
 pub use catalog::{Catalog, Pinned, Trust, coordinators_in};
 pub use change::{
     BucketDelta, Change, Commit, Edit, Joiner, LockRequest, NewGroup, PendingMove, SchemaEdit, TableDelta,
@@ -52,5 +55,5 @@ pub use pins::VersionGuard;
 pub use rights::Rights;
 pub use sessions::{Presence, SessionId, SessionList};
 pub use snapshot::{Group, Member, MemberState, Registration, Schema, SealState, Snapshot};
-pub use store::{EtcdConfig, has_intact_values};
+pub use store::EtcdConfig;
 pub use summary::ColumnSummary;

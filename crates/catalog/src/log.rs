@@ -33,8 +33,9 @@ use crate::format::{self, Stored, decode, encode};
 use crate::store::{Read, Reply, Store, Transaction, Write};
 use crate::{Change, Snapshot};
 
-const TIP: &str = "tip";
-const CHECKPOINT: &str = "checkpoint";
+pub(crate) const TIP: &str = "tip";
+pub(crate) const CHECKPOINT: &str = "checkpoint";
+pub(crate) const ENTRIES: &str = "log/";
 /// etcd takes 1.5 MiB in a request, and stalls its other clients while it does.
 const CHUNK_BYTES: usize = 512 << 10;
 const ENTRIES_PER_READ: usize = 128;
@@ -52,21 +53,21 @@ pub enum CasOutcome {
 
 /// The nonce tells apart two changes that were proposed for one version, and so two histories as well.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Position {
-    version: Version,
-    nonce: u64,
+pub(crate) struct Position {
+    pub version: Version,
+    pub nonce: u64,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Record {
-    position: Position,
+pub(crate) struct Record {
+    pub position: Position,
     /// For a change, the nonce of the version before it. For a checkpoint, that of the version which it captures.
-    previous_nonce: u64,
-    payload: Payload,
+    pub previous_nonce: u64,
+    pub payload: Payload,
 }
 
 #[derive(Serialize, Deserialize)]
-enum Payload {
+pub(crate) enum Payload {
     Inline(Vec<u8>),
     Chunks(usize),
 }
@@ -305,15 +306,15 @@ fn tail_after(version: Version) -> [Read; 2] {
     [Read::one(TIP), Read { keys, limit: ENTRIES_PER_READ }]
 }
 
-fn entry_key(version: Version) -> String {
-    format!("log/{:020}", version.0)
+pub(crate) fn entry_key(version: Version) -> String {
+    format!("{ENTRIES}{:020}", version.0)
 }
 
 fn chunks_key(version: Version) -> String {
     format!("chunk/{:020}", version.0)
 }
 
-fn chunk_key(position: Position, index: usize) -> String {
+pub(crate) fn chunk_key(position: Position, index: usize) -> String {
     format!("{}/{:016x}/{index}", chunks_key(position.version), position.nonce)
 }
 

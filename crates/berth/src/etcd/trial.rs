@@ -3,15 +3,17 @@
 //! The member's log has caught up by then, so it may vote. It listens for clients on a port that no coordinator knows,
 //! but other members can ask for it. So members that start together form a quorum, and judge each other.
 //!
-//! Hashes show that databases differ, but not which is right, since a copy shares its donor's damage. The checksums of
-//! the catalog's values settle that: a member that fails them is not believed.
+//! Hashes show that databases differ, but not which is right, since a copy shares its donor's damage. So votes do not
+//! settle that. A member is believed only if its catalog is [whole](whole_version), and as new as any other's. Among
+//! such members the majority decides, and whichever wins, nothing that a coordinator reads is lost.
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use berth_catalog::has_intact_values;
+use berth_catalog::whole_version;
+use berth_types::Version;
 use etcd_client::{Client, HashKvResponse};
 use futures::future::join_all;
 use rustix::process::{Signal, set_parent_process_death_signal};
@@ -78,7 +80,7 @@ async fn patience(members: &Members) {
 async fn judge(client_port: u16, members: &Members) -> Result<Verdict> {
     let mut client = members.connect_to_port(members.own(), Some(client_port)).await?;
     if is_full(&in_time(client.status()).await?) {
-        return Ok(if has_intact_values(&client).await? { Verdict::Sound } else { Verdict::Damaged });
+        return Ok(if whole_version(&client).await?.is_some() { Verdict::Sound } else { Verdict::Damaged });
     }
     // A new revision, because etcd will not hash one that has been compacted.
     let revision =
@@ -100,24 +102,35 @@ async fn weigh(own: &Client, witnesses: &[Witness], all_answered: bool) -> Resul
         return Ok(Verdict::Sound);
     }
     ensure!(!witnesses.is_empty(), "no other member has answered");
-    if !has_intact_values(own).await? {
+    // In this order, since a copy that is read later must not be the older one.
+    let best_before = best_version(&dissenters).await?;
+    let own = whole_version(&with_quorum(own.clone()).await?).await?;
+    if own.is_none() || own < best_before {
         ensure!(!dissenters.is_empty(), "only a member that has not answered can have a better database");
         return Ok(Verdict::Damaged);
     }
-    if dissenters.len() < witnesses.len() {
+    if dissenters.len() < witnesses.len() || best_version(&dissenters).await? < own {
         return Ok(Verdict::Sound);
     }
-    for dissenter in dissenters {
-        if has_intact_values(&dissenter.client).await? {
-            ensure!(all_answered, "it is one member's word against another's");
-            return Ok(Verdict::Damaged);
-        }
+    ensure!(all_answered, "it is one member's word against another's");
+    Ok(Verdict::Damaged)
+}
+
+/// The newest version of which one of them has a whole copy.
+async fn best_version(witnesses: &[&Witness]) -> Result<Option<Version>> {
+    let mut best = None;
+    for witness in witnesses {
+        best = best.max(whole_version(&with_quorum(witness.client.clone()).await?).await?);
     }
-    Ok(Verdict::Sound)
+    Ok(best)
 }
 
 async fn compare(members: &Members, member: &Member, revision: i64, own: &HashKvResponse) -> Result<Witness> {
     let (mut client, is_on_trial) = reach(members, member).await?;
+    // It has applied the same log by now, so it has made other changes of it.
+    if in_time(client.status()).await?.header().is_some_and(|header| header.revision() < revision) {
+        return Ok(Witness { client, agrees: false, serving_as: None });
+    }
     let theirs = client.hash_kv(revision).await?;
     // A hash covers the revisions since the last compaction.
     ensure!(theirs.compact_version() == own.compact_version(), "a compaction came between");

@@ -195,19 +195,27 @@ fn connect(endpoint: &str, config: &EtcdConfig) -> Result<KvClient, AnyError> {
     Ok(client.kv_client().max_decoding_message_size(REPLY_BYTES_MAX))
 }
 
-/// Whether every value of the catalog, as this one member holds it, passes its checksum.
-pub async fn has_intact_values(member: &Client) -> Result<bool, etcd_client::Error> {
+/// Visits the whole catalog as this one member holds it, at one revision. A value that fails its checksum is None.
+pub(crate) async fn for_each_pair(
+    member: &Client,
+    mut visit: impl FnMut(&str, Option<&[u8]>),
+) -> Result<(), etcd_client::Error> {
     // etcd takes no value above 1.5 MiB, so a page fits in a reply.
     const PAGE_KEYS: i64 = 128;
     let mut member = member.kv_client().max_decoding_message_size(REPLY_BYTES_MAX);
-    let mut from = PREFIX.as_bytes().to_vec();
+    let (mut from, mut revision) = (PREFIX.as_bytes().to_vec(), None);
     let page = GetOptions::new().with_range(PREFIX_END).with_limit(PAGE_KEYS).with_serializable();
     loop {
-        let pairs = member.get(from, Some(page.clone())).await?.take_kvs();
-        let Some(last) = pairs.last() else { return Ok(true) };
+        let mut found = member.get(from, Some(page.clone().with_revision(revision.unwrap_or(0)))).await?;
+        revision = revision.or(found.header().map(|header| header.revision()));
+        let Some(last) = found.kvs().last() else { return Ok(()) };
         from = [last.key(), b"\0"].concat();
-        if unseal(vec![pairs.into_iter().map(|pair| pair.into_key_value().1).collect()]).is_none() {
-            return Ok(false);
+        for (key, value) in found.take_kvs().into_iter().map(|pair| pair.into_key_value()) {
+            let value = unseal(vec![vec![value]]);
+            visit(
+                &String::from_utf8_lossy(&key[PREFIX.len()..]),
+                value.as_ref().map(|value| &value[0][0][..]),
+            );
         }
     }
 }

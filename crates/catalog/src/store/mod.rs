@@ -9,8 +9,8 @@ use async_trait::async_trait;
 use berth_types::Result;
 
 pub(crate) use embedded::Embedded;
-pub(crate) use etcd::Etcd;
-pub use etcd::{EtcdConfig, has_intact_values};
+pub use etcd::EtcdConfig;
+pub(crate) use etcd::{Etcd, for_each_pair};
 
 #[async_trait]
 pub(crate) trait Store: Send + Sync {
