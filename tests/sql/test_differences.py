@@ -1,4 +1,4 @@
-"""Queries whose answers still differ from PostgreSQL 15's, which are the ones given. Once mended, they go to `tests/slt`."""
+"""Queries that still lack PostgreSQL 15's answer, or the order that docs/sql.md promises. Once mended, they go to `tests/slt`."""
 
 import pytest
 

@@ -43,6 +43,14 @@ pub struct Link {
 }
 call!(21, Bulk, Link => Result<Linked>);
 
+/// Nobody waits any more for the [`Link`]s of this commit that were sent before, so their checks may stop. A build that
+/// lacks this call declines it, and checks to the end.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct StopChecks {
+    pub commit: CommitId,
+}
+call!(25, Bulk, StopChecks => ());
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct BucketLink {
     pub key: ReplicaKey,

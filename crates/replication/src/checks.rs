@@ -2,23 +2,95 @@
 //!
 //! A lookup may wait for the disk, so it runs beside the log's writer and not on it. Their segments are staged first.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use berth_protocol::data::{BucketLink, Linked, LinkedSegments};
 use berth_storage::{Store, Verdict};
 use berth_types::{CommitId, ReplicaKey, Result};
 use futures::stream::{self, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Replicas;
 
 /// For each core, so that one slow bucket holds up few others, and a large commit takes turns with small ones.
 const JOBS_PER_CORE: usize = 4;
+/// A job that has run for so long lets those go first that wait for a turn.
+const TURN: Duration = Duration::from_millis(500);
+/// Each keeps its thread while it waits.
+const JOBS_GIVING_WAY_MAX: usize = 16;
+
+pub(crate) struct Checks {
+    /// One for each job that looks up keys.
+    turns: Arc<Semaphore>,
+    giving_way: Arc<Semaphore>,
+    begun: Mutex<Vec<Weak<Check>>>,
+}
+
+/// The lookups for one call to link. They stop with the call, or when its coordinator says so.
+pub(crate) struct Check {
+    pub commit: CommitId,
+    is_stopped: AtomicBool,
+}
+
+struct Turn {
+    permit: Option<OwnedSemaphorePermit>,
+    giving_way: Arc<Semaphore>,
+    began: Instant,
+}
+
+impl Checks {
+    pub fn new(cores: usize) -> Checks {
+        let [turns, giving_way] = [2 * cores, JOBS_GIVING_WAY_MAX].map(Semaphore::new).map(Arc::new);
+        Checks { turns, giving_way, begun: Mutex::default() }
+    }
+
+    pub fn begin(&self, commit: CommitId) -> Arc<Check> {
+        let (check, mut begun) = (Arc::new(Check { commit, is_stopped: false.into() }), self.begun.lock());
+        begun.retain(|check| check.strong_count() > 0);
+        begun.push(Arc::downgrade(&check));
+        check
+    }
+
+    pub fn stop(&self, commit: CommitId) {
+        for check in self.begun.lock().iter().filter_map(Weak::upgrade).filter(|check| check.commit == commit)
+        {
+            check.is_stopped.store(true, Relaxed);
+        }
+    }
+
+    async fn turn(&self) -> Turn {
+        let permit = self.turns.clone().acquire_owned().await.ok();
+        Turn { permit, giving_way: self.giving_way.clone(), began: Instant::now() }
+    }
+}
+
+impl Check {
+    pub fn is_stopped(&self) -> bool {
+        self.is_stopped.load(Relaxed)
+    }
+}
+
+impl Turn {
+    /// Blocks.
+    fn give_way_if_over(&mut self) {
+        if self.began.elapsed() > TURN
+            && let Ok(_waiting) = self.giving_way.try_acquire()
+            && let Some(turns) = self.permit.take().map(|permit| permit.semaphore().clone())
+        {
+            self.permit = futures::executor::block_on(turns.acquire_owned()).ok();
+            self.began = Instant::now();
+        }
+    }
+}
 
 impl Replicas {
     /// Makes those of `links` that need a check and pass it. `refused` are the others' refusals. Nothing is synced.
     pub(crate) async fn link_checked(
         self: &Arc<Self>,
-        commit: CommitId,
+        check: &Arc<Check>,
         links: &[BucketLink],
         refused: Vec<ReplicaKey>,
     ) -> Result<Linked> {
@@ -26,8 +98,13 @@ impl Replicas {
             LinkedSegments::Checked { head, steps } => Some((link.key, link.parent, *head, steps.clone())),
             LinkedSegments::Appended(_) => None,
         });
-        let verdicts = self.look_up(checked.collect(), move |store, (key, parent, head, steps)| {
-            (key, store.check_link(commit, key, parent, head, &steps))
+        let (commit, check) = (check.commit, Arc::downgrade(check));
+        let verdicts = self.look_up(checked.collect(), move |store, turn, (key, parent, head, steps)| {
+            let goes_on = || {
+                turn.give_way_if_over();
+                check.upgrade().is_some_and(|check| !check.is_stopped())
+            };
+            (key, store.check_link(commit, key, parent, head, &steps, goes_on))
         });
         let (mut linked, mut passed) = (Linked { refused, ..Linked::default() }, Vec::new());
         for (key, verdict) in self.unless_disk_fails(verdicts).await? {
@@ -52,19 +129,25 @@ impl Replicas {
 
     /// Makes the heads of these replicas readable that only lack their delete bitmaps.
     pub(crate) async fn derive(&self, keys: impl Iterator<Item = ReplicaKey>) -> Result<()> {
-        self.look_up(self.store.underived(keys), |store, key| store.derive([key])).await.map(drop)
+        self.look_up(self.store.underived(keys), |store, _, key| store.derive([key])).await.map(drop)
     }
 
     async fn look_up<I: Clone + Send + 'static, T: Send + 'static>(
         &self,
         items: Vec<I>,
-        work: impl Fn(&Store, I) -> T + Copy + Send + Sync + 'static,
+        work: impl Fn(&Store, &mut Turn, I) -> T + Clone + Send + Sync + 'static,
     ) -> Result<Vec<T>> {
         let cores = self.config.cores.max(1) as usize;
         let jobs = items.chunks(items.len().div_ceil(JOBS_PER_CORE * cores).max(1)).map(<[I]>::to_vec);
-        let jobs = stream::iter(Vec::from_iter(jobs)).map(|items| async move {
-            let _permit = self.lookups.acquire().await;
-            self.on_disk(move |store| Vec::from_iter(items.into_iter().map(|item| work(store, item)))).await
+        let jobs = stream::iter(Vec::from_iter(jobs)).map(|items| {
+            let work = work.clone();
+            async move {
+                let mut turn = self.checks.turn().await;
+                self.on_disk(move |store| {
+                    Vec::from_iter(items.into_iter().map(|item| work(store, &mut turn, item)))
+                })
+                .await
+            }
         });
         jobs.buffer_unordered(cores).try_concat().await
     }

@@ -8,13 +8,14 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use berth_protocol::data::{BucketLink, CatchUp, Link, Linked, LinkedSegments, Stage};
+use berth_protocol::data::{BucketLink, CatchUp, Link, Linked, LinkedSegments, Stage, StopChecks};
 use berth_rpc::Router;
 use berth_storage::{Arrival, Store};
-use berth_types::{ClusterId, Code, CommitId, Error, Head, ReplicaKey, Result, SegmentId};
+use berth_types::{ClusterId, Code, Error, Head, ReplicaKey, Result, SegmentId};
 use tokio::sync::{Mutex, Semaphore, oneshot};
 
 use crate::Replicas;
+use crate::checks::Check;
 
 const QUEUED_WRITES_MAX: usize = 4096;
 const QUEUED_BYTES_MAX: u32 = 512 << 20;
@@ -69,14 +70,19 @@ impl Replicas {
             let written = checked.map(|()| {
                 this.write(size(&stage), move |store| store.link(commit, arrivals(stage), &to_make))
             });
-            let this = this.clone();
+            let (this, check) = (this.clone(), this.checks.begin(commit));
             async move {
                 let refused = this.unless_disk_fails(written?).await?;
-                let linked = this.link_checked(commit, &links, refused).await?;
-                let linked = this.link_again(cluster, commit, links, linked).await?;
+                let linked = this.link_checked(&check, &links, refused).await?;
+                let linked = this.link_again(cluster, &check, links, linked).await?;
                 this.sync().await?;
                 Ok(linked)
             }
+        });
+        let this = self.clone();
+        router.on(move |StopChecks { commit }| {
+            this.checks.stop(commit);
+            std::future::ready(())
         });
         let this = self.clone();
         router.on(move |catch_up: CatchUp| this.clone().catch_up(catch_up));
@@ -140,13 +146,14 @@ impl Replicas {
     async fn link_again(
         self: &Arc<Self>,
         cluster: ClusterId,
-        commit: CommitId,
+        check: &Arc<Check>,
         mut links: Vec<BucketLink>,
         mut first: Linked,
     ) -> Result<Linked> {
-        if first.refused.is_empty() || first.violation.is_some() {
+        if first.refused.is_empty() || first.violation.is_some() || check.is_stopped() {
             return Ok(first);
         }
+        let commit = check.commit;
         first.refused.sort_unstable();
         links.retain(|link| first.refused.binary_search(&link.key).is_ok());
         let parents = links.iter().map(|link| (link.key, link.parent)).collect();
@@ -159,7 +166,7 @@ impl Replicas {
         let to_make = appended(&links);
         let written = self.write(0, move |store| store.link(commit, Vec::new(), &to_make));
         let refused = self.unless_disk_fails(written).await?;
-        Ok(Linked { is_progressing, ..self.link_checked(commit, &links, refused).await? })
+        Ok(Linked { is_progressing, ..self.link_checked(check, &links, refused).await? })
     }
 
     async fn catch_up(self: Arc<Self>, CatchUp { to, heads }: CatchUp) -> Result<Vec<ReplicaKey>> {

@@ -48,6 +48,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tokio::sync::{Notify, Semaphore, watch};
 
+use crate::checks::Checks;
 use crate::commit::LogWriter;
 use crate::desired_state::Current;
 use crate::disk::Fault;
@@ -84,8 +85,7 @@ pub struct Replicas {
     rollups: Rollups,
     identity: Identity,
     log_writer: LogWriter,
-    /// One for each job that looks up keys.
-    lookups: Semaphore,
+    checks: Checks,
     pulls: Pulls,
     sweeper: Arc<Mutex<Sweeper>>,
     sealer: Sealer,
@@ -114,7 +114,7 @@ impl Replicas {
             download_writes: Semaphore::new(1),
             serving: Semaphore::new(PAGES_SERVED_MAX),
             rollups: Rollups::new(store.clone(), config.data_dir.join(folder::ROLLUPS)),
-            lookups: Semaphore::new(2 * config.cores.max(1) as usize),
+            checks: Checks::new(config.cores.max(1) as usize),
             config,
             network,
             runtime: tokio::runtime::Handle::current(),

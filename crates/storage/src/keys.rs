@@ -6,7 +6,8 @@ use arrow::array::{Array, ArrayRef, AsArray, DynComparator, make_comparator};
 use arrow::compute::{SortOptions, cast};
 use arrow::datatypes::*;
 use arrow::util::display::array_value_to_string;
-use berth_types::{ColumnType, Error, Key, Result, hash};
+use berth_types::hash::{self, mix};
+use berth_types::{ColumnType, Error, Key, Result};
 
 use crate::segment::arrow_bytes;
 use crate::zone::Zone;
@@ -42,7 +43,9 @@ impl Keys {
     /// `columns` are [`Key::all_columns`].
     pub fn new(key: &Key, mut columns: Vec<ArrayRef>) -> Result<Keys> {
         let version = key.version.as_ref().and_then(|_| columns.pop());
-        Ok(Keys { hashes: hash::rows(&columns, columns[0].len())?, columns, version })
+        let mut hashes = vec![hash::seed(); columns[0].len()];
+        columns.iter().try_for_each(|column| add_to_hashes(column, &mut hashes))?;
+        Ok(Keys { hashes, columns, version })
     }
 
     /// For a message.
@@ -80,7 +83,6 @@ impl Probe {
             .find(|row| self.keys.hashes[*row as usize] == hash && is_equal(*row))
     }
 
-    /// By the low bits: the high ones may be those that chose the bucket.
     fn slot(&self, hash: u64) -> usize {
         hash as usize & (self.first.len() - 1)
     }
@@ -125,6 +127,48 @@ impl Comparison {
     pub fn is_older(&self, left: u32, right: u32) -> bool {
         self.version.as_ref().is_some_and(|order| order(left as usize, right as usize).is_lt())
     }
+}
+
+/// Not by the bucket hash, in which a client can make any number of keys collide. Every bit of a value is mixed with
+/// the seed here, and widening its column changes none.
+fn add_to_hashes(column: &ArrayRef, hashes: &mut [u64]) -> Result<()> {
+    fn each<V>(hashes: &mut [u64], values: impl IntoIterator<Item = Option<V>>, add: impl Fn(u64, V) -> u64) {
+        let null = mix(hash::seed());
+        for (hash, value) in hashes.iter_mut().zip(values) {
+            *hash = value.map_or(mix(*hash ^ null), |value| add(*hash, value));
+        }
+    }
+    fn word(hash: u64, value: impl Into<i64>) -> u64 {
+        mix(hash ^ value.into() as u64)
+    }
+    fn float(hash: u64, value: impl Into<f64>) -> u64 {
+        let value = value.into();
+        word(hash, if value.is_nan() { -1 } else { value.to_bits() as i64 })
+    }
+    fn text(hash: u64, text: &str) -> u64 {
+        let (words, rest) = text.as_bytes().as_chunks();
+        let last = rest.iter().fold(0, |last, byte| last << 8 | i64::from(*byte));
+        let words = words.iter().map(|bytes| i64::from_le_bytes(*bytes));
+        words.chain([last, text.len() as i64]).fold(hash, word)
+    }
+    let unstorable = || Error::internal(format!("no table has a key of type {}", column.data_type()));
+    match ColumnType::from_arrow(column.data_type()).ok_or_else(unstorable)? {
+        ColumnType::Boolean => each(hashes, column.as_boolean(), word),
+        ColumnType::SmallInt => each(hashes, column.as_primitive::<Int16Type>(), word),
+        ColumnType::Integer => each(hashes, column.as_primitive::<Int32Type>(), word),
+        ColumnType::BigInt => each(hashes, column.as_primitive::<Int64Type>(), word),
+        ColumnType::Real => each(hashes, column.as_primitive::<Float32Type>(), float),
+        ColumnType::Double => each(hashes, column.as_primitive::<Float64Type>(), float),
+        ColumnType::Decimal { .. } => each(hashes, column.as_primitive::<Decimal128Type>(), |hash, value| {
+            word(word(hash, value as i64), (value >> 64) as i64)
+        }),
+        ColumnType::Text => each(hashes, column.as_string_view(), text),
+        ColumnType::Date => each(hashes, column.as_primitive::<Date32Type>(), word),
+        ColumnType::Timestamp | ColumnType::TimestampTz => {
+            each(hashes, column.as_primitive::<TimestampMicrosecondType>(), word)
+        }
+    }
+    Ok(())
 }
 
 fn comparator(left: &ArrayRef, right: &ArrayRef) -> Result<DynComparator> {

@@ -323,7 +323,7 @@ impl World {
                 continue;
             }
             node.store.stage(arrivals.clone()).unwrap();
-            let outcome = match node.store.check_link(commit, KEY, parent, head, &steps) {
+            let outcome = match node.store.check_link(commit, KEY, parent, head, &steps, || true) {
                 Verdict::Passed(link) => {
                     if node.store.link_checked(vec![link]).unwrap().is_empty() && !node.is_damaged {
                         node.owed.insert(head);
@@ -569,7 +569,9 @@ fn a_trickle_of_upserts_does_not_rewrite_a_large_tail() {
         let (id, bytes) = (SegmentId::staged(commit, 0), world.encode(Write::Upsert, &rows));
         store.stage(vec![Arrival { key: KEY, id, commit, bytes }]).unwrap();
         let (head, steps) = (parent.then(commit), [Step { ordinal: 0, unseen: None }]);
-        let Verdict::Passed(link) = store.check_link(commit, KEY, parent, head, &steps) else { panic!() };
+        let Verdict::Passed(link) = store.check_link(commit, KEY, parent, head, &steps, || true) else {
+            panic!()
+        };
         store.link_checked(vec![link]).unwrap();
         world.next_sequence += 1;
         world.history = vec![Version { head, ..world.history.remove(0) }];

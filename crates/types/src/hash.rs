@@ -3,6 +3,9 @@
 //! Numbers that are mathematically equal hash alike whatever their types, and so do equal strings and
 //! equal instants. A cast that rounds changes the value, and may change its hash.
 
+use std::hash::{BuildHasher, RandomState};
+use std::sync::LazyLock;
+
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::*;
 use arrow::row::{RowConverter, SortField};
@@ -18,6 +21,12 @@ pub fn mix(value: u64) -> u64 {
     let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
     value ^ (value >> 31)
+}
+
+/// Drawn once by each process. Anybody can choose keys that collide in a fixed hash, so a hash table starts from this.
+pub fn seed() -> u64 {
+    static SEED: LazyLock<u64> = LazyLock::new(|| RandomState::new().hash_one(0));
+    *SEED
 }
 
 /// One hash for each of `rows` rows, over `columns` in order.

@@ -1,14 +1,17 @@
 //! Runs a commit's state machine on real clocks, sockets and the catalog.
 
 use std::future::pending;
+use std::net::SocketAddr;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 
 use berth_catalog::{Commit, Edit, Label, Snapshot};
+use berth_protocol::data::{LinkedSegments, StopChecks};
 use berth_types::{CommitId, Error, Result, Version};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use rustc_hash::FxHashSet;
 use tokio::time::{Instant, sleep_until};
 
 use crate::additions::Additions;
@@ -86,6 +89,20 @@ pub(crate) async fn link_privately(
     drive(context, CommitMachine::new(Proposal { commit, writes }, base), pin!(pending())).await.map(drop)
 }
 
+/// The workers that were asked to check a commit's keys, which for a large load takes long. Dropping this stops them.
+struct Checkers<'a> {
+    context: &'a Context,
+    asked: FxHashSet<(SocketAddr, CommitId)>,
+}
+
+impl Drop for Checkers<'_> {
+    fn drop(&mut self) {
+        for (address, commit) in self.asked.drain() {
+            self.context.network.peer(address).notify(&StopChecks { commit });
+        }
+    }
+}
+
 async fn drive(
     context: &Context,
     mut machine: CommitMachine,
@@ -93,6 +110,7 @@ async fn drive(
 ) -> Result<Version> {
     let (catalog, began) = (&context.catalog, Instant::now());
     let mut pending: FuturesUnordered<BoxFuture<Event>> = FuturesUnordered::new();
+    let mut checkers = Checkers { context, asked: FxHashSet::default() };
     let mut event = Event::Tick;
     loop {
         let actions = machine.handle(began.elapsed(), event);
@@ -106,6 +124,13 @@ async fn drive(
             pending.push(match action {
                 Action::Link { call, worker, address, message } => {
                     tracing::trace!(%worker, buckets = message.links.len(), "linking");
+                    if message
+                        .links
+                        .iter()
+                        .any(|link| matches!(link.segments, LinkedSegments::Checked { .. }))
+                    {
+                        checkers.asked.insert((address, message.stage.commit));
+                    }
                     // A task, so that the slowest replica's call outlives the commit and is seen to its end.
                     let reply = context.network.peer(address).call(&message, TIMEOUT);
                     let reply = tokio::spawn(tokio::time::timeout(DURATION_MAX, reply));
@@ -117,7 +142,8 @@ async fn drive(
                     async move { Event::Appended(catalog.append(version, &change).await, catalog.cached()) }
                         .boxed()
                 }
-                Action::Finish(outcome) => return outcome,
+                // The slowest replica still needs the links of a commit that was made.
+                Action::Finish(outcome) => return outcome.inspect(|_| checkers.asked.clear()),
             });
         }
         let wake_at = machine.wake_at();

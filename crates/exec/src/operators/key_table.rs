@@ -2,6 +2,8 @@
 
 use std::hint::select_unpredictable;
 
+use berth_types::hash::seed;
+
 /// 2^64 over the golden ratio.
 const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 const SLOTS_MIN: usize = 512;
@@ -18,11 +20,12 @@ pub(super) struct KeyTable {
     /// needs are a *tag* from the key's hash, so that other keys are seldom read.
     slots: Vec<u32>,
     count: usize,
+    seed: u64,
 }
 
 impl KeyTable {
     pub fn new(width: usize) -> KeyTable {
-        KeyTable { width, keys: vec![0; width], slots: vec![0; SLOTS_MIN], count: 0 }
+        KeyTable { width, keys: vec![0; width], slots: vec![0; SLOTS_MIN], count: 0, seed: seed() }
     }
 
     pub fn width(&self) -> usize {
@@ -59,9 +62,9 @@ impl KeyTable {
         for (start, (keys, numbers)) in (0..).step_by(ROWS_TOGETHER).zip(chunks) {
             // First those that are in their own slot. With no branch, the cache misses of many rows overlap.
             let (slots, stored, mut misses) = (&self.slots[..], &self.keys[..], 0usize);
-            let mask = slots.len().wrapping_sub(1);
+            let (mask, seed) = (slots.len().wrapping_sub(1), self.seed);
             for (row, (key, number)) in keys.chunks_exact(width).zip(&mut *numbers).enumerate() {
-                let hash = hash(key);
+                let hash = hash(seed, key);
                 let untagged = (slots[hash & mask] ^ tag(hash, mask)) as usize;
                 let position = select_unpredictable(untagged <= mask, untagged, 0);
                 *number = position.wrapping_sub(1);
@@ -80,7 +83,7 @@ impl KeyTable {
 
     #[inline(always)]
     fn find_or_insert(&mut self, width: usize, key: &[u64]) -> usize {
-        let (hash, mask) = (hash(key), self.slots.len() - 1);
+        let (hash, mask) = (hash(self.seed, key), self.slots.len() - 1);
         let (mut slot, tag) = (hash & mask, tag(hash, mask));
         while let tagged @ 1.. = self.slots[slot] {
             let position = (tagged ^ tag) as usize;
@@ -103,7 +106,7 @@ impl KeyTable {
     fn grow(&mut self, slots: usize) {
         self.slots = vec![0; slots];
         for (key, position) in self.keys.chunks_exact(self.width).zip(0..).skip(1) {
-            let hash = hash(key);
+            let hash = hash(self.seed, key);
             let mut slot = hash & (slots - 1);
             while self.slots[slot] != 0 {
                 slot = (slot + 1) & (slots - 1);
@@ -125,10 +128,25 @@ fn differ(a: &[u64], b: &[u64]) -> bool {
 
 /// Folding each product's halves lets every bit of a word reach the low bits.
 #[inline(always)]
-fn hash(key: &[u64]) -> usize {
+fn hash(seed: u64, key: &[u64]) -> usize {
     let fold = |hash: u64, word: &u64| {
         let product = u128::from(hash ^ word) * u128::from(MULTIPLIER);
         product as u64 ^ (product >> 64) as u64
     };
-    key.iter().fold(0, fold) as usize
+    key.iter().fold(seed, fold) as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_that_collide_without_the_seed_are_spread() {
+        let keys = Vec::from_iter((1..=10_000).flat_map(|first| [first, hash(0, &[first]) as u64]));
+        assert!(keys.chunks(2).all(|key| hash(0, key) == 0));
+        let mut table = KeyTable::new(2);
+        table.number(&keys, &mut Vec::new());
+        let longest_run = table.slots.split(|slot| *slot == 0).map(<[u32]>::len).max();
+        assert!(longest_run < Some(1000), "{longest_run:?}");
+    }
 }

@@ -2,6 +2,7 @@
 //!
 //! Only the start of a long statement is tokenised. What follows must be a query, which is passed on as text.
 
+use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use berth_sql::ast::folded;
@@ -11,7 +12,7 @@ use datafusion::sql::sqlparser::ast::DataType;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 
 /// Each takes about 100 bytes, and every space is one. A table of 1,600 columns needs about 40,000.
 const TOKENS_MAX: usize = 100_000;
@@ -19,6 +20,8 @@ const TOKENS_MAX: usize = 100_000;
 pub struct Reader<'a> {
     sql: &'a str,
     parser: Parser<'static>,
+    /// The last place whose offset was asked for, and that offset.
+    counted: Cell<(Location, usize)>,
     /// Whether text follows the last token, and has not been taken by [`Reader::rest`].
     is_truncated: bool,
 }
@@ -62,6 +65,7 @@ impl<'a> Reader<'a> {
         Ok(Reader {
             sql,
             parser: Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens),
+            counted: Cell::new((Location::new(1, 1), 0)),
             is_truncated,
         })
     }
@@ -263,16 +267,28 @@ impl<'a> Reader<'a> {
         Ok(text[..end.start].get(1..).unwrap_or_default())
     }
 
-    /// Where the next token starts. The tokenizer counts lines and characters from 1.
+    /// Where the next token starts. The tokenizer gives lines and characters, so this counts on from the last
+    /// answer: from the start, a long list would take time by its square.
     fn offset(&self) -> usize {
         if self.at_end() {
             return self.sql.len();
         }
         let start = self.parser.peek_token_ref().span.start;
-        let lines = self.sql.split_inclusive('\n').take(start.line.saturating_sub(1) as usize);
-        let line: usize = lines.map(str::len).sum();
-        let columns = self.sql[line..].chars().take(start.column.saturating_sub(1) as usize);
-        line + columns.map(char::len_utf8).sum::<usize>()
+        let (mut at, mut offset) = self.counted.get();
+        assert!(at <= start, "a reader never goes back");
+        for character in self.sql[offset..].chars() {
+            if at >= start {
+                break;
+            }
+            at = if character == '\n' {
+                Location::new(at.line + 1, 1)
+            } else {
+                Location::new(at.line, at.column + 1)
+            };
+            offset += character.len_utf8();
+        }
+        self.counted.set((at, offset));
+        offset
     }
 }
 

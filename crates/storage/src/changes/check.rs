@@ -41,6 +41,7 @@ type Input = (Arc<Segment>, Vec<Arc<Segment>>);
 
 impl Store {
     /// Whether staged segments of `commit` may make `head` of `parent`. It reads the disk, and writes nothing.
+    /// Before each segment it asks `goes_on`, and is incomplete if that says no.
     pub fn check_link(
         &self,
         commit: CommitId,
@@ -48,6 +49,7 @@ impl Store {
         parent: Head,
         head: Head,
         steps: &[Step],
+        mut goes_on: impl FnMut() -> bool,
     ) -> Verdict {
         self.derive([key]);
         let replicas = self.replicas.read();
@@ -66,7 +68,10 @@ impl Store {
         drop(replicas);
 
         let basis = below.basis(&segments);
-        match self.apply_checked(&below, segments.into_iter().zip(unseen)) {
+        let mut inputs = segments.into_iter().zip(unseen).peekable();
+        let wanted = std::iter::from_fn(|| inputs.next_if(|_| goes_on()));
+        match self.apply_checked(&below, wanted) {
+            Ok(Ok(_)) if inputs.peek().is_some() => Verdict::Incomplete,
             Ok(Ok(contents)) => Verdict::Passed(CheckedLink { key, link, basis, contents }),
             Ok(Err(violation)) => Verdict::Failed(violation),
             Err(error) => {

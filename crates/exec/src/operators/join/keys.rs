@@ -25,7 +25,7 @@ use datafusion::common::utils::normalize_float_zero;
 use datafusion::error::Result;
 
 /// 2^64 over the golden ratio. Being odd, it takes no two numbers to the same one.
-pub(super) const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 
 pub(super) struct Keys {
     /// The word of each key, and then the further words of all.
@@ -72,8 +72,11 @@ impl Keys {
             texts.extend(text);
         }
         columns.extend(further);
+        let seed = hash::seed();
         let mut hashes: Vec<u64> = match columns.first() {
-            Some(first) => first.iter().map(|value| (*value as u64).wrapping_mul(MULTIPLIER)).collect(),
+            Some(first) => {
+                first.iter().map(|value| (*value as u64 ^ seed).wrapping_mul(MULTIPLIER)).collect()
+            }
             None => vec![0; rows.num_rows()],
         };
         for column in columns.iter().skip(1) {

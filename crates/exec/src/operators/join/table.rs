@@ -194,7 +194,6 @@ mod tests {
 
     use arrow::array::{ArrayRef, BinaryViewArray, Int64Array, RecordBatch};
 
-    use super::super::keys::MULTIPLIER;
     use super::*;
 
     fn keys<const N: usize>(columns: [Vec<i64>; N]) -> Keys {
@@ -204,8 +203,9 @@ mod tests {
 
     #[tokio::test]
     async fn keys_with_the_same_hash_are_told_apart() {
+        let alone = |first| keys([vec![first]]).hashes[0];
+        let twin = [1, (alone(0) ^ alone(1)).rotate_left(32) as i64];
         let keys = |row: [i64; 2]| keys(row.map(|key| vec![key]));
-        let twin = [1, MULTIPLIER.rotate_left(32) as i64];
         assert_eq!(keys([0, 0]).hashes, keys(twin).hashes);
         let table = JoinTable::build(keys([0, 0])).await;
         let matches = |row| table.advance(&mut table.probe(keys(row)), 8)[0].len();

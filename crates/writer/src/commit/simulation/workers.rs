@@ -86,7 +86,7 @@ impl Workers {
             if may_pull {
                 self.pull(worker, key, parent);
             }
-            match store.check_link(commit, key, parent, head, &steps) {
+            match store.check_link(commit, key, parent, head, &steps, || true) {
                 Verdict::Held => continue,
                 Verdict::Passed(link) => {
                     linked.refused.extend(store.link_checked(vec![link]).unwrap());
