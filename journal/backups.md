@@ -50,7 +50,7 @@ lifting it there is the next thing to try. Restoring the 20M rows took 5.1 s and
 | **Each voter reads the files with the `parquet` crate, and stages segments of 16 MiB. An ordinary commit links them** | Drafts, quorums, repair of a voter that was away, and rollback all exist. It also proves that the files are plain Parquet |
 
 It costs what a load does, but on all workers at once, and the backup is read three times. A staged segment's id must mean the same
-rows on every replica, so the cut is computed from the listing alone.
+rows on every replica, so the number of segments is computed from the listing alone, and the cuts from the file's rows.
 
 ## The recycle bin
 

@@ -130,6 +130,28 @@ def test_a_late_change_does_not_overwrite_a_newer_one(db):
     assert contents(db, "versioned")[0] == (1, 0, "new")
 
 
+def test_changes_come_to_the_same_in_one_copy_as_one_by_one(db):
+    db.execute("CREATE TABLE histories (id INT PRIMARY KEY, at INT, nth INT) WITH (version_by = 'at', buckets = 2)")
+    draw, keys, live, deleted = random.Random(1), range(500), {}, {}
+    for turn in range(8):
+        changes = [(draw.choice(keys), draw.randrange(turn, turn + 8), nth, draw.choice("UD")) for nth in range(1000)]
+        copy(db, "histories", "OPERATION 'op'", changes)
+        for id, at, nth, operation in changes:
+            is_late = id in live and at < live[id][1]
+            if operation == "D":
+                deleted[id] = max(at, deleted.get(id, 0))
+                if not is_late:
+                    live.pop(id, None)
+            elif not is_late and at >= deleted.get(id, 0):
+                live[id] = (id, at, nth)
+        assert contents(db, "histories") == sorted(live.values())
+        # SQL ignores versions, and so leaves rows and gaps that are older than their keys' deletes.
+        db.execute(f"DELETE FROM histories WHERE id % 3 = {turn % 3}")
+        db.execute(f"INSERT INTO histories SELECT n, 0, 0 FROM generate_series({turn % 3}, 499, 6) AS s(n)")
+        live = {id: row for id, row in live.items() if id % 3 != turn % 3}
+        live |= {id: (id, 0, 0) for id in keys[turn % 3 :: 6]}
+
+
 def test_a_feed_to_every_bucket_conflicts_only_with_changes_to_its_own_keys(cluster, db, t):
     copy(db, "t", "", [(id, "old") for id in range(-20, 0)])
     is_over = threading.Event()
@@ -169,6 +191,16 @@ def test_a_label_commits_once_even_in_a_race(cluster, db):
         one.rollback()
     assert [copy(db, "labelled", f"LABEL '{day}'", [(2,)]) for day in ("monday", "tuesday")] == [0, 1]
     assert contents(db, "labelled") == [(1,), (2,)]
+
+
+def test_a_repeat_that_overlaps_its_first_try_succeeds(cluster, db, t, tmp_path):
+    label = f"LABEL '{tmp_path}'"
+    with cluster.connect(autocommit=False) as repeat:
+        with repeat.cursor().copy(f"COPY t FROM STDIN (FORMAT csv, {label})") as stream:
+            stream.write("1,repeat\n")
+            copy(db, "t", label, [(1, "first")])
+        repeat.execute("UPDATE t SET body = 'repeat'")
+    assert contents(db) == [(1, "first")]
 
 
 def test_berth_load_takes_its_files_in_order_and_once(cluster, db, t, tmp_path):

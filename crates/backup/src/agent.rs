@@ -4,7 +4,9 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use berth_protocol::backups::{BackUp, Job, Location, Restore};
+use berth_protocol::backups::{
+    BackUp, BackUpWhole, BackedUp, Job, Location, Progress, Restore, RestoreWhole, Restored,
+};
 use berth_replication::Replicas;
 use berth_rpc::Router;
 use berth_types::{Code, Error, Result};
@@ -13,9 +15,10 @@ use tokio::runtime::Handle;
 use tokio::sync::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::cut::Rule;
 use crate::download::Download;
 use crate::repository::Repository;
-use crate::upload::{Pace, Upload};
+use crate::upload::{Findings, Pace, Upload};
 
 /// No file is begun after this much of a call.
 const CALL_FOR: Duration = Duration::from_secs(2);
@@ -37,6 +40,7 @@ pub struct Agent {
     runtime: OnceLock<Result<Handle>>,
     /// The last location, with its connections. A call holds the lock, so the worker answers one at a time.
     opened: Mutex<Option<(Location, Repository)>>,
+    findings: Arc<Findings>,
 }
 
 impl Agent {
@@ -47,26 +51,39 @@ impl Agent {
             threads,
             runtime: OnceLock::new(),
             opened: Mutex::default(),
+            findings: Arc::default(),
         });
         let this = agent.clone();
-        router.on(move |BackUp { job, heads }| {
-            this.clone().answer(job, move |agent, job, repository, until| async move {
-                let pace = Pace::new(UPLOAD_BYTES_PER_SECOND * agent.threads);
-                let upload = Upload { store: agent.replicas.store().clone(), repository, job, until, pace };
-                let buckets = stream::iter(heads).map(|(bucket, head)| upload.bucket(bucket, head));
-                buckets.buffered(UPLOADS_AT_ONCE).try_collect().await
-            })
-        });
-        router.on(move |Restore { job, commit, listings }| {
-            agent.clone().answer(job, move |agent, job, repository, until| async move {
-                let (replicas, scratch) = (agent.replicas.clone(), agent.scratch.clone());
-                let download = Download { replicas, scratch, repository, job: Arc::new(job), commit, until };
-                let buckets = stream::iter(listings).map(|(bucket, name)| download.bucket(bucket, name));
-                let progress =
-                    buckets.buffered(agent.threads.min(DOWNLOADS_AT_ONCE_MAX)).try_collect().await?;
-                agent.replicas.sync().await.map(|()| progress)
-            })
-        });
+        router.on(move |call: BackUp| this.clone().back_up(call));
+        let this = agent.clone();
+        router.on(move |BackUpWhole(call)| this.clone().back_up(call));
+        let this = agent.clone();
+        router.on(move |call: Restore| this.clone().restore(call, Rule::First));
+        router.on(move |RestoreWhole(call)| agent.clone().restore(call, Rule::Whole));
+    }
+
+    async fn back_up(self: Arc<Self>, BackUp { job, heads }: BackUp) -> Result<Vec<Progress<BackedUp>>> {
+        let work = move |agent: Arc<Agent>, job, repository, until| async move {
+            let (store, findings) = (agent.replicas.store().clone(), agent.findings.clone());
+            let pace = Pace::new(UPLOAD_BYTES_PER_SECOND * agent.threads);
+            let upload = Upload { findings, store, repository, job, until, pace };
+            let buckets = stream::iter(heads).map(|(bucket, head)| upload.bucket(bucket, head));
+            buckets.buffered(UPLOADS_AT_ONCE).try_collect().await
+        };
+        self.answer(job, work).await
+    }
+
+    async fn restore(self: Arc<Self>, call: Restore, rule: Rule) -> Result<Vec<Progress<Restored>>> {
+        let Restore { job, commit, listings } = call;
+        let work = move |agent: Arc<Agent>, job, repository, until| async move {
+            let (replicas, scratch) = (agent.replicas.clone(), agent.scratch.clone());
+            let download =
+                Download { replicas, scratch, repository, job: Arc::new(job), commit, rule, until };
+            let buckets = stream::iter(listings).map(|(bucket, name)| download.bucket(bucket, name));
+            let progress = buckets.buffered(agent.threads.min(DOWNLOADS_AT_ONCE_MAX)).try_collect().await?;
+            agent.replicas.sync().await.map(|()| progress)
+        };
+        self.answer(job, work).await
     }
 
     /// The work stops if the caller goes away.

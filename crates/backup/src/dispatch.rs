@@ -1,20 +1,18 @@
 //! Has one table's buckets copied by their voters, all workers at once.
 //!
-//! In a *round* each worker takes a few buckets at a time, until none is left for it or a call fails. So a slow worker
-//! does less of a backup. Rounds follow each other until every bucket is done, or none has got anywhere for a while.
+//! Each worker takes a few buckets at a time, so a slow one does less of a backup. One whose call has failed rests, and
+//! then chooses after the others. It goes on until every bucket is done, or none has got anywhere for a while.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
-use berth_catalog::{Catalog, Snapshot};
+use berth_catalog::{Catalog, Member};
 use berth_protocol::backups::Progress;
 use berth_protocol::data::Addressee;
 use berth_rpc::{Call, Network};
 use berth_types::{Bucket, BucketMap, Code, Error, GroupId, Result, WorkerId};
-use futures::future::try_join_all;
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::time::{Instant, sleep_until, timeout};
 
 const BUCKETS_PER_CALL: usize = 16;
 const SILENCE_MAX: Duration = Duration::from_secs(3);
@@ -22,7 +20,9 @@ const SILENCE_MAX: Duration = Duration::from_secs(3);
 const CALL_TIME_MAX: Duration = Duration::from_secs(600);
 /// Time for a worker to restart and catch up.
 const STUCK_MAX: Duration = Duration::from_secs(30);
-const BETWEEN_ROUNDS: Duration = Duration::from_millis(500);
+/// After this, a voter that has nothing else to do takes the bucket too.
+const CLAIM_FOR: Duration = Duration::from_secs(15);
+const REST: Duration = Duration::from_millis(500);
 
 /// By whom a bucket must be copied.
 #[derive(Clone, Copy, PartialEq)]
@@ -40,17 +40,29 @@ pub(crate) struct Dispatch<'a> {
 }
 
 struct State<T> {
+    need: Need,
+    /// How many voters must have done a bucket.
+    needed: usize,
     tasks: BTreeMap<Bucket, Task<T>>,
+    workers: BTreeMap<WorkerId, Voter>,
     copied_bytes: u64,
     progressed_at: Instant,
     last_failure: Option<Error>,
 }
 
 struct Task<T> {
-    /// It is with a worker, and no other need take it.
-    is_claimed: bool,
+    /// When it was given to a worker that has not replied.
+    claimed_at: Option<Instant>,
     done_by: Vec<WorkerId>,
     outcome: Option<T>,
+}
+
+#[derive(Default)]
+struct Voter {
+    buckets: Vec<Bucket>,
+    is_busy: bool,
+    /// If its last call did.
+    failed_at: Option<Instant>,
 }
 
 impl Dispatch<'_> {
@@ -60,102 +72,147 @@ impl Dispatch<'_> {
         buckets: impl Iterator<Item = Bucket>,
         call: impl Fn(Addressee, &[Bucket]) -> C,
     ) -> Result<(Vec<(Bucket, T)>, u64)> {
-        let task = |bucket| (bucket, Task { is_claimed: false, done_by: Vec::new(), outcome: None });
-        let tasks = buckets.map(task).collect();
-        let state =
-            Mutex::new(State { tasks, copied_bytes: 0, progressed_at: Instant::now(), last_failure: None });
+        let (mut state, mut calls) = (State::new(self.need, buckets), FuturesUnordered::new());
+        let mut look_at = Instant::now();
         loop {
-            // The newest voters, since a worker that was lost is replaced. They hold every pinned version.
             let snapshot = self.catalog.cached();
-            let gone =
-                || Code::Conflict.error("this coordinator was away for so long that a table was given up");
-            let map = &snapshot.groups.get(&self.group).ok_or_else(gone)?.map;
-            let mut by_worker = BTreeMap::<WorkerId, Vec<Bucket>>::new();
-            for &bucket in state.lock().tasks.keys() {
-                map.voters(bucket).iter().for_each(|&voter| by_worker.entry(voter).or_default().push(bucket));
+            if look_at <= Instant::now() {
+                // The newest voters, since a worker that was lost is replaced. They hold every pinned version.
+                let gone = || {
+                    Code::Conflict.error("this coordinator was away for so long that a table was given up")
+                };
+                state.deal(&snapshot.groups.get(&self.group).ok_or_else(gone)?.map);
+                look_at = Instant::now() + REST;
             }
-            let workers = by_worker.iter();
-            try_join_all(
-                workers.map(|(&worker, own)| self.keep_asking(&snapshot, worker, own, &state, &call)),
-            )
-            .await?;
-            if self.is_over(&mut state.lock(), map)? {
-                let State { tasks, copied_bytes, .. } = state.into_inner();
+            let is_done = state.tasks.values().all(|task| task.done_by.len() >= state.needed);
+            let is_stuck = state.progressed_at.elapsed() > STUCK_MAX;
+            for (worker, buckets) in state.claims(!is_done && !is_stuck) {
+                let message = call(Addressee { cluster: snapshot.cluster, worker }, &buckets);
+                calls.push(self.ask(snapshot.workers[worker.index()].clone(), worker, buckets, message));
+            }
+            let awaits_others = self.need == Need::Majority && !is_stuck && !calls.is_empty();
+            if is_done && !awaits_others {
                 let outcomes =
-                    tasks.into_iter().map(|(bucket, task)| (bucket, task.outcome.expect("it is done")));
-                return Ok((outcomes.collect(), copied_bytes));
+                    state.tasks.into_iter().map(|(bucket, task)| (bucket, task.outcome.expect("it is done")));
+                return Ok((outcomes.collect(), state.copied_bytes));
             }
-            sleep(BETWEEN_ROUNDS).await;
+            if is_stuck && calls.is_empty() {
+                return Err(state
+                    .last_failure
+                    .unwrap_or_else(|| Code::Unavailable.error("no worker copies its buckets")));
+            }
+            tokio::select! {
+                Some((worker, buckets, reply)) = calls.next() => state.record(worker, &buckets, reply)?,
+                () = sleep_until(look_at) => {}
+            }
         }
     }
 
-    fn is_over<T>(&self, state: &mut State<T>, map: &BucketMap) -> Result<bool> {
-        let needed = if self.need == Need::AnyVoter { 1 } else { map.majority() };
-        let is_done = state.tasks.values().all(|task| task.done_by.len() >= needed);
-        match state.last_failure.take() {
-            Some(failure) if !is_done && state.progressed_at.elapsed() > STUCK_MAX => Err(failure),
-            _ => Ok(is_done),
-        }
-    }
-
-    /// Fails only if no other worker, and no later try, could do better.
-    async fn keep_asking<T, C: Call<Reply = Result<Vec<Progress<T>>>>>(
+    async fn ask<T, C: Call<Reply = Result<Vec<Progress<T>>>>>(
         &self,
-        snapshot: &Arc<Snapshot>,
+        member: Member,
         worker: WorkerId,
-        own: &[Bucket],
-        state: &Mutex<State<T>>,
-        call: &impl Fn(Addressee, &[Bucket]) -> C,
-    ) -> Result<()> {
-        let member = &snapshot.workers[worker.index()];
-        loop {
-            let buckets = state.lock().claim(worker, own, self.need);
-            if buckets.is_empty() {
-                return Ok(());
-            }
-            let message = call(Addressee { cluster: snapshot.cluster, worker }, &buckets);
-            let reply = timeout(CALL_TIME_MAX, self.network.peer(member.address).call(&message, SILENCE_MAX));
-            let reply = match reply.await {
-                Ok(reply) => reply.map_err(Error::from).flatten(),
-                Err(_) => Err(Code::Unavailable.error(format!("it copied no file in {CALL_TIME_MAX:?}"))),
-            };
-            let mut state = state.lock();
-            buckets.iter().for_each(|bucket| state.task(*bucket).is_claimed = false);
-            match reply.map_err(|error| error.at(format_args!("worker {}", member.name))) {
-                Ok(progress) => state.record(worker, &buckets, progress),
-                Err(error) if matches!(error.code, Code::Unavailable | Code::Busy) => {
-                    tracing::debug!(%error, "a worker cannot copy its buckets now");
-                    state.last_failure = Some(error);
-                    return Ok(());
-                }
-                Err(error) => return Err(error),
-            }
-        }
+        buckets: Vec<Bucket>,
+        message: C,
+    ) -> (WorkerId, Vec<Bucket>, Result<Vec<Progress<T>>>) {
+        let reply = timeout(CALL_TIME_MAX, self.network.peer(member.address).call(&message, SILENCE_MAX));
+        let reply = match reply.await {
+            Ok(reply) => reply.map_err(Error::from).flatten(),
+            Err(_) => Err(Code::Unavailable.error(format!("it copied no file in {CALL_TIME_MAX:?}"))),
+        };
+        (worker, buckets, reply.map_err(|error| error.at(format_args!("worker {}", member.name))))
     }
 }
 
 impl<T> State<T> {
+    fn new(need: Need, buckets: impl Iterator<Item = Bucket>) -> State<T> {
+        let task = |bucket| (bucket, Task { claimed_at: None, done_by: Vec::new(), outcome: None });
+        State {
+            need,
+            needed: 1,
+            tasks: buckets.map(task).collect(),
+            workers: BTreeMap::new(),
+            copied_bytes: 0,
+            progressed_at: Instant::now(),
+            last_failure: None,
+        }
+    }
+
     fn task(&mut self, bucket: Bucket) -> &mut Task<T> {
         self.tasks.get_mut(&bucket).expect("only the tasks' buckets are dealt")
     }
 
-    fn claim(&mut self, worker: WorkerId, own: &[Bucket], need: Need) -> Vec<Bucket> {
-        let is_open = |bucket: &Bucket| match (&self.tasks[bucket], need) {
-            (task, Need::AnyVoter) => !task.is_claimed && task.done_by.is_empty(),
-            (task, Need::Majority) => !task.done_by.contains(&worker),
-        };
-        let open = Vec::from_iter(own.iter().copied().filter(is_open));
-        // A small share of what is left, so that the other voters have some, and all end together.
-        let share = if need == Need::AnyVoter { open.len().div_ceil(8) } else { open.len() };
-        let claimed = Vec::from_iter(open.into_iter().take(share.min(BUCKETS_PER_CALL)));
-        claimed.iter().for_each(|bucket| self.task(*bucket).is_claimed = true);
-        claimed
+    fn voter(&mut self, worker: WorkerId) -> &mut Voter {
+        self.workers.entry(worker).or_default()
     }
 
-    fn record(&mut self, worker: WorkerId, buckets: &[Bucket], progress: Vec<Progress<T>>) {
-        for (&bucket, Progress { copied_bytes, done }) in buckets.iter().zip(progress) {
+    fn deal(&mut self, map: &BucketMap) {
+        self.needed = if self.need == Need::AnyVoter { 1 } else { map.majority() };
+        self.workers.values_mut().for_each(|voter| voter.buckets.clear());
+        for &bucket in self.tasks.keys() {
+            for &worker in map.voters(bucket) {
+                self.workers.entry(worker).or_default().buckets.push(bucket);
+            }
+        }
+    }
+
+    /// What each idle worker is to do next. The one that failed last chooses last, or it could take the same bucket
+    /// from its sound peers again and again.
+    fn claims(&mut self, tries_again: bool) -> Vec<(WorkerId, Vec<Bucket>)> {
+        let is_ready = |voter: &Voter| {
+            !voter.is_busy && voter.failed_at.is_none_or(|at| tries_again && at.elapsed() >= REST)
+        };
+        let ready = self.workers.iter().filter(|(_, voter)| is_ready(voter));
+        let mut ready = Vec::from_iter(ready.map(|(&worker, voter)| (voter.failed_at, worker)));
+        ready.sort_unstable();
+        let claims = ready.into_iter().map(|(_, worker)| (worker, self.claim(worker)));
+        claims.filter(|(_, buckets)| !buckets.is_empty()).collect()
+    }
+
+    fn claim(&mut self, worker: WorkerId) -> Vec<Bucket> {
+        let own = |is_open: &dyn Fn(&Task<T>) -> bool| {
+            Vec::from_iter(
+                self.workers[&worker].buckets.iter().copied().filter(|it| is_open(&self.tasks[it])),
+            )
+        };
+        let mut open = match self.need {
+            Need::AnyVoter => own(&|task| task.done_by.is_empty() && task.claimed_at.is_none()),
+            Need::Majority => own(&|task| !task.done_by.contains(&worker)),
+        };
+        if open.is_empty() && self.need == Need::AnyVoter {
+            open = own(&|task| {
+                task.done_by.is_empty() && task.claimed_at.is_some_and(|at| at.elapsed() > CLAIM_FOR)
+            });
+        }
+        // A small share of what is left, so that the other voters have some, and all end together.
+        let share = if self.need == Need::AnyVoter { open.len().div_ceil(8) } else { open.len() };
+        open.truncate(share.min(BUCKETS_PER_CALL));
+        open.iter().for_each(|bucket| self.task(*bucket).claimed_at = Some(Instant::now()));
+        self.voter(worker).is_busy = !open.is_empty();
+        open
+    }
+
+    /// Fails only if no other worker, and no later try, could do better.
+    fn record(
+        &mut self,
+        worker: WorkerId,
+        buckets: &[Bucket],
+        reply: Result<Vec<Progress<T>>>,
+    ) -> Result<()> {
+        buckets.iter().for_each(|bucket| self.task(*bucket).claimed_at = None);
+        let voter = self.voter(worker);
+        (voter.is_busy, voter.failed_at) = (false, reply.is_err().then(Instant::now));
+        let progress = match reply {
+            Err(error) if matches!(error.code, Code::Unavailable | Code::Busy) => {
+                tracing::debug!(%error, "a worker cannot copy its buckets now");
+                self.last_failure = Some(error);
+                return Ok(());
+            }
+            reply => reply?,
+        };
+        for (&bucket, Progress { copied_bytes, checked_bytes, done }) in buckets.iter().zip(progress) {
             self.copied_bytes += copied_bytes;
-            if copied_bytes > 0 || done.is_some() {
+            if copied_bytes + checked_bytes > 0 || done.is_some() {
                 self.progressed_at = Instant::now();
             }
             if done.is_some() {
@@ -164,5 +221,6 @@ impl<T> State<T> {
                 task.outcome = done;
             }
         }
+        Ok(())
     }
 }

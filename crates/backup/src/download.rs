@@ -15,13 +15,16 @@ use arrow::datatypes::Int64Type;
 use berth_protocol::backups::{Job, Progress, Restored};
 use berth_replication::Replicas;
 use berth_storage::{Arrival, segment};
-use berth_types::{Bucket, Code, Column, CommitId, Error, ReplicaKey, Result, SegmentId, Table};
+use berth_types::{
+    Bucket, Code, CommitId, Effect, Error, Key, Operation, ReplicaKey, Result, SegmentId, Table,
+};
 use bytes::Bytes;
 use futures::TryStreamExt;
-use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder, RowSelection};
+use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use tokio::task::spawn_blocking;
 
-use crate::format::{DataFile, Listing, hex};
+use crate::cut::{Cut, Rule};
+use crate::format::{Content, DataFile, Listing, hex};
 use crate::repository::Repository;
 
 const DELETES_PER_BATCH: usize = 64 << 10;
@@ -32,13 +35,14 @@ pub(crate) struct Download {
     pub repository: Repository,
     pub job: Arc<Job>,
     pub commit: CommitId,
+    pub rule: Rule,
     pub until: Instant,
 }
 
 impl Download {
     /// Passes over the files that an earlier call has staged.
     pub async fn bucket(&self, bucket: Bucket, listing: String) -> Result<Progress<Restored>> {
-        let mut progress = Progress { copied_bytes: 0, done: None };
+        let mut progress = Progress { copied_bytes: 0, checked_bytes: 0, done: None };
         if Instant::now() > self.until {
             return Ok(progress);
         }
@@ -49,8 +53,12 @@ impl Download {
             None => BTreeMap::new(),
         };
         let (key, mut segments) = (ReplicaKey { table: self.job.table.id, bucket }, 0);
-        for data in &listing.files {
-            let ordinals = segments..segments + data.segments();
+        // The markers first, or they would delete the rows that SQL has since inserted with lower versions.
+        let markers = listing.markers.iter().filter(|_| self.rule == Rule::Whole);
+        let markers = markers.map(|data| (Content::Markers, data));
+        for (content, data) in markers.chain(listing.files.iter().map(|data| (Content::Rows, data))) {
+            let cut = Cut::new(self.rule, data, content, &self.job.table)?;
+            let ordinals = segments..segments + cut.segments();
             segments = ordinals.end;
             if self.replicas.store().unstaged(self.commit, ordinals.clone().map(|at| (key, at))).is_empty() {
                 continue;
@@ -59,11 +67,13 @@ impl Download {
                 return Ok(progress);
             }
             let file = self.fetch(&path_of(&data.file.name)).await?;
-            let mut reader = live_rows(file, data, &deleted.remove(&data.file.name).unwrap_or_default())?;
+            let mut reader = cut.open(file, deleted.remove(&data.file.name).unwrap_or_default())?;
             let mut rows = 0;
             for ordinal in ordinals {
                 let job = self.job.clone();
-                let encoded = spawn_blocking(move || (next_segment(&mut reader, &job.table), reader));
+                let encoded = spawn_blocking(move || {
+                    (reader.next_segment().and_then(|rows| encode(&rows, content, &job.table)), reader)
+                });
                 let (encoded, rest) = encoded.await.map_err(Error::internal)?;
                 let (count, bytes) = encoded?;
                 (reader, rows) = (rest, rows + count);
@@ -111,27 +121,26 @@ fn positions(deletes: Bytes) -> Result<BTreeMap<String, Vec<u32>>> {
     Ok(by_file)
 }
 
-/// A batch for each segment.
-fn live_rows(file: std::fs::File, data: &DataFile, deleted: &[u32]) -> Result<ParquetRecordBatchReader> {
-    let rows = data.rows as usize;
-    let starts = [0].into_iter().chain(deleted.iter().map(|&row| row as usize + 1));
-    let runs =
-        starts.zip(deleted.iter().map(|&row| row as usize).chain([rows])).map(|(start, end)| start..end);
-    let reader = ParquetRecordBatchReaderBuilder::try_new(file).map_err(Error::internal)?;
-    let reader = reader.with_row_selection(RowSelection::from_consecutive_ranges(runs, rows));
-    reader.with_batch_size(data.rows_per_segment() as usize).build().map_err(Error::internal)
-}
-
 /// Blocks. Also gives its number of rows.
-fn next_segment(reader: &mut ParquetRecordBatchReader, table: &Table) -> Result<(u64, Bytes)> {
-    let read = reader.next().ok_or_else(|| Error::internal("a file has fewer rows than its listing says"))?;
-    let (read, strict) =
-        (read.map_err(Error::internal)?, CastOptions { safe: false, ..CastOptions::default() });
-    let values = |(position, column): (usize, &Column)| match read.columns().get(position) {
-        Some(stored) => cast_with_options(stored, &column.kind.arrow(), &strict).map_err(Error::internal),
-        None => column.conform(None, read.num_rows()),
+fn encode(read: &RecordBatch, content: Content, table: &Table) -> Result<(u64, Bytes)> {
+    let strict = CastOptions { safe: false, ..CastOptions::default() };
+    let values = |(index, position): (usize, usize)| {
+        let column = &table.columns[position];
+        let values = match read.columns().get(index) {
+            Some(stored) => cast_with_options(stored, &column.kind.arrow(), &strict).map_err(Error::internal),
+            None => column.conform(None, read.num_rows()),
+        };
+        Ok((&column.name, values?))
     };
-    let columns = table.columns.iter().enumerate().map(values).collect::<Result<_>>()?;
-    let rows = RecordBatch::try_new(table.schema(), columns).map_err(Error::internal)?;
-    Ok((rows.num_rows() as u64, segment::encode(table, &rows)?))
+    let columns = content.positions(table).into_iter().enumerate().map(values).collect::<Result<Vec<_>>>()?;
+    let rows = RecordBatch::try_from_iter(columns).map_err(Error::internal)?;
+    let bytes = match content {
+        Content::Rows => segment::encode(table, &rows),
+        Content::Markers => segment::encode_change(
+            table,
+            Effect { operation: Operation::Delete, key: Key::versioned(table) },
+            &rows,
+        ),
+    };
+    Ok((rows.num_rows() as u64, bytes?))
 }

@@ -2,15 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use berth_catalog::{Acl, ColumnSummary, Role};
-use berth_types::{Bucket, Head, Table, Version};
+use berth_catalog::{Acl, ColumnSummary, Label, Role};
+use berth_types::{Bucket, Head, Key, Table, Version};
 use serde::{Deserialize, Serialize};
 
-pub(crate) const FORMAT: u32 = 1;
+/// Format 1 had neither labels nor markers.
+pub(crate) const FORMAT: u32 = 2;
 /// Of a BLAKE3 hash, in a name.
 const HASH_BYTES: usize = 14;
-/// As Arrow, of one segment of a restored bucket.
-const SEGMENT_BYTES: u64 = 16 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -26,6 +25,9 @@ pub(crate) struct Manifest {
     pub roles: BTreeMap<String, Role>,
     #[serde(default)]
     pub database_acl: Acl,
+    /// Oldest first.
+    #[serde(default)]
+    pub labels: Vec<Label>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,6 +49,9 @@ pub(crate) struct SavedTable {
     /// For each bucket that has ever had a row.
     pub listings: Vec<(Bucket, String)>,
     pub rows: u64,
+    /// How many rows its listings' markers have.
+    #[serde(default)]
+    pub markers: u64,
     pub bytes: u64,
     /// For the planner.
     pub summaries: Vec<ColumnSummary>,
@@ -58,6 +63,9 @@ pub(crate) struct Listing {
     pub files: Vec<DataFile>,
     /// Has the columns `file` and `position`, in the order of `files` and then ascending.
     pub deletes: Option<File>,
+    /// The keys and versions of a feed's deletes, which keep late upserts out. They have only those columns.
+    #[serde(default)]
+    pub markers: Vec<DataFile>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -77,9 +85,26 @@ pub(crate) struct DataFile {
     pub arrow_bytes: u64,
 }
 
+/// What a [`DataFile`] has.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Content {
+    Rows,
+    Markers,
+}
+
+impl Content {
+    /// Of its columns, in the table.
+    pub fn positions(self, table: &Table) -> Vec<usize> {
+        match self {
+            Content::Rows => (0..table.columns.len()).collect(),
+            Content::Markers => Key::versioned(table).positions().collect(),
+        }
+    }
+}
+
 impl Listing {
     pub fn all_files(&self) -> impl Iterator<Item = &File> {
-        self.files.iter().map(|data| &data.file).chain(&self.deletes)
+        self.files.iter().chain(&self.markers).map(|data| &data.file).chain(&self.deletes)
     }
 
     pub fn live_rows(&self) -> u64 {
@@ -90,15 +115,6 @@ impl Listing {
 impl DataFile {
     pub fn live_rows(&self) -> u64 {
         self.rows - self.deleted_rows
-    }
-
-    /// Every replica cuts the file alike, since a staged segment's id must mean the same rows on each.
-    pub fn rows_per_segment(&self) -> u64 {
-        (self.rows * SEGMENT_BYTES / self.arrow_bytes.max(1)).clamp(1, self.live_rows().max(1))
-    }
-
-    pub fn segments(&self) -> u32 {
-        self.live_rows().div_ceil(self.rows_per_segment()) as u32
     }
 }
 
@@ -116,10 +132,10 @@ pub(crate) fn parquet_name(hash: &str, twin: usize) -> String {
 }
 
 /// How the name of a listing begins. It depends on the columns' types, so that no backup is given files that are wider
-/// than its table.
+/// than its table, and on the format, so that none is given a listing that lacks something.
 pub(crate) fn listing_prefix(table: &Table, head: Head) -> String {
     let kinds = Vec::from_iter(table.columns.iter().map(|column| column.kind));
-    format!("{head}{}-", &hash_of(&json(&kinds))[..8])
+    format!("{head}{}-", &hash_of(&json(&(FORMAT, kinds)))[..8])
 }
 
 pub(crate) fn is_named_by(name: &str, hash: &str) -> bool {

@@ -1,26 +1,29 @@
 //! Backups: one version of the cluster as Parquet and JSON files, in a folder or on S3.
 //!
 //! ```text
-//! backups/NAME/begun            written first; a worker that cannot see it does not share the location
+//! backups/NAME/begun            the cluster's id, written first; a worker that cannot see it does not share the location
 //! backups/NAME/manifest.json    the tables' definitions, and the name of each bucket's listing
 //! backups/NAME/finished         written last: the manifest's hash
 //! tables/CLUSTER-TABLE/BUCKET/HEAD-HASH.json       a *listing*: the files that hold the bucket at one head
-//! tables/CLUSTER-TABLE/BUCKET/HASH-0.parquet       a sealed file as it is, other rows, or deleted positions
+//! tables/CLUSTER-TABLE/BUCKET/HASH-0.parquet       a sealed file as it is, other rows, markers, or deleted positions
 //! ```
 //!
-//! All backups of a location share `tables`, where a file is named by its bytes and never changes. So a backup copies
-//! only what is not there, and one that was interrupted is resumed by taking the next.
+//! All backups of a location share `tables`, where a file is named by its bytes. So a backup copies only what is
+//! not there or is damaged, and one that was interrupted is resumed by taking the next.
 //!
 //! | Module | Idea |
 //! |---|---|
 //! | `format`, `repository` | what the files say, and reading and writing them |
+//! | `choice` | which backup a restore takes, and its manifest |
 //! | `take`, `restore`, `dispatch` | a coordinator's side: which worker copies which bucket |
-//! | `agent`, `upload`, `download` | a worker's side: the bytes, which pass through no coordinator |
+//! | `agent`, `upload`, `download`, `cut` | a worker's side: the bytes, which pass through no coordinator |
 //!
-//! Invariant: a file is written only after all that it names, and is checked against its name whenever it is read. So
-//! `finished` vouches for every byte of its backup.
+//! Invariant: a file is written only after all that it names has been written or checked, and is checked against
+//! its name whenever it is read. So `finished` vouches for every byte of its backup.
 
 mod agent;
+mod choice;
+mod cut;
 mod dispatch;
 mod download;
 mod format;

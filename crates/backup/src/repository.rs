@@ -18,7 +18,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig};
 use serde::de::DeserializeOwned;
 
-use crate::format::{hash_of, is_named_by};
+use crate::format::{hash_of, hex, is_named_by};
 
 /// For one request, with its body. The largest is the download of a sealed file.
 const REQUEST_TIME_MAX: Duration = Duration::from_secs(300);
@@ -97,6 +97,21 @@ impl Repository {
     pub async fn get_checked(&self, path: &str) -> Result<Bytes> {
         let bytes = self.get(path).await?;
         self.check(path, &hash_of(&bytes)).map(|()| bytes)
+    }
+
+    /// Whether a file is there, and matches its name. It is read whole.
+    pub async fn is_sound(&self, path: &str) -> Result<bool> {
+        let checked = async {
+            let (mut pieces, mut hasher) = (self.stream(path).await?, blake3::Hasher::new());
+            while let Some(piece) = pieces.try_next().await? {
+                hasher.update(&piece);
+            }
+            self.check(path, &hex(hasher.finalize().as_bytes()))
+        };
+        match checked.await {
+            Err(error) if error.code == Code::DataCorrupted => Ok(false),
+            checked => checked.map(|()| true),
+        }
     }
 
     pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T> {

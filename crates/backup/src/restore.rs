@@ -2,22 +2,26 @@
 //!
 //! So the cluster may have any size and any other tables, and after any error nothing has changed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use berth_catalog::{
-    Access, AccessEdit, Acl, BucketDelta, Catalog, Edit, Object, Role, RoleChange, SchemaEdit, Snapshot,
+    Access, AccessEdit, Acl, BucketDelta, Catalog, Edit, MemberState, Object, Role, RoleChange, SchemaEdit,
+    Snapshot,
 };
-use berth_protocol::backups::{Job, Location, Restore, Restored};
+use berth_protocol::backups::{Job, Location, Restore, RestoreWhole, Restored};
 use berth_rpc::Network;
-use berth_types::{Bucket, Code, CommitId, Name, PUBLIC, Result, Table};
+use berth_types::{Bucket, Code, CommitId, Name, PUBLIC, RelationKind, Result, Table};
 use berth_writer::{Imported, Transaction};
-use serde::Deserialize;
 
 use crate::Report;
+use crate::choice::{newest, read_manifest};
 use crate::dispatch::{Dispatch, Need};
-use crate::format::{FORMAT, Manifest, SavedSchema, SavedTable, hash_of};
+use crate::format::{Manifest, SavedSchema, SavedTable};
 use crate::repository::Repository;
+
+/// Of the first build whose workers take [`RestoreWhole`].
+const WHOLE_SINCE_FEATURE_VERSION: u32 = 3;
 
 /// What to restore.
 #[derive(Debug, Clone, Default)]
@@ -46,7 +50,7 @@ pub async fn restore(
     let (repository, mut report) = (Repository::open(location)?, Report::default());
     let backup = match &selection.backup {
         Some(name) => name.clone(),
-        None => newest(&repository, location, &mut report.notices).await?,
+        None => newest(&repository, &location.address, &mut report.notices).await?,
     };
     let restoration = Restoration { catalog, network, location, backup: &backup };
     let restored = async {
@@ -72,22 +76,29 @@ impl Restoration<'_> {
         report: &mut Report,
     ) -> Result<()> {
         // All of them first, so that a name that is taken costs no copying.
-        let mut drafts = Vec::new();
-        for SavedTable { definition, colocate_with, replicas, acl, .. } in &tables {
+        let (mut drafts, mut views) = (Vec::new(), Vec::new());
+        for SavedTable { definition, colocate_with, replicas, .. } in &tables {
             let (draft, notices) =
-                transaction.create_like(definition, colocate_with.clone(), *replicas).await?;
+                transaction.draft_like(definition, colocate_with.clone(), *replicas).await?;
             report.notices.extend(notices);
-            if *acl != Acl::default() {
-                transaction.edit(Edit::Access(AccessEdit::Restore {
-                    object: Object::Table(draft.id),
-                    acl: acl.clone(),
-                }));
+            match draft.kind() {
+                RelationKind::Table => transaction.edit(Edit::Publish(draft.id)),
+                _ => views.push(draft.id),
             }
             drafts.push(draft);
         }
+        // Together, since they may read each other in any order, or in a circle.
+        views.into_iter().for_each(|view| transaction.edit(Edit::Publish(view)));
+        let present = self.catalog.latest().await?.as_edited(transaction.edits())?;
+        for (saved, draft) in tables.iter().zip(&drafts) {
+            for edit in grants(draft, &saved.acl, &present.access, &mut report.notices) {
+                transaction.edit(Edit::Access(edit));
+            }
+            report.notices.extend(expiry_notice(saved, draft));
+        }
         for (saved, draft) in tables.iter().zip(&drafts) {
             let mut copied_bytes = 0;
-            if saved.rows > 0 {
+            if saved.rows + saved.markers > 0 {
                 let stage = async |commit| self.stage(saved, draft, commit, &mut copied_bytes).await;
                 transaction.import(draft, stage).await?;
             }
@@ -116,7 +127,18 @@ impl Restoration<'_> {
             group: draft.group,
             need: Need::Majority,
         };
-        let (restored, bytes) = dispatch.run(listings.keys().copied(), call).await?;
+        let (snapshot, buckets) = (self.catalog.cached(), listings.keys().copied());
+        let mut workers = snapshot.workers.iter().filter(|member| member.state != MemberState::Removed);
+        let (restored, bytes) = match workers.find(|it| it.feature_version < WHOLE_SINCE_FEATURE_VERSION) {
+            None => dispatch.run(buckets, |to, buckets| RestoreWhole(call(to, buckets))).await?,
+            Some(_) if saved.markers == 0 => dispatch.run(buckets, call).await?,
+            Some(earlier) => {
+                return Err(Code::Unsupported.error(format!(
+                    "worker {} runs a build that would lose the deleted keys of \"{}\": upgrade it first",
+                    earlier.name, draft.name
+                )));
+            }
+        };
         *copied_bytes += bytes;
         let delta = |(bucket, Restored { segments, rows, arrow_bytes })| {
             (segments > 0).then_some((BucketDelta { bucket, rows, bytes: arrow_bytes }, segments))
@@ -124,51 +146,12 @@ impl Restoration<'_> {
         Ok(Imported {
             buckets: restored.into_iter().filter_map(delta).collect(),
             columns: saved.summaries.clone(),
+            has_markers: draft.version_by.is_some(),
         })
     }
 }
 
-async fn newest(repository: &Repository, location: &Location, notices: &mut Vec<String>) -> Result<String> {
-    let names = repository.folders("backups").await?;
-    for name in names.iter().rev() {
-        if repository.has(&format!("backups/{name}/finished")).await? {
-            return Ok(name.clone());
-        }
-        notices.push(format!("backup {name} is unfinished, skipping"));
-    }
-    // One that is unfinished is refused when it is read.
-    let none = || Code::UndefinedObject.error(format!("there is no backup in {}", location.address));
-    names.last().cloned().ok_or_else(none)
-}
-
-async fn read_manifest(repository: &Repository, backup: &str) -> Result<Manifest> {
-    #[derive(Deserialize)]
-    struct Versioned {
-        format: u32,
-    }
-
-    let path_of = |name| format!("backups/{backup}/{name}");
-    if !repository.has(&path_of("finished")).await? {
-        return Err(match repository.has(&path_of("begun")).await? {
-            true => Code::DataCorrupted.error("it is unfinished: take the backup again, which resumes it"),
-            false => Code::UndefinedObject.error("there is none of that name"),
-        });
-    }
-    let path = path_of("manifest.json");
-    let bytes = repository.get(&path).await?;
-    if repository.get(&path_of("finished")).await? != hash_of(&bytes) {
-        return Err(repository.damage(&path, "its bytes do not match the hash in `finished`"));
-    }
-    let unknown = |cause: String| Code::Unsupported.error(format!("{cause}: restore it with a later build"));
-    match serde_json::from_slice(&bytes) {
-        Ok(Versioned { format: FORMAT }) => {
-            serde_json::from_slice(&bytes).map_err(|error| unknown(error.to_string()))
-        }
-        _ => Err(unknown(format!("it is not in format {FORMAT}"))),
-    }
-}
-
-/// The edits that make the backup's roles and schemas. One that is `present` already stays as it is, except that
+/// The edits that make the backup's roles, schemas and labels. One that is `present` already stays as it is, except that
 /// `public` and the database get the backup's grants if they have none of their own.
 fn surroundings(manifest: &Manifest, present: &Snapshot, notices: &mut Vec<String>) -> Vec<Edit> {
     let (kept, new): (Vec<_>, Vec<_>) =
@@ -206,29 +189,56 @@ fn surroundings(manifest: &Manifest, present: &Snapshot, notices: &mut Vec<Strin
     edits.extend(
         acls.into_iter().map(|(object, acl)| Edit::Access(AccessEdit::Restore { object, acl: acl.clone() })),
     );
+    if !manifest.labels.is_empty() {
+        edits.push(Edit::Labels(manifest.labels.clone()));
+    }
     edits
+}
+
+/// A view reads with its owner's rights. If the owner is gone it falls to the admins, whose rights its readers must
+/// not get.
+fn grants(draft: &Table, acl: &Acl, present: &Access, notices: &mut Vec<String>) -> Vec<AccessEdit> {
+    let object = Object::Table(draft.id);
+    let restore = AccessEdit::Restore { object: object.clone(), acl: acl.clone() };
+    match acl.owner.as_ref().filter(|_| draft.kind() != RelationKind::Table) {
+        None => Vec::from_iter((*acl != Acl::default()).then_some(restore)),
+        // The second fails the commit if the role is dropped meanwhile.
+        Some(owner) if present.roles.contains_key(owner) => {
+            vec![restore, AccessEdit::Owner { object, owner: Some(owner.clone()) }]
+        }
+        Some(owner) => {
+            let view = &draft.name;
+            notices.push(format!(
+                "view \"{view}\" comes without its grants, since its owner \"{owner}\" does not exist"
+            ));
+            Vec::new()
+        }
+    }
+}
+
+fn expiry_notice(saved: &SavedTable, draft: &Table) -> Option<String> {
+    let partitioning = draft.partitioning.filter(|_| saved.rows > 0)?;
+    let kept_from = partitioning.kept_from(draft.columns[partitioning.column].kind, chrono::Utc::now())?;
+    let (least, _) = saved.summaries.get(partitioning.column)?.range?;
+    (least < kept_from as f64).then(|| {
+        format!(
+            "table \"{}\" has rows past its retention, which expire at once: to keep them, restore it in a transaction \
+             that also has ALTER TABLE ... RESET (retention)",
+            draft.name
+        )
+    })
 }
 
 /// A bare name is in `public`, and a bare new one stays in the table's schema.
 fn selected(Manifest { mut tables, .. }: Manifest, selection: &Selection) -> Result<Vec<SavedTable>> {
     if let Some((name, new_name)) = &selection.table {
         let schema = name.schema.as_deref().unwrap_or(PUBLIC);
-        tables.retain(|saved| saved.definition.name == Name::key(schema, &name.table));
+        tables.retain(|SavedTable { definition: it, .. }| {
+            (it.schema_name(), it.local_name()) == (schema, &name.table)
+        });
         let absent = || Code::UndefinedTable.error(format!("it has no table \"{name}\""));
         let table = &mut tables.first_mut().ok_or_else(absent)?.definition;
         table.set_name(new_name.schema.as_deref().unwrap_or(schema), &new_name.table);
     }
-    // Each view comes after all that it reads.
-    let mut ordered = Vec::new();
-    while !tables.is_empty() {
-        let waiting = BTreeSet::from_iter(tables.iter().map(|saved| saved.definition.name.clone()));
-        ordered.extend(
-            tables.extract_if(.., |saved| !saved.definition.sources().any(|key| waiting.contains(key))),
-        );
-        if tables.len() == waiting.len() {
-            return Err(Code::InvalidDefinition
-                .error("its views read each other in a circle: restore its tables one by one"));
-        }
-    }
-    Ok(ordered)
+    Ok(tables)
 }

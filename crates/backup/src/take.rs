@@ -1,7 +1,7 @@
 //! Takes a backup: pins a version, has the workers copy its buckets, and then writes the manifest.
 
 use berth_catalog::{Catalog, ColumnSummary, Object, Snapshot};
-use berth_protocol::backups::{BackUp, Job, Location};
+use berth_protocol::backups::{BackUp, BackUpWhole, Job, Location};
 use berth_rpc::Network;
 use berth_types::{Bucket, Head, PUBLIC, Result, TableState};
 
@@ -16,7 +16,7 @@ pub async fn take(catalog: &Catalog, network: &Network, location: &Location) -> 
     catalog.latest().await?;
     let snapshot = catalog.pin().await?;
     let name = format!("{}-v{}", chrono::Utc::now().format("%Y%m%dT%H%M%S%.3fZ"), snapshot.version);
-    repository.put(&format!("backups/{name}/begun"), Vec::new()).await?;
+    repository.put(&format!("backups/{name}/begun"), snapshot.cluster.to_string().into()).await?;
     tracing::info!(backup = name, to = location.address, "began a backup");
 
     let (mut tables, mut report) = (Vec::new(), Report::default());
@@ -26,7 +26,7 @@ pub async fn take(catalog: &Catalog, network: &Network, location: &Location) -> 
         let call = |to, buckets: &[Bucket]| {
             let (location, backup, folder) = (location.clone(), name.clone(), saved.folder.clone());
             let job = Job { to, location, backup, table: table.clone(), folder };
-            BackUp { job, heads: buckets.iter().map(|&bucket| (bucket, head(bucket))).collect() }
+            BackUpWhole(BackUp { job, heads: buckets.iter().map(|&bucket| (bucket, head(bucket))).collect() })
         };
         let dispatch = Dispatch { catalog, network, group: table.group, need: Need::AnyVoter };
         let copied = dispatch.run((0..table.buckets()).filter(|&bucket| head(bucket) != Head::EMPTY), call);
@@ -34,6 +34,7 @@ pub async fn take(catalog: &Catalog, network: &Network, location: &Location) -> 
             copied.await.map_err(|error| error.at(format!("backup {name} is unfinished")))?;
         for (bucket, backed_up) in buckets {
             saved.rows += backed_up.rows;
+            saved.markers += backed_up.markers;
             saved.bytes += backed_up.file_bytes;
             saved.listings.push((bucket, backed_up.listing));
         }
@@ -66,6 +67,7 @@ fn manifest(snapshot: &Snapshot, tables: Vec<SavedTable>) -> Manifest {
         schemas: schemas.map(saved).collect(),
         roles: snapshot.access.roles.clone(),
         database_acl: snapshot.access.acl(&Object::Database).clone(),
+        labels: snapshot.labels(),
     }
 }
 
@@ -85,6 +87,7 @@ fn described(snapshot: &Snapshot, state: &TableState) -> SavedTable {
         folder: format!("tables/{}-{}", snapshot.cluster, table.id.0),
         listings: Vec::new(),
         rows: 0,
+        markers: 0,
         bytes: 0,
         summaries: snapshot.summaries(table.id).iter().map(for_json).collect(),
     }

@@ -1,9 +1,12 @@
 //! Copies one bucket from a worker to the location.
 //!
 //! Its sealed Parquet files go as they are, unless they are there already. The rest of its live rows, which are the
-//! tail's and those of files too small for Parquet, are written as new files. The listing comes last.
+//! tail's and those of files too small for Parquet, are written as new files, and so are its markers. The listing comes
+//! last.
+//!
+//! A file counts as there only once this backup has read it, and found that it matches its name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -21,15 +24,18 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::spawn_blocking;
 
-use crate::format::{DataFile, File, Listing, hash_of, hex, json, listing_prefix, parquet_name};
+use crate::format::{Content, DataFile, File, Listing, hash_of, hex, json, listing_prefix, parquet_name};
 use crate::repository::Repository;
 
 const READ_BYTES: u64 = 1 << 20;
 /// As Arrow. A new file is held in memory until it is whole, since its name is its hash.
 const NEW_FILE_BYTES: u64 = 32 << 20;
 const POSITIONS_PER_BATCH: usize = 64 << 10;
+/// By then a backup has ended, or another worker has finished the bucket.
+const FINDINGS_KEPT_FOR: Duration = Duration::from_secs(3600);
 
 pub(crate) struct Upload {
+    pub findings: Arc<Findings>,
     pub store: Arc<Store>,
     pub repository: Repository,
     pub job: Job,
@@ -61,46 +67,99 @@ impl Pace {
     }
 }
 
+/// Which files were sound, kept between the calls about one bucket. By backup and folder.
+#[derive(Default)]
+pub(crate) struct Findings(parking_lot::Mutex<HashMap<(String, String), (Instant, Soundness)>>);
+
+/// By the file's name.
+type Soundness = BTreeMap<String, bool>;
+
+impl Findings {
+    fn take(&self, key: &(String, String)) -> Soundness {
+        self.0.lock().remove(key).map(|(_, found)| found).unwrap_or_default()
+    }
+
+    fn keep(&self, key: (String, String), found: Soundness) {
+        let mut all = self.0.lock();
+        all.retain(|_, (since, _)| since.elapsed() < FINDINGS_KEPT_FOR);
+        all.insert(key, (Instant::now(), found));
+    }
+}
+
 /// One bucket's folder in the location.
 struct Folder<'a> {
     repository: &'a Repository,
     path: String,
     present: BTreeMap<String, u64>,
+    found: Soundness,
+    until: Instant,
     copied_bytes: u64,
+    checked_bytes: u64,
 }
 
 /// Rows as a Parquet file.
 struct NewFile {
     bytes: Vec<u8>,
+    columns: usize,
     rows: u64,
     arrow_bytes: u64,
 }
 
 impl Upload {
     pub async fn bucket(&self, bucket: Bucket, head: Head) -> Result<Progress<BackedUp>> {
-        if Instant::now() > self.until {
-            return Ok(Progress { copied_bytes: 0, done: None });
+        let (repository, until, copied_bytes, checked_bytes) = (&self.repository, self.until, 0, 0);
+        if Instant::now() > until {
+            return Ok(Progress { copied_bytes, checked_bytes, done: None });
         }
         let path = format!("{}/{bucket}", self.job.folder);
-        let present = self.repository.files(&path).await?;
-        let mut folder = Folder { repository: &self.repository, path, present, copied_bytes: 0 };
-        let prefix = listing_prefix(&self.job.table, head);
-        let mut found = folder.whole_listing(&prefix).await?;
-        if found.is_none()
-            && let Some(listing) = self.copy(bucket, head, &mut folder).await?
-        {
-            let bytes = json(&listing);
-            let name = format!("{prefix}{}.json", hash_of(&bytes));
-            folder.copied_bytes += bytes.len() as u64;
-            self.repository.put(&folder.path_of(&name), bytes).await?;
-            found = Some((name, listing));
+        let (present, key) = (repository.files(&path).await?, (self.job.backup.clone(), path.clone()));
+        let found = self.findings.take(&key);
+        let mut folder = Folder { repository, path, present, found, until, copied_bytes, checked_bytes };
+        let listed = self.listing(bucket, head, &mut folder).await;
+        if !matches!(listed, Ok(Some(_))) {
+            self.findings.keep(key, folder.found);
         }
-        let done = found.map(|(name, listing)| BackedUp {
+        let done = listed?.map(|(name, listing)| BackedUp {
             listing: name,
             rows: listing.live_rows(),
             file_bytes: listing.all_files().map(|file| file.bytes).sum(),
+            markers: listing.markers.iter().map(|data| data.rows).sum(),
         });
-        Ok(Progress { copied_bytes: folder.copied_bytes, done })
+        Ok(Progress { copied_bytes: folder.copied_bytes, checked_bytes: folder.checked_bytes, done })
+    }
+
+    /// With its name. One that an earlier backup wrote will do, if it and all its files are sound. None if the call's
+    /// time ran out.
+    async fn listing(
+        &self,
+        bucket: Bucket,
+        head: Head,
+        folder: &mut Folder<'_>,
+    ) -> Result<Option<(String, Listing)>> {
+        let prefix = listing_prefix(&self.job.table, head);
+        'earlier: for name in
+            Vec::from_iter(folder.present.keys().filter(|it| it.starts_with(&prefix)).cloned())
+        {
+            let listing = match self.repository.get_json::<Listing>(&folder.path_of(&name)).await {
+                Err(error) if error.code == Code::DataCorrupted => continue,
+                read => read?,
+            };
+            for file in listing.all_files() {
+                if folder.must_pause_before(file) {
+                    return Ok(None);
+                }
+                if !folder.has(file).await? {
+                    continue 'earlier;
+                }
+            }
+            return Ok(Some((name, listing)));
+        }
+        let Some(listing) = self.copy(bucket, head, folder).await? else { return Ok(None) };
+        let bytes = json(&listing);
+        let name = format!("{prefix}{}.json", hash_of(&bytes));
+        folder.copied_bytes += bytes.len() as u64;
+        self.repository.put(&folder.path_of(&name), bytes).await?;
+        Ok(Some((name, listing)))
     }
 
     /// None if the call's time ran out.
@@ -116,12 +175,12 @@ impl Upload {
             };
             let file =
                 File { name: parquet_name(&hex(&sealed.hash), sealed.twin.into()), bytes: sealed.length };
-            if !folder.has(&file) {
-                if folder.copied_bytes > 0 && Instant::now() > self.until {
-                    return Ok(None);
-                }
+            if folder.must_pause_before(&file) {
+                return Ok(None);
+            }
+            if !folder.has(&file).await? {
                 self.copy_sealed(part, sealed, &folder.path_of(&file.name)).await?;
-                folder.copied_bytes += file.bytes;
+                folder.note_copy(&file);
             }
             let (rows, deleted_rows) = (part.stored_rows(), part.stored_rows() - part.live_rows());
             with_deletes.extend((deleted_rows > 0).then(|| (file.name.clone(), part.clone())));
@@ -132,19 +191,42 @@ impl Upload {
             listing.deletes = Some(folder.add(bytes, &listing).await?);
         }
 
-        let (files, mut written) = mpsc::channel(1);
-        let (store, owned) = (self.store.clone(), table.clone());
-        let writing = spawn_blocking(move || rewrite(&store, &owned, &others, files));
-        while let Some(NewFile { bytes, rows, arrow_bytes }) = written.recv().await {
-            self.pace.pay_for(arrow_bytes as usize).await;
-            let (file, columns) = (folder.add(bytes, &listing).await?, table.columns.len());
-            listing.files.push(DataFile { file, columns, rows, deleted_rows: 0, arrow_bytes });
-        }
-        writing.await.map_err(Error::internal)??;
+        self.write_anew(Content::Rows, others, &mut listing, folder).await?;
+        self.write_anew(Content::Markers, contents.markers(), &mut listing, folder).await?;
         match listing.live_rows() == contents.rows() {
             true => Ok(Some(listing)),
             false => Err(Error::internal("a backup would not keep its bucket's rows")),
         }
+    }
+
+    async fn write_anew(
+        &self,
+        content: Content,
+        parts: Vec<Part>,
+        listing: &mut Listing,
+        folder: &mut Folder<'_>,
+    ) -> Result<()> {
+        if parts.is_empty() {
+            return Ok(());
+        }
+        let (files, mut written) = mpsc::channel(1);
+        let (store, table) = (self.store.clone(), self.job.table.clone());
+        let writing = spawn_blocking(move || rewrite(&store, &table, content, &parts, files));
+        while let Some(NewFile { bytes, columns, rows, arrow_bytes }) = written.recv().await {
+            self.pace.pay_for(arrow_bytes as usize).await;
+            let data = DataFile {
+                file: folder.add(bytes, listing).await?,
+                columns,
+                rows,
+                deleted_rows: 0,
+                arrow_bytes,
+            };
+            match content {
+                Content::Rows => listing.files.push(data),
+                Content::Markers => listing.markers.push(data),
+            }
+        }
+        writing.await.map_err(Error::internal)?
     }
 
     /// The file appears only if its bytes have matched its name.
@@ -180,54 +262,77 @@ impl Folder<'_> {
         format!("{}/{name}", self.path)
     }
 
-    fn has(&self, file: &File) -> bool {
-        self.present.get(&file.name) == Some(&file.bytes)
+    /// Whether the call's time is up, and `file` would take more. Every call does something.
+    fn must_pause_before(&self, file: &File) -> bool {
+        let has_worked = self.copied_bytes + self.checked_bytes > 0;
+        has_worked && Instant::now() > self.until && self.found.get(&file.name) != Some(&true)
     }
 
-    /// One that an earlier backup wrote, if it is sound and its files are all there.
-    async fn whole_listing(&self, prefix: &str) -> Result<Option<(String, Listing)>> {
-        for name in self.present.keys().filter(|name| name.starts_with(prefix)) {
-            match self.repository.get_json::<Listing>(&self.path_of(name)).await {
-                Ok(listing) if listing.all_files().all(|file| self.has(file)) => {
-                    return Ok(Some((name.clone(), listing)));
-                }
-                Err(error) if error.code != Code::DataCorrupted => return Err(error),
-                _ => {}
-            }
+    async fn has(&mut self, file: &File) -> Result<bool> {
+        if self.present.get(&file.name) != Some(&file.bytes) {
+            return Ok(false);
         }
-        Ok(None)
+        if !self.found.contains_key(&file.name) {
+            let path = self.path_of(&file.name);
+            let is_sound = self.repository.is_sound(&path).await?;
+            if !is_sound {
+                tracing::warn!(path, "a file of an earlier backup is damaged");
+            }
+            self.found.insert(file.name.clone(), is_sound);
+            self.checked_bytes += file.bytes;
+        }
+        Ok(self.found[&file.name])
+    }
+
+    fn note_copy(&mut self, file: &File) {
+        self.found.insert(file.name.clone(), true);
+        self.copied_bytes += file.bytes;
     }
 
     async fn add(&mut self, bytes: Vec<u8>, listing: &Listing) -> Result<File> {
         let hash = hash_of(&bytes);
         let twin = listing.all_files().filter(|file| file.name.starts_with(&hash)).count();
         let file = File { name: parquet_name(&hash, twin), bytes: bytes.len() as u64 };
-        if !self.has(&file) {
+        if !self.has(&file).await? {
             self.repository.put(&self.path_of(&file.name), bytes).await?;
-            self.copied_bytes += file.bytes;
+            self.note_copy(&file);
         }
         Ok(file)
     }
 }
 
 /// Blocks. It ends early if nobody takes the files.
-fn rewrite(store: &Store, table: &Table, parts: &[Part], files: mpsc::Sender<NewFile>) -> Result<()> {
-    let fields = table.columns.iter().enumerate();
-    let fields =
-        fields.map(|(position, column)| Field::new(format!("c{position}"), column.kind.arrow(), true));
-    let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
+fn rewrite(
+    store: &Store,
+    table: &Table,
+    content: Content,
+    parts: &[Part],
+    files: mpsc::Sender<NewFile>,
+) -> Result<()> {
+    let positions = content.positions(table);
+    let field = |&at: &usize| Field::new(format!("c{at}"), table.columns[at].kind.arrow(), true);
+    let schema = Arc::new(Schema::new(Vec::from_iter(positions.iter().map(field))));
     let mut batches = parts.iter().flat_map(|part| store.read_live_rows(part)).peekable();
     while batches.peek().is_some() {
         let (mut writer, mut rows, mut bytes) = (parquet_writer(&schema)?, 0, 0);
         while bytes < NEW_FILE_BYTES
             && let Some(batch) = batches.next()
         {
-            let columns = table.conform(&batch?)?.columns().to_vec();
+            let batch = batch?;
+            let values = |(index, &at): (usize, &usize)| {
+                table.columns[at].conform(batch.columns().get(index), batch.num_rows())
+            };
+            let columns = positions.iter().enumerate().map(values).collect::<Result<Vec<_>>>()?;
             rows += columns[0].len() as u64;
             bytes += columns.iter().map(arrow_bytes).sum::<u64>();
             write(&mut writer, &schema, columns)?;
         }
-        let file = NewFile { bytes: writer.into_inner().map_err(Error::internal)?, rows, arrow_bytes: bytes };
+        let file = NewFile {
+            bytes: writer.into_inner().map_err(Error::internal)?,
+            columns: positions.len(),
+            rows,
+            arrow_bytes: bytes,
+        };
         if rows > 0 && files.blocking_send(file).is_err() {
             break;
         }

@@ -73,7 +73,7 @@ impl Snapshot {
         require(self.may_still_win(commit.id), "the commit was aborted")?;
         if let Some(label) = commit.label {
             require(self.committed_as(label).is_none(), "a commit with this label was made before")?;
-            self.labels.push(label, self.version);
+            self.add_label(label);
         }
         let tables: Vec<TableId> = commit.tables.iter().map(|delta| delta.table).collect();
         require(tables.is_sorted_by(|a, b| a < b), "the commit's tables are out of order")?;

@@ -128,6 +128,8 @@ pub enum Edit {
         partitioning: TimePartitions,
         kept_from: i64,
     },
+    /// From a backup. They count as this commit's.
+    Labels(Vec<Label>),
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

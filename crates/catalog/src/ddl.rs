@@ -54,6 +54,7 @@ impl Snapshot {
                 Edit::Undrop(ref table) => Arc::make_mut(&mut view).undrop(table)?,
                 Edit::Access(ref edit) => Arc::make_mut(&mut view).edit_access(edit)?,
                 Edit::Purge(id) => Arc::make_mut(&mut view).purge(id),
+                Edit::Labels(_) => view.check_labels_restorable()?,
                 Edit::Recycle { .. } => {}
                 // As with a table, a rival of the same name is only found at the commit.
                 Edit::Schema { ref name, edit: SchemaEdit::Create { .. } } if view.has_schema(name) => {}
@@ -119,6 +120,7 @@ impl Snapshot {
             }
             Edit::Access(ref edit) => self.edit_access(edit),
             Edit::Undrop(ref table) => self.undrop(table),
+            Edit::Labels(ref labels) => self.restore_labels(labels),
             Edit::Unchanged { .. } => Ok(()),
             Edit::Expire { table, partitioning, kept_from } => self.expire(table, partitioning, kept_from),
             Edit::Schema { ref name, ref edit } => self.edit_schema(name, edit),

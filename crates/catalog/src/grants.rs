@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use berth_types::{Code, Error, Result, TableId};
+use berth_types::{Code, Error, RelationKind, Result, TableId};
 
 use crate::Snapshot;
 use crate::access::{
@@ -10,6 +10,7 @@ use crate::access::{
 };
 
 const SINCE_FEATURE_VERSION: u32 = 2;
+const ORPHANS_SINCE_FEATURE_VERSION: u32 = 3;
 /// Each is in every checkpoint.
 const ROLES_MAX: usize = 20_000;
 
@@ -104,7 +105,8 @@ impl Snapshot {
         }
     }
 
-    /// The dropped tables that it owned fall to the admins.
+    /// The dropped tables that it owned fall to the admins. So do its dropped views, but without their grants: an older
+    /// transaction may still read one, and would do so with the admins' rights.
     fn drop_role(&mut self, name: &str) -> Result<()> {
         self.access.check_role(name)?;
         let is_its = |acl: &Acl| acl.owner.as_deref() == Some(name);
@@ -116,7 +118,15 @@ impl Snapshot {
                 "role {name} cannot be dropped, since it owns {owned}: use REASSIGN OWNED, or drop that"
             )));
         }
+        let dropped = self.retained.values().filter_map(|table| Some(&table.dropped.as_ref()?.1.table));
+        let orphans = dropped.filter(|table| {
+            self.feature_version >= ORPHANS_SINCE_FEATURE_VERSION
+                && table.kind() != RelationKind::Table
+                && is_its(self.access.table(table.id))
+        });
+        let orphans = Vec::from_iter(orphans.map(|view| view.id));
         let Access { roles, database, schemas, tables, .. } = self.access_mut();
+        orphans.iter().for_each(|view| _ = tables.remove(view));
         roles.remove(name);
         roles.values_mut().for_each(|role| _ = role.member_of.remove(name));
         for acl in schemas.values_mut().chain(tables.values_mut()).chain([database]) {

@@ -1,52 +1,127 @@
 //! The labels of recent commits, which let a client repeat a load whose outcome it never learnt.
+//!
+//! Each role has labels of its own, so that none can make another's load change nothing, or happen twice. The users of
+//! the coordinators' files count as one role.
+//!
+//! Up to feature version 2 all roles' labels lay in one queue, by a *weak* digest that can be forged. That queue is
+//! still searched, but only a restore adds to it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use berth_types::Version;
 use berth_types::hash::mix;
 use serde::{Deserialize, Serialize};
 
-/// How many the catalog remembers, in about 25 bytes each.
+/// How many the catalog remembers of one role, in about 30 bytes each.
 pub const LABELS_MAX: usize = 10_000;
+/// Each is in every checkpoint.
+pub(crate) const OF_ALL_ROLES_MAX: usize = 10 * LABELS_MAX;
 
-/// 128 bits of a client's name for a commit.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Label(u64, u64);
+/// A client's name for a commit: its weak digest, and then its role and its strong one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Label(
+    pub(crate) u64,
+    pub(crate) u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")] pub(crate) Option<(RoleDigest, Digest)>,
+);
+
+pub(crate) type Digest = (u64, u64);
+/// Of its name, which unlike its id is the same in a restored cluster.
+type RoleDigest = u64;
 
 /// Oldest first.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Labels(Arc<VecDeque<(Label, Version)>>);
+pub(crate) struct WeakLabels(Arc<VecDeque<(Digest, Version)>>);
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Labels {
+    /// Oldest first, and never empty.
+    by_role: BTreeMap<RoleDigest, Arc<VecDeque<Entry>>>,
+    count: usize,
+    /// Those that are forgotten too.
+    ever: usize,
+}
+
+/// With its commit, and how many labels there had been before it.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Entry(Digest, Version, usize);
 
 impl Label {
-    pub fn new(name: &str) -> Label {
-        let digest = |seed| name.bytes().fold(mix(seed), |digest, byte| mix(digest ^ u64::from(byte)));
-        Label(digest(1 << 8), digest(2 << 8))
+    /// Without a role, it is that of a user of the file.
+    pub fn new(role: Option<&str>, name: &str) -> Label {
+        let spelt = role.map_or(name.to_owned(), |role| format!("{role}\0{name}"));
+        let weak = |seed| spelt.bytes().fold(mix(seed), |digest, byte| mix(digest ^ u64::from(byte)));
+        let strong = |text: &str| {
+            let hash = blake3::hash(text.as_bytes());
+            let (words, _) = hash.as_bytes().as_chunks();
+            (u64::from_le_bytes(words[0]), u64::from_le_bytes(words[1]))
+        };
+        Label(weak(1 << 8), weak(2 << 8), Some((role.map_or(0, |role| strong(role).0), strong(name))))
+    }
+
+    /// Whether the two stand for one name, though either may have only one of its digests.
+    pub fn matches(self, other: Label) -> bool {
+        self.2.zip(other.2).map_or((self.0, self.1) == (other.0, other.1), |(own, other)| own == other)
+    }
+}
+
+impl WeakLabels {
+    pub fn find(&self, Label(high, low, _): Label) -> Option<Version> {
+        self.0.iter().rfind(|entry| entry.0 == (high, low)).map(|entry| entry.1)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = Label> {
+        self.0.iter().map(|&((high, low), _)| Label(high, low, None))
+    }
+
+    pub fn push(&mut self, Label(high, low, _): Label, version: Version, most: usize) {
+        let queue = Arc::make_mut(&mut self.0);
+        if queue.len() >= most {
+            queue.pop_front();
+        }
+        queue.push_back(((high, low), version));
     }
 }
 
 impl Labels {
     pub fn find(&self, label: Label) -> Option<Version> {
-        self.0.iter().rfind(|(known, _)| *known == label).map(|(_, version)| *version)
+        let (role, digest) = label.2?;
+        self.by_role.get(&role)?.iter().rfind(|entry| entry.0 == digest).map(|entry| entry.1)
     }
 
-    pub fn push(&mut self, label: Label, version: Version) {
-        let labels = Arc::make_mut(&mut self.0);
-        if labels.len() == LABELS_MAX {
-            labels.pop_front();
+    /// Oldest first, and without their weak digests.
+    pub fn all(&self) -> impl Iterator<Item = Label> {
+        let by_role = self.by_role.iter();
+        let mut all = Vec::from_iter(by_role.flat_map(|(&role, own)| own.iter().map(move |it| (role, it))));
+        all.sort_unstable_by_key(|(_, entry)| entry.2);
+        all.into_iter().map(|(role, entry)| Label(0, 0, Some((role, entry.0))))
+    }
+
+    pub fn push(&mut self, (role, digest): (RoleDigest, Digest), version: Version, most: usize) {
+        let queue = Arc::make_mut(self.by_role.entry(role).or_default());
+        queue.push_back(Entry(digest, version, self.ever));
+        let is_full = queue.len() > most;
+        (self.count, self.ever) = (self.count + 1, self.ever + 1);
+        if is_full {
+            self.forget_oldest(role);
+        } else if self.count > OF_ALL_ROLES_MAX {
+            self.forget_oldest(self.fullest_role());
         }
-        labels.push_back((label, version));
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+    /// Of those whose oldest label is not among the cluster's last [`LABELS_MAX`].
+    fn fullest_role(&self) -> RoleDigest {
+        let with_old_ones = self.by_role.iter().filter(|(_, queue)| queue[0].2 + LABELS_MAX < self.ever);
+        *with_old_ones.max_by_key(|(_, queue)| queue.len()).expect("more than the last ones are kept").0
+    }
 
-    #[test]
-    fn the_newest_labels_are_remembered() {
-        let (mut labels, label) = (Labels::default(), |number: usize| Label::new(&format!("load {number}")));
-        (0..=LABELS_MAX).for_each(|number| labels.push(label(number), Version(number as u64)));
-        assert_eq!([0, 1].map(|number| labels.find(label(number))), [None, Some(Version(1))]);
+    fn forget_oldest(&mut self, role: RoleDigest) {
+        let queue = Arc::make_mut(self.by_role.get_mut(&role).expect("it has labels"));
+        queue.pop_front();
+        self.count -= 1;
+        if queue.is_empty() {
+            self.by_role.remove(&role);
+        }
     }
 }

@@ -25,6 +25,7 @@ mod ddl;
 mod format;
 mod grants;
 mod history;
+mod labelled;
 mod labels;
 mod lock_queue;
 mod log;

@@ -9,6 +9,7 @@
 //! Invariant: a recycled table is as safe as a visible one. Its replicas are repaired, its buckets move, and no learner
 //! votes without its rows. It only has no name, and takes no commits.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use berth_types::{Code, Result, Table, TableId, TableState};
@@ -17,8 +18,12 @@ use crate::Snapshot;
 
 /// A job that makes a table anew every hour would otherwise keep 24 copies of it.
 const OF_ONE_NAME_MAX: usize = 3;
+/// Both are counted for each owner, so that none pushes out another's tables.
+const OF_ONE_OWNER_MAX: usize = 1000;
 /// Each is in every checkpoint and every desired state.
-const TABLES_MAX: usize = 1000;
+const TABLES_MAX: usize = 4 * OF_ONE_OWNER_MAX;
+/// Before it, all tables counted as one owner's.
+const BY_OWNER_SINCE_FEATURE_VERSION: u32 = 3;
 
 impl Snapshot {
     /// Each with when it was dropped, in seconds since 1970. The one that was dropped last comes first.
@@ -32,12 +37,28 @@ impl Snapshot {
 
     /// The table's drop follows in the same commit. One that is gone already is no error.
     pub(crate) fn recycle(&mut self, id: TableId, unix_s: u64) {
-        let Some(name) = self.visible_table(id).map(|state| state.table.name.clone()) else { return };
-        let earlier =
-            Vec::from_iter(self.recycled_tables().into_iter().map(|(state, _)| state.table.clone()));
-        let namesakes = earlier.iter().filter(|table| table.name == name).skip(OF_ONE_NAME_MAX - 1);
-        namesakes.chain(earlier.iter().skip(TABLES_MAX - 1)).for_each(|table| self.purge(table.id));
+        let Some(state) = self.visible_table(id) else { return };
+        self.pushed_out_by(&state.table).into_iter().for_each(|table| self.purge(table));
         self.retained.get_mut(&id).expect("a live table is retained").recycled_unix_s = Some(unix_s);
+    }
+
+    fn pushed_out_by(&self, new: &Table) -> Vec<TableId> {
+        let is_by_owner = self.feature_version >= BY_OWNER_SINCE_FEATURE_VERSION;
+        let owner = |table: &Table| self.access.table(table.id).owner.as_deref().filter(|_| is_by_owner);
+        let earlier = Vec::from_iter(self.recycled_tables().into_iter().map(|(state, _)| &*state.table));
+        let own = || earlier.iter().filter(|table| owner(table) == owner(new));
+        // `public."a.b"` has the key that `a.b` would.
+        let namesakes =
+            own().filter(|table| table.name == new.name && (!is_by_owner || table.schema == new.schema));
+        let mut out =
+            Vec::from_iter(namesakes.skip(OF_ONE_NAME_MAX - 1).chain(own().skip(OF_ONE_OWNER_MAX - 1)));
+        if out.is_empty() && earlier.len() >= TABLES_MAX {
+            let mut counts = BTreeMap::<_, usize>::new();
+            earlier.iter().for_each(|table| *counts.entry(owner(table)).or_default() += 1);
+            // The oldest of the owner who has most, but none of the cluster's last thousand.
+            out.extend(earlier[OF_ONE_OWNER_MAX..].iter().max_by_key(|table| counts[&owner(table)]));
+        }
+        out.into_iter().map(|table| table.id).collect()
     }
 
     /// One that is not in the bin is left as it is.
@@ -68,5 +89,58 @@ impl Snapshot {
             Arc::make_mut(self.groups.get_mut(&table.group).expect("it was just found")).name = None;
         }
         self.publish(state)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use berth_types::{BucketMap, GroupId, WorkerId};
+
+    use super::*;
+    use crate::{Edit, Group};
+
+    fn empty(feature_version: u32) -> Snapshot {
+        let map = BucketMap::new(1, vec![WorkerId(0)]);
+        let group = Group { name: None, map, replicas_wanted: 1, incoming: Vec::new(), former: Vec::new() };
+        Snapshot { feature_version, groups: [(GroupId(0), Arc::new(group))].into(), ..Snapshot::default() }
+    }
+
+    fn drop_new_tables(snapshot: &mut Snapshot, owner: &str, count: usize) {
+        for _ in 0..count {
+            let id = snapshot.next_table;
+            let state =
+                snapshot.allocate(&Table { id, name: format!("t{}", id.0), ..Table::default() }, None);
+            snapshot.publish(state.unwrap()).unwrap();
+            Arc::make_mut(&mut snapshot.access).tables.entry(id).or_default().owner = Some(owner.into());
+            snapshot.recycle(id, 0);
+            snapshot.edit(&Edit::Drop(id)).unwrap();
+        }
+    }
+
+    fn kept(snapshot: &Snapshot, owner: &str) -> usize {
+        let owners =
+            snapshot.recycled_tables().into_iter().map(|(it, _)| &snapshot.access.table(it.table.id).owner);
+        owners.filter(|it| it.as_deref() == Some(owner)).count()
+    }
+
+    #[test]
+    fn after_the_upgrade_no_owner_pushes_out_the_tables_of_another() {
+        for (feature_version, of_etl) in [(2, 0), (3, 600)] {
+            let mut snapshot = empty(feature_version);
+            drop_new_tables(&mut snapshot, "etl", 600);
+            drop_new_tables(&mut snapshot, "ann", OF_ONE_OWNER_MAX + 10);
+            assert_eq!((kept(&snapshot, "etl"), kept(&snapshot, "ann")), (of_etl, OF_ONE_OWNER_MAX));
+        }
+    }
+
+    #[test]
+    fn many_owners_together_lose_the_oldest_of_those_that_have_most() {
+        let mut snapshot = empty(3);
+        drop_new_tables(&mut snapshot, "etl", 10);
+        ["a", "b", "c", "d"]
+            .into_iter()
+            .for_each(|owner| drop_new_tables(&mut snapshot, owner, OF_ONE_OWNER_MAX));
+        assert_eq!(snapshot.recycled_tables().len(), TABLES_MAX);
+        assert_eq!((kept(&snapshot, "etl"), kept(&snapshot, "d")), (10, OF_ONE_OWNER_MAX));
     }
 }

@@ -162,11 +162,19 @@ impl Rights<'_> {
                     false => self.check_owner(dropped),
                 }
             }),
-            Edit::Alter { before, after } => check_move(before, after),
+            Edit::Alter { before: old, after } => {
+                check_move(old, after)?;
+                // A view that is replaced needs what a new one does.
+                let sources = after.sources().filter(|_| after.plain_view != old.plain_view);
+                let mut sources = sources.filter_map(|key| before.tables.get(key));
+                sources.try_for_each(|source| self.check_table(&source.table, Privileges::SELECT))
+            }
             Edit::Undrop(new) => table(&new.id).map_or(Ok(()), |old| {
                 self.check_owner(old).and_then(|()| self.check_schema(new.schema_name(), Privileges::CREATE))
             }),
             Edit::Replace { old, .. } => self.check_table(old, Privileges::TRUNCATE),
+            // Only an admin's RESTORE makes one.
+            Edit::Labels(_) => Ok(()),
             // A session can name no temporary schema but its own.
             Edit::Schema { name, .. } if name.starts_with(TEMPORARY) => Ok(()),
             Edit::Schema { edit: SchemaEdit::Create { .. }, .. } => {

@@ -12,8 +12,8 @@ use berth_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::history::History;
-use crate::labels::Labels;
-use crate::{ColumnSummary, Label, LockRequest, PendingMove, SessionId};
+use crate::labels::{Labels, WeakLabels};
+use crate::{ColumnSummary, LockRequest, PendingMove, SessionId};
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -42,8 +42,10 @@ pub struct Snapshot {
     /// Derived from `tables`, so that a cached plan can tell at once whether its tables have other views.
     #[serde(default)]
     pub(crate) views_by_fact_table: Arc<BTreeMap<String, Vec<TableId>>>,
-    #[serde(default)]
-    pub(crate) labels: Labels,
+    #[serde(default, rename = "labels")]
+    pub(crate) weak_labels: WeakLabels,
+    #[serde(default, rename = "labels_by_role")]
+    pub(crate) labels: Arc<Labels>,
     /// All but `public`, by name.
     #[serde(default)]
     pub schemas: Arc<BTreeMap<String, Schema>>,
@@ -266,11 +268,6 @@ impl Snapshot {
 
     pub fn may_still_win(&self, commit: CommitId) -> bool {
         self.writers.get(&commit.writer).is_some_and(|writer| commit.sequence >= writer.lowest_open)
-    }
-
-    /// The version of the commit that had this label, unless too many labelled ones have followed it.
-    pub fn committed_as(&self, label: Label) -> Option<Version> {
-        self.labels.find(label)
     }
 
     pub fn lock_queue(&self) -> impl Iterator<Item = &LockRequest> {

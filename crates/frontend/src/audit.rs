@@ -58,6 +58,7 @@ pub fn describe(edits: &[Edit], snapshot: &Snapshot) -> Vec<String> {
             Edit::Schema { name, edit: SchemaEdit::Create { .. } } => format!("create schema {name}"),
             Edit::Schema { name, edit: SchemaEdit::Drop } => format!("drop schema {name}"),
             Edit::Schema { name, .. } => format!("alter schema {name}"),
+            Edit::Labels(labels) => format!("restore {} labels", labels.len()),
             Edit::Access(edit) => describe_access(edit, table)?,
             Edit::Recycle { .. } | Edit::Expire { .. } | Edit::Unchanged { .. } => return None,
         })

@@ -40,6 +40,11 @@ pub struct BackUp {
 }
 call!(70, Bulk, BackUp => Result<Vec<Progress<BackedUp>>>);
 
+/// The same, under a number that a worker declines if it would leave out the markers, or trust a file unread.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct BackUpWhole(pub BackUp);
+call!(74, Bulk, BackUpWhole => Result<Vec<Progress<BackedUp>>>);
+
 /// Asks a voter to stage the rows of these listings under `commit`. Those that the reply calls done are synced.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Restore {
@@ -49,10 +54,19 @@ pub struct Restore {
 }
 call!(71, Bulk, Restore => Result<Vec<Progress<Restored>>>);
 
+/// The same with the markers, and in segments that are cut by their bytes. Its segments' ids mean other rows than those
+/// of [`Restore`], so a table is restored by only one of the two.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RestoreWhole(pub Restore);
+call!(75, Bulk, RestoreWhole => Result<Vec<Progress<Restored>>>);
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Progress<T> {
     /// To or from the location, in this call.
     pub copied_bytes: u64,
+    /// Of files that were there already, and were read to compare them with their names.
+    #[serde(default)]
+    pub checked_bytes: u64,
     pub done: Option<T>,
 }
 
@@ -61,6 +75,8 @@ pub struct BackedUp {
     pub listing: String,
     pub rows: u64,
     pub file_bytes: u64,
+    #[serde(default)]
+    pub markers: u64,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

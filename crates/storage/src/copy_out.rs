@@ -8,7 +8,7 @@ use berth_types::{Error, Result};
 
 use crate::log::Place;
 use crate::segment::Form;
-use crate::{Part, Store};
+use crate::{Contents, Part, Store};
 
 /// A sealed Parquet file, which is the same on every replica.
 #[derive(Debug, Clone, Copy)]
@@ -40,6 +40,14 @@ impl Part {
     /// Their positions, ascending.
     pub fn deleted_rows(&self) -> impl Iterator<Item = u32> {
         self.deleted.iter().flat_map(|deleted| deleted.among(0..u32::MAX))
+    }
+}
+
+impl Contents {
+    /// The keys and versions of a feed's deletes, as parts that have only those columns.
+    pub fn markers(&self) -> Vec<Part> {
+        let markers = self.traces().into_iter().flat_map(|traces| &traces.markers);
+        markers.map(|marker| Part::new(marker.clone(), None)).collect()
     }
 }
 

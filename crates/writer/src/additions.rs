@@ -22,6 +22,8 @@ pub struct Imported {
     /// Each with its number of segments.
     pub buckets: Vec<(BucketDelta, u32)>,
     pub columns: Vec<ColumnSummary>,
+    /// A bucket's first segments may be tombstones with versions.
+    pub has_markers: bool,
 }
 
 #[derive(Default)]
@@ -87,12 +89,12 @@ impl Additions {
         numbered
     }
 
-    /// Adds segments that the replicas have staged themselves. They are the table's first, and only add rows.
-    pub fn enter_imported(&mut self, table: TableId, Imported { buckets, columns }: Imported) {
+    /// Adds segments that the replicas have staged themselves. They are the table's first, and delete no row.
+    pub fn enter_imported(&mut self, table: TableId, Imported { buckets, columns, has_markers }: Imported) {
         let first = Order { statement: 0, follows_deletes: false, flush: 0 };
         let additions = |(BucketDelta { bucket, rows, bytes }, count)| {
             let segments = (0..count).map(|_| Entered { order: first, read: None }).collect();
-            (bucket, BucketAdditions { rows, bytes, segments, has_effects: false })
+            (bucket, BucketAdditions { rows, bytes, segments, has_effects: has_markers })
         };
         let buckets = buckets.into_iter().map(additions).collect();
         let earlier = self.tables.insert(table, TableAdditions { buckets, columns, may_delete: false });

@@ -4,7 +4,7 @@ use berth_catalog::{Group, NewGroup, Snapshot};
 use berth_scheduler::placement::layout;
 use berth_types::{
     Code, Column, ColumnType, Error, GroupId, Layout, Name, PUBLIC, PartitionInterval, PlainView, Result,
-    Retention, Table, TimePartitions, View,
+    Retention, TEMPORARY, Table, TimePartitions, View,
 };
 
 pub(crate) const COLUMNS_MAX: usize = 1600;
@@ -36,6 +36,8 @@ pub struct TableSpec {
     pub retention: Option<Retention>,
     pub view: Option<View>,
     pub plain_view: Option<PlainView>,
+    /// The role that creates it. `None` stands for the admins.
+    pub owner: Option<String>,
 }
 
 pub(crate) struct Definition {
@@ -45,6 +47,14 @@ pub(crate) struct Definition {
     pub notices: Vec<String>,
 }
 
+/// Where a new table's buckets go.
+struct Placement {
+    group: GroupId,
+    new_group: Option<NewGroup>,
+    buckets: u32,
+    notices: Vec<String>,
+}
+
 fn invalid(message: String) -> Error {
     Code::InvalidDefinition.error(message)
 }
@@ -52,12 +62,7 @@ fn invalid(message: String) -> Error {
 impl TableSpec {
     /// As it would be created right after `snapshot`, which shows the transaction's own edits.
     pub(crate) fn define(&self, snapshot: &Snapshot) -> Result<Definition> {
-        let schema = self.schema.as_deref().unwrap_or(PUBLIC);
-        snapshot.check_schema(schema)?;
-        let name = Name::key(schema, &self.name);
-        if snapshot.tables.contains_key(&name) {
-            return Err(Code::DuplicateTable.error(format!("table \"{name}\" already exists")));
-        }
+        let name = self.free_name(snapshot)?;
         self.check_columns()?;
         self.check_options()?;
         let primary_key = self.positions("the primary key", &self.primary_key)?;
@@ -76,30 +81,7 @@ impl TableSpec {
         self.check_primary_key(&primary_key, &key, partitioning, version_by)?;
         let mut columns = self.columns.clone();
         primary_key.iter().chain(&version_by).for_each(|&column| columns[column].nullable = false);
-        let (group, new_group) = match self.colocate_with.as_ref().and_then(|name| snapshot.group_named(name))
-        {
-            Some(id) => {
-                self.check_match(snapshot, id, &snapshot.groups[&id], &key)?;
-                (id, None)
-            }
-            None => {
-                let new = self.new_group(snapshot)?;
-                self.matching_draft_group(&new, snapshot, &key)
-                    .map_or((snapshot.next_group, Some(new)), |id| (id, None))
-            }
-        };
-        let (map, wanted) = match &new_group {
-            Some(new) => (&new.map, new.replicas_wanted),
-            None => (&snapshot.groups[&group].map, snapshot.groups[&group].replicas_wanted),
-        };
-        let notice = (map.replicas() < wanted && self.view.is_none() && self.plain_view.is_none()).then(|| {
-            format!(
-                "table \"{}\" has only {} of its {wanted} replicas, one on each worker; it gains the others \
-                 as workers join",
-                self.name,
-                map.replicas(),
-            )
-        });
+        let Placement { group, new_group, buckets, notices } = self.place(snapshot, &key)?;
         let table = Table {
             id: snapshot.next_table,
             name,
@@ -107,11 +89,7 @@ impl TableSpec {
             plain_view: self.plain_view.clone().map(Box::new),
             columns,
             group,
-            layout: if self.replicated {
-                Layout::Replicated
-            } else {
-                Layout::Bucketed { key, buckets: map.buckets() }
-            },
+            layout: if self.replicated { Layout::Replicated } else { Layout::Bucketed { key, buckets } },
             sort_by,
             partitioning,
             indexes: Vec::new(),
@@ -120,30 +98,94 @@ impl TableSpec {
             version_by,
             ..Table::default()
         };
-        Ok(Definition { table, group: new_group, notices: Vec::from_iter(notice) })
+        Ok(Definition { table, group: new_group, notices })
     }
 
-    /// As much of `table` as decides where its buckets go.
-    pub(crate) fn placed_like(table: &Table) -> TableSpec {
-        let spec = TableSpec {
-            name: table.local_name().to_owned(),
-            schema: table.schema.clone(),
-            columns: table.columns.clone(),
-            view: table.view.as_deref().cloned(),
-            plain_view: table.plain_view.as_deref().cloned(),
+    /// A table with the very definition of `like`. That is not judged again: it has existed, perhaps by other rules.
+    pub(crate) fn define_like(
+        like: &Table,
+        colocate_with: Option<String>,
+        replicas: u32,
+        snapshot: &Snapshot,
+    ) -> Result<Definition> {
+        let mut spec = TableSpec {
+            name: like.local_name().to_owned(),
+            schema: like.schema.clone(),
+            columns: like.columns.clone(),
+            buckets: Some(like.buckets()),
+            replicas: Some(replicas),
+            colocate_with,
+            replicated: like.layout == Layout::Replicated,
+            view: like.view.as_deref().cloned(),
+            plain_view: like.plain_view.as_deref().cloned(),
             ..TableSpec::default()
         };
-        match &table.layout {
-            Layout::Replicated => TableSpec { replicated: true, ..spec },
-            Layout::Bucketed { key, buckets } => TableSpec {
-                bucket_by: key.iter().map(|&position| table.columns[position].name.clone()).collect(),
-                buckets: Some(*buckets),
-                ..spec
-            },
-        }
+        spec.free_name(snapshot)?;
+        let key = if let Layout::Bucketed { key, .. } = &like.layout { &key[..] } else { &[] };
+        let mut notices = Vec::new();
+        let placed = match spec.place(snapshot, key) {
+            Err(misfit)
+                if misfit.code == Code::InvalidDefinition
+                    && let Some(name) = spec.colocate_with.take() =>
+            {
+                notices.push(format!(
+                    "table \"{}\" is not colocated with '{name}', which has other buckets here",
+                    like.name
+                ));
+                spec.place(snapshot, key)?
+            }
+            placed => placed?,
+        };
+        notices.extend(placed.notices);
+        let table = Table { id: snapshot.next_table, group: placed.group, ..like.clone() };
+        Ok(Definition { table, group: placed.new_group, notices })
     }
 
-    fn check_columns(&self) -> Result<()> {
+    fn free_name(&self, snapshot: &Snapshot) -> Result<String> {
+        let schema = self.schema.as_deref().unwrap_or(PUBLIC);
+        snapshot.check_schema(schema)?;
+        let name = Name::key(schema, &self.name);
+        if snapshot.tables.contains_key(&name) {
+            return Err(Code::DuplicateTable.error(format!("table \"{name}\" already exists")));
+        }
+        Ok(name)
+    }
+
+    /// `key` is the bucket key.
+    fn place(&self, snapshot: &Snapshot, key: &[usize]) -> Result<Placement> {
+        // A temporary table may join a group, but one that it founds is its session's own.
+        let temporary = self.schema.as_ref().filter(|schema| schema.starts_with(TEMPORARY));
+        let own_name =
+            temporary.zip(self.colocate_with.as_ref()).map(|(schema, name)| Name::key(schema, name));
+        let mut notices = Vec::new();
+        let (group, new_group) =
+            match own_name.iter().chain(&self.colocate_with).find_map(|name| snapshot.group_named(name)) {
+                Some(id) => {
+                    notices.extend(self.check_match(snapshot, id, &snapshot.groups[&id], key)?);
+                    (id, None)
+                }
+                None => {
+                    let new = self.new_group(own_name.or(self.colocate_with.clone()), snapshot)?;
+                    self.matching_draft_group(&new, snapshot, key)
+                        .map_or((snapshot.next_group, Some(new)), |id| (id, None))
+                }
+            };
+        let (map, wanted) = match &new_group {
+            Some(new) => (&new.map, new.replicas_wanted),
+            None => (&snapshot.groups[&group].map, snapshot.groups[&group].replicas_wanted),
+        };
+        if map.replicas() < wanted && self.view.is_none() && self.plain_view.is_none() {
+            notices.push(format!(
+                "table \"{}\" has only {} of its {wanted} replicas, one on each worker; it gains the others \
+                 as workers join",
+                self.name,
+                map.replicas(),
+            ));
+        }
+        Ok(Placement { group, buckets: map.buckets(), new_group, notices })
+    }
+
+    pub fn check_columns(&self) -> Result<()> {
         if !(1..=COLUMNS_MAX).contains(&self.columns.len()) {
             return Err(invalid(format!("a table needs from 1 to {COLUMNS_MAX} columns")));
         }
@@ -263,21 +305,38 @@ impl TableSpec {
         snapshot.drafts().map(|state| &*state.table).find(is_match).map(|other| other.group)
     }
 
-    fn check_match(&self, snapshot: &Snapshot, id: GroupId, group: &Group, key: &[usize]) -> Result<()> {
+    /// A table takes its replicas only from its owner's other tables. If it takes its buckets from another's, there is a
+    /// notice.
+    fn check_match(
+        &self,
+        snapshot: &Snapshot,
+        id: GroupId,
+        group: &Group,
+        key: &[usize],
+    ) -> Result<Option<String>> {
         let other = &snapshot.tables_in(id).next().expect("a named group has a table").table;
         let Layout::Bucketed { key: other_key, buckets } = &other.layout else {
             return Err(Error::internal("a replicated table is in a named group"));
         };
         let (mine, theirs) = (key_types(&self.columns, key), key_types(&other.columns, other_key));
         let wanted = group.replicas_wanted as u32;
+        let is_own =
+            snapshot.tables_in(id).any(|state| snapshot.access.table(state.table.id).owner == self.owner);
+        let replicas = self.replicas.or((!is_own).then_some(REPLICAS_DEFAULT));
         let difference = if mine != theirs {
             format!("a bucket key of type ({theirs}), not ({mine})")
         } else if let Some(asked) = self.buckets.filter(|asked| asked != buckets) {
             format!("{buckets} buckets, not {asked}")
-        } else if let Some(asked) = self.replicas.filter(|asked| *asked != wanted) {
+        } else if let Some(asked) = replicas.filter(|asked| *asked != wanted) {
             format!("{wanted} replicas, not {asked}")
         } else {
-            return Ok(());
+            let notice = || {
+                format!(
+                    "table \"{}\" takes its {buckets} buckets from \"{}\", which has another owner",
+                    self.name, other.name
+                )
+            };
+            return Ok((!is_own && self.buckets.is_none()).then(notice));
         };
         Err(invalid(format!(
             "cannot colocate \"{}\" with '{}': table \"{}\" there has {difference}; make them match, or give \
@@ -288,7 +347,7 @@ impl TableSpec {
         )))
     }
 
-    fn new_group(&self, snapshot: &Snapshot) -> Result<NewGroup> {
+    fn new_group(&self, name: Option<String>, snapshot: &Snapshot) -> Result<NewGroup> {
         let members: Vec<_> =
             snapshot.active_members().map(|(id, member)| layout::Member { id, zone: member.zone }).collect();
         if members.is_empty() {
@@ -299,7 +358,7 @@ impl TableSpec {
         let buckets = if self.replicated { 1 } else { self.buckets.unwrap_or(by_default.min(BUCKETS_MAX)) };
         let replicas_wanted = self.replicas.unwrap_or(REPLICAS_DEFAULT) as usize;
         let map = layout::deal(buckets, replicas_wanted, &members, u64::from(snapshot.next_group.0));
-        Ok(NewGroup { name: self.colocate_with.clone(), replicas_wanted, map })
+        Ok(NewGroup { name, replicas_wanted, map })
     }
 }
 

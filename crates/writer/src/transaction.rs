@@ -114,20 +114,15 @@ impl Transaction {
         Ok(())
     }
 
-    /// Makes a table with the very definition of `like`, which may be another cluster's, on this cluster's workers.
-    pub async fn create_like(
+    /// Drafts a table with the very definition of `like`, which may be another cluster's, on this cluster's workers. The
+    /// caller adds its [`Edit::Publish`].
+    pub async fn draft_like(
         &mut self,
         like: &Table,
         colocate_with: Option<String>,
         replicas: u32,
     ) -> Result<(Arc<Table>, Vec<String>)> {
-        let spec = TableSpec { colocate_with, replicas: Some(replicas), ..TableSpec::placed_like(like) };
-        self.publish_draft(|view| {
-            let placed = spec.define(view)?;
-            let table = Table { id: placed.table.id, group: placed.table.group, ..like.clone() };
-            Ok(Definition { table, ..placed })
-        })
-        .await
+        self.draft(|view| TableSpec::define_like(like, colocate_with.clone(), replicas, view)).await
     }
 
     /// Fills a table that it has just made. `stage` has a majority of each bucket's voters stage the rows under the
@@ -142,8 +137,17 @@ impl Transaction {
         self.with_load(async |load| load.import(table.id, stage).await).await
     }
 
-    /// `define` is given the newest version, with this transaction's edits.
     async fn publish_draft(
+        &mut self,
+        define: impl Fn(&Snapshot) -> Result<Definition>,
+    ) -> Result<(Arc<Table>, Vec<String>)> {
+        let (table, notices) = self.draft(define).await?;
+        self.edits.push(Edit::Publish(table.id));
+        Ok((table, notices))
+    }
+
+    /// `define` is given the newest version, with this transaction's edits.
+    async fn draft(
         &mut self,
         define: impl Fn(&Snapshot) -> Result<Definition>,
     ) -> Result<(Arc<Table>, Vec<String>)> {
@@ -164,9 +168,7 @@ impl Transaction {
         witnesses::tell(context, version).await.map_err(|_| {
             Code::Unavailable.error("too few workers are running to create a table; see system.workers")
         })?;
-        let (table, notices) = created.expect("a change was decided on");
-        self.edits.push(Edit::Publish(table.id));
-        Ok((table, notices))
+        Ok(created.expect("a change was decided on"))
     }
 
     /// If another transaction takes this new table's name first, the commit goes on without the table, unless this
@@ -211,6 +213,13 @@ impl Transaction {
         if *self.label.get_or_insert(label) != label {
             return Err(Code::InvalidSetting.error("a transaction can have only one label"));
         }
+        let restores_it =
+            |edit: &Edit| matches!(edit, Edit::Labels(all) if all.iter().any(|it| label.matches(*it)));
+        if self.edits.iter().any(restores_it) {
+            return Err(
+                Code::InvalidSetting.error("this transaction has restored the label: commit that first")
+            );
+        }
         self.repeats = self.repeats.or(self.writer.context.catalog.cached().committed_as(label));
         Ok(self.repeats.is_some())
     }
@@ -254,9 +263,13 @@ impl Transaction {
     /// right after `base`, for a duplicate key or a conflict.
     pub async fn view(&mut self, base: Arc<Pinned>) -> Result<View> {
         self.statement += 1;
-        self.conditions.check_definitions(&base)?;
+        // A first try that has won meanwhile has this one's keys, which is no error.
+        self.repeats = self.repeats.or_else(|| base.committed_as(self.label?));
+        if self.repeats.is_none() {
+            self.conditions.check_definitions(&base)?;
+        }
         let (mut snapshot, mut open) = (base.snapshot().as_edited(&self.edits)?, None);
-        if self.appends > 0 {
+        if self.appends > 0 && self.repeats.is_none() {
             let overlay =
                 async |load: &mut BulkLoad| load.overlay(base.snapshot(), Arc::make_mut(&mut snapshot)).await;
             open = Some(self.with_load(overlay).await?);

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use berth_catalog::{AccessEdit, Edit, Object, Privileges, Rights, RoleChange, Snapshot};
 use berth_coordinator::Caller;
 use berth_sql::parse::skim;
-use berth_types::{Code, Name, PUBLIC, Result, TEMPORARY, Table};
+use berth_types::{Code, Name, PUBLIC, RelationKind, Result, TEMPORARY, Table};
 use berth_writer::TableSpec;
 
 use super::{Outcome, Session, done};
@@ -194,8 +194,9 @@ impl Session {
             }
             AccessStatement::Owner { of, owner, .. } => {
                 let owner = self.new_owner(owner, snapshot)?;
-                let objects = self.owned_objects(of, snapshot)?.into_iter();
-                objects.map(|object| AccessEdit::Owner { object, owner: owner.clone() }).collect()
+                let objects = self.owned_objects(of, snapshot)?;
+                self.check_gives_no_view_to_an_admin(&objects, owner.as_deref(), snapshot)?;
+                objects.into_iter().map(|object| AccessEdit::Owner { object, owner: owner.clone() }).collect()
             }
             AccessStatement::Reassign { from, to } => {
                 from.iter().try_for_each(|role| snapshot.access.check_role(role))?;
@@ -230,8 +231,26 @@ impl Session {
         Ok((!is_own && self.frontend.users.role_in_file(name) != Some(Role::Admin)).then(|| name.to_owned()))
     }
 
+    /// An admin's members are no admins, but its views read everything.
+    fn check_gives_no_view_to_an_admin(
+        &self,
+        objects: &[Object],
+        owner: Option<&str>,
+        snapshot: &Snapshot,
+    ) -> Result<()> {
+        let is_view = |object: &Object| matches!(object, Object::Table(id) if snapshot.table(*id).is_some_and(|it| it.table.kind() != RelationKind::Table));
+        match objects.iter().any(is_view)
+            && owner.is_none_or(|owner| snapshot.access.rights_of(owner).is_admin)
+        {
+            true => self.check_admin("giving a view to an admin"),
+            false => Ok(()),
+        }
+    }
+
+    /// A name that is in the file means that user, though a role may have it too, as after a restore.
     fn check_may_act_as(&self, role: &str, snapshot: &Snapshot) -> Result<()> {
-        self.check(snapshot, |rights| match rights.is_admin || rights.is_in(role) {
+        let is_member = |rights: &Rights| rights.is_in(role) && !self.frontend.users.is_in_file(role);
+        self.check(snapshot, |rights| match rights.is_admin || is_member(rights) {
             true => Ok(()),
             false => Err(Code::Forbidden.error(format!("must be member of role \"{role}\""))),
         })

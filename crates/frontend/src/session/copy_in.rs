@@ -53,9 +53,9 @@ impl Session {
         let target = target.with_defaults(self.defaults(&left_out, cancel).await?)?;
         let mut is_repeat = false;
         if let Some(label) = label {
-            // Each role has labels of its own, or one could make another's load change nothing.
-            let own = self.login.principal.as_ref().map(|principal| format!("{}\0{label}", principal.name));
-            is_repeat = self.writes().set_label(Label::new(own.as_ref().unwrap_or(label)))?;
+            let role = self.login.principal.as_ref().map(|principal| &*principal.name);
+            let own = Label::new(role, label);
+            is_repeat = self.writes().set_label(own)?;
             let notice =
                 || format!("a load with the label \"{label}\" has been committed: this one changes nothing");
             self.notices.extend(is_repeat.then(notice));

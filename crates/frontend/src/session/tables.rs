@@ -92,6 +92,7 @@ impl Session {
         let snapshot = self.frontend.coordinator.catalog().latest().await?.as_edited(self.edits())?;
         let spec = &TableSpec {
             schema: Some(self.schema_for_new(spec.schema.as_deref(), &snapshot)?),
+            owner: self.login.principal.as_ref().map(|principal| principal.name.to_string()),
             ..spec.clone()
         };
         self.check_create(spec, &snapshot)?;

@@ -111,8 +111,19 @@ impl Session {
         }
         let placed =
             Name { schema: Some(self.schema_for_new(written, snapshot)?), table: name.table.clone() };
+        let spec = TableSpec {
+            name: name.table.clone(),
+            schema: placed.schema.clone(),
+            columns,
+            replicated: true,
+            plain_view: Some(view),
+            ..TableSpec::default()
+        };
         match self.relation_named(snapshot, &placed, Some(RelationKind::View)) {
             Ok(before) if or_replace => {
+                self.check_create(&spec, snapshot)?;
+                spec.check_columns()?;
+                let TableSpec { columns, plain_view, .. } = spec;
                 let is_kept = |(old, new): (&Column, &Column)| {
                     (&old.name, old.data_type()) == (&new.name, new.data_type())
                 };
@@ -120,21 +131,13 @@ impl Session {
                     return Err(Code::InvalidDefinition
                         .error("cannot drop, rename or change the columns of a view by replacing it"));
                 }
-                let after = Table { columns, plain_view: Some(Box::new(view)), ..Table::clone(&before) };
+                let after = Table { columns, plain_view: plain_view.map(Box::new), ..Table::clone(&before) };
                 self.writes().alter_table(before, Arc::new(after));
                 Ok(())
             }
             Err(other_kind) if or_replace && other_kind.code == Code::WrongObjectType => Err(other_kind),
             _ => {
-                let (name, schema) = (placed.table, written.map(str::to_owned));
-                let spec = TableSpec {
-                    name,
-                    schema,
-                    columns,
-                    replicated: true,
-                    plain_view: Some(view),
-                    ..TableSpec::default()
-                };
+                let spec = TableSpec { schema: written.map(str::to_owned), ..spec };
                 self.create_table(&spec, false).await.map(drop)
             }
         }

@@ -261,11 +261,16 @@ impl CommitMachine {
     }
 
     fn change(&self) -> Change {
-        if self.conditions.optional_drafts.is_empty() {
-            return Change::Commit(self.commit.clone());
+        let mut commit = self.commit.clone();
+        let label = commit.label.map(|label| self.snapshot.storable(label));
+        if label != commit.label {
+            Arc::make_mut(&mut commit).label = label;
         }
-        let edits = self.snapshot.without_taken_names(&self.commit.edits, &self.conditions.optional_drafts);
-        Change::Commit(Arc::new(Commit { edits, ..Commit::clone(&self.commit) }))
+        if !self.conditions.optional_drafts.is_empty() {
+            let edits = self.snapshot.without_taken_names(&commit.edits, &self.conditions.optional_drafts);
+            Arc::make_mut(&mut commit).edits = edits;
+        }
+        Change::Commit(commit)
     }
 
     fn link(&mut self, now: Duration) -> Result<Vec<Action>> {

@@ -1,0 +1,109 @@
+//! Which backup a restore takes, and its manifest.
+
+use std::collections::BTreeMap;
+
+use berth_types::{Code, Result};
+use futures::stream::{self, StreamExt, TryStreamExt};
+use serde::Deserialize;
+
+use crate::format::{FORMAT, Manifest, hash_of};
+use crate::repository::Repository;
+
+const REQUESTS_AT_ONCE: usize = 16;
+
+/// The finished backup of the highest version, since the times in the names are those of any coordinator's clock.
+/// Versions of different clusters say nothing about each other, and so the caller must choose among those.
+pub(crate) async fn newest(
+    repository: &Repository,
+    address: &str,
+    notices: &mut Vec<String>,
+) -> Result<String> {
+    let mut names = repository.folders("backups").await?;
+    names.sort_by_key(|name| name.rsplit_once("-v").and_then(|(_, version)| version.parse::<u64>().ok()));
+    let origins = stream::iter(names.clone()).map(|name| origin(repository, name));
+    let origins: Vec<_> = origins.buffered(REQUESTS_AT_ONCE).try_collect().await?;
+    let by_cluster = names.iter().zip(&origins).filter_map(|(name, origin)| match origin {
+        Origin::Cluster(cluster) => Some((cluster, name)),
+        _ => None,
+    });
+    let by_cluster = BTreeMap::from_iter(by_cluster);
+    if by_cluster.len() > 1 {
+        let newest = by_cluster.iter().map(|(cluster, name)| format!("{name} of cluster {cluster}"));
+        return Err(Code::InvalidSetting.error(format!(
+            "{address} has backups of several clusters, so name one with --backup, or BACKUP 'name'; their newest are {}",
+            Vec::from_iter(newest).join(", ")
+        )));
+    }
+    let finished = names.iter().zip(&origins).filter(|(_, origin)| **origin != Origin::Unfinished);
+    let finished = Vec::from_iter(finished.map(|(name, _)| name));
+    let Some(&chosen) = finished.last() else {
+        // One that is unfinished is refused when it is read.
+        let none = || Code::UndefinedObject.error(format!("there is no backup in {address}"));
+        return names.last().cloned().ok_or_else(none);
+    };
+    let passed_over = names.iter().rev().take_while(|name| *name != chosen);
+    notices.extend(passed_over.map(|name| format!("backup {name} is unfinished, skipping")));
+    let latest = finished.into_iter().max().filter(|name| *name != chosen);
+    notices.extend(
+        latest.map(|name| format!("backup {name} has a later time but an earlier version, skipping")),
+    );
+    Ok(chosen.clone())
+}
+
+#[derive(PartialEq)]
+enum Origin {
+    Unfinished,
+    Cluster(String),
+    /// It is damaged, which matters only if it is chosen.
+    Unknown,
+}
+
+async fn origin(repository: &Repository, backup: String) -> Result<Origin> {
+    #[derive(Deserialize)]
+    struct Heading {
+        cluster: String,
+    }
+
+    let path_of = |name| format!("backups/{backup}/{name}");
+    if !repository.has(&path_of("finished")).await? {
+        return Ok(Origin::Unfinished);
+    }
+    let read = async |name| match repository.get(&path_of(name)).await {
+        Err(error) if error.code == Code::DataCorrupted => Ok(Default::default()),
+        read => read,
+    };
+    let begun = read("begun").await?;
+    if !begun.is_empty() {
+        return Ok(Origin::Cluster(String::from_utf8_lossy(&begun).into_owned()));
+    }
+    // In format 1 only the manifest says.
+    let heading = serde_json::from_slice(&read("manifest.json").await?);
+    Ok(heading.map_or(Origin::Unknown, |Heading { cluster }| Origin::Cluster(cluster)))
+}
+
+pub(crate) async fn read_manifest(repository: &Repository, backup: &str) -> Result<Manifest> {
+    #[derive(Deserialize)]
+    struct Versioned {
+        format: u32,
+    }
+
+    let path_of = |name| format!("backups/{backup}/{name}");
+    if !repository.has(&path_of("finished")).await? {
+        return Err(match repository.has(&path_of("begun")).await? {
+            true => Code::DataCorrupted.error("it is unfinished: take the backup again, which resumes it"),
+            false => Code::UndefinedObject.error("there is none of that name"),
+        });
+    }
+    let path = path_of("manifest.json");
+    let bytes = repository.get(&path).await?;
+    if repository.get(&path_of("finished")).await? != hash_of(&bytes) {
+        return Err(repository.damage(&path, "its bytes do not match the hash in `finished`"));
+    }
+    let unknown = |cause: String| Code::Unsupported.error(format!("{cause}: restore it with a later build"));
+    match serde_json::from_slice(&bytes) {
+        Ok(Versioned { format: 1..=FORMAT }) => {
+            serde_json::from_slice(&bytes).map_err(|error| unknown(error.to_string()))
+        }
+        _ => Err(unknown(format!("it is not in a format up to {FORMAT}"))),
+    }
+}

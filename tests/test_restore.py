@@ -1,0 +1,170 @@
+"""Whatever a cluster let be made comes back from its backup, and behaves as it did."""
+
+import json
+import runpy
+import shutil
+import tarfile
+
+import pytest
+
+from cluster import ROOT, ask, wait_until
+
+FIRST_FORMAT = ROOT / "tests/compat/backups/fcc8f3c.tar.xz"
+read_backup = runpy.run_path(str(ROOT / "scripts/read-backup"))["connect"]
+
+
+def copy(db, table, options, *rows):
+    with db.cursor() as cursor:
+        with cursor.copy(f"COPY {table} FROM STDIN (FORMAT csv, {options})") as stream:
+            stream.write("".join(row + "\n" for row in rows))
+        return cursor.rowcount
+
+
+def back_up(db, to):
+    return db.execute(f"BACKUP TO '{to}'").fetchone()[0]
+
+
+def notices_of(db, statement):
+    notices = []
+    db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    db.execute(statement)
+    return " ".join(notices)
+
+
+def test_a_restored_table_keeps_late_upserts_out(cluster, db, tmp_path):
+    db.execute("CREATE TABLE fed (at INT, body TEXT, id TEXT PRIMARY KEY) WITH (version_by = 'at', buckets = 2)")
+    db.execute("CREATE TABLE emptied (id INT PRIMARY KEY, at INT) WITH (version_by = 'at')")
+    copy(db, "fed", "MODE delete", *(f"a rather long key {n},7" for n in range(30_000)), "sealed,7", "inserted,7")
+    db.execute("VACUUM fed")
+    copy(db, "fed", "MODE delete", "tail,7")
+    copy(db, "emptied", "MODE delete", "1,7")
+    db.execute("INSERT INTO fed VALUES (2, 'by SQL', 'inserted'); ALTER TABLE fed ADD more INT")
+    # The second is a backup of what was restored.
+    for place in (tmp_path / "first", tmp_path / "second"):
+        back_up(db, place)
+        assert read_backup(place).sql("SELECT id FROM fed").fetchall() == [("inserted",)]
+        db.execute(f"DROP TABLE fed, emptied; RESTORE TABLE fed FROM '{place}'; RESTORE TABLE emptied FROM '{place}'")
+        copy(db, "fed", "MODE upsert", *(f"6,late,{id}," for id in ("sealed", "tail", "a rather long key 5")))
+        copy(db, "emptied", "MODE upsert", "1,6")
+        assert ask(db, "SELECT id, body FROM fed") == [("inserted", "by SQL")]
+        assert ask(db, "SELECT * FROM emptied") == []
+        db.execute("VACUUM fed")
+    copy(db, "fed", "MODE upsert", "7,back,tail,")
+    assert ask(db, "SELECT body FROM fed WHERE id = 'tail'") == [("back",)]
+    db.execute("DROP TABLE fed, emptied")
+
+
+def test_a_restored_cluster_knows_each_roles_labels_and_views_in_a_circle(start_cluster, tmp_path):
+    source, target = start_cluster(workers=1), start_cluster(workers=1)
+    source.sql(
+        """CREATE USER etl PASSWORD 'p'; CREATE TABLE t (n INT); GRANT INSERT ON t TO etl;
+           CREATE VIEW a AS SELECT 1 AS x; CREATE VIEW b AS SELECT * FROM a; CREATE VIEW c AS SELECT 1 AS x;
+           CREATE OR REPLACE VIEW a AS SELECT * FROM b; CREATE OR REPLACE VIEW c AS SELECT * FROM c"""
+    )
+    # So that etl has another id there.
+    target.sql("CREATE ROLE earlier")
+
+    def load(cluster, *labels):
+        with cluster.connect() as admin, cluster.connect(user="etl", password="p") as etl:
+            return [copy(db, "t", f"LABEL '{label}'", "1") for db, label in zip((admin, etl), labels, strict=True)]
+
+    assert load(source, "monday", "tuesday") == [1, 1]
+    source.sql(f"BACKUP TO '{tmp_path}/b'")
+    target.sql(f"RESTORE FROM '{tmp_path}/b'")
+    target.coordinators[0].restart()
+    assert load(target, "monday", "tuesday") == [0, 0]
+    assert load(target, "tuesday", "monday") == [1, 1]
+    target.sql("CREATE OR REPLACE VIEW a AS SELECT 5 AS x")
+    assert target.sql("SELECT * FROM b") == [(5,)]
+
+
+def test_a_view_that_is_replaced_is_checked_as_a_new_one_is(db):
+    db.execute("CREATE VIEW twice AS SELECT 1 AS x")
+    assert ask(db, "CREATE OR REPLACE VIEW twice (x, x) AS SELECT 1 AS x, 2 AS y") == "42P16"
+    db.execute("DROP VIEW twice")
+
+
+def test_a_backup_of_the_first_format_restores_with_all_that_its_build_let_be_made(start_cluster, tmp_path):
+    """It has views in a circle, one with two columns called `id`, and a column that is named as a dropped one is."""
+    with tarfile.open(FIRST_FORMAT) as archive:
+        archive.extractall(tmp_path, filter="data")
+    target, totals = start_cluster(workers=1), "SELECT count(*), sum(id) FROM orders"
+    target.sql(f"RESTORE FROM '{tmp_path}/backup'")
+    kept = [id for id in range(1, 40_001) if id % 50]
+    assert target.sql(totals) == read_backup(tmp_path / "backup").sql(totals).fetchall() == [(len(kept), sum(kept))]
+    assert target.sql("SELECT count(*) FROM pg_views WHERE schemaname = 'ann'") == [(3,)]
+    assert target.sql("SELECT count(*) FROM pg_tables WHERE tablename = 'odd'") == [(1,)]
+
+
+def test_a_backup_mends_the_damaged_files_that_it_shares(db, tmp_path):
+    db.execute(
+        """CREATE TABLE rotting WITH (buckets = 1) AS
+           SELECT n, md5(n::text) FROM generate_series(1, 100000) AS s(n); DELETE FROM rotting WHERE n = 1"""
+    )
+    db.execute("VACUUM rotting")
+    db.execute("DELETE FROM rotting WHERE n = 2; INSERT INTO rotting VALUES (0, '')")
+    back_up(db, tmp_path)
+    for is_changed in (False, True):
+        for path in tmp_path.rglob("*.parquet"):
+            data = bytearray(path.read_bytes())
+            data[len(data) // 2] += 1 if data[len(data) // 2] < 128 else -2
+            path.write_bytes(data)
+        if is_changed:
+            db.execute("INSERT INTO rotting VALUES (-1, '')")
+        back_up(db, tmp_path)
+        db.execute(f"RESTORE TABLE rotting AS again FROM '{tmp_path}'")
+        assert ask(db, "SELECT count(*) FROM again") == [(99_999 + is_changed,)]
+        db.execute("DROP TABLE again PURGE")
+    db.execute("DROP TABLE rotting PURGE")
+
+
+def test_the_newest_backup_is_told_by_its_version_and_only_within_one_cluster(db, start_cluster, tmp_path):
+    place = tmp_path / "b"
+    db.execute("CREATE TABLE days AS SELECT 1 AS n")
+    first = back_up(db, place)
+    # As a coordinator whose clock is ahead would have named it.
+    shutil.move(place / "backups" / first, place / "backups" / f"9{first[1:]}")
+    db.execute("INSERT INTO days VALUES (2)")
+    second = back_up(db, place)
+    assert ask(db, f"RESTORE TABLE days AS newest FROM '{place}'")[0][0] == second
+    assert read_backup(place).sql("SELECT count(*) FROM days").fetchall() == [(2,)]
+
+    start_cluster(workers=1).sql(f"CREATE TABLE days AS SELECT 3 AS n; COMMIT; BACKUP TO '{place}'")
+    assert ask(db, f"RESTORE TABLE days AS other FROM '{place}'") == "22023"
+    with pytest.raises(SystemExit, match="several clusters"):
+        read_backup(place)
+    assert ask(db, f"RESTORE TABLE days AS named FROM '{place}' BACKUP '{second}'")[0][2] == 2
+    assert read_backup(place / "backups" / second).sql("SELECT count(*) FROM days").fetchall() == [(2,)]
+    assert json.loads((place / "backups" / second / "manifest.json").read_text())["format"] == 2
+    db.execute("DROP TABLE days, newest, named")
+
+
+def test_a_table_restores_though_its_group_now_has_other_buckets(db, tmp_path):
+    db.execute("CREATE TABLE moved WITH (buckets = 2, colocate_with = 'g') AS SELECT 1 AS n")
+    back_up(db, tmp_path)
+    db.execute("DROP TABLE moved PURGE")
+    db.execute("CREATE TABLE moved (n TEXT) WITH (buckets = 3, colocate_with = 'g')")
+    assert "not colocated" in notices_of(db, f"RESTORE TABLE moved AS old FROM '{tmp_path}'")
+    assert ask(db, "SELECT * FROM old") == [(1,)]
+    db.execute("DROP TABLE moved, old")
+
+
+def test_a_restore_says_how_to_keep_rows_that_are_past_their_retention(db, tmp_path):
+    with tarfile.open(FIRST_FORMAT) as archive:
+        archive.extractall(tmp_path, filter="data")
+    restore = f"RESTORE TABLE aging AS {{}} FROM '{tmp_path}/backup'"
+    db.execute(f"BEGIN; {restore.format('kept')}; ALTER TABLE kept RESET (retention); COMMIT")
+    assert "RESET (retention)" in notices_of(db, restore.format("expiring"))
+    wait_until(lambda: ask(db, "SELECT * FROM expiring") == [], "the row to expire")
+    assert ask(db, "SELECT count(*) FROM kept") == [(1,)]
+    db.execute("DROP TABLE kept, expiring")
+
+
+def test_a_backup_succeeds_without_any_one_worker(start_cluster, tmp_path):
+    cluster = start_cluster(workers=3)
+    cluster.sql("CREATE TABLE ports WITH (replicated = true) AS SELECT 1 AS n")
+    for worker in cluster.workers:
+        wait_until(lambda: not cluster.sql("SELECT 1 FROM system.replicas WHERE state <> 'ok'"), "all replicas")
+        worker.kill()
+        assert cluster.sql(f"BACKUP TO '{tmp_path}/without-{worker.name}'")[0][2] == 1
+        worker.start()

@@ -1,0 +1,112 @@
+"""No role spoils for another what they share, or gets more rights through a view than it has."""
+
+import pytest
+
+from cluster import Cluster, ask
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("cluster"), workers=3) as cluster:
+        cluster.sql(
+            """CREATE USER ann PASSWORD 'p'; CREATE USER etl PASSWORD 'p'; CREATE SCHEMA AUTHORIZATION ann;
+               CREATE SCHEMA sales AUTHORIZATION etl; CREATE TABLE secret AS SELECT 42 AS n"""
+        )
+        yield cluster
+    assert not cluster.panics()
+
+
+def log_in(cluster, user):
+    return cluster.connect(user=user, password="p")
+
+
+@pytest.fixture
+def ann(cluster):
+    with log_in(cluster, "ann") as db:
+        yield db
+
+
+@pytest.fixture
+def etl(cluster):
+    with log_in(cluster, "etl") as db:
+        yield db
+
+
+def test_replacing_a_view_needs_the_rights_that_making_it_does(db, ann, etl):
+    etl.execute("CREATE TABLE sales.granted AS SELECT 1 AS n; GRANT SELECT ON sales.granted TO ann")
+    ann.execute("CREATE TEMP VIEW v AS SELECT 0 AS x")
+    for table in ("sales.granted", "secret"):
+        assert ask(ann, f"CREATE OR REPLACE TEMP VIEW v AS SELECT 0 AS x, * FROM {table}") == "42501"
+    ann.execute("CREATE TABLE ann.own AS SELECT 1 AS n; CREATE OR REPLACE TEMP VIEW v AS SELECT 0 AS x, * FROM ann.own")
+    assert ask(ann, "SELECT * FROM v") == [(0, 1)]
+
+
+def test_a_member_of_an_admin_role_cannot_give_it_a_view(cluster, db):
+    db.execute(
+        """CREATE ROLE root SUPERUSER; CREATE USER joe PASSWORD 'p' IN ROLE root; CREATE SCHEMA AUTHORIZATION joe;
+           GRANT SELECT ON secret TO joe"""
+    )
+    with log_in(cluster, "joe") as joe:
+        joe.execute("CREATE VIEW joe.v AS SELECT * FROM secret")
+        db.execute("REVOKE SELECT ON secret FROM joe")
+        assert ask(joe, "ALTER VIEW joe.v OWNER TO root") == "42501"
+        assert ask(joe, "SELECT * FROM joe.v") == "42501"
+
+
+def test_a_role_that_is_named_like_an_admin_of_the_file_is_not_that_admin(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.sql(
+        """CREATE ROLE boss; CREATE USER joe PASSWORD 'p' IN ROLE boss; CREATE SCHEMA AUTHORIZATION joe;
+           CREATE TABLE secret AS SELECT 42 AS n; GRANT SELECT ON secret TO joe"""
+    )
+    with (cluster.dir / "credentials/users.toml").open("a") as users:
+        users.write('\n[[user]]\nname = "boss"\npassword = "p"\nrole = "admin"\n')
+    cluster.coordinators[0].restart()
+    with log_in(cluster, "joe") as joe:
+        joe.execute("CREATE VIEW joe.v AS SELECT * FROM secret")
+        assert ask(joe, "ALTER VIEW joe.v OWNER TO boss") == "42501"
+        assert ask(joe, "ALTER DEFAULT PRIVILEGES FOR ROLE boss IN SCHEMA joe GRANT SELECT ON TABLES TO joe") == "42501"
+
+
+def test_a_view_whose_owner_is_gone_gives_its_readers_nothing(cluster, db, ann, tmp_path):
+    db.execute("CREATE USER mal PASSWORD 'p'; GRANT SELECT ON secret TO mal; GRANT CREATE ON SCHEMA public TO mal")
+    with log_in(cluster, "mal") as mal:
+        mal.execute("CREATE VIEW peek AS SELECT * FROM secret; GRANT SELECT ON peek TO PUBLIC")
+    db.execute(f"BACKUP TO '{tmp_path}'")
+    db.execute(f"RESTORE TABLE peek AS owned FROM '{tmp_path}'")
+    assert ask(ann, "SELECT * FROM owned") == [(42,)]
+
+    ann.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    db.execute("DROP VIEW peek, owned; DROP ROLE mal")
+    assert ask(ann, "SELECT * FROM peek") == "42501"
+    ann.execute("ROLLBACK")
+    db.execute(f"RESTORE TABLE peek FROM '{tmp_path}'")
+    assert (ask(ann, "SELECT * FROM peek"), ask(db, "SELECT * FROM peek")) == ("42501", [(42,)])
+
+
+def test_no_role_chooses_the_replicas_of_anothers_table(db, ann):
+    def replicas(table):
+        return len(ask(db, f"SELECT 1 FROM system.replicas WHERE table_name = '{table}' AND bucket = 0"))
+
+    least = "(n INT) WITH (colocate_with = '{}', buckets = 1, replicas = 1)"
+    ann.execute(f"CREATE TEMP TABLE squat {least.format('passing')}; CREATE TABLE ann.squat {least.format('lasting')}")
+    db.execute("CREATE TABLE safe (n INT) WITH (colocate_with = 'passing')")
+    assert replicas("safe") == 3
+    assert ask(db, "CREATE TABLE unsafe (n INT) WITH (colocate_with = 'lasting')") == "42P16"
+    db.execute(f"CREATE TABLE willing {least.format('lasting')}")
+    ann.execute("CREATE TABLE ann.second (n INT) WITH (colocate_with = 'lasting')")
+    assert replicas("willing") == replicas("ann.second") == 1
+
+
+def test_namesakes_of_another_role_do_not_push_a_dropped_table_out(db, ann, etl):
+    db.execute("GRANT CREATE ON SCHEMA public TO ann; GRANT USAGE, CREATE ON SCHEMA sales TO ann")
+    etl.execute("CREATE TABLE sales.orders AS SELECT 7 AS n")
+    etl.execute("DROP TABLE sales.orders")
+    for name in 3 * ['public."sales.orders"', "sales.orders"]:
+        ann.execute(f"CREATE TABLE {name} (n INT) WITH (buckets = 1)")
+        ann.execute(f"DROP TABLE {name}")
+    ann.execute("PURGE TABLE sales.orders; CREATE TABLE sales.orders (n INT) WITH (buckets = 1)")
+    ann.execute("DROP TABLE sales.orders")
+    etl.execute("UNDROP TABLE sales.orders")
+    assert ask(etl, "SELECT * FROM sales.orders") == [(7,)]
+    db.execute("REVOKE CREATE ON SCHEMA public FROM ann; REVOKE USAGE, CREATE ON SCHEMA sales FROM ann")
