@@ -1,5 +1,7 @@
 """Rows of every earlier definition of a table survive merges, seals, expiry, repair and restarts. DuckDB is the judge."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import duckdb
 import pytest
 
@@ -97,3 +99,40 @@ def test_rows_from_before_each_alter_table_stay_right(start_cluster, key, is_sea
     third.restart()
     table.check()
     assert not [node.name for node in cluster.workers if "cannot compact" in node.log.read_text()]
+
+
+def add_default_between_rows(db, table):
+    db.execute(f"CREATE TABLE {table} (id INT, v INT) WITH (buckets = 32)")
+    db.execute(f"INSERT INTO {table} SELECT i, 0 FROM generate_series(1, 1000) i")
+    db.execute(f"ALTER TABLE {table} ADD c INT DEFAULT 7")
+    db.execute(f"INSERT INTO {table} SELECT i, 0, 7 FROM generate_series(1001, 2000) i")
+
+
+def test_a_reader_from_before_a_drop_finds_the_columns_default_in_sealed_files(start_cluster, uncached):
+    cluster = start_cluster(workers=3)
+    with cluster.connect() as db, cluster.connect() as reader:
+        add_default_between_rows(db, "t")
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        assert reader.execute("SELECT count(c) FROM t").fetchall() == [(2000,)]
+        db.execute("ALTER TABLE t DROP c")
+        db.execute("VACUUM t")
+        wait_until(lambda: all(worker.metric("berth_seals_total") >= 32 for worker in cluster.workers), "the seals")
+        assert reader.execute("SELECT count(c), sum(c) FROM t").fetchall() == [(2000, 14000)]
+
+
+def test_deletes_by_value_find_their_rows_in_a_seal_that_is_built_after_a_drop(start_cluster):
+    cluster = start_cluster(workers=3)
+    with cluster.connect() as db, ThreadPoolExecutor() as pool:
+        add_default_between_rows(db, "t")
+        # The seals that it was to build are built later, by others.
+        cluster.workers[2].pause()
+        vacuum = pool.submit(cluster.sql, "VACUUM t")
+        wait_until(lambda: vacuum.done() or cluster.sql("SELECT buckets_to_seal FROM system.storage")[0][0], "seals")
+        with db.transaction():
+            db.execute("DELETE FROM t WHERE id <= 500")
+            db.execute("UPDATE t SET v = 1 WHERE id <= 1000")
+            db.execute("ALTER TABLE t DROP c")
+        vacuum.result()
+        cluster.workers[2].resume()
+        db.execute("VACUUM t")
+        assert db.execute("SELECT count(*), count(DISTINCT id), min(id) FROM t").fetchall() == [(1500, 1500, 501)]

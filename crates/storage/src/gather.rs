@@ -57,7 +57,7 @@ impl Gather {
         if let Gathered::Text { data, .. } = &self.values { data.len() } else { 0 }
     }
 
-    /// `rows` are counted from the first that `column` holds.
+    /// `rows` are counted from the first that `column` holds. Its type must widen to the one that is gathered.
     pub fn push(&mut self, column: &Decoded, rows: &Rows, rows_before: usize) {
         if let Some(nulls) = &column.nulls {
             self.valid.append_n(rows_before - self.valid.len(), true);

@@ -41,7 +41,7 @@ pub struct Column {
     /// What the rows that are older than the column have in it. `None` is NULL.
     #[serde(default)]
     pub missing: Option<Constant>,
-    /// No statement sees it, and new rows have NULL in it.
+    /// No statement sees it, and new rows have NULL in it. Older rows keep what they had.
     #[serde(default)]
     pub is_dropped: bool,
     /// The type that statements see, if that is not `kind`, which is then text.

@@ -5,8 +5,9 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
-use berth_types::{Column, ColumnType, Result, Scan, Test};
+use berth_types::{Error, Column, ColumnType, Result, Scan, Test};
 use smallvec::SmallVec;
 
 use super::top::Top;
@@ -18,6 +19,7 @@ use crate::deal::Deal;
 use crate::decoded::Decoded;
 use crate::prefetch::prefetch;
 use crate::search::guess;
+use crate::segment::Shape;
 use crate::segment::directory::Directory;
 use crate::select::{Rows, Selection, overlap};
 use crate::stored::slots::{Columns, Wanted};
@@ -31,6 +33,8 @@ pub(super) struct Filter {
     wanted: Wanted,
     /// Of the wanted columns, as the query knows them. A segment may have them narrower, or not at all.
     definitions: BTreeMap<usize, Column>,
+    /// The last that was found to fit them. A table's segments share theirs.
+    checked_shape: Option<Arc<Shape>>,
     /// The first column that segments are sorted by. The odd one that is not is checked row by row.
     sorted_by: Option<usize>,
     /// That column, if the scan restricts it.
@@ -76,6 +80,7 @@ impl Filter {
                 scan.columns.iter().copied().chain(scan.ranges.iter().map(|range| range.column)),
             ),
             definitions: scan.definitions.clone(),
+            checked_shape: None,
             sorted_by,
             search: None,
             limits: Vec::new(),
@@ -141,6 +146,22 @@ impl Filter {
 
     pub fn definition(&self, column: usize) -> &Column {
         &self.definitions[&column]
+    }
+
+    /// Fails if the segment has a wanted column in a type that the query's cannot hold.
+    #[inline]
+    pub fn check_types(&mut self, segment: &Segment) -> Result<()> {
+        if self.checked_shape.as_ref().is_some_and(|checked| Arc::ptr_eq(checked, &segment.shape)) {
+            return Ok(());
+        }
+        for (&column, Column { kind: asked, .. }) in &self.definitions {
+            if let Some(stored) = segment.shape.kinds.get(column).filter(|stored| !stored.widens_to(*asked)) {
+                let key = segment.label.key;
+                return Err(Error::internal(format!("column {column} of {key} is {stored:?}, not {asked:?}")));
+            }
+        }
+        self.checked_shape = Some(segment.shape.clone());
+        Ok(())
     }
 
     /// Some rows of a column that is newer than their segment.

@@ -223,6 +223,7 @@ impl Reading {
                     self.listings = listings.collect();
                     continue;
                 };
+                window.iter().try_for_each(|(part, _)| self.filter.check_types(&part.segment))?;
                 for (part, group) in self.filter.read_cached(window, &mut self.batches) {
                     let lookups = self.lookups.as_deref().unwrap_or_default();
                     self.run(

@@ -222,3 +222,25 @@ fn older_segments_are_filled_in_and_widened() {
         }
     }
 }
+
+#[test]
+fn a_stored_type_that_is_wider_than_the_scans_is_an_error() {
+    use ColumnType::*;
+    let cents = |precision| Decimal { precision, scale: 2 };
+    for (stored, asked) in [(BigInt, Integer), (Double, Real), (cents(30), cents(5)), (Text, Integer)] {
+        let [stored, asked] = [stored, asked].map(|kind| table(vec![Column::new("", kind)], Vec::new()));
+        let directory = tempfile::tempdir().unwrap();
+        let store = Store::open(directory.path(), 1 << 20).unwrap();
+        let row = vec![Some(value(stored.columns[0].kind, 15, &mut SmallRng::seed_from_u64(1)))];
+        let heads = [store_whole(&store, &stored, 0, &batch(&stored, &[&row]))];
+        let scan_as = |table: &Table| {
+            let contents = store.read(table.id, &heads).unwrap();
+            store.scan(contents, &scan_of(table, vec![0], Vec::new())).next().unwrap()
+        };
+        // From the disk, and then from the cache.
+        for _ in 0..2 {
+            assert_eq!(scan_as(&asked).unwrap_err().code, Code::Internal);
+            assert_eq!(scan_as(&stored).unwrap().num_rows(), 1);
+        }
+    }
+}
