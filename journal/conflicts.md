@@ -19,7 +19,8 @@ names, so it needs no state of its own and no further round trip, and a commit t
 A replica that was refilled meanwhile may have only a peer's shortcut, and abstains. If a majority cannot check, the commit gets `40001`: we would rather
 have a needless retry than trust a minority.
 
-A table without a key has a simpler rule: a tombstone that finds no equal row is a conflict.
+In a table without a key, a tombstone conflicts if one of those commits has deleted an equal row that it read, or if no equal row is left.
+In either kind, so does an expiry that covers the row.
 
 ## Who retries
 

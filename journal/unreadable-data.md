@@ -59,11 +59,12 @@ This design passed 18 runs of 18.
 
 We also made a worker refuse packs that have no `cluster-ID` file, since it offers them to whichever cluster answers. That was
 wrong: `faults/test_haste.py` deletes files at random, and expects the worker to repair itself. We took it back.
+Now [the packs name their owner](bugs/s9_packs_without_cluster_id_are_deleted.md).
 
 ## Limits
 
-- A worker that has lost its `cluster-ID` file *and* is pointed at another cluster takes its packs for that cluster's.
+- Packs of fcc8f3c or earlier name no cluster until a later build has run on them once. A worker that has only such packs, has lost its
+  `cluster-ID` file *and* is pointed at another cluster takes them for that cluster's.
 - A folder of 5970c6f gets its name at its first start under a later build, whatever name that is.
 - A damaged segment in a guest copy of a replicated table keeps its pack until a query reads that table there.
-- The scrub checks segments and not manifests, so a rotten manifest is found at the next start.
 - The cost of a second look at a large disk has not been measured.

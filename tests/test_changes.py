@@ -5,11 +5,12 @@ import contextlib
 import itertools
 import random
 import threading
+import time
 
 import pytest
 from psycopg import errors
 
-from cluster import Cluster
+from cluster import Cluster, wait_until
 
 NAMES = (f"t{number}" for number in itertools.count())
 
@@ -113,6 +114,54 @@ def test_a_block_that_lost_a_race_commits_nothing(db, other, t):
     with pytest.raises(errors.SerializationFailure):
         db.execute("COMMIT")
     assert rows(db, t) == [(1, 10), (2, 25)]
+
+
+@pytest.mark.parametrize("meanwhile", ["UPDATE {} SET n = n + 1 WHERE k = 1", "DELETE FROM {} WHERE k = 1"])
+def test_a_block_does_not_take_an_equal_row_for_the_one_that_it_read(db, other, meanwhile):
+    t = create(db, "")
+    db.execute(f"BEGIN; UPDATE {t} SET n = n + 1 WHERE k = 1")
+    other.execute(meanwhile.format(t))
+    other.execute(f"INSERT INTO {t} VALUES (1, 10)")
+    expected = rows(other, t)
+    with pytest.raises(errors.SerializationFailure):
+        db.execute("COMMIT")
+    assert rows(db, t) == expected
+
+
+def test_equal_rows_that_come_and_go_beside_a_block_are_no_conflict(db, other):
+    t = create(db, "")
+    db.execute(f"BEGIN; INSERT INTO {t} VALUES (3, 30); UPDATE {t} SET n = n + 1 WHERE k <> 2")
+    other.execute(f"INSERT INTO {t} VALUES (1, 10), (3, 30)")
+    other.execute(f"DELETE FROM {t} WHERE k > 1")
+    db.execute("COMMIT")
+    assert rows(db, t) == [(1, 10), (1, 11), (3, 31)]
+
+
+@pytest.mark.parametrize("key", ["", ", PRIMARY KEY (k, day)"], ids=["keyless", "keyed"])
+def test_a_block_brings_back_no_row_that_has_expired_since_it_read_it(cluster, db, other, key):
+    t = next(NAMES)
+    db.execute(f"CREATE TABLE {t} (k INTEGER, day DATE {key}) WITH (partition_by = 'day', buckets = 1)")
+    db.execute(f"INSERT INTO {t} VALUES (1, '2000-01-01'), (2, '2999-01-01')")
+    with cluster.connect() as unconcerned:
+        db.execute(f"BEGIN; UPDATE {t} SET day = '2999-01-01' WHERE k = 1")
+        unconcerned.execute(f"BEGIN; UPDATE {t} SET k = 3 WHERE k = 2")
+        other.execute(f"ALTER TABLE {t} SET (retention = '1 year')")
+        wait_until(lambda: len(rows(other, t)) == 1, "the expiry")
+        with pytest.raises(errors.SerializationFailure):
+            db.execute("COMMIT")
+        unconcerned.execute("COMMIT")
+    assert [k for k, _ in rows(db, t)] == [3]
+
+
+def test_a_large_block_keeps_what_it_read_beside_later_commits(db, other, t):
+    db.execute(f"BEGIN; UPDATE {t} SET n = n + 1; INSERT INTO {t} SELECT k, 0 FROM generate_series(100, 400000) g (k)")
+    assert db.execute(f"SELECT sum(n) FROM {t}").fetchone() == (32,)
+    # Longer than the watermark takes to pass a version that nothing pins.
+    for k in range(3, 15):
+        other.execute(f"INSERT INTO {t} SELECT -k, 0 FROM generate_series({k * 20}, {k * 20 + 19}) g (k)")
+        time.sleep(1)
+    db.execute("COMMIT")
+    assert db.execute(f"SELECT sum(n) FROM {t}").fetchone() == (32,)
 
 
 def test_blocks_that_change_other_rows_of_one_bucket_both_commit_and_see_each_other(db, other, t):

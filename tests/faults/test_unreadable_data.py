@@ -1,5 +1,6 @@
 """Workers delete nothing that they cannot read, or that is another's."""
 
+import shutil
 import subprocess
 import time
 
@@ -57,6 +58,36 @@ def test_a_worker_refuses_the_folder_of_another_worker_or_a_later_build(start_cl
     later = label.rename(label.with_name("worker-format-3"))
     assert "format version 3" in refusal(worker)
     later.rename(label)
+    worker.start()
+    assert total(cluster) == expected
+
+
+def test_packs_say_whose_they_are_when_the_folders_labels_are_lost(start_cluster):
+    cluster, other = start_cluster(workers=1), start_cluster(workers=1)
+    expected = fill(cluster)
+    other.sql("CREATE TABLE gone (n BIGINT)")
+    other.sql("DROP TABLE gone PURGE")
+    [worker], [stray] = cluster.workers, other.workers
+    worker.kill()
+    stray.kill()
+    (label,) = worker.data_dir.glob("cluster-*")
+    label.unlink()
+    (worker.data_dir / "worker-name-w0").unlink()
+    sound = packs(worker)
+    assert "another worker" in refusal(worker, "--name", "w9")
+
+    shutil.rmtree(stray.data_dir)
+    worker.data_dir.rename(stray.data_dir)
+    stray.log.write_text("")
+    stray.start(wait=False)
+    wait_until(lambda: "cannot send a heartbeat" in stray.log.read_text(), "a refusal")
+    stray.kill()
+    stray.data_dir.rename(worker.data_dir)
+    assert list(worker.data_dir.glob("cluster-*")) == [label] and packs(worker) == sound
+
+    foreign = label.rename(label.with_name("cluster-0000000000000001"))
+    assert "two clusters" in refusal(worker)
+    foreign.unlink()
     worker.start()
     assert total(cluster) == expected
 

@@ -9,7 +9,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use berth_catalog::{Change, MemberState, SessionList, Snapshot};
 use berth_types::{Result, TableId, WorkerId, WriterId};
@@ -47,7 +47,8 @@ impl Controller {
         let sessions = session_lists.last().expect("this round has one");
         let watermark = session_lists.iter().map(|sessions| sessions.oldest_pin()).min().unwrap_or_default();
         self.change_if_due(|snapshot| retirement(snapshot, sessions)).await?;
-        self.change_if_due(|snapshot| purging(snapshot, self.config.keep_dropped)).await?;
+        self.change_if_due(|snapshot| purging(snapshot, self.clock.earliest()?, self.config.keep_dropped))
+            .await?;
         if round.is_multiple_of(WATERMARK_EVERY_ROUNDS) {
             self.change_if_due(|snapshot| {
                 snapshot.retains_up_to(watermark).then_some(Change::Watermark(watermark))
@@ -84,8 +85,8 @@ fn retirement(snapshot: &Snapshot, sessions: &SessionList) -> Option<Change> {
     (!dead.is_empty()).then_some(Change::RetireWriters(dead))
 }
 
-fn purging(snapshot: &Snapshot, keep_dropped: Duration) -> Option<Change> {
-    let age = |unix_s| (UNIX_EPOCH + Duration::from_secs(unix_s)).elapsed().unwrap_or_default();
+fn purging(snapshot: &Snapshot, now: SystemTime, keep_dropped: Duration) -> Option<Change> {
+    let age = |unix_s| now.duration_since(UNIX_EPOCH + Duration::from_secs(unix_s)).unwrap_or_default();
     let expired = snapshot.recycled_tables().into_iter().filter(|&(_, unix_s)| age(unix_s) >= keep_dropped);
     let expired: Vec<TableId> = expired.map(|(state, _)| state.table.id).collect();
     (!expired.is_empty()).then_some(Change::Purge(expired))

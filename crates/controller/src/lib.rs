@@ -24,6 +24,7 @@ use berth_catalog::{Catalog, Change, MemberState, Snapshot};
 use berth_protocol::members::{Heartbeat, Locate};
 use berth_rpc::{Network, Router};
 use berth_types::{Code, Incarnation, ReplicaKey, Result, WorkerId};
+use berth_writer::Clock;
 
 pub use self::sealing::SealBacklog;
 
@@ -65,6 +66,7 @@ impl Default for Config {
 pub struct Controller {
     catalog: Catalog,
     network: Network,
+    clock: Arc<Clock>,
     incarnation: Incarnation,
     config: Config,
     membership: heartbeat::Membership,
@@ -79,7 +81,8 @@ impl Controller {
         config: Config,
     ) -> Arc<Controller> {
         let membership = heartbeat::Membership::new(catalog.clone(), config.is_established);
-        Arc::new(Controller { membership, catalog, network, incarnation, config })
+        let clock = Clock::new(catalog.clone(), network.clone());
+        Arc::new(Controller { membership, catalog, network, clock, incarnation, config })
     }
 
     pub fn route(self: &Arc<Self>, router: &mut Router) {
@@ -99,6 +102,7 @@ impl Controller {
     pub async fn run(self: Arc<Self>) {
         tokio::join!(
             self.membership.admit_joiners(),
+            self.clock.clone().keep_setting(),
             self.collect_garbage(),
             self.watch_workers(),
             self.move_buckets(),

@@ -1,6 +1,6 @@
 //! Begins the purges that are due, and those that VACUUM asks for. Sealing carries them out.
 
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use berth_catalog::{Change, Snapshot};
 use berth_types::{Code, Result, TableId};
@@ -11,15 +11,19 @@ use crate::Controller;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long VACUUM waits for one more bucket. A large one may have all of its files rewritten.
 const STALL_MAX: Duration = Duration::from_secs(1800);
+/// A delete that is dated further ahead was dated by a wrong clock.
+const SKEW_MAX: Duration = Duration::from_secs(60);
 
 impl Controller {
-    /// By this machine's clock and the committing one's. If they differ, a purge only comes sooner or later.
+    /// Deletes whose age is not known are purged at once, since an early purge does no harm.
     pub(crate) async fn begin_due_purges(&self) -> Result<()> {
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let Some(now) = self.clock.earliest() else { return Ok(()) };
         for table in self.catalog.cached().tables.values().map(|state| state.table.id) {
             let beginning = |snapshot: &Snapshot| {
-                let age = now.saturating_sub(Duration::from_secs(snapshot.deleted_since_s(table)?));
-                let is_due = age >= self.config.purge_after && snapshot.buckets_to_purge(table) == 0;
+                let since = UNIX_EPOCH + Duration::from_secs(snapshot.deleted_since_s(table)?);
+                let is_old = since > now + SKEW_MAX
+                    || now.duration_since(since).is_ok_and(|age| age >= self.config.purge_after);
+                let is_due = is_old && snapshot.buckets_to_purge(table) == 0;
                 (is_due && snapshot.visible_table(table).is_some()).then_some(Change::BeginPurge(table))
             };
             self.change_if_due(beginning).await?;

@@ -104,6 +104,9 @@ pub struct Describe {
     pub cluster: ClusterId,
     pub heads: Vec<(ReplicaKey, Head)>,
     pub depth: Depth,
+    /// Asks for all the links of those replicas instead, proved or not. Earlier builds pass this over.
+    #[serde(default)]
+    pub even_unproved: bool,
 }
 call!(23, Bulk, Describe => Result<Vec<Option<Vec<berth_types::Link>>>>);
 
@@ -112,5 +115,8 @@ call!(23, Bulk, Describe => Result<Vec<Option<Vec<berth_types::Link>>>>);
 pub struct FetchSegments {
     pub cluster: ClusterId,
     pub segments: Vec<(ReplicaKey, SegmentId)>,
+    /// Asks for damaged copies too, as they are. Earlier builds pass this over.
+    #[serde(default)]
+    pub even_damaged: bool,
 }
 call!(24, Bulk, FetchSegments => Result<Vec<Option<Bytes>>>);

@@ -63,7 +63,7 @@ impl Sources {
         self.cluster
     }
 
-    fn of(&self, key: ReplicaKey) -> &[SocketAddr] {
+    pub fn of(&self, key: ReplicaKey) -> &[SocketAddr] {
         self.by_key.get(&key).map_or(&[], Vec::as_slice)
     }
 

@@ -5,7 +5,7 @@
 //! worker-name-w0     the worker whose replicas these are
 //! cluster-ID         its cluster, and inside, the highest version of the catalog that it has seen
 //! worker.lock
-//! packs/N.v2.pack    links and segments
+//! packs/N.v2.pack    links and segments; it names its worker and cluster too, in case those files are lost
 //! rollups/           of materialized views: derived from the rest, and built again if lost
 //! spill/             emptied at every start
 //! ```
@@ -16,7 +16,8 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
-use berth_storage::FORMAT_VERSION;
+use berth_storage::{FORMAT_VERSION, Owner};
+use berth_types::ClusterId;
 
 pub(crate) const PACKS: &str = "packs";
 pub(crate) const ROLLUPS: &str = "rollups";
@@ -49,14 +50,39 @@ pub(crate) fn check_format(directory: &Path) -> io::Result<()> {
     }
 }
 
+fn cluster_of_packs(
+    directory: &Path,
+    name: &str,
+    labelled: Option<ClusterId>,
+) -> io::Result<Option<ClusterId>> {
+    let owners = Owner::all_in(&directory.join(PACKS))?;
+    let Some(cluster) = labelled.or(owners.first().map(|owner| owner.cluster)) else { return Ok(None) };
+    match owners.iter().find(|owner| **owner != Owner::new(cluster, name)) {
+        None => Ok(owners.first().map(|_| cluster)),
+        Some(other) if other.cluster != cluster => Err(io::Error::other(format!(
+            "it holds the files of two clusters, {cluster} and {}",
+            other.cluster
+        ))),
+        Some(_) => Err(io::Error::other(format!(
+            "it holds the replicas of another worker than \"{name}\": give that one's --name, or empty the folder"
+        ))),
+    }
+}
+
 /// A worker deletes what its cluster has not assigned to it. So it must never take packs for its own that are
 /// another worker's.
-pub(crate) fn claim(directory: &Path, name: &str) -> io::Result<()> {
+///
+/// Returns the cluster that the packs name, if any. `labelled` is that of the folder's own file.
+pub(crate) fn claim(
+    directory: &Path,
+    name: &str,
+    labelled: Option<ClusterId>,
+) -> io::Result<Option<ClusterId>> {
     let has_packs = match named(&directory.join(PACKS), "") {
         Err(error) if error.kind() == io::ErrorKind::NotFound => false,
         files => files?.iter().any(|file| file.ends_with(".pack")),
     };
-    let name = escape(name);
+    let (unescaped, name) = (name, escape(name));
     for other in named(directory, NAME_PREFIX)?.into_iter().filter(|other| *other != name) {
         if has_packs {
             return Err(io::Error::other(format!(
@@ -65,6 +91,7 @@ pub(crate) fn claim(directory: &Path, name: &str) -> io::Result<()> {
         }
         fs::remove_file(directory.join(format!("{NAME_PREFIX}{other}")))?;
     }
+    let cluster = cluster_of_packs(directory, unescaped, labelled)?;
     let format = format!("{FORMAT_PREFIX}{FORMAT_VERSION}");
     // Renamed, which works on a full disk too: an older build must not start on what this one writes.
     for older in named(directory, FORMAT_PREFIX)? {
@@ -76,7 +103,7 @@ pub(crate) fn claim(directory: &Path, name: &str) -> io::Result<()> {
             tracing::warn!(file, %error, "cannot label the data folder until the next start");
         }
     }
-    Ok(())
+    Ok(cluster)
 }
 
 fn escape(name: &str) -> String {

@@ -36,7 +36,7 @@ impl Replicas {
         let Some(coordinator) = coordinator.filter(|_| !gaps.segments.is_empty()) else { return false };
         let keys: FxHashSet<_> = gaps.segments.iter().map(|(key, _)| *key).collect();
         let voters = self.locate(coordinator, keys.into_iter().collect()).await.unwrap_or_default();
-        let nothing = &FetchSegments { cluster, segments: Vec::new() };
+        let nothing = &FetchSegments { cluster, segments: Vec::new(), even_damaged: false };
         let greet = |(peer, keys)| async move { self.call(peer, nothing).await.map(|_| (peer, keys)) };
         let mut answers: FuturesUnordered<_> = voters.into_iter().map(greet).collect();
         while !gaps.may_stop()
@@ -63,7 +63,9 @@ impl Replicas {
             gaps.segments.iter().filter(|(key, _)| keys.contains(key)).copied().collect();
         while !wanted.is_empty() && !gaps.may_stop() {
             let segments = wanted.iter().take(SEGMENTS_PER_PAGE_MAX).copied().collect();
-            let page = self.call(peer, &FetchSegments { cluster: gaps.cluster, segments }).await?;
+            let page = self
+                .call(peer, &FetchSegments { cluster: gaps.cluster, segments, even_damaged: false })
+                .await?;
             let answered = wanted.drain(..page.len().clamp(1, wanted.len())).zip(page);
             let arrival = |((key, id), bytes): (_, Option<_>)| {
                 Some(Arrival { key, id, commit: gaps.commit, bytes: bytes? })

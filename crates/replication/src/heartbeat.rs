@@ -6,6 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use berth_protocol::members::{Heartbeat, HeartbeatReply, ReadClock, Remember};
 use berth_rpc::Router;
+use berth_storage::Owner;
 use berth_types::{Code, Error, FEATURE_VERSION, Result};
 
 use crate::Replicas;
@@ -92,6 +93,7 @@ impl Replicas {
             return Err(Code::Unavailable
                 .error(format!("{coordinator} is at version {version}, behind this worker's {seen}")));
         }
+        self.store.set_owner(Owner::new(cluster, &self.config.name));
         *self.coordinator.lock() = Some(coordinator);
         self.current.send_replace(match desired_state {
             Some(desired_state) => Some(Current::new(desired_state, sent_at)),

@@ -45,7 +45,12 @@ impl Identity {
                 return Err(unusable(io::Error::other("it holds the files of two clusters")));
             }
         }
-        folder::claim(directory, name).map_err(unusable)?;
+        let labelled = cluster.get().map(|(id, _)| *id);
+        if let Some(id) =
+            folder::claim(directory, name, labelled).map_err(unusable)?.filter(|_| labelled.is_none())
+        {
+            let _ = cluster.set((id, claim(directory, id).map_err(unusable)?));
+        }
         Ok(Identity {
             directory: directory.into(),
             _lock: lock,
@@ -68,10 +73,10 @@ impl Identity {
         Version(self.version.load(SeqCst))
     }
 
-    /// Blocks. The first cluster to answer owns the disk from then on.
+    /// Blocks. A disk that names no cluster belongs to the first that answers.
     pub fn join(&self, cluster: ClusterId, worker: WorkerId) -> Result<()> {
         if self.cluster().is_none() {
-            let file = self.claim(cluster).map_err(|error| unusable(&self.directory, error))?;
+            let file = claim(&self.directory, cluster).map_err(|error| unusable(&self.directory, error))?;
             let _ = self.cluster.set((cluster, file));
         }
         if self.cluster() != Some(cluster) {
@@ -86,17 +91,6 @@ impl Identity {
             );
         }
         Ok(())
-    }
-
-    fn claim(&self, cluster: ClusterId) -> io::Result<File> {
-        let file = open_file(&self.directory.join(format!("{CLUSTER_PREFIX}{cluster}")))?;
-        file.sync_all()?;
-        File::open(&self.directory)?.sync_all()?;
-        // It may be as new as this file. A parent that cannot be opened was not made by this worker.
-        if let Ok(parent) = File::open(self.directory.join("..")) {
-            parent.sync_all()?;
-        }
-        Ok(file)
     }
 
     /// Blocks. It guards against a catalog that was restored from an old copy.
@@ -114,6 +108,17 @@ impl Identity {
         let (_, file) = self.cluster.get().expect("it was just written");
         file.sync_data().map_err(|error| unusable(&self.directory, error))
     }
+}
+
+fn claim(directory: &Path, cluster: ClusterId) -> io::Result<File> {
+    let file = open_file(&directory.join(format!("{CLUSTER_PREFIX}{cluster}")))?;
+    file.sync_all()?;
+    File::open(directory)?.sync_all()?;
+    // It may be as new as this file. A parent that cannot be opened was not made by this worker.
+    if let Ok(parent) = File::open(directory.join("..")) {
+        parent.sync_all()?;
+    }
+    Ok(file)
 }
 
 fn read_version(file: &File) -> Option<u64> {

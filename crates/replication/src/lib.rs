@@ -8,6 +8,7 @@
 //! | `commit`, `gaps`, `checks` | stages, checks and links a coordinator's commits |
 //! | `heartbeat`, `desired_state` | learns which heads it should have |
 //! | `repair`, `pull` | anti-entropy: fetches the heads that it lacks from its peers |
+//! | `mend` | pieces together a head that no one peer can prove |
 //! | `sealing` | builds, copies and installs sealed files |
 //! | `transfer` | moves segments and files between workers |
 //! | `maintenance`, `sweeping`, `disk` | compaction, garbage collection, scrubbing, and the disk's health |
@@ -26,6 +27,7 @@ mod gaps;
 mod heartbeat;
 mod identity;
 mod maintenance;
+mod mend;
 mod metrics;
 mod pull;
 mod repair;
@@ -87,6 +89,7 @@ pub struct Replicas {
     log_writer: LogWriter,
     checks: Checks,
     pulls: Pulls,
+    mend_rests: Mutex<mend::Rests>,
     sweeper: Arc<Mutex<Sweeper>>,
     sealer: Sealer,
     /// Pages and ranges that are being read for peers.
@@ -122,6 +125,7 @@ impl Replicas {
             identity,
             log_writer: LogWriter::start()?,
             pulls: Pulls::default(),
+            mend_rests: Mutex::default(),
             sweeper: Arc::default(),
             current: watch::Sender::new(None),
             coordinator: Mutex::default(),

@@ -29,7 +29,9 @@ impl Replicas {
         while desired_states.changed().await.is_ok() {
             let Some(current) = desired_states.borrow_and_update().clone() else { continue };
             let stamp = current.desired_state.stamp;
-            let is_urgent = self.store.set_aside_bytes() > 0 || self.store.check_syncs().is_err();
+            let is_urgent = self.store.set_aside_bytes() > 0
+                || self.store.check_syncs().is_err()
+                || self.store.has_rotten_listings();
             if !is_urgent
                 && done_at.is_some_and(|(done_stamp, at)| done_stamp == stamp && at.elapsed() < IDLE_INTERVAL)
             {

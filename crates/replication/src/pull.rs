@@ -67,8 +67,12 @@ struct Pull {
 impl Replicas {
     pub(crate) fn route_pulls(self: &Arc<Self>, router: &mut Router) {
         let this = self.clone();
-        router.on(move |Describe { cluster, heads, depth }| {
-            let chains = || heads.iter().map(|&(key, head)| this.store.chain(key, head, depth)).collect();
+        router.on(move |Describe { cluster, heads, depth, even_unproved }| {
+            let chain = |&(key, head)| match even_unproved {
+                true => this.store.links(key),
+                false => this.store.chain(key, head, depth),
+            };
+            let chains = || heads.iter().map(chain).collect();
             std::future::ready(this.check_cluster(cluster).and(this.check_disk_answers()).map(|()| chains()))
         });
     }
@@ -183,15 +187,16 @@ impl Pull {
         };
         let ask = |(peer, keys): (_, Vec<_>)| {
             let heads = keys.into_iter().map(|key| (key, lacking[&key])).collect();
-            let describe = Describe { cluster, heads, depth };
+            let describe = Describe { cluster, heads, depth, even_unproved: false };
             async move { (peer, self.replicas.call(peer, &describe).await, describe.heads) }
         };
         let mut replies: FuturesUnordered<_> = asks.into_iter().map(ask).collect();
-        let mut may_get_more = false;
+        let (mut may_get_more, mut answered) = (false, Peers::new());
         while !lacking.is_empty()
             && let Some((peer, chains, heads)) = replies.next().await
         {
             may_get_more |= chains.is_err();
+            answered.extend(chains.is_ok().then(|| (peer, heads.iter().map(|(key, _)| *key).collect())));
             let offers = heads
                 .iter()
                 .zip(chains.unwrap_or_default())
@@ -211,11 +216,9 @@ impl Pull {
             self.derive().await?;
             lacking = store.lacking(lacking).into_iter().collect();
         }
-        // No peer can prove these heads, but between them they may have every range of a damaged file.
-        let lost_files = store.lost_files(lacking.keys().copied());
-        if !lost_files.is_empty() {
-            self.replicas.download(&sources, lost_files).await?;
-            self.derive().await?;
+        // No peer can prove these heads, but between them they may have every piece.
+        if !lacking.is_empty() && !answered.is_empty() {
+            self.replicas.mend(cluster, &answered, Vec::from_iter(lacking.clone())).await?;
         }
         Ok(may_get_more && !lacking.is_empty())
     }

@@ -36,7 +36,7 @@ impl Replicas {
 
     async fn serve_page(
         self: Arc<Self>,
-        FetchSegments { cluster, segments }: FetchSegments,
+        FetchSegments { cluster, segments, even_damaged }: FetchSegments,
     ) -> Result<Vec<Option<Bytes>>> {
         self.check_cluster(cluster)?;
         self.check_disk_answers()?;
@@ -44,7 +44,8 @@ impl Replicas {
         self.on_disk(move |store| {
             let (mut page, mut bytes) = (Vec::new(), 0);
             for (key, id) in segments {
-                let segment = store.export(key, id);
+                let damaged = || even_damaged.then(|| store.export_damaged(key, id))?;
+                let segment = store.export(key, id).or_else(damaged);
                 bytes += segment.as_ref().map_or(0, Bytes::len);
                 page.push(segment);
                 if bytes >= PAGE_BYTES {
@@ -89,7 +90,10 @@ impl Transfer<'_> {
             let segments = rest.iter().take(SEGMENTS_PER_PAGE_MAX).map(|&(key, _, id)| (key, id)).collect();
             let page = self
                 .replicas
-                .call(self.peer, &FetchSegments { cluster: self.sources.cluster(), segments })
+                .call(
+                    self.peer,
+                    &FetchSegments { cluster: self.sources.cluster(), segments, even_damaged: false },
+                )
                 .await?;
             let Some((answered, later)) = rest.split_at_checked(page.len()).filter(|_| !page.is_empty())
             else {

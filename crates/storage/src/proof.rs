@@ -19,7 +19,7 @@ pub(crate) struct Entry {
     pub proof: Proof,
     /// What `contents` were derived from: see [`Contents::basis`].
     pub basis: Option<u64>,
-    /// Of a table with a primary key, from when the commit's own link was seen until the watermark passes it.
+    /// From when the commit's own link was seen until the watermark passes it.
     pub written: Option<Box<Written>>,
 }
 
@@ -35,17 +35,19 @@ pub(crate) enum Proof {
 /// What one commit wrote, which a later one's keys are checked against.
 pub(crate) struct Written {
     pub parent: Head,
+    /// None of them, if they only add rows without keys.
     pub segments: Vec<Arc<Segment>>,
 }
 
 impl Entry {
     /// `segments` are those that the link lists, if all are here and sound.
     pub fn new(link: Link, pack: u64, segments: Option<&[Arc<Segment>]>) -> Entry {
-        let has_key = |segment: &Arc<Segment>| segment.effect.as_ref().is_some_and(|it| it.key.is_unique);
         let is_one_commit = link.parent.then(link.commit) == link.head;
-        let written = segments.filter(|segments| is_one_commit && segments.iter().any(has_key));
-        let written =
-            written.map(|segments| Box::new(Written { parent: link.parent, segments: segments.to_vec() }));
+        let written = segments.filter(|_| is_one_commit).map(|segments| {
+            let has_effects = segments.iter().any(|segment| segment.effect.is_some());
+            let segments = if has_effects { segments.to_vec() } else { Vec::new() };
+            Box::new(Written { parent: link.parent, segments })
+        });
         Entry { contents: None, link, pack, proof: Proof::Incomplete, basis: None, written }
     }
 

@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Store;
 use crate::log::files::pieces_hash_to;
-use crate::log::frame::Listing;
+use crate::log::frame::{self, Listing};
 use crate::log::{Pack, Place, disk_error};
 use crate::replica::Replica;
 use crate::stored::Segment;
@@ -31,6 +31,8 @@ const SHORT_DIVISOR: u64 = 8;
 const FRAME_BYTES: u64 = 4 << 20;
 /// Upper bounds on what a listing spends on a segment or a link, so that a rewritten pack counts as live.
 const RECORD_BYTES: u64 = 64;
+/// The least that a disk reads.
+const BLOCK_BYTES: u64 = 4096;
 
 /// The bytes of a pack that are needed.
 #[derive(Default)]
@@ -40,9 +42,11 @@ struct Live {
     passing: u64,
 }
 
-/// How far a scrub has come: through the packs, and then through the files.
+/// How far a scrub has come: through the packs' listings, their segments, and then the files.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
 pub struct ScrubCursor {
+    /// A pack, and the offset of a frame in it.
+    next_frame: (u64, u64),
     next: Position,
     /// What it has read beyond its allowance, since it checks only whole segments.
     owed_bytes: u64,
@@ -80,16 +84,23 @@ impl Store {
         let mut excess = packs.iter().map(|pack| garbage(pack)).sum::<u64>().saturating_sub(allowed);
         let is_short = !self.log.has_room_for_packs(SHORT_OF_ROOM_PACKS);
         packs.sort_by_key(|pack| live(pack));
+        // Some pack must say whose the data is. Those of earlier builds do not, so the smallest is written again.
+        let needed = Vec::from_iter(packs.iter().filter(|pack| live(pack) > 0));
+        let is_ownerless =
+            self.log.owner.get().is_some() && !needed.iter().any(|pack| pack.names_owner.load(SeqCst));
+        let to_name = needed.first().filter(|_| is_ownerless).map(|pack| pack.number);
         packs.retain(|pack| {
             let is_worthwhile = garbage(pack) > live(pack) && garbage(pack) >= GARBAGE_BYTES_MIN;
             let is_needed = is_short && garbage(pack) >= GARBAGE_BYTES_MIN.max(live(pack) / SHORT_DIVISOR);
             let is_due = pack.is_tainted()
                 || is_needed
+                || to_name == Some(pack.number)
                 || pack.number < self.swept_packs_end.load(SeqCst)
                 || live(pack) == 0
                 || excess > 0 && is_worthwhile && !is_passing(pack);
-            let is_taken =
-                pack.awaits_draining() || (is_due && !pack.is_set_aside() && !damaged.contains(&pack.number));
+            let is_taken = pack.awaits_draining()
+                || pack.has_rotted.load(SeqCst)
+                || (is_due && !pack.is_set_aside() && !damaged.contains(&pack.number));
             excess = excess.saturating_sub(if is_taken { garbage(pack) } else { 0 });
             is_taken
         });
@@ -177,6 +188,7 @@ impl Store {
         synced?;
         pack.drained.store(pack.is_tainted(), SeqCst);
         if must_stay {
+            pack.has_rotted.store(false, SeqCst);
             return Ok(());
         }
         // Another pack that is tainted may hold those copies.
@@ -229,20 +241,53 @@ impl Store {
         Ok(())
     }
 
-    /// Checks about `bytes` of segments from `from` on, and returns where to go on: None after the last.
+    /// Whether a scrub has found a listing damaged, which [`Store::reclaim`] has yet to write again.
+    pub fn has_rotten_listings(&self) -> bool {
+        self.log.packs().iter().any(|pack| pack.has_rotted.load(SeqCst))
+    }
+
+    /// Checks about `bytes` from `from` on, and returns where to go on: None after the last.
     pub fn scrub(&self, from: ScrubCursor, bytes: u64) -> Option<ScrubCursor> {
         let mut spent = from.owed_bytes;
+        for pack in self.log.packs().iter().filter(|pack| pack.number >= from.next_frame.0) {
+            let mut offset = if pack.number == from.next_frame.0 { from.next_frame.1 } else { 0 };
+            // Not what is appended meanwhile, or a feed could keep it here.
+            let end = pack.length();
+            while offset < end {
+                if spent >= bytes {
+                    let next_frame = (pack.number, offset);
+                    return Some(ScrubCursor { next_frame, owed_bytes: spent - bytes, ..from });
+                }
+                let Some((next, read_bytes)) = self.check_frame(pack, offset) else { break };
+                (offset, spent) = (next, spent + read_bytes);
+            }
+        }
         let packs = self.log.packs().into_iter().map(|pack| pack.number).chain([NO_PACK]);
         for pack in packs.filter(|pack| *pack >= from.next.0) {
             for segment in self.segments_in(pack).iter().filter(|segment| cursor(segment) >= from.next) {
                 if spent >= bytes {
-                    return Some(ScrubCursor { next: cursor(segment), owed_bytes: spent - bytes });
+                    let (next_frame, next) = ((NO_PACK, 0), cursor(segment));
+                    return Some(ScrubCursor { next_frame, next, owed_bytes: spent - bytes });
                 }
                 spent += u64::from(segment.label.length);
                 self.check(segment);
             }
         }
         None
+    }
+
+    /// Returns where the next one begins and about how much it has read, unless the listing has rotted.
+    fn check_frame(&self, pack: &Pack, offset: u64) -> Option<(u64, u64)> {
+        if let Some(gap) = pack.gaps.get().into_iter().flatten().find(|gap| gap.start == offset) {
+            return Some((gap.end, 0));
+        }
+        let Some(frame) = frame::read(pack, offset) else {
+            let path = self.log.path(pack);
+            tracing::warn!(pack = %path.display(), offset, "a listing is damaged: writing its pack again");
+            pack.has_rotted.store(true, SeqCst);
+            return None;
+        };
+        Some((frame.end(), frame.end().min(frame.payload_offset + BLOCK_BYTES) - offset))
     }
 
     fn check(&self, segment: &Segment) {

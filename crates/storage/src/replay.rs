@@ -40,7 +40,8 @@ impl Store {
         for pack in self.log.packs() {
             let reading = frame::read_all(&pack);
             foreign = foreign.or(reading.foreign.map(|sign| (pack.clone(), sign)));
-            pack.set_aside.store(reading.has_gaps, SeqCst);
+            pack.set_aside.store(!reading.gaps.is_empty(), SeqCst);
+            pack.gaps.get_or_init(|| reading.gaps);
             let synced_bytes = reading.frames.last().map_or(0, |frame| frame.listing.synced_bytes);
             for frame in reading.frames {
                 let labels = &frame.listing.segments;
@@ -51,7 +52,10 @@ impl Store {
                             let segment = self.segment(label, &place, parsed);
                             replicas.entry(label.key).or_default().add_segment(segment);
                         }
-                        None => pack.set_aside.store(true, SeqCst),
+                        None => {
+                            pack.set_aside.store(true, SeqCst);
+                            self.remnants.lock().insert((label.key, label.id), (place, label.length));
+                        }
                     }
                 }
                 for (key, link) in frame.listing.candidates.into_iter().filter(|(key, _)| is_wanted(key)) {

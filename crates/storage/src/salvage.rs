@@ -41,6 +41,7 @@ impl Store {
         if self.lacking(owed).is_empty() {
             tracing::info!("every replica here is complete: releasing the packs that were set aside");
             self.log.packs().iter().for_each(|pack| pack.set_aside.store(false, SeqCst));
+            self.remnants.lock().clear();
         }
     }
 

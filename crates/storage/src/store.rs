@@ -24,7 +24,7 @@ use crate::replica::Replica;
 use crate::segment::{Outline, Shape, Summary};
 use crate::stored::Segment;
 use crate::stored::cache::Cache;
-use crate::{Contents, DiskLoad};
+use crate::{Contents, DiskLoad, Owner};
 
 const READ_TOGETHER: usize = 32;
 
@@ -49,6 +49,8 @@ pub struct Store {
     pub(crate) seals_installed: AtomicU64,
     /// When a pack was last set aside, or else when the store was opened.
     pub(crate) set_aside_at: Mutex<Instant>,
+    /// The segments of such packs that were too damaged for the index, each with its length. Peers may need their blocks.
+    pub(crate) remnants: Mutex<FxHashMap<(ReplicaKey, SegmentId), (Place, u32)>>,
     /// What [`Store::probe`] writes to.
     pub(crate) probe_file: Mutex<Option<File>>,
     shapes: Mutex<FxHashMap<TableId, Vec<Arc<Shape>>>>,
@@ -123,6 +125,7 @@ impl Store {
             merges: AtomicU64::new(0),
             seals_installed: AtomicU64::new(0),
             set_aside_at: Mutex::new(Instant::now()),
+            remnants: Mutex::default(),
             probe_file: Mutex::default(),
             shapes: Mutex::default(),
             damaged_segments: AtomicU64::new(0),
@@ -158,6 +161,11 @@ impl Store {
             own.flat_map(|(_, replica)| replica.segments.values().cloned()).collect()
         };
         self.indexes.update(wanted, segments_of, |segment, error| self.quarantine(segment, error))
+    }
+
+    /// The packs that it begins from now on say so. Only the first call counts.
+    pub fn set_owner(&self, owner: Owner) {
+        self.log.owner.get_or_init(|| owner);
     }
 
     pub fn disk_load(&self) -> DiskLoad {

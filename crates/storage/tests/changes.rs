@@ -45,11 +45,13 @@ enum Write {
     Delete(usize),
 }
 
+#[derive(Default)]
 struct Version {
     head: Head,
     /// Ascending.
     rows: Vec<Row>,
     written: BTreeSet<i64>,
+    tombstones: BTreeSet<Row>,
     markers: Markers,
 }
 
@@ -163,12 +165,7 @@ impl World {
             kind,
             table: table(kind, sort_by),
             nodes: vec![node(64 << 20), node(0), node(1 << 20)],
-            history: vec![Version {
-                head: Head::EMPTY,
-                rows: Vec::new(),
-                written: BTreeSet::new(),
-                markers: Markers::new(),
-            }],
+            history: vec![Version { head: Head::EMPTY, ..Version::default() }],
             seals: Seals::default(),
             next_sequence: 0,
         }
@@ -232,13 +229,16 @@ impl World {
         write: Write,
         rows: &[Row],
     ) -> Result<(), &'static str> {
-        if let Write::Delete(read) = write
-            && self.kind != Kind::Keyless
-            && self.history[read + 1..]
-                .iter()
-                .any(|unseen| rows.iter().any(|row| unseen.written.contains(&row.0)))
-        {
-            return Err("conflict");
+        if let Write::Delete(read) = write {
+            let was_changed = |unseen: &Version, row: &Row| match self.kind {
+                Kind::Keyless => {
+                    unseen.tombstones.contains(row) && self.history[read].rows.binary_search(row).is_ok()
+                }
+                _ => unseen.written.contains(&row.0),
+            };
+            if self.history[read + 1..].iter().any(|unseen| rows.iter().any(|row| was_changed(unseen, row))) {
+                return Err("conflict");
+            }
         }
         let (mut deleted, mut added) = (BTreeSet::new(), Vec::new());
         for row in rows {
@@ -296,7 +296,7 @@ impl World {
         let (parent, mut live) = (self.newest().head, self.newest().rows.clone());
         let (mut expected, mut written, mut markers) =
             (Ok(()), BTreeSet::new(), self.newest().markers.clone());
-        let (mut arrivals, mut steps) = (Vec::new(), Vec::new());
+        let (mut arrivals, mut steps, mut tombstones) = (Vec::new(), Vec::new(), BTreeSet::new());
         for ordinal in 0..self.random.random_range(1..4) {
             let (write, rows) = self.random_write(&live);
             if rows.is_empty() || expected.is_err() {
@@ -304,12 +304,11 @@ impl World {
             }
             expected = self.model(&mut live, &mut markers, write, &rows);
             written.extend(rows.iter().map(|row| row.0));
+            tombstones.extend(rows.iter().filter(|_| matches!(write, Write::Delete(_))));
             let id = SegmentId::staged(commit, ordinal);
             arrivals.push(Arrival { key: KEY, id, commit, bytes: self.encode(write, &rows) });
             let unseen = match write {
-                Write::Delete(read) if self.kind != Kind::Keyless => {
-                    Some(Unseen { read: self.history[read].head, newest: parent })
-                }
+                Write::Delete(read) => Some(Unseen { read: self.history[read].head, newest: parent }),
                 _ => None,
             };
             steps.push(Step { ordinal, unseen });
@@ -342,7 +341,7 @@ impl World {
         }
         // Otherwise it has lost its compare-and-swap, and gives up.
         if expected.is_ok() && self.random.random_bool(0.9) {
-            self.history.push(Version { head, rows: live, written, markers });
+            self.history.push(Version { head, rows: live, written, tombstones, markers });
         }
     }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arrow::array::{Int64Array, RecordBatch};
-use berth_storage::{Arrival, Intent, ScrubCursor, Store, Vote, segment};
+use berth_storage::{Arrival, Intent, Owner, ScrubCursor, Store, Vote, segment};
 use berth_types::*;
 use tempfile::TempDir;
 
@@ -223,4 +223,67 @@ fn a_listing_with_another_field_is_refused_though_its_version_was_not_raised() {
         pack[12..16].copy_from_slice(&crc32fast::hash(&covered).to_le_bytes());
     });
     assert!(disk.restart().unwrap_err().message.contains("an unknown format"));
+}
+
+#[test]
+fn a_scrub_finds_any_rotten_byte_of_a_listing_and_it_is_written_again() {
+    let listing = |pack: &[u8]| FIRST..FIRST + 16 + usize::from(pack[FIRST + 8]);
+    for at in listing(&fs::read(Disk::with_commits(3).pack(0)).unwrap()) {
+        let mut disk = Disk::with_commits(3);
+        disk.change(0, |pack| pack[at] ^= 1);
+        let mut next = Some(ScrubCursor::default());
+        while let Some(cursor) = next {
+            next = disk.store.scrub(cursor, 1000);
+        }
+        // Nothing is collected, so the pack has no garbage that it would be rewritten for.
+        disk.store.reclaim().unwrap();
+        assert!(!disk.store.has_rotten_listings());
+        disk.restart().unwrap();
+        assert!(disk.is_whole() && disk.store.set_aside_bytes() == 0, "byte {at}");
+    }
+}
+
+#[test]
+fn links_that_rot_in_a_pack_which_is_set_aside_are_written_again_too() {
+    let mut disk = Disk::with_commits(3);
+    disk.change(0, |pack| pack.truncate(pack.len() - 10));
+    disk.restart().unwrap();
+    disk.change(0, |pack| pack[FIRST + 18] ^= 1);
+    assert!(disk.is_whole());
+    disk.store.reclaim().unwrap();
+    disk.restart().unwrap();
+    assert!(disk.is_whole() && disk.pack(0).exists());
+}
+
+#[test]
+fn packs_that_name_no_owner_come_to_name_one() {
+    let (mut disk, owner) = (Disk::with_commits(3), Owner::new(ClusterId(7), "w0"));
+    assert_eq!(Owner::all_in(disk.directory.path()).unwrap(), []);
+    for _ in 0..2 {
+        disk.restart().unwrap();
+        disk.store.set_owner(owner);
+        disk.store.reclaim().unwrap();
+        assert_eq!(Owner::all_in(disk.directory.path()).unwrap(), [owner]);
+        assert!(disk.is_whole() && disk.pack(1).exists());
+    }
+}
+
+#[test]
+fn copies_of_a_segment_that_are_damaged_in_different_bytes_make_a_sound_one() {
+    for rows in [1, 100, 100_000] {
+        let sound = arrival(KEY, CommitId { writer: WriterId(1), sequence: 0 }, rows).bytes;
+        let flipped = |at: usize| {
+            let mut copy = sound.to_vec();
+            copy[at] ^= 1;
+            bytes::Bytes::from(copy)
+        };
+        // Parquet's last four bytes have no checksum, and no reader here.
+        let place = |seed: u64| hash::mix(seed) as usize % (sound.len() - 4);
+        for seed in 0..100 {
+            let places = std::collections::BTreeSet::from_iter((0..3).map(|copy| place(3 * seed + copy)));
+            let mended = segment::mend(&Vec::from_iter(places.iter().copied().map(flipped)));
+            assert!(places.len() < 3 || mended == Some(sound.clone()), "{rows} rows, {places:?}");
+            assert_eq!(segment::mend(&[flipped(place(seed)), flipped(place(seed))]), None);
+        }
+    }
 }

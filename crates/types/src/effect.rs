@@ -82,7 +82,7 @@ impl KeyColumn {
 pub struct Step {
     /// Among its commit's segments for the bucket.
     pub ordinal: u32,
-    /// Commits that the segment's statement did not see, and that must have written none of its keys.
+    /// Commits that the segment's statement did not see, and that must have changed none of its rows.
     pub unseen: Option<Unseen>,
 }
 

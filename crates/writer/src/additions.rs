@@ -1,9 +1,9 @@
 //! What a commit adds to each bucket, as its segments are made.
 
 use std::collections::BTreeMap;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::sync::Arc;
 
-use berth_catalog::{BucketDelta, ColumnSummary, Snapshot, TableDelta};
+use berth_catalog::{BucketDelta, ColumnSummary, Pinned, Snapshot, TableDelta};
 use berth_protocol::data::StagedSegment;
 use berth_types::{Bucket, Head, ReplicaKey, TableId};
 
@@ -11,10 +11,15 @@ use crate::commit::{BucketWrite, OrderedSegment};
 use crate::rows::Write;
 use crate::segments::Encoded;
 
+/// Earlier workers keep no record of the commits to a table without a key, and would abstain from every check.
+const KEYLESS_READS_SINCE_FEATURE_VERSION: u32 = 3;
+
 /// By table and bucket.
 #[derive(Default)]
 pub(crate) struct Additions {
     tables: BTreeMap<TableId, TableAdditions>,
+    /// The oldest that its tombstones were read at. Replicas remember the later commits only while it is pinned.
+    read: Option<Arc<Pinned>>,
 }
 
 /// Rows that a table's replicas have staged themselves, as for a restore.
@@ -46,7 +51,7 @@ struct BucketAdditions {
 
 struct Entered {
     order: Order,
-    /// The head that its statement read, if its keys are checked against that.
+    /// The head that its statement read, if its rows are checked against that.
     read: Option<Head>,
 }
 
@@ -70,7 +75,10 @@ impl Additions {
             let read = if let Write::Delete(read) = &write { Some(read) } else { None };
             let order = Order { statement, follows_deletes: read.is_none(), flush };
             let has_key = !table.primary_key.is_empty();
-            let read_state = read.filter(|_| has_key).and_then(|read| read.table(table.id));
+            let read =
+                read.filter(|read| has_key || read.feature_version >= KEYLESS_READS_SINCE_FEATURE_VERSION);
+            let read_state = read.and_then(|read| read.table(table.id));
+            self.read = self.read.take().into_iter().chain(read.cloned()).min_by_key(|read| read.version);
             for segment in segments {
                 let key = ReplicaKey { table: table.id, bucket: segment.bucket };
                 let bucket = additions.buckets.entry(key.bucket).or_default();
@@ -101,10 +109,9 @@ impl Additions {
         assert!(earlier.is_none(), "a table is imported before anything else is written to it");
     }
 
-    /// For the catalog. They leave out of the columns' summaries what `snapshot` knows, since those are most of a small
-    /// commit's bytes.
-    pub fn deltas(&self, snapshot: &Snapshot) -> Vec<TableDelta> {
-        let now_s = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+    /// For the catalog. They leave out of the columns' sketches what `snapshot` knows, since those are most of a small
+    /// commit's bytes. Ranges stay whole: an expiry may narrow the known ones before the commit wins.
+    pub fn deltas(&self, snapshot: &Snapshot, now_s: u64) -> Vec<TableDelta> {
         let delta = |(&table, additions): (&TableId, &TableAdditions)| {
             let mut columns = additions.columns.clone();
             columns

@@ -4,8 +4,7 @@
 //! before the oldest partition to keep: because time has passed, or because old rows have come late. Every coordinator
 //! looks, and if two expire the same rows the second does nothing.
 //!
-//! Invariant: no one clock can delete rows. The time is the earliest of the coordinator's and those of a majority of
-//! one bucket's voters.
+//! Invariant: no one clock can delete rows, since the time is the [`Clock`](crate::Clock)'s earliest.
 
 use std::future::{pending, ready};
 use std::sync::Arc;
@@ -13,18 +12,15 @@ use std::time::{Duration, Instant};
 
 use arrow::array::{Int64Array, RecordBatch};
 use arrow::compute::cast;
-use berth_catalog::{Edit, Snapshot};
-use berth_protocol::members::ReadClock;
+use berth_catalog::Edit;
 use berth_storage::segment;
 use berth_types::{
-    Code, Effect, Error, Key, KeyColumn, Operation, Result, Table, TableId, TableState, TimePartitions,
+    Effect, Error, Key, KeyColumn, Operation, Result, Table, TableId, TableState, TimePartitions,
 };
 use chrono::{DateTime, Utc};
-use futures::future::join_all;
 use rustc_hash::FxHashMap;
 
 use crate::Context;
-use crate::commit::TIMEOUT;
 use crate::rows::Write;
 use crate::runner::{self, Contents, Terms};
 use crate::segments::{Encoded, Segment};
@@ -41,13 +37,14 @@ pub(crate) async fn keep_expiring(context: Arc<Context>) {
         let tables = Vec::from_iter(context.catalog.cached().tables.values().map(|state| state.table.id));
         for table in tables {
             let snapshot = context.catalog.cached();
-            let state = snapshot.visible_table(table).filter(|state| due(state, Utc::now()).is_some());
-            let Some(state) =
-                state.filter(|_| rests.get(&table).is_none_or(|(since, rest)| since.elapsed() >= *rest))
-            else {
+            let (Some(state), Some(now)) = (snapshot.visible_table(table), context.clock.earliest()) else {
                 continue;
             };
-            if let Err(error) = expire(&context, &snapshot, state).await {
+            let has_rested = rests.get(&table).is_none_or(|(since, rest)| since.elapsed() >= *rest);
+            let Some((partitioning, kept_from)) = due(state, now.into()).filter(|_| has_rested) else {
+                continue;
+            };
+            if let Err(error) = expire(&context, &state.table, partitioning, kept_from).await {
                 tracing::warn!(table = state.table.name, %error, "cannot expire old partitions, and will try again");
             }
             let rest = rests.get(&table).map_or(LOOK_EVERY, |(_, rest)| REST_MAX.min(2 * *rest));
@@ -64,11 +61,12 @@ fn due(state: &TableState, now: DateTime<Utc>) -> Option<(TimePartitions, i64)> 
     (least < kept_from as f64).then_some((partitioning, kept_from))
 }
 
-async fn expire(context: &Context, snapshot: &Snapshot, state: &TableState) -> Result<()> {
-    let table = &state.table;
-    let Some((partitioning, kept_from)) = due(state, agreed_time(context, snapshot, table).await?) else {
-        return Ok(());
-    };
+async fn expire(
+    context: &Context,
+    table: &Arc<Table>,
+    partitioning: TimePartitions,
+    kept_from: i64,
+) -> Result<()> {
     let bytes = encode(table, partitioning.column, kept_from)?;
     let segment = |bucket| Segment { bucket, rows: 0, arrow_bytes: 0, bytes: bytes.clone() };
     let segments = (0..table.buckets()).map(segment).collect();
@@ -86,19 +84,6 @@ async fn expire(context: &Context, snapshot: &Snapshot, state: &TableState) -> R
             .await?;
     tracing::info!(table = table.name, %version, "expired old partitions");
     Ok(())
-}
-
-async fn agreed_time(context: &Context, snapshot: &Snapshot, table: &Table) -> Result<DateTime<Utc>> {
-    let map = &snapshot.groups[&table.group].map;
-    let ask = map.voters(0).iter().map(async |voter| {
-        let reply = context.network.peer(snapshot.workers[voter.index()].address).call(&ReadClock, TIMEOUT);
-        tokio::time::timeout(TIMEOUT, reply).await.ok()?.ok().map(DateTime::<Utc>::from)
-    });
-    let times = Vec::from_iter(join_all(ask).await.into_iter().flatten());
-    if times.len() < map.majority() {
-        return Err(Code::Unavailable.error("too few workers have told the time"));
-    }
-    Ok(times.into_iter().fold(Utc::now(), Ord::min))
 }
 
 fn encode(table: &Table, column: usize, kept_from: i64) -> Result<bytes::Bytes> {

@@ -11,6 +11,7 @@
 
 mod additions;
 mod alteration;
+mod clock;
 mod commit;
 mod definition;
 mod expiry;
@@ -36,6 +37,7 @@ use tokio::task::JoinSet;
 
 pub use additions::Imported;
 pub use alteration::Alteration;
+pub use clock::Clock;
 pub use definition::TableSpec;
 pub use transaction::{Savepoint, Transaction};
 pub use view::View;
@@ -70,6 +72,7 @@ pub struct Writer {
 struct Context {
     catalog: Catalog,
     network: Network,
+    clock: Arc<Clock>,
     ids: Arc<ids::Ids>,
     memory: memory::MemoryPool,
     /// Separate thread pools, so that a small commit never waits behind a load.
@@ -80,6 +83,7 @@ struct Context {
 impl Writer {
     pub fn new(catalog: Catalog, network: Network, config: Config) -> Writer {
         let context = Arc::new(Context {
+            clock: Clock::new(catalog.clone(), network.clone()),
             ids: ids::Ids::new(catalog.clone()),
             catalog,
             network,
@@ -90,6 +94,7 @@ impl Writer {
         let (small_commits, requests) = mpsc::channel(group_commit::WAITING_MAX);
         let mut tasks = JoinSet::new();
         tasks.spawn(group_commit::serve(context.clone(), requests));
+        tasks.spawn(context.clock.clone().keep_setting());
         tasks.spawn(expiry::keep_expiring(context.clone()));
         tasks.spawn(context.ids.clone().keep_fencing());
         Writer { context, small_commits, _tasks: Arc::new(tasks) }

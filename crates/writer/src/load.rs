@@ -103,7 +103,7 @@ impl BulkLoad {
         let unstaged = additions.enter(flush, encoded);
         let writes = self.private_heads.advance(open.id, base, additions.writes(unstaged));
         runner::link_privately(&self.context, open.id, writes, base.clone()).await?;
-        self.private_heads.overlay(view, &additions.deltas(base));
+        self.private_heads.overlay(view, &additions.deltas(base, self.context.clock.earliest_s()));
         Ok(open)
     }
 

@@ -59,14 +59,20 @@ pub(crate) async fn commit(
         // The pin keeps the parents from being compacted away, and finds out that the catalog is unreachable before any
         // outcome can be in doubt.
         let pinned = context.catalog.pin().await?;
-        let (Terms { edits, label, conditions }, tables) = (terms, staged.deltas(&pinned));
+        let Terms { mut edits, label, conditions } = terms;
+        for edit in &mut edits {
+            if let Edit::Recycle { unix_s, .. } = edit {
+                *unix_s = context.clock.latest_s().await;
+            }
+        }
+        let tables = staged.deltas(&pinned, context.clock.earliest_s());
         let commit = Arc::new(Commit { id: open.id, lowest_open: open.fence_after(), tables, edits, label });
         let proposal = Proposal { commit, writes: staged.writes(unstaged) };
         let machine = CommitMachine::new(proposal, pinned.snapshot().clone()).on(conditions);
-        Ok::<_, Error>((machine, open, pinned))
+        Ok::<_, Error>((machine, open, (pinned, staged)))
     };
     let mut interrupt = pin!(interrupt);
-    let (machine, _open, _pinned) = tokio::select! {
+    let (machine, _open, _pins) = tokio::select! {
         biased;
         error = &mut interrupt => return Err(error),
         prepared = prepare => prepared?,

@@ -185,8 +185,8 @@ impl Transaction {
     /// Has the table's drop, which must follow, put it in the recycle bin. Not if this transaction made it.
     pub fn recycle(&mut self, table: TableId) {
         if !self.edits.contains(&Edit::Publish(table)) {
-            let unix_s = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-            self.edits.push(Edit::Recycle { table, unix_s });
+            // The commit fills in its own time.
+            self.edits.push(Edit::Recycle { table, unix_s: 0 });
         }
     }
 

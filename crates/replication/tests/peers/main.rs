@@ -4,6 +4,7 @@ mod cluster;
 
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 use berth_protocol::data::CatchUp;
 use berth_types::{ClusterId, Head};
@@ -78,6 +79,58 @@ async fn damage_is_refused_and_then_repaired() {
     cluster.await_heartbeats(0).await;
     cluster.leave_alone(0).await;
     assert!(cluster.answers(0).await);
+}
+
+/// Stops the voters, flips the bit of each one's pack that `pick` chooses, and starts them again.
+async fn flip_and_restart(cluster: &mut Cluster, pick: impl Fn(usize, &[usize]) -> Option<usize>) {
+    for &worker in VOTERS {
+        cluster.stop_worker(worker).await;
+    }
+    for &worker in VOTERS {
+        let path = &packs(cluster, worker)[0];
+        let mut pack = fs::read(path).unwrap();
+        let starts = Vec::from_iter((0..pack.len()).filter(|at| pack[*at..].starts_with(b"\xbe\x72berth")));
+        let has_rows = |at: &usize| pack[at + 8] > 30;
+        let commits = Vec::from_iter(starts.into_iter().filter(has_rows));
+        match pick(worker, &commits) {
+            Some(at) => {
+                pack[at] ^= 1;
+                fs::write(path, pack).unwrap();
+            }
+            None => fs::remove_dir_all(cluster.disk(worker)).unwrap(),
+        }
+        cluster.start_worker(worker).await;
+    }
+}
+
+#[tokio::test]
+async fn replicas_that_are_each_damaged_elsewhere_mend_each_other() {
+    /// From a worker, and where the frames of its commits begin. None is an empty disk.
+    type Pick = fn(usize, &[usize]) -> Option<usize>;
+    let picks: [Pick; 5] = [
+        // A segment each, a link each, and a block each of one segment, which may also be the last that was written.
+        |worker, commits| Some(commits[worker] + 20_000),
+        |worker, commits| Some(commits[worker] + 20),
+        |worker, commits| Some(commits[0] + 5000 + 50_000 * worker),
+        |worker, commits| Some(commits[2] + 5000 + 50_000 * worker),
+        |worker, commits| (worker > 0).then(|| commits[worker] + 20),
+    ];
+    let mend = async |pick: Pick| {
+        let mut cluster = Cluster::start().await;
+        for _ in 0..3 {
+            cluster.commit(VOTERS, 20_000).await;
+        }
+        flip_and_restart(&mut cluster, pick).await;
+        for &worker in VOTERS {
+            let answers = async {
+                while !cluster.answers(worker).await {
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                }
+            };
+            tokio::time::timeout(Duration::from_secs(60), answers).await.expect("it was never mended");
+        }
+    };
+    futures::future::join_all(picks.map(mend)).await;
 }
 
 #[tokio::test]

@@ -3,15 +3,18 @@
 //! | Segment | Fails if |
 //! |---|---|
 //! | inserts | a key is live, or is there twice |
-//! | tombstones that were computed from a read | a commit after that read has written one of the keys |
-//! | tombstones of a table without a key | one finds no live row that equals it |
+//! | tombstones that were computed from a read | a commit after that read has written one of the keys, or expired it |
+//! | those of a table without a key | such a commit has deleted or expired an equal row, or no equal row is live |
 //!
-//! The second needs those commits' own segments, which a replica remembers from when it linked them until the watermark
+//! That takes those commits' own segments, which a replica remembers from when it linked them until the watermark
 //! passes. One that has only a peer's shortcut for a commit cannot tell, and *abstains*: the other replicas decide.
 
 use std::sync::Arc;
 
-use berth_types::{CommitId, Head, Link, Operation, ReplicaKey, Result, SegmentId, Step, Unseen, Violation};
+use berth_types::{
+    CommitId, Effect, Head, Link, Operation, ReplicaKey, Result, SegmentId, Step, Unseen, Violation,
+};
+use roaring::RoaringBitmap;
 
 use super::apply::Derivation;
 use crate::replica::Replica;
@@ -36,8 +39,16 @@ pub struct CheckedLink {
     contents: Contents,
 }
 
-/// One step's segment, and those of the commits that it has not seen.
-type Input = (Arc<Segment>, Vec<Arc<Segment>>);
+/// The segments of the commits that one step's statement has not seen.
+#[derive(Default)]
+struct Missed {
+    /// Of a table with a key: all but the expiries.
+    unseen: Vec<Arc<Segment>>,
+    expiries: Vec<Arc<Segment>>,
+    /// Of a table without one, with the rows that the statement read.
+    tombstones: Vec<Arc<Segment>>,
+    read: Contents,
+}
 
 impl Store {
     /// Whether staged segments of `commit` may make `head` of `parent`. It reads the disk, and writes nothing.
@@ -63,12 +74,16 @@ impl Store {
         let Some((below, segments)) = replica.contents(parent).zip(replica.listed(&link)) else {
             return Verdict::Incomplete;
         };
-        let unseen = steps.iter().map(|step| step.unseen.map_or(Some(Vec::new()), |it| written(replica, it)));
-        let Some(unseen) = unseen.collect::<Option<Vec<_>>>() else { return Verdict::Abstains };
+        let missed =
+            steps.iter().zip(&segments).map(|(step, segment)| match (step.unseen, &segment.effect) {
+                (Some(unseen), Some(effect)) => Missed::of(replica, unseen, effect.key.is_unique),
+                _ => Some(Missed::default()),
+            });
+        let Some(missed) = missed.collect::<Option<Vec<_>>>() else { return Verdict::Abstains };
         drop(replicas);
 
         let basis = below.basis(&segments);
-        let mut inputs = segments.into_iter().zip(unseen).peekable();
+        let mut inputs = segments.into_iter().zip(missed).peekable();
         let wanted = std::iter::from_fn(|| inputs.next_if(|_| goes_on()));
         match self.apply_checked(&below, wanted) {
             Ok(Ok(_)) if inputs.peek().is_some() => Verdict::Incomplete,
@@ -94,14 +109,19 @@ impl Store {
     fn apply_checked(
         &self,
         below: &Contents,
-        inputs: impl Iterator<Item = Input>,
+        inputs: impl Iterator<Item = (Arc<Segment>, Missed)>,
     ) -> Result<Result<Contents, Violation>> {
         let mut derivation = Derivation::new(self, below);
-        for (segment, unseen) in inputs {
+        for (segment, Missed { unseen, expiries, tombstones, read }) in inputs {
             let Some(effect) = segment.effect.as_deref() else {
                 derivation.apply(&segment)?;
                 continue;
             };
+            for expiry in &expiries {
+                if self.expires_any(expiry, &segment)? {
+                    return Ok(Err(Violation::Conflict));
+                }
+            }
             if effect.operation == Operation::Insert || !unseen.is_empty() {
                 let lookup = derivation.lookup(&segment, effect)?;
                 for other in &unseen {
@@ -115,22 +135,71 @@ impl Store {
                     return Ok(Err(duplicate));
                 }
             }
+            let is_overtaken = self.is_overtaken(&segment, effect, &tombstones, &read)?;
             let deleted = derivation.apply(&segment)?;
-            if effect.operation == Operation::Delete && !effect.key.is_unique && deleted < segment.rows {
+            let is_by_value = effect.operation == Operation::Delete && !effect.key.is_unique;
+            if is_by_value && (is_overtaken || deleted < segment.rows) {
                 return Ok(Err(Violation::Conflict));
             }
         }
         Ok(Ok(derivation.finish()))
     }
+
+    /// Whether `others` have deleted a row of `read` that these tombstones name too. An equal row may have come since,
+    /// and is not theirs to take.
+    fn is_overtaken(
+        &self,
+        segment: &Arc<Segment>,
+        effect: &Effect,
+        others: &[Arc<Segment>],
+        read: &Contents,
+    ) -> Result<bool> {
+        if others.is_empty() {
+            return Ok(false);
+        }
+        // Those of another definition have other columns, and cannot be compared.
+        if others.iter().any(|other| other.effect.as_deref() != Some(effect)) {
+            return Ok(true);
+        }
+        let (derivation, mut shared) = (Derivation::new(self, read), RoaringBitmap::new());
+        let lookup = derivation.lookup(segment, effect)?;
+        for other in others {
+            shared.extend(lookup.matches(other)?.iter().map(|found| found.row));
+        }
+        // A row that its own transaction added is nobody else's, whatever equal ones have come and gone.
+        for part in read.parts().filter(|_| !shared.is_empty()) {
+            let matches = lookup.matches(&part.segment)?;
+            if matches.iter().any(|found| shared.contains(found.row) && part.is_live(found.position)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
 }
 
-/// The segments of these commits, if the replica knows them all.
-fn written(replica: &Replica, Unseen { read, newest }: Unseen) -> Option<Vec<Arc<Segment>>> {
-    let (mut segments, mut head) = (Vec::new(), newest);
-    while head != read {
-        let written = replica.entry(head)?.written.as_ref()?;
-        segments.extend(written.segments.iter().filter(|segment| !segment.is_expiry()).cloned());
-        head = written.parent;
+impl Missed {
+    /// None unless the replica knows all of these commits.
+    fn of(replica: &Replica, Unseen { read, newest }: Unseen, has_key: bool) -> Option<Missed> {
+        let (mut missed, mut head) = (Missed::default(), newest);
+        while head != read {
+            let written = replica.entry(head)?.written.as_ref()?;
+            // Only a merge leaves a commit's keys out.
+            if has_key && written.segments.is_empty() {
+                return None;
+            }
+            for segment in written.segments.iter().filter(|segment| has_key || segment.deletes_rows()) {
+                let kind = match segment.is_expiry() {
+                    true => &mut missed.expiries,
+                    false if has_key => &mut missed.unseen,
+                    false => &mut missed.tombstones,
+                };
+                kind.push(segment.is_sound().then(|| segment.clone())?);
+            }
+            head = written.parent;
+        }
+        if !missed.tombstones.is_empty() {
+            missed.read = replica.contents(read)?;
+        }
+        Some(missed)
     }
-    segments.iter().all(|segment| segment.is_sound()).then_some(segments)
 }

@@ -9,14 +9,14 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use berth_types::{Error, Result};
 
+use super::lookup::column_of;
 use crate::stored::Segment;
 use crate::{Part, Store};
 
 impl Store {
     /// Leaves of `parts` the rows in which `column` is NULL, or no less than the one value of `expiry`.
     pub(super) fn expire(&self, parts: &mut Vec<Part>, expiry: &Arc<Segment>, column: usize) -> Result<()> {
-        let kept_from =
-            self.times(expiry, 0, 0)?[0].ok_or_else(|| Error::internal("an expiry has no time"))?;
+        let kept_from = self.kept_from(expiry)?;
         let is_expired = |segment: &Segment| {
             segment.never_null == Some(column) && segment.known_zone(column).greatest < kept_from.into()
         };
@@ -38,6 +38,23 @@ impl Store {
         }
         parts.retain(|part| part.live_rows() > 0);
         Ok(())
+    }
+
+    /// Whether `expiry` covers a row that one of `tombstones` names.
+    pub(super) fn expires_any(&self, expiry: &Arc<Segment>, tombstones: &Arc<Segment>) -> Result<bool> {
+        let position = expiry.effect.as_ref().expect("an expiry has an effect").key.columns[0].position;
+        let column = column_of(tombstones, position).expect("every key has the partition column");
+        let kept_from = self.kept_from(expiry)?;
+        for group in 0..tombstones.group_count as usize {
+            if self.times(tombstones, group, column)?.into_iter().flatten().any(|time| time < kept_from) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn kept_from(&self, expiry: &Arc<Segment>) -> Result<i64> {
+        self.times(expiry, 0, 0)?[0].ok_or_else(|| Error::internal("an expiry has no time"))
     }
 
     fn times(&self, segment: &Arc<Segment>, group: usize, column: usize) -> Result<Vec<Option<i64>>> {

@@ -8,9 +8,10 @@
 //! The version is that of the listing and its links. A segment tells its own, since it may be copied from an older pack.
 //! All frames of a pack have the one that its name gives, since a process appends only to its own packs.
 //! A pack begins with an empty frame, so it names its version at least twice, and one damaged byte cannot pass
-//! for another version.
+//! for another version. That frame may also name the pack's [owner](super::owner).
 
 use std::io;
+use std::ops::Range;
 
 use berth_types::{CommitId, Link, ReplicaKey, SegmentId};
 use bytes::Bytes;
@@ -73,13 +74,19 @@ pub(crate) struct Frame {
     pub payload_offset: u64,
 }
 
+impl Frame {
+    pub fn end(&self) -> u64 {
+        self.payload_offset + self.listing.segments.iter().map(|label| u64::from(label.length)).sum::<u64>()
+    }
+}
+
 /// What was found in a pack.
 #[derive(Default)]
 pub(crate) struct Reading {
     /// Every intact frame, in order. Damage costs the frames that it touches and no later one.
     pub frames: Vec<Frame>,
-    /// Some bytes belong to no intact frame.
-    pub has_gaps: bool,
+    /// The bytes that belong to no intact frame.
+    pub gaps: Vec<Range<u64>>,
     pub foreign: Option<Foreign>,
 }
 
@@ -130,17 +137,18 @@ pub(crate) fn read_all(pack: &Pack) -> Reading {
     while offset < pack.length() {
         offset = match read_at(pack, offset) {
             Ok(frame) => {
-                let payload: u64 = frame.listing.segments.iter().map(|label| u64::from(label.length)).sum();
-                let end = frame.payload_offset + payload;
+                let end = frame.end();
                 reading.frames.push(frame);
                 end
             }
             Err(flaw) => {
-                reading.has_gaps = true;
                 if let Flaw::ForeignListing = flaw {
                     reading.foreign = Some(Foreign::Listing);
                 }
-                find(pack, magic(pack.version), offset + 1).unwrap_or(offset + SEARCH_BYTES as u64)
+                let next =
+                    find(pack, magic(pack.version), offset + 1).unwrap_or(offset + SEARCH_BYTES as u64);
+                reading.gaps.push(offset..next);
+                next
             }
         }
     }
@@ -148,6 +156,11 @@ pub(crate) fn read_all(pack: &Pack) -> Reading {
         reading.foreign = foreign_version(pack);
     }
     reading
+}
+
+/// The frame that begins at `offset`, if it is intact.
+pub(crate) fn read(pack: &Pack, offset: u64) -> Option<Frame> {
+    read_at(pack, offset).ok()
 }
 
 fn read_at(pack: &Pack, offset: u64) -> Result<Frame, Flaw> {

@@ -4,13 +4,15 @@
 pub(crate) mod files;
 mod first;
 pub(crate) mod frame;
+pub(crate) mod owner;
 
 use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 
 use berth_types::{Code, Error};
 use bytes::Bytes;
@@ -19,6 +21,7 @@ use rustix::fs::{Advice, fadvise, fstatvfs};
 
 use self::files::{Files, OwnFile, Temporary};
 use self::frame::{FORMAT_VERSION, Label, Listing};
+use self::owner::{Owner, first_frames};
 
 /// A pack ends at a sixteenth of the store, within these bounds: few open files, and little to rewrite at once.
 const PACK_BYTES_MIN: u64 = 4 << 20;
@@ -39,6 +42,11 @@ pub(crate) struct Pack {
     pub drained: AtomicBool,
     /// It may hold the last copy of something that the index does not know of. See [`crate::salvage`].
     pub set_aside: AtomicBool,
+    /// The bytes that belonged to no intact frame at start-up. The index has nothing from them.
+    pub gaps: OnceLock<Vec<Range<u64>>>,
+    /// A listing that was intact is so no longer. Only the index still has what it said.
+    pub has_rotted: AtomicBool,
+    pub names_owner: AtomicBool,
 }
 
 /// Where a segment's bytes begin.
@@ -56,6 +64,8 @@ pub(crate) struct LastOpened(Option<(Arc<OwnFile>, File)>);
 pub(crate) struct Log {
     pub directory: PathBuf,
     pub files: Files,
+    /// Whom new packs name.
+    pub owner: OnceLock<Owner>,
     /// To packs and files, since start-up.
     pub written_bytes: AtomicU64,
     /// Open, so that no other directory gets its inode.
@@ -87,8 +97,21 @@ pub(crate) fn disk_error(error: io::Error) -> Error {
 impl Pack {
     fn new(number: u64, version: u8, file: File, length: u64) -> Arc<Pack> {
         let (length, synced_bytes) = (AtomicU64::new(length), AtomicU64::new(length));
-        let [tainted, drained, set_aside] = Default::default();
-        Arc::new(Pack { number, version, file, length, synced_bytes, tainted, drained, set_aside })
+        let [tainted, drained, set_aside, has_rotted, names_owner] = Default::default();
+        let gaps = OnceLock::new();
+        Arc::new(Pack {
+            number,
+            version,
+            file,
+            length,
+            synced_bytes,
+            tainted,
+            drained,
+            set_aside,
+            gaps,
+            has_rotted,
+            names_owner,
+        })
     }
 
     pub fn length(&self) -> u64 {
@@ -142,11 +165,15 @@ impl Pack {
         let offset = self.length();
         listing.synced_bytes = self.synced_bytes.load(SeqCst);
         let (frame, payload_start) = frame::encode(self, offset, listing, segments);
-        self.file.write_all_at(&frame, offset).inspect_err(|_| {
-            // Gives the space back. If this fails too, the next frame overwrites the remains.
-            let _ = self.file.set_len(offset);
-        })?;
+        self.write_at(offset, &frame)?;
         Ok((offset + payload_start as u64, offset + frame.len() as u64))
+    }
+
+    fn write_at(&self, end: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, end).inspect_err(|_| {
+            // Gives the space back. If this fails too, the next frame overwrites the remains.
+            let _ = self.file.set_len(end);
+        })
     }
 }
 
@@ -203,6 +230,7 @@ impl Log {
             pack.tainted.store(pack.file.sync_data().is_err(), SeqCst);
             // So does a sync that failed before, and no later one writes them. Only the disk may be believed.
             pack.drop_cached_pages()?;
+            pack.names_owner.store(Owner::of(pack).is_some(), SeqCst);
         }
         // The entries of these packs, or else that of the directory, which may be new.
         File::open(directory.join(if packs.is_empty() { ".." } else { "." }))?.sync_all()?;
@@ -226,6 +254,7 @@ impl Log {
         Ok(Log {
             directory: directory.into(),
             files: Files::list(directory)?,
+            owner: OnceLock::new(),
             written_bytes: AtomicU64::new(0),
             opened: File::open(directory)?,
             packs: Mutex::new(packs),
@@ -301,8 +330,10 @@ impl Log {
         };
         assert!(!pack.is_set_aside(), "only a pack of this run is appended to");
         if pack.length() == 0 {
-            let (_, end) = pack.write(&mut Listing::default(), &[])?;
-            pack.length.store(end, SeqCst);
+            let frames = first_frames(&pack, self.owner.get());
+            pack.write_at(0, &frames)?;
+            pack.length.store(frames.len() as u64, SeqCst);
+            pack.names_owner.store(self.owner.get().is_some(), SeqCst);
         }
         let (offset, end) = pack.write(listing, segments)?;
         self.written_bytes.fetch_add(end - pack.length.swap(end, SeqCst), SeqCst);

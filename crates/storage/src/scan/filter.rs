@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use berth_types::{Error, Column, ColumnType, Result, Scan, Test};
+use berth_types::{Column, ColumnType, Error, Result, Scan, Test};
 use smallvec::SmallVec;
 
 use super::top::Top;
@@ -157,7 +157,9 @@ impl Filter {
         for (&column, Column { kind: asked, .. }) in &self.definitions {
             if let Some(stored) = segment.shape.kinds.get(column).filter(|stored| !stored.widens_to(*asked)) {
                 let key = segment.label.key;
-                return Err(Error::internal(format!("column {column} of {key} is {stored:?}, not {asked:?}")));
+                return Err(Error::internal(format!(
+                    "column {column} of {key} is {stored:?}, not {asked:?}"
+                )));
             }
         }
         self.checked_shape = Some(segment.shape.clone());

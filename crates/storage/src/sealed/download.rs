@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use crate::Store;
 use crate::log::disk_error;
-use crate::log::files::{OwnFile, Temporary, own_files};
+use crate::log::files::{OwnFile, Temporary};
 use crate::segment::damaged_ranges;
 
 /// A damaged file is copied in pieces of this size, so that a bad sector spoils only one.
@@ -68,21 +68,6 @@ impl Store {
         };
         let read = self.cache.disk.read_in_background(&place, offset.into()..end.into());
         read.inspect_err(damaged).ok().map(Bytes::from)
-    }
-
-    /// The files that its own links list, and that are damaged or gone. Never waits for the disk.
-    pub fn lost_files(
-        &self,
-        keys: impl Iterator<Item = ReplicaKey>,
-    ) -> Vec<(ReplicaKey, CommitId, SealedFile)> {
-        let (replicas, mut lost) = (self.replicas.read(), Vec::new());
-        for (key, replica) in keys.filter_map(|key| Some((key, replicas.get(&key)?))) {
-            for link in replica.entries.iter().map(|entry| &entry.link) {
-                let files = own_files(link).filter(|file| replica.segment(file.id).is_none());
-                lost.extend(files.map(|file| (key, link.commit, file.clone())));
-            }
-        }
-        lost
     }
 
     /// Takes the file from this disk, if it is there and sound after all. Otherwise says which ranges to fetch.

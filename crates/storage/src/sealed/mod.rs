@@ -117,14 +117,13 @@ impl Store {
     pub fn install_seals(&self, votes: &[(ReplicaKey, Vote)]) -> Result<Vec<(ReplicaKey, ManifestId)>> {
         let (mut links, mut missing) = (Vec::new(), Vec::new());
         for &(key, Vote { seals, .. }) in votes.iter().filter(|(_, vote)| vote.seals.generation > 0) {
-            // One that lacks the base gets the seal with it.
-            let is_due =
-                |replica: &Replica| replica.generation() < seals.generation && replica.holds(seals.base);
-            if self.replicas.read().get(&key).is_some_and(is_due) {
-                match self.seal(key, seals.manifest) {
-                    Some(link) => links.push((key, link)),
-                    None => missing.push((key, seals.manifest)),
-                }
+            let is_behind = |replica: &&Replica| replica.generation() < seals.generation;
+            let has_base = self.replicas.read().get(&key).filter(is_behind).map(|it| it.holds(seals.base));
+            match has_base.map(|has_base| (self.seal(key, seals.manifest), has_base)) {
+                Some((Some(link), _)) => links.push((key, link)),
+                Some((None, true)) => missing.push((key, seals.manifest)),
+                // One that lacks the base gets the seal with it.
+                Some((None, false)) | None => {}
             }
         }
         let installed = links.len() as u64;

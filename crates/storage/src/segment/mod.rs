@@ -11,6 +11,7 @@ mod bits;
 mod codec;
 pub(crate) mod directory;
 mod first;
+mod mend;
 pub(crate) mod packed;
 pub(crate) mod parquet;
 mod summary;
@@ -26,6 +27,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use self::directory::Directory;
+pub use self::mend::mend;
 pub use self::summary::damaged_ranges;
 pub(crate) use self::summary::{Extent, Form, GroupSummary, Located, Outline, Summary};
 pub(crate) use self::writer::Writer;
