@@ -10,7 +10,8 @@
 //! fence that follows a rollback, or the retirement of a dead coordinator's writer, therefore drops the draft.
 //!
 //! [`Edit::Alter`] gives a visible table its next definition. Rows that were prepared under an earlier one may still be
-//! committed, and are read as the table's older rows are. TRUNCATE drops a table, and publishes an empty draft just like it.
+//! committed if that [loses none of their values](crate::Premise::Rows), and are read as the table's older rows are.
+//! TRUNCATE drops a table, and publishes an empty draft just like it.
 //!
 //! Invariant: visible tables have distinct names, and so do the groups that have a visible table.
 
@@ -23,8 +24,9 @@ use berth_types::{
 
 use crate::change::{conflict, require};
 use crate::history::History;
+use crate::premises::overtaken;
 use crate::snapshot::{Draft, Retained};
-use crate::{ColumnSummary, Edit, Group, NewGroup, SchemaEdit, Snapshot};
+use crate::{Acl, ColumnSummary, Edit, Group, NewGroup, SchemaEdit, Snapshot};
 
 /// A transaction that outlasts more truncations of a table is told that the table was dropped.
 const REPLACED_IDS_MAX: usize = 16;
@@ -42,7 +44,12 @@ impl Snapshot {
                 }
                 Edit::Drop(id) => {
                     if let Some(state) = view.visible_table(id).cloned() {
-                        Arc::make_mut(&mut view).tables.remove(&state.table.name);
+                        let view = Arc::make_mut(&mut view);
+                        view.tables.remove(&state.table.name);
+                        if view.is_recycled(id) {
+                            let retained = view.retained.get_mut(&id).expect("it was just found");
+                            retained.dropped = Some((Version(self.version.0 + 1), state));
+                        }
                     }
                 }
                 Edit::Alter { ref before, ref after } => Arc::make_mut(&mut view).alter(before, after)?,
@@ -51,11 +58,17 @@ impl Snapshot {
                     Arc::make_mut(&mut view).copy_acl(old.id, new);
                 }
                 Edit::Unchanged { .. } | Edit::Expire { .. } => {}
-                Edit::Undrop(ref table) => Arc::make_mut(&mut view).undrop(table)?,
+                Edit::Undrop(ref table) => {
+                    // Or newer rows would be read by an older definition.
+                    if view.retained_table(table.id).is_some_and(|now| now.table.columns != table.columns) {
+                        return Err(overtaken(format_args!("brought back table \"{}\"", table.name)));
+                    }
+                    Arc::make_mut(&mut view).undrop(table)?
+                }
                 Edit::Access(ref edit) => Arc::make_mut(&mut view).edit_access(edit)?,
                 Edit::Purge(id) => Arc::make_mut(&mut view).purge(id),
                 Edit::Labels(_) => view.check_labels_restorable()?,
-                Edit::Recycle { .. } => {}
+                Edit::Recycle { table, unix_s } => Arc::make_mut(&mut view).recycle(table, unix_s),
                 // As with a table, a rival of the same name is only found at the commit.
                 Edit::Schema { ref name, edit: SchemaEdit::Create { .. } } if view.has_schema(name) => {}
                 Edit::Schema { ref name, ref edit } => Arc::make_mut(&mut view).edit_schema(name, edit)?,
@@ -163,21 +176,40 @@ impl Snapshot {
         if self.visible_table(table.id).is_some_and(|state| state.table == *table) {
             return Ok(());
         }
-        Err(Code::Conflict.error(format!(
-            "another transaction has meanwhile altered, truncated or dropped table \"{}\"; nothing was committed, \
-             so try again",
-            table.name
-        )))
+        Err(overtaken(format_args!("altered, truncated or dropped table \"{}\"", table.name)))
     }
 
     /// Fails if the table lives on under another id, so that a statement that named it may be run again.
     pub fn check_not_truncated(&self, id: TableId) -> Result<()> {
         match self.retained.values().find(|table| table.dropped.is_none() && table.replaces.contains(&id)) {
-            Some(Retained { name, .. }) => Err(Code::Conflict.error(format!(
-                "another transaction has meanwhile truncated table \"{name}\"; nothing was committed, so try again"
-            ))),
+            Some(Retained { name, .. }) => Err(overtaken(format_args!("truncated table \"{name}\""))),
             None => Ok(()),
         }
+    }
+
+    /// This version, to check a query of the `older` one by. GRANT and REVOKE reach a table that has been truncated
+    /// since only under its newest id, so that one's grants count.
+    pub fn with_grants_for(mut self: Arc<Self>, older: &Snapshot) -> Arc<Snapshot> {
+        let newest = self.clone();
+        for Table { id, group, .. } in older.tables.values().map(|state| &*state.table) {
+            if newest.table(*id).is_some() || newest.is_recycled(*id) {
+                continue;
+            }
+            let mut later = newest.retained.range(id..).rev();
+            let may_have_forgotten = |(successor, table): (&TableId, &Retained)| {
+                table.replaces.get(REPLACED_IDS_MAX - 1).is_some_and(|oldest| oldest > id)
+                    && newest.retained_table(*successor).is_some_and(|it| it.table.group == *group)
+            };
+            let acl = match later.clone().find(|(_, table)| table.replaces.contains(id)) {
+                Some((&successor, _)) if !later.any(may_have_forgotten) => {
+                    newest.access.table(successor).clone()
+                }
+                None if !later.any(may_have_forgotten) => continue,
+                _ => Acl::default(),
+            };
+            Arc::make_mut(&mut Arc::make_mut(&mut self).access).tables.insert(*id, acl);
+        }
+        self
     }
 
     /// This version, with the drafts that `newer` has besides, and what they stand on.

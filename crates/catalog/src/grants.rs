@@ -1,4 +1,5 @@
-//! Changes to roles and grants. Whether their author may make them was checked by the session.
+//! Changes to roles and grants. Whether their author may make them is checked by the session, and is a
+//! [premise](crate::Premise) of the commit.
 
 use std::sync::Arc;
 

@@ -11,6 +11,7 @@
 //! | `audit` | whether one etcd member's copy of those is whole |
 //! | `apply`, `ddl`, `schemas`, `views` | the state machine: what each change does, and when it is refused |
 //! | `access`, `grants`, `rights` | roles, owners and grants: what they are, how they change, and what they allow |
+//! | `premises`, `features` | what a commit asks of the version that it follows |
 //! | `recycle_bin` | dropped tables that can be brought back |
 //! | `seals` | how far each bucket is sealed |
 //! | `pins`, `sessions`, `history` | MVCC: which versions are in use, and the GC watermark below them |
@@ -22,6 +23,7 @@ mod audit;
 mod catalog;
 mod change;
 mod ddl;
+mod features;
 mod format;
 mod grants;
 mod history;
@@ -30,6 +32,7 @@ mod labels;
 mod lock_queue;
 mod log;
 mod pins;
+mod premises;
 mod purges;
 mod recycle_bin;
 mod rights;
@@ -52,7 +55,7 @@ pub use labels::{LABELS_MAX, Label};
 pub use lock_queue::LockWaiter;
 pub use log::CasOutcome;
 pub use pins::VersionGuard;
-
+pub use premises::{Fate, Premise};
 pub use rights::Rights;
 pub use sessions::{Presence, SessionId, SessionList};
 pub use snapshot::{Group, Member, MemberState, Registration, Schema, SealState, Snapshot};

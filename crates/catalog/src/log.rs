@@ -157,6 +157,7 @@ impl Log {
         if base.position.version != version {
             return Ok(CasOutcome::Lost);
         }
+        base.snapshot.check_features(change)?;
         let snapshot = Arc::new(base.snapshot.then(change)?);
         let position = Position { version: snapshot.version, nonce: rand::random() };
         let payload = self.store_payload(position, encode(change)).await?;

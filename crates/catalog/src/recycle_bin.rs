@@ -35,6 +35,10 @@ impl Snapshot {
         all.into_iter().map(|((_, state), unix_s)| (state, unix_s)).collect()
     }
 
+    pub(crate) fn is_recycled(&self, id: TableId) -> bool {
+        self.retained.get(&id).is_some_and(|table| table.recycled_unix_s.is_some())
+    }
+
     /// The table's drop follows in the same commit. One that is gone already is no error.
     pub(crate) fn recycle(&mut self, id: TableId, unix_s: u64) {
         let Some(state) = self.visible_table(id) else { return };

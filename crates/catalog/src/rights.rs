@@ -65,6 +65,10 @@ impl Rights<'_> {
         self.roles.contains(&role)
     }
 
+    pub(crate) fn groups(&self) -> impl Iterator<Item = &str> {
+        self.roles[1..].iter().copied()
+    }
+
     pub fn owns(&self, object: &Object) -> bool {
         self.owns_by(self.access.acl(object))
     }

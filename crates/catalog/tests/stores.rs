@@ -323,3 +323,19 @@ async fn an_embedded_file_in_an_unknown_format_is_left_as_it_is() {
     assert!(refusal.message.contains("format"), "{refusal}");
     assert_eq!(std::fs::read(&path).unwrap(), foreign);
 }
+
+#[tokio::test]
+async fn an_edit_waits_for_the_feature_version_that_it_needs() {
+    let dir = TempDir::new().unwrap();
+    let catalog = Catalog::embedded(dir.path()).await.unwrap();
+    let append = async |change: Change| catalog.change(|_| Ok(Some(change.clone()))).await;
+    for change in set_up(1).into_iter().chain([Change::RaiseFeatureVersion(1)]) {
+        append(change).await.unwrap();
+    }
+    let create = SchemaEdit::Create { if_not_exists: false, temporary_of: None };
+    let create = edit(0, vec![Edit::Schema { name: "sales".into(), edit: create }]);
+    assert_eq!(append(create.clone()).await.unwrap_err().code, Code::Unsupported);
+    assert!(catalog.cached().then(&create).is_ok(), "a log that has it already is still replayed");
+    append(Change::RaiseFeatureVersion(2)).await.unwrap();
+    append(create).await.unwrap();
+}

@@ -231,6 +231,7 @@ pub fn answer(lines: Vec<String>, version: Version) -> Answer {
         reading: Default::default(),
         change: None,
         view: None,
+        tables: Vec::new(),
         version,
     }
 }

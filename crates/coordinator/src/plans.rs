@@ -127,10 +127,7 @@ impl Plans {
         options: &Options,
         snapshot: Arc<Snapshot>,
     ) -> Result<Arc<Planned>> {
-        // Or else a name would silently come to mean a table further along the path.
-        if options.search_path.temporary.as_ref().is_some_and(|schema| !snapshot.has_schema(schema)) {
-            return Err(berth_types::Code::Unavailable.error("this session's temporary tables were given up while its coordinator was away: DISCARD TEMP, or connect again"));
-        }
+        options.search_path.check_temporary(|schema| snapshot.has_schema(schema))?;
         let key = Key::new(source, Options { workers: snapshot.workers.len().max(1), ..options.clone() });
         if let Some(planned) = self.cache.get(&key).filter(|planned| planned.is_still_good(&snapshot)) {
             return Ok(planned);
@@ -212,6 +209,13 @@ impl Planned {
     /// Views too.
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
         self.tables.iter().map(|(table, _)| table)
+    }
+
+    /// All but one that it only adds rows to.
+    pub fn read_tables(&self) -> Vec<Arc<Table>> {
+        let is_target =
+            |table: &Table| self.change.as_ref().is_some_and(|change| change.table.id == table.id);
+        self.tables().filter(|table| !is_target(table) || self.scans(table.id)).cloned().collect()
     }
 
     pub fn names_tables(&self) -> bool {

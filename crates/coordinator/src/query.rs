@@ -96,7 +96,8 @@ impl Coordinator {
                 Role::Served(shared) => {
                     // The cached version is no older than the one that the rows are of.
                     self.check_grants(&request, &planned.0, &self.catalog.cached()).await?;
-                    return Ok((self.served(shared, &request, &live)?, None));
+                    let tables = planned.0.read_tables();
+                    return Ok((Answer { tables, ..self.served(shared, &request, &live)? }, None));
                 }
                 Role::Alone => None,
             };
@@ -126,7 +127,8 @@ impl Coordinator {
             let batches = stream::iter(first).map(Ok).boxed();
             let (schema, change) = (planned.schema.clone(), planned.change.clone());
             let (reading, charge, version) = (Arc::default(), Some(charge), snapshot.version);
-            let answer = Answer { schema, batches, reading, charge, change, view, version };
+            let tables = planned.read_tables();
+            let answer = Answer { schema, batches, reading, charge, change, view, tables, version };
             Ok((answer, (!admitted.execution.outbox.is_finished()).then_some(admitted)))
         };
         match bounds.enforce(answering).await {
@@ -147,12 +149,16 @@ impl Coordinator {
         sql: &str,
         settings: &Settings,
         edits: &[Edit],
+        version: Option<&Pinned>,
     ) -> Result<Description> {
         let job = &Job::Describe { sql: sql.to_owned(), options: settings.planner.clone() };
         let describe = |snapshot: Arc<Snapshot>| async move {
             described(self.planners.run(user, job, &snapshot.tables).await?)
         };
-        self.with_fresh_names(edits, describe).await
+        match version {
+            Some(version) => describe(version.snapshot().as_edited(edits)?).await,
+            None => self.with_fresh_names(edits, describe).await,
+        }
     }
 
     /// Checks that `sql` can be a materialized view. Gives the view, and its columns.
@@ -270,7 +276,16 @@ impl Coordinator {
         (record.version, record.totals.is_coalesced) = (Some(version), true);
         record.totals.rows = batches.iter().map(|batch| batch.num_rows() as u64).sum();
         let batches = stream::iter(batches).map(Ok).boxed();
-        Ok(Answer { schema, batches, reading: Arc::default(), charge, change: None, view: None, version })
+        Ok(Answer {
+            schema,
+            batches,
+            reading: Arc::default(),
+            charge,
+            change: None,
+            view: None,
+            tables: Vec::new(),
+            version,
+        })
     }
 
     /// Waits for admission, and pins the version that the query will read.
@@ -307,6 +322,7 @@ impl Coordinator {
                 Some(version) => version.clone(),
                 None => Arc::new(self.catalog.pin().await?),
             };
+            writes.iter().filter(|_| version.is_none()).try_for_each(|writes| writes.check_rights(&base))?;
             snapshot = base.snapshot().as_edited(edits)?;
             if !planned.is_valid(&snapshot) {
                 planned = self.plans.get(user, source, &settings.planner, snapshot.clone()).await?;
@@ -343,7 +359,8 @@ impl Coordinator {
             (None, _) => Ok(()),
             (Some(caller), None) => caller.check(planned, read, read),
             (Some(caller), Some(_)) => {
-                caller.check(planned, read, &*self.catalog.latest().await?.as_edited(&request.edits)?)
+                let newest = self.catalog.latest().await?.as_edited(&request.edits)?;
+                caller.check(planned, read, &newest.with_grants_for(read))
             }
         }
     }

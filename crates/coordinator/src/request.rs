@@ -77,5 +77,7 @@ pub struct Answer {
     pub change: Option<Change>,
     /// What the statement read, if its change is to be checked against that.
     pub view: Option<View>,
+    /// Those that it read, at `version`.
+    pub tables: Vec<Arc<berth_types::Table>>,
     pub version: Version,
 }

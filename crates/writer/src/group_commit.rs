@@ -17,7 +17,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use berth_types::{Code, Error, Result, Table, Version};
+use berth_catalog::Premise;
+use berth_types::{Code, Error, Result, Version};
 use futures::future::{join_all, select_all};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -36,8 +37,7 @@ const RUNNING_GROUPS_MAX: usize = 64;
 
 pub(crate) struct Request {
     rows: Rows,
-    /// See [`Conditions::definitions`].
-    definitions: Vec<Arc<Table>>,
+    premises: Vec<Premise>,
     /// Set by whoever comes first: a group that takes it from the queue, or its transaction, which withdraws it.
     is_claimed: Arc<AtomicBool>,
     interrupted: CancellationToken,
@@ -48,18 +48,13 @@ pub(crate) struct Request {
 pub(crate) async fn join(
     queue: &mpsc::Sender<Request>,
     rows: Rows,
-    definitions: Vec<Arc<Table>>,
+    premises: Vec<Premise>,
     interrupt: impl Future<Output = Error>,
 ) -> Result<Version> {
     let (is_claimed, interrupted) = (Arc::new(AtomicBool::new(false)), CancellationToken::new());
     let (outcome, mut answer) = oneshot::channel();
-    let request = Request {
-        rows,
-        definitions,
-        is_claimed: is_claimed.clone(),
-        interrupted: interrupted.clone(),
-        outcome,
-    };
+    let request =
+        Request { rows, premises, is_claimed: is_claimed.clone(), interrupted: interrupted.clone(), outcome };
     queue
         .try_send(request)
         .map_err(|_| Code::Busy.error("too many commits are waiting; try again in a moment"))?;
@@ -136,8 +131,8 @@ async fn commit(context: &Context, group: &[Request]) -> Result<Version> {
         select_all(group.iter().map(|request| Box::pin(request.interrupted.cancelled()))).await;
         Code::Cancelled.error("the commit was interrupted; nothing was committed")
     };
-    let definitions = group.iter().flat_map(|request| request.definitions.clone()).collect();
-    let terms = Terms { conditions: Conditions { definitions, ..Conditions::default() }, ..Terms::default() };
+    let premises = group.iter().flat_map(|request| request.premises.clone()).collect();
+    let terms = Terms { conditions: Conditions { premises, ..Conditions::default() }, ..Terms::default() };
     runner::commit(context, ready(Ok(Contents { rest, terms, ..Contents::default() })), interrupt).await
 }
 

@@ -5,15 +5,15 @@
 //!
 //! A *blind* change, such as an upsert, applies to whichever version the commit follows. One that was computed from
 //! rows is a delete of their keys, and perhaps an append. It names the [`View`] that it read, and the commit fails if
-//! another has written one of those keys since.
+//! another has written one of those keys since. All else that it relies on is a [`Premise`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
 use std::sync::Arc;
 
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
-use berth_catalog::{Change, Edit, Label, Pinned, SchemaEdit, Snapshot};
+use berth_catalog::{AccessEdit, Change, Edit, Label, Object, Pinned, Premise, SchemaEdit, Snapshot};
 use berth_types::{Code, CommitId, Error, Result, Table, TableId, Version};
 
 use crate::commit::Conditions;
@@ -60,7 +60,7 @@ enum State {
 pub struct Savepoint {
     edits: usize,
     appends: usize,
-    definitions: usize,
+    premises: usize,
     label: Option<Label>,
 }
 
@@ -89,10 +89,54 @@ impl Transaction {
 
     /// The tables that it has added rows to, and not dropped since.
     pub fn written(&self) -> impl Iterator<Item = &Arc<Table>> {
-        self.written
-            .values()
-            .map(|(table, _)| table)
-            .filter(|table| !self.edits.contains(&Edit::Drop(table.id)))
+        self.written.values().map(|(table, _)| table).filter(|table| !self.has_dropped(table.id))
+    }
+
+    fn has_dropped(&self, id: TableId) -> bool {
+        let is_dropped = |edit: &Edit| match edit {
+            Edit::Drop(dropped) if *dropped == id => Some(true),
+            Edit::Undrop(table) if table.id == id => Some(false),
+            _ => None,
+        };
+        self.edits.iter().rev().find_map(is_dropped).unwrap_or(false)
+    }
+
+    /// Whether the table is in the recycle bin for everybody else.
+    fn has_brought_back(&self, id: TableId) -> bool {
+        let mut before_drop = self.edits.iter().take_while(|edit| **edit != Edit::Drop(id));
+        before_drop.any(|edit| matches!(edit, Edit::Undrop(table) if table.id == id))
+    }
+
+    /// The commit fails unless these hold in the version that it follows.
+    pub fn rely_on(&mut self, premises: impl IntoIterator<Item = Premise>) {
+        self.conditions.premises.extend(premises);
+    }
+
+    /// See [`Premise::of_reads`].
+    pub fn rely_on_reads(&mut self, reads: &BTreeMap<TableId, (Arc<Table>, Version)>) {
+        self.rely_on(Premise::of_reads(&self.conditions.premises, reads));
+    }
+
+    /// Lets its DDL so far take away the rows that others commit first.
+    pub fn follow_other_writers(&mut self) {
+        self.conditions.premises.retain(|premise| !matches!(premise, Premise::Unwritten { .. }));
+    }
+
+    /// Fails unless its author may still make its edits, and they still mean the same roles and schemas.
+    pub fn check_rights(&self, committed: &Snapshot) -> Result<()> {
+        self.check(committed, Premise::is_about_rights)
+    }
+
+    fn check(&self, committed: &Snapshot, is_due: fn(&Premise) -> bool) -> Result<()> {
+        self.conditions
+            .premises
+            .iter()
+            .filter(|it| is_due(it))
+            .try_for_each(|premise| premise.check(committed))
+    }
+
+    pub fn has_label(&self) -> bool {
+        self.label.is_some()
     }
 
     /// Returns notices for the client too. An error, or dropping the future, leaves the transaction as it was.
@@ -172,7 +216,7 @@ impl Transaction {
     }
 
     /// If another transaction takes this new table's name first, the commit goes on without the table, unless this
-    /// transaction has added rows to it.
+    /// transaction has given it rows or grants.
     pub fn make_optional(&mut self, id: TableId) {
         self.conditions.optional_drafts.insert(id);
     }
@@ -182,12 +226,11 @@ impl Transaction {
         self.edits.push(edit);
     }
 
-    /// Has the table's drop, which must follow, put it in the recycle bin. Not if this transaction made it.
+    /// Has the table's drop, which must follow, put it in the recycle bin. If this transaction made it, it is there only
+    /// until the commit.
     pub fn recycle(&mut self, table: TableId) {
-        if !self.edits.contains(&Edit::Publish(table)) {
-            // The commit fills in its own time.
-            self.edits.push(Edit::Recycle { table, unix_s: 0 });
-        }
+        // The commit fills in its own time.
+        self.edits.push(Edit::Recycle { table, unix_s: 0 });
     }
 
     pub fn edit_schema(&mut self, name: &str, edit: SchemaEdit) {
@@ -205,7 +248,10 @@ impl Transaction {
 
     /// The commit fails if another changes the table's rows after `since`.
     pub fn lock_table(&mut self, table: TableId, since: Version) {
-        self.edits.push(Edit::Unchanged { table, since });
+        // Nobody else can write to one that only this transaction sees.
+        if !self.edits.contains(&Edit::Publish(table)) && !self.has_brought_back(table) {
+            self.edits.push(Edit::Unchanged { table, since });
+        }
     }
 
     /// If a recent commit had this label, this one succeeds without changing anything. Says whether that is known already.
@@ -229,34 +275,75 @@ impl Transaction {
     /// This and the other writes wait while earlier rows are being stored. After an error, or if the future is dropped,
     /// the transaction can only be dropped or rolled back to a savepoint.
     pub async fn append(&mut self, table: &Arc<Table>, rows: RecordBatch) -> Result<()> {
+        self.prepare_for(table, Some(&rows))?;
         self.write(table, Rows::appended(table, self.statement, &rows)?).await
     }
 
     /// Each row replaces the one with its key, unless [`Table::version_by`] says that it is late. `table` is as it was
     /// committed. It is a conflict if its columns change before this commits, since the rows would overwrite a new one.
     pub async fn upsert(&mut self, table: &Arc<Table>, rows: RecordBatch) -> Result<()> {
-        if !self.conditions.definitions.contains(table) {
-            self.conditions.definitions.push(table.clone());
-        }
+        self.rely_on_columns(table);
         let deletes = BooleanArray::new(BooleanBuffer::new_unset(rows.num_rows()), None);
         self.feed(table, rows, deletes).await
     }
 
     /// Upserts `rows` in order, except that those marked in `deletes` delete their keys.
     pub async fn feed(&mut self, table: &Arc<Table>, rows: RecordBatch, deletes: BooleanArray) -> Result<()> {
+        self.prepare_for(table, Some(&rows))?;
         self.write(table, Rows::fed(table, self.statement, &rows, deletes)?).await
     }
 
     /// `keys` have the columns of [`Table::identity`], and were found in `read`, which is the newest view. A primary key
     /// may be absent from it. It is a conflict if another commit after that view writes one of them.
     pub async fn delete(&mut self, table: &Arc<Table>, keys: RecordBatch, read: &View) -> Result<()> {
+        self.prepare_for(table, None)?;
         let Some(state) = read.base.table(table.id).filter(|_| read.statement == self.statement) else {
             return Err(Error::internal("a delete was not computed from its transaction's newest view"));
         };
-        if !self.conditions.definitions.iter().any(|known| Arc::ptr_eq(known, &state.table)) {
-            self.conditions.definitions.push(state.table.clone());
-        }
+        self.rely_on_columns(&state.table);
         self.write(table, Rows::deleted(table, self.statement, &keys, read.base.clone())?).await
+    }
+
+    fn rely_on_columns(&mut self, table: &Arc<Table>) {
+        let premise = Premise::Columns(table.clone());
+        if !self.conditions.premises.contains(&premise) {
+            self.conditions.premises.push(premise);
+        }
+    }
+
+    /// Notes what a write of `rows`, or a delete, relies on.
+    fn prepare_for(&mut self, table: &Arc<Table>, rows: Option<&RecordBatch>) -> Result<()> {
+        if self.has_brought_back(table.id) {
+            return Err(Code::Unsupported.error(format!(
+                "changing rows of \"{}\" in the transaction that brings it back is not supported: COMMIT first",
+                table.name
+            )));
+        }
+        let redefines = |edit: &Edit| match edit {
+            Edit::Publish(id) => *id == table.id,
+            Edit::Alter { after, .. } | Edit::Undrop(after) => after.id == table.id,
+            _ => false,
+        };
+        // Such an edit fails if another has changed the definition at all.
+        if self.edits.iter().any(redefines) {
+            return Ok(());
+        }
+        let columns = rows.into_iter().flat_map(RecordBatch::columns).enumerate();
+        let mut filled =
+            Vec::from_iter(columns.filter(|(_, it)| it.null_count() < it.len()).map(|(at, _)| at));
+        let mut is_known = false;
+        for premise in &self.conditions.premises {
+            if let Premise::Rows { table: known, filled: noted } = premise
+                && known == table
+            {
+                is_known = true;
+                filled.retain(|at| noted.binary_search(at).is_err());
+            }
+        }
+        self.rely_on(
+            (!is_known || !filled.is_empty()).then(|| Premise::Rows { table: table.clone(), filled }),
+        );
+        Ok(())
     }
 
     /// Begins a statement, which reads `base` and all that this transaction has done so far. Fails as the commit would
@@ -266,7 +353,7 @@ impl Transaction {
         // A first try that has won meanwhile has this one's keys, which is no error.
         self.repeats = self.repeats.or_else(|| base.committed_as(self.label?));
         if self.repeats.is_none() {
-            self.conditions.check_definitions(&base)?;
+            self.check(&base, Premise::is_about_rows)?;
         }
         let (mut snapshot, mut open) = (base.snapshot().as_edited(&self.edits)?, None);
         if self.appends > 0 && self.repeats.is_none() {
@@ -327,8 +414,8 @@ impl Transaction {
     }
 
     pub fn savepoint(&self) -> Savepoint {
-        let definitions = self.conditions.definitions.len();
-        Savepoint { edits: self.edits.len(), appends: self.appends, definitions, label: self.label }
+        let premises = self.conditions.premises.len();
+        Savepoint { edits: self.edits.len(), appends: self.appends, premises, label: self.label }
     }
 
     /// An error leaves the transaction as it was.
@@ -357,9 +444,27 @@ impl Transaction {
         }
         self.appends = savepoint.appends;
         self.edits.truncate(savepoint.edits);
-        self.conditions.definitions.truncate(savepoint.definitions);
+        self.conditions.premises.truncate(savepoint.premises);
         (self.label, self.repeats) = (savepoint.label, savepoint.label.and(self.repeats));
         Ok(())
+    }
+
+    /// Decides which of its new tables the commit may go without, and keeps those that it dropped out of the bin.
+    fn settle_drafts(&mut self) {
+        let (optional, mut unkept) = (&mut self.conditions.optional_drafts, BTreeSet::new());
+        optional.retain(|id| !self.written.contains_key(id));
+        for edit in &self.edits {
+            match edit {
+                Edit::Publish(id) => _ = unkept.insert(*id),
+                Edit::Undrop(table) => _ = unkept.remove(&table.id),
+                Edit::Access(
+                    AccessEdit::Grant { object: Object::Table(id), .. }
+                    | AccessEdit::Owner { object: Object::Table(id), .. },
+                ) => _ = optional.remove(id),
+                _ => {}
+            }
+        }
+        self.edits.retain(|edit| !matches!(edit, Edit::Recycle { table, .. } if unkept.contains(table)));
     }
 
     /// Fails with the error of `interrupt` if that comes before the commit has reached the catalog. After any error
@@ -368,7 +473,7 @@ impl Transaction {
         if let Some(version) = self.repeats {
             return witnesses::tell(&self.writer.context, version).await;
         }
-        self.conditions.optional_drafts.retain(|id| !self.written.contains_key(id));
+        self.settle_drafts();
         let (is_small, rest, context) = (self.is_small(), self.small_rows(), &self.writer.context);
         let terms = Terms { edits: self.edits, label: self.label, conditions: self.conditions };
         let is_plain = terms.edits.is_empty() && terms.label.is_none() && !rest.has_read();
@@ -377,7 +482,7 @@ impl Transaction {
             State::Loading(load) if !is_small => load.commit(terms, interrupt).await,
             _ if is_plain && rest.is_empty() => Ok(context.catalog.cached().version),
             _ if is_plain => {
-                group_commit::join(&self.writer.small_commits, rest, terms.conditions.definitions, interrupt)
+                group_commit::join(&self.writer.small_commits, rest, terms.conditions.premises, interrupt)
                     .await
             }
             // By itself, since an edit that is refused would fail a whole group, and a check would not see the others.

@@ -1,7 +1,8 @@
 //! What a session may do, and its statements about roles, grants and owners.
 //!
 //! What a statement reads and which rows it changes is checked by the coordinator, against its plan. Its DDL is checked
-//! here, against the edits that it has added to its transaction. Both name tables by their ids, so a name cannot come to
+//! against the edits that it has added to its transaction, and again at the commit.
+//! Both name tables by their ids, so a name cannot come to
 //! mean another in between, and a new kind of statement cannot forget its check.
 
 use std::sync::Arc;
@@ -47,6 +48,7 @@ impl Session {
         let snapshot = if is_exact { catalog.sync().await? } else { catalog.cached() };
         self.login.role = Role::of(snapshot.access.rights(principal)?.is_admin);
         self.settings.follow(&self.login);
+        self.transaction.seen.extend(is_exact.then_some(snapshot));
         Ok(())
     }
 
@@ -66,18 +68,6 @@ impl Session {
                 words.iter().filter(|(word, _)| lexeme.is_word(word)).fold(on_target, |all, it| all | it.1);
         }
         Some(Caller { principal, on_target })
-    }
-
-    /// Checks the transaction's edits from this one on.
-    pub(super) async fn check_edits(&self, first: usize) -> Result<()> {
-        if self.login.principal.is_none() || self.edits().len() <= first {
-            return Ok(());
-        }
-        let (earlier, edits) = self.edits().split_at(first);
-        let before = self.frontend.coordinator.catalog().latest().await?.as_edited(earlier)?;
-        self.check(&before, |rights| {
-            edits.iter().try_for_each(|edit| rights.check_edit(edit, edits, &before))
-        })
     }
 
     /// Before anything is loaded into it.
@@ -127,10 +117,6 @@ impl Session {
         // So that it is this statement that fails, if a role is missing or still owns something.
         self.newest().await?;
         Ok(done(statement.tag()))
-    }
-
-    async fn newest(&self) -> Result<Arc<Snapshot>> {
-        self.frontend.coordinator.catalog().latest().await?.as_edited(self.edits())
     }
 
     fn access_edits(&mut self, statement: &AccessStatement, snapshot: &Snapshot) -> Result<Vec<AccessEdit>> {

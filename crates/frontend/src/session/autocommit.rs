@@ -31,7 +31,10 @@ const YIELD_MAX: Duration = Duration::from_secs(1);
 impl Session {
     /// Whether [`Session::run_last`] would differ from [`Session::run`].
     pub fn may_commit_early(&self, statement: &Statement) -> bool {
-        statement.may_conflict() && self.block() == Block::Implicit && !self.holds_resources()
+        // DDL that follows a query of its request may rely on that, which would not be run again.
+        let may_run_again =
+            statement.may_change_rows() || statement.edits_catalog() && self.transaction.reads.is_empty();
+        may_run_again && self.block() == Block::Implicit && !self.holds_resources()
     }
 
     /// Like [`Session::run`], for a statement that only [`Session::sync`] will follow. It may commit.
@@ -66,10 +69,12 @@ impl Session {
                 continue;
             }
             let committed = match outcome {
+                // There is nothing to commit, as after the EXECUTE of a query.
+                Ok(outcome) if self.transaction.writes.is_none() => return Ok(outcome),
                 Ok(outcome) => {
                     // A commit's timeout is counted from its own start.
                     let interrupt = self.interrupt().with_cancel_of(interrupt);
-                    let writes = self.transaction.writes.take();
+                    let writes = self.take_writes(true);
                     self.commit_writes(writes, &interrupt).await.map(|()| outcome)
                 }
                 failed => failed,

@@ -18,6 +18,8 @@ impl Session {
     }
 
     pub(super) async fn restore(&mut self, location: &Location, selection: &Selection) -> Result<Outcome> {
+        // Its edits rely on the roles and grants that it finds.
+        self.newest().await?;
         let coordinator = self.frontend.coordinator.clone();
         let (catalog, network) = (coordinator.catalog(), coordinator.network());
         let report = berth_backup::restore(catalog, network, self.writes(), location, selection).await?;

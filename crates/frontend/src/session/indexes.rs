@@ -49,7 +49,7 @@ impl Session {
                 .ok_or_else(|| Code::UndefinedColumn.error(format!("column \"{column}\" does not exist")))
         };
         let positions = columns.iter().map(position).collect::<Result<_>>()?;
-        let snapshot = self.frontend.coordinator.catalog().latest().await?.as_edited(self.edits())?;
+        let snapshot = self.newest().await?;
         let is_taken = |name: &str| {
             snapshot.tables.contains_key(&Name::key(before.schema_name(), name))
                 || table_with_index(&snapshot, before.schema_name(), name).is_some()
@@ -78,7 +78,7 @@ impl Session {
     }
 
     async fn drop_index(&mut self, name: &Name, if_exists: bool) -> Result<()> {
-        let snapshot = self.frontend.coordinator.catalog().latest().await?.as_edited(self.edits())?;
+        let snapshot = self.newest().await?;
         let path = self.settings.query.search_path().clone();
         let Some(before) =
             path.schemas_for(name).find_map(|schema| table_with_index(&snapshot, schema, &name.table))

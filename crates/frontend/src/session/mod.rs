@@ -14,6 +14,7 @@ mod cursors;
 mod execute;
 mod indexes;
 mod plain_insert;
+mod premises;
 mod prepared;
 mod recycle_bin;
 mod schemas;
@@ -151,13 +152,15 @@ impl Session {
         parameters: &[ScalarValue],
         interrupt: &Interrupt,
     ) -> Result<Outcome> {
+        self.transaction.seen.clear();
         if !matches!(statement, Statement::Control(_)) {
             self.refresh_login(statement.operation().is_some() || matches!(statement, Statement::Access(_)))
                 .await?;
+            self.check_standing().await?;
         }
         let first_edit = self.edits().len();
         let outcome = self.dispatch(statement, parameters, interrupt).await?;
-        self.check_edits(first_edit).await.map(|()| outcome)
+        self.settle_edits(first_edit).await.map(|()| outcome)
     }
 
     async fn dispatch(
@@ -206,7 +209,7 @@ impl Session {
             Statement::Set { name, value, local } => self.set(name, value.as_deref(), *local)?,
             Statement::SetDefaultModes(modes) => self.set_default_modes(*modes)?,
             Statement::ResetAll => {
-                self.reset_settings();
+                self.reset_settings()?;
                 done("RESET")
             }
             Statement::DiscardTemporary => {
@@ -214,7 +217,7 @@ impl Session {
                 done("DISCARD TEMP")
             }
             Statement::DiscardAll => {
-                self.reset_settings();
+                self.reset_settings()?;
                 self.discard_temporary();
                 self.close(None)?;
                 done("DISCARD ALL")
@@ -267,10 +270,6 @@ impl Session {
                 Some(text_row(&[("QUERY PLAN", "")]).schema())
             }
             Statement::Query(query) | Statement::Change(Change { query, returns: true, .. }) => {
-                if query.reads != Reads::SystemTables {
-                    // The client decodes rows by these columns, and a table may just have been replaced.
-                    self.frontend.coordinator.catalog().sync().await?;
-                }
                 Some(self.describe(sql, query.reads).await?.schema)
             }
             Statement::Execute { name, arguments } => {
@@ -288,11 +287,14 @@ impl Session {
 
     pub async fn describe(&self, sql: &str, reads: Reads) -> Result<Description> {
         let coordinator = &self.frontend.coordinator;
+        if reads != Reads::SystemTables {
+            // Rows and parameters are decoded by these types, and a table may just have been replaced.
+            coordinator.catalog().sync().await?;
+        }
         match reads {
             Reads::Tables | Reads::TablesAndSession => {
-                coordinator
-                    .describe(&self.login.name, sql, &self.settings_for(sql, reads).await?, self.edits())
-                    .await
+                let (settings, version) = (self.settings_for(sql, reads).await?, self.pinned_version());
+                coordinator.describe(&self.login.name, sql, &settings, self.edits(), version.as_deref()).await
             }
             Reads::SystemTables => self.frontend.introspection.describe(sql, self.asker()).await,
             Reads::Plan => coordinator.describe_plan(&self.login.name, sql, self.edits()).await,
@@ -391,7 +393,11 @@ impl Session {
         let application = self.settings.application_name().to_owned();
         let request =
             Request { source, mode: query.mode, user, caller, application, settings, cancel, edits, version };
-        self.frontend.coordinator.query(request, self.transaction.writes.as_mut()).await
+        let mut answer = self.frontend.coordinator.query(request, self.transaction.writes.as_mut()).await?;
+        for table in answer.tables.drain(..) {
+            self.transaction.reads.entry(table.id).or_insert((table, answer.version));
+        }
+        Ok(answer)
     }
 }
 

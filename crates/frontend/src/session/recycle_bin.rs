@@ -14,6 +14,9 @@ impl Session {
         let dropped = self.recycled(&snapshot, name)?[0];
         let (new_name, mut table) = (new_name.unwrap_or(name), Table::clone(dropped));
         table.set_name(new_name.schema.as_deref().unwrap_or(dropped.schema_name()), &new_name.table);
+        if table.is_temporary() {
+            return Err(Code::Unsupported.error("cannot move objects into or out of temporary schemas"));
+        }
         snapshot.check_schema(table.schema_name())?;
         if snapshot.tables.contains_key(&table.name) {
             return Err(Code::DuplicateTable

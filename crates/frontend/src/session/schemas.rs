@@ -91,10 +91,13 @@ impl Session {
                 Err(Code::Forbidden.error(format!("permission denied for schema {schema}")))
             }
             Some(schema) => snapshot.check_schema(schema).map(|()| schema.to_owned()),
-            None => self
-                .current_schema(snapshot)
-                .cloned()
-                .ok_or_else(|| Code::UndefinedSchema.error("no schema has been selected to create in")),
+            None => {
+                let mut path = self.settings.query.search_path().schemas.iter();
+                let first =
+                    path.find(|it| *it == TEMPORARY || !is_reserved(it) && snapshot.has_schema(it)).cloned();
+                let none = || Code::UndefinedSchema.error("no schema has been selected to create in");
+                self.schema_for_new(Some(&first.ok_or_else(none)?), snapshot)
+            }
         }
     }
 
@@ -113,9 +116,35 @@ impl Session {
     }
 
     pub(super) fn discard_temporary(&mut self) {
-        if let Some(name) = self.settings.query.search_path().temporary.clone() {
+        if self.settings.query.search_path().temporary.is_some()
+            && let Some(name) = self.temporary_schema.clone()
+        {
             self.writes().edit_schema(&name, SchemaEdit::Drop);
             self.search_first(None);
+        }
+    }
+
+    /// The keys of the temporary tables that the session expects after its commit, if that may turn out to repeat a
+    /// label, and so change nothing.
+    pub(super) fn temporary_tables_at_stake(&self) -> Option<Vec<String>> {
+        let schema = self.settings.query.search_path().temporary.as_ref()?;
+        let writes =
+            self.transaction.writes.as_ref().filter(|it| it.has_label() && !it.edits().is_empty())?;
+        let edited = self.frontend.coordinator.catalog().cached().as_edited(writes.edits());
+        // Edits that no longer apply can only succeed as a repeat. No table has the empty key.
+        Some(edited.map_or(vec![String::new()], |edited| {
+            edited.tables_of_schema(schema).map(|state| state.table.name.clone()).collect()
+        }))
+    }
+
+    /// After that commit. If one is missing, statements fail until DISCARD TEMP: its name may be a lasting table's too.
+    pub(super) fn look_for_temporary(&mut self, expected: &[String]) {
+        let committed = self.frontend.coordinator.catalog().cached();
+        let temporary = &mut self.settings.query.search_path_mut().temporary;
+        if expected.iter().any(|key| !committed.tables.contains_key(key)) {
+            *temporary = Some(format!("{TEMPORARY}_lost").into());
+        } else {
+            temporary.take_if(|schema| !committed.has_schema(schema));
         }
     }
 

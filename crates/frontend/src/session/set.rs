@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, StringArray};
 use berth_types::{Code, Error, Result};
 
-use super::{Outcome, Session, done, text_row};
+use super::{Block, Outcome, Session, done, text_row};
 use crate::settings::{self, Settings};
 use crate::sql::Modes;
 
@@ -15,14 +15,36 @@ impl Session {
         self.defaults = self.settings.clone();
     }
 
-    pub(super) fn reset_settings(&mut self) {
+    pub(super) fn reset_settings(&mut self) -> Result<()> {
+        let modes = self.modes_to_keep();
         let before = std::mem::replace(&mut self.settings, self.defaults.clone());
         self.settings.query.search_path_mut().temporary.clone_from(&before.query.search_path().temporary);
         self.transaction.settings_before.get_or_insert(before);
         self.transaction.settings_after = None;
+        self.keep_modes(modes)
+    }
+
+    /// Those of a block, which a change of the session's defaults must leave as they are.
+    fn modes_to_keep(&self) -> Modes {
+        let is_block = self.block() != Block::Implicit;
+        Modes {
+            is_repeatable: is_block.then(|| self.settings.is_repeatable()),
+            read_only: is_block.then(|| self.is_read_only()),
+        }
+    }
+
+    fn keep_modes(&mut self, Modes { is_repeatable, read_only }: Modes) -> Result<()> {
+        self.transaction.read_only = read_only.or(self.transaction.read_only);
+        let Some(is_repeatable) = is_repeatable else { return Ok(()) };
+        self.transaction.settings_before.get_or_insert_with(|| self.settings.clone());
+        self.transaction.settings_after.get_or_insert_with(|| self.settings.clone());
+        self.settings.set(settings::TRANSACTION_ISOLATION, settings::isolation_level(is_repeatable))
     }
 
     pub(super) fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<Outcome> {
+        if [settings::ISOLATION, settings::READ_ONLY].contains(&name) {
+            self.keep_modes(self.modes_to_keep())?;
+        }
         let is_isolation = name == settings::TRANSACTION_ISOLATION;
         if is_isolation
             && self.transaction.has_read

@@ -72,7 +72,7 @@ impl Session {
         if self.block() != Block::Implicit || self.holds_resources() {
             return Err(Code::ActiveTransaction.error("VACUUM cannot run inside a transaction block"));
         }
-        let snapshot = self.frontend.coordinator.catalog().latest().await?;
+        let snapshot = self.newest().await?;
         let mut tables =
             names.iter().map(|name| Ok(self.table_named(&snapshot, name)?.id)).collect::<Result<Vec<_>>>()?;
         if names.is_empty() {
@@ -89,7 +89,7 @@ impl Session {
         spec: &TableSpec,
         if_not_exists: bool,
     ) -> Result<Option<Arc<Table>>> {
-        let snapshot = self.frontend.coordinator.catalog().latest().await?.as_edited(self.edits())?;
+        let snapshot = self.newest().await?;
         let spec = &TableSpec {
             schema: Some(self.schema_for_new(spec.schema.as_deref(), &snapshot)?),
             owner: self.login.principal.as_ref().map(|principal| principal.name.to_string()),

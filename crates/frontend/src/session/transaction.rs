@@ -8,13 +8,13 @@
 //!
 //! Under READ COMMITTED each statement reads the newest version. Under REPEATABLE READ the first pins one for them all.
 
-use std::collections::HashMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use arrow::datatypes::SchemaRef;
 use berth_catalog::{Edit, Pinned, Snapshot};
-use berth_types::{Code, Error, Name, Result, Table};
+use berth_types::{Code, Error, Name, Result, Table, TableId, Version};
 use tokio::sync::Mutex;
 
 use super::{Outcome, Session, done};
@@ -57,6 +57,10 @@ pub struct Transaction {
     /// Under REPEATABLE READ, what it reads and since when.
     version: Option<(Arc<Pinned>, Instant)>,
     pub writes: Option<berth_writer::Transaction>,
+    /// The tables that it has read, each with the first version that it read of it.
+    pub reads: BTreeMap<TableId, (Arc<Table>, Version)>,
+    /// The committed versions that the running statement has consulted.
+    pub seen: Vec<Arc<Snapshot>>,
     savepoints: Vec<Savepoint>,
     pub cursors: Cursors,
     /// The table of the last statement, if that was a plain INSERT.
@@ -73,6 +77,7 @@ struct Savepoint {
     name: String,
     /// None if it had written nothing.
     writes: Option<berth_writer::Savepoint>,
+    cursors: Vec<Weak<Mutex<Rows>>>,
     read_only: Option<bool>,
     settings: Settings,
     settings_after: Option<Settings>,
@@ -107,18 +112,23 @@ impl Session {
             self.transaction.version = Some((Arc::new(catalog.pin().await?), Instant::now()));
         }
         self.transaction.has_read = true;
-        let Some((version, since)) = &self.transaction.version else { return Ok(None) };
+        let Some((_, since)) = &self.transaction.version else { return Ok(None) };
         if since.elapsed() > REPEATABLE_FOR {
             // No savepoint may bring the transaction back, and so the version is let go.
             self.transaction.savepoints.clear();
             return Err(Code::Conflict
                 .error(format!("a REPEATABLE READ transaction may read for {REPEATABLE_FOR:?} at most")));
         }
-        Ok(Some(if self.edits().is_empty() {
-            version.clone()
-        } else {
-            Arc::new(catalog.with_new_drafts(version))
-        }))
+        Ok(self.pinned_version())
+    }
+
+    /// The same, if a statement has pinned it already.
+    pub(super) fn pinned_version(&self) -> Option<Arc<Pinned>> {
+        let (version, _) = self.transaction.version.as_ref()?;
+        Some(match self.edits().is_empty() {
+            true => version.clone(),
+            false => Arc::new(self.frontend.coordinator.catalog().with_new_drafts(version)),
+        })
     }
 
     /// What the next statement would read.
@@ -126,14 +136,6 @@ impl Session {
         match self.repeatable_version().await? {
             Some(version) => Ok(version),
             None => self.frontend.coordinator.catalog().pin().await.map(Arc::new),
-        }
-    }
-
-    /// The tables as the next statement would see them.
-    pub(super) async fn snapshot(&mut self) -> Result<Arc<Snapshot>> {
-        match self.repeatable_version().await? {
-            Some(version) => version.snapshot().as_edited(self.edits()),
-            None => self.frontend.coordinator.catalog().latest().await?.as_edited(self.edits()),
         }
     }
 
@@ -176,7 +178,8 @@ impl Session {
     }
 
     async fn commit(&mut self, interrupt: &Interrupt) -> Result<()> {
-        let writes = self.transaction.writes.take();
+        let expected = self.temporary_tables_at_stake();
+        let writes = self.take_writes(false);
         let Transaction { settings_before, settings_after, mut cursors, .. } =
             std::mem::take(&mut self.transaction);
         if let Some(settings) = settings_after {
@@ -186,6 +189,9 @@ impl Session {
         let outcome = self.commit_writes(writes, interrupt).await;
         if outcome.is_ok() {
             self.held_cursors.extend(cursors);
+            if let Some(tables) = expected {
+                self.look_for_temporary(&tables);
+            }
         }
         if let (Err(_), Some(settings)) = (&outcome, settings_before) {
             self.settings = settings;
@@ -262,6 +268,7 @@ impl Session {
                 transaction.savepoints.push(Savepoint {
                     name: name.clone(),
                     writes: transaction.writes.as_ref().map(berth_writer::Transaction::savepoint),
+                    cursors: transaction.cursors.values().map(|it| Arc::downgrade(&it.rows)).collect(),
                     read_only: transaction.read_only,
                     settings: self.settings.clone(),
                     settings_after: transaction.settings_after.clone(),
@@ -297,7 +304,8 @@ impl Transaction {
             (None, writes) => *writes = None,
         }
         self.savepoints.truncate(position + 1);
-        let Savepoint { read_only, settings, settings_after, .. } = &self.savepoints[position];
+        let Savepoint { cursors, read_only, settings, settings_after, .. } = &self.savepoints[position];
+        self.cursors.retain(|_, it| cursors.iter().any(|older| older.as_ptr() == Arc::as_ptr(&it.rows)));
         (self.block, self.read_only, self.settings_after) =
             (Block::Explicit, *read_only, settings_after.clone());
         Ok(settings.clone())

@@ -28,7 +28,7 @@ impl ViewStatement {
 
 impl Session {
     pub(super) async fn view_statement(&mut self, statement: &ViewStatement) -> Result<Outcome> {
-        let snapshot = self.frontend.coordinator.catalog().latest().await?.as_edited(self.edits())?;
+        let snapshot = self.newest().await?;
         match statement {
             ViewStatement::Create { sql, .. } | ViewStatement::CreatePlain { sql, .. }
                 if sql.len() > DEFINITION_BYTES_MAX =>

@@ -229,9 +229,25 @@ impl Statement {
         })
     }
 
-    /// Whether it can fail only because another transaction changed the same rows or table first.
-    pub fn may_conflict(&self) -> bool {
-        matches!(self, Statement::Change(_) | Statement::AlterTable { .. } | Statement::Truncate(_))
+    /// If so, it can fail only because another transaction changed the same rows first.
+    pub fn may_change_rows(&self) -> bool {
+        matches!(self, Statement::Change(_) | Statement::Execute { .. })
+    }
+
+    /// Whether it is DDL that may conflict, and that changes nothing of its session but the transaction's edits.
+    pub fn edits_catalog(&self) -> bool {
+        use Statement::{Access, AlterTable, DropTables, Index, Purge, Schema, Truncate, Undrop};
+        matches!(
+            self,
+            AlterTable { .. }
+                | Truncate(_)
+                | DropTables { .. }
+                | Undrop { .. }
+                | Purge(_)
+                | Index(_)
+                | Schema(_)
+                | Access(_)
+        )
     }
 
     /// The query that the statement's parameters belong to.

@@ -26,7 +26,7 @@ pub struct Name {
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SearchPath {
-    /// The session's own schema, once it has made a temporary table. It is searched first.
+    /// The session's own schema, once it has made a temporary table. It is searched first, unless `schemas` place it.
     pub temporary: Option<Arc<str>>,
     /// They need not exist.
     pub schemas: Arc<[String]>,
@@ -73,14 +73,27 @@ impl Default for SearchPath {
 }
 
 impl SearchPath {
-    /// Where `name` may be, in order.
+    /// Where `name` may be, in order. Never in another session's temporary schema.
     pub fn schemas_for<'a>(&'a self, name: &'a Name) -> impl Iterator<Item = &'a str> {
-        let (temporary, others) = match &name.schema {
-            None => (self.temporary.as_deref(), &self.schemas[..]),
-            Some(schema) if schema == TEMPORARY => (self.temporary.as_deref(), &[][..]),
-            Some(schema) => (None, std::slice::from_ref(schema)),
+        let written = name.schema.as_ref().map_or(&self.schemas[..], std::slice::from_ref);
+        let own = self.temporary.as_deref();
+        let is_implied = name.schema.is_none() && written.iter().all(|schema| schema != TEMPORARY);
+        let meant = move |schema: &'a String| match schema.starts_with(TEMPORARY) {
+            true => own.filter(|own| schema == TEMPORARY || schema == own),
+            false => Some(schema.as_str()),
         };
-        temporary.into_iter().chain(others.iter().map(String::as_str))
+        own.filter(|_| is_implied).into_iter().chain(written.iter().filter_map(meant))
+    }
+
+    /// Fails if the session's temporary schema is gone, since a name would silently mean a table further along the path.
+    pub fn check_temporary(&self, exists: impl FnOnce(&str) -> bool) -> Result<()> {
+        match self.temporary.as_deref().is_none_or(exists) {
+            true => Ok(()),
+            false => Err(Code::Unavailable.error(
+                "this session's temporary tables were given up, while its coordinator was away or with a transaction \
+                 that repeated a label: DISCARD TEMP, or connect again",
+            )),
+        }
     }
 
     pub fn find<'t>(

@@ -30,9 +30,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use berth_catalog::{CasOutcome, Change, Commit, LockWaiter, Snapshot};
+use berth_catalog::{CasOutcome, Change, Commit, LockWaiter, Premise, Snapshot};
 use berth_protocol::data::{Link, Linked, StagedSegment};
-use berth_types::{Code, Error, Head, ReplicaKey, Result, Table, TableId, Version, Violation, WorkerId};
+use berth_types::{Code, Error, Head, ReplicaKey, Result, TableId, Version, Violation, WorkerId};
 
 use crate::ids::nothing_committed;
 pub(crate) use quorums::CallId;
@@ -60,8 +60,7 @@ pub(crate) struct Proposal {
 pub(crate) struct Conditions {
     /// These drafts are published only if their names are free.
     pub optional_drafts: BTreeSet<TableId>,
-    /// The tables whose rows it deletes or overwrites must still be defined as they were when it read them.
-    pub definitions: Vec<Arc<Table>>,
+    pub premises: Vec<Premise>,
 }
 
 /// What a commit adds to one bucket.
@@ -274,10 +273,12 @@ impl CommitMachine {
     }
 
     fn link(&mut self, now: Duration) -> Result<Vec<Action>> {
-        if !self.snapshot.may_still_win(self.commit.id) {
+        // Private links start from the version that a statement reads, which may be older than the writer.
+        let predates_writer = self.is_private && self.commit.id.writer >= self.snapshot.next_writer;
+        if !predates_writer && !self.snapshot.may_still_win(self.commit.id) {
             return Err(fenced());
         }
-        self.conditions.check_definitions(&self.snapshot)?;
+        self.conditions.premises.iter().try_for_each(|premise| premise.check(&self.snapshot))?;
         self.is_new_snapshot = false;
         if self.quorums.rebase(&self.snapshot)? {
             self.relinks += 1;
@@ -305,19 +306,6 @@ impl CommitMachine {
         self.awaiting = Some(awaiting);
         self.refresh_at = None;
         Action::Append(self.snapshot.version, change)
-    }
-}
-
-impl Conditions {
-    pub fn check_definitions(&self, snapshot: &Snapshot) -> Result<()> {
-        let is_altered =
-            |read: &&Arc<Table>| snapshot.table(read.id).is_some_and(|now| now.table.columns != read.columns);
-        self.definitions.iter().find(is_altered).map_or(Ok(()), |table| {
-            Err(Code::Conflict.error(format!(
-                "another transaction has meanwhile altered table \"{}\"; nothing was committed, so try again",
-                table.name
-            )))
-        })
     }
 }
 

@@ -1,0 +1,393 @@
+//! What a transaction relies on. Nobody waits for anybody, so all that a statement saw may change before its commit.
+//!
+//! Invariant: a commit's premises hold in the very version that it follows. Its coordinator checks them for each
+//! compare-and-swap, so they are not in the log. They speak of committed versions only, never of the transaction's own
+//! edits, which would otherwise vouch for themselves.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use berth_types::{Code, Column, Error, Result, Table, TableId, Version};
+
+use crate::{AccessEdit, Acl, Edit, Object, Principal, Privileges, SchemaEdit, Snapshot};
+
+#[derive(Debug, Clone, PartialEq)]
+pub enum Premise {
+    /// It deletes or overwrites rows that have just these columns.
+    Columns(Arc<Table>),
+    /// It writes rows under these names, with values in the columns that are `filled`. None of those has been dropped,
+    /// and no name has passed to another table or column: what was copied there would lack these rows.
+    Rows {
+        table: Arc<Table>,
+        filled: Vec<usize>,
+    },
+    /// The table has this definition, if it is still there.
+    Definition(Arc<Table>, Fate),
+    /// A view that it defines reads this by its key, directly or not. That key has not come to mean something else.
+    Source(Arc<Table>),
+    /// No later version has changed the table's rows.
+    Unwritten {
+        table: TableId,
+        since: Version,
+    },
+    /// The table has not been dropped, nor given another id by TRUNCATE.
+    Visible(TableId),
+    /// The table has not been brought back since this version dropped it.
+    Dropped {
+        table: TableId,
+        at: Version,
+    },
+    Role {
+        name: String,
+        id: u32,
+    },
+    /// With no id, there is none of that name.
+    Schema {
+        name: String,
+        id: Option<u32>,
+    },
+    Owner(Object, Option<String>),
+    Acl(Object, Acl),
+    /// The transaction's role exists, and has at least this standing.
+    Author {
+        principal: Principal,
+        is_admin: bool,
+        groups: Vec<String>,
+    },
+    /// It has at least these rights.
+    Allowed {
+        principal: Principal,
+        object: Object,
+        owns: bool,
+        privileges: Privileges,
+    },
+}
+
+/// What a transaction does to a table whose definition it relies on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Fate {
+    Locked,
+    /// It, or one of its columns.
+    Renamed,
+    /// It is dropped or truncated, or loses a column.
+    Lessened,
+    Purged,
+}
+
+impl Premise {
+    /// Whether a statement that reads the transaction's own rows relies on it too.
+    pub fn is_about_rows(&self) -> bool {
+        matches!(self, Premise::Columns(_) | Premise::Rows { .. })
+    }
+
+    /// Whether the transaction's edits could lend rights to its later statements, if it did not hold.
+    pub fn is_about_rights(&self) -> bool {
+        use Premise::{Allowed, Author, Role, Schema};
+        matches!(self, Author { .. } | Allowed { .. } | Role { .. } | Schema { .. })
+    }
+
+    pub fn check(&self, now: &Snapshot) -> Result<()> {
+        let require = |holds: bool, change: std::fmt::Arguments| match holds {
+            true => Ok(()),
+            false => Err(overtaken(change)),
+        };
+        let name_of = |id: &TableId| now.retained.get(id).map_or("?", |table| &table.name);
+        match self {
+            Premise::Columns(table) => require(
+                now.table(table.id).is_none_or(|now| now.table.columns == table.columns),
+                format_args!("altered table \"{}\"", table.name),
+            ),
+            Premise::Rows { table, filled } => {
+                // The commit itself finds a table that is gone.
+                let Some(state) = now.visible_table(table.id) else { return Ok(()) };
+                let keeps_name = now.tables.get(&table.name).is_none_or(|it| it.table.id == table.id);
+                require(keeps_name, format_args!("given the name \"{}\" to another table", table.name))?;
+                let is_kept = |&at: &usize| {
+                    let (name, column) = (&table.columns[at].name, state.table.columns.get(at));
+                    column.is_none_or(|it| {
+                        it.name == *name || it.is_visible() && state.table.position(name).is_none()
+                    })
+                };
+                require(
+                    filled.iter().all(is_kept),
+                    format_args!("dropped or replaced a column of \"{}\"", table.name),
+                )
+            }
+            Premise::Definition(table, fate) => match now.visible_table(table.id) {
+                Some(_) => now.check_definition(table),
+                None => require(
+                    *fate != Fate::Purged || !now.is_recycled(table.id),
+                    format_args!("put table \"{}\" in the recycle bin", table.name),
+                ),
+            },
+            Premise::Source(table) => {
+                // The commit itself finds a source that is gone, or lacks a column. TRUNCATE changes only the id.
+                let is_alike = |now: &Table| {
+                    (now.id == table.id || now.columns == table.columns) && now.plain_view == table.plain_view
+                };
+                require(
+                    now.tables.get(&table.name).is_none_or(|now| is_alike(&now.table)),
+                    format_args!("replaced {} \"{}\"", table.kind(), table.name),
+                )
+            }
+            Premise::Unwritten { table, since } => require(
+                now.visible_table(*table).is_none() || now.retained[table].written_at <= *since,
+                format_args!("changed rows of table \"{}\", which this one would lose", name_of(table)),
+            ),
+            Premise::Visible(table) => require(
+                now.visible_table(*table).is_some(),
+                format_args!("truncated or dropped table \"{}\"", name_of(table)),
+            ),
+            Premise::Dropped { table, at } => require(
+                !now.retained.contains_key(table) || now.dropped_at(*table) == Some(*at),
+                format_args!("brought back table \"{}\"", name_of(table)),
+            ),
+            Premise::Role { name, id } => require(
+                now.access.roles.get(name).is_some_and(|role| role.id == *id),
+                format_args!("dropped role \"{name}\""),
+            ),
+            Premise::Schema { name, id: None } if now.has_schema(name) => {
+                Err(Code::DuplicateSchema.error(format!("schema \"{name}\" already exists")))
+            }
+            Premise::Schema { name, id } => require(
+                now.schemas.get(name).map(|schema| schema.id) == *id,
+                format_args!("dropped schema \"{name}\""),
+            ),
+            Premise::Owner(object, owner) => {
+                require(now.access.acl(object).owner == *owner, format_args!("changed an owner"))
+            }
+            Premise::Acl(object, acl) => {
+                require(now.access.acl(object) == acl, format_args!("changed grants"))
+            }
+            Premise::Author { principal, is_admin, groups } => {
+                let rights = now.access.rights(principal)?;
+                let holds = rights.is_admin || !is_admin && groups.iter().all(|group| rights.is_in(group));
+                require(holds, format_args!("taken rights from role \"{}\"", principal.name))
+            }
+            Premise::Allowed { principal, object, owns, privileges } => {
+                let rights = now.access.rights(principal)?;
+                let holds = rights.owns(object) || !owns && rights.on(object).contains(*privileges);
+                require(holds, format_args!("taken rights from role \"{}\"", principal.name))
+            }
+        }
+    }
+
+    /// Those of a statement that has added the edits from `first` on. `seen` are the committed versions that it
+    /// consulted, in that order.
+    pub fn of_statement(
+        edits: &[Edit],
+        first: usize,
+        author: Option<&Principal>,
+        seen: &[Arc<Snapshot>],
+    ) -> Result<Vec<Premise>> {
+        let mut survey = Survey { seen, ..Survey::default() };
+        for edit in edits {
+            match edit {
+                Edit::Publish(id) => _ = survey.own.insert(*id),
+                Edit::Undrop(table) => _ = survey.own.insert(table.id),
+                Edit::Recycle { table, .. } => _ = survey.recycled.insert(*table),
+                _ => {}
+            }
+        }
+        edits[first..].iter().for_each(|edit| survey.add(edit));
+        survey.finish(author)
+    }
+
+    /// What else a transaction with these premises relies on, if it has read tables: each at the version given.
+    /// It may have copied their rows to what takes their place.
+    pub fn of_reads(premises: &[Premise], reads: &BTreeMap<TableId, (Arc<Table>, Version)>) -> Vec<Premise> {
+        let of_one = |premise: &Premise| {
+            let Premise::Definition(table, Fate::Renamed | Fate::Lessened | Fate::Purged) = premise else {
+                return None;
+            };
+            let same = reads.values().filter(|(read, _)| read.id == table.id || read.name == table.name);
+            Some(Premise::Unwritten { table: table.id, since: same.map(|(_, version)| *version).min()? })
+        };
+        premises.iter().filter_map(of_one).collect()
+    }
+}
+
+/// Gathers what a statement's edits name.
+#[derive(Default)]
+struct Survey<'a> {
+    seen: &'a [Arc<Snapshot>],
+    /// The tables that the transaction has made or brought back, and those that it puts in the recycle bin.
+    own: BTreeSet<TableId>,
+    recycled: BTreeSet<TableId>,
+    tables: BTreeSet<TableId>,
+    sources: BTreeSet<TableId>,
+    schemas: BTreeSet<String>,
+    roles: BTreeSet<String>,
+    /// The tables whose owners or grants change.
+    granted: BTreeSet<TableId>,
+    creates_schema: bool,
+    premises: Vec<Premise>,
+}
+
+impl<'a> Survey<'a> {
+    fn add(&mut self, edit: &Edit) {
+        match edit {
+            Edit::Publish(id) => {
+                if let Some(draft) = self.find(|seen| seen.table(*id)) {
+                    self.place(&draft.table);
+                }
+            }
+            Edit::Drop(id) if self.recycled.contains(id) => self.lessen(*id, Fate::Lessened),
+            Edit::Drop(id) => self.lessen(*id, Fate::Purged),
+            Edit::Unchanged { table, .. } => self.rely_on(*table, Fate::Locked),
+            Edit::Purge(id) => self.take_from_bin(*id),
+            Edit::Undrop(table) => {
+                self.take_from_bin(table.id);
+                self.place(table);
+            }
+            Edit::Alter { before, after } => {
+                let changes = |differ: fn(&Column, &Column) -> bool| {
+                    before.columns.iter().zip(&after.columns).any(|(old, new)| differ(old, new))
+                };
+                if changes(|old, new| old.is_dropped != new.is_dropped) {
+                    self.lessen(before.id, Fate::Lessened);
+                } else if before.name != after.name || changes(|old, new| old.name != new.name) {
+                    self.rely_on(before.id, Fate::Renamed);
+                }
+                self.tables.insert(before.id);
+                self.schemas.insert(before.schema_name().to_owned());
+                self.place(after);
+            }
+            Edit::Schema { name, edit: SchemaEdit::Create { if_not_exists, temporary_of } } => {
+                self.creates_schema |= temporary_of.is_none();
+                if !if_not_exists && self.find(|seen| seen.schemas.get(name)).is_none() {
+                    self.premises.push(Premise::Schema { name: name.clone(), id: None });
+                }
+            }
+            Edit::Schema { name, .. } => _ = self.schemas.insert(name.clone()),
+            Edit::Access(edit) => self.add_access(edit),
+            // The first two are followed by a drop.
+            Edit::Recycle { .. } | Edit::Replace { .. } | Edit::Expire { .. } | Edit::Labels(_) => {}
+        }
+    }
+
+    fn add_access(&mut self, edit: &AccessEdit) {
+        let acl = |object| self.seen[0].access.acl(object);
+        let (object, roles) = match edit {
+            AccessEdit::CreateRole(_) => (None, [None, None]),
+            AccessEdit::AlterRole(name, _) | AccessEdit::DropRole(name) => (None, [Some(name), None]),
+            AccessEdit::Membership { group, member, .. } => (None, [Some(group), Some(member)]),
+            AccessEdit::Created { owner, .. } => (None, [owner.as_ref(), None]),
+            AccessEdit::Grant { object, creator, grantee, .. } => {
+                (Some(object), [creator.as_ref(), Some(grantee)])
+            }
+            AccessEdit::Owner { object, owner } => {
+                self.premises.push(Premise::Owner(object.clone(), acl(object).owner.clone()));
+                (Some(object), [owner.as_ref(), None])
+            }
+            AccessEdit::Restore { object, .. } => {
+                self.premises.push(Premise::Acl(object.clone(), acl(object).clone()));
+                (Some(object), [None, None])
+            }
+        };
+        self.roles.extend(roles.into_iter().flatten().cloned());
+        match object {
+            Some(Object::Table(id)) => _ = self.granted.insert(*id),
+            Some(Object::Schema(name)) => _ = self.schemas.insert(name.clone()),
+            Some(Object::Database) | None => {}
+        }
+    }
+
+    /// In the first version that has it.
+    fn find<T>(&self, find: impl Fn(&'a Snapshot) -> Option<T>) -> Option<T> {
+        self.seen.iter().find_map(|seen| find(seen))
+    }
+
+    /// `table` comes to be in its schema, and to read its sources.
+    fn place(&mut self, table: &Table) {
+        self.schemas.insert(table.schema_name().to_owned());
+        let mut keys = Vec::from_iter(table.sources());
+        while let Some(key) = keys.pop() {
+            if let Some(source) = self.find(|seen| seen.tables.get(key)).map(|state| &state.table)
+                && self.sources.insert(source.id)
+            {
+                self.premises.push(Premise::Source(source.clone()));
+                keys.extend(source.sources());
+            }
+        }
+    }
+
+    fn rely_on(&mut self, id: TableId, fate: Fate) {
+        if let Some(state) = self.find(|seen| seen.visible_table(id)) {
+            self.premises.push(Premise::Definition(state.table.clone(), fate));
+        }
+    }
+
+    fn lessen(&mut self, table: TableId, fate: Fate) {
+        self.rely_on(table, fate);
+        self.premises.push(Premise::Unwritten { table, since: self.seen[0].version });
+        self.tables.insert(table);
+    }
+
+    fn take_from_bin(&mut self, table: TableId) {
+        let dropped = self.find(|seen| seen.dropped_at(table)).map(|at| Premise::Dropped { table, at });
+        // Then it is this transaction that drops it, and no other may come first.
+        let visible = self.find(|seen| seen.visible_table(table)).map(|_| Premise::Visible(table));
+        self.premises.extend(dropped.or(visible));
+        self.tables.insert(table);
+    }
+
+    fn finish(mut self, author: Option<&Principal>) -> Result<Vec<Premise>> {
+        let mut premises = std::mem::take(&mut self.premises);
+        premises.extend(self.granted.difference(&self.own).map(|&table| Premise::Visible(table)));
+        let mut schemas = self.schemas.clone();
+        let mut objects = Vec::from_iter(self.creates_schema.then_some(Object::Database));
+        for id in &(&self.tables | &self.granted) | &self.sources {
+            if let Some(state) = self.find(|seen| seen.retained_table(id)) {
+                objects.push(Object::Table(id));
+                schemas.extend(author.map(|_| state.table.schema_name().to_owned()));
+            }
+        }
+        for name in schemas {
+            let schema = self.find(|seen| seen.schemas.get(&name));
+            // A temporary one is the session's own, and may be dropped though it is gone.
+            if schema.is_none_or(|schema| schema.temporary_of.is_none()) {
+                premises.extend(schema.map(|it| Premise::Schema { name: name.clone(), id: Some(it.id) }));
+                objects.push(Object::Schema(name));
+            }
+        }
+        for name in &self.roles {
+            let role = self.find(|seen| seen.access.roles.get(name));
+            premises.extend(role.map(|role| Premise::Role { name: name.clone(), id: role.id }));
+        }
+        let Some(principal) = author else { return Ok(premises) };
+        // Any of these versions may be the one that allowed the statement.
+        let mut accesses = Vec::from_iter(self.seen.iter().map(|seen| &seen.access));
+        accesses.dedup_by(|a, b| Arc::ptr_eq(a, b));
+        let mut standing = Vec::new();
+        for access in accesses {
+            let rights = access.rights(principal)?;
+            let groups = rights.groups().map(str::to_owned).collect();
+            standing.push(Premise::Author {
+                principal: principal.clone(),
+                is_admin: rights.is_admin,
+                groups,
+            });
+            standing.extend(objects.iter().filter(|_| !rights.is_admin).map(|object| Premise::Allowed {
+                principal: principal.clone(),
+                object: object.clone(),
+                owns: rights.owns(object),
+                privileges: rights.on(object),
+            }));
+        }
+        // These first, so that a role that was dropped is told so.
+        standing.append(&mut premises);
+        Ok(standing)
+    }
+}
+
+impl Snapshot {
+    fn dropped_at(&self, table: TableId) -> Option<Version> {
+        Some(self.retained.get(&table)?.dropped.as_ref()?.0)
+    }
+}
+
+pub(crate) fn overtaken(change: std::fmt::Arguments) -> Error {
+    Code::Conflict
+        .error(format!("another transaction has meanwhile {change}; nothing was committed, so try again"))
+}

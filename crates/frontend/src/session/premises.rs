@@ -1,0 +1,79 @@
+//! What a session's statements have seen, for the [premises](Premise) that its commit is held to.
+
+use std::sync::Arc;
+
+use berth_catalog::{Premise, Snapshot};
+use berth_types::Result;
+
+use super::{Block, Session};
+
+impl Session {
+    /// The tables as the next statement would see them.
+    pub(super) async fn snapshot(&mut self) -> Result<Arc<Snapshot>> {
+        match self.repeatable_version().await? {
+            Some(version) => self.consult(version.snapshot().clone()),
+            None => self.newest().await,
+        }
+    }
+
+    /// The newest version with the transaction's edits, whatever its isolation level.
+    pub(super) async fn newest(&mut self) -> Result<Arc<Snapshot>> {
+        let committed = self.frontend.coordinator.catalog().latest().await?;
+        self.consult(committed)
+    }
+
+    fn consult(&mut self, committed: Arc<Snapshot>) -> Result<Arc<Snapshot>> {
+        let edited = committed.as_edited(self.edits())?;
+        self.settings.query.search_path().check_temporary(|schema| edited.has_schema(schema))?;
+        self.transaction.seen.push(committed);
+        Ok(edited)
+    }
+
+    /// Before a statement. Its rights are worked out with the transaction's edits, which must not undo a revocation.
+    pub(super) async fn check_standing(&self) -> Result<()> {
+        match &self.transaction.writes {
+            Some(writes)
+                if self.login.principal.is_some()
+                    && !writes.edits().is_empty()
+                    && self.block() != Block::Failed =>
+            {
+                writes.check_rights(&*self.frontend.coordinator.catalog().latest().await?)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// After a statement, whose edits are those from `first` on: checks them, and notes what they rely on.
+    pub(super) async fn settle_edits(&mut self, first: usize) -> Result<()> {
+        let mut seen = std::mem::take(&mut self.transaction.seen);
+        if self.edits().len() <= first {
+            return Ok(());
+        }
+        let newest = self.frontend.coordinator.catalog().latest().await?;
+        let (earlier, edits) = self.edits().split_at(first);
+        newest.check_features_of(edits)?;
+        if self.login.principal.is_some() {
+            let before = newest.as_edited(earlier)?;
+            self.check(&before, |rights| {
+                edits.iter().try_for_each(|edit| rights.check_edit(edit, edits, &before))
+            })?;
+        }
+        seen.push(newest);
+        let premises = Premise::of_statement(self.edits(), first, self.login.principal.as_ref(), &seen)?;
+        self.writes().rely_on(premises);
+        Ok(())
+    }
+
+    /// For the commit. A statement that `is_alone` in its transaction has told nobody of its effect yet, and so may as
+    /// well come after the rows that were written while it ran.
+    pub(super) fn take_writes(&mut self, is_alone: bool) -> Option<berth_writer::Transaction> {
+        let mut writes = self.transaction.writes.take()?;
+        if is_alone {
+            writes.follow_other_writers();
+        }
+        writes.rely_on_reads(&self.transaction.reads);
+        let exists = |principal| Premise::Author { principal, is_admin: false, groups: Vec::new() };
+        writes.rely_on(self.login.principal.clone().map(exists));
+        Some(writes)
+    }
+}
