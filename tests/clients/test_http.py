@@ -60,3 +60,10 @@ def test_a_request_that_is_given_up(access, endless):
     access.wait_running("test_a_request_that_is_given_up")
     connection.close()
     access.wait_freed("test_a_request_that_is_given_up")
+
+
+def test_a_number_as_a_parameter_keeps_all_its_digits(access):
+    doubles = [0.059115343500130396, 0.41661987254534116, 949.8954730932435, 0.21659939713061338, 9.014274576114837]
+    for double in doubles:
+        request = {"sql": "SELECT $1::float8::text, $2::numeric::text", "parameters": [double, 10**25 + 1]}
+        assert post(access, "/v1/sql", request)[1]["results"][0]["rows"] == [[repr(double), str(10**25 + 1)]]

@@ -57,3 +57,11 @@ def test_damaged_substrait_is_never_an_internal_error(tmp_path):
                 submit(db, [first | {"substrait": base64.b64encode(damaged).decode()}, last], "EXPLAIN ")
             except psycopg.Error as error:
                 assert error.sqlstate not in (None, "XX000") and 'fragment "' in str(error)
+
+
+def test_a_type_of_a_fixed_size_is_refused(db, reference):
+    """Each of its NULLs would take that size."""
+    table = sub.read_named_table("customers", {"segment": sub.string})
+    sized = table.select(sub.lit(None, sub.fixed_binary(1000)).alias("n"))
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="FixedSizeBinary"):
+        submit(db, [fragment("part", sized, "gather"), result("SELECT count(n) FROM fragment.part")])

@@ -17,3 +17,9 @@ def test_what_is_dumped_can_be_restored(cluster, url, run, tmp_path):
     run("psql", url, "--set=ON_ERROR_STOP=1", "--file", tmp_path / "dump.sql")
     assert cluster.sql("SELECT * FROM dumped.calls ORDER BY id") == before
     assert cluster.sql("SELECT n FROM dumped.a_count") == [(2,)]
+
+
+def test_an_array_of_decimals_is_dumped_with_its_scale(cluster, url, run, tmp_path):
+    cluster.sql("CREATE SCHEMA fx; CREATE TABLE fx.rates (k INTEGER, many DECIMAL(30,25)[])")
+    run("pg_dump", url, "--schema=fx", "--file", tmp_path / "dump.sql")
+    assert "many numeric(30,25)[]" in (tmp_path / "dump.sql").read_text()

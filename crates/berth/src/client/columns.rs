@@ -41,9 +41,7 @@ fn of_parquet(path: &Path) -> Result<Vec<(String, String)>> {
         let kind = column
             .with_context(|| format!("no column can hold {}, a {}", field.name(), field.data_type()))?
             .data_type();
-        let item =
-            if let ::arrow::datatypes::DataType::List(item) = &kind { item.data_type() } else { &kind };
-        Ok((field.name().clone(), type_name(&pg_type(&kind), Some(type_modifier(item)))))
+        Ok((field.name().clone(), type_name(&pg_type(&kind), Some(type_modifier(&kind)))))
     });
     columns.collect()
 }

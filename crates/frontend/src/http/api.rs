@@ -36,7 +36,8 @@ const ROWS_BETWEEN_YIELDS: u64 = 1024;
 pub struct SqlRequest {
     sql: String,
     #[serde(default)]
-    parameters: Vec<Value>,
+    /// As they are written: a parsed number would have lost digits.
+    parameters: Vec<Box<RawValue>>,
     /// The most rows of each result to return.
     limit: Option<u64>,
 }
@@ -103,7 +104,7 @@ fn malformed(why: impl Into<String>) -> Error {
     Code::ProtocolViolation.error(why)
 }
 
-fn parameters(types: &[Type], values: &[Value], zone: &Zone) -> Result<Vec<ScalarValue>> {
+fn parameters(types: &[Type], values: &[Box<RawValue>], zone: &Zone) -> Result<Vec<ScalarValue>> {
     if types.len() != values.len() {
         return Err(malformed(format!(
             "the statement needs {} parameters, not {}",
@@ -111,15 +112,16 @@ fn parameters(types: &[Type], values: &[Value], zone: &Zone) -> Result<Vec<Scala
             values.len()
         )));
     }
-    let read = |(pg, value): (&Type, &Value)| match value {
-        Value::Null => parameter(pg, None, Form::Text, zone),
-        Value::String(text) => parameter(pg, Some(text.as_bytes()), Form::Text, zone),
-        Value::Bool(_) | Value::Number(_) => {
-            parameter(pg, Some(value.to_string().as_bytes()), Form::Text, zone)
+    let read = |(pg, value): (&Type, &str)| match value.as_bytes() {
+        b"null" => parameter(pg, None, Form::Text, zone),
+        [b'"', ..] => {
+            let text: String = serde_json::from_str(value).map_err(|cause| malformed(cause.to_string()))?;
+            parameter(pg, Some(text.as_bytes()), Form::Text, zone)
         }
-        _ => Err(malformed("a parameter must be null, true, false, a number or a string")),
+        [b'[' | b'{', ..] => Err(malformed("a parameter must be null, true, false, a number or a string")),
+        written => parameter(pg, Some(written), Form::Text, zone),
     };
-    types.iter().zip(values).map(read).collect()
+    types.iter().zip(values.iter().map(|value| value.get())).map(read).collect()
 }
 
 /// Written as it goes, because a tree of JSON values would take many times the memory.

@@ -42,8 +42,11 @@ impl Session {
                 (Kind::Delete | Kind::Replace, _) => {
                     let keys = old_keys.iter().zip(table.identity()).map(|(values, at)| {
                         match table.columns[at].textual {
-                            Some(_) => self.stored_column(table, &table.columns[at], values),
-                            None => Ok(values.clone()),
+                            // That of a row which was read is its stored text already.
+                            Some(_) if !values.data_type().is_string() => {
+                                self.stored_column(table, &table.columns[at], values)
+                            }
+                            _ => Ok(values.clone()),
                         }
                     });
                     old_keys_of(table, keys.collect::<Result<_>>()?).map(Some)

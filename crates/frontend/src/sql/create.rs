@@ -11,7 +11,8 @@ use super::query::{query, split_data_clause};
 use super::reader::{Reader, boolean, unsupported};
 
 /// What DECIMAL means without a precision. PostgreSQL's own keeps any number of digits.
-const PLAIN_DECIMAL: ColumnType = ColumnType::Decimal { precision: 38, scale: 10 };
+const PLAIN_DECIMAL: ColumnType =
+    ColumnType::Decimal { precision: 38, scale: berth_sql::functions::PLAIN_SCALE };
 
 /// From after `CREATE [TEMPORARY] TABLE`.
 pub fn table(reader: &mut Reader, is_temporary: bool) -> Result<Statement> {

@@ -2,6 +2,7 @@
 //!
 //! DataFusion does so itself between plain columns, but not through a cast, nor into a subquery that it never saw.
 
+use berth_sql::rules::other_zero;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::utils::split_binary;
 use datafusion::logical_expr::{Expr, Operator, lit};
@@ -22,7 +23,9 @@ pub fn join(join: Join, mut sides: [Tree; 2], columns: &Columns) -> Tree {
             let list = values.iter().map(|value| value.cast_to(&kind).map(lit));
             let condition = match list.collect::<Result<Vec<_>, _>>().as_deref() {
                 Ok([only]) => key[to].clone().eq(only.clone()),
-                Ok(list) => key[to].clone().in_list(list.to_vec(), false),
+                Ok(list) => {
+                    key[to].clone().in_list(list.iter().cloned().chain(other_zero(list)).collect(), false)
+                }
                 Err(_) => continue,
             };
             sides[to] = filter(sides[to].clone(), vec![condition], columns);

@@ -11,6 +11,8 @@ use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Union, lit};
 
+use crate::functions::number::casts::{AS_NUMERIC, AS_NUMERICS};
+
 /// PostgreSQL's wire protocol counts parameters in 16 bits.
 const PARAMETERS_MAX: usize = u16::MAX as usize;
 
@@ -79,6 +81,9 @@ impl Types {
     fn note_within(&mut self, expr: &Expr, schema: &DFSchema) -> Result<()> {
         let choices: Vec<&Expr> = match expr {
             Expr::Cast(cast) => return self.note(&cast.expr, || Some(cast.field.data_type().clone())),
+            Expr::ScalarFunction(call) if [AS_NUMERIC.name, AS_NUMERICS.name].contains(&call.name()) => {
+                return self.note(&call.args[0], || expr.get_type(schema).ok());
+            }
             Expr::Case(case) => case
                 .when_then_expr
                 .iter()

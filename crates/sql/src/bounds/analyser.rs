@@ -1,18 +1,19 @@
 //! Brings under a bound what did not come from the session's functions: the calls that planners and rules write
-//! themselves, and LIKE. It also limits the arguments that size an aggregate's state.
+//! themselves, and LIKE. It also limits the arguments that size an aggregate's state, and refuses types that have a size.
 
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, Datum};
 use arrow::compute::kernels::comparison::{ilike, like};
 use arrow::datatypes::DataType;
+use berth_types::UUID;
 use datafusion::common::not_impl_err;
 use datafusion::common::tree_node::Transformed;
 use datafusion::error::Result;
 use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::{
-    BinaryExpr, ColumnarValue, Expr, Like, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
-    Volatility,
+    BinaryExpr, Cast, ColumnarValue, Expr, Like, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
+    Signature, TryCast, Volatility,
 };
 use datafusion::physical_expr_common::datum::apply;
 use datafusion::scalar::ScalarValue;
@@ -89,6 +90,10 @@ pub(crate) fn check(part: &Expr) -> Result<()> {
         Expr::AggregateFunction(call) => (call.func.name(), &call.params.args),
         Expr::WindowFunction(call) => (call.fun.name(), &call.params.args),
         Expr::SimilarTo(_) => return not_impl_err!("SIMILAR TO outside SQL"),
+        Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. }) => {
+            return check_type(field.data_type());
+        }
+        Expr::Literal(value, _) => return check_type(&value.data_type()),
         _ => return Ok(()),
     };
     let is_small = |size: &Expr| match constant(size).map(|size| size.cast_to(&DataType::UInt64)) {
@@ -105,6 +110,20 @@ pub(crate) fn check(part: &Expr) -> Result<()> {
                 "{name} with a number of centroids that is not a constant of at most {CENTROIDS_MAX}"
             )
         }
+        _ => Ok(()),
+    }
+}
+
+/// Even a NULL of a type with a fixed size takes that size, and nothing asks the meter before it makes a NULL.
+pub(crate) fn check_type(kind: &DataType) -> Result<()> {
+    use DataType::*;
+    match kind {
+        FixedSizeList(..) | FixedSizeBinary(_) if *kind != UUID => not_impl_err!("the type {kind}"),
+        List(item) | LargeList(item) | ListView(item) | LargeListView(item) => check_type(item.data_type()),
+        Map(entry, _) | RunEndEncoded(_, entry) => check_type(entry.data_type()),
+        Dictionary(_, values) => check_type(values),
+        Struct(fields) => fields.iter().try_for_each(|field| check_type(field.data_type())),
+        Union(fields, _) => fields.iter().try_for_each(|(_, field)| check_type(field.data_type())),
         _ => Ok(()),
     }
 }

@@ -28,6 +28,8 @@ pub(super) enum CostBound {
     Sorts,
     /// As [`CostBound::Expands`], once for each level of JSON, if it is given or gives JSON or an array. Otherwise linear.
     ReadsJson,
+    /// Linear, but each comma in the first argument may become an item, if it gives an array.
+    ReadsStored,
     /// It may compare every part of a JSON value with every part of the second argument.
     ComparesJson,
     /// It may use one argument once for each of the others.
@@ -92,6 +94,10 @@ impl CostBound {
                 (0.0, 0.0)
             }
             CostBound::ReadsJson => (given * 48.0, given * 200.0),
+            CostBound::ReadsStored => {
+                let items = if call.values[1].data_type().is_list() { call.commas(0)? + rows } else { 0.0 };
+                (items * SLOT * 4.0, items * 200.0)
+            }
             CostBound::ComparesJson => (given * 48.0, given * 200.0 + call.total(0) * call.widest(1) * 16.0),
             CostBound::Sorts => (given * 8.0, given * 64.0),
             CostBound::EachArgument => (call.total(0) * width * 2.0, given * width),
@@ -186,6 +192,15 @@ impl Arguments<'_> {
             ColumnarValue::Array(column) => sizes::items(column, 0..column.len()) as f64,
             ColumnarValue::Scalar(_) => self.total(at) / SLOT,
         }
+    }
+
+    /// Its commas in all rows.
+    fn commas(&self, at: usize) -> Result<f64> {
+        let texts = cast(&self.values[at].to_array(1)?, &DataType::Utf8View)?;
+        let commas =
+            texts.as_string_view().iter().flatten().flat_map(str::bytes).filter(|byte| *byte == b',');
+        let copies = if matches!(self.values[at], ColumnarValue::Scalar(_)) { self.rows } else { 1 };
+        Ok(commas.count() as f64 * copies as f64)
     }
 
     /// Its largest value, as a count.

@@ -27,10 +27,11 @@ const SCALARS: &[(CostBound, &str)] = &[
          array_pop_front array_any_value array_compact array_reverse flatten cardinality array_length array_ndims
          empty array_min array_max array_sum array_avg array_product array_add array_subtract array_scale
          array_normalize array_distance cosine_distance inner_product map_keys map_values map_entries
-         array_elements array_merge_zeros shift_left shift_right exclusive_or bytea_length text_to_bytea",
+         array_elements array_merge_zeros shift_left shift_right exclusive_or bytea_length text_to_bytea
+         cast_number as_numeric as_numerics",
     ),
     (CostBound::Expands, "as_text items_as_text to_char parse_timestamp similar_to_escape string_to_array quote_ident
-         quote_literal quote_nullable
+         quote_literal quote_nullable format_literal
          format_identifier digits_by_template json_values json_value_texts as_json as_json_key json_typeof json_array_length json_items json_item_texts json_keys jsonb_scalar"),
     (
         CostBound::Sorts,
@@ -43,7 +44,8 @@ const SCALARS: &[(CostBound, &str)] = &[
          to_timestamp_micros to_timestamp_nanos to_unixtime",
     ),
     (CostBound::Searches, "strpos contains starts_with split_part substr_index find_in_set btrim ltrim rtrim"),
-    (CostBound::ReadsJson, "stored_as read_as try_read_as json_get json_get_text jsonb_concat jsonb_compared"),
+    (CostBound::ReadsStored, "stored_as"),
+    (CostBound::ReadsJson, "read_as try_read_as json_get json_get_text jsonb_concat jsonb_compared"),
 (CostBound::ComparesJson, "jsonb_contains jsonb_exists_any jsonb_exists_all jsonb_delete"),
 (CostBound::Aligns, "levenshtein translate"),
     (CostBound::ComparesItems, "array_has_all array_has_any"),

@@ -3,19 +3,17 @@
 //! Upstream bug: `-INTERVAL '1 month 1 day'` negates only the month.
 
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, DataType, DateTimeField, ExactNumberInfo, Expr, Function, FunctionArg,
-    FunctionArgExpr, FunctionArguments, TimezoneInfo, TypedString, UnaryOperator, Value, ValueWithSpan,
-    Values, WindowFrameBound, WindowSpec,
+    self, ArrayElemTypeDef, BinaryOperator, CastKind, DataType, DateTimeField, ExactNumberInfo, Expr,
+    Function, FunctionArg, FunctionArgExpr, FunctionArguments, TimezoneInfo, TypedString, UnaryOperator,
+    Value, ValueWithSpan, Values, WindowFrameBound, WindowSpec,
 };
 
 use super::refusals::refusal;
 use crate::ast::{call, cast, nested, plain_arguments, quoted, text};
-use crate::functions::text::print;
+use crate::functions::number::casts::{AS_NUMERIC, AS_NUMERICS, PLAIN_SCALE_MIN};
 use crate::functions::text::reading::WIDE_NUMBER;
+use crate::functions::text::{array_text, print};
 use crate::literals::{Decimal, Interval, Qualifier, Unit, exact_decimal, interval};
-
-/// That of a plain `numeric`.
-const PLAIN_SCALE: i8 = 10;
 
 /// Its operands have been desugared.
 pub(super) fn desugared(expr: Expr) -> Expr {
@@ -41,9 +39,41 @@ pub(super) fn desugared(expr: Expr) -> Expr {
         {
             desugared(cast(Expr::Value(typed.value), typed.data_type))
         }
-        Expr::Cast { expr: ref value, ref data_type, .. } => constant_cast(value, data_type).unwrap_or(expr),
+        Expr::Cast { expr: ref value, ref data_type, .. }
+            if let Some(read) = constant_cast(value, data_type) =>
+        {
+            read
+        }
+        Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr: value, data_type, .. }
+            if is_plain_numeric(&data_type) =>
+        {
+            let number = quoted(&value).map(|number| Expr::value(Value::Number(number.trim().into(), false)));
+            call(AS_NUMERIC.name, [number.map_or(*value, desugared)])
+        }
+        Expr::Cast {
+            kind: CastKind::Cast | CastKind::DoubleColon,
+            expr: value,
+            data_type: DataType::Array(ArrayElemTypeDef::SquareBracket(item, _)),
+            ..
+        } if is_plain_numeric(&item) => plain_numerics(*value),
         other => other,
     }
+}
+
+fn is_plain_numeric(kind: &DataType) -> bool {
+    use DataType::{Dec, Decimal, Numeric};
+    matches!(kind, Numeric(digits) | Decimal(digits) | Dec(digits) if *digits == ExactNumberInfo::None)
+}
+
+/// A cast to `numeric[]`. That of a constant stays a cast, in which `ANY` finds the items.
+fn plain_numerics(value: Expr) -> Expr {
+    let Some(items) = quoted(&value).and_then(array_text::items) else {
+        return call(AS_NUMERICS.name, [value]);
+    };
+    let places = items.iter().flatten().filter_map(|item| exact_decimal(&String::from_utf8_lossy(item)).ok());
+    let scale = places.map(|number| number.scale).fold(PLAIN_SCALE_MIN, i8::max);
+    let item = DataType::Numeric(ExactNumberInfo::PrecisionAndScale(38, scale.into()));
+    cast(value, DataType::Array(ArrayElemTypeDef::SquareBracket(item.into(), None)))
 }
 
 /// DataFusion gives `1e18` a negative scale, on which its optimiser panics. With a point, 9223372036854775808
@@ -156,7 +186,7 @@ fn wide_number(expr: &Expr) -> Option<String> {
 fn constant_cast(value: &Expr, to: &DataType) -> Option<Expr> {
     match to {
         // It keeps all its places.
-        DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None) => {
+        _ if is_plain_numeric(to) => {
             let number = match value {
                 Expr::Value(ValueWithSpan { value: Value::Number(number, _), .. }) => number,
                 other => quoted(other)?,
@@ -165,7 +195,7 @@ fn constant_cast(value: &Expr, to: &DataType) -> Option<Expr> {
                 return Some(call(WIDE_NUMBER.name, [text(number)]));
             };
             let own = ExactNumberInfo::PrecisionAndScale(precision.into(), scale.into());
-            (scale > PLAIN_SCALE || precision as i8 - scale > 38 - PLAIN_SCALE)
+            (scale > PLAIN_SCALE_MIN || precision as i8 - scale > 38 - PLAIN_SCALE_MIN)
                 .then(|| cast(text(number), DataType::Numeric(own)))
         }
         DataType::Numeric(_) | DataType::Decimal(_) => Some(cast(text(wide_number(value)?), to.clone())),

@@ -16,9 +16,9 @@ mod rows;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, CharacterLength, DataType, Expr, Function, NamedWindowDefinition, NamedWindowExpr, Query,
-    Select, SetExpr, Statement, TableFactor, UnaryOperator, Value, ValueWithSpan, VisitMut, VisitorMut,
-    WindowType,
+    ArrayElemTypeDef, BinaryOperator, CharacterLength, DataType, Expr, Function, NamedWindowDefinition,
+    NamedWindowExpr, Query, Select, SetExpr, Statement, TableFactor, TypedString, UnaryOperator, Value,
+    ValueWithSpan, VisitMut, VisitorMut, WindowType,
 };
 
 use crate::ast::{binary, call, cast, has_part, is_name, quoted, text, whole};
@@ -67,6 +67,9 @@ impl VisitorMut for Desugarer {
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        if let Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. }) = expr {
+            drop_sizes(data_type);
+        }
         if let Expr::Function(Function { over: Some(WindowType::WindowSpec(window)), .. }) = expr {
             literals::unquote_offsets(window);
         }
@@ -76,6 +79,13 @@ impl VisitorMut for Desugarer {
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
         *expr = desugared(literals::desugared(std::mem::replace(expr, Expr::value(Value::Null))));
         ControlFlow::Continue(())
+    }
+}
+
+/// PostgreSQL ignores the size in `bigint[3]`.
+fn drop_sizes(mut kind: &mut DataType) {
+    while let DataType::Array(ArrayElemTypeDef::SquareBracket(item, size)) = kind {
+        (*size, kind) = (None, item);
     }
 }
 

@@ -9,6 +9,7 @@ use datafusion::sql::sqlparser::ast::{
 
 use super::refusals::refusal;
 use crate::ast::{binary, call, is_name, joined, nested, query_over};
+use crate::functions::text::reading::STORED;
 
 /// Fields are written more than once, which nesting would multiply. Longer comparisons are refused.
 const SQL_BYTES_MAX: usize = 16 << 10;
@@ -55,21 +56,20 @@ fn is_too_long(comparison: &Expr) -> bool {
 }
 
 /// Where NULL and false mean the same, a list of any length can stay one of structs: they are compared
-/// rightly with a row that has no NULL, and no other row is in any list. `IN` a subquery is `EXISTS` there.
+/// rightly with a row that has no NULL, and no other row is in any list. `typing::rows` types their fields.
+/// `IN` a subquery is `EXISTS` there.
 pub(crate) fn in_condition(condition: &mut Expr) {
     let mut conditions = vec![condition];
     while let Some(condition) = conditions.pop() {
-        if let Expr::InList { expr: row, negated: false, .. } = &*condition
-            && let Some(names) = fields(row).filter(|fields| fields.iter().all(|field| is_name(field)))
+        if let Expr::InList { expr: row, negated: false, list } = &*condition
+            && let Some(columns) = fields(row).filter(|fields| fields.iter().all(|field| is_column(field)))
             && is_too_long(condition)
+            && let Some(list) = list.iter().map(|item| as_struct(item, columns.len())).collect()
         {
-            let names: Vec<Expr> = names.into_iter().cloned().collect();
-            let mut tests: Vec<_> =
-                names.iter().map(|name| Expr::IsNotNull(Box::new(name.clone()))).collect();
-            if let Expr::InList { list, .. } = condition {
-                let (expr, list) = (Box::new(call("struct", names)), std::mem::take(list));
-                tests.push(Expr::InList { expr, list, negated: false });
-            }
+            let present = |column: &&Expr| Expr::IsNotNull(Box::new((*column).clone()));
+            let mut tests: Vec<_> = columns.iter().map(present).collect();
+            let expr = Box::new(call("struct", columns.into_iter().cloned()));
+            tests.push(Expr::InList { expr, list, negated: false });
             *condition = joined(tests, &And).expect("the list is one of the tests");
             continue;
         }
@@ -85,6 +85,14 @@ pub(crate) fn in_condition(condition: &mut Expr) {
             _ => {}
         }
     }
+}
+
+fn is_column(field: &Expr) -> bool {
+    is_name(field) || matches!(field, Expr::Function(call) if call.name.to_string() == STORED.name)
+}
+
+fn as_struct(row: &Expr, width: usize) -> Option<Expr> {
+    Some(call("struct", fields(row).filter(|fields| fields.len() == width)?.into_iter().cloned()))
 }
 
 /// `NOT IN` compares every pair of rows, since a NULL on either side could be any value.

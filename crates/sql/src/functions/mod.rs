@@ -29,12 +29,13 @@ use datafusion::logical_expr::{AggregateUDF, Expr, ScalarUDF, WindowUDF, cast};
 use crate::bounds;
 use aggregate::distributions;
 use datetime::{extract, interval_order, intervals, time, truncate, zone};
-use number::{arithmetic, bits, digits, quotient};
+use number::{arithmetic, bits, casts, digits, quotient};
 use text::{bytea, concatenation, patterns, print, quoting, reading, regex, templates};
 
 pub use datetime::extract::period_of_part;
 pub use datetime::time::period_around;
 pub use number::arithmetic::decimal::add_small;
+pub use number::casts::PLAIN_SCALE;
 pub use number::floats::with_one_nan;
 pub use only_row::only_row;
 
@@ -49,6 +50,9 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     arrays::OVERLAPS,
     arrays::REMOVE,
     arrays::REPLACE,
+    casts::AS_NUMERIC,
+    casts::AS_NUMERICS,
+    casts::CAST,
     digits::ROUND_AS_NUMERIC,
     digits::TO_DECIMAL,
     distributions::INTERPOLATE,

@@ -13,6 +13,7 @@ mod interval;
 pub(crate) mod json;
 mod keyword;
 mod number;
+pub(crate) mod printed;
 mod unit;
 mod zone;
 

@@ -6,7 +6,7 @@ use datafusion::error::Result;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::optimizer::AnalyzerRule;
 
-use crate::bounds::{check, needs_bound, rewrite};
+use crate::bounds::{check, check_type, needs_bound, rewrite};
 use crate::search::{any_expression, rewrite_node};
 
 /// Runs last, when operands have their final types.
@@ -20,6 +20,7 @@ impl AnalyzerRule for Bounds {
 
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
         plan.transform_up_with_subqueries(|node| {
+            node.schema().fields().iter().try_for_each(|field| check_type(field.data_type()))?;
             node.apply_expressions(|expr| {
                 expr.apply(|part| check(part).map(|()| TreeNodeRecursion::Continue))
             })?;

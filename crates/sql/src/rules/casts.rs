@@ -8,16 +8,19 @@ use crate::functions::scalar::{is_tagged, is_untyped};
 use crate::values::{pg_type, sql_name};
 use arrow::datatypes::{DataType, FieldRef};
 use berth_types::{JSON, JSONB};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::error::Result;
 use datafusion::functions::math::expr_fn::round;
-use datafusion::logical_expr::{Cast, Expr, ExprSchemable, lit};
+use datafusion::functions::string::expr_fn::rtrim;
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, cast, lit};
 use datafusion::scalar::ScalarValue;
 
 use crate::functions::datetime::intervals::{DURATION, IN_DAYS};
 use crate::functions::number::arithmetic::Arithmetic;
+use crate::functions::number::casts::{AS_NUMERIC, CAST, is_needed};
 use crate::functions::number::digits::TO_DECIMAL;
-use crate::functions::text::print::AS_TEXT;
+use crate::functions::text::print::{AS_TEXT, ITEMS_AS_TEXT};
 use crate::functions::text::reading::{self, WIDE_NUMBER};
 use crate::functions::text::{array_text, bytea};
 use crate::literals::Zone;
@@ -55,6 +58,17 @@ pub(crate) fn prepared(
         _ if from.is_floating() && to.is_integer() => {
             Arithmetic::RoundToEven.call(vec![value.cast_to(&DataType::Float64, schema)?])
         }
+        _ if (to.is_floating() || to.is_list()) && is_needed(&from, to) => {
+            let null = ScalarValue::try_from(to)?;
+            // An INSERT has thousands of constants, and a call would be folded for each.
+            let fold = |constant: &ScalarValue| {
+                ScalarValue::try_from_array(&(CAST.compute)(&[constant.to_array()?, null.to_array()?])?, 0)
+            };
+            match value.as_literal().map(fold) {
+                Some(Ok(constant)) => lit(constant),
+                _ => CAST.call(vec![value, lit(null)]),
+            }
+        }
         _ if to.is_string()
             && let Some(taken) = (AS_TEXT.takes)(std::slice::from_ref(&from)) =>
         {
@@ -65,6 +79,11 @@ pub(crate) fn prepared(
             if from.data_type().is_list() && to.data_type().is_string() =>
         {
             return not_impl_err!("an array of two dimensions as a text[]");
+        }
+        (DataType::List(from), DataType::List(to))
+            if to.data_type().is_string() && (AS_TEXT.takes)(&[from.data_type().clone()]).is_some() =>
+        {
+            ITEMS_AS_TEXT.call(vec![value])
         }
         (DataType::Duration(_), DataType::Interval(_)) => {
             IN_DAYS.call(vec![value.cast_to(&DURATION, schema)?])
@@ -97,6 +116,28 @@ pub(crate) fn prepared(
         }
         _ => reading::read(value, to, session, schema)?,
     })
+}
+
+/// The operand, if `value` is a cast to a plain `numeric`.
+pub(crate) fn under_plain_cast(value: &Expr) -> Option<&Expr> {
+    match value {
+        Expr::ScalarFunction(call) if call.name() == "labelled" => under_plain_cast(&call.args[0]),
+        Expr::ScalarFunction(call) if call.name() == AS_NUMERIC.name => call.args.first(),
+        _ => None,
+    }
+}
+
+/// Text does not show the zeros that a cast to a plain `numeric` has just added.
+pub(super) fn without_added_zeros(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let Expr::Cast(Cast { expr: value, field }) = &expr else { return Ok(Transformed::no(expr)) };
+    let Some(number) = under_plain_cast(value).filter(|_| field.data_type().is_string()) else {
+        return Ok(Transformed::no(expr));
+    };
+    let shown = match number.get_type(schema)? {
+        kind if kind.is_integer() || kind.is_decimal() => number.clone(),
+        _ => rtrim(vec![rtrim(vec![cast(*value.clone(), DataType::Utf8), lit("0")]), lit(".")]),
+    };
+    Ok(Transformed::yes(cast(shown, field.data_type().clone())))
 }
 
 /// A cast would round too, but DataFusion takes it out of a comparison with a constant.

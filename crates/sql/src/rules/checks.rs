@@ -5,18 +5,19 @@
 //!
 //! Upstream difference: a RANGE frame's offset is added in the key's own type, so a date drops its hours.
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field};
 use berth_types::ColumnType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
+use datafusion::functions::math::expr_fn::nanvl;
 use datafusion::logical_expr::expr::{
     AggregateFunction, AggregateFunctionParams, InList, ScalarFunction, WindowFunction, WindowFunctionParams,
 };
 use datafusion::logical_expr::{
     BinaryExpr, Cast, Expr, ExprSchemable, GroupingSet, LogicalPlan, Operator, SortExpr, TryCast,
-    WindowFrame, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, when,
+    WindowFrame, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, lit, when,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::scalar::ScalarValue;
@@ -27,11 +28,12 @@ use crate::functions::aggregate::{SQL_SUM, SUM};
 use crate::functions::arrays::{MERGE_ZEROS, has_floats};
 use crate::functions::datetime::interval_order::{LONGEST, SHORTEST, by_spans, has_fields};
 use crate::functions::number::arithmetic::{Arithmetic, decimal};
+use crate::functions::number::casts::{AS_NUMERIC, AS_NUMERICS};
 use crate::functions::text::concatenation::CONCATENATE;
 use crate::functions::text::print::ITEMS_AS_TEXT;
 use crate::functions::text::{reading, regex};
 use crate::functions::windows;
-use crate::search::rewrite_node;
+use crate::search::{any_expression, rewrite_node};
 
 const ORDERED_AGGREGATES: [&str; 5] = ["array_agg", "first_value", "last_value", "nth_value", "string_agg"];
 
@@ -54,6 +56,9 @@ impl AnalyzerRule for Checks {
             if let LogicalPlan::Join(join) = &mut node {
                 by_spans(join.on.iter_mut().map(|(left, _)| left), join.left.schema());
                 by_spans(join.on.iter_mut().map(|(_, right)| right), join.right.schema());
+            }
+            if any_expression(&node, |part| casts::under_plain_cast(part).is_some())? {
+                node = rewrite_node(node, casts::without_added_zeros)?.data;
             }
             rewrite_node(node, |expr, schema| rewrite(expr, schema).map(Transformed::yes))?.map_data(regroup)
         })
@@ -123,6 +128,15 @@ fn scalar(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
         }
         name if name == regex::SUBSTRING.name && call.args[1].get_type(schema)?.is_integer() => {
             return Ok(regex::by_position(call.args));
+        }
+        name if [AS_NUMERIC.name, AS_NUMERICS.name].contains(&name) => {
+            let kind = call.func.return_type(&[call.args[0].get_type(schema)?])?;
+            return casts::checked(call.args.swap_remove(0), Field::new("", kind, true).into(), schema);
+        }
+        "signum" => {
+            let sign = Expr::ScalarFunction(call);
+            let zero = ScalarValue::new_zero(&sign.get_type(schema)?)?;
+            return Ok(if zero.data_type().is_floating() { nanvl(sign, lit(zero)) } else { sign });
         }
         // It takes far more than the function's bound.
         "array_repeat" if matches!(call.args[0].get_type(schema)?, DataType::Map(..)) => {
@@ -230,6 +244,8 @@ fn checked(binary: BinaryExpr, schema: &DFSchema) -> Result<Expr> {
     let is_decimal = |kind: &DataType| decimal::holding(kind).as_ref() == Some(kind);
     let unchecked = match kind {
         DataType::Decimal128(DECIMAL128_MAX_PRECISION, _) => operands.iter().all(is_decimal),
+        // The simplifier takes `x % 1` for 0.
+        DataType::Decimal128(..) if operation == Arithmetic::Remainder => operands.iter().all(is_decimal),
         _ => (kind.is_integer() || kind.is_floating()) && operands.iter().all(|operand| *operand == kind),
     };
     if !unchecked {
@@ -294,7 +310,7 @@ fn distinct_spans(function: &str, arguments: &mut [Expr], schema: &DFSchema) -> 
 
 /// Comparisons, joins and groups take -0 for 0, but sorts, windows, DISTINCT aggregates, IN lists, `nullif`
 /// and `CASE x WHEN` do not, nor does anything inside an array. Adding 0 makes it so.
-fn merge_zeros<'a>(keys: impl Iterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
+pub(crate) fn merge_zeros<'a>(keys: impl Iterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
     for key in keys {
         let kind = key.get_type(schema)?;
         if kind.is_floating() {

@@ -2,15 +2,18 @@
 //!
 //! The *analyser* runs once and settles what a plan means. Its rules here run after type coercion, and never change a
 //! type: `session_zone`, then `checks` (with `casts`, `short_circuit` and `interval_groups`), then `bounding`. The
-//! *optimiser* must keep that meaning, and `optimiser` and `dependencies` stop its rules where they would not.
+//! *optimiser* must keep that meaning, and `optimiser`, `comparisons` and `dependencies` stop its rules where they
+//! would not.
 
 pub(crate) mod bounding;
-mod casts;
+pub(crate) mod casts;
 pub(crate) mod checks;
+mod comparisons;
 pub(crate) mod dependencies;
 mod interval_groups;
 pub(crate) mod optimiser;
 pub(crate) mod session_zone;
 mod short_circuit;
 
+pub use comparisons::other_zero;
 pub use session_zone::set_time_zone;

@@ -16,7 +16,7 @@ use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Projecti
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 
 use super::dependencies::{DropDependencies, RULES_USING_DEPENDENCIES};
-use super::short_circuit;
+use super::{comparisons, short_circuit};
 use crate::functions::datetime::time::CompareAsDates;
 use crate::search::{any_expression, any_operator, rewrite_node};
 
@@ -32,7 +32,9 @@ pub(crate) fn rules() -> Vec<Rule> {
             rules.push(Arc::new(DropDependencies));
         }
         let guard: Guard = match rule.name() {
-            "simplify_expressions" => keep_lists_apart,
+            "simplify_expressions" => {
+                |plan, rewrite| keep_lists_apart(plan, rewrite)?.map_data(comparisons::in_lists)
+            }
             "extract_equijoin_predicate" => keep_null_safe_keys_out,
             "eliminate_cross_join" => keep_wide_keys,
             "single_distinct_aggregation_to_group_by" => keep_types,
@@ -40,7 +42,10 @@ pub(crate) fn rules() -> Vec<Rule> {
             "eliminate_join" => keep_marks_named,
             "push_down_filter" => {
                 rules.push(Arc::new(CompareAsDates));
-                |plan, rewrite| stay_above_totals(short_circuit::across_filters(plan)?, rewrite)
+                |plan, rewrite| {
+                    let plan = short_circuit::across_filters(plan)?;
+                    stay_above_totals(comparisons::in_filters(plan)?, rewrite)
+                }
             }
             _ => {
                 rules.push(rule);

@@ -21,13 +21,13 @@ use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::scalar::ScalarValue;
 
-use super::{quoted, tagged};
+use super::{quoted, rows, tagged};
 use crate::functions::datetime::interval_order::has_range_of_intervals;
 use crate::functions::datetime::intervals::SPAN;
 use crate::functions::datetime::zone::is_instant;
 use crate::functions::text::bytea;
 use crate::functions::text::reading::is_huge;
-use crate::search::rewrite_node;
+use crate::search::{any_expression, rewrite_node};
 
 /// Runs before DataFusion's own coercion, which then has nothing to do.
 #[derive(Debug)]
@@ -40,8 +40,13 @@ impl AnalyzerRule for CommonType {
 
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
         let mut changed = false;
-        plan.transform_up_with_subqueries(|node| {
+        plan.transform_up_with_subqueries(|mut node| {
             tagged::check_sort(&node)?;
+            // First, since a struct may not hold a `uuid`, though it may hold its text.
+            if any_expression(&node, rows::is_list_of_rows)? {
+                let typed = |part, schema: &DFSchema| rows::field_by_field(part, typed_and_rewritten, schema);
+                node = rewrite_node(node, typed)?.data;
+            }
             let node = rewrite_node(node, typed_and_rewritten)?.transform_data(unify_arms)?;
             changed |= node.transformed;
             if changed { node.map_data(LogicalPlan::recompute_schema) } else { Ok(node) }
@@ -67,12 +72,10 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             let set = &mut test.subquery.subquery;
             let element = set.schema().field(0).data_type().clone();
             let value = test.expr.get_type(schema)?;
-            if element.is_floating() && value.is_decimal() {
-                *test.expr = cast(std::mem::take(&mut test.expr), DataType::Float64);
-            } else if element.is_decimal() && value.is_floating() {
-                *set = with_types(set, &[Some(DataType::Float64)])?;
-            } else {
-                return Ok(Transformed::no(expr));
+            match (wider(&value, &element), wider(&element, &value)) {
+                (Some(kind), _) => *test.expr = cast(std::mem::take(&mut test.expr), kind),
+                (_, Some(kind)) => *set = with_types(set, &[Some(kind)])?,
+                _ => return Ok(Transformed::no(expr)),
             }
             Ok(Transformed::yes(expr))
         }
@@ -107,7 +110,9 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             }
             Ok(Transformed::new_transformed(expr, changed))
         }
-        Expr::ScalarFunction(call) if ["concat", "concat_ws"].contains(&call.name()) => {
+        Expr::ScalarFunction(call)
+            if ["concat", "concat_ws", "format_identifier", "format_literal"].contains(&call.name()) =>
+        {
             let changed = abbreviate_truths(&mut call.args, schema)?;
             Ok(Transformed::new_transformed(expr, changed))
         }
@@ -122,7 +127,24 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             let is_equal = with_common_type(value.clone().eq(other.clone()), schema)?.data;
             when(is_equal.is_not_true(), value.clone()).end().map(Transformed::yes)
         }
+        Expr::Case(case) if case.expr.is_some() => {
+            let tested = case.when_then_expr.iter_mut().map(|(when, _)| when).chain(&mut case.expr);
+            let changed = unify_all(tested.map(Box::as_mut).collect(), schema);
+            Transformed::new_transformed(expr, changed).transform_data(|expr| with_common_type(expr, schema))
+        }
+        Expr::ScalarFunction(call) if call.name() == "make_array" => {
+            let changed = unify_all(call.args.iter_mut().collect(), schema);
+            Ok(Transformed::new_transformed(expr, changed))
+        }
         _ => with_common_type(expr, schema),
+    }
+}
+
+/// What a value of its `own` type becomes beside one of the `other`, where DataFusion would choose another type.
+fn wider(own: &DataType, other: &DataType) -> Option<DataType> {
+    match (own, other) {
+        (DataType::Date32, DataType::Timestamp(..)) => Some(other.clone()),
+        _ => (own.is_decimal() && other.is_floating()).then_some(DataType::Float64),
     }
 }
 
@@ -180,7 +202,7 @@ fn make_room_for_default(arguments: &mut [Expr], schema: &DFSchema) -> Result<bo
     Ok(true)
 }
 
-/// `concat` prints a boolean as `t` or `f`.
+/// `concat` and `format` print a boolean as `t` or `f`.
 fn abbreviate_truths(arguments: &mut [Expr], schema: &DFSchema) -> Result<bool> {
     let mut changed = false;
     for truth in arguments.iter_mut().filter(|value| matches!(value.get_type(schema), Ok(DataType::Boolean)))
@@ -248,6 +270,11 @@ fn common_timestamp<'a>(kinds: impl Iterator<Item = &'a DataType>) -> Option<&'a
     kinds
         .filter(|kind| matches!(kind, DataType::Timestamp(TimeUnit::Microsecond, _)))
         .max_by_key(|kind| is_instant(kind))
+}
+
+fn unify_all(peers: Vec<&mut Expr>, schema: &DFSchema) -> bool {
+    let kinds: Vec<_> = peers.iter().map(|peer| peer.get_type(schema).unwrap_or(DataType::Null)).collect();
+    unify(peers, &kinds)
 }
 
 fn unify(peers: Vec<&mut Expr>, kinds: &[DataType]) -> bool {

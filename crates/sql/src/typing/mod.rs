@@ -6,7 +6,7 @@
 //! |---|---|---|
 //! | while binding | `names`, `operators`, `merged` | `rank()` is a bigint, and not unsigned |
 //! | on the bound plan | `numbers`, which must see where a value came from | `extract(...) / 2` divides numerics |
-//! | before DataFusion's coercion | `common_type`, `quoted` | a float beside a decimal is compared as a float |
+//! | before DataFusion's coercion | `common_type`, `quoted`, `rows` | a float beside a decimal is compared as a float |
 
 pub(crate) mod array_operators;
 pub(crate) mod common_type;
@@ -15,6 +15,7 @@ mod names;
 mod numbers;
 pub(crate) mod operators;
 mod quoted;
+mod rows;
 pub(crate) mod tagged;
 
 pub use names::type_planner;

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use arrow::datatypes::{Field, FieldRef};
 use berth_types::{ColumnType, JSON, JSONB, Textual, UUID};
+use datafusion::common::not_impl_err;
 use datafusion::error::Result;
 use datafusion::logical_expr::planner::TypePlanner;
-use datafusion::sql::sqlparser::ast::{DataType, ExactNumberInfo, TimezoneInfo};
+use datafusion::sql::sqlparser::ast::{ArrayElemTypeDef, DataType, ExactNumberInfo, TimezoneInfo};
 
 use crate::ast::folded;
 use crate::error::wrap;
@@ -36,6 +37,10 @@ impl TypePlanner for Types {
             DataType::JSONB => return field(JSONB),
             DataType::Time(None, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {
                 return field(Textual::Time.arrow());
+            }
+            // `desugar` has dropped those that PostgreSQL allows.
+            DataType::Array(ArrayElemTypeDef::SquareBracket(_, Some(_))) => {
+                return not_impl_err!("an array's size in this place");
             }
             DataType::Custom(name, _) => {
                 let name = name.0.last().and_then(|part| part.as_ident()).map(folded).unwrap_or_default();

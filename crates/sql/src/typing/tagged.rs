@@ -14,7 +14,8 @@ use crate::functions::text::reading::{READ, READ_OR_NULL, STORED};
 use crate::values::{pg_type, sql_name};
 
 /// They pass values on, or are made for these types.
-const INDIFFERENT: &str = "coalesce labelled only_row make_array array_append array_prepend as_text as_json 
+const INDIFFERENT: &str =
+    "coalesce labelled only_row make_array array_append array_prepend as_text as_json as_numeric
     count array_agg first_value last_value nth_value lag lead any_value grouping";
 /// They compare, which for a `uuid` is to compare its bytes.
 const COMPARING: &str = "nullif greatest least array_has array_position array_remove array_replace";
@@ -82,7 +83,7 @@ pub(super) fn in_expression(expr: &mut Expr, schema: &DFSchema) -> Result<bool> 
             compared(test.list.iter_mut().chain([test.expr.as_mut()]).collect(), true, schema)
         }
         Expr::Between(test) => compared(vec![&mut test.expr, &mut test.low, &mut test.high], false, schema),
-        Expr::ScalarFunction(call) if ["concat", "concat_ws"].contains(&call.name()) => {
+        Expr::ScalarFunction(call) if ["concat", "concat_ws", "format_literal"].contains(&call.name()) => {
             let tagged = call.args.iter_mut().filter(|value| tag_of(value, schema).is_some());
             Ok(tagged.map(|value| *value = cast(std::mem::take(value), DataType::Utf8View)).count() > 0)
         }

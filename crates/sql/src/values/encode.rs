@@ -189,12 +189,18 @@ fn item_range(lists: &ListArray, row: usize) -> std::ops::Range<usize> {
 
 fn text_array(lists: ListArray, zone: &Zone) -> Result<WriteValue> {
     let items = Encoder::new(lists.values(), Form::Text, zone)?;
+    let is_nested = lists.value_type().is_list();
     Ok(Box::new(move |row, out| {
         let mut buffer = Vec::new();
         out.push(b'{');
         for (position, item) in item_range(&lists, row).enumerate() {
             if position > 0 {
                 out.push(b',');
+            }
+            // Quoting an inner array would double its backslashes, at each level.
+            if is_nested && items.column.is_valid(item) {
+                (items.write)(item, out);
+                continue;
             }
             match items.value(item, &mut buffer) {
                 Some(value) => array_text::write_item(value, out),

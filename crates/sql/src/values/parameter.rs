@@ -11,7 +11,7 @@ use datafusion::scalar::ScalarValue;
 use postgres_types::Type;
 
 use super::types::{arrow_type, item_type};
-use super::{EPOCH_DAYS, EPOCH_US, Form, JSONB_VERSION, numeric, utf8};
+use super::{DAY_US, EPOCH_DAYS, EPOCH_US, Form, JSONB_VERSION, numeric, utf8};
 use crate::functions::text::array_text::{self, ITEMS_MAX};
 use crate::literals::{self, Decimal, Interval, Qualifier, Zone};
 
@@ -49,6 +49,7 @@ pub fn from_binary(pg: &Type, values: &BinaryArray) -> Result<ArrayRef, (usize, 
         return Ok(Arc::new(texts.collect::<Result<StringViewArray, _>>()?));
     }
     let kind = arrow_type(pg).ok_or_else(|| (0, malformed(pg)))?;
+    let kind = if *pg == Type::NUMERIC_ARRAY { DataType::new_list(DataType::Utf8View, true) } else { kind };
     let value =
         |bytes| parameter(pg, bytes, Form::Binary, &Zone::default())?.cast_to(&kind).map_err(crate::error);
     let values =
@@ -104,7 +105,7 @@ fn fixed_width(pg: &Type, bytes: &[u8]) -> Option<ScalarValue> {
         Type::BYTEA => ScalarValue::Binary(Some(bytes.to_vec())),
         Type::UUID if bytes.len() == 16 => ScalarValue::FixedSizeBinary(16, Some(bytes.to_vec())),
         Type::DATE => ScalarValue::Date32(Some(int4()?.checked_add(EPOCH_DAYS)?)),
-        Type::TIME => ScalarValue::Time64Microsecond(Some(int8()?)),
+        Type::TIME => ScalarValue::Time64Microsecond(Some(int8().filter(|us| (0..=DAY_US).contains(us))?)),
         Type::TIMESTAMP | Type::TIMESTAMPTZ => timestamp(pg, int8()?.checked_add(EPOCH_US)?),
         Type::INTERVAL if bytes.len() == 16 => {
             let mut fields = bytes;

@@ -1,17 +1,21 @@
 //! Values on their way into a column that is [stored as text](Textual).
 
-use arrow::array::{Array, ArrayRef};
+use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::DataType::{self, Duration, List, Null, Utf8View};
+use arrow::datatypes::Time64MicrosecondType;
 use berth_types::{Code, Result, Textual};
 
-use super::{pg_type, sql_name};
+use super::{DAY_US, pg_type, sql_name};
 use crate::error;
 use crate::functions::text::print::printed;
 use crate::functions::text::reading;
 use crate::literals::Zone;
 
-/// Text is read as a literal of the type would be, in `zone`.
+/// A query could not read much more, within the bounds of a function's call.
+const BYTES_MAX: u32 = 100 << 20;
+
+/// Text is read as a literal of the type would be, in `zone`. A value whose text would not read back is refused.
 pub fn stored_text(values: &ArrayRef, kind: Textual, zone: &Zone) -> Result<ArrayRef> {
     let strictly = |values: &ArrayRef, to: &DataType| {
         let options = CastOptions { safe: false, ..CastOptions::default() };
@@ -42,5 +46,18 @@ pub fn stored_text(values: &ArrayRef, kind: Textual, zone: &Zone) -> Result<Arra
             return Err(Code::InvalidData.error(message));
         }
     };
-    printed(&[typed]).map_err(error)
+    if let Some(times) = typed.as_primitive_opt::<Time64MicrosecondType>()
+        && times.iter().flatten().any(|us| !(0..=DAY_US).contains(&us))
+    {
+        return Err(Code::DatetimeOverflow.error("time out of range"));
+    }
+    let texts = printed(&[typed]).map_err(error)?;
+    if texts.as_string_view().lengths().any(|length| length > BYTES_MAX) {
+        return Err(Code::TooComplex.error(format!("a value's text may have {} MiB", BYTES_MAX >> 20)));
+    }
+    // Only these have values that no literal stands for.
+    if matches!(kind, Textual::Interval | Textual::Array(_)) {
+        read(texts.clone())?;
+    }
+    Ok(texts)
 }

@@ -172,6 +172,7 @@ pub fn type_size(pg: &Type) -> i16 {
 pub fn type_modifier(data_type: &DataType) -> i32 {
     match *data_type {
         DataType::Decimal128(precision, scale @ 0..) => (i32::from(precision) << 16 | i32::from(scale)) + 4,
+        DataType::List(ref item) => type_modifier(item.data_type()),
         _ => -1,
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Files, indexes and keys know such a column as text. A query reads each value as it scans, and a write prints it.
 //!
-//! Invariant: printing what was read gives the same text, so a row that a statement has read can be deleted by value.
+//! Invariant: a write is refused unless its text reads back. A row is deleted by its stored text, which need not be read.
 
 use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use serde::{Deserialize, Serialize};

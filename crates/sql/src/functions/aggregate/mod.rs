@@ -192,7 +192,9 @@ impl AggregateUDFImpl for Aggregate {
     }
 
     fn groups_accumulator_supported(&self, call: AccumulatorArgs) -> bool {
-        !self.compares_intervals(&call) && self.builtin.groups_accumulator_supported(call)
+        // DataFusion's `bit_xor` for groups passes over DISTINCT.
+        let counts_repeats = call.is_distinct && self.name() == "bit_xor";
+        !counts_repeats && !self.compares_intervals(&call) && self.builtin.groups_accumulator_supported(call)
     }
 
     fn create_groups_accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {

@@ -2,6 +2,7 @@
 
 pub(crate) mod arithmetic;
 pub(crate) mod bits;
+pub(crate) mod casts;
 pub(crate) mod digits;
 pub(crate) mod floats;
 pub(crate) mod quotient;

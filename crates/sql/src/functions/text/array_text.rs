@@ -5,28 +5,50 @@ pub const ITEMS_MAX: usize = 1 << 20;
 
 /// `None` if it is malformed, nested or too long.
 pub fn items(text: &str) -> Option<Vec<Option<Vec<u8>>>> {
-    let inside = text.trim().strip_prefix('{')?.strip_suffix('}')?.trim();
-    let (mut items, mut item) = (Vec::new(), Vec::new());
-    let (mut in_quotes, mut was_quoted) = (false, false);
-    let mut bytes = inside.bytes().chain((!inside.is_empty()).then_some(b','));
-    while let Some(byte) = bytes.next() {
-        match byte {
-            b'\\' => item.push(bytes.next()?),
-            b'"' => (in_quotes, was_quoted) = (!in_quotes, true),
-            _ if in_quotes => item.push(byte),
-            b'{' | b'}' => return None,
-            b',' if items.len() == ITEMS_MAX => return None,
-            b',' => {
-                let value = if was_quoted { &item[..] } else { item.trim_ascii() };
-                items.push((was_quoted || !value.eq_ignore_ascii_case(b"null")).then(|| value.to_vec()));
-                item.clear();
-                was_quoted = false;
+    let mut items = Vec::new();
+    each_item(text, ITEMS_MAX, |item| items.push(item.map(Vec::from)))?;
+    Some(items)
+}
+
+/// `None` if it turns out to be malformed or nested, or to have over `most` items.
+///
+/// It drops only the spaces that [`write_item`] puts in quotes.
+pub fn each_item(text: &str, most: usize, mut visit: impl FnMut(Option<&str>)) -> Option<()> {
+    let inside = text.trim_ascii().strip_prefix('{')?.strip_suffix('}')?;
+    if inside.trim_ascii().is_empty() {
+        return Some(());
+    }
+    let (mut chars, mut item) = (inside.chars(), String::new());
+    for _ in 0..most {
+        let (mut in_quotes, mut is_bare, mut length) = (false, true, 0);
+        let is_last = loop {
+            match chars.next() {
+                None if in_quotes => return None,
+                None => break true,
+                Some('\\') => {
+                    item.push(chars.next()?);
+                    is_bare = false;
+                }
+                Some('"') => (in_quotes, is_bare) = (!in_quotes, false),
+                Some(quoted) if in_quotes => item.push(quoted),
+                Some('{' | '}') => return None,
+                Some(',') => break false,
+                // It counts only if more of the item follows.
+                Some(space) if space.is_ascii_whitespace() => {
+                    item.extend((length > 0).then_some(space));
+                    continue;
+                }
+                Some(other) => item.push(other),
             }
-            b' ' if was_quoted || item.is_empty() => {}
-            _ => item.push(byte),
+            length = item.len();
+        };
+        visit(Some(&item[..length]).filter(|item| !is_bare || !item.eq_ignore_ascii_case("null")));
+        item.clear();
+        if is_last {
+            return Some(());
         }
     }
-    (!in_quotes && item.is_empty()).then_some(items)
+    None
 }
 
 /// One that is not NULL, in quotes if it needs them.

@@ -40,7 +40,7 @@ pub(crate) fn formatted(template: &str, values: &[Expr]) -> Option<Expr> {
     while let Some((before, after)) = rest.split_once('%') {
         let value = match after.chars().next()? {
             's' => values.next()?.clone(),
-            'L' => call("quote_nullable", [values.next()?.clone()]),
+            'L' => call("format_literal", [values.next()?.clone()]),
             'I' => call("format_identifier", [values.next()?.clone()]),
             '%' => text("%"),
             _ => return None,

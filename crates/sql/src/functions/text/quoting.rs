@@ -28,14 +28,16 @@ const KEYWORDS: &str = "all analyse analyze and any array as asc asymmetric auth
     window with xmlattributes xmlconcat xmlelement xmlexists xmlforest xmlnamespaces \
     xmlparse xmlpi xmlroot xmlserialize xmltable";
 
-pub(crate) const FUNCTIONS: [Scalar; 4] = [
+pub(crate) const FUNCTIONS: [Scalar; 5] = [
     of_text("format_identifier", |arguments| match arguments[0].null_count() {
         0 => each(arguments, |name| name.map(identifier)),
         _ => Err(wrap(Code::InvalidData.error("null values cannot be formatted as an SQL identifier"))),
     }),
     of_text("quote_ident", |arguments| each(arguments, |name| name.map(identifier))),
     of_text("quote_literal", |arguments| each(arguments, |text| text.map(literal))),
-    of_text("quote_nullable", |arguments| each(arguments, |text| Some(text.map_or("NULL".into(), literal)))),
+    of_text("quote_nullable", nullable),
+    // It is given a boolean as `t` or `f`.
+    of_text("format_literal", nullable),
 ];
 
 const fn of_text(name: &'static str, compute: fn(&[ArrayRef]) -> Result<ArrayRef>) -> Scalar {
@@ -45,6 +47,10 @@ const fn of_text(name: &'static str, compute: fn(&[ArrayRef]) -> Result<ArrayRef
         gives: |_| DataType::Utf8View,
         compute,
     }
+}
+
+fn nullable(arguments: &[ArrayRef]) -> Result<ArrayRef> {
+    each(arguments, |text| Some(text.map_or("NULL".into(), literal)))
 }
 
 fn each(arguments: &[ArrayRef], quote: fn(Option<&str>) -> Option<String>) -> Result<ArrayRef> {

@@ -11,17 +11,18 @@ use arrow::array::{
 };
 use arrow::datatypes::*;
 use berth_types::{Code, ColumnType, JSON, JSONB, UUID};
-use datafusion::common::DFSchema;
+use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::error::Result;
 use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
 use datafusion::scalar::ScalarValue;
 
+use super::array_text::{self, ITEMS_MAX};
 use crate::error::wrap;
 use crate::functions::arrays::{Items, lists};
 use crate::functions::datetime::intervals::{ADD_DAYS, INTERVAL};
 use crate::functions::datetime::{time, zone};
 use crate::functions::scalar::Scalar;
-use crate::literals::{self, Qualifier, Zone};
+use crate::literals::{self, Qualifier, Zone, printed};
 
 /// Takes text or an array of it, a NULL of the type that is wanted, and perhaps a zone.
 pub(crate) const READ: Scalar = Scalar {
@@ -46,23 +47,45 @@ pub(crate) const READ_OR_NULL: Scalar = Scalar {
     ..READ
 };
 
-/// The value in a column that is [stored as text](berth_types::Textual). As [`READ`], but the text is known to be good.
+/// The value in a column that is [stored as text](berth_types::Textual). As [`READ`], but the text is one that we printed.
 pub(crate) const STORED: Scalar = Scalar {
     name: "stored_as",
     takes: |kinds| {
         matches!(kinds, [text, _] if text.is_string()).then(|| vec![DataType::Utf8View, kinds[1].clone()])
     },
-    compute: |arguments| match arguments[1].data_type() {
-        kind @ (&JSON | &JSONB) => Ok(arrow::compute::cast(&arguments[0], kind)?),
-        kind if *kind == DataType::Binary
-            || types(&DataType::Utf8View, kind).is_some_and(|(_, own)| own == *kind) =>
-        {
-            column(&arguments[0], kind, &Zone::default(), false)
-        }
-        kind => datafusion::common::not_impl_err!("a stored {kind}"),
-    },
+    compute: |arguments| stored(&arguments[0], arguments[1].data_type()),
     ..READ
 };
+
+/// Writes were not always checked, so a table may hold longer arrays and other times than a literal can be.
+fn stored(texts: &ArrayRef, kind: &DataType) -> Result<ArrayRef> {
+    let source = Source { texts, kind, errors_are_null: false };
+    match kind {
+        &JSON | &JSONB => Ok(arrow::compute::cast(texts, kind)?),
+        _ if *kind != DataType::Binary
+            && types(&DataType::Utf8View, kind).is_none_or(|(_, own)| own != *kind) =>
+        {
+            not_impl_err!("a stored {kind}")
+        }
+        DataType::List(item) => {
+            let arrays = source.arrays(usize::MAX)?;
+            let Items { values, offsets } = Items::of(&arrays);
+            let values =
+                if item.data_type().is_string() { values } else { stored(&values, item.data_type())? };
+            Ok(lists(offsets, values, &arrays))
+        }
+        DataType::Time64(_) => source.each::<Time64MicrosecondType>(|text| {
+            literals::time(text).or_else(|error| printed::clock(text).ok_or(error))
+        }),
+        DataType::Date32 => source.each::<Date32Type>(|text| {
+            literals::date(text).or_else(|error| printed::date(text).ok_or(error))
+        }),
+        DataType::Timestamp(..) => source.each::<TimestampMicrosecondType>(|text| {
+            literals::timestamp(text).or_else(|error| printed::timestamp(text).ok_or(error))
+        }),
+        _ => column(texts, kind, &Zone::default(), false),
+    }
+}
 
 /// Stands for a number that no decimal holds. It has a value only where it is cast to a float.
 pub(crate) const WIDE_NUMBER: Scalar = Scalar {
@@ -170,11 +193,7 @@ pub(crate) fn column(
     let source = Source { texts, kind, errors_are_null };
     match *kind {
         DataType::List(_) if texts.data_type().is_string() => {
-            let mut lists = ListBuilder::new(StringViewBuilder::new());
-            for items in source.values::<_, Vec<_>>(items_in)? {
-                lists.append_option(items);
-            }
-            column(&(Arc::new(lists.finish()) as ArrayRef), kind, zone, errors_are_null)
+            column(&source.arrays(ITEMS_MAX)?, kind, zone, errors_are_null)
         }
         DataType::Utf8View => Ok(texts.clone()),
         DataType::Binary => (super::bytea::FROM_TEXT.compute)(std::slice::from_ref(texts)),
@@ -212,13 +231,14 @@ pub(crate) fn column(
     }
 }
 
-fn items_in(text: &str) -> berth_types::Result<Vec<Option<String>>> {
-    let malformed = || match text.trim_start().starts_with('[') || text.matches('{').count() > 1 {
-        true => Code::Unsupported.error("not supported: text as an array with bounds, or of two dimensions"),
-        false => Code::InvalidData.error("malformed array literal"),
-    };
-    let items = super::array_text::items(text).ok_or_else(malformed)?;
-    Ok(items.into_iter().map(|item| Some(String::from_utf8_lossy(&item?).into())).collect())
+fn not_an_array(text: &str) -> berth_types::Error {
+    if array_text::each_item(text, usize::MAX, |_| {}).is_some() {
+        Code::TooComplex.error(format!("an array may have {ITEMS_MAX} items"))
+    } else if text.trim_start().starts_with('[') || text.matches('{').count() > 1 {
+        Code::Unsupported.error("not supported: text as an array with bounds, or of two dimensions")
+    } else {
+        Code::InvalidData.error("malformed array literal")
+    }
 }
 
 struct Source<'a> {
@@ -228,6 +248,25 @@ struct Source<'a> {
 }
 
 impl Source<'_> {
+    /// Of texts, with up to `most` in each.
+    fn arrays(&self, most: usize) -> Result<ArrayRef> {
+        let mut arrays = ListBuilder::new(StringViewBuilder::new());
+        for text in self.texts.as_string_view() {
+            // Some functions would see the items of a NULL array, so none is added before all are known to be good.
+            let is_malformed = |text: &&str| {
+                array_text::each_item(text, most, |_| {}).is_none()
+                    && not_an_array(text).code == Code::InvalidData
+            };
+            let text = text.filter(|text| !(self.errors_are_null && is_malformed(text)));
+            if let Some(text) = text {
+                array_text::each_item(text, most, |item| arrays.values().append_option(item))
+                    .ok_or_else(|| wrap(not_an_array(text)))?;
+            }
+            arrays.append(text.is_some());
+        }
+        Ok(Arc::new(arrays.finish()))
+    }
+
     fn each<T: ArrowPrimitiveType>(
         &self,
         read: impl Fn(&str) -> berth_types::Result<T::Native>,
@@ -244,5 +283,28 @@ impl Source<'_> {
             other => other,
         });
         values.collect::<berth_types::Result<All>>().map_err(wrap)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::functions::text::print;
+
+    #[test]
+    fn what_was_stored_without_a_check_reads_back() {
+        let array = |item: ColumnType| DataType::new_list(item.arrow(), true);
+        let long = format!("{{{}0}}", "0,".repeat(ITEMS_MAX));
+        let cases = [
+            (DataType::Time64(TimeUnit::Microsecond), "25:00:00.5"),
+            (array(ColumnType::Date), r#"{-infinity,2024-01-01,"9000-01-01 BC",262100-01-01,infinity}"#),
+            (array(ColumnType::TimestampTz), r#"{-infinity,"9000-01-01 10:00:00.25+00 BC",NULL}"#),
+            (array(ColumnType::Text), "{\u{a0}a,b\u{3000}}"),
+            (array(ColumnType::Integer), &long),
+        ];
+        for (kind, text) in cases {
+            let values = stored(&(Arc::new(StringViewArray::from(vec![text])) as ArrayRef), &kind).unwrap();
+            assert!(print::printed(&[values]).unwrap().as_string_view().value(0) == text, "{kind}");
+        }
     }
 }

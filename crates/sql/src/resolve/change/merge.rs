@@ -74,7 +74,7 @@ pub(super) fn lower(resolver: &mut Resolver, merge: Merge) -> Result<(Box<Query>
     let is_again = binary(row_number(row, None), BinaryOperator::Gt, whole(1));
     let is_repeated = binary(rows.value(&is_matched), BinaryOperator::And, is_again);
     let action = case(vec![(is_repeated, code(Action::Repeated))], rows.value(&action));
-    let old_key = lowering.old_key(&target);
+    let old_key = target.old_key;
     lowering.finish(Lowered { rows, kind: Kind::Replace, action, old_key, new_row }, None)
 }
 

@@ -25,13 +25,13 @@ use std::sync::Arc;
 use berth_types::{Code, Layout, Result, Table};
 use datafusion::sql::planner::object_name_to_table_reference;
 use datafusion::sql::sqlparser::ast::{
-    DataType, Expr, ObjectName, Query, SelectItem, SetExpr, Statement, TableAlias, TableFactor,
-    TableWithJoins,
+    DataType, Expr, Function, FunctionArguments, ObjectName, Query, SelectItem, SetExpr, Statement,
+    TableAlias, TableFactor, TableWithJoins,
 };
 
 use self::rows::{Fields, Rows, Slot};
 use super::scope::{Resolver, exact, unsupported};
-use crate::ast::{call, cast, query, whole};
+use crate::ast::{call, cast, plain_arguments, query, whole};
 use crate::change::{Action, Change, Kind};
 use crate::error;
 use crate::source::{BY_KEY, Source};
@@ -48,6 +48,8 @@ struct Lowering<'a, 'b> {
 struct Target {
     /// By position. `None` for a dropped column.
     columns: Vec<Option<Slot>>,
+    /// The identity's columns, as they are stored. Printing a value again might give another text, or fail.
+    old_key: Vec<Slot>,
     /// Random numbers that tell equal rows apart, in a table without a key that is joined.
     tags: Vec<Slot>,
 }
@@ -141,13 +143,21 @@ impl<'a, 'b> Lowering<'a, 'b> {
         for ((position, column), seen) in self.table.visible_columns().zip(rows.scope.columns.clone()) {
             columns[position] = Some(rows.add(self.fields.named(&column.name), seen.value));
         }
+        let mut old_key = Vec::new();
+        for position in self.table.identity() {
+            let slot = columns[position].clone().expect("a dropped column is in no key");
+            old_key.push(match stored_text(&rows.value(&slot)) {
+                Some(text) => rows.add(self.fields.named(slot.name()), text),
+                None => slot,
+            });
+        }
         let mut tags = Vec::new();
         if is_joined && self.table.primary_key.is_empty() {
             // Two have 106 bits: of a trillion rows, some pair shares them once in 100 million statements.
             tags = (0..2).map(|_| rows.add(self.fields.named("tag"), call("random", []))).collect();
             rows.nest(&mut self.fields);
         }
-        Ok((rows, Target { columns, tags }))
+        Ok((rows, Target { columns, old_key, tags }))
     }
 
     fn rows_of(&mut self, mut from: Vec<TableWithJoins>) -> Result<Rows> {
@@ -162,10 +172,6 @@ impl<'a, 'b> Lowering<'a, 'b> {
             Layout::Bucketed { key, .. } if self.table.primary_key.is_empty() => key.clone(),
             _ => self.table.primary_key.clone(),
         }
-    }
-
-    fn old_key(&self, target: &Target) -> Vec<Slot> {
-        self.table.identity().into_iter().map(|position| target.column(position)).collect()
     }
 
     /// Adds a value for each of the table's columns.
@@ -214,6 +220,12 @@ impl Target {
     fn column(&self, position: usize) -> Slot {
         self.columns[position].clone().expect("a dropped column is in no key")
     }
+}
+
+/// The text that a column's `value` is read from, if it is stored as text.
+fn stored_text(value: &Expr) -> Option<Expr> {
+    let Expr::Function(Function { args: FunctionArguments::List(list), .. }) = value else { return None };
+    plain_arguments(&list.args)?.into_iter().next()
 }
 
 fn code(action: Action) -> Expr {

@@ -23,7 +23,7 @@ pub(super) fn lower_update(resolver: &mut Resolver, update: Update) -> Result<(B
     let (mut lowering, alias) = Lowering::of(resolver, update.table.relation)?;
     let (mut rows, target) = lowering.chosen(alias, others, update.selection)?;
     let new_row = lowering.updated(target.values(&rows), update.assignments, &mut rows.scope)?;
-    let (old_key, new_row) = (lowering.old_key(&target), lowering.add_row(&mut rows, new_row));
+    let (old_key, new_row) = (target.old_key, lowering.add_row(&mut rows, new_row));
     let lowered = Lowered { rows, kind: Kind::Replace, action: code(Action::Replace), old_key, new_row };
     lowering.finish(lowered, update.returning)
 }
@@ -43,7 +43,7 @@ pub(super) fn lower_delete(resolver: &mut Resolver, delete: Delete) -> Result<(B
     };
     let (mut lowering, alias) = Lowering::of(resolver, table)?;
     let (rows, target) = lowering.chosen(alias, delete.using.unwrap_or_default(), delete.selection)?;
-    let (old_key, new_row) = (lowering.old_key(&target), Vec::new());
+    let (old_key, new_row) = (target.old_key, Vec::new());
     let lowered = Lowered { rows, kind: Kind::Delete, action: code(Action::Delete), old_key, new_row };
     lowering.finish(lowered, delete.returning)
 }

@@ -13,9 +13,7 @@ use datafusion::logical_expr::{
 };
 
 use crate::functions::datetime::zone::is_instant;
-
-/// That of a plain `numeric`.
-const PLAIN_SCALE: i8 = 10;
+use crate::functions::number::casts::PLAIN_SCALE_MIN;
 
 /// The binder has cast each cell of VALUES to what it took for its column's type. That is done again.
 pub(super) fn without_early_casts(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
@@ -78,7 +76,7 @@ pub(super) fn check_digits_kept(query: &RecursiveQuery) -> Result<()> {
         if let Expr::Cast(to) = value.clone().unalias()
             && let Ok(from) = to.expr.get_type(list.input.schema())
             && from.is_numeric()
-            && scale(to.field.data_type()) < scale(&from).min(PLAIN_SCALE)
+            && scale(to.field.data_type()) < scale(&from).min(PLAIN_SCALE_MIN)
         {
             return not_impl_err!(
                 "a recursive query whose values need more digits than its first term has; cast that to numeric"

@@ -12,6 +12,7 @@ use datafusion::scalar::ScalarValue;
 
 use crate::functions::number::arithmetic::decimal::QUOTIENT_SCALE;
 use crate::functions::number::digits::ROUND_AS_NUMERIC;
+use crate::rules::casts::under_plain_cast;
 use crate::typing::common_type::fold_digits;
 
 /// More would leave a decimal too few digits before its point for a bigint.
@@ -38,6 +39,10 @@ pub(super) fn with_all_places(call: &ScalarFunction, schema: &DFSchema) -> Resul
     let Ok(count) = i8::try_from(count) else { return Ok(None) };
     let decimal = |scale: i8| DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale.max(0));
     let rounded = match kind {
+        // In one step, which leaves more room before the point.
+        _ if let Some(number) = under_plain_cast(value).filter(|_| call.name() == "round" && count >= 0) => {
+            number.clone()
+        }
         DataType::Decimal128(_, scale) if *scale < count => value.clone(),
         _ if kind.is_integer() && count > 0 => value.clone(),
         _ if !kind.is_floating() => return Ok(None),

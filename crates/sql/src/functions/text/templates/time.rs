@@ -46,7 +46,8 @@ fn year(time: NaiveDateTime) -> u32 {
 }
 
 fn iso_year(time: NaiveDateTime) -> u32 {
-    time.iso_week().year().unsigned_abs()
+    let year = time.iso_week().year();
+    year.unsigned_abs() + u32::from(year <= 0)
 }
 
 fn month_name(time: NaiveDateTime) -> &'static str {
@@ -190,6 +191,7 @@ impl Template {
             match field {
                 Field::Number { width, wraps, of } => {
                     let value = if wraps { of(time) % 10u32.pow(width as u32) } else { of(time) };
+                    out.extend((name == "CC" && !time.year_ce().0).then_some('-'));
                     write!(out, "{value:0width$}", width = width * padding)?;
                     out.extend(ordinal.as_ref().map(|case| cased_like(case, ordinal_suffix(value))));
                 }
@@ -210,7 +212,8 @@ impl Template {
     /// Microseconds since 1970. As in PostgreSQL, the text may end before the template does.
     pub fn parse(&self, text: &str) -> Result<i64> {
         let invalid = || wrap(Code::InvalidData.error(format!("'{text}' does not fit the template")));
-        let (mut year, mut month, mut day, mut hour, mut minute, mut second, mut us) = (1, 1, 1, 0, 0, 0, 0);
+        let (mut year, mut month, mut day, mut hour, mut minute, mut second, mut us) =
+            (0, 1, 1, None, 0, 0, 0);
         let (mut rest, mut is_afternoon) = (text.trim_start(), None);
         for (position, item) in self.0.iter().enumerate() {
             let (name, field) = match item {
@@ -242,9 +245,9 @@ impl Template {
                 "MON" | "MONTH" => month = word.parse::<Month>().map_err(|_| invalid())?.number_from_month(),
                 "DD" => day = value()?,
                 "DY" | "DAY" => {}
-                "HH24" => hour = value()?,
+                "HH24" => hour = Some(value()?),
                 "HH" | "HH12" => {
-                    hour = value().ok().filter(|hour| (1..=12).contains(hour)).ok_or_else(invalid)?;
+                    hour = Some(value()?);
                     is_afternoon.get_or_insert(false);
                 }
                 "AM" | "PM" if word.eq_ignore_ascii_case("am") => is_afternoon = Some(false),
@@ -256,7 +259,14 @@ impl Template {
                 _ => return not_impl_err!("reading {name} by a template"),
             }
         }
-        hour = is_afternoon.map_or(hour, |is_afternoon| hour % 12 + 12 * u32::from(is_afternoon));
+        let hour = match (hour, is_afternoon) {
+            (_, None) => hour.unwrap_or(0),
+            (Some(hour @ 1..=12), Some(is_afternoon)) => hour % 12 + 12 * u32::from(is_afternoon),
+            _ => {
+                let message = format!("the hour in '{text}' is invalid for the 12-hour clock");
+                return Err(wrap(Code::InvalidDatetime.error(message)));
+            }
+        };
         let date = i32::try_from(year).ok().and_then(|year| NaiveDate::from_ymd_opt(year, month, day));
         let time = date.and_then(|date| date.and_hms_micro_opt(hour, minute, second, us));
         Ok(time.ok_or_else(invalid)?.and_utc().timestamp_micros())

@@ -1,0 +1,121 @@
+//! Casts between numbers that round once, as PostgreSQL does, also in the items of arrays.
+//!
+//! Upstream difference: Arrow divides a decimal's digits as a float, which rounds twice. It makes an infinity of a double
+//! that is too large for a real, and cuts the fraction off what becomes an integer.
+
+use std::str::FromStr;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, ListArray, new_null_array};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{
+    ArrowPrimitiveType, DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, Float32Type, Float64Type,
+};
+use berth_types::Code;
+use datafusion::error::Result;
+
+use super::digits::TO_DECIMAL;
+use super::floats::round_to_even;
+use crate::error::wrap;
+use crate::functions::arrays::Items;
+use crate::functions::scalar::Scalar;
+
+/// Takes a value that Arrow [would cast otherwise](is_needed), and a NULL of the type that is wanted.
+pub(crate) const CAST: Scalar = Scalar {
+    name: "cast_number",
+    takes: |kinds| matches!(kinds, [from, to] if is_needed(from, to)).then(|| kinds.to_vec()),
+    gives: |kinds| kinds[1].clone(),
+    compute: |arguments| convert(&arguments[0], arguments[1].data_type()),
+};
+
+/// A cast to a plain `numeric`, whose scale depends on its operand. The analyser makes it a cast once that is known.
+pub(crate) const AS_NUMERIC: Scalar = Scalar {
+    name: "as_numeric",
+    takes: |kinds| (kinds.len() == 1).then(|| kinds.to_vec()),
+    gives: |kinds| plain_numeric(&kinds[0]),
+    compute: |arguments| convert(&arguments[0], &plain_numeric(arguments[0].data_type())),
+};
+
+/// The same for `numeric[]`.
+pub(crate) const AS_NUMERICS: Scalar = Scalar {
+    name: "as_numerics",
+    gives: |kinds| match &kinds[0] {
+        DataType::List(item) => DataType::new_list(plain_numeric(item.data_type()), true),
+        other => DataType::new_list(plain_numeric(other), true),
+    },
+    compute: |arguments| convert(&arguments[0], &(AS_NUMERICS.gives)(&[arguments[0].data_type().clone()])),
+    ..AS_NUMERIC
+};
+
+/// A plain `numeric` has at least these places, as room for the later rows of a recursive query or a new table.
+pub(crate) const PLAIN_SCALE_MIN: i8 = 10;
+/// Those of a plain `numeric` whose values may have any, as a column's do. They leave room for a bigint.
+pub const PLAIN_SCALE: i8 = 18;
+
+fn plain_numeric(from: &DataType) -> DataType {
+    let scale = match from {
+        DataType::Decimal128(_, scale) => PLAIN_SCALE_MIN.max(*scale),
+        _ if from.is_integer() || from.is_null() => PLAIN_SCALE_MIN,
+        _ => PLAIN_SCALE,
+    };
+    DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale)
+}
+
+pub(crate) fn is_needed(from: &DataType, to: &DataType) -> bool {
+    use DataType::*;
+    match (from, to) {
+        (List(from), List(to)) => is_needed(from.data_type(), to.data_type()),
+        // One division is right if the float holds both the digits and the power of ten.
+        (Decimal128(digits, places), Float64) => *places > 0 && (*digits > 15 || *places > 22),
+        (Decimal128(digits, places), Float32) => *places >= 0 && (*digits > 7 || *places > 10),
+        (Float64, Float32) | (Float32 | Float64, Decimal128(..)) => true,
+        (Float32 | Float64 | Decimal128(_, 1..), _) => to.is_integer(),
+        _ => false,
+    }
+}
+
+fn convert(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    use DataType::*;
+    let strictly = |values: &ArrayRef, to: &DataType| {
+        Ok(cast_with_options(values, to, &CastOptions { safe: false, ..CastOptions::default() })?)
+    };
+    match (values.data_type(), to) {
+        (from, _) if !is_needed(from, to) => strictly(values, to),
+        (_, List(item)) => {
+            let Items { values: items, offsets } = Items::of(values);
+            let items = convert(&items, item.data_type())?;
+            Ok(Arc::new(ListArray::try_new(item.clone(), offsets, items, values.nulls().cloned())?))
+        }
+        (&Decimal128(_, places), Float64) => {
+            let divisor = 10f64.powi(places.into());
+            let is_exact = |units: i128| units.unsigned_abs() < 1 << f64::MANTISSA_DIGITS && places <= 22;
+            Ok(nearest::<Float64Type>(values, |units| is_exact(units).then(|| units as i64 as f64 / divisor)))
+        }
+        (Decimal128(..), Float32) => Ok(nearest::<Float32Type>(values, |_| None)),
+        (Decimal128(..), _) => strictly(&strictly(values, &Decimal128(DECIMAL128_MAX_PRECISION, 0))?, to),
+        (_, Float32) => {
+            Ok(Arc::new(values.as_primitive::<Float64Type>().try_unary::<_, Float32Type, _>(real)?))
+        }
+        (_, Decimal128(..)) => (TO_DECIMAL.compute)(&[values.clone(), new_null_array(to, 0)]),
+        _ => strictly(&round_to_even(&strictly(values, &Float64)?)?, to),
+    }
+}
+
+/// Through their digits, unless `quickly` gives the float.
+fn nearest<T: ArrowPrimitiveType<Native: FromStr>>(
+    decimals: &ArrayRef,
+    quickly: impl Fn(i128) -> Option<T::Native>,
+) -> ArrayRef {
+    let decimals = decimals.as_primitive::<Decimal128Type>();
+    let read = |units: i128| format!("{units}e{}", -decimals.scale()).parse().ok();
+    let float = |units| quickly(units).or_else(|| read(units)).expect("a decimal's digits are a float's");
+    Arc::new(decimals.unary::<_, T>(float))
+}
+
+fn real(double: f64) -> Result<f32> {
+    let real = double as f32;
+    if real.is_infinite() && double.is_finite() || real == 0.0 && double != 0.0 {
+        return Err(wrap(Code::OutOfRange.error(format!("{double:e} is out of range for type real"))));
+    }
+    Ok(real)
+}

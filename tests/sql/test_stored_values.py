@@ -1,0 +1,75 @@
+"""A value that is stored reads back as itself, and its row can be deleted. Any other is refused."""
+
+import struct
+from decimal import Decimal
+
+import psycopg
+import pytest
+
+TIME, DATES, TIMESTAMPS = 1083, 1182, 1115
+
+
+def binary_array(item_type, item):
+    return struct.pack("!6i", 1, 0, item_type, 1, 1, len(item)) + item
+
+
+@pytest.mark.parametrize("items", [["\u00a0a", "b\u3000"], ["\u00a0"], ["\va", "\t", "b\v"], ["\u2003null"]])
+def test_an_array_keeps_the_spaces_at_its_ends(db, items):
+    db.execute("CREATE TEMP TABLE spaced (k INTEGER, v TEXT[])")
+    db.execute("INSERT INTO spaced VALUES (1, %b)", [items])
+    with db.transaction():
+        assert db.execute("UPDATE spaced SET k = 2 RETURNING v", binary=True).fetchall() == [(items,)]
+        assert db.execute("DELETE FROM spaced RETURNING v", binary=True).fetchall() == [(items,)]
+
+
+@pytest.mark.parametrize(
+    ("kind", "oid", "value"),
+    [
+        ("TIME", TIME, struct.pack("!q", 25 * 3600 * 10**6)),
+        ("TIME", TIME, struct.pack("!q", -1)),
+        ("DATE[]", DATES, binary_array(1082, struct.pack("!i", -(2**31)))),
+        ("TIMESTAMP[]", TIMESTAMPS, binary_array(1114, struct.pack("!q", -(2**60)))),
+    ],
+)
+def test_a_binary_value_that_has_no_literal_is_refused(db, kind, oid, value):
+    db.execute(f"CREATE TEMP TABLE odd (k INTEGER, v {kind})")
+    for insert in [b"INSERT INTO odd VALUES (1, $1)", b"INSERT INTO odd SELECT 1, $1"]:
+        assert db.pgconn.exec_params(insert, [value], [oid], [1]).error_field(ord("C")) in (
+            b"22P02",
+            b"22008",
+            b"0A000",
+        )
+    assert db.execute("SELECT count(*) FROM odd").fetchone() == (0,)
+
+
+def test_an_array_is_stored_up_to_its_limit(db):
+    db.execute("CREATE TEMP TABLE many (k INTEGER, v INTEGER[])")
+    insert = "INSERT INTO many SELECT 1, array_agg(g % 10) FROM generate_series(1, {}) g"
+    db.execute(insert.format(2**20))
+    with pytest.raises(psycopg.errors.StatementTooComplex):
+        db.execute(insert.format(2**20 + 1))
+    assert db.execute("DELETE FROM many RETURNING cardinality(v)").fetchall() == [(2**20,)]
+
+
+def test_long_bytes_read_back(db):
+    value = bytes(range(256)) * (22 << 10)
+    db.execute("CREATE TEMP TABLE files (k INTEGER, v BYTEA)")
+    db.execute("INSERT INTO files VALUES (1, %b)", [value])
+    assert db.execute("SELECT v FROM files", binary=True).fetchone() == (value,)
+
+
+def test_a_numeric_keeps_its_digits_as_a_parameter_and_in_binary_copy(db):
+    small = Decimal("0.000000000012345")
+    assert db.execute("SELECT %s::numeric, %s::numeric[]", [small, [small]]).fetchone() == (small, [small])
+    db.execute("CREATE TEMP TABLE rates (k INTEGER, v NUMERIC[])")
+    with db.cursor().copy("COPY rates FROM STDIN (FORMAT binary)") as copy:
+        copy.set_types(["int4", "numeric[]"])
+        copy.write_row([1, [small, None]])
+        copy.write_row([2, None])
+    assert db.execute("SELECT v FROM rates ORDER BY k").fetchall() == [([small, None],), (None,)]
+
+
+@pytest.mark.parametrize("form", [0, 1])
+def test_the_text_of_nested_arrays_does_not_double_with_each_level(db, form):
+    nested = "SELECT " + "ARRAY[" * 20 + "'\"'" + "]" * 20
+    assert len(db.pgconn.exec_params(nested.encode(), [], result_format=form).get_value(0, 0)) < 100
