@@ -7,10 +7,12 @@ import random
 import threading
 import time
 
+import pyarrow
 import pytest
+from adbc_driver_flightsql import dbapi as flight
 from psycopg import errors
 
-from cluster import Cluster, wait_until
+from cluster import Cluster, ask, wait_until
 
 NAMES = (f"t{number}" for number in itertools.count())
 
@@ -305,6 +307,91 @@ def test_copy_gives_defaults_to_the_columns_that_it_leaves_out(db, t):
         with db.cursor().copy(f"COPY {t} {columns} FROM STDIN") as copy:
             copy.write(line)
     assert rows(db, t) == [(1, "a"), (2, "a"), (3, "b"), (4, "c")]
+
+
+@pytest.mark.parametrize("mode", ["insert", "upsert"])
+def test_copy_draws_a_volatile_default_for_each_row(db, mode):
+    name, count = next(NAMES), 70_000
+    db.execute(f"CREATE TABLE {name} (n INT, u UUID PRIMARY KEY DEFAULT gen_random_uuid(), r FLOAT8 DEFAULT random())")
+    with db.cursor().copy(f"COPY {name} (n) FROM STDIN (MODE {mode})") as copy:
+        copy.write("".join(f"{number}\n" for number in range(count)))
+    counts = f"SELECT count(*), count(DISTINCT n), count(DISTINCT u), count(DISTINCT r) > 60000 FROM {name}"
+    assert ask(db, counts) == [(count, count, count, True)]
+
+
+def test_an_ingest_draws_a_volatile_default_for_each_row(cluster, db):
+    name, node = next(NAMES), cluster.coordinators[0]
+    db.execute(f"CREATE TABLE {name} (n BIGINT, u UUID DEFAULT gen_random_uuid())")
+    login = {"username": db.info.user, "password": db.info.password}
+    with flight.connect(node.http.replace("http", "grpc"), db_kwargs=login, autocommit=True) as over_flight:
+        with over_flight.cursor() as cursor:
+            cursor.adbc_ingest(name, pyarrow.table({"n": [1, 2, 3]}), mode="append")
+    assert ask(db, f"SELECT count(*), count(DISTINCT u) FROM {name}") == [(3, 3)]
+
+
+def test_a_transaction_has_one_time_by_every_way_to_it(db):
+    name = next(NAMES)
+    db.execute(f"CREATE TABLE {name} (n INT, at TIMESTAMPTZ DEFAULT now())")
+    plan = """SUBMIT '{"fragments": [{"id": "a", "sql": "SELECT now()", "output": "result"}]}'"""
+    ways = ["SELECT now()", "SELECT now() FROM pg_namespace LIMIT 1", plan, f"SELECT max(at) FROM {name}"]
+    times = []
+    for _ in range(2):
+        with db.transaction():
+            with db.cursor().copy(f"COPY {name} (n) FROM STDIN") as copy:
+                copy.write("1\n")
+            times.append({db.execute(way).fetchone()[0] for way in ways * 2})
+    [earlier], [later] = times
+    assert earlier < later
+
+
+OVERWRITE = "ON CONFLICT (k) DO UPDATE SET n = excluded.n"
+
+
+def test_a_blocks_upsert_does_not_overwrite_a_later_update(db, other, keyed):
+    db.execute(f"BEGIN; INSERT INTO {keyed} VALUES (1, 500) {OVERWRITE}")
+    other.execute(f"UPDATE {keyed} SET n = n + 7")
+    assert ask(db, "COMMIT") == "40001"
+    assert rows(db, keyed) == [(1, 17), (2, 27)]
+
+
+def test_a_blocks_upserts_take_effect_in_order_beside_changes_to_other_rows(db, other, keyed):
+    with db.transaction():
+        db.execute(f"INSERT INTO {keyed} VALUES (3, 0)")
+        db.cursor().executemany(f"INSERT INTO {keyed} VALUES (%s, %s) {OVERWRITE}", [(2 + n % 3, n) for n in range(60)])
+        other.execute(f"UPDATE {keyed} SET n = 11 WHERE k = 1")
+        assert rows(db, keyed) == [(1, 11), (2, 57), (3, 58), (4, 59)]
+        db.execute(f"INSERT INTO {keyed} VALUES (1, 12), (4, 60) {OVERWRITE}")
+    assert rows(db, keyed) == [(1, 12), (2, 57), (3, 58), (4, 60)]
+
+
+def test_upserts_that_read_their_table_through_a_view_lose_nothing(cluster, db, keyed):
+    db.execute(f"CREATE VIEW of_{keyed} AS SELECT * FROM {keyed}")
+
+    def count_up(connection, _):
+        connection.execute(f"PREPARE up AS INSERT INTO {keyed} SELECT k, n + 1 FROM of_{keyed} {OVERWRITE}")
+        for _ in range(10):
+            connection.execute("EXECUTE up")
+
+    in_parallel(cluster, 4, count_up)
+    assert rows(db, keyed) == [(1, 50), (2, 60)]
+
+
+@pytest.mark.parametrize("then", ["UPDATE {} SET n = 15 WHERE k = 1", "UPDATE {} SET n = 10 WHERE k = 2"])
+def test_a_block_fails_if_a_row_that_it_read_for_update_is_changed(db, other, t, then):
+    db.execute("BEGIN")
+    assert db.execute(f"SELECT n FROM {t} WHERE k = %s FOR UPDATE", [1]).fetchall() == [(10,)]
+    other.execute(f"BEGIN; SELECT n FROM {t} WHERE k = 1 FOR UPDATE; UPDATE {t} SET n = 20 WHERE k = 1; COMMIT")
+    assert ask(db, then.format(t) + "; COMMIT") == "40001"
+    db.execute("ROLLBACK")
+    assert rows(db, t) == [(1, 20), (2, 20)]
+
+
+def test_for_update_leaves_other_rows_and_other_readers_alone(db, other, t):
+    db.execute(f"BEGIN; SELECT n FROM {t} ORDER BY k LIMIT 1 FOR UPDATE")
+    other.execute(f"UPDATE {t} SET n = 21 WHERE k = 2")
+    assert other.execute(f"SELECT n FROM {t} WHERE k = 1 FOR UPDATE").statusmessage == "SELECT 1"
+    db.execute(f"UPDATE {t} SET n = 11 WHERE k = 1; COMMIT")
+    assert rows(db, t) == [(1, 11), (2, 21)]
 
 
 def test_an_update_by_key_reads_one_bucket(db, keyed):

@@ -13,7 +13,7 @@ import pytest
 from adbc_driver_flightsql import dbapi as flight
 from psycopg.errors import InsufficientPrivilege
 
-from cluster import Cluster, berth, fetch
+from cluster import Cluster, ask, berth, fetch
 
 
 @pytest.fixture(scope="module")
@@ -181,6 +181,60 @@ def test_no_way_of_naming_a_table_gets_round_its_grants(cluster, etl, ann):
         ann.execute('SELECT o.amount FROM sales.regions, "\x01key"."sales.orders" o')
     for listing in ["tablename FROM pg_tables", "table_name FROM system.replicas", "table_name FROM system.views"]:
         assert not [row for row in ann.execute(f"SELECT {listing}") if "orders" in row[0]], listing
+
+
+MERGE = "MERGE INTO sales.orders o USING (SELECT {} AS x) s ON "
+# Each with the privileges that it needs.
+CHANGES = {
+    MERGE + "id = 1 WHEN MATCHED THEN DELETE": "SELECT DELETE",
+    MERGE + "id = 2 WHEN MATCHED THEN UPDATE SET amount = -1 WHEN NOT MATCHED THEN DO NOTHING": "SELECT UPDATE",
+    MERGE + "false WHEN NOT MATCHED THEN INSERT VALUES (0)": "SELECT INSERT",
+    "INSERT INTO sales.orders VALUES (3, {}, 0) ON CONFLICT (id) DO UPDATE SET amount = 0": "SELECT INSERT UPDATE",
+    "INSERT INTO sales.orders VALUES (-1, {}) RETURNING id": "SELECT INSERT",
+    "INSERT INTO sales.orders SELECT -2, {} AS delete FROM (SELECT 1) AS update": "INSERT",
+    "INSERT INTO sales.orders SELECT id, {} FROM sales.orders WHERE false": "SELECT INSERT",
+    "EXPLAIN DELETE FROM sales.orders WHERE region = {}": "SELECT DELETE",
+    "SELECT {} FROM sales.orders FOR UPDATE": "SELECT UPDATE",
+}
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_change_needs_just_its_own_privileges_however_it_is_spelt(cluster, etl, ann, change):
+    needed, before = CHANGES[change].split(), ask(etl, "SELECT * FROM sales.orders ORDER BY id")
+    for lacking in needed:
+        etl.execute(f"GRANT ALL ON sales.orders TO ann; REVOKE {lacking} ON sales.orders FROM ann")
+        refused(ann, change.format("'a'"))
+        for constant in ["$1$'$1$", r"text x'\''"]:
+            assert ask(ann, change.format(constant)) in ["42501", "42601", "0A000"]
+    assert ask(etl, "SELECT * FROM sales.orders ORDER BY id") == before
+    etl.execute(f"REVOKE ALL ON sales.orders FROM ann; GRANT {', '.join(needed)} ON sales.orders TO ann")
+    ann.execute(change.format("'a'"))
+
+
+def test_a_views_reader_cannot_replace_its_tables(cluster, etl, ann):
+    etl.execute("CREATE VIEW sales.first AS SELECT id FROM sales.orders WHERE id = (SELECT min(id) FROM sales.orders)")
+    etl.execute("GRANT SELECT ON sales.first TO ann")
+    query = "WITH {} AS (SELECT 7 AS id) SELECT * FROM sales.first"
+    for name in ["orders", '"sales.orders"', '"key.sales.orders"']:
+        assert ask(ann, query.format(name)) == [(1,)]
+    for name in ['"\x01key.sales.orders"', "'\x01key.sales.orders'", r"U&'\0001key.sales.orders'"]:
+        assert ask(ann, query.format(name)) in ["42939", "42601", "0A000"]
+    for statement in [
+        "CREATE TABLE ann.{} (k INT)",
+        "CREATE TABLE ann.t ({} INT)",
+        "CREATE VIEW ann.v ({}) AS SELECT 1",
+    ]:
+        assert ask(ann, statement.format('"a\x011"')) == "42939"
+
+
+def test_a_default_reads_no_table(cluster, etl, ann):
+    etl.execute("CREATE VIEW sales.size AS SELECT count(*) AS n FROM sales.orders; GRANT SELECT ON sales.size TO ann")
+    quote = r"text x'\''"
+    for table in ['"\x01key"."sales.orders"', "sales.size"]:
+        create = f"""CREATE TEMP TABLE box (
+            a TEXT DEFAULT {quote} /*' --*/
+          , b TEXT DEFAULT {quote} || (SELECT count(*) FROM {table}) || {quote} || '*/) AS text) --')"""
+        assert ask(ann, create) in ["42939", "42601", "0A000"]
 
 
 def test_a_view_reads_with_its_owners_rights_as_they_are_now(cluster, etl, ann):

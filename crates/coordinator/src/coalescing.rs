@@ -134,8 +134,18 @@ impl Flights {
 /// A transaction's own changes are its alone, and an override is there to see a query run in some way.
 fn may_share(request: &Request) -> bool {
     // Every field is listed, so that whoever adds one has to say whether it changes the rows.
-    let Request { source: _, mode, user: _, caller: _, application: _, settings, cancel: _, edits, version } =
-        request;
+    let Request {
+        source: _,
+        mode,
+        user: _,
+        caller: _,
+        application: _,
+        settings,
+        cancel: _,
+        edits,
+        version,
+        is_alone: _,
+    } = request;
     *mode == Mode::Run && edits.is_empty() && version.is_none() && settings.let_queries_share()
 }
 

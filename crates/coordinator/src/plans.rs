@@ -78,7 +78,7 @@ impl Key {
             Source::Sql { parameters, .. } => parameters.iter().map(|value| value.data_type()).collect(),
             Source::Plan(_) => Vec::new(),
         };
-        Key { source: source.clone(), parameter_types, options }
+        Key { source: source.clone(), parameter_types, options: Options { times: None, ..options } }
     }
 
     pub fn bytes(&self) -> usize {
@@ -132,7 +132,7 @@ impl Plans {
         if let Some(planned) = self.cache.get(&key).filter(|planned| planned.is_still_good(&snapshot)) {
             return Ok(planned);
         }
-        let job = Job::plan(source, &key.options)?;
+        let job = Job::plan(source, &Options { times: options.times, ..key.options.clone() })?;
         let reply = self.planners.run(user, &job, &snapshot.tables).await?;
         let shapes = self.shapes.clone();
         let decoding =
@@ -191,11 +191,11 @@ impl Planned {
     }
 
     pub fn scans(&self, table: TableId) -> bool {
-        self.graph
-            .fragments
-            .iter()
-            .flat_map(|fragment| fragment.program.scans())
-            .any(|scan| scan.table == table)
+        self.scanned().any(|scanned| scanned == table)
+    }
+
+    pub fn scanned(&self) -> impl Iterator<Item = TableId> {
+        self.graph.fragments.iter().flat_map(|fragment| fragment.program.scans()).map(|scan| scan.table)
     }
 
     /// `program` is that of the fragment, or of one of its variants.

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use berth_catalog::{Privileges, Snapshot};
-use berth_types::Result;
+use berth_sql::change::Needs;
+use berth_types::{Result, Table};
 
 use crate::Caller;
 use crate::plans::Planned;
@@ -14,20 +15,30 @@ impl Caller {
     pub(crate) fn check(&self, planned: &Planned, read: &Snapshot, newest: &Snapshot) -> Result<()> {
         let (rights, mut checked) = (newest.access.rights(&self.principal)?, BTreeSet::new());
         let target = planned.change.as_ref().map(|change| &change.table);
-        if let Some(target) = target {
-            let reading = if planned.scans(target.id) { Privileges::SELECT } else { Privileges::NONE };
-            rights.check_table(target, self.on_target | reading)?;
+        if let Some(change) = &planned.change {
+            rights.check_table(&change.table, privileges(change.needs))?;
         }
-        let others = || planned.tables().filter(|table| target.is_none_or(|target| target.id != table.id));
-        for table in others().filter(|table| planned.named.contains(&table.name)) {
+        let is_target = |table: &Table| target.is_some_and(|target| target.id == table.id);
+        for table in planned.tables().filter(|table| !is_target(table) && planned.named.contains(&table.name))
+        {
             rights.check_read(table, read, &mut checked)?;
         }
-        // The rest are its views' sources, and so are checked already.
-        for table in others() {
+        // The rest should be its views' sources, which are checked already. What no view accounts for is its own read.
+        for table in planned.tables().filter(|table| !is_target(table) || planned.scans(table.id)) {
             if !checked.contains(&table.id) {
                 rights.check_read(table, read, &mut checked)?;
             }
         }
         Ok(())
     }
+}
+
+fn privileges(Needs { select, insert, update, delete }: Needs) -> Privileges {
+    let each = [
+        (select, Privileges::SELECT),
+        (insert, Privileges::INSERT),
+        (update, Privileges::UPDATE),
+        (delete, Privileges::DELETE),
+    ];
+    each.into_iter().filter(|(is_needed, _)| *is_needed).fold(Privileges::NONE, |all, (_, one)| all | one)
 }

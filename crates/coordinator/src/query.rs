@@ -190,6 +190,17 @@ impl Coordinator {
         Ok((self.planners.run(user, &define, tables).await?.decode()?, description))
     }
 
+    /// Fails unless each of `texts` is an expression that may stand in `place`. Says which are volatile.
+    pub async fn check_standalone(&self, user: &str, texts: Vec<String>, place: &str) -> Result<Vec<bool>> {
+        if texts.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.planners
+            .run(user, &Job::CheckStandalone { texts, place: place.into() }, &Tables::new())
+            .await?
+            .decode()
+    }
+
     pub async fn describe_plan(&self, user: &str, json: &str, edits: &[Edit]) -> Result<Description> {
         let (source, options) = (Source::Plan(json.into()), Settings::default().planner);
         let planned = self
@@ -328,9 +339,14 @@ impl Coordinator {
                 planned = self.plans.get(user, source, &settings.planner, snapshot.clone()).await?;
             }
             self.check_grants(request, &planned, &snapshot).await?;
-            pinned = Some(match writes.filter(|writes| needs_view(&planned, writes, version.is_some())) {
+            pinned = Some(match writes.filter(|writes| needs_view(&planned, writes, request)) {
                 Some(writes) => {
-                    let view = writes.view(base).await?;
+                    // Drivers send upserts by the thousand, one for each row.
+                    let is_upsert = planned.change.as_ref().is_some_and(|change| change.kind == Kind::Upsert);
+                    let view = match is_upsert && planned.scanned().next().is_none() {
+                        true => writes.view_without_own_rows(base)?,
+                        false => writes.view(base).await?,
+                    };
                     snapshot = view.snapshot().clone();
                     Pin::View(view)
                 }
@@ -372,12 +388,14 @@ impl Coordinator {
 }
 
 /// A view costs the workers a write, so a transaction that only adds rows never takes one.
-fn needs_view(planned: &Planned, writes: &Transaction, is_repeatable: bool) -> bool {
+fn needs_view(planned: &Planned, writes: &Transaction, request: &Request) -> bool {
     let is_checked = match planned.change.as_ref().map(|change| change.kind) {
         None | Some(Kind::Insert) => false,
-        // The client may have computed the rows from what an earlier statement read. And only a view knows the
-        // committed definition of a table that the transaction has altered.
-        Some(Kind::Upsert) => is_repeatable || !writes.edits().is_empty(),
+        // It may be blind only if it is as good at its commit as when it ran: nothing comes between the two, and its
+        // rows were computed from no table.
+        Some(Kind::Upsert) => {
+            !request.is_alone || request.version.is_some() || planned.scanned().next().is_some()
+        }
         Some(Kind::Delete | Kind::Replace) => true,
     };
     is_checked || writes.written().any(|table| planned.scans(table.id))

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use berth_catalog::{Edit, Pinned, Principal, Privileges};
+use berth_catalog::{Edit, Pinned, Principal};
 use berth_exec::Batches;
 use berth_planner::Change;
 use berth_types::Version;
@@ -28,14 +28,14 @@ pub struct Request {
     pub edits: Vec<Edit>,
     /// What it reads in place of the newest version, under REPEATABLE READ.
     pub version: Option<Arc<Pinned>>,
+    /// Whether it is the only statement of its transaction.
+    pub is_alone: bool,
 }
 
 /// A role of the catalog, as the sender of one statement.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Caller {
     pub principal: Principal,
-    /// What the statement needs on the table whose rows it changes, besides SELECT if it reads that.
-    pub on_target: Privileges,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]

@@ -7,6 +7,7 @@ use berth_scheduler::placement::Policy;
 use berth_scheduler::supervisor::Routing;
 use berth_sql::SessionValues;
 use berth_sql::literals::Zone;
+use berth_sql::times::Times;
 use berth_types::{Code, Error, Result, SearchPath};
 
 #[derive(Debug, Clone, Default)]
@@ -191,6 +192,11 @@ impl Settings {
     /// For one statement, since plans are kept by them too.
     pub fn with_session_values(mut self, values: SessionValues) -> Settings {
         self.planner.session = values;
+        self
+    }
+
+    pub fn at(mut self, times: Option<Times>) -> Settings {
+        self.planner.times = times;
         self
     }
 

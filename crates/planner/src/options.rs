@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use berth_sql::bind::Provider;
 use berth_sql::literals::Zone;
+use berth_sql::times::Times;
 use berth_sql::{SessionValues, Tables};
 use berth_types::{Code, Error, SearchPath};
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,8 @@ pub struct Options {
     pub time_zone: Zone,
     pub search_path: SearchPath,
     pub session: SessionValues,
+    /// No plan that is reusable depends on them.
+    pub times: Option<Times>,
 }
 
 impl Default for Options {
@@ -41,13 +44,17 @@ impl Default for Options {
             time_zone: Zone::default(),
             search_path: SearchPath::default(),
             session: SessionValues::default(),
+            times: None,
         }
     }
 }
 
 impl Options {
     pub(crate) fn provider<'a>(&self, tables: &'a Tables) -> Provider<'a> {
-        Provider::new(tables).in_zone(&self.time_zone).in_session(&self.search_path, &self.session)
+        Provider::new(tables)
+            .in_zone(&self.time_zone)
+            .in_session(&self.search_path, &self.session)
+            .at(self.times)
     }
 }
 

@@ -6,6 +6,8 @@
 //!                                              Replace   7         7, 41     82
 //! ```
 //!
+//! A `SELECT ... FOR UPDATE` is one too: it replaces its rows by themselves, and returns its outputs.
+//!
 //! The *old key* is the table's [identity](Table::identity), and the *new row* has all of its columns. A statement
 //! that never deletes has no old key, and one that never adds has no new row.
 
@@ -24,6 +26,18 @@ pub struct Change {
     pub kind: Kind,
     /// Whether a new row can have a primary key that is taken.
     pub may_duplicate_key: bool,
+    pub needs: Needs,
+    /// Whether its new rows are the old ones, and are only there to conflict with other transactions'.
+    pub only_locks: bool,
+}
+
+/// The privileges that a statement needs on its table, whether or not any row comes to use them.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Needs {
+    pub select: bool,
+    pub insert: bool,
+    pub update: bool,
+    pub delete: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

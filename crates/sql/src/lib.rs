@@ -61,6 +61,7 @@ pub mod search;
 pub mod session;
 mod source;
 pub mod suffix;
+pub mod times;
 pub mod typing;
 pub mod values;
 
@@ -71,7 +72,7 @@ use arrow::datatypes::{DataType, SchemaRef};
 use berth_types::TableState;
 
 pub use error::{error, planning_error};
-pub use resolve::{SESSION_FUNCTIONS, SessionValues, column_name};
+pub use resolve::{SESSION_FUNCTIONS, SessionValues, check_standalone, column_name};
 
 /// By key.
 pub type Tables = BTreeMap<String, Arc<TableState>>;

@@ -9,13 +9,12 @@ use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::object_store::{DefaultObjectStoreRegistry, ObjectStoreRegistry, ObjectStoreUrl};
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults};
-use datafusion::logical_expr::{LogicalPlan, Volatility};
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::optimizer::Analyzer;
 use datafusion::prelude::SessionConfig;
 
 use crate::desugar::refusals;
 use crate::functions::{self, subscripts};
-use crate::parse::skim;
 use crate::rules::{bounding, checks, dependencies, optimiser, session_zone};
 use crate::typing::{array_operators, common_type, merged, operators, tagged, type_planner};
 
@@ -83,13 +82,6 @@ fn runtime() -> Result<RuntimeEnv> {
         .with_object_store_registry(Arc::new(stores))
         .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled))
         .build()
-}
-
-/// Whether `sql` names a function, such as `random`, that gives another value at each call.
-pub fn calls_volatile(sql: &str) -> bool {
-    let mut functions =
-        skim::lexemes(sql).filter_map(|(lexeme, _)| SESSION.scalar_functions().get(&*lexeme.name()?));
-    functions.any(|function| function.signature().volatility == Volatility::Volatile)
 }
 
 pub(crate) fn analyse(plan: LogicalPlan, config: &ConfigOptions) -> Result<LogicalPlan> {

@@ -1,7 +1,22 @@
 //! Names that are made to differ for DataFusion, and that clients must see as they wrote them.
 
+use berth_types::{Code, Result};
+
 /// DataFusion needs names to differ where SQL does not. This and a number after a name only make it so.
 pub const NAME_SUFFIX: char = '\u{1}';
+
+/// Every name that Berth makes up has a suffix or a NUL.
+pub fn is_made_up(name: &str) -> bool {
+    name.contains([NAME_SUFFIX, '\0'])
+}
+
+/// For a name that a client gives.
+pub fn check_name(name: &str) -> Result<()> {
+    match is_made_up(name) {
+        true => Err(Code::ReservedName.error("a name cannot have the character U+0000 or U+0001")),
+        false => Ok(()),
+    }
+}
 
 /// `text` without the suffixes of the names in it.
 pub fn as_written(text: &str) -> String {

@@ -349,19 +349,26 @@ impl Transaction {
     /// Begins a statement, which reads `base` and all that this transaction has done so far. Fails as the commit would
     /// right after `base`, for a duplicate key or a conflict.
     pub async fn view(&mut self, base: Arc<Pinned>) -> Result<View> {
+        let mut view = self.view_without_own_rows(base)?;
+        if self.appends > 0 && self.repeats.is_none() {
+            let View { base, snapshot, .. } = &mut view;
+            let overlay =
+                async |load: &mut BulkLoad| load.overlay(base.snapshot(), Arc::make_mut(snapshot)).await;
+            view._open = Some(self.with_load(overlay).await?);
+        }
+        Ok(view)
+    }
+
+    /// The same for a statement that reads no table that this transaction has written. It costs the workers nothing.
+    pub fn view_without_own_rows(&mut self, base: Arc<Pinned>) -> Result<View> {
         self.statement += 1;
         // A first try that has won meanwhile has this one's keys, which is no error.
         self.repeats = self.repeats.or_else(|| base.committed_as(self.label?));
         if self.repeats.is_none() {
             self.check(&base, Premise::is_about_rows)?;
         }
-        let (mut snapshot, mut open) = (base.snapshot().as_edited(&self.edits)?, None);
-        if self.appends > 0 && self.repeats.is_none() {
-            let overlay =
-                async |load: &mut BulkLoad| load.overlay(base.snapshot(), Arc::make_mut(&mut snapshot)).await;
-            open = Some(self.with_load(overlay).await?);
-        }
-        Ok(View { base, snapshot, statement: self.statement, _open: open })
+        let snapshot = base.snapshot().as_edited(&self.edits)?;
+        Ok(View { base, snapshot, statement: self.statement, _open: None })
     }
 
     async fn write(&mut self, table: &Arc<Table>, rows: Rows) -> Result<()> {

@@ -35,6 +35,8 @@ pub enum Job {
     Describe { sql: String, options: Options },
     /// Gives a [`berth_types::PlainView`].
     DefinePlainView { sql: Arc<str>, options: Options },
+    /// Gives, for each, what [`berth_sql::check_standalone`] does.
+    CheckStandalone { texts: Vec<String>, place: String },
     /// Gives the bytes of [`Introspector::query`].
     Introspect { sql: String, parameters: Vec<Bytes>, input: Bytes },
     /// Gives what [`described`] reads.
@@ -90,7 +92,7 @@ impl Job {
             | Job::Introspect { sql, .. }
             | Job::DescribeIntrospection { sql, .. } => sql,
             Job::Submitted { json, .. } => json,
-            Job::Advise { .. } => "",
+            Job::Advise { .. } | Job::CheckStandalone { .. } => "",
         }
     }
 
@@ -166,6 +168,12 @@ impl Job {
             Job::DefinePlainView { sql, options } => {
                 message(&berth_planner::plain_view(&sql, tables, &options))
             }
+            Job::CheckStandalone { texts, place } => message(
+                &texts
+                    .iter()
+                    .map(|text| berth_sql::check_standalone(text, &place))
+                    .collect::<Result<Vec<_>>>(),
+            ),
             Job::Describe { sql, options } => {
                 message(&runtime.block_on(berth_planner::describe(&sql, tables, &options)).map(Described::of))
             }

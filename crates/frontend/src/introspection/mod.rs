@@ -18,6 +18,7 @@ use berth_catalog::Edit;
 use berth_coordinator::{Charge, Coordinator, system_schema};
 use berth_planner::Description;
 use berth_sql::parse::skim::{self, Lexeme};
+use berth_sql::times::Times;
 use berth_types::{Code, Error, Result};
 use bytes::Bytes;
 use datafusion::common::TableReference;
@@ -53,6 +54,7 @@ pub struct Asker<'a> {
     pub settings: &'a Settings,
     pub edits: &'a [Edit],
     pub pid: i32,
+    pub times: Option<Times>,
 }
 
 /// Whether a query with this word in it may read these tables, or call their functions.
@@ -114,7 +116,7 @@ impl Introspection {
 
     /// An encoded [`Input`], and what it costs the user.
     async fn input(&self, sql: &str, asker: Asker<'_>) -> Result<(Bytes, Charge)> {
-        let Asker { login, settings, edits, pid } = asker;
+        let Asker { login, settings, edits, pid, times } = asker;
         // A table that was just made through another coordinator must be listed.
         let lists_tables = skim::lexemes(sql)
             .filter_map(|(lexeme, _)| lexeme.name())
@@ -130,6 +132,7 @@ impl Introspection {
             schemas: schemas(&snapshot, temporary.as_deref()),
             temporary,
             pid,
+            times: times.unwrap_or_else(Times::now),
             users: access::roles(&self.users, &snapshot),
             held: access::Held::by(login, &snapshot)?,
             login: login.clone(),

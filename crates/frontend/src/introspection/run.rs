@@ -13,6 +13,7 @@ use berth_planner::Description;
 use berth_protocol::coordinators::Activity;
 use berth_sql::error;
 use berth_sql::pg_catalog;
+use berth_sql::times::Times;
 use berth_types::{Code, Error, Result};
 use bytes::Bytes;
 use datafusion::execution::SessionState;
@@ -42,6 +43,7 @@ pub struct Input {
     /// The session's own schema.
     pub temporary: Option<Arc<str>>,
     pub pid: i32,
+    pub times: Times,
     pub sessions: Vec<Activity>,
     pub users: Vec<RoleFacts>,
     pub held: Option<Held>,
@@ -59,6 +61,7 @@ impl Input {
             schemas,
             temporary,
             pid,
+            times: _,
             sessions,
             users,
             held,
@@ -130,11 +133,13 @@ fn with_plan<T>(
     input: Bytes,
     then: impl AsyncFnOnce(SessionState, LogicalPlan, &Facts) -> Result<T>,
 ) -> Result<T> {
-    let facts = Arc::new(postcard::from_bytes::<Input>(&input).map_err(Error::internal)?.into_facts()?);
+    let decoded = postcard::from_bytes::<Input>(&input).map_err(Error::internal)?;
     drop(input);
+    let (times, facts) = (decoded.times, Arc::new(decoded.into_facts()?));
     let work = async |mut statement| {
-        let state = tables::state(&facts).map_err(Error::internal)?;
-        pg_catalog::rewrite(&mut statement, &state, tables::CONTENTS)?;
+        let mut state = tables::state(&facts).map_err(Error::internal)?;
+        state.execution_props_mut().query_execution_start_time = Some(times.transaction());
+        pg_catalog::rewrite(&mut statement, &state, tables::CONTENTS, times)?;
         for table in state.resolve_table_references(&statement).map_err(error)? {
             tables::provide(&state, &table, &facts).await?;
         }

@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use berth_catalog::{AccessEdit, Edit, Object, Privileges, Rights, RoleChange, Snapshot};
 use berth_coordinator::Caller;
-use berth_sql::parse::skim;
 use berth_types::{Code, Name, PUBLIC, RelationKind, Result, TEMPORARY, Table};
 use berth_writer::TableSpec;
 
@@ -52,22 +51,9 @@ impl Session {
         Ok(())
     }
 
-    /// For the coordinator to check a plan by. A statement that changes rows needs, on its table, each privilege whose
-    /// word is in its text.
-    pub(super) fn caller(&self, sql: &str, changes_rows: bool) -> Option<Caller> {
-        let principal = self.login.principal.clone()?;
-        let words = [
-            ("insert", Privileges::INSERT),
-            ("update", Privileges::UPDATE),
-            ("delete", Privileges::DELETE),
-            ("returning", Privileges::SELECT),
-        ];
-        let mut on_target = Privileges::NONE;
-        for (lexeme, _) in skim::lexemes(if changes_rows { sql } else { "" }) {
-            on_target =
-                words.iter().filter(|(word, _)| lexeme.is_word(word)).fold(on_target, |all, it| all | it.1);
-        }
-        Some(Caller { principal, on_target })
+    /// For the coordinator to check a plan by.
+    pub(super) fn caller(&self) -> Option<Caller> {
+        self.login.principal.clone().map(|principal| Caller { principal })
     }
 
     /// Before anything is loaded into it.

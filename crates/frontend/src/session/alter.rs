@@ -1,17 +1,13 @@
-//! ALTER TABLE, TRUNCATE and LOCK, none of which touches a row, and the values of columns' defaults.
+//! ALTER TABLE, TRUNCATE and LOCK, none of which touches a row.
 
 use std::sync::Arc;
 
-use berth_coordinator::Mode;
-use berth_sql::ast::sql_type;
-use berth_sql::session::calls_volatile;
-use berth_types::{Code, Column, Constant, Error, Name, RelationKind, Result, TEMPORARY, Table};
+use berth_sql::suffix::check_name;
+use berth_types::{Code, Column, Name, RelationKind, Result, TEMPORARY, Table};
 use berth_writer::Alteration;
 use tokio_util::sync::CancellationToken;
 
 use super::{Block, Outcome, Session, done};
-use crate::copy::convert;
-use crate::sql::{Query, Reads};
 
 impl Session {
     pub(super) async fn alter_table(
@@ -44,8 +40,7 @@ impl Session {
         for mut alteration in alterations.iter().cloned() {
             match &mut alteration {
                 Alteration::AddColumn { column, .. } => {
-                    check_constant(column, "ADD COLUMN")?;
-                    column.missing = self.defaults(&[column], cancel).await?.remove(0);
+                    column.missing = self.default_of_old_rows(column, cancel).await?;
                 }
                 Alteration::SetDefault { name, default } if let Some(position) = after.position(name) => {
                     let column = Column { default: default.clone(), ..after.columns[position].clone() };
@@ -61,6 +56,12 @@ impl Session {
             }
             self.notices.extend(alteration.apply(&mut after)?);
         }
+        // Only the new ones, so that a name from an older build can be changed.
+        let names = after
+            .visible_columns()
+            .map(|(_, column)| &*column.name)
+            .filter(|name| before.position(name).is_none());
+        names.chain((after.name != before.name).then_some(&*after.name)).try_for_each(check_name)?;
         let is_renamed = after.name != before.name || matches!(alterations, [Alteration::Rename(_)]);
         if is_renamed && snapshot.tables.contains_key(&after.name) {
             return Err(Code::DuplicateTable.error(format!("table \"{}\" already exists", after.name)));
@@ -97,43 +98,5 @@ impl Session {
             }
         }
         Ok(done("LOCK TABLE"))
-    }
-
-    /// The value of each column's default, as of now. `None` is NULL.
-    pub(super) async fn defaults(
-        &mut self,
-        columns: &[&Column],
-        cancel: &CancellationToken,
-    ) -> Result<Vec<Option<Constant>>> {
-        if columns.iter().all(|column| column.default.is_none()) {
-            return Ok(vec![None; columns.len()]);
-        }
-        let value = |column: &&Column| {
-            format!("CAST(({}) AS {})", column.default.as_deref().unwrap_or("NULL"), sql_type(column))
-        };
-        let text = format!("SELECT {}", columns.iter().map(value).collect::<Vec<_>>().join(", "));
-        let mut rows = self.rows(&Query { text, reads: Reads::Tables, mode: Mode::Run }, &[], cancel).await?;
-        let row = rows.next(u64::MAX).await?.filter(|row| row.num_rows() == 1);
-        let row = row.ok_or_else(|| Code::Unsupported.error("a DEFAULT must give exactly one value"))?;
-        let constant = |(values, column): (_, &&Column)| {
-            let stored = convert(
-                values,
-                &Column { nullable: true, ..Column::clone(column) },
-                self.settings.time_zone(),
-            );
-            Constant::first_of(&stored.map_err(|misfit| Error::at(misfit.error, &column.name))?)
-        };
-        row.columns().iter().zip(columns).map(constant).collect()
-    }
-}
-
-/// For a `statement` that computes a default once, for all rows.
-pub(super) fn check_constant(column: &Column, statement: &str) -> Result<()> {
-    match column.default.as_deref().filter(|default| calls_volatile(default)) {
-        Some(default) => Err(Code::Unsupported.error(format!(
-            "{statement} does not support the default of \"{}\", as {default} differs from row to row",
-            column.name
-        ))),
-        None => Ok(()),
     }
 }

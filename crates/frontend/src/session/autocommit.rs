@@ -50,7 +50,10 @@ impl Session {
         let (frontend, notices) = (self.frontend.clone(), self.notices.len());
         let (mut give_up_at, mut turn, mut has_queued) = (None, None, false);
         self.contended_row = None;
+        self.transaction.is_one_statement = true;
+        let times = self.transaction.times;
         loop {
+            self.transaction.times = times;
             let began = Instant::now();
             let outcome = self.run(statement, parameters, interrupt).await;
             let give_up_at = *give_up_at.get_or_insert(Instant::now() + RETRY_FOR);

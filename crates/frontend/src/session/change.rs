@@ -25,7 +25,7 @@ impl Session {
         cancel: &CancellationToken,
     ) -> Result<Outcome> {
         self.writes();
-        let mut answer = self.answer(&statement.query, true, parameters, cancel).await?;
+        let mut answer = self.answer(&statement.query, parameters, cancel).await?;
         let change =
             answer.change.take().ok_or_else(|| Error::internal("a change was planned as a query"))?;
         let (table, view, schema) = (&change.table, answer.view.take(), change.returned(&answer.schema));
@@ -35,6 +35,14 @@ impl Session {
         while let Some(batch) = rows.next(u64::MAX).await? {
             count += batch.num_rows() as u64;
             let Parts { old_keys, new_rows, returned: more } = change.split(&batch)?;
+            if statement.returns {
+                charge.grow(batch_bytes(&more))?;
+                returned.push(more);
+            }
+            // Such a lock would end as it is taken.
+            if change.only_locks && self.transaction.is_one_statement {
+                continue;
+            }
             let new_rows =
                 (change.kind != Kind::Delete).then(|| self.stored(table, &new_rows)).transpose()?;
             let old_keys = match (change.kind, &new_rows) {
@@ -65,10 +73,6 @@ impl Session {
                 Some(rows) => self.writes().append(table, rows).await?,
                 None => {}
             }
-            if statement.returns {
-                charge.grow(batch_bytes(&more))?;
-                returned.push(more);
-            }
         }
         self.contended_row = first_key.filter(|_| count <= CONTENDED_ROWS_MAX);
         // Outside a block the commit follows at once, and finds a duplicate as well.
@@ -82,7 +86,12 @@ impl Session {
         })
     }
 
-    fn stored_column(&self, table: &Table, column: &Column, values: &ArrayRef) -> Result<ArrayRef> {
+    pub(super) fn stored_column(
+        &self,
+        table: &Table,
+        column: &Column,
+        values: &ArrayRef,
+    ) -> Result<ArrayRef> {
         convert(values, column, self.settings.time_zone())
             .map_err(|misfit| misfit.error.at(format_args!("column {} of {}", column.name, table.name)))
     }

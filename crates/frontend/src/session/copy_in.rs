@@ -9,7 +9,6 @@ use berth_sql::values::Form;
 use berth_types::{Column, Error, Name, Result, Table};
 use tokio_util::sync::CancellationToken;
 
-use super::alter::check_constant;
 use super::{Block, Session};
 use crate::copy::{Decoder, Format, Load, Mode, Target, decoder};
 
@@ -19,6 +18,8 @@ const GATHER_BYTES: usize = 1 << 20;
 pub struct CopyIn {
     table: Arc<Table>,
     mode: Mode,
+    /// The columns that are left out and whose defaults differ from row to row, with their positions.
+    drawn: Vec<(usize, Column)>,
     /// Its label is that of an earlier commit.
     is_repeat: bool,
     /// None while a blocking thread has it.
@@ -49,8 +50,10 @@ impl Session {
         let columns = if columns.is_empty() { &by_default } else { columns };
         let target = Target::new(input.clone(), columns, self.settings.time_zone().clone())?;
         let left_out: Vec<&Column> = target.left_out().map(|position| &input.columns[position]).collect();
-        left_out.iter().try_for_each(|column| check_constant(column, "COPY"))?;
-        let target = target.with_defaults(self.defaults(&left_out, cancel).await?)?;
+        let defaults = self.defaults(&left_out, cancel).await?;
+        let drawn = target.left_out().zip(&defaults).filter(|(_, default)| default.is_volatile);
+        let drawn = drawn.map(|(position, _)| (position, input.columns[position].clone())).collect();
+        let target = target.with_defaults(defaults.into_iter().map(|default| default.value).collect())?;
         let mut is_repeat = false;
         if let Some(label) = label {
             let role = self.login.principal.as_ref().map(|principal| &*principal.name);
@@ -64,6 +67,7 @@ impl Session {
         Ok(CopyIn {
             table,
             mode: mode.clone(),
+            drawn,
             is_repeat,
             columns,
             form: format.form(),
@@ -102,6 +106,33 @@ impl CopyIn {
         Ok(if self.is_repeat { 0 } else { self.rows })
     }
 
+    async fn write(&mut self, session: &mut Session, mut batch: RecordBatch) -> Result<()> {
+        self.rows += batch.num_rows() as u64;
+        match self.mode.deletes(&mut batch)? {
+            Some(deletes) => session.writes().feed(&self.table, batch, deletes).await,
+            None => session.writes().append(&self.table, batch).await,
+        }
+    }
+
+    /// In the pieces that the values come in, since they may be far larger than the input.
+    async fn write_with_draws(&mut self, session: &mut Session, batch: RecordBatch) -> Result<()> {
+        let columns = Vec::from_iter(self.drawn.iter().map(|(_, column)| column));
+        // An interrupt drops the whole COPY.
+        let mut draws = session.draw_defaults(&columns, batch.num_rows(), &CancellationToken::new()).await?;
+        let mut done = 0;
+        while let Some(draw) = draws.next(u64::MAX).await? {
+            let mut piece = batch.slice(done, draw.num_rows()).columns().to_vec();
+            for ((position, column), values) in self.drawn.iter().zip(draw.columns()) {
+                piece[*position] = session.stored_column(&self.table, column, values)?;
+            }
+            done += draw.num_rows();
+            self.write(session, RecordBatch::try_new(batch.schema(), piece).map_err(Error::internal)?)
+                .await?;
+        }
+        assert_eq!(done, batch.num_rows(), "there is a draw for each row");
+        Ok(())
+    }
+
     async fn drain(&mut self, session: &mut Session) -> Result<()> {
         loop {
             let mut decoder = self.decoder.take().ok_or_else(|| Error::internal("a failed COPY went on"))?;
@@ -115,12 +146,10 @@ impl CopyIn {
                 }
                 decoder.next_batch().map(|batch| (decoder, batch))
             });
-            if let Some(mut batch) = self.decoded.take() {
-                self.rows += batch.num_rows() as u64;
-                match self.mode.deletes(&mut batch)? {
-                    Some(deletes) => session.writes().feed(&self.table, batch, deletes).await?,
-                    None => session.writes().append(&self.table, batch).await?,
-                }
+            match self.decoded.take() {
+                Some(batch) if self.drawn.is_empty() => self.write(session, batch).await?,
+                Some(batch) => Box::pin(self.write_with_draws(session, batch)).await?,
+                None => {}
             }
             let (decoder, batch) = decoding.await.map_err(Error::internal)??;
             (self.decoder, self.decoded) = (Some(decoder), batch);

@@ -2,7 +2,6 @@
 
 use berth_coordinator::Charge;
 use berth_sql::parse::skim::{self, Lexeme};
-use berth_sql::session::calls_volatile;
 use berth_types::{Code, Result};
 
 use super::{Outcome, Session, done};
@@ -52,9 +51,13 @@ impl Session {
                 Code::Syntax.error(format!("wrong number of parameters for prepared statement \"{name}\""))
             );
         }
-        let is_plain = |(lexeme, _): (Lexeme, _)| !matches!(lexeme, Lexeme::Quoted(_) | Lexeme::Parameter(_));
-        if arguments.iter().any(|argument| calls_volatile(argument) || !skim::lexemes(argument).all(is_plain))
-        {
+        // Each is computed once for each use of its parameter, and for each row.
+        let checked = self.frontend.coordinator.check_standalone(
+            &self.login.name,
+            arguments.to_vec(),
+            "an argument of EXECUTE",
+        );
+        if checked.await?.contains(&true) {
             return Err(Code::Unsupported.error("an argument of EXECUTE must be a constant"));
         }
         let (mut filled, mut copied) = (String::new(), 0);

@@ -11,6 +11,7 @@ mod backups;
 mod change;
 mod copy_in;
 mod cursors;
+mod defaults;
 mod execute;
 mod indexes;
 mod plain_insert;
@@ -31,6 +32,7 @@ use arrow::array::{RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
 use berth_coordinator::{Answer, Mode, Quota, Request, Source};
 use berth_planner::Description;
+use berth_sql::times::Times;
 use berth_types::{Code, Result};
 use datafusion::scalar::ScalarValue;
 use tokio_util::sync::CancellationToken;
@@ -132,6 +134,8 @@ impl Session {
         parameters: &[ScalarValue],
         interrupt: &Interrupt,
     ) -> Result<Outcome> {
+        self.transaction.times =
+            Some(self.transaction.times.map_or_else(Times::now, Times::of_next_statement));
         let running = Box::pin(self.run_if_allowed(statement, parameters, interrupt));
         let outcome = match statement {
             // An error says that nothing was committed, which a change that is dropped midway could not promise.
@@ -310,6 +314,7 @@ impl Session {
             return Err(transaction::aborted());
         }
         let change = match statement {
+            Statement::Change(Change { tag: "SELECT", .. }) => "SELECT FOR UPDATE",
             Statement::Change(change) => change.tag.trim_end_matches(" 0"),
             Statement::AlterTable { .. } => "ALTER TABLE",
             Statement::Truncate(_) => "TRUNCATE TABLE",
@@ -346,7 +351,13 @@ impl Session {
     }
 
     fn asker(&self) -> Asker<'_> {
-        Asker { login: &self.login, settings: &self.settings, edits: self.edits(), pid: self.pid }
+        Asker {
+            login: &self.login,
+            settings: &self.settings,
+            edits: self.edits(),
+            pid: self.pid,
+            times: self.transaction.times,
+        }
     }
 
     async fn rows(
@@ -366,10 +377,11 @@ impl Session {
             }
             return Ok(rows);
         }
-        let answer = self.answer(query, false, parameters, cancel).await?;
+        let answer = self.answer(query, parameters, cancel).await?;
         if answer.change.is_some() {
-            return Err(Code::Unsupported
-                .error("INSERT, UPDATE, DELETE or MERGE inside another statement is not supported"));
+            return Err(Code::Unsupported.error(
+                "INSERT, UPDATE, DELETE, MERGE or FOR UPDATE inside another statement is not supported",
+            ));
         }
         Ok(answer.into())
     }
@@ -377,7 +389,6 @@ impl Session {
     async fn answer(
         &mut self,
         query: &Query,
-        changes_rows: bool,
         parameters: &[ScalarValue],
         cancel: &CancellationToken,
     ) -> Result<Answer> {
@@ -389,10 +400,20 @@ impl Session {
         let (user, settings) =
             (self.login.name.to_string(), self.settings_for(&query.text, query.reads).await?);
         let (cancel, edits) = (cancel.clone(), self.edits().to_vec());
-        let caller = self.caller(&query.text, changes_rows);
+        let (caller, is_alone) = (self.caller(), self.transaction.is_one_statement);
         let application = self.settings.application_name().to_owned();
-        let request =
-            Request { source, mode: query.mode, user, caller, application, settings, cancel, edits, version };
+        let request = Request {
+            source,
+            mode: query.mode,
+            user,
+            caller,
+            application,
+            settings,
+            cancel,
+            edits,
+            version,
+            is_alone,
+        };
         let mut answer = self.frontend.coordinator.query(request, self.transaction.writes.as_mut()).await?;
         for table in answer.tables.drain(..) {
             self.transaction.reads.entry(table.id).or_insert((table, answer.version));

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use berth_catalog::{AccessEdit, Object, SchemaEdit, Snapshot};
+use berth_sql::suffix::is_made_up;
 use berth_types::{Code, PUBLIC, Result, TEMPORARY};
 
 use super::{Outcome, Session, done};
@@ -26,7 +27,9 @@ impl Session {
     pub(super) async fn schema_statement(&mut self, statement: &SchemaStatement) -> Result<Outcome> {
         let snapshot = self.snapshot().await?;
         match statement {
-            SchemaStatement::Create { name, .. } if is_reserved(name) || name.contains('.') => {
+            SchemaStatement::Create { name, .. }
+                if is_reserved(name) || is_made_up(name) || name.contains('.') =>
+            {
                 return Err(Code::ReservedName.error(format!("unacceptable schema name \"{name}\"")));
             }
             SchemaStatement::Create { name, if_not_exists, .. } if snapshot.has_schema(name) => {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{FieldRef, Schema};
 use berth_catalog::Snapshot;
+use berth_sql::suffix::check_name;
 use berth_sql::values::column_for;
 use berth_types::{Code, Column, Name, RelationKind, Result, Table};
 use berth_writer::TableSpec;
@@ -95,6 +96,11 @@ impl Session {
             owner: self.login.principal.as_ref().map(|principal| principal.name.to_string()),
             ..spec.clone()
         };
+        spec.columns
+            .iter()
+            .map(|column| &column.name)
+            .chain([&spec.name])
+            .try_for_each(|name| check_name(name))?;
         self.check_create(spec, &snapshot)?;
         match self.writes().create_table(spec).await {
             Ok((table, notices)) => {

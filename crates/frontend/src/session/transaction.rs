@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use arrow::datatypes::SchemaRef;
 use berth_catalog::{Edit, Pinned, Snapshot};
+use berth_sql::times::Times;
 use berth_types::{Code, Error, Name, Result, Table, TableId, Version};
 use tokio::sync::Mutex;
 
@@ -52,6 +53,10 @@ pub enum Block {
 pub struct Transaction {
     block: Block,
     pub read_only: Option<bool>,
+    /// From its first statement on, which may be BEGIN.
+    pub times: Option<Times>,
+    /// Its only statement is running, and is run again if it conflicts.
+    pub is_one_statement: bool,
     /// Its isolation level is settled once it has.
     pub has_read: bool,
     /// Under REPEATABLE READ, what it reads and since when.

@@ -12,9 +12,10 @@ use crate::sql::Reads;
 impl Session {
     /// With the values of just those functions that `sql` names, so that its plan serves as many sessions as it can.
     pub(super) async fn settings_for(&self, sql: &str, reads: Reads) -> Result<berth_coordinator::Settings> {
-        let mut values = SessionValues::default();
+        let (settings, mut values) =
+            (self.settings.query.clone().at(self.transaction.times), SessionValues::default());
         if reads != Reads::TablesAndSession {
-            return Ok(self.settings.query.clone());
+            return Ok(settings);
         }
         let mut named = BTreeSet::new();
         let function =
@@ -39,6 +40,6 @@ impl Session {
             };
             values.functions.insert(name.to_owned(), value);
         }
-        Ok(self.settings.query.clone().with_session_values(values))
+        Ok(settings.with_session_values(values))
     }
 }

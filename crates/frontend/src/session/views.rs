@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use berth_catalog::Snapshot;
+use berth_sql::suffix::check_name;
 use berth_types::{Code, Column, Name, RelationKind, Result, TEMPORARY, Table};
 use berth_writer::TableSpec;
 
@@ -99,6 +100,7 @@ impl Session {
         let (view, description) = coordinator
             .define_plain_view(&self.login.name, sql, &self.settings.query, &snapshot.tables)
             .await?;
+        names.iter().try_for_each(|name| check_name(name))?;
         let columns = named_columns(&description.schema, names.iter())?;
         // As in PostgreSQL, a view of a temporary table is temporary.
         let is_temporary =

@@ -1,4 +1,5 @@
-//! INSERT, UPDATE, DELETE and MERGE. As with a query, only the planner parses one in full.
+//! INSERT, UPDATE, DELETE, MERGE and SELECT FOR UPDATE. As with a query, only the planner parses one in full, and says
+//! what it needs. One that is taken for a query here is refused once it is planned.
 
 use berth_coordinator::Mode;
 use berth_sql::parse::skim::{self, Lexeme};
@@ -13,6 +14,7 @@ const VERBS: [(&str, &str); 4] =
 /// None if `sql` is another kind of statement.
 pub fn change(sql: &str) -> Option<Change> {
     let tag_of = |lexeme: Lexeme| VERBS.iter().find(|(verb, _)| lexeme.is_word(verb)).map(|(_, tag)| *tag);
+    let is_label = |before: Lexeme| before == Lexeme::Symbol(b'.') || before.is_word("as");
     let mut pairs = outside_brackets(sql);
     let tag = match pairs.next()? {
         (_, first) if first.is_word("with") => {
@@ -21,10 +23,14 @@ pub fn change(sql: &str) -> Option<Change> {
             };
             tag_of(pairs.find(follows_a_query)?.1)?
         }
+        (_, first) if first.is_word("select") || first.is_word("table") => {
+            pairs.find(|(before, next)| next.is_word("for") && !before.is_some_and(is_label))?;
+            pairs.next().filter(|(_, next)| next.is_word("update") || next.is_word("no")).map(|_| "SELECT")?
+        }
         (_, first) => tag_of(first)?,
     };
-    let is_label = |before: Lexeme| before == Lexeme::Symbol(b'.') || before.is_word("as");
-    let returns = pairs.any(|(before, next)| next.is_word("returning") && !before.is_some_and(is_label));
+    let returns = tag == "SELECT"
+        || pairs.any(|(before, next)| next.is_word("returning") && !before.is_some_and(is_label));
     Some(Change {
         query: Query { text: sql.to_owned(), reads: relations::of_users_tables(sql), mode: Mode::Run },
         tag,
@@ -55,6 +61,8 @@ mod tests {
             ("INSERT INTO t SELECT u.returning AS returning FROM u", Some(("INSERT 0", false))),
             ("WITH delete AS (SELECT 1) SELECT (1) update FROM delete", None),
             ("(SELECT 1)", None),
+            ("SELECT * FROM t FOR NO KEY UPDATE", Some(("SELECT", true))),
+            ("SELECT t.for update, substring(a FOR update) FROM t", None),
         ] {
             assert_eq!(change(sql).map(|change| (change.tag, change.returns)), expected, "{sql}");
         }

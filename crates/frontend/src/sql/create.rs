@@ -1,6 +1,5 @@
 //! CREATE TABLE.
 
-use berth_sql::parse::skim::{self, Lexeme};
 use berth_types::{Code, Column, ColumnType, Name, Result, TEMPORARY, Textual};
 use berth_writer::TableSpec;
 use datafusion::sql::sqlparser::ast::{ArrayElemTypeDef, DataType, ExactNumberInfo, TimezoneInfo};
@@ -121,18 +120,14 @@ fn set_primary_key(spec: &mut TableSpec, names: Vec<String>) -> Result<()> {
     }
 }
 
-/// What follows DEFAULT. The session checks it further, by computing it.
+/// What follows DEFAULT. The session has it parsed, and computes it.
 pub fn default(reader: &mut Reader) -> Result<String> {
     /// The catalog holds it, and sends it with each plan.
     const BYTES_MAX: usize = 8 << 10;
     let text =
         reader.expression(&["not", "null", "primary", "unique", "check", "references", "constraint"])?;
-    let is_unfit = |(lexeme, _): (Lexeme, _)| {
-        matches!(lexeme, Lexeme::Parameter(_))
-            || ["select", "table", "values", "over"].iter().any(|word| lexeme.is_word(word))
-    };
-    if text.len() > BYTES_MAX || skim::lexemes(text).any(is_unfit) {
-        return Err(unsupported("a DEFAULT with a subquery, a parameter or a window, or of over 8 KiB,"));
+    if text.len() > BYTES_MAX {
+        return Err(unsupported("a DEFAULT of over 8 KiB"));
     }
     Ok(text.to_owned())
 }

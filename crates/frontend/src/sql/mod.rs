@@ -185,13 +185,13 @@ pub struct Modes {
     pub is_repeatable: Option<bool>,
 }
 
-/// An INSERT, UPDATE, DELETE or MERGE.
+/// An INSERT, UPDATE, DELETE, MERGE or SELECT FOR UPDATE.
 #[derive(Debug, Clone)]
 pub struct Change {
     pub query: Query,
     /// What PostgreSQL answers it with, before the count of rows.
     pub tag: &'static str,
-    /// Whether it has a RETURNING clause.
+    /// Whether it gives rows, as by a RETURNING clause.
     pub returns: bool,
     /// If it may be able to do without the planner.
     pub plain: Option<Arc<PlainInsert>>,

@@ -53,8 +53,10 @@ pub fn build(position: usize, context: &Context) -> Result<(Fragment, Built), St
             context.id_of(spec).ok_or_else(|| DataFusionError::Plan(format!("{id} is not built yet")))?;
         Ok(Arc::new(Received { from, schema: context.fragments[from.index()].schema.clone() }) as _)
     };
-    let provider =
-        Provider::new(context.tables).in_zone(&context.options.time_zone).with_fragments(&received);
+    let provider = Provider::new(context.tables)
+        .in_zone(&context.options.time_zone)
+        .at(context.options.times)
+        .with_fragments(&received);
     let spec = &context.specs[position];
     let finish = |bound: Bound| {
         let (fragment, target) = assemble(spec, &bound, context)?;

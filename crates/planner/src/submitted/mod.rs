@@ -21,7 +21,7 @@ pub use self::export::export;
 use crate::{Options, Plan, Tables};
 pub(crate) use export::expression::Printer;
 
-/// Of the options, only the time zone applies.
+/// Of the options, only the time zone and the times apply.
 pub async fn plan(json: &str, tables: &Tables, options: &Options) -> Result<Plan> {
     let specs = document::parse(json)?;
     let mut context = Context { specs: &specs, tables, options, fragments: Vec::new(), built: Vec::new() };

@@ -54,6 +54,9 @@ pub fn define(sql: &str, tables: &Tables, options: &Options) -> Result<View> {
         }
         bind::bind(statement, &[], options.provider(tables)).map_err(planning_error)
     })?;
+    if bound.change.is_some() {
+        return Err(refused("it changes or locks rows"));
+    }
     if let Some(view) = bound.tables.iter().find(|table| table.kind() != RelationKind::Table) {
         return Err(refused(format!(
             "it reads the {} \"{}\": name its tables instead",

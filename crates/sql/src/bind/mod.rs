@@ -28,7 +28,7 @@ use crate::Description;
 use crate::change::Change;
 use crate::literals::Zone;
 use crate::repair::{frame_bounds, labels, repair};
-use crate::resolve::{column_name, resolve_names};
+use crate::resolve::column_name;
 use crate::rewrite::subquery::Hider;
 use crate::rewrite::{fence, prepare, set_operations, shared, sort_inputs};
 use crate::search::{any_expression, any_operator};
@@ -81,7 +81,8 @@ pub fn with_view<T>(
 /// `provider` is the one that `plan` was resolved with.
 pub fn optimise(plan: LogicalPlan, change: Option<Change>, provider: Provider) -> Result<Bound> {
     let reusable = !provider.folded_time() && !is_folded_too_early(&plan)?;
-    let context = OptimizerContext::new_with_config_options(SESSION.config_options().clone());
+    let context = OptimizerContext::new_with_config_options(SESSION.config_options().clone())
+        .with_query_execution_start_time(provider.times.transaction());
     let finish = |plan| {
         let plan = fence::add(analyse(plan, &provider.analysis)?)?;
         SESSION.optimizer().optimize(plan, &context, |_, _| {})
@@ -97,7 +98,7 @@ pub fn optimise(plan: LogicalPlan, change: Option<Change>, provider: Provider) -
 /// What the catalog is to keep of `sql` as a plain view.
 pub fn plain_view(sql: &str, statement: Statement, provider: Provider) -> berth_types::Result<PlainView> {
     let Statement::Statement(mut statement) = statement else { return Err(not_a_query()) };
-    if resolve_names(&mut statement, &provider, &provider.session)?.is_some() {
+    if provider.resolve_names(&mut statement)?.is_some() {
         return Err(not_a_query());
     }
     // By name alone, so a column may be held for its namesake in another of the view's tables.
@@ -122,7 +123,7 @@ pub fn plain_view(sql: &str, statement: Statement, provider: Provider) -> berth_
 }
 
 fn not_a_query() -> berth_types::Error {
-    Code::Unsupported.error("a view must be a query")
+    Code::Unsupported.error("a view must be a query that changes and locks no rows")
 }
 
 pub fn describe(statement: Statement, provider: Provider) -> Result<Description> {
@@ -147,7 +148,8 @@ fn resolve(
         return not_impl_err!("{}", statement.to_string().split_whitespace().next().unwrap_or_default());
     };
     let ours = |cause: berth_types::Error| DataFusionError::External(cause.into());
-    let change = resolve_names(&mut statement, provider, &provider.session).map_err(ours)?;
+    let change = provider.resolve_names(&mut statement).map_err(ours)?;
+    provider.times.write_into(&mut statement);
     *provider.with_names.borrow_mut() = repair(&mut statement)?;
     crate::desugar::check_available(&statement, &SESSION).map_err(ours)?;
     let binder =

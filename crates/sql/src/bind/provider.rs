@@ -17,15 +17,19 @@ use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, RelationPl
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{AggregateUDF, Expr, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
+use datafusion::sql::sqlparser::ast::Statement;
 
 use super::is_stable;
 use crate::Tables;
+use crate::change::Change;
 use crate::literals::Zone;
 use crate::reference::missing_table;
 use crate::repair::labels::LABELLED;
 use crate::repair::series;
+use crate::resolve::resolve_names;
 use crate::session::SESSION;
 use crate::source::{BY_KEY, Source};
+use crate::times::Times;
 
 /// Finds the `ID` of `fragment.ID`.
 type Fragments<'a> = &'a dyn Fn(&str) -> Result<Arc<dyn TableSource>>;
@@ -36,7 +40,10 @@ pub struct Provider<'a> {
     search_path: SearchPath,
     /// For a materialized view, in place of the search path.
     fixed: Option<Vec<Binding>>,
-    pub(super) session: SessionValues,
+    session: SessionValues,
+    pub(super) times: Times,
+    /// Whether its names come from the resolver, which alone may ask for a table by its key.
+    is_resolved: Cell<bool>,
     /// What the statement's own names have meant.
     pub(super) bindings: RefCell<Vec<Binding>>,
     used: RefCell<Vec<Arc<Table>>>,
@@ -55,6 +62,8 @@ impl<'a> Provider<'a> {
             search_path: SearchPath::default(),
             fixed: None,
             session: SessionValues::default(),
+            times: Times::now(),
+            is_resolved: Cell::new(false),
             bindings: RefCell::default(),
             used: RefCell::default(),
             folded_time: Cell::new(false),
@@ -74,13 +83,23 @@ impl<'a> Provider<'a> {
         Provider { search_path: search_path.clone(), session: session.clone(), ..self }
     }
 
+    /// Without them, the statement is a transaction that begins now.
+    pub fn at(self, times: Option<Times>) -> Provider<'a> {
+        Provider { times: times.unwrap_or(self.times), ..self }
+    }
+
+    pub(super) fn resolve_names(&self, statement: &mut Statement) -> berth_types::Result<Option<Change>> {
+        self.is_resolved.set(true);
+        resolve_names(statement, self, &self.session, self.fixed.is_some())
+    }
+
     pub(super) fn with_bindings(self, bindings: Vec<Binding>) -> Provider<'a> {
         Provider { fixed: Some(bindings), ..self }
     }
 
     fn find(&self, name: &TableReference) -> Option<&'a Arc<TableState>> {
         if name.schema() == Some(BY_KEY) {
-            return self.tables.get(name.table());
+            return self.tables.get(name.table()).filter(|_| self.is_resolved.get());
         }
         let written = Name { schema: name.schema().map(str::to_owned), table: name.table().to_owned() };
         let state = match &self.fixed {
@@ -118,7 +137,9 @@ impl<'a> Provider<'a> {
         let is_timed = arguments.iter().any(|each| each.exists(|part| Ok(is_stable(part))).unwrap_or(true));
         self.folded_time.set(self.folded_time.get() || is_timed);
         let context = SimplifyContext::builder().with_config_options(SESSION.config_options().clone());
-        let simplifier = ExprSimplifier::new(context.with_current_time().build());
+        let simplifier = ExprSimplifier::new(
+            context.with_query_execution_start_time(Some(self.times.transaction())).build(),
+        );
         series::analysed(function, arguments, &self.analysis)?
             .into_iter()
             .map(|each| simplifier.simplify(each))

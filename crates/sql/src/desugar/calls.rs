@@ -24,11 +24,10 @@ use crate::functions::text::templates::PARSE;
 use crate::functions::text::{patterns, regex};
 
 /// PostgreSQL's name for a function, and DataFusion's.
-const SYNONYMS: [(&str, &str); 6] = [
+const SYNONYMS: [(&str, &str); 5] = [
     ("ceiling", "ceil"),
     ("every", "bool_and"),
     ("sign", "signum"),
-    ("statement_timestamp", "now"),
     ("transaction_timestamp", "now"),
     ("variance", "var_samp"),
 ];
@@ -68,6 +67,14 @@ const REWRITTEN: &[&str] = &[
     "today",
     "unnest",
 ];
+
+/// Whether any of the calls that `call` will be written as passes the test, leaving its arguments aside.
+pub(crate) fn calls_made_for(call: &Function, test: impl Fn(&Function) -> bool) -> bool {
+    let name = call.name.0.last().and_then(|part| part.as_ident()).map(folded).unwrap_or_default();
+    let count = if let FunctionArguments::List(list) = &call.args { list.args.len() } else { 0 };
+    let bare = function(&name, vec![whole(1); count]);
+    test(&bare) || has_part(&desugared_call(bare), |part| matches!(part, Expr::Function(made) if test(made)))
+}
 
 pub(super) fn desugared_call(mut function: Function) -> Expr {
     let [ObjectNamePart::Identifier(name)] = &function.name.0[..] else { return Expr::Function(function) };

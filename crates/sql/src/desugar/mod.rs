@@ -26,6 +26,7 @@ use crate::functions::datetime::time::ROUND;
 use crate::functions::text::regex::{SUBSTRING, TO_REGEX};
 
 pub use available::check_available;
+pub(crate) use calls::calls_made_for;
 
 /// Call this on every statement before planning it.
 pub fn desugar(statement: &mut Statement) {

@@ -2,15 +2,16 @@
 //!
 //! `nesting` is the way in: it refuses a statement that is too deep, and gives the rest enough stack. `tokens` and
 //! `dialect` correct sqlparser, before and while it parses. If it still fails, `grammar` decides whether the client or
-//! Berth is at fault. [`skim`] is for callers that cannot afford to parse.
+//! Berth is at fault. [`skim`] is for callers that cannot afford to parse, and `screen` refuses what it would misread.
 
 mod dialect;
 mod grammar;
 mod nesting;
+mod screen;
 pub mod skim;
 mod tokens;
 
 pub use grammar::unless_valid;
-pub(crate) use nesting::expression;
+pub(crate) use nesting::with_expression;
 pub use nesting::{check_size, with_statement};
 pub(crate) use tokens::{DEFAULT_VALUES, DO_NOTHING};

@@ -12,14 +12,14 @@ use datafusion::error::DataFusionError;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::parser::{DFParserBuilder, Statement};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, GroupByExpr, ObjectName, Query, Select, Visit, Visitor,
+    self, BinaryOperator, Expr, GroupByExpr, ObjectName, Query, Select, SelectItem, SetExpr, Visit, Visitor,
 };
 use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
 use super::dialect::{OutOfSteps, Postgres};
-use crate::ast::folded;
+use super::screen;
+use crate::ast::{folded, query, whole};
 use crate::error;
 use crate::search::any_operator;
 
@@ -59,17 +59,29 @@ pub fn with_statement<T>(sql: &str, work: impl FnOnce(Statement) -> Result<T>) -
     })
 }
 
-/// An expression that the catalog keeps, and that has been through [`with_statement`] before.
-pub(crate) fn expression(sql: &str) -> Result<Expr> {
-    let dialect = Postgres::with_steps(usize::MAX);
-    let mut parser =
-        Parser::new(&dialect).with_recursion_limit(2 * DEPTH_MAX).with_tokens_with_locations(tokenise(sql)?);
-    parser.parse_expr().map_err(Error::internal)
+/// The same for text that must be one expression, and nothing more.
+pub(crate) fn with_expression<T>(sql: &str, work: impl FnOnce(Expr) -> Result<T>) -> Result<T> {
+    with_statement(&format!("SELECT {sql}"), |statement| {
+        if let Statement::Statement(statement) = statement
+            && let ast::Statement::Query(mut given) = *statement
+            && let SetExpr::Select(select) = given.body.as_mut()
+            && let [SelectItem::UnnamedExpr(value)] = &mut select.projection[..]
+            && let value = std::mem::replace(value, whole(1))
+            && given == query("SELECT 1")
+        {
+            return work(value);
+        }
+        Err(Code::Syntax.error("syntax error: expected one expression"))
+    })
 }
 
 fn tokenise(sql: &str) -> Result<Vec<TokenWithSpan>> {
     let tokens = Tokenizer::new(&Postgres::with_steps(usize::MAX), sql).tokenize_with_location();
-    tokens.map(super::tokens::repaired).map_err(|cause| Code::Syntax.error(format!("syntax error: {cause}")))
+    let tokens = tokens.map_err(|cause| Code::Syntax.error(format!("syntax error: {cause}")))?;
+    screen::check(sql, &tokens)?;
+    let mut tokens = super::tokens::repaired(tokens);
+    tokens.iter_mut().for_each(|each| screen::keep_from_names(&mut each.token));
+    Ok(tokens)
 }
 
 fn parse(tokens: Vec<TokenWithSpan>) -> Result<VecDeque<Statement>> {

@@ -1,5 +1,7 @@
 //! One pass over SQL text that allocates nothing: enough to split statements and tell their kind, so that
 //! a query reaches the coordinator's plan cache without being parsed.
+//!
+//! It only chooses where a statement is sent. What that needs, reads and computes is taken from its syntax tree.
 
 use std::borrow::Cow;
 use std::ops::Range;

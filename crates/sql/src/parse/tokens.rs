@@ -65,6 +65,11 @@ pub fn repaired(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
                 done.0.pop();
                 vec![token, Token::LParen, Token::make_word(DEFAULT_VALUES, Some('"')), Token::RParen]
             }
+            // It lacks this lock, which the stronger one serves for.
+            word if is_word(word, "update") && done.ends_with(&["for", "no", "key"]) => {
+                done.0.truncate(done.0.len() - 2);
+                vec![token]
+            }
             // It reads `TABLE t` as three tokens, whatever they are.
             word if is_word(word, "table") && done.expects_query() => {
                 vec![Token::make_keyword("SELECT"), Token::Mul, Token::make_keyword("FROM")]

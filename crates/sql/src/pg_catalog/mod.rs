@@ -34,12 +34,39 @@ pub fn rewrite(
     statement: &mut Statement,
     state: &SessionState,
     contents: Contents,
+    times: crate::times::Times,
 ) -> berth_types::Result<()> {
     let Statement::Statement(statement) = statement else { return Ok(()) };
+    if let ControlFlow::Break(feature) = VisitMut::visit(statement, &mut Refusals) {
+        return Err(berth_types::Code::Unsupported.error(format!("not supported: {feature}")));
+    }
     let _ = VisitMut::visit(statement, &mut idioms::Idioms);
     desugar(statement);
     let _ = VisitMut::visit(statement, &mut Rewriter { contents, empty: Emptiness { state, contents } });
+    times.write_into(statement);
     crate::desugar::check_available(statement, state)
+}
+
+struct Refusals;
+
+impl VisitorMut for Refusals {
+    type Break = &'static str;
+
+    /// The binder would pass over it.
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
+        if query.locks.is_empty() {
+            ControlFlow::Continue(())
+        } else {
+            ControlFlow::Break("locking a system table's rows")
+        }
+    }
+
+    /// A table's rows are gathered only if a word names it.
+    fn pre_visit_relation(&mut self, name: &mut ObjectName) -> ControlFlow<Self::Break> {
+        let is_string =
+            name.0.iter().filter_map(|part| part.as_ident()).any(|word| word.quote_style == Some('\''));
+        if is_string { ControlFlow::Break("a string as a table's name") } else { ControlFlow::Continue(()) }
+    }
 }
 
 struct Rewriter<'a> {

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use berth_types::{Code, Error, Result};
+use berth_types::{Code, Error, Name, Result, TEMPORARY};
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, ArrayElemTypeDef, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
     ObjectName, ObjectNamePart, Query, TypedString, Value, VisitMut, VisitorMut, visit_expressions_mut,
@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
-use super::scope::{Column, Relation, Resolver, exact, only, unsupported};
+use super::scope::{Column, Origin, Relation, Resolver, exact, only, unsupported};
 use crate::ast::{cast, folded, text};
 use crate::reference::has_type;
 use crate::suffix::NAME_SUFFIX;
@@ -18,6 +18,10 @@ use crate::suffix::NAME_SUFFIX;
 /// Words that PostgreSQL reads as values, and the parser as columns.
 const VALUE_WORDS: [&str; 4] = ["current_catalog", "current_role", "current_schema", "default"];
 const SYSTEM_COLUMNS: [&str; 6] = ["cmax", "cmin", "ctid", "tableoid", "xmax", "xmin"];
+
+pub fn is_value_word(word: &Ident) -> bool {
+    word.quote_style.is_none() && VALUE_WORDS.contains(&&*folded(word))
+}
 
 impl Resolver<'_> {
     /// A bare name that no input has may be one of `outputs`.
@@ -27,15 +31,44 @@ impl Resolver<'_> {
 
     /// The columns of `name.*`.
     pub fn all_of(&self, name: &ObjectName) -> Result<Vec<Column>> {
-        let name = name.0.last().and_then(|part| part.as_ident()).map(folded).unwrap_or_default();
-        let (relation, depth) = self.relation(&name).ok_or_else(|| no_relation(&name))?;
+        let name = Name::of_parts(name.0.iter().filter_map(|part| part.as_ident()).map(folded).collect())?;
+        let found = match &name.schema {
+            Some(schema) => self.table_in(schema, &name.table),
+            None => self.relation(&name.table)?,
+        };
+        let (relation, depth) = found.ok_or_else(|| no_relation(&name.to_string()))?;
         let seen = |column: &Column| Column { name: column.name.clone(), value: value_of(column, depth) };
         Ok(relation.columns.iter().map(seen).collect())
     }
 
     /// With how many scopes out it is.
-    fn relation(&self, name: &str) -> Option<(&Relation, usize)> {
-        self.scopes.iter().rev().zip(0..).find_map(|(scope, depth)| Some((scope.relation(name)?, depth)))
+    fn relation(&self, name: &str) -> Result<Option<(&Relation, usize)>> {
+        for (scope, depth) in self.scopes.iter().rev().zip(0..) {
+            if let Some(relation) = scope.relation(name)? {
+                return Ok(Some((relation, depth)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The same for `schema.name`, which can only be a table or a view that has no alias.
+    fn table_in(&self, schema: &str, name: &str) -> Option<(&Relation, usize)> {
+        let mut namesakes = Vec::new();
+        for (scope, depth) in self.scopes.iter().rev().zip(0..) {
+            let named = scope.relations.iter().filter(|relation| relation.name == name);
+            namesakes
+                .extend(named.filter_map(|relation| Some((relation.origin.as_ref()?, (relation, depth)))));
+        }
+        let is_in_schema = |origin: &Origin| match &origin.table {
+            // A view's names were found when it was made, and its tables may have been moved since.
+            _ if self.is_view || !self.open_views.is_empty() => origin.written_schema.is_none(),
+            Some(table) => table.schema_name() == schema || schema == TEMPORARY && table.is_temporary(),
+            None => false,
+        };
+        let written_so =
+            namesakes.iter().find(|(origin, _)| origin.written_schema.as_deref() == Some(schema));
+        let (meant, _) = written_so.or_else(|| namesakes.iter().find(|(origin, _)| is_in_schema(origin)))?;
+        namesakes.iter().find(|(origin, _)| origin.is_same(meant)).map(|(_, found)| *found)
     }
 
     fn column(&self, name: &str) -> Result<Option<Expr>> {
@@ -49,16 +82,18 @@ impl Resolver<'_> {
 
     fn bare(&self, word: &Ident, outputs: &[Column]) -> Result<Expr> {
         let name = folded(word);
-        if word.quote_style.is_none() && VALUE_WORDS.contains(&&*name) {
+        if is_value_word(word) {
             let refusal = || Err(unsupported(format!("{} in this place", name.to_uppercase())));
             return self.session.of(&name, &[]).unwrap_or_else(refusal);
         }
         match self.column(&name)? {
             Some(value) => Ok(value),
-            None if let Some((Relation { is_scalar: true, columns, .. }, depth)) = self.relation(&name) => {
+            None if let Some((Relation { is_scalar: true, columns, .. }, depth)) =
+                self.relation(&name)? =>
+            {
                 Ok(value_of(&columns[0], depth))
             }
-            None if self.relation(&name).is_some() => {
+            None if self.relation(&name)?.is_some() => {
                 Err(unsupported(format!("the whole row \"{name}\" as a value; name its columns")))
             }
             None => only(outputs, &name)?.map(|output| output.value.clone()).ok_or_else(|| no_column(&name)),
@@ -69,22 +104,21 @@ impl Resolver<'_> {
     fn qualified(&self, words: &[Ident]) -> Result<Expr> {
         let names: Vec<String> = words.iter().map(folded).collect();
         let names: Vec<&str> = names.iter().map(String::as_str).collect();
-        let (first, rest) = match &names[..] {
-            [first, .., table, _]
-                if names.len() <= 4
-                    && (self.relation(table).is_some()
-                        || self.relation(first).is_none() && self.column(first)?.is_none()) =>
-            {
-                (*table, &names[names.len() - 1..])
-            }
-            all => (all[0], &all[1..]),
+        let column_of = |(relation, depth): (&Relation, usize), name: &str| {
+            let column = only(&relation.columns, name)?.ok_or_else(|| no_column(&names.join(".")))?;
+            Ok(value_of(column, depth))
         };
-        let (value, fields) = match self.relation(first) {
-            Some((relation, depth)) => {
-                let column = only(&relation.columns, rest[0])?.ok_or_else(|| no_column(&names.join(".")))?;
-                (value_of(column, depth), &rest[1..])
+        if let [schema, table, column] | [_, schema, table, column] = names[..]
+            && let Some(found) = self.table_in(schema, table)
+        {
+            return column_of(found, column);
+        }
+        let (value, fields) = match self.relation(names[0])? {
+            Some(found) => (column_of(found, names[1])?, &names[2..]),
+            None => {
+                let missing = || no_relation(&names[..names.len() - 1].join("."));
+                (self.column(names[0])?.ok_or_else(missing)?, &names[1..])
             }
-            None => (self.column(first)?.ok_or_else(|| no_relation(first))?, rest),
         };
         let access_chain: Vec<_> = fields.iter().map(|field| AccessExpr::Dot(text(*field))).collect();
         Ok(if fields.is_empty() {

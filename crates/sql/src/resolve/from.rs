@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::ast::{
     TableAliasColumnDef, TableFactor, TableFunctionArgs, TableWithJoins, Value, VisitMut,
 };
 
-use super::scope::{Column, Output, Relation, Resolver, Scope, exact, only, suffixed, unsupported};
+use super::scope::{Column, Origin, Output, Relation, Resolver, Scope, exact, only, suffixed, unsupported};
 use crate::ast::{binary, call, cast, folded, joined, plain_arguments, sql_type};
 use crate::error;
 use crate::source::Source;
@@ -177,6 +177,7 @@ impl Resolver<'_> {
                         name: folded(&alias.name),
                         columns: scope.columns.clone(),
                         is_scalar: false,
+                        origin: None,
                     }];
                 }
                 Ok(scope)
@@ -192,7 +193,7 @@ impl Resolver<'_> {
         alias: &mut Option<TableAlias>,
     ) -> Result<(Scope, Option<Box<Query>>)> {
         let first_in_sight = self.open_views.last().map_or(0, |open| open.first_with_query);
-        let (mut view, mut all_fields) = (None, Vec::new());
+        let (mut view, mut all_fields, mut origin) = (None, Vec::new(), None);
         // For each output that is stored as text, a NULL of its type.
         let mut types = Vec::new();
         let (own, is_bare) = (last_name(name), name.0.len() == 1);
@@ -210,11 +211,14 @@ impl Resolver<'_> {
                 })?
             }
             None => {
+                let written_schema = name.0.iter().rev().nth(1).and_then(|part| part.as_ident()).map(folded);
                 let seen = self.as_bound(name)?;
                 let reference = object_name_to_table_reference(name.clone(), true).map_err(error)?;
                 let source = self.tables.get_table_source(reference).map_err(error)?;
                 all_fields.extend(source.schema().fields().iter().map(|field| field.name().clone()));
                 let table = source.downcast_ref().map(|Source(state)| &state.table);
+                origin = alias.is_none().then(|| Origin { written_schema, table: table.cloned() });
+                self.tables_read.extend(table.filter(|_| self.open_views.is_empty()).map(|table| table.id));
                 let columns = seen.unwrap_or_else(|| match table {
                     Some(table) => {
                         table.visible_columns().map(|(at, column)| (at, column.name.clone())).collect()
@@ -237,6 +241,7 @@ impl Resolver<'_> {
             }
         };
         let mut scope = self.named(&own, outputs, alias)?;
+        scope.relations[0].origin = origin;
         for (index, null) in types.into_iter().enumerate().filter_map(|(index, null)| Some((index, null?))) {
             scope.columns[index].value = call(STORED.name, [scope.columns[index].value.clone(), null]);
             scope.relations[0].columns[index] = scope.columns[index].clone();
@@ -244,11 +249,11 @@ impl Resolver<'_> {
         if all_fields.len() > scope.fields.len() {
             scope.fields = all_fields;
         }
-        // The binder would fold or split the name of a recursive query that reads itself without an alias.
         let is_plain = name.0.len() == 1
             && is_bare
             && view.is_none()
             && !own.contains(|letter: char| letter.is_uppercase() || letter == '.');
+        // The binder would fold or split any other name that has no alias.
         alias.take_if(|alias| is_plain && alias.name.value == last_name(name));
         Ok((scope, view))
     }
@@ -294,7 +299,7 @@ impl Resolver<'_> {
         let columns: Vec<Column> = outputs.iter().map(column).collect();
         *alias = Some(TableAlias { explicit: true, name: relation, columns: Vec::new(), at: None });
         Ok(Scope {
-            relations: vec![Relation { name, columns: columns.clone(), is_scalar: false }],
+            relations: vec![Relation { name, columns: columns.clone(), is_scalar: false, origin: None }],
             columns,
             fields: outputs.into_iter().map(|output| output.field).collect(),
         })

@@ -4,7 +4,7 @@
 //! captured by an inner `t`; it prefers an output's alias to an input; and it has no merged column for `USING`.
 //! It is therefore given a statement in which
 //!
-//! - no relation is named like one of a query around it, and no WITH query like another in scope;
+//! - no relation is named like one of a query around it, and no WITH query like a table or another in scope;
 //! - each column is written `relation.field`, and there is no `*`, `USING`, `NATURAL` or list of column aliases;
 //! - the outputs of a SELECT have different names, and none has the name of another value of its input.
 //!
@@ -22,6 +22,7 @@
 //!
 //! Upstream gap: two outputs cannot have one name.
 
+mod calls;
 mod change;
 mod expression;
 mod from;
@@ -29,38 +30,35 @@ mod query;
 mod scope;
 mod select;
 mod session;
+mod standalone;
 mod views;
 
-use std::ops::ControlFlow::{Break, Continue};
-
-use berth_types::{Code, Result};
+use berth_types::Result;
 use datafusion::logical_expr::planner::ContextProvider;
-use datafusion::sql::sqlparser::ast::{ObjectName, SetExpr, Statement, visit_relations};
+use datafusion::sql::sqlparser::ast::{SetExpr, Statement};
 
 use crate::change::Change;
-use crate::source::BY_KEY;
 
 pub use scope::column_name;
 pub use session::{SESSION_FUNCTIONS, SessionValues};
+pub use standalone::check_standalone;
 
-/// Leaves a query, also in the place of a statement that changes rows.
+/// Leaves a query, also in the place of a statement that changes or locks rows. `is_view` is for the query of a
+/// materialized view that exists.
 pub fn resolve_names(
     statement: &mut Statement,
     tables: &dyn ContextProvider,
     session: &SessionValues,
+    is_view: bool,
 ) -> Result<Option<Change>> {
-    // A name that is looked up by its key is not among the statement's own, whose grants are checked.
-    let is_by_key =
-        |name: &ObjectName| name.0.iter().any(|part| part.as_ident().is_some_and(|it| it.value == BY_KEY));
-    if visit_relations(statement, |name| if is_by_key(name) { Break(()) } else { Continue(()) }).is_break() {
-        return Err(Code::ReservedName.error("a table's name has a reserved part"));
-    }
-    let mut resolver = scope::Resolver::new(tables, session);
+    let mut resolver = scope::Resolver::new(tables, session, is_view);
     let is_change = |body: &SetExpr| {
         matches!(body, SetExpr::Insert(_) | SetExpr::Update(_) | SetExpr::Delete(_) | SetExpr::Merge(_))
     };
     match statement {
-        Statement::Query(query) if !is_change(&query.body) => resolver.query(query).map(|_| None),
+        Statement::Query(query) if is_change(&query.body) => resolver.change(statement).map(Some),
+        Statement::Query(query) if is_view || query.locks.is_empty() => resolver.query(query).map(|_| None),
+        Statement::Query(query) => resolver.lock(query).map(Some),
         _ => resolver.change(statement).map(Some),
     }
 }

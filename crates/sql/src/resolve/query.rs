@@ -21,6 +21,10 @@ impl Resolver<'_> {
 
     fn recursive_query(&mut self, query: &mut Query, recursion: Recursion) -> Result<Vec<Output>> {
         drop_brackets(query);
+        // A materialized view that an older build has let through locks nothing, as nobody runs it in a transaction.
+        if !std::mem::take(&mut query.locks).is_empty() && !self.is_view {
+            return Err(unsupported("FOR UPDATE or FOR SHARE in brackets, a view or another statement"));
+        }
         let outer_with_queries = self.with_queries.len();
         if let Some(with) = &mut query.with {
             self.with(with)?;
@@ -122,14 +126,12 @@ impl Resolver<'_> {
     /// `first` is the place of the first query of the same WITH clause.
     fn declare(&mut self, alias: &TableAlias, first: usize) -> Result<()> {
         let name = folded(&alias.name);
-        let relation = match self.with_queries.iter().rposition(|with| with.name == name) {
-            None => name.clone(),
-            Some(place) if place < first => suffixed(&name, self.with_queries.len()),
-            Some(_) => {
-                let message = format!("WITH query name \"{name}\" specified more than once");
-                return Err(Code::DuplicateAlias.error(message));
-            }
-        };
+        if self.with_queries[first..].iter().any(|with| with.name == name) {
+            let message = format!("WITH query name \"{name}\" specified more than once");
+            return Err(Code::DuplicateAlias.error(message));
+        }
+        // Never its own, since the binder would take the table `sales.t` for a WITH query "sales.t".
+        let relation = suffixed(&name, self.with_queries.len());
         self.with_queries.push(WithQuery { name, relation, outputs: None, is_read: false });
         Ok(())
     }
@@ -170,6 +172,7 @@ fn drop_brackets(outer: &mut Query) {
         outer.with = outer.with.take().or(inner.with.take());
         outer.order_by = outer.order_by.take().or(inner.order_by.take());
         outer.fetch = outer.fetch.take().or(inner.fetch.take());
+        outer.locks.append(&mut inner.locks);
         outer.body = replace(&mut inner.body, query("SELECT 1").body);
     }
 }

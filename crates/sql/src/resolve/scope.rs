@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use berth_types::{Code, Error, PlainView, Result};
+use berth_types::{Code, Error, PlainView, Result, Table, TableId};
 use datafusion::logical_expr::planner::ContextProvider;
 use datafusion::sql::sqlparser::ast::{Expr, Ident};
 
@@ -21,6 +21,10 @@ pub struct Resolver<'a> {
     pub open_views: Vec<OpenView>,
     /// How many have been opened.
     pub expansions: usize,
+    /// Whether the statement is the query of a materialized view that exists.
+    pub is_view: bool,
+    /// The tables that are relations of the statement itself, and not only of its views.
+    pub tables_read: Vec<TableId>,
 }
 
 pub struct OpenView {
@@ -45,6 +49,27 @@ pub struct Relation {
     pub columns: Vec<Column>,
     /// A function's, whose name also stands for its one column.
     pub is_scalar: bool,
+    /// For a table or a view without an alias, whose columns may be named with its schema.
+    pub origin: Option<Origin>,
+}
+
+#[derive(Clone)]
+pub struct Origin {
+    /// The schema that FROM has named it with.
+    pub written_schema: Option<String>,
+    /// `None` for a fragment of a submitted plan.
+    pub table: Option<Arc<Table>>,
+}
+
+impl Origin {
+    pub fn of(table: &Arc<Table>) -> Origin {
+        Origin { written_schema: None, table: Some(table.clone()) }
+    }
+
+    /// For two relations of one name.
+    pub fn is_same(&self, other: &Origin) -> bool {
+        self.table.as_ref().map(|table| table.id) == other.table.as_ref().map(|table| table.id)
+    }
 }
 
 #[derive(Clone)]
@@ -72,7 +97,7 @@ pub struct WithQuery {
 }
 
 impl<'a> Resolver<'a> {
-    pub fn new(tables: &'a dyn ContextProvider, session: &'a SessionValues) -> Resolver<'a> {
+    pub fn new(tables: &'a dyn ContextProvider, session: &'a SessionValues, is_view: bool) -> Resolver<'a> {
         Resolver {
             tables,
             scopes: Vec::new(),
@@ -81,6 +106,8 @@ impl<'a> Resolver<'a> {
             session,
             open_views: Vec::new(),
             expansions: 0,
+            is_view,
+            tables_read: Vec::new(),
         }
     }
 
@@ -105,7 +132,12 @@ impl<'a> Resolver<'a> {
 impl Scope {
     /// Adds what stands beside it in a FROM clause.
     pub fn extend(&mut self, other: Scope) -> Result<()> {
-        if let Some(twice) = other.relations.iter().find(|relation| self.relation(&relation.name).is_some()) {
+        let clash = |a: &Relation, b: &Relation| {
+            a.name == b.name && a.origin.as_ref().zip(b.origin.as_ref()).is_none_or(|(a, b)| a.is_same(b))
+        };
+        if let Some(twice) =
+            other.relations.iter().find(|new| self.relations.iter().any(|old| clash(old, new)))
+        {
             let message = format!("table name \"{}\" specified more than once", twice.name);
             return Err(Code::DuplicateAlias.error(message));
         }
@@ -115,8 +147,13 @@ impl Scope {
         Ok(())
     }
 
-    pub fn relation(&self, name: &str) -> Option<&Relation> {
-        self.relations.iter().find(|relation| relation.name == name)
+    /// Tables of two schemas may have one name.
+    pub fn relation(&self, name: &str) -> Result<Option<&Relation>> {
+        let mut named = self.relations.iter().filter(|relation| relation.name == name);
+        match (named.next(), named.next()) {
+            (only, None) => Ok(only),
+            _ => Err(Code::DuplicateAlias.error(format!("table reference \"{name}\" is ambiguous"))),
+        }
     }
 }
 

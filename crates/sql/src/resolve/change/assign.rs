@@ -4,17 +4,16 @@ use std::ops::ControlFlow;
 
 use berth_types::{Code, Column, ColumnType, Result};
 use datafusion::sql::sqlparser::ast::{
-    Assignment, AssignmentTarget, Expr, FunctionArguments, ObjectName, Query, Value, Visit, Visitor,
+    Assignment, AssignmentTarget, Distinct, Expr, FunctionArguments, ObjectName, Query, Select, Value, Visit,
+    Visitor,
 };
 
 use super::{Lowering, syntax};
 use crate::ast::{cast, folded, has_part, is_name, plain_arguments, query_over, sql_type};
 use crate::desugar::refusals::if_assignable;
-use crate::parse;
+use crate::resolve::calls::{check_one_value_per_row, is_volatile};
 use crate::resolve::scope::{Scope, unsupported};
-
-/// In a select list, these would give several rows for one.
-const SET_RETURNING: [&str; 4] = ["generate_series", "regexp_matches", "regexp_split_to_table", "unnest"];
+use crate::resolve::standalone::stored_default;
 
 impl Lowering<'_, '_> {
     pub(super) fn position(&self, name: &ObjectName) -> Result<usize> {
@@ -60,7 +59,7 @@ impl Lowering<'_, '_> {
 
     pub(super) fn default(&mut self, position: usize) -> Result<Expr> {
         let column = &self.table.columns[position];
-        let mut value = column.default.as_deref().map_or(Ok(Expr::value(Value::Null)), parse::expression)?;
+        let mut value = column.default.as_deref().map_or(Ok(Expr::value(Value::Null)), stored_default)?;
         self.resolver.expressions(&mut value, &[])?;
         Ok(stored(value, column))
     }
@@ -95,10 +94,24 @@ impl Lowering<'_, '_> {
         assignments: Vec<Assignment>,
         scope: &mut Scope,
     ) -> Result<Vec<Expr>> {
-        let mut values = old;
+        let (mut values, mut from_copies) = (old, Vec::new());
+        for assignment in &assignments {
+            if let (AssignmentTarget::Tuple(names), Expr::Subquery(_)) =
+                (&assignment.target, &assignment.value)
+                && let [first, _, ..] = &names[..]
+            {
+                from_copies.push(self.position(first)?);
+            }
+        }
         for (position, value) in self.set_list(assignments)? {
             self.sets_key |= self.table.primary_key.contains(&position);
-            values[position] = Some(self.assigned(position, value, scope)?);
+            let value = self.assigned(position, value, scope)?;
+            if from_copies.contains(&position) && may_differ(&value) {
+                return Err(unsupported(
+                    "SET (a, b) = (SELECT ...) with LIMIT, DISTINCT ON, a window or random()",
+                ));
+            }
+            values[position] = Some(value);
         }
         self.with_defaults(
             values.into_iter().enumerate().filter_map(|(position, value)| Some((position, value?))),
@@ -142,11 +155,6 @@ fn fields_of(row: Expr, count: usize) -> Result<Vec<Expr>> {
         Expr::Subquery(rows) => {
             // The names of its columns are checked against their number as any list of aliases is.
             let names = (0..count).map(|index| format!("c{index}")).collect::<Vec<_>>().join(", ");
-            if count > 1 && may_differ(&rows) {
-                return Err(unsupported(
-                    "SET (a, b) = (SELECT ...) with LIMIT, DISTINCT ON, a window or random()",
-                ));
-            }
             let field = |index| {
                 let sql = format!("SELECT c{index} FROM (SELECT 1) AS fields ({names})");
                 Expr::Subquery(query_over(&sql, rows.clone()))
@@ -158,12 +166,28 @@ fn fields_of(row: Expr, count: usize) -> Result<Vec<Expr>> {
     }
 }
 
-/// Whether two copies of a subquery might choose different rows.
-fn may_differ(rows: &Query) -> bool {
-    let text = rows.to_string();
-    let chooses = ["limit", "fetch", "offset", "distinct", "over"];
-    parse::skim::lexemes(&text).any(|(lexeme, _)| chooses.iter().any(|word| lexeme.is_word(word)))
-        || crate::session::calls_volatile(&text)
+/// Whether two copies of a subquery might give different rows. It is resolved, and so has its views written out.
+fn may_differ(subquery: &Expr) -> bool {
+    struct Choices;
+    fn stop_if(is_found: bool) -> ControlFlow<()> {
+        if is_found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+    impl Visitor for Choices {
+        type Break = ();
+
+        fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
+            stop_if(query.limit_clause.is_some() || query.fetch.is_some())
+        }
+
+        fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
+            stop_if(matches!(select.distinct, Some(Distinct::On(_))))
+        }
+
+        fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+            stop_if(matches!(expr, Expr::Function(call) if call.over.is_some()))
+        }
+    }
+    subquery.visit(&mut Choices).is_break() || is_volatile(subquery)
 }
 
 fn is_default(value: &Expr) -> bool {
@@ -176,44 +200,4 @@ fn is_default(value: &Expr) -> bool {
 
 pub(super) fn stored(value: Expr, column: &Column) -> Expr {
     cast(value, sql_type(column))
-}
-
-/// Refuses the windows and the set-returning functions of `tree`, but for those of its subqueries.
-pub(super) fn check_one_value_per_row(tree: &impl Visit, place: &str) -> Result<()> {
-    struct Calls {
-        open_queries: usize,
-    }
-    impl Visitor for Calls {
-        type Break = (Code, &'static str);
-
-        fn pre_visit_query(&mut self, _: &Query) -> ControlFlow<Self::Break> {
-            self.open_queries += 1;
-            ControlFlow::Continue(())
-        }
-
-        fn post_visit_query(&mut self, _: &Query) -> ControlFlow<Self::Break> {
-            self.open_queries -= 1;
-            ControlFlow::Continue(())
-        }
-
-        fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Self::Break> {
-            let (0, Expr::Function(call)) = (self.open_queries, expr) else {
-                return ControlFlow::Continue(());
-            };
-            let name = call.name.0.last().and_then(|part| part.as_ident()).map(folded).unwrap_or_default();
-            match call.over {
-                Some(_) => ControlFlow::Break((Code::Windowing, "window")),
-                None if SET_RETURNING.contains(&&*name) => {
-                    ControlFlow::Break((Code::Unsupported, "set-returning"))
-                }
-                None => ControlFlow::Continue(()),
-            }
-        }
-    }
-    match tree.visit(&mut Calls { open_queries: 0 }) {
-        ControlFlow::Break((code, kind)) => {
-            Err(code.error(format!("{kind} functions are not allowed in {place}")))
-        }
-        ControlFlow::Continue(()) => Ok(()),
-    }
 }

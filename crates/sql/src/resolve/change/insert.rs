@@ -2,20 +2,20 @@
 //! `excluded`.
 
 use std::mem::replace;
-use std::ops::ControlFlow;
 
 use berth_types::{Code, Result};
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, ConflictTarget, DoUpdate, Expr, Insert, ObjectName, OnConflict, OnConflictAction,
-    OnInsert, Query, SetExpr, TableAlias, TableObject, Value, Values, visit_relations,
+    OnInsert, Query, SetExpr, TableAlias, TableObject, Value, Values,
 };
 
-use super::assign::{check_one_value_per_row, stored};
+use super::assign::stored;
 use super::rows::{Rows, Slot, alias, case, derived, row_number};
 use super::{Lowered, Lowering, code, syntax};
 use crate::ast::{binary, folded, joined, whole};
 use crate::change::{Action, Change, Kind};
-use crate::resolve::scope::{Column, Relation, Resolver, Scope, exact, unsupported};
+use crate::resolve::calls::check_one_value_per_row;
+use crate::resolve::scope::{Column, Origin, Relation, Resolver, Scope, exact, unsupported};
 
 const EXCLUDED: &str = "excluded";
 
@@ -42,7 +42,8 @@ pub(super) fn lower(resolver: &mut Resolver, insert: Insert) -> Result<(Box<Quer
     let mut lowering = Lowering::new(resolver, name)?;
     let alias = insert.table_alias.map(|given| alias(given.alias));
     let action = on_conflict.map(|clause| lowering.on_conflict(clause)).transpose()?.flatten();
-    let is_blind = lowering.resolver.with_queries.is_empty() && !lowering.is_read_by(&insert.source);
+    lowering.needs.insert = true;
+    lowering.needs.update = matches!(action, Some(OnConflictAction::DoUpdate(_)));
     let is_ordered = action == Some(OnConflictAction::DoNothing);
     let proposed = lowering.proposed(&insert.columns, insert.source, is_ordered)?;
     let mut lowered = match action {
@@ -50,7 +51,7 @@ pub(super) fn lower(resolver: &mut Resolver, insert: Insert) -> Result<(Box<Quer
             let Proposed { rows, row, .. } = proposed;
             Lowered { rows, kind: Kind::Insert, action: code(Action::Add), old_key: Vec::new(), new_row: row }
         }
-        Some(OnConflictAction::DoUpdate(update)) if is_blind && lowering.only_overwrites(&update)? => {
+        Some(OnConflictAction::DoUpdate(update)) if lowering.only_overwrites(&update)? => {
             lowering.overwrite(proposed)
         }
         Some(OnConflictAction::DoUpdate(update)) => {
@@ -59,8 +60,10 @@ pub(super) fn lower(resolver: &mut Resolver, insert: Insert) -> Result<(Box<Quer
         Some(OnConflictAction::DoNothing) => lowering.insert_or_skip(proposed)?,
     };
     // RETURNING sees the table alone.
+    let origin = alias.is_none().then(|| Origin::of(&lowering.table));
     let name = alias.map_or(lowering.table.local_name().to_owned(), |alias| folded(&alias.name));
     lowered.rows.scope = lowering.scope_of(name, &lowered.rows, &lowered.new_row);
+    lowered.rows.scope.relations[0].origin = origin;
     lowering.finish(lowered, insert.returning)
 }
 
@@ -95,18 +98,6 @@ impl Lowering<'_, '_> {
             }
         }
         Ok(Some(clause.action).filter(|_| !key.is_empty()))
-    }
-
-    fn is_read_by(&self, source: &Option<Box<Query>>) -> bool {
-        let is_table = |name: &ObjectName| {
-            let last = name.0.last().and_then(|part| part.as_ident()).map(folded);
-            if last.as_deref() == Some(self.table.local_name()) {
-                ControlFlow::Break(())
-            } else {
-                ControlFlow::Continue(())
-            }
-        };
-        visit_relations(source, is_table).is_break()
     }
 
     fn proposed(
@@ -184,7 +175,7 @@ impl Lowering<'_, '_> {
         };
         let columns: Vec<Column> = self.table.visible_columns().map(column).collect();
         Scope {
-            relations: vec![Relation { is_scalar: false, name, columns: columns.clone() }],
+            relations: vec![Relation { is_scalar: false, name, columns: columns.clone(), origin: None }],
             columns,
             fields: Vec::new(),
         }

@@ -7,12 +7,12 @@ use datafusion::sql::sqlparser::ast::{
     MergeUpdateExpr, Query, TableWithJoins, Value,
 };
 
-use super::assign::check_one_value_per_row;
 use super::rows::{Rows, Slot, case, row_number};
 use super::{Lowered, Lowering, Target, code, syntax};
 use crate::ast::{binary, folded, whole};
 use crate::change::{Action, Change, Kind};
 use crate::parse::{DEFAULT_VALUES, DO_NOTHING};
+use crate::resolve::calls::check_one_value_per_row;
 use crate::resolve::scope::{Resolver, Scope, unsupported};
 
 /// A WHEN clause that does something.
@@ -46,6 +46,12 @@ pub(super) fn lower(resolver: &mut Resolver, merge: Merge) -> Result<(Box<Query>
     let mut arms = Vec::new();
     for (clause, number) in merge.clauses.into_iter().zip(0..).filter(|(clause, _)| !does_nothing(clause)) {
         let (action, new_row) = lowering.effect(clause.action, &mut rows, &target)?;
+        match action {
+            Action::Add => lowering.needs.insert = true,
+            Action::Replace => lowering.needs.update = true,
+            Action::Delete => lowering.needs.delete = true,
+            Action::Repeated => unreachable!("no clause asks for it"),
+        }
         arms.push(Arm {
             is_chosen: binary(rows.value(&chosen), BinaryOperator::Eq, whole(number)),
             action,

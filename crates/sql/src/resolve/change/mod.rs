@@ -15,6 +15,7 @@
 
 mod assign;
 mod insert;
+mod lock;
 mod merge;
 mod rows;
 mod update;
@@ -30,9 +31,10 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use self::rows::{Fields, Rows, Slot};
-use super::scope::{Resolver, exact, unsupported};
+use super::calls::check_one_value_per_row;
+use super::scope::{Origin, Resolver, exact, unsupported};
 use crate::ast::{call, cast, plain_arguments, query, whole};
-use crate::change::{Action, Change, Kind};
+use crate::change::{Action, Change, Kind, Needs};
 use crate::error;
 use crate::source::{BY_KEY, Source};
 
@@ -42,6 +44,7 @@ struct Lowering<'a, 'b> {
     fields: Fields,
     /// Whether a new row may get a key that the statement has not looked up.
     sets_key: bool,
+    needs: Needs,
 }
 
 /// The table that a statement changes, as one of the relations that it reads.
@@ -75,11 +78,18 @@ impl Resolver<'_> {
                 | SetExpr::Update(inner)
                 | SetExpr::Delete(inner)
                 | SetExpr::Merge(inner)
-                    if outer.order_by.is_none() && outer.limit_clause.is_none() && outer.fetch.is_none() =>
+                    if outer.order_by.is_none()
+                        && outer.limit_clause.is_none()
+                        && outer.fetch.is_none()
+                        && outer.locks.is_empty() =>
                 {
                     (outer.with, inner)
                 }
-                _ => return Err(syntax("an INSERT, UPDATE, DELETE or MERGE has no ORDER BY or LIMIT")),
+                _ => {
+                    return Err(syntax(
+                        "an INSERT, UPDATE, DELETE or MERGE has no ORDER BY, LIMIT or FOR UPDATE",
+                    ));
+                }
             };
         }
         with.iter_mut().try_for_each(|with| self.with(with))?;
@@ -104,7 +114,8 @@ impl<'a, 'b> Lowering<'a, 'b> {
             return Err(unsupported(format!("changing the rows of {name}")));
         };
         state.table.check_writable()?;
-        Ok(Lowering { table: state.table.clone(), resolver, fields: Fields::default(), sets_key: false })
+        let (table, fields, needs) = (state.table.clone(), Fields::default(), Needs::default());
+        Ok(Lowering { table, resolver, fields, sets_key: false, needs })
     }
 
     /// Also gives the table's alias.
@@ -127,6 +138,7 @@ impl<'a, 'b> Lowering<'a, 'b> {
         let SetExpr::Select(mut select) = *query("SELECT 1 FROM t").body else {
             unreachable!("it is a SELECT")
         };
+        let origin = alias.is_none().then(|| Origin::of(&self.table));
         if let TableFactor::Table { name, alias: own, .. } = &mut select.from[0].relation {
             // By its key, since a WITH query of the same name does not hide it.
             let bare = || TableAlias {
@@ -139,6 +151,7 @@ impl<'a, 'b> Lowering<'a, 'b> {
                 (vec![exact(BY_KEY), exact(&self.table.name)].into(), alias.or_else(|| Some(bare())));
         }
         let mut rows = self.rows_of(select.from)?;
+        rows.scope.relations[0].origin = origin;
         let mut columns = vec![None; self.table.columns.len()];
         for ((position, column), seen) in self.table.visible_columns().zip(rows.scope.columns.clone()) {
             columns[position] = Some(rows.add(self.fields.named(&column.name), seen.value));
@@ -200,15 +213,22 @@ impl<'a, 'b> Lowering<'a, 'b> {
         let slots = [&[action][..], &old_key, &new_row].concat();
         let mut outputs: Vec<_> =
             slots.iter().map(|slot| (slot.name().to_owned(), rows.value(slot))).collect();
+        self.needs.select |= returning.is_some();
         for item in returning.into_iter().flatten() {
-            assign::check_one_value_per_row(&item, "RETURNING")?;
+            check_one_value_per_row(&item, "RETURNING")?;
             let columns = self.resolver.within(&mut rows.scope, |resolver| resolver.item(item, false))?;
             outputs.extend(columns.into_iter().map(|column| (column.name, column.value)));
         }
         let outputs = outputs.into_iter().map(|(name, value)| (self.fields.named(&name), value));
-        let query = rows.select(outputs.collect());
-        let may_duplicate_key = !self.table.primary_key.is_empty() && (self.sets_key || kind == Kind::Insert);
-        Ok((query, Change { table: self.table, kind, may_duplicate_key }))
+        Ok((rows.select(outputs.collect()), self.into_change(kind)))
+    }
+
+    /// Once all of the statement is resolved.
+    fn into_change(self, kind: Kind) -> Change {
+        let Lowering { table, mut needs, .. } = self;
+        needs.select |= self.resolver.tables_read.contains(&table.id);
+        let may_duplicate_key = !table.primary_key.is_empty() && (self.sets_key || kind == Kind::Insert);
+        Change { table, kind, may_duplicate_key, needs, only_locks: false }
     }
 }
 

@@ -43,6 +43,10 @@ impl Slot {
     pub fn name(&self) -> &str {
         column_name(&self.0.value)
     }
+
+    pub fn naming(self, expr: Expr) -> SelectItem {
+        SelectItem::ExprWithAlias { expr, alias: self.0 }
+    }
 }
 
 impl Rows {
@@ -88,8 +92,7 @@ impl Rows {
     pub fn select(&mut self, outputs: Vec<(Slot, Expr)>) -> Box<Query> {
         let mut query = query("SELECT 1");
         let SetExpr::Select(select) = query.body.as_mut() else { unreachable!("it is a SELECT") };
-        let item = |(Slot(alias), expr)| SelectItem::ExprWithAlias { expr, alias };
-        select.projection = outputs.into_iter().map(item).collect();
+        select.projection = outputs.into_iter().map(|(slot, value)| slot.naming(value)).collect();
         (select.from, select.selection) = (take(&mut self.from), self.filter.take());
         query
     }

@@ -21,6 +21,7 @@ pub(super) fn lower_update(resolver: &mut Resolver, update: Update) -> Result<(B
         _ => return Err(syntax("expected UPDATE table SET ... [FROM ...] [WHERE ...] [RETURNING ...]")),
     };
     let (mut lowering, alias) = Lowering::of(resolver, update.table.relation)?;
+    lowering.needs.update = true;
     let (mut rows, target) = lowering.chosen(alias, others, update.selection)?;
     let new_row = lowering.updated(target.values(&rows), update.assignments, &mut rows.scope)?;
     let (old_key, new_row) = (target.old_key, lowering.add_row(&mut rows, new_row));
@@ -42,6 +43,7 @@ pub(super) fn lower_delete(resolver: &mut Resolver, delete: Delete) -> Result<(B
         _ => return Err(syntax("expected DELETE FROM table [USING ...] [WHERE ...] [RETURNING ...]")),
     };
     let (mut lowering, alias) = Lowering::of(resolver, table)?;
+    lowering.needs.delete = true;
     let (rows, target) = lowering.chosen(alias, delete.using.unwrap_or_default(), delete.selection)?;
     let (old_key, new_row) = (target.old_key, Vec::new());
     let lowered = Lowered { rows, kind: Kind::Delete, action: code(Action::Delete), old_key, new_row };

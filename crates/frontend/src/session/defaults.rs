@@ -1,0 +1,84 @@
+//! The values of columns' defaults, for statements that have no plan of their own to compute them in.
+
+use berth_coordinator::Mode;
+use berth_sql::ast::sql_type;
+use berth_types::{Code, Column, Constant, Error, Result};
+use tokio_util::sync::CancellationToken;
+
+use super::Session;
+use crate::copy::convert;
+use crate::rows::Rows;
+use crate::sql::{Query, Reads};
+
+#[derive(Clone, Default)]
+pub struct Computed {
+    /// `None` is NULL.
+    pub value: Option<Constant>,
+    /// If so, `value` is good for one row only.
+    pub is_volatile: bool,
+}
+
+impl Session {
+    /// Checks each column's default, and computes it.
+    pub(super) async fn defaults(
+        &mut self,
+        columns: &[&Column],
+        cancel: &CancellationToken,
+    ) -> Result<Vec<Computed>> {
+        if columns.iter().all(|column| column.default.is_none()) {
+            return Ok(vec![Computed::default(); columns.len()]);
+        }
+        // Each by itself, before they are joined into one text.
+        let texts = columns.iter().map(|column| text_of(column).to_owned()).collect();
+        let volatile =
+            self.frontend.coordinator.check_standalone(&self.login.name, texts, "a DEFAULT").await?;
+        let row = self.draw_defaults(columns, 1, cancel).await?.next(u64::MAX).await?;
+        let row = row.ok_or_else(|| Error::internal("a default has no value"))?;
+        let computed = |((values, column), is_volatile): ((_, &&Column), _)| {
+            let stored = convert(
+                values,
+                &Column { nullable: true, ..Column::clone(column) },
+                self.settings.time_zone(),
+            );
+            let value = Constant::first_of(&stored.map_err(|misfit| Error::at(misfit.error, &column.name))?)?;
+            Ok(Computed { value, is_volatile })
+        };
+        row.columns().iter().zip(columns).zip(volatile).map(computed).collect()
+    }
+
+    /// `count` rows of them, once they are [checked](Session::defaults).
+    pub(super) async fn draw_defaults(
+        &mut self,
+        columns: &[&Column],
+        count: usize,
+        cancel: &CancellationToken,
+    ) -> Result<Rows> {
+        let value = |column: &&Column| format!("CAST(({}) AS {})", text_of(column), sql_type(column));
+        let mut text = format!("SELECT {}", columns.iter().map(value).collect::<Vec<_>>().join(", "));
+        if count != 1 {
+            text += &format!(" FROM generate_series(1, {count})");
+        }
+        self.rows(&Query { text, reads: Reads::Tables, mode: Mode::Run }, &[], cancel).await
+    }
+
+    /// ADD COLUMN touches no row, so all that there are get one value.
+    pub(super) async fn default_of_old_rows(
+        &mut self,
+        column: &Column,
+        cancel: &CancellationToken,
+    ) -> Result<Option<Constant>> {
+        match self.defaults(&[column], cancel).await?.remove(0) {
+            Computed { value, is_volatile: false } => Ok(value),
+            _ => Err(Code::Unsupported.error(format!(
+                "ADD COLUMN does not support the default of \"{}\", as {} differs from row to row: add the column, \
+                 then SET DEFAULT and UPDATE",
+                column.name,
+                text_of(column)
+            ))),
+        }
+    }
+}
+
+fn text_of(column: &Column) -> &str {
+    column.default.as_deref().unwrap_or("NULL")
+}
