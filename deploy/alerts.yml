@@ -50,6 +50,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} replicas have not caught up. system.replicas names them."
+      - alert: BerthTooFewZones
+        expr: max(berth_buckets_short_of_zones) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} buckets have most of their replicas in one zone. The cluster needs workers in three."
       - alert: BerthDiskDamagesData
         expr: increase(berth_segments_damaged_total[1h]) > 0
         labels: {severity: ticket}

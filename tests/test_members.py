@@ -52,18 +52,20 @@ def test_buckets_spread_to_new_workers_and_leave_drained_ones(start_cluster):
     assert set(shares(cluster, "days")) == {"w3", "w4", "w5"}
 
 
-def test_a_worker_that_stays_away_is_replaced_and_may_come_back(start_cluster):
+# With w1 gone, w2 is the only worker outside zone-0, and no commit is confirmed without it.
+@pytest.mark.parametrize("lost, paused, share", [("w1", "w0", 24), ("w0", "w2", 12)])
+def test_a_worker_that_stays_away_is_replaced_and_may_come_back(start_cluster, lost, paused, share):
     cluster = start_cluster(workers=4, coordinators=2, flags=REPLACE_SOON)
     batches = Batches(cluster)
     with batches.running():
-        cluster.node("w1").kill()
-        wait_until(lambda: state_of(cluster, "w1") == "removed", "w1 to be replaced")
-        # Some buckets would have no majority now, had w1 not been replaced.
-        cluster.node("w2").pause()
+        cluster.node(lost).kill()
+        wait_until(lambda: state_of(cluster, lost) == "removed", f"{lost} to be replaced")
+        # Some buckets would have no majority now, had it not been replaced.
+        cluster.node(paused).pause()
         batches.wait_for_commits()
-        cluster.node("w2").resume()
-        cluster.node("w1").start()
-        wait_until(lambda: shares(cluster)["w1"] == 24, "w1 to get its zone's buckets back")
+        cluster.node(paused).resume()
+        cluster.node(lost).start()
+        wait_until(lambda: shares(cluster)[lost] == share, f"{lost} to get its share of the buckets back")
     assert batches.errors == []
 
 

@@ -10,7 +10,7 @@ use berth_types::{Bucket, BucketMap, Code, GroupId, Result, TableId, Version, Wo
 
 use crate::change::{conflict, require};
 use crate::{
-    Change, Commit, Edit, Group, Joiner, Member, MemberState, PendingMove, Registration, Snapshot,
+    Change, Commit, Edit, Group, Joiner, Member, MemberState, PendingMove, Registration, Snapshot, Start,
     TableDelta, WaiterId,
 };
 
@@ -141,6 +141,7 @@ impl Snapshot {
             dismissed: false,
             build: joiner.build.clone(),
             feature_version: joiner.feature_version,
+            start: joiner.incarnation.map(|incarnation| Start { incarnation, joined_at: self.version }),
         };
         let workers = Arc::make_mut(&mut self.workers);
         let Some(known) = workers.iter_mut().find(|member| member.name == joiner.name) else {
@@ -256,6 +257,7 @@ impl Member {
     pub fn describes(&self, joiner: &Joiner) -> bool {
         (&self.zone_name, self.address, self.cores) == (&joiner.zone, joiner.address, joiner.cores)
             && self.build == joiner.build
+            && self.start.map(|start| start.incarnation) == joiner.incarnation
             && (self.state == MemberState::Active || self.stays_out(joiner))
     }
 

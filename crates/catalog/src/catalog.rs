@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use berth_types::{Code, Error, Result, Version};
+use berth_types::{Code, Epochs, Error, Result, Version};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -17,7 +17,7 @@ use crate::log::{CasOutcome, Log};
 use crate::pins::Pins;
 use crate::sessions::{self, ObservedSession, RENEW_EVERY, Session};
 use crate::store::{self, Embedded, Etcd, Reply, Store, Transaction, Write};
-use crate::{Change, EtcdConfig, Presence, SessionId, SessionList, Snapshot, VersionGuard};
+use crate::{Change, EtcdConfig, Presence, SessionId, SessionList, Snapshot, VersionGuard, is_of_later_era};
 
 const READERS_MAX: usize = 4096;
 const READ_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -39,6 +39,7 @@ pub struct Catalog {
 
 struct Shared {
     log: Log,
+    epochs: Epochs,
     id: SessionId,
     /// Locked for the whole of a lease renewal.
     session: Mutex<Session>,
@@ -90,12 +91,15 @@ impl Catalog {
         // Nothing is written until all has been found to be in a known format.
         read_sessions(&*store).await?;
         let log = Log::open(store).await?;
+        let mut epochs = Epochs::default();
         if log.store.is_exclusive() {
             // Whoever had the file open before is gone.
             log.store.transact(Transaction::writing(vec![Write::Delete(sessions::read_all().keys)])).await?;
+            epochs = log.begin_epoch().await?;
         }
         let shared = Arc::new(Shared {
             log,
+            epochs,
             id,
             session: Mutex::new(session),
             last_renewal_began: Instant::now().into(),
@@ -242,11 +246,20 @@ impl Catalog {
         self.shared.log.store.is_exclusive()
     }
 
+    pub fn epochs(&self) -> &Epochs {
+        &self.shared.epochs
+    }
+
     pub fn trust(&self) -> Trust {
         self.shared.trust.borrow().clone()
     }
 
-    /// A refusal is final.
+    /// Takes back a refusal, for a catalog that has begun a new era since.
+    pub fn trust_again(&self) {
+        self.shared.trust.send_replace(Trust::Confirmed);
+    }
+
+    /// It does not take back a refusal.
     pub fn set_trust(&self, trust: Trust) {
         self.shared.trust.send_modify(|current| {
             if !matches!(current, Trust::Refused(_)) {
@@ -326,6 +339,9 @@ impl Shared {
                 _ => {}
             }
             was_well = outcome.is_ok();
+            if !was_well {
+                self.log.follow_new_era().await;
+            }
         }
     }
 
@@ -369,6 +385,16 @@ impl Deref for Pinned {
     fn deref(&self) -> &Snapshot {
         &self.snapshot
     }
+}
+
+/// Gives up whatever changes etcd has lost: see `eras`. After an error, try again.
+pub async fn begin_era(config: EtcdConfig) -> Result<()> {
+    let log = Log::open(Box::new(Etcd::new(&config).await?)).await?;
+    let before = log.cached().version;
+    while !is_of_later_era(log.cached().version, before) {
+        log.begin_era().await?;
+    }
+    Ok(())
 }
 
 /// Where the coordinators are, for a worker that only knows etcd. Some may have stopped lately.

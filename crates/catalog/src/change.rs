@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use berth_types::hash::mix;
 use berth_types::{
-    Bucket, BucketMap, Code, CommitId, Error, GroupId, Result, Sealed, Table, TableId, TimePartitions,
-    Version, WorkerId, WriterId,
+    Bucket, BucketMap, Code, CommitId, Error, GroupId, Incarnation, Result, Sealed, Table, TableId,
+    TimePartitions, Version, WorkerId, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +23,7 @@ pub enum Change {
     /// [`Edit::Drop`] by itself. Only logs of format 1 have it.
     DropTable(TableId),
     Commit(Arc<Commit>),
-    /// Adds workers, or records where known ones now are and takes back those that were given up for lost.
+    /// Adds workers, or records known ones' starts and addresses, and takes back those that were given up for lost.
     Join(Vec<Joiner>),
     /// Their buckets are to move away. Workers that are `dismissed` do not come back by sending a heartbeat.
     Drain {
@@ -183,6 +183,8 @@ pub struct Joiner {
     pub build: String,
     #[serde(default)]
     pub feature_version: u32,
+    #[serde(default)]
+    pub incarnation: Option<Incarnation>,
 }
 
 /// A bucket's move to a learner: a worker that stores the bucket and is sent its commits, but does not vote yet.

@@ -13,6 +13,8 @@
 //! | `access`, `grants`, `rights` | roles, owners and grants: what they are, how they change, and what they allow |
 //! | `premises`, `features` | what a commit asks of the version that it follows |
 //! | `recycle_bin` | dropped tables that can be brought back |
+//! | `zones` | what a quorum is, and which buckets cannot do without a zone |
+//! | `eras` | going on after etcd has lost the end of the log |
 //! | `seals` | how far each bucket is sealed |
 //! | `pins`, `sessions`, `history` | MVCC: which versions are in use, and the GC watermark below them |
 //! | `lock_queue` | fairness among those who keep losing the CAS |
@@ -23,6 +25,7 @@ mod audit;
 mod catalog;
 mod change;
 mod ddl;
+mod eras;
 mod features;
 mod format;
 mod grants;
@@ -43,14 +46,16 @@ mod snapshot;
 mod store;
 mod summary;
 mod views;
+mod zones;
 
 pub use access::{Access, AccessEdit, Acl, EVERYONE, Object, Principal, Privileges, Role, RoleChange};
 pub use audit::whole_version;
-pub use catalog::{Catalog, Pinned, Trust, coordinators_in};
+pub use catalog::{Catalog, Pinned, Trust, begin_era, coordinators_in};
 pub use change::{
     BucketDelta, Change, Commit, Edit, Joiner, LockRequest, NewGroup, PendingMove, SchemaEdit, TableDelta,
     WaiterId,
 };
+pub use eras::is_of_later_era;
 pub use labels::{LABELS_MAX, Label};
 pub use lock_queue::LockWaiter;
 pub use log::CasOutcome;
@@ -58,6 +63,6 @@ pub use pins::VersionGuard;
 pub use premises::{Fate, Premise};
 pub use rights::Rights;
 pub use sessions::{Presence, SessionId, SessionList};
-pub use snapshot::{Group, Member, MemberState, Registration, Schema, SealState, Snapshot};
+pub use snapshot::{Group, Member, MemberState, Registration, Schema, SealState, Snapshot, Start};
 pub use store::EtcdConfig;
 pub use summary::ColumnSummary;

@@ -6,6 +6,7 @@
 //! | `log/VERSION` | the change that made that version |
 //! | `checkpoint` | a snapshot, onto which the later entries can be replayed |
 //! | `chunk/VERSION/NONCE/N` | parts of a change or a snapshot that is too large for one request |
+//! | `epochs` | of an embedded catalog: which opening of it made which versions |
 //!
 //! Writing a checkpoint trims the log only up to the checkpoint before it. A reader that is further behind finds a gap,
 //! and starts again from the checkpoint.
@@ -26,16 +27,17 @@
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
-use berth_types::{ClusterId, Code, Error, Result, Version};
+use berth_types::{ClusterId, Code, Epochs, Error, Incarnation, Result, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::format::{self, Stored, decode, encode};
 use crate::store::{Read, Reply, Store, Transaction, Write};
-use crate::{Change, Snapshot};
+use crate::{Change, Snapshot, is_of_later_era};
 
 pub(crate) const TIP: &str = "tip";
 pub(crate) const CHECKPOINT: &str = "checkpoint";
 pub(crate) const ENTRIES: &str = "log/";
+const EPOCHS: &str = "epochs";
 /// etcd takes 1.5 MiB in a request, and stalls its other clients while it does.
 const CHUNK_BYTES: usize = 512 << 10;
 const ENTRIES_PER_READ: usize = 128;
@@ -74,6 +76,7 @@ pub(crate) enum Payload {
 
 impl Stored for Position {}
 impl Stored for Record {}
+impl Stored for Epochs {}
 
 #[derive(Default)]
 struct Applied {
@@ -128,6 +131,44 @@ impl Log {
             self.store.transact(Transaction { guard, writes, reads: Vec::new() }).await?;
         }
         Err(Code::Unavailable.error("coordinators of an earlier build keep changing the catalog; stop them"))
+    }
+
+    /// For a store that no other process has open, before its first append.
+    pub async fn begin_epoch(&self) -> Result<Epochs> {
+        let found = self.store.transact(Transaction::reading(vec![Read::one(EPOCHS)])).await?;
+        let mut epochs: Epochs = found[0].first().map_or(Ok(Epochs::default()), |stored| decode(stored))?;
+        epochs.begin(self.cached().version, Incarnation(rand::random()));
+        self.store.transact(Transaction::writing(vec![Write::Put(EPOCHS.into(), encode(&epochs))])).await?;
+        Ok(epochs)
+    }
+
+    /// Skips to the next [era](crate::eras), unless a change comes first. It trims the whole log, so every reader finds
+    /// a gap, and starts again from the checkpoint.
+    pub async fn begin_era(&self) -> Result<()> {
+        let base = self.newest.load_full();
+        let (snapshot, change) = base.snapshot.next_era();
+        let first = Position { version: snapshot.version, nonce: rand::random() };
+        let tip = Position { version: snapshot.then(&change)?.version, nonce: rand::random() };
+        let record = async |position, bytes| {
+            let payload = self.store_payload(position, bytes).await?;
+            Ok::<_, Error>(encode(&Record { position, previous_nonce: first.nonce, payload }))
+        };
+        let writes = vec![
+            Write::Put(TIP.into(), encode(&tip)),
+            Write::Put(CHECKPOINT.into(), record(first, encode(&snapshot)).await?),
+            Write::Put(entry_key(tip.version), record(tip, encode(&change)).await?),
+            Write::Delete(entry_key(Version(0))..entry_key(first.version)),
+            Write::Delete(chunks_key(Version(0))..chunks_key(first.version)),
+        ];
+        let guard = Some((TIP.into(), Some(encode(&base.position))));
+        self.sync_with(Transaction { guard, writes, reads: Vec::new() }).await.map(drop)
+    }
+
+    /// Lets a store that has gone back be read again, if it has begun a new era since.
+    pub async fn follow_new_era(&self) {
+        let own = self.cached().version;
+        let is_new = |tip: &[u8]| decode::<Position>(tip).is_ok_and(|tip| is_of_later_era(tip.version, own));
+        self.store.accept_rollback_if(TIP, &is_new).await;
     }
 
     pub fn cached(&self) -> Arc<Snapshot> {

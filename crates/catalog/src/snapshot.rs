@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use berth_types::{
-    Bucket, BucketMap, BucketState, ClusterId, CommitId, GroupId, Head, ManifestId, TableId, TableState,
-    Version, WorkerId, WriterId, Zone,
+    Bucket, BucketMap, BucketState, ClusterId, CommitId, GroupId, Head, Incarnation, ManifestId, TableId,
+    TableState, Version, WorkerId, WriterId, Zone,
 };
 use serde::{Deserialize, Serialize};
 
@@ -150,6 +150,18 @@ pub struct Member {
     /// The highest that its build knows.
     #[serde(default)]
     pub feature_version: u32,
+    /// None if its build, or that of the coordinator that recorded it, did not say.
+    #[serde(default)]
+    pub start: Option<Start>,
+}
+
+/// One run of a worker, and so one disk. What a worker said it had synced counts only while its start is the one at
+/// which it was asked: a later run is healthy once it has the heads of the version that it joined at, and no more.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Start {
+    pub incarnation: Incarnation,
+    /// A late heartbeat of an earlier run may be recorded again, and must not pass for the first record.
+    pub joined_at: Version,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

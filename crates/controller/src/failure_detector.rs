@@ -6,7 +6,7 @@ use berth_catalog::{Change, Snapshot};
 use berth_protocol::data::{Addressee, CatchUp};
 use berth_types::WorkerId;
 use futures::future::join_all;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::{self, Instant, sleep_until};
 
 use crate::Controller;
@@ -59,12 +59,20 @@ impl Controller {
     }
 }
 
-/// The workers to replace. None if so many are away that the fault is more likely here or in a whole zone, or if there
-/// are not enough others to take their buckets.
+/// The workers to replace. None if so many are away that the fault is more likely here or in a whole zone, if there
+/// are not enough others to take their buckets, or if that would leave every replica in one zone.
 fn lost(snapshot: &Snapshot, missed: &FxHashMap<WorkerId, u32>) -> Vec<WorkerId> {
     let active: Vec<WorkerId> = snapshot.active_members().map(|(worker, _)| worker).collect();
     let away: Vec<WorkerId> = active.iter().copied().filter(|worker| missed.contains_key(worker)).collect();
     if away.len() > (active.len() / 4).max(1) || active.len() - away.len() < workers_needed(snapshot) {
+        return Vec::new();
+    }
+    let zones = |workers: &mut dyn Iterator<Item = &WorkerId>| {
+        FxHashSet::from_iter(workers.map(|worker| snapshot.zone(*worker))).len()
+    };
+    if zones(&mut active.iter().filter(|worker| !missed.contains_key(worker)))
+        < zones(&mut active.iter()).min(2)
+    {
         return Vec::new();
     }
     away.into_iter().filter(|worker| missed[worker] >= MISSED_PROBES_LOST).collect()
@@ -79,7 +87,7 @@ pub(crate) fn workers_needed(snapshot: &Snapshot) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fixture::cluster;
+    use crate::fixture::{cluster, give_up};
 
     fn lost_of(workers: u16, away: u32, missed_calls: u32) -> usize {
         lost(&cluster(workers), &(0..away).map(|worker| (WorkerId(worker), missed_calls)).collect()).len()
@@ -92,5 +100,13 @@ mod tests {
         assert_eq!(lost_of(12, 2, MISSED_PROBES_LOST - 1), 0);
         assert_eq!(lost_of(12, 4, MISSED_PROBES_LOST), 0, "a whole zone, or this coordinator is cut off");
         assert_eq!(lost_of(3, 1, MISSED_PROBES_LOST), 0, "nobody could take its buckets");
+    }
+
+    #[test]
+    fn the_last_worker_of_the_second_zone_is_not_given_up() {
+        let two_zones = [1, 4, 5].into_iter().fold(cluster(7), |snapshot, worker| give_up(&snapshot, worker));
+        let lost_if_away =
+            |worker| lost(&two_zones, &[(WorkerId(worker), MISSED_PROBES_LOST)].into_iter().collect());
+        assert_eq!((lost_if_away(0), lost_if_away(2)), (vec![WorkerId(0)], vec![]));
     }
 }

@@ -19,12 +19,18 @@ pub fn joiner(index: u16) -> Joiner {
         is_new: true,
         build: "b".into(),
         feature_version: berth_types::FEATURE_VERSION,
+        incarnation: Some(Incarnation(0)),
     }
 }
 
 /// Brings the count of workers up to `workers`.
 pub fn join(snapshot: &Snapshot, workers: u16) -> Snapshot {
     snapshot.then(&Change::Join((0..workers).map(joiner).collect())).unwrap()
+}
+
+pub fn restart(snapshot: &Snapshot, worker: WorkerId) -> Snapshot {
+    let incarnation = Some(Incarnation(snapshot.version.0));
+    snapshot.then(&Change::Join(vec![Joiner { incarnation, ..joiner(worker.0 as u16) }])).unwrap()
 }
 
 pub fn give_up(snapshot: &Snapshot, worker: u32) -> Snapshot {

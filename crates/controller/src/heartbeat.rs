@@ -50,13 +50,24 @@ impl Membership {
             address,
             cores,
             seen,
+            seen_epoch: _,
+            incarnation,
             applied_stamp,
             lagging,
             has_failed_disk,
             build,
             feature_version,
         } = call;
-        let joiner = Joiner { name, zone, address, cores, is_new: seen.is_none(), build, feature_version };
+        let joiner = Joiner {
+            name,
+            zone,
+            address,
+            cores,
+            is_new: seen.is_none(),
+            build,
+            feature_version,
+            incarnation,
+        };
         // Workers delete data by this reply, so a coordinator that cannot reach the catalog gives none.
         let recent = self.catalog.recent().await?;
         if feature_version < recent.feature_version {
@@ -77,7 +88,12 @@ impl Membership {
         self.reports.lock().insert(worker, (Instant::now(), lagging));
         let desired_state = (applied_stamp != Some(snapshot.version.0))
             .then(|| self.desired_states.of_worker(&snapshot, worker));
-        Ok(HeartbeatReply { cluster: snapshot.cluster, worker, desired_state })
+        Ok(HeartbeatReply {
+            cluster: snapshot.cluster,
+            worker,
+            desired_state,
+            epochs: self.catalog.epochs().recent(),
+        })
     }
 
     async fn join(&self, joiner: Joiner) -> Result<()> {
@@ -130,20 +146,22 @@ fn is_on_record(snapshot: &Snapshot, joiner: &Joiner) -> bool {
 #[cfg(test)]
 mod tests {
     use berth_catalog::Trust;
-    use berth_types::{ClusterId, Version};
+    use berth_types::{ClusterId, Incarnation, Version};
     use futures::future::join_all;
 
     use super::*;
     use crate::fixture::{create_table, joiner};
 
     fn heartbeat(index: u16, seen: Option<(ClusterId, Version)>) -> Heartbeat {
-        let Joiner { name, zone, address, cores, build, feature_version, .. } = joiner(index);
+        let Joiner { name, zone, address, cores, build, feature_version, incarnation, .. } = joiner(index);
         Heartbeat {
             name,
             zone,
             address,
             cores,
             seen,
+            seen_epoch: None,
+            incarnation,
             applied_stamp: None,
             lagging: Vec::new(),
             has_failed_disk: false,
@@ -188,6 +206,34 @@ mod tests {
             membership.catalog.pin().await.is_ok(),
             "a stray worker stops no cluster that has had a table"
         );
+    }
+
+    #[tokio::test]
+    async fn a_stranger_that_claims_a_later_version_is_turned_away_and_stops_nothing() {
+        let dir = tempfile::tempdir().unwrap();
+        let (membership, seen) = desk_with(1, &dir).await;
+        assert!(membership.heartbeat(heartbeat(0, seen)).await.is_ok());
+        let ahead = seen.map(|(cluster, _)| (cluster, Version(u64::MAX)));
+        assert_eq!(membership.heartbeat(heartbeat(9, ahead)).await.unwrap_err().code, Code::Forbidden);
+        assert_eq!(membership.catalog.pin().await.unwrap().workers.len(), 1);
+    }
+
+    #[tokio::test]
+    async fn a_crowd_that_restarts_is_on_record_before_its_replies_with_a_few_changes() {
+        let dir = tempfile::tempdir().unwrap();
+        let (membership, seen) = desk_with(600, &dir).await;
+        membership.catalog.set_trust(Trust::Confirmed);
+        let incarnation = Some(Incarnation(u64::MAX));
+        let restart = async |index| {
+            membership.heartbeat(Heartbeat { incarnation, ..heartbeat(index, seen) }).await.unwrap();
+            let start = membership.catalog.cached().workers[usize::from(index)].start;
+            assert_eq!(start.map(|start| start.incarnation), incarnation);
+        };
+        tokio::select! {
+            _ = join_all((0..600).map(restart)) => {}
+            () = membership.admit_joiners() => unreachable!(),
+        };
+        assert!(membership.catalog.cached().version < Version(20));
     }
 
     #[tokio::test]

@@ -120,9 +120,12 @@ impl Controller {
         self.membership.lagging()
     }
 
-    /// Returns once it is on record. The worker may be stopped when its state is [`MemberState::Removed`].
-    pub async fn drain(&self, name: &str) -> Result<()> {
-        self.catalog.change(|snapshot| dismissal(snapshot, name)).await.map(drop)
+    /// Returns once it is on record, with any warning for the client. The worker may be stopped when its state is
+    /// [`MemberState::Removed`].
+    pub async fn drain(&self, name: &str) -> Result<Option<String>> {
+        self.catalog.change(|snapshot| dismissal(snapshot, name)).await?;
+        let snapshot = self.catalog.cached();
+        Ok(snapshot.groups.values().find_map(|group| snapshot.zone_warning(group.map.replicas())))
     }
 
     fn is_leader(&self) -> bool {

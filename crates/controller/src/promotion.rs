@@ -1,7 +1,8 @@
 //! Promotes learners to voters, which finishes their moves.
 //!
 //! Invariant: a learner is promoted only by a compare-and-swap (CAS) against a version whose heads it has reported as
-//! synced, for every table and draft in the group. So a move never lowers the number of voters that have a commit.
+//! synced since its last start, for every table and draft in the group. So a move never lowers the number of voters that
+//! have a commit. If it puts two voters in one zone, a voter in another must have reported those heads too.
 //!
 //! Commits keep changing those heads. Each try therefore asks the learners to catch up, reads the catalog again, and
 //! finishes the moves of the buckets that did not change meanwhile. For buckets that always do, it joins the writers'
@@ -11,9 +12,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use berth_catalog::{CasOutcome, Change, LockWaiter, PendingMove, Snapshot, WaiterId};
+use berth_catalog::{CasOutcome, Change, LockWaiter, MemberState, PendingMove, Snapshot, Start, WaiterId};
 use berth_protocol::data::{Addressee, CatchUp};
-use berth_types::{GroupId, Head, ReplicaKey, Result, WorkerId};
+use berth_types::{Bucket, GroupId, Head, ReplicaKey, Result, WorkerId};
 use futures::future::join_all;
 use rustc_hash::FxHashSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -34,10 +35,62 @@ pub(crate) struct Promotion<'a> {
     snapshot: Arc<Snapshot>,
     /// The moves that it is still trying to finish.
     moves: Vec<PendingMove>,
-    /// What learners have said they hold, synced.
-    held: FxHashSet<(WorkerId, ReplicaKey, Head)>,
+    held: Held,
     pub unreachable: Vec<WorkerId>,
     pub has_moved: bool,
+}
+
+/// What workers have said they hold, synced, with the start of each when it was asked.
+#[derive(Default)]
+struct Held(FxHashSet<(WorkerId, Option<Start>, ReplicaKey, Head)>);
+
+impl Held {
+    fn note(
+        &mut self,
+        asked_at: &Snapshot,
+        worker: WorkerId,
+        heads: impl Iterator<Item = (ReplicaKey, Head)>,
+    ) {
+        let start = asked_at.workers[worker.index()].start;
+        self.0.extend(heads.map(|(key, head)| (worker, start, key, head)));
+    }
+
+    /// Empty heads count too, so that no bucket is given to a worker that does not answer.
+    fn missing(
+        &self,
+        snapshot: &Snapshot,
+        group: GroupId,
+        worker: WorkerId,
+        bucket: Bucket,
+    ) -> impl Iterator<Item = (ReplicaKey, Head)> {
+        let start = snapshot.workers[worker.index()].start;
+        snapshot
+            .kept_in(group)
+            .map(move |state| {
+                (ReplicaKey { table: state.table.id, bucket }, state.buckets[bucket as usize].head)
+            })
+            .filter(move |&(key, head)| !self.0.contains(&(worker, start, key, head)))
+    }
+
+    fn allow(&self, snapshot: &Snapshot, group: GroupId, incoming: &PendingMove) -> bool {
+        let has_all = |worker| self.missing(snapshot, group, worker, incoming.bucket).next().is_none();
+        let others = other_zones(snapshot, group, incoming);
+        has_all(incoming.to) && (others.is_empty() || others.into_iter().any(has_all))
+    }
+}
+
+/// If the move takes a replica to a zone that has one already: the voters that stay in other zones. A commit that they
+/// all missed would be left in one zone.
+fn other_zones(snapshot: &Snapshot, group: GroupId, incoming: &PendingMove) -> Vec<WorkerId> {
+    let is_beside = |voter: &WorkerId| snapshot.zone(*voter) == snapshot.zone(incoming.to);
+    let voters = snapshot.groups[&group].map.voters(incoming.bucket);
+    if incoming.from.is_none_or(|from| is_beside(&from)) || !voters.iter().any(is_beside) {
+        return Vec::new();
+    }
+    let stays = |voter: &WorkerId| {
+        Some(*voter) != incoming.from && snapshot.workers[voter.index()].state == MemberState::Active
+    };
+    voters.iter().copied().filter(|voter| stays(voter) && !is_beside(voter)).collect()
 }
 
 impl Promotion<'_> {
@@ -49,7 +102,7 @@ impl Promotion<'_> {
             group,
             waiter_id: WaiterId(rand::random()),
             snapshot,
-            held: FxHashSet::default(),
+            held: Held::default(),
             unreachable: Vec::new(),
             has_moved: false,
         }
@@ -97,7 +150,7 @@ impl Promotion<'_> {
 
     async fn try_finish(&mut self, ready: &[PendingMove]) -> Result<()> {
         assert!(
-            ready.iter().all(|&incoming| self.missing(incoming).next().is_none()),
+            ready.iter().all(|incoming| self.held.allow(&self.snapshot, self.group, incoming)),
             "a learner has every head of the version at which it is promoted"
         );
         let buckets = ready.iter().map(|incoming| incoming.bucket).collect();
@@ -121,7 +174,7 @@ impl Promotion<'_> {
 
     /// A group gains a replica for all of its buckets at once, or for none.
     fn ready(&self) -> Vec<PendingMove> {
-        let is_ready = |incoming: &PendingMove| self.missing(*incoming).next().is_none();
+        let is_ready = |incoming: &PendingMove| self.held.allow(&self.snapshot, self.group, incoming);
         let ready: Vec<PendingMove> = self.moves.iter().copied().filter(is_ready).collect();
         let is_part = |first: &PendingMove| {
             first.from.is_none() && ready.len() < self.snapshot.groups[&self.group].incoming.len()
@@ -129,24 +182,14 @@ impl Promotion<'_> {
         if ready.first().is_some_and(is_part) { Vec::new() } else { ready }
     }
 
-    /// Empty heads count too, so that no bucket is given to a worker that does not answer.
-    fn missing(
-        &self,
-        PendingMove { bucket, to, .. }: PendingMove,
-    ) -> impl Iterator<Item = (ReplicaKey, Head)> {
-        self.snapshot
-            .kept_in(self.group)
-            .map(move |state| {
-                (ReplicaKey { table: state.table.id, bucket }, state.buckets[bucket as usize].head)
-            })
-            .filter(move |&(key, head)| !self.held.contains(&(to, key, head)))
-    }
-
     /// Afterwards only the moves remain that could take effect at `snapshot`.
     async fn catch_up(&mut self) {
         let mut wanted: BTreeMap<WorkerId, Vec<(ReplicaKey, Head)>> = BTreeMap::new();
-        for &incoming in &self.moves {
-            wanted.entry(incoming.to).or_default().extend(self.missing(incoming));
+        for incoming in &self.moves {
+            for worker in other_zones(&self.snapshot, self.group, incoming).into_iter().chain([incoming.to]) {
+                let missing = self.held.missing(&self.snapshot, self.group, worker, incoming.bucket);
+                wanted.entry(worker).or_default().extend(missing);
+            }
         }
         let calls = wanted.into_iter().filter(|(_, heads)| !heads.is_empty()).map(|(worker, heads)| {
             let call = CatchUp { to: Addressee { cluster: self.snapshot.cluster, worker }, heads };
@@ -159,12 +202,50 @@ impl Promotion<'_> {
                 Ok(Ok(Ok(lacking))) => {
                     let lacking = FxHashSet::from_iter(lacking);
                     let fetched = heads.into_iter().filter(|(key, _)| !lacking.contains(key));
-                    self.held.extend(fetched.map(|(key, head)| (worker, key, head)));
+                    self.held.note(&self.snapshot, worker, fetched);
                 }
                 Ok(_) => self.unreachable.push(worker),
                 Err(_still_fetching) => {}
             }
         }
         self.moves = self.ready();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::{GROUP, cluster, join, restart};
+
+    /// Of bucket 0, to a new worker in the zone of worker 0.
+    fn move_from(worker: u32) -> (Snapshot, PendingMove) {
+        let snapshot = join(&cluster(3), 4);
+        let since = snapshot.version;
+        (snapshot, PendingMove { bucket: 0, from: Some(WorkerId(worker)), to: WorkerId(3), since })
+    }
+
+    fn catch_up(held: &mut Held, snapshot: &Snapshot, worker: u32) {
+        let heads = Vec::from_iter(held.missing(snapshot, GROUP, WorkerId(worker), 0));
+        held.note(snapshot, WorkerId(worker), heads.into_iter());
+    }
+
+    #[test]
+    fn a_learner_that_has_started_again_must_catch_up_again() {
+        let ((snapshot, incoming), mut held) = (move_from(0), Held::default());
+        catch_up(&mut held, &snapshot, 3);
+        assert!(held.allow(&snapshot, GROUP, &incoming));
+        let restarted = restart(&snapshot, WorkerId(3));
+        assert!(!held.allow(&restarted, GROUP, &incoming));
+        catch_up(&mut held, &restarted, 3);
+        assert!(held.allow(&restarted, GROUP, &incoming));
+    }
+
+    #[test]
+    fn a_move_leaves_no_commit_in_one_zone_alone() {
+        let ((snapshot, incoming), mut held) = (move_from(1), Held::default());
+        [0, 1, 3].into_iter().for_each(|worker| catch_up(&mut held, &snapshot, worker));
+        assert!(!held.allow(&snapshot, GROUP, &incoming));
+        catch_up(&mut held, &snapshot, 2);
+        assert!(held.allow(&snapshot, GROUP, &incoming));
     }
 }

@@ -31,13 +31,15 @@ impl Controller {
     pub(crate) async fn move_buckets(&self) {
         let mut rebalancer =
             Rebalancer { controller: self, backed_off: FxHashMap::default(), balanced: FxHashMap::default() };
-        let mut members = self.catalog.cached().workers.clone();
+        // A restart changes nothing that a plan goes by.
+        let places = || Vec::from_iter(self.catalog.cached().workers.iter().map(|it| (it.zone, it.state)));
+        let mut members = places();
         let mut is_busy = false;
         loop {
             sleep(if is_busy { BUSY_EVERY } else { IDLE_EVERY }).await;
             let began = Instant::now();
-            while members != self.catalog.cached().workers && began.elapsed() < MEMBERS_SETTLE_MAX {
-                members = self.catalog.cached().workers.clone();
+            while members != places() && began.elapsed() < MEMBERS_SETTLE_MAX {
+                members = places();
                 sleep(MEMBERS_SETTLE_FOR).await;
             }
             is_busy = self.is_leader() && rebalancer.round().await;

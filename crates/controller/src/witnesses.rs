@@ -1,12 +1,13 @@
 //! Detects a catalog that was wiped or rolled back, with the workers as witnesses.
 //!
 //! Each heartbeat says which cluster the worker's disk belongs to, and the highest version that it has seen. If that is
-//! later than the catalog's, the catalog has lost commits, and the coordinator stops serving. A worker that was wiped
-//! along with the catalog remembers nothing, so the coordinator's settings also say whether the cluster is new.
+//! later than the catalog's, or of another epoch, the catalog has lost commits, and the coordinator stops serving.
+//! A worker that was wiped along with the catalog remembers nothing, so the coordinator's settings also say whether
+//! the cluster is new.
 
-use berth_catalog::{Catalog, Snapshot, Trust};
+use berth_catalog::{Catalog, Snapshot, Trust, is_of_later_era};
 use berth_protocol::members::Heartbeat;
-use berth_types::{Code, Error, Result, TableId};
+use berth_types::{Code, Error, Mark, Result, TableId, Version};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -15,6 +16,8 @@ pub(crate) struct Witnesses {
     is_established: bool,
     /// The workers that have had no objection, and whether each remembered anything when it first came.
     heard: Mutex<FxHashMap<String, bool>>,
+    /// The version that was found to be behind. A new era makes up for that.
+    behind_at: Mutex<Option<Version>>,
 }
 
 impl Witnesses {
@@ -23,12 +26,15 @@ impl Witnesses {
         if catalog.is_embedded() && !catalog.cached().workers.is_empty() {
             catalog.set_trust(Trust::Unconfirmed);
         }
-        Witnesses { catalog, is_established, heard: Mutex::default() }
+        Witnesses { catalog, is_established, heard: Mutex::default(), behind_at: Mutex::default() }
     }
 
-    /// Refuses a worker of another cluster, and stops the catalog if the worker has seen further.
+    /// Refuses a worker of another cluster, and stops the catalog if a member has seen what it lacks.
     pub async fn hear(&self, worker: &Heartbeat) -> Result<()> {
         let mut snapshot = self.catalog.cached();
+        if self.behind_at.lock().take_if(|at| is_of_later_era(snapshot.version, *at)).is_some() {
+            self.catalog.trust_again();
+        }
         if let Some((cluster, version)) = worker.seen {
             if cluster != snapshot.cluster {
                 return Err(self.other_cluster(&snapshot, worker));
@@ -36,12 +42,10 @@ impl Witnesses {
             if version > snapshot.version && !self.catalog.is_embedded() {
                 snapshot = self.catalog.sync().await?;
             }
-            if version > snapshot.version {
-                self.refuse(format!(
-                    "the catalog is behind its workers: it is at version {}, and worker \"{}\" has seen version \
-                     {version}. Serving it would lose commits; put the newest copy of the catalog back and restart",
-                    snapshot.version, worker.name
-                ));
+            if version > snapshot.version
+                || self.catalog.epochs().exclude(Mark { version, epoch: worker.seen_epoch })
+            {
+                return Err(self.behind(&snapshot, &worker.name, version));
             }
         } else if self.is_established
             && snapshot.workers.is_empty()
@@ -71,6 +75,31 @@ impl Witnesses {
         {
             self.catalog.set_trust(Trust::Confirmed);
         }
+    }
+
+    fn behind(&self, snapshot: &Snapshot, name: &str, seen: Version) -> Error {
+        let lacks = format!(
+            "it is at version {}, and worker \"{name}\" has seen a version {seen} that it lacks",
+            snapshot.version
+        );
+        // Any key of a worker can claim that. The members are witnesses enough.
+        if snapshot.member_named(name).is_none() && !snapshot.workers.is_empty() {
+            return Code::Forbidden.error(format!(
+                "the catalog does not know this worker: {lacks}; empty its data directory, if the catalog is the newest"
+            ));
+        }
+        let or_else = match self.catalog.is_embedded() {
+            true => "",
+            false => ", or give them up: restart an etcd member with `--vouch present`",
+        };
+        let reason = format!(
+            "the catalog is behind its workers: {lacks}. Serving it would lose commits; put the newest copy of the \
+             catalog back and restart{or_else}"
+        );
+        let mut behind_at = self.behind_at.lock();
+        *behind_at = Some(snapshot.version).max(*behind_at);
+        self.refuse(reason.clone());
+        Code::Unavailable.error(reason)
     }
 
     fn other_cluster(&self, snapshot: &Snapshot, worker: &Heartbeat) -> Error {

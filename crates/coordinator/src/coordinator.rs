@@ -280,6 +280,17 @@ fn register_gauges(
     gauge(registry, "berth_replicas_lagging", "Replicas that are being repaired", move || {
         controller.lagging().len() as f64
     });
+    let layout = catalog.clone();
+    gauge(
+        registry,
+        "berth_buckets_short_of_zones",
+        "Buckets with most of their replicas in one zone",
+        move || {
+            let snapshot = layout.cached();
+            snapshot.groups.values().map(|group| snapshot.buckets_short_of_zones(&group.map)).sum::<usize>()
+                as f64
+        },
+    );
     let features = catalog.clone();
     gauge(registry, "berth_feature_version", "The cluster's, which FINISH UPGRADE raises", move || {
         features.cached().feature_version.into()

@@ -3,7 +3,10 @@
 use std::net::SocketAddr;
 use std::time::SystemTime;
 
-use berth_types::{Bucket, ClusterId, Head, ReplicaKey, Result, Seals, Table, Version, WorkerId, WriterId};
+use berth_types::{
+    Bucket, ClusterId, Epochs, Head, Incarnation, ReplicaKey, Result, Seals, Table, Version, WorkerId,
+    WriterId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::call;
@@ -19,6 +22,12 @@ pub struct Heartbeat {
     pub cores: u32,
     /// The cluster and the highest version that its disk remembers.
     pub seen: Option<(ClusterId, Version)>,
+    /// The epoch that made that version.
+    #[serde(default)]
+    pub seen_epoch: Option<Incarnation>,
+    /// Drawn at each start, after which the disk may be any other. The catalog has it before there is a reply.
+    #[serde(default)]
+    pub incarnation: Option<Incarnation>,
     /// The [`DesiredState::stamp`] of the last desired state that it accepted.
     pub applied_stamp: Option<u64>,
     /// Replicas of its last desired state that it cannot serve yet.
@@ -37,6 +46,8 @@ pub struct HeartbeatReply {
     pub worker: WorkerId,
     /// Left out if nothing has changed since the one that it has applied.
     pub desired_state: Option<DesiredState>,
+    #[serde(default)]
+    pub epochs: Epochs,
 }
 
 /// The intended state of one worker's disk, as of one version.
@@ -84,11 +95,14 @@ pub struct Fences {
 }
 
 /// Tells of a version that an embedded catalog has reached. The reply means that it is synced, and that
-/// every later [`Heartbeat`] will report it.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+/// every later [`Heartbeat`] will report it. A worker that follows another copy of the catalog refuses, with
+/// [`Forbidden`](berth_types::Code::Forbidden).
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Remember {
     pub to: Addressee,
     pub version: Version,
+    #[serde(default)]
+    pub epochs: Epochs,
 }
 call!(32, Control, Remember => Result<()>);
 

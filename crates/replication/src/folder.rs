@@ -3,7 +3,7 @@
 //! ```text
 //! worker-format-2    the latest version of the format of any file here; a folder without it is of version 1
 //! worker-name-w0     the worker whose replicas these are
-//! cluster-ID         its cluster, and inside, the highest version of the catalog that it has seen
+//! cluster-ID         its cluster, and inside, the highest version of the catalog that it has seen, with its epoch
 //! worker.lock
 //! packs/N.v2.pack    links and segments; it names its worker and cluster too, in case those files are lost
 //! rollups/           of materialized views: derived from the rest, and built again if lost

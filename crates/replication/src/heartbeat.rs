@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 use berth_protocol::members::{Heartbeat, HeartbeatReply, ReadClock, Remember};
 use berth_rpc::Router;
 use berth_storage::Owner;
-use berth_types::{Code, Error, FEATURE_VERSION, Result};
+use berth_types::{Code, Error, FEATURE_VERSION, Mark, Result};
 
 use crate::Replicas;
 use crate::desired_state::Current;
@@ -22,11 +22,12 @@ impl Replicas {
     pub(crate) fn route_versions(self: &Arc<Self>, router: &mut Router) {
         router.on(|ReadClock| std::future::ready(SystemTime::now()));
         let this = self.clone();
-        router.on(move |Remember { to, version }| {
+        router.on(move |Remember { to, version, epochs }| {
             let this = this.clone();
             async move {
                 this.check_addressee(to)?;
-                let remember = move || this.identity.remember_durably(version);
+                this.identity.follow(version, &epochs)?;
+                let remember = move || this.identity.remember_durably();
                 tokio::task::spawn_blocking(remember).await.map_err(Error::internal)?
             }
         });
@@ -62,13 +63,15 @@ impl Replicas {
 
     async fn heartbeat(self: &Arc<Self>, coordinator: SocketAddr) -> Result<()> {
         let held = self.current.borrow().clone();
-        let seen = self.identity.version();
+        let Mark { version: seen, epoch: seen_epoch } = self.identity.seen();
         let heartbeat = Heartbeat {
             name: self.config.name.clone(),
             zone: self.config.zone.clone(),
             address: self.config.address,
             cores: self.config.cores,
             seen: self.identity.cluster().map(|cluster| (cluster, seen)),
+            seen_epoch,
+            incarnation: Some(self.identity.incarnation),
             applied_stamp: held.as_ref().map(|held| held.desired_state.stamp),
             lagging: self.lagging.lock().iter().copied().collect(),
             has_failed_disk: self.check_disk().is_err(),
@@ -76,16 +79,17 @@ impl Replicas {
             feature_version: FEATURE_VERSION,
         };
         let sent_at = Instant::now();
-        let HeartbeatReply { cluster, worker, desired_state } =
+        let HeartbeatReply { cluster, worker, desired_state, epochs } =
             self.call_within(coordinator, &heartbeat, TIMEOUT, DEADLINE).await?;
 
         let version = desired_state.as_ref().map(|desired_state| desired_state.version);
         if version.is_some() || self.identity.joined() != Some((cluster, worker)) {
             let this = self.clone();
             let record = move || {
+                this.identity.join(cluster, worker)?;
+                this.identity.follow(version.unwrap_or(seen), &epochs)?;
                 // A worker whose disk is full must still get its desired state, which lets it make room.
-                let remember = |version| this.identity.remember(version).ok();
-                this.identity.join(cluster, worker).map(|()| version.map(remember))
+                Ok::<_, Error>(this.identity.remember().ok())
             };
             tokio::task::spawn_blocking(record).await.map_err(Error::internal)??;
         }

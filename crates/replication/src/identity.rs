@@ -5,10 +5,9 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use berth_types::hash::mix;
-use berth_types::{ClusterId, Code, Error, Result, Version, WorkerId};
+use berth_types::{ClusterId, Code, Epochs, Error, Incarnation, Mark, Result, Version, WorkerId};
 use parking_lot::Mutex;
 
 use crate::folder::{self, CLUSTER_PREFIX};
@@ -18,7 +17,8 @@ pub(crate) struct Identity {
     _lock: File,
     cluster: OnceLock<(ClusterId, File)>,
     worker: OnceLock<WorkerId>,
-    version: AtomicU64,
+    pub incarnation: Incarnation,
+    seen: Mutex<Mark>,
     /// So that an older version never overwrites a newer one.
     writing: Mutex<()>,
 }
@@ -36,11 +36,11 @@ impl Identity {
                 directory.display()
             )),
         })?;
-        let (cluster, mut version) = (OnceLock::new(), 0);
+        let (cluster, mut seen) = (OnceLock::new(), Mark::default());
         for digits in folder::named(directory, CLUSTER_PREFIX).map_err(unusable)? {
             let Ok(id) = u64::from_str_radix(&digits, 16) else { continue };
             let file = open_file(&directory.join(format!("{CLUSTER_PREFIX}{digits}"))).map_err(unusable)?;
-            version = read_version(&file).unwrap_or(0);
+            seen = read_mark(&file).unwrap_or_default();
             if cluster.set((ClusterId(id), file)).is_err() {
                 return Err(unusable(io::Error::other("it holds the files of two clusters")));
             }
@@ -56,7 +56,8 @@ impl Identity {
             _lock: lock,
             cluster,
             worker: OnceLock::new(),
-            version: version.into(),
+            incarnation: Incarnation(rand::random()),
+            seen: seen.into(),
             writing: Mutex::default(),
         })
     }
@@ -69,8 +70,8 @@ impl Identity {
         self.cluster().zip(self.worker.get().copied())
     }
 
-    pub fn version(&self) -> Version {
-        Version(self.version.load(SeqCst))
+    pub fn seen(&self) -> Mark {
+        *self.seen.lock()
     }
 
     /// Blocks. A disk that names no cluster belongs to the first that answers.
@@ -93,18 +94,32 @@ impl Identity {
         Ok(())
     }
 
+    /// Notes a version of the catalog, unless it is of another copy's history than those before.
+    pub fn follow(&self, version: Version, epochs: &Epochs) -> Result<()> {
+        let mut seen = self.seen.lock();
+        if epochs.exclude(*seen) {
+            return Err(Code::Forbidden
+                .error(format!("it has seen version {} of another copy of this catalog", seen.version)));
+        }
+        if version > seen.version {
+            *seen = epochs.mark(version);
+        }
+        Ok(())
+    }
+
     /// Blocks. It guards against a catalog that was restored from an old copy.
-    pub fn remember(&self, version: Version) -> Result<()> {
+    pub fn remember(&self) -> Result<()> {
         let (_, file) = self.cluster.get().expect("only a member is told of versions");
         let _permit = self.writing.lock();
-        let version = self.version.fetch_max(version.0, SeqCst).max(version.0);
-        let words = [version.to_le_bytes(), mix(version).to_le_bytes()];
+        let Mark { version: Version(version), epoch } = self.seen();
+        let epoch = epoch.map_or([0; 2], |Incarnation(epoch)| [epoch, mix(mix(version) ^ epoch)]);
+        let words = [version, mix(version), epoch[0], epoch[1]].map(u64::to_le_bytes);
         file.write_all_at(words.as_flattened(), 0).map_err(|error| unusable(&self.directory, error))
     }
 
     /// Blocks.
-    pub fn remember_durably(&self, version: Version) -> Result<()> {
-        self.remember(version)?;
+    pub fn remember_durably(&self) -> Result<()> {
+        self.remember()?;
         let (_, file) = self.cluster.get().expect("it was just written");
         file.sync_data().map_err(|error| unusable(&self.directory, error))
     }
@@ -121,11 +136,16 @@ fn claim(directory: &Path, cluster: ClusterId) -> io::Result<File> {
     Ok(file)
 }
 
-fn read_version(file: &File) -> Option<u64> {
-    let mut words = [[0; 8]; 2];
-    file.read_exact_at(words.as_flattened_mut(), 0).ok()?;
-    let [version, check] = words.map(u64::from_le_bytes);
-    (mix(version) == check).then_some(version)
+/// Builds up to fcc8f3c write only the first two words, so the epoch's check covers the version too.
+fn read_mark(file: &File) -> Option<Mark> {
+    let checked = |offset, salt: u64| {
+        let mut words = [[0; 8]; 2];
+        file.read_exact_at(words.as_flattened_mut(), offset).ok()?;
+        let [word, check] = words.map(u64::from_le_bytes);
+        (mix(salt ^ word) == check).then_some(word)
+    };
+    let version = checked(0, 0)?;
+    Some(Mark { version: Version(version), epoch: checked(16, mix(version)).map(Incarnation) })
 }
 
 fn open_file(path: &Path) -> io::Result<File> {

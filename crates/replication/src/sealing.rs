@@ -117,7 +117,11 @@ impl Replicas {
 
     fn held(&self, order: &SealOrder) -> Option<Sealed> {
         let mut held = self.store.sealed(order.key, order.seals.generation + 1).into_iter();
-        held.find(|sealed| order.built.is_none_or(|built| built == sealed.manifest))
+        // A catalog that lost changes may have begun this generation before, at another head.
+        let base = |sealed: &Sealed| Some(self.store.seal(order.key, sealed.manifest)?.head);
+        held.find(|it| {
+            order.built.is_none_or(|built| built == it.manifest) && base(it) == order.seals.next_base
+        })
     }
 
     fn report(&self, order: &SealOrder) -> SealProgress {

@@ -77,8 +77,9 @@ impl Replica {
             }
             Some(vote) => {
                 self.idle_since = None;
-                self.drop_superseded();
+                // First, since a link that the catalog has lost may be compacted, and higher than the head.
                 self.drop_lost_links(vote.head, intent);
+                self.drop_superseded();
                 self.drop_lost_candidates(&vote.seals);
                 let has_older =
                     self.entries.first().is_some_and(|it| it.link.generation() < vote.seals.generation);
@@ -116,8 +117,7 @@ impl Replica {
         // Those that a shortcut passes over may still be read. They go when the watermark reaches them.
         let may_have_won =
             |link: &Link| chain.get(&link.height).map_or(link.height < top, |won| *won == link.head);
-        // A compacted link is committed, so one that is not on the chain is from after the intent.
-        let keep = |link: &Link| may_have_won(link) || link.compacted || intent.may_still_win(link.commit);
+        let keep = |link: &Link| may_have_won(link) || intent.may_still_win(link.commit);
         let before = self.entries.len();
         self.entries.retain(|entry| keep(&entry.link));
         if self.entries.len() < before {
@@ -129,11 +129,13 @@ impl Replica {
         if self.candidates.is_empty() {
             return;
         }
-        let installed = self.generation();
-        self.candidates.retain(|(link, _)| {
+        let mut candidates = std::mem::take(&mut self.candidates);
+        candidates.retain(|(link, _)| {
             let is_published = link.manifest.as_ref().is_some_and(|manifest| manifest.id == seals.manifest);
-            link.generation() > installed && (link.generation() > seals.generation || is_published)
+            !self.has_installed(link.generation(), link.height)
+                && (link.generation() > seals.generation || is_published)
         });
+        self.candidates = candidates;
     }
 
     fn drop_old_links(&mut self) {

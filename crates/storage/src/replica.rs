@@ -80,6 +80,11 @@ impl Replica {
         self.entries.iter().map(|entry| entry.link.generation()).max().unwrap_or(0)
     }
 
+    /// Whether it has this seal or a later one. After a catalog has lost changes, a generation alone does not tell.
+    pub fn has_installed(&self, generation: u32, height: u64) -> bool {
+        self.entries.iter().any(|entry| entry.link.generation() >= generation && entry.link.height >= height)
+    }
+
     /// Installed or not.
     pub fn whole_seals(&self) -> impl Iterator<Item = &Link> {
         self.links().filter(|link| link.manifest.is_some() && self.lists_only_sound(link))
@@ -167,17 +172,19 @@ impl Replica {
 
     /// Keeps the entries from this position on, and those that they stand on.
     pub fn keep_from(&mut self, position: usize) {
-        let height = self.entries[position].link.height;
+        let Link { height, commit, .. } = self.entries[position].link;
+        // One that is lower is still the later one, if the catalog has lost the commits up to this height.
+        let is_later = |link: &Link| link.height >= height || link.commit.writer.era() > commit.writer.era();
         if self.entries[0].link.height == height {
             return;
         }
         let mut needed = FxHashSet::default();
         for Entry { link, .. } in self.entries.iter().rev() {
-            if link.height >= height || needed.contains(&link.head) {
+            if is_later(link) || needed.contains(&link.head) {
                 needed.insert(link.parent);
             }
         }
-        self.entries.retain(|entry| entry.link.height >= height || needed.contains(&entry.link.head));
+        self.entries.retain(|entry| is_later(&entry.link) || needed.contains(&entry.link.head));
     }
 
     /// Works out afresh which heads are readable.

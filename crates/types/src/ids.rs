@@ -45,7 +45,7 @@ identifier!(
     Version(u64), "{}"
 );
 identifier!(
-    /// One run of one coordinator process.
+    /// One run of one node's process.
     Incarnation(u64), "{:016x}"
 );
 identifier!(
@@ -76,6 +76,17 @@ pub type Bucket = u32;
 impl WorkerId {
     pub fn index(self) -> usize {
         self.0 as usize
+    }
+}
+
+impl WriterId {
+    /// It rises when a catalog goes on without changes that it has lost. No commit follows one of a later era.
+    pub fn era(self) -> u64 {
+        self.0 >> 32
+    }
+
+    pub fn first_of_next_era(self) -> WriterId {
+        WriterId((self.era() + 1) << 32)
     }
 }
 

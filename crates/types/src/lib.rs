@@ -7,6 +7,7 @@ mod bucket_map;
 mod column;
 mod effect;
 pub mod encoded_schema;
+mod epochs;
 mod error;
 mod graph;
 pub mod hash;
@@ -24,10 +25,11 @@ mod text;
 
 pub use assignment::{Assignment, Partition, SkewSplit};
 pub use batch::batch_bytes;
-pub use bucket_map::BucketMap;
+pub use bucket_map::{BucketMap, is_quorum};
 pub use column::textual::{JSON, JSONB, Textual, UUID};
 pub use column::{Column, ColumnType, Constant, UTC};
 pub use effect::{Effect, Key, KeyColumn, Operation, Step, Unseen, Violation};
+pub use epochs::{Epochs, Mark};
 pub use error::{Code, Error, Result};
 pub use graph::{
     Assembly, BucketSet, ColumnRange, Decomposable, Fragment, Graph, HASH_PARTITIONS, Input, Output,

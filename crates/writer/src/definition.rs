@@ -174,7 +174,8 @@ impl TableSpec {
             Some(new) => (&new.map, new.replicas_wanted),
             None => (&snapshot.groups[&group].map, snapshot.groups[&group].replicas_wanted),
         };
-        if map.replicas() < wanted && self.view.is_none() && self.plain_view.is_none() {
+        let has_rows = self.view.is_none() && self.plain_view.is_none();
+        if map.replicas() < wanted && has_rows {
             notices.push(format!(
                 "table \"{}\" has only {} of its {wanted} replicas, one on each worker; it gains the others \
                  as workers join",
@@ -182,6 +183,7 @@ impl TableSpec {
                 map.replicas(),
             ));
         }
+        notices.extend(snapshot.zone_warning(map.replicas()).filter(|_| has_rows));
         Ok(Placement { group, buckets: map.buckets(), new_group, notices })
     }
 

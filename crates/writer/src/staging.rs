@@ -14,7 +14,8 @@
 //! A slow worker thus holds up one flush and not all. It fetches what it lacks from its peers: when it is asked to
 //! link, or by repair after the commit.
 //!
-//! Invariant: when a flush succeeds, each of its segments is synced on a majority of its bucket's voters.
+//! Invariant: when a flush succeeds, each of its segments is synced on a quorum of its bucket's voters. No commit
+//! counts on that, since a disk may be gone by then: a replica links only the segments that it has.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -128,16 +129,14 @@ fn by_recipient(
     Ok(by_worker)
 }
 
-/// A bucket in which `counts` holds for no majority of the voters.
+/// A bucket in which `counts` holds for no quorum of the voters.
 fn bucket_without_quorum(
     snapshot: &Snapshot,
     keys: &FxHashSet<ReplicaKey>,
     counts: impl Fn(&WorkerId) -> bool,
 ) -> Option<ReplicaKey> {
-    keys.iter().copied().find(|key| {
-        let map = map_of(snapshot, *key);
-        map.voters(key.bucket).iter().filter(|worker| counts(worker)).count() < map.majority()
-    })
+    let voters = |key: ReplicaKey| map_of(snapshot, key).voters(key.bucket);
+    keys.iter().copied().find(|key| !snapshot.is_quorum(voters(*key), |worker| counts(&worker)))
 }
 
 fn map_of(snapshot: &Snapshot, key: ReplicaKey) -> &berth_types::BucketMap {

@@ -2,7 +2,9 @@
 //!
 //! So workers act as its *witnesses*: before a change is confirmed to a client, a majority of them sync its version. A
 //! coordinator that starts asks half of them, and refuses to serve if one has seen a later version than its file has.
+//! A worker follows one copy's history only, so of two copies that run at once, only one can have a majority.
 
+use berth_catalog::Trust;
 use berth_protocol::data::Addressee;
 use berth_protocol::members::Remember;
 use berth_types::{Code, Result, Version};
@@ -26,11 +28,21 @@ pub(crate) async fn tell(context: &Context, version: Version) -> Result<Version>
     let replies: FuturesUnordered<_> = snapshot
         .active_members()
         .map(|(worker, member)| async move {
-            let remember = Remember { to: Addressee { cluster, worker }, version };
-            while !matches!(context.network.peer(member.address).call(&remember, TIMEOUT).await, Ok(Ok(()))) {
+            let remember = Remember { to: Addressee { cluster, worker }, version, epochs: context.catalog.epochs().recent() };
+            loop {
+                match context.network.peer(member.address).call(&remember, TIMEOUT).await {
+                    Ok(Ok(())) => return &member.name,
+                    Ok(Err(error)) if error.code == Code::Forbidden => {
+                        context.catalog.set_trust(Trust::Refused(Code::Unavailable.error(format!(
+                            "the catalog is behind its workers: \"{}\" says that {}. Run only one coordinator on an \
+                             embedded catalog",
+                            member.name, error.message
+                        ))))
+                    }
+                    _ => {}
+                }
                 sleep(ASK_AGAIN_AFTER).await;
             }
-            &member.name
         })
         .collect();
     let telling = async {

@@ -33,6 +33,8 @@ pub struct Survey<'a> {
     others: Vec<(&'a Member, Summary)>,
     /// Nobody has any data, and the operator has said that the cluster is new.
     pub is_founding: bool,
+    /// The operator has given up what the members that answer lack.
+    pub is_overridden: bool,
 }
 
 /// The databases that a member has had since it started.
@@ -90,7 +92,7 @@ impl<'a> Survey<'a> {
             "most members have lost their disks, and with them perhaps some commits. If the disks are gone for good, \
              see {OVERRIDE}"
         );
-        Ok(Survey { members, disk, own, others, is_founding })
+        Ok(Survey { members, disk, own, others, is_founding, is_overridden: vouch == Some(Vouch::Present) })
     }
 
     /// Afterwards the member's log is as new as any that was seen, and it has used its vote in every term seen.

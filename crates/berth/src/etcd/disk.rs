@@ -6,6 +6,7 @@
 //! | `member.copy` | another member's files, while they arrive |
 //! | `member.replaced` | the last files that a copy replaced, in case they turn out to be the only good ones |
 //! | `vouched` | an operator's override (`--vouch`), for the next start |
+//! | `vouch-used` | a start has used `--vouch present`, and the catalog is yet to begin a new era |
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind};
@@ -23,6 +24,7 @@ use crate::node::once_free;
 
 /// So that an override that was never used, or that an old disk brings back, does not switch off a later check.
 const PRESENT_VALID_FOR: Duration = Duration::from_secs(120);
+const VOUCH_USED: &str = "vouch-used";
 const VOUCHED_NEW: &str = "berth vouch 1: new\n";
 const VOUCHED_PRESENT: &str = "berth vouch 1: present\n";
 
@@ -72,6 +74,21 @@ impl Disk {
             VOUCHED_PRESENT => Ok(is_recent.then_some(Vouch::Present)),
             _ => bail!("{} is of a format that this build does not know: remove it", path.display()),
         }
+    }
+
+    /// The catalog may now lack changes that workers have seen. The probe sees to that, also after a crash.
+    pub fn use_vouch(&self) -> Result<()> {
+        fs::rename(self.0.join("vouched"), self.0.join(VOUCH_USED))?;
+        Ok(File::open(&self.0)?.sync_all()?)
+    }
+
+    pub fn owes_new_era(&self) -> bool {
+        self.0.join(VOUCH_USED).exists()
+    }
+
+    pub fn note_new_era(&self) -> Result<()> {
+        fs::remove_file(self.0.join(VOUCH_USED))?;
+        Ok(File::open(&self.0)?.sync_all()?)
     }
 
     pub fn forget_vouch(&self) -> Result<()> {

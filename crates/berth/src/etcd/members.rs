@@ -90,6 +90,12 @@ impl Members {
         self.url(member, self.client_port)
     }
 
+    /// As a coordinator would reach them all.
+    pub fn catalog(&self) -> EtcdConfig {
+        let endpoints = self.others.iter().chain([&self.own]).map(|member| self.client_url(member));
+        EtcdConfig { endpoints: endpoints.collect(), ..self.dialling.clone() }
+    }
+
     fn url(&self, member: &Member, port: u16) -> String {
         format!("{}://{}:{port}", self.scheme(), member.host)
     }

@@ -168,7 +168,7 @@ async fn prepare(
                 survey.catch_up(&mut databases).await?;
             }
             // Before the trial, in which the member votes: an override must not outlive the start that used it.
-            disk.forget_vouch()?;
+            if survey.is_overridden { disk.use_vouch() } else { disk.forget_vouch() }?;
             anyhow::Ok(!survey.is_founding)
         };
         match needs_trial.await {

@@ -6,7 +6,7 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -21,7 +21,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
 
-use super::{Reply, Store, Transaction, Write, seal, unseal};
+use super::{Read, Reply, Store, Transaction, Write, seal, unseal};
 
 const PREFIX: &str = "/berth/";
 /// The first key after all that begin with `PREFIX`.
@@ -61,6 +61,7 @@ pub(crate) struct Etcd {
     /// The member that answered last.
     preferred: AtomicUsize,
     highest_revision: AtomicI64,
+    has_gone_back: AtomicBool,
     revision_at_last_reclaim: AtomicI64,
     /// Whether the last put that etcd answered was refused for lack of space. Every lease renewal is a put.
     is_full: watch::Sender<bool>,
@@ -82,6 +83,7 @@ impl Etcd {
             members,
             clients,
             highest_revision: AtomicI64::new(0),
+            has_gone_back: AtomicBool::new(false),
             revision_at_last_reclaim: AtomicI64::new(0),
             is_full: watch::Sender::new(false),
         })
@@ -96,6 +98,7 @@ impl Etcd {
         let checked = response.and_then(|response| {
             let revision = response.header().map_or(0, |header| header.revision());
             if revision < seen {
+                self.has_gone_back.store(true, Relaxed);
                 return Err(format!("it went back from revision {seen} to {revision}"));
             }
             self.highest_revision.fetch_max(revision, Relaxed);
@@ -168,6 +171,20 @@ impl Store for Etcd {
         let mut is_full = self.is_full.subscribe();
         let room = timeout(WAIT_FOR_ROOM_MAX, is_full.wait_for(|is_full| !is_full)).await;
         room.map(drop).map_err(|_| Code::DiskFull.error(FULL))
+    }
+
+    async fn accept_rollback_if(&self, key: &str, is_meant: &(dyn for<'a> Fn(&'a [u8]) -> bool + Sync)) {
+        if !self.has_gone_back.swap(false, Relaxed) {
+            return;
+        }
+        let read = request(Transaction::reading(vec![Read::one(key)]));
+        for mut client in self.clients.get().to_vec() {
+            if let Ok(Ok(response)) = timeout(SILENCE_MAX, client.txn(read.clone())).await
+                && unseal(reply(&response)).iter().flatten().flatten().any(|value| is_meant(value))
+            {
+                return self.highest_revision.store(0, Relaxed);
+            }
+        }
     }
 
     fn is_exclusive(&self) -> bool {

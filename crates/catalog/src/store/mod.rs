@@ -23,6 +23,9 @@ pub(crate) trait Store: Send + Sync {
         Ok(())
     }
 
+    /// A store that has gone back fails every transaction. This ends that, if `key`'s value shows that it was meant.
+    async fn accept_rollback_if(&self, _key: &str, _is_meant: &(dyn for<'a> Fn(&'a [u8]) -> bool + Sync)) {}
+
     /// Whether this process is the only one that can write.
     fn is_exclusive(&self) -> bool;
 

@@ -15,6 +15,7 @@ pub fn joiner(index: u16) -> Joiner {
         is_new: false,
         build: "b".into(),
         feature_version: berth_types::FEATURE_VERSION,
+        incarnation: None,
     }
 }
 

@@ -54,7 +54,7 @@ impl Controller {
             (worker, self.prepare_seals(&snapshot, worker, orders.clone()).await, orders)
         });
         for (worker, replies, orders) in join_all(calls).await {
-            progress.hear(worker, &orders, replies, Instant::now());
+            progress.hear(&snapshot, worker, &orders, replies, Instant::now());
         }
         for state in snapshot.tables.values() {
             self.change_if_due(|snapshot| progress.publication(snapshot, state.table.id)).await?;

@@ -1,20 +1,21 @@
 //! What is known of the seals under way, and whom to ask next, without I/O.
 //!
 //! ```text
-//! one voter builds ─► the others copy ─► a majority holds it: publish
+//! one voter builds ─► the others copy ─► a quorum holds it: publish
 //!    ▲    └─ it fails      └─ they keep failing
 //!    └───────────┴──────────────────┘   the next voter builds
 //! ```
 //!
-//! None of it has to last. A new leader asks again, and a voter that has built a seal still has it.
+//! None of it has to last. A new leader asks again, and a voter that has built a seal still has it. The holders are
+//! asked again in every round, since a disk may be lost, and one counts only while it has not started again.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use berth_catalog::{Change, Snapshot};
+use berth_catalog::{Change, Snapshot, Start};
 use berth_protocol::seals::{SealOrder, SealProgress};
 use berth_types::hash::mix;
-use berth_types::{BucketMap, ReplicaKey, Sealed, TableId, WorkerId};
+use berth_types::{ReplicaKey, Sealed, TableId, WorkerId};
 
 /// A worker that has not answered is not asked for this long.
 const UNREACHABLE_FOR: Duration = Duration::from_secs(5);
@@ -35,7 +36,8 @@ struct Seal {
     /// Picks the builder among the voters.
     turn: usize,
     built: Option<Sealed>,
-    holders: Vec<WorkerId>,
+    /// Each with its start when it was asked.
+    holders: BTreeMap<WorkerId, Option<Start>>,
     failures: u32,
     rests_until: Option<Instant>,
 }
@@ -57,8 +59,9 @@ impl Progress {
                         let turn = mix(u64::from(bucket) << 32 | u64::from(generation)) as u16;
                         Seal { generation, turn: turn.into(), ..Seal::default() }
                     });
+                let asked = seal.asked(map.voters(bucket), is_reachable, now);
                 let built = seal.built.map(|built| built.manifest);
-                for worker in seal.asked(map.voters(bucket), is_reachable, now) {
+                for worker in asked {
                     orders.entry(worker).or_default().push(SealOrder {
                         key,
                         seals,
@@ -75,6 +78,7 @@ impl Progress {
     /// `replies` is None if the worker gave none.
     pub fn hear(
         &mut self,
+        asked_at: &Snapshot,
         worker: WorkerId,
         orders: &[SealOrder],
         replies: Option<Vec<SealProgress>>,
@@ -82,6 +86,7 @@ impl Progress {
     ) {
         let Some(replies) = replies else {
             self.unreachable_until.insert(worker, now + UNREACHABLE_FOR);
+            self.seals.values_mut().for_each(|seal| _ = seal.holders.remove(&worker));
             return;
         };
         for (order, reply) in orders.iter().zip(replies) {
@@ -90,6 +95,7 @@ impl Progress {
                     && seal.built.map(|built| built.manifest) == order.built
             };
             let Some(seal) = self.seals.get_mut(&order.key).filter(is_current) else { continue };
+            seal.holders.remove(&worker);
             match reply {
                 SealProgress::Working => {}
                 SealProgress::Held(sealed) => {
@@ -97,23 +103,24 @@ impl Progress {
                         *seal.built.get_or_insert(sealed) == sealed,
                         "a worker holds the seal that it was asked for"
                     );
-                    if !seal.holders.contains(&worker) {
-                        seal.holders.push(worker);
-                    }
+                    seal.holders.insert(worker, asked_at.workers[worker.index()].start);
                 }
                 SealProgress::Failed => seal.fail(now),
             }
         }
     }
 
-    /// Of the table's seals that a majority of their voters at `snapshot` hold.
+    /// Of the table's seals that a quorum of their voters at `snapshot` hold.
     pub fn publication(&self, snapshot: &Snapshot, table: TableId) -> Option<Change> {
         let map = &snapshot.groups[&snapshot.visible_table(table)?.table.group].map;
         let seals =
             self.seals.range(ReplicaKey { table, bucket: 0 }..=ReplicaKey { table, bucket: u32::MAX });
         let ready = seals.filter_map(|(key, seal)| {
             let is_next = snapshot.seal_state(table, key.bucket).seals().generation + 1 == seal.generation;
-            Some((key.bucket, seal.built.filter(|_| is_next && seal.has_majority(map, key))?))
+            let holds =
+                |voter: WorkerId| seal.holders.get(&voter) == Some(&snapshot.workers[voter.index()].start);
+            let is_held = snapshot.is_quorum(map.voters(key.bucket), holds);
+            Some((key.bucket, seal.built.filter(|_| is_next && is_held)?))
         });
         let sealed: Vec<_> = ready.collect();
         (!sealed.is_empty()).then_some(Change::PublishSeals { table, sealed })
@@ -130,15 +137,11 @@ impl Seal {
         if self.rests_until.is_some_and(|until| now < until) {
             return Vec::new();
         }
-        if !self.holders.iter().any(|holder| voters.contains(holder) && is_reachable(holder)) {
-            (self.built, self.holders) = (None, Vec::new());
+        if !self.holders.keys().any(|holder| voters.contains(holder) && is_reachable(holder)) {
+            (self.built, self.holders) = (None, BTreeMap::new());
         }
         if self.built.is_some() {
-            return voters
-                .iter()
-                .copied()
-                .filter(|voter| !self.holders.contains(voter) && is_reachable(voter))
-                .collect();
+            return voters.iter().copied().filter(is_reachable).collect();
         }
         let builder = |turn: usize| voters[turn % voters.len()];
         let turn = (self.turn..self.turn + voters.len()).find(|turn| is_reachable(&builder(*turn)));
@@ -151,11 +154,7 @@ impl Seal {
         self.rests_until =
             Some(now + REST_MAX.min(REST_MIN * (1 << self.failures.min(16).saturating_sub(1))));
         if self.built.is_none() || self.failures.is_multiple_of(FAILED_COPIES_MAX) {
-            (self.turn, self.built, self.holders) = (self.turn + 1, None, Vec::new());
+            (self.turn, self.built, self.holders) = (self.turn + 1, None, BTreeMap::new());
         }
-    }
-
-    fn has_majority(&self, map: &BucketMap, key: &ReplicaKey) -> bool {
-        map.voters(key.bucket).iter().filter(|voter| self.holders.contains(voter)).count() >= map.majority()
     }
 }

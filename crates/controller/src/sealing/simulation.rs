@@ -1,7 +1,7 @@
 //! Seals in a simulated cluster, by seed: the production policy and catalog, with a commit to every bucket in every round,
 //! replies that are lost, disks that are wiped, leaders that die, and buckets that move.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use berth_catalog::{BucketDelta, Change, Commit, PendingMove, TableDelta, WaiterId};
@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::*;
 use crate::Config;
-use crate::fixture::{GROUP, cluster};
+use crate::fixture::{GROUP, cluster, restart};
 
 const TABLE: TableId = TableId(0);
 const WORKERS: u16 = 6;
@@ -32,28 +32,15 @@ struct World {
     /// At the base of each bucket's newest seal.
     rows_at_base: BTreeMap<u32, u64>,
     disks: BTreeMap<(WorkerId, ReplicaKey), Vec<Sealed>>,
-    /// What workers have synced, even if their disks were wiped afterwards.
-    synced: BTreeSet<(WorkerId, ManifestId)>,
     calls: u32,
 }
 
 impl World {
     fn run(seed: u64, faults: f64, dead: Option<WorkerId>) -> World {
-        let (leader, rows_at_base, disks, synced, calls) = Default::default();
+        let (leader, rows_at_base, disks, calls) = Default::default();
         let (random, now, snapshot) = (StdRng::seed_from_u64(seed), Instant::now(), cluster(WORKERS));
-        let mut world = World {
-            random,
-            faults,
-            dead,
-            now,
-            snapshot,
-            leader,
-            rows: 1,
-            rows_at_base,
-            disks,
-            synced,
-            calls,
-        };
+        let mut world =
+            World { random, faults, dead, now, snapshot, leader, rows: 1, rows_at_base, disks, calls };
         (0..ROUNDS).for_each(|_| world.round());
         world
     }
@@ -78,15 +65,16 @@ impl World {
             let replies = (self.dead != Some(worker))
                 .then(|| orders.iter().map(|it| self.prepare(worker, it)).collect());
             let replies = replies.filter(|_| !self.is_unlucky());
-            self.leader.1.hear(worker, &orders, replies, self.now);
+            self.leader.1.hear(&self.snapshot, worker, &orders, replies, self.now);
         }
         self.commit();
         self.disturb();
         let Some(change) = self.leader.1.publication(&self.snapshot, TABLE) else { return };
         let Change::PublishSeals { sealed, .. } = &change else { unreachable!() };
         for (bucket, sealed) in sealed {
-            let voters = self.snapshot.groups[&GROUP].map.voters(*bucket).iter();
-            assert!(voters.filter(|voter| self.synced.contains(&(**voter, sealed.manifest))).count() >= 2);
+            let key = ReplicaKey { table: TABLE, bucket: *bucket };
+            let holds = |voter| self.disks.get(&(voter, key)).is_some_and(|disk| disk.contains(sealed));
+            assert!(self.snapshot.is_quorum(self.snapshot.groups[&GROUP].map.voters(*bucket), holds));
         }
         self.apply(&change);
         assert!(self.snapshot.then(&change).is_err(), "a second leader publishes nothing twice");
@@ -111,7 +99,6 @@ impl World {
         let Some(sealed) = made.filter(|_| !self.is_unlucky()) else { return SealProgress::Failed };
         if self.random.random() {
             self.disks.entry((worker, order.key)).or_default().push(sealed);
-            self.synced.insert((worker, sealed.manifest));
         }
         SealProgress::Working
     }
@@ -136,6 +123,7 @@ impl World {
         }
         if self.is_unlucky() {
             self.disks.retain(|(worker, _), _| *worker != to);
+            self.snapshot = restart(&self.snapshot, to);
         }
         let map = self.snapshot.groups[&GROUP].map.clone();
         let buckets =
@@ -166,7 +154,7 @@ fn every_bucket_is_sealed_again_and_again_without_one_worker() {
 }
 
 #[test]
-fn only_what_a_majority_has_synced_is_published_in_a_storm() {
+fn only_what_a_quorum_still_holds_is_published_in_a_storm() {
     for seed in 0..30 {
         let world = World::run(seed, 0.03, None);
         assert!(world.seals() >= ROUNDS / 50, "seed {seed}: {}", world.seals());

@@ -248,7 +248,8 @@ impl Session {
             Statement::Backup(location) => self.back_up(location).await?,
             Statement::Restore(location, selection) => self.restore(location, selection).await?,
             Statement::DrainWorker(name) => {
-                self.frontend.coordinator.controller().drain(name).await.map(|()| done("DRAIN WORKER"))?
+                self.notices.extend(self.frontend.coordinator.controller().drain(name).await?);
+                done("DRAIN WORKER")
             }
             Statement::FinishUpgrade => {
                 if !self.frontend.coordinator.finish_upgrade().await? {

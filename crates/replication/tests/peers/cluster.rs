@@ -111,7 +111,12 @@ impl Catalog {
         };
         let desired_state = (heartbeat.applied_stamp != Some(desired_state.stamp)).then_some(desired_state);
         self.heartbeats[worker] = (Some(heartbeat), self.heartbeats[worker].1 + 1);
-        HeartbeatReply { cluster: self.cluster, worker: WorkerId(worker as u32), desired_state }
+        HeartbeatReply {
+            cluster: self.cluster,
+            worker: WorkerId(worker as u32),
+            desired_state,
+            epochs: Epochs::default(),
+        }
     }
 
     fn voters(&self) -> Vec<SocketAddr> {

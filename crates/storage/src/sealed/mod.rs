@@ -117,7 +117,12 @@ impl Store {
     pub fn install_seals(&self, votes: &[(ReplicaKey, Vote)]) -> Result<Vec<(ReplicaKey, ManifestId)>> {
         let (mut links, mut missing) = (Vec::new(), Vec::new());
         for &(key, Vote { seals, .. }) in votes.iter().filter(|(_, vote)| vote.seals.generation > 0) {
-            let is_behind = |replica: &&Replica| replica.generation() < seals.generation;
+            let is_behind = |replica: &&Replica| {
+                !replica.has_installed(
+                    seals.generation,
+                    replica.entry(seals.base).map_or(0, |base| base.link.height),
+                )
+            };
             let has_base = self.replicas.read().get(&key).filter(is_behind).map(|it| it.holds(seals.base));
             match has_base.map(|has_base| (self.seal(key, seals.manifest), has_base)) {
                 Some((Some(link), _)) => links.push((key, link)),

@@ -12,8 +12,8 @@
 //!           └─┘ refused: refresh, ask again      └─► won
 //! ```
 //!
-//! Invariant: the CAS is against the very version whose heads and voters the quorums were counted for. So the head that
-//! a commit makes, and all before it, is synced on a majority of the bucket's voters at that version.
+//! Invariant: the CAS is against the very version whose heads, voters and workers' starts the quorums were counted for.
+//! So the head that a commit makes, and all before it, is synced on a quorum of the bucket's voters at that version.
 //!
 //! A replica checks a commit's keys as it links, against that same parent. So a duplicate key or a lost update is found
 //! whichever commits came in between, and a blind change that loses the CAS just links again.
@@ -355,9 +355,13 @@ pub(crate) fn no_quorum<'a>(
         code = if failure.code == Code::DiskFull { Code::DiskFull } else { code };
         reasons.push(format!("{}: {failure}", snapshot.workers[worker.index()].name));
     }
-    let table = snapshot.table(key.table).map_or("?", |state| &state.table.name);
+    let state = snapshot.table(key.table);
+    let map = state.map(|state| &snapshot.groups[&state.table.group].map);
+    let has_majority = map.is_some_and(|map| map.replicas() - reasons.len() >= map.majority());
+    let zones = if has_majority { " in a second zone" } else { "" };
+    let table = state.map_or("?", |state| &state.table.name);
     code.error(format!(
-        "too few replicas of bucket {} of table \"{table}\" can store the rows ({}); nothing was committed",
+        "too few replicas of bucket {} of table \"{table}\" can store the rows{zones} ({}); nothing was committed",
         key.bucket,
         reasons.join("; ")
     ))

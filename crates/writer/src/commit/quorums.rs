@@ -1,7 +1,8 @@
 //! Counts a commit's acknowledgements, bucket by bucket.
 //!
 //! An acknowledgement says that one worker has synced the commit on top of one parent head. So it is void once another
-//! commit changes that bucket's head, and it counts only while the worker is a voter.
+//! commit changes that bucket's head, or the worker has started again, perhaps on another disk. It counts only while the
+//! worker is a voter.
 //!
 //! ```text
 //! bucket  parent  w0      w1       w2       w3 (learner)
@@ -11,9 +12,9 @@
 
 use std::collections::BTreeMap;
 
-use berth_catalog::Snapshot;
+use berth_catalog::{Member, Snapshot, Start};
 use berth_protocol::data::{Addressee, BucketLink, Link, Linked, LinkedSegments, Stage};
-use berth_types::{Code, CommitId, Error, Head, ReplicaKey, Result, Step, Unseen, WorkerId};
+use berth_types::{Code, CommitId, Error, Head, ReplicaKey, Result, Step, Unseen, WorkerId, Zone, is_quorum};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Action, BucketWrite, OrderedSegment, dropped, no_quorum};
@@ -26,23 +27,30 @@ pub(super) struct Quorums {
     quorums: Vec<BucketQuorum>,
     /// How many quorums are not reached, so that a reply need not look at them all.
     unreached: usize,
-    /// For each open call: its worker, and the index of each quorum that it is about, with the parent at the time.
-    calls: FxHashMap<CallId, (WorkerId, Vec<(usize, Head)>)>,
+    calls: FxHashMap<CallId, OpenCall>,
     next_call: u32,
     failures: FxHashMap<WorkerId, Error>,
 }
 
-/// It is reached once a majority of the bucket's voters have synced the commit on top of `parent`.
+struct OpenCall {
+    worker: WorkerId,
+    start: Option<Start>,
+    /// The index of each quorum that it is about, with the parent at the time.
+    asked: Vec<(usize, Head)>,
+}
+
+/// It is reached once a quorum of the bucket's voters have synced the commit on top of `parent`.
 struct BucketQuorum {
     write: BucketWrite,
     parent: Head,
-    majority: usize,
     recipients: Vec<Recipient>,
 }
 
 #[derive(Clone, Copy)]
 struct Recipient {
     worker: WorkerId,
+    zone: Zone,
+    start: Option<Start>,
     /// A learner is sent the commit too, but its answer does not count.
     is_voter: bool,
     ack: Ack,
@@ -75,22 +83,22 @@ impl BucketQuorum {
         BucketLink { key: *key, parent: self.parent, segments }
     }
 
-    fn voters(&self) -> impl Iterator<Item = &Recipient> {
+    fn voters(&self) -> impl Iterator<Item = &Recipient> + Clone {
         self.recipients.iter().filter(|recipient| recipient.is_voter)
     }
 
     fn is_reached(&self) -> bool {
-        self.voters().filter(|recipient| recipient.ack == Ack::Synced).count() >= self.majority
+        is_quorum(self.voters().map(|voter| (voter.zone, voter.ack == Ack::Synced)))
     }
 
     fn is_unreachable(&self) -> bool {
-        self.voters().filter(|recipient| !recipient.has_failed).count() < self.majority
+        !is_quorum(self.voters().map(|voter| (voter.zone, !voter.has_failed)))
     }
 }
 
 impl Quorums {
     pub fn new(commit: CommitId, writes: Vec<BucketWrite>) -> Quorums {
-        let quorum = |write| BucketQuorum { write, parent: Head::EMPTY, majority: 1, recipients: Vec::new() };
+        let quorum = |write| BucketQuorum { write, parent: Head::EMPTY, recipients: Vec::new() };
         Quorums {
             commit,
             unreached: writes.len(),
@@ -115,14 +123,11 @@ impl Quorums {
                 "a commit is linked onto the newest head"
             );
             let map = &snapshot.groups[&state.table.group].map;
-            let has_synced = |voter: &&WorkerId| {
-                quorum
-                    .recipients
-                    .iter()
-                    .any(|recipient| recipient.worker == **voter && recipient.ack == Ack::Synced)
+            let has_synced = |voter: WorkerId| {
+                let synced = (voter, snapshot.workers[voter.index()].start, Ack::Synced);
+                quorum.recipients.iter().any(|it| (it.worker, it.start, it.ack) == synced)
             };
-            let synced = map.voters(bucket).iter().filter(has_synced).count();
-            assert!(synced >= map.majority(), "a commit is synced on a majority of the voters");
+            assert!(snapshot.is_quorum(map.voters(bucket), has_synced), "a commit is synced on a quorum");
         }
     }
 
@@ -138,15 +143,15 @@ impl Quorums {
                 is_relinked |= !quorum.recipients.is_empty();
                 quorum.recipients.iter_mut().for_each(|recipient| recipient.ack = Ack::Unsent);
             }
-            let recipient = |worker| {
+            let recipient = |worker: WorkerId| {
+                let Member { zone, start, .. } = snapshot.workers[worker.index()];
                 let is_voter = group.map.voters(bucket).contains(&worker);
-                match quorum.recipients.iter().find(|recipient| recipient.worker == worker) {
-                    Some(known) => Recipient { is_voter, ..*known },
-                    None => Recipient { worker, is_voter, ack: Ack::Unsent, has_failed: false },
-                }
+                let known = quorum.recipients.iter().find(|recipient| recipient.worker == worker);
+                let ack = known.filter(|known| known.start == start).map_or(Ack::Unsent, |known| known.ack);
+                let has_failed = known.is_some_and(|known| known.has_failed);
+                Recipient { worker, zone, start, is_voter, ack, has_failed }
             };
             quorum.recipients = group.recipients(bucket).map(recipient).collect();
-            quorum.majority = group.map.majority();
         }
         self.unreached = self.quorums.iter().filter(|quorum| !quorum.is_reached()).count();
         Ok(is_relinked)
@@ -182,13 +187,14 @@ impl Quorums {
         };
         let call = CallId(self.next_call);
         self.next_call += 1;
-        self.calls.insert(call, (worker, asked));
-        Action::Link { call, worker, address: snapshot.workers[worker.index()].address, message }
+        let Member { address, start, .. } = snapshot.workers[worker.index()];
+        self.calls.insert(call, OpenCall { worker, start, asked });
+        Action::Link { call, worker, address, message }
     }
 
     /// Records a reply. Says whether the worker refused a bucket that has no quorum yet.
     pub fn count(&mut self, call: CallId, reply: Result<Linked>) -> bool {
-        let Some((worker, asked)) = self.calls.remove(&call) else { return false };
+        let Some(OpenCall { worker, start, asked }) = self.calls.remove(&call) else { return false };
         let abstained =
             FxHashSet::from_iter(reply.iter().flat_map(|linked| linked.abstained.iter().copied()));
         let refused = reply.map(|linked| FxHashSet::from_iter(linked.refused));
@@ -197,7 +203,7 @@ impl Quorums {
             let quorum = &mut self.quorums[index];
             let was_reached = quorum.is_reached();
             let is_synced = refused.as_ref().is_ok_and(|refused| !refused.contains(&quorum.write.key));
-            let recipient = quorum.recipients.iter_mut().find(|recipient| recipient.worker == worker);
+            let recipient = quorum.recipients.iter_mut().find(|it| (it.worker, it.start) == (worker, start));
             let Some(recipient) =
                 recipient.filter(|recipient| quorum.parent == parent && recipient.ack != Ack::Synced)
             else {

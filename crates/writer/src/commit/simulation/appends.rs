@@ -1,4 +1,4 @@
-//! Commits that only add rows, to workers that are just sets of heads. Every head must be on a majority.
+//! Commits that only add rows, to workers that are just sets of heads. Every head must be on a quorum.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -15,9 +15,9 @@ use crate::definition::TableSpec;
 
 const WATERMARK_LAG: u64 = 50;
 
-/// Every head that a worker can prove.
+/// Every head that a worker can prove, and every head that was committed.
 #[derive(Default)]
-pub struct Appends(BTreeSet<(WorkerId, ReplicaKey, Head)>);
+pub struct Appends(BTreeSet<(WorkerId, ReplicaKey, Head)>, BTreeSet<(ReplicaKey, Head)>);
 
 impl Appends {
     fn holds(&self, worker: WorkerId, key: ReplicaKey, head: Head) -> bool {
@@ -81,9 +81,20 @@ impl Workload for Appends {
     fn appended(&mut self, _: &Change, catalog: &Arc<Snapshot>) {
         let map = &catalog.groups[&GROUP].map;
         for (key, head) in (0..BUCKETS).flat_map(|bucket| heads(catalog, bucket)) {
-            let holding = map.voters(key.bucket).iter().filter(|worker| self.holds(**worker, key, head));
-            assert!(holding.count() >= map.majority(), "no majority holds {key}");
+            self.1.insert((key, head));
+            let voters = map.voters(key.bucket);
+            let holding =
+                Vec::from_iter(voters.iter().copied().filter(|worker| self.holds(*worker, key, head)));
+            assert!(holding.len() >= map.majority(), "no majority holds {key}");
+            let zones =
+                |workers: &[WorkerId]| BTreeSet::from_iter(workers.iter().map(|it| catalog.zone(*it))).len();
+            assert!(zones(&holding) >= zones(voters).min(2), "one zone alone holds {key}");
         }
+    }
+
+    /// It loses what no catalog names yet. Repair brings back the rest.
+    fn replace_disk(&mut self, worker: WorkerId, _: &Snapshot) {
+        self.0.retain(|&(holder, key, head)| holder != worker || self.1.contains(&(key, head)));
     }
 
     fn upkeep(&mut self, catalog: &Arc<Snapshot>, _: &mut StdRng) -> Option<Change> {

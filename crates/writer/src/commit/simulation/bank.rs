@@ -214,6 +214,11 @@ impl Workload for Bank {
         None
     }
 
+    fn replace_disk(&mut self, worker: WorkerId, catalog: &Snapshot) {
+        self.workers.lose_disk(worker, catalog, true);
+        self.workers.tidy(worker, catalog);
+    }
+
     fn answered(&mut self, commit: CommitId, _: &Result<Version>) {
         self.pins.remove(&commit);
     }

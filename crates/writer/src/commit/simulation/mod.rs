@@ -22,12 +22,37 @@ fn worlds<W: Workload>(scenario: Scenario) -> impl Iterator<Item = World<W>> {
     })
 }
 
-const CALM: Scenario = Scenario { faults: 0.0, moves: false, dead: None, handicap: 1 };
+const CALM: Scenario =
+    Scenario { faults: 0.0, moves: false, new_disks: false, zones: 3, dead: None, handicap: 1 };
 
 #[test]
 fn every_answer_is_true_and_every_head_has_a_majority_in_a_storm() {
     for world in worlds::<Appends>(Scenario { faults: 0.03, moves: true, ..CALM }) {
         assert!(world.log.len() > world.answers.len() / 2, "{:?}", world.failures());
+    }
+}
+
+#[test]
+fn no_commit_counts_on_a_disk_that_is_gone() {
+    for world in worlds::<Appends>(Scenario { faults: 0.03, new_disks: true, ..CALM }) {
+        assert!(world.log.len() > world.answers.len() / 2, "{:?}", world.failures());
+    }
+    for world in worlds::<Appends>(Scenario { new_disks: true, moves: true, ..CALM }) {
+        assert_eq!(world.failures(), [] as [&Error; 0]);
+    }
+}
+
+#[test]
+fn every_head_is_in_both_of_two_zones() {
+    for world in worlds::<Appends>(Scenario { faults: 0.03, zones: 2, ..CALM }) {
+        assert!(world.log.len() > world.answers.len() / 2, "{:?}", world.failures());
+    }
+}
+
+#[test]
+fn rows_that_change_lose_nothing_while_disks_are_replaced_under_commits() {
+    for world in worlds::<Bank>(Scenario { new_disks: true, handicap: 10, ..CALM }).take(10) {
+        world.workload.audit();
     }
 }
 

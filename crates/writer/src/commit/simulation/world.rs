@@ -1,5 +1,5 @@
 //! The production state machines of the commit and of the catalog, with messages that are lost, late and repeated, and
-//! buckets that move meanwhile.
+//! buckets that move and workers that get new disks meanwhile.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,7 +8,8 @@ use std::time::Duration;
 use berth_catalog::{CasOutcome, Change, Joiner, PendingMove, SessionId, Snapshot, WaiterId};
 use berth_protocol::data::{Link, Linked};
 use berth_types::{
-    ClusterId, Code, CommitId, Error, GroupId, Head, ReplicaKey, Result, Version, WorkerId, WriterId,
+    ClusterId, Code, CommitId, Error, GroupId, Head, Incarnation, ReplicaKey, Result, Version, WorkerId,
+    WriterId,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -34,6 +35,8 @@ pub trait Workload: Default {
     fn appended(&mut self, change: &Change, catalog: &Arc<Snapshot>);
     /// What goes on between commits. It may ask for a change to the catalog.
     fn upkeep(&mut self, catalog: &Arc<Snapshot>, random: &mut StdRng) -> Option<Change>;
+    /// The worker starts on an empty disk, and fetches the heads of `catalog`.
+    fn replace_disk(&mut self, worker: WorkerId, catalog: &Snapshot);
     fn answered(&mut self, _: CommitId, _: &Result<Version>) {}
 }
 
@@ -48,6 +51,8 @@ pub struct Scenario {
     /// The chance of each kind of fault, for each message.
     pub faults: f64,
     pub moves: bool,
+    pub new_disks: bool,
+    pub zones: u32,
     pub dead: Option<WorkerId>,
     /// How many times slower than the others the first writer's links are.
     pub handicap: u32,
@@ -59,6 +64,7 @@ enum Happening {
     Link { worker: WorkerId, call: CallId, message: Link },
     Append { commit: CommitId, version: Version, change: Box<Change>, is_awaited: bool },
     Move,
+    ReplaceDisk,
 }
 
 pub struct World<W> {
@@ -75,17 +81,23 @@ pub struct World<W> {
     pub answers: BTreeMap<CommitId, (Result<Version>, Duration)>,
 }
 
+fn joiner(index: u32, scenario: Scenario) -> Joiner {
+    Joiner {
+        name: format!("w{index}"),
+        zone: format!("z{}", index % scenario.zones),
+        address: ([127, 0, 0, 1], index as u16).into(),
+        cores: 1,
+        is_new: true,
+        build: String::new(),
+        feature_version: 0,
+        // The same for every run, as when a late heartbeat of the first is recorded after the others.
+        incarnation: Some(Incarnation(0)),
+    }
+}
+
 impl<W: Workload> World<W> {
     pub fn new(seed: u64, scenario: Scenario) -> Self {
-        let joiner = |index: u32| Joiner {
-            name: format!("w{index}"),
-            zone: format!("z{}", index % 3),
-            address: ([127, 0, 0, 1], index as u16).into(),
-            cores: 1,
-            is_new: true,
-            build: String::new(),
-            feature_version: 0,
-        };
+        let joiner = |index| joiner(index, scenario);
         let mut catalog =
             Snapshot::empty(ClusterId(seed)).then(&Change::Join((0..WORKERS).map(joiner).collect())).unwrap();
         for spec in W::tables() {
@@ -115,6 +127,9 @@ impl<W: Workload> World<W> {
         if self.scenario.moves {
             self.after(Duration::ZERO, Happening::Move);
         }
+        if self.scenario.new_disks {
+            self.after(Duration::ZERO, Happening::ReplaceDisk);
+        }
         while let Some(((at, _), happening)) = self.agenda.pop_first() {
             self.now = at;
             match happening {
@@ -132,6 +147,7 @@ impl<W: Workload> World<W> {
                     }
                 }
                 Happening::Move => self.move_a_bucket(),
+                Happening::ReplaceDisk => self.replace_a_disk(),
             }
         }
         assert!(self.running.is_empty(), "a commit hangs");
@@ -246,9 +262,15 @@ impl<W: Workload> World<W> {
 
     fn move_a_bucket(&mut self) {
         let (group, version) = (self.catalog.groups[&GROUP].clone(), self.catalog.version);
-        if let Some(&PendingMove { bucket, to, .. }) = group.incoming.first() {
+        if let Some(&PendingMove { bucket, from, to, .. }) = group.incoming.first() {
+            // As a promotion sees to it that the heads stay in two zones.
+            let voters = group.map.voters(bucket).iter().copied();
+            let stays_elsewhere =
+                |it: &WorkerId| Some(*it) != from && self.catalog.zone(*it) != self.catalog.zone(to);
+            let is_beside = |it: WorkerId| Some(it) != from && self.catalog.zone(it) == self.catalog.zone(to);
+            let other = voters.clone().find(stays_elsewhere).filter(|_| voters.clone().any(is_beside));
             for (key, head) in heads(&self.catalog, bucket) {
-                self.workload.catch_up(to, key, head);
+                other.into_iter().chain([to]).for_each(|worker| self.workload.catch_up(worker, key, head));
             }
             self.append(
                 version,
@@ -267,6 +289,16 @@ impl<W: Workload> World<W> {
         if self.is_first_writer_busy() {
             let delay = Duration::from_millis(self.random.random_range(1..60));
             self.after(delay, Happening::Move);
+        }
+    }
+
+    fn replace_a_disk(&mut self) {
+        let index = self.random.random_range(0..WORKERS);
+        self.workload.replace_disk(WorkerId(index), &self.catalog);
+        self.append(self.catalog.version, &Change::Join(vec![joiner(index, self.scenario)])).unwrap();
+        if self.is_first_writer_busy() {
+            let delay = Duration::from_millis(self.random.random_range(1..200));
+            self.after(delay, Happening::ReplaceDisk);
         }
     }
 

@@ -1,0 +1,193 @@
+"""Nothing counts on a disk that is gone, on one zone alone, or on a copy of the catalog that has lost its place."""
+
+import concurrent.futures
+import shutil
+import time
+import tomllib
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from cluster import ask, berth, by_hand, free_port, wait_until
+
+
+def node_address(node):
+    return f"{node.host}:{tomllib.loads(Path(node.argv[-1]).read_text())['node-port']}"
+
+
+def answer(cluster, sql, coordinator=0):
+    try:
+        with cluster.connect(coordinator) as db:
+            return ask(db, sql)
+    except psycopg.OperationalError:
+        return "lost"
+
+
+def notices_of(cluster, sql):
+    with cluster.connect() as db:
+        notices = []
+        db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        db.execute(sql)
+        return " ".join(notices)
+
+
+def test_a_commit_does_not_count_on_disks_that_were_replaced_while_it_was_paused(start_cluster):
+    cluster = start_cluster(workers=3, coordinators=2)
+    awake, paused = cluster.coordinators
+    with paused.connect() as db, concurrent.futures.ThreadPoolExecutor(1) as pool:
+        db.execute("CREATE TABLE t WITH (buckets = 1) AS SELECT x FROM generate_series(1, 100) AS s(x)")
+        db.execute("BEGIN")
+        db.execute("INSERT INTO t VALUES (101)")
+        for worker in cluster.workers:
+            worker.pause()
+        outcome = pool.submit(ask, db, "COMMIT")
+        # If these are too short on a busy host, the commit only has less to go wrong with.
+        time.sleep(0.5)
+        paused.pause()
+        try:
+            for worker in cluster.workers:
+                worker.resume()
+            time.sleep(0.5)
+            for worker in cluster.workers:
+                worker.kill()
+                worker.wipe()
+                worker.argv = [*worker.argv, "--coordinators", node_address(awake)]
+                worker.start()
+                wait_until(lambda: not worker.metric("berth_replicas_lagging"), "its repair")
+        finally:
+            paused.resume()
+        rows = {None: [101], "40003": [100, 101]}.get(outcome.result(), [100])
+    wait_until(lambda: answer(cluster, "SELECT count(DISTINCT x) FROM t") in [[(n,)] for n in rows], "the rows", 30)
+
+
+def test_no_commit_is_confirmed_by_one_zone_alone(start_cluster):
+    cluster = start_cluster(workers=4)
+    w0, w1, w2, w3 = cluster.workers
+    coordinator = cluster.coordinators[0]
+    assert notices_of(cluster, "CREATE TABLE t (x BIGINT) WITH (buckets = 8)") == ""
+    cluster.sql("INSERT INTO t SELECT * FROM generate_series(1, 100)")
+    assert coordinator.metric("berth_buckets_short_of_zones") == 0
+    assert "only two zones" in notices_of(cluster, "DRAIN WORKER 'w1'")
+    wait_until(lambda: coordinator.metric("berth_buckets_short_of_zones") == 8, "the moves")
+    assert "only two zones" in notices_of(cluster, "CREATE TABLE more (x BIGINT)")
+
+    w1.kill()
+    w2.kill()
+    with pytest.raises(psycopg.errors.SystemError, match="in a second zone"):
+        cluster.sql("INSERT INTO t SELECT * FROM generate_series(101, 200)")
+    w2.start()
+    w0.kill()
+    cluster.sql("INSERT INTO t SELECT * FROM generate_series(201, 300)")
+    w3.kill()
+    for worker in (w0, w3):
+        worker.wipe()
+        worker.start()
+    assert cluster.sql("SELECT count(*) FROM t WHERE x > 0") == [(200,)]
+
+
+def test_an_old_embedded_catalog_is_noticed_however_many_versions_it_has_made_since(start_cluster, tmp_path):
+    cluster = start_cluster(workers=3)
+    coordinator, (*others, witness) = cluster.coordinators[0], cluster.workers
+    machine = [coordinator, *others]
+    cluster.sql("CREATE TABLE t (id INT) WITH (buckets = 1); CREATE TABLE other (id INT)")
+
+    def while_stopped(action):
+        for node in machine:
+            node.kill()
+        for node in machine:
+            action(node, tmp_path / node.name)
+            node.start(wait=False)
+        for node in machine:
+            node.wait_healthy()
+
+    while_stopped(lambda node, copy: node.copy_disk(copy))
+    others[0].kill()
+    cluster.sql("INSERT INTO t VALUES (1)")
+    witness.kill()
+    lost = coordinator.metric("berth_version")
+    while_stopped(lambda node, copy: node.restore_disk(copy))
+    while coordinator.metric("berth_version") <= lost:
+        cluster.sql("INSERT INTO other VALUES (1)")
+    witness.start(wait=False)
+    wait_until(lambda: witness.is_healthy() or not coordinator.is_healthy(), "a verdict")
+    with pytest.raises(psycopg.Error, match="behind its workers"):
+        cluster.sql("SELECT * FROM t")
+
+
+def test_of_two_coordinators_on_copies_of_one_catalog_only_one_confirms_commits(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    first, worker = cluster.coordinators[0], cluster.workers[0]
+    cluster.sql("CREATE TABLE t (id INT) WITH (buckets = 1)")
+    port, node_port = free_port(), free_port()
+    ports = ["--port", port, "--node-port", node_port, "--http-port", free_port()]
+    worker.kill()
+    worker.argv = [*worker.argv, "--coordinators", f"{node_address(first)},{first.host}:{node_port}"]
+    worker.start()
+    first.pause()
+    try:
+        copy = shutil.copytree(first.data_dir, tmp_path / "copy")
+        with by_hand(*first.argv[1:], *ports, "--data-dir", copy):
+
+            def connected():
+                try:
+                    return first.connect(port=port)
+                except psycopg.OperationalError:
+                    return None
+
+            with wait_until(connected, "the second coordinator") as db:
+                wait_until(lambda: ask(db, "INSERT INTO t VALUES (1)") is None, "its first commit")
+                first.resume()
+                assert answer(cluster, "INSERT INTO t VALUES (2)") in ["40003", "58000"]
+                assert answer(cluster, "SELECT id FROM t") == "58000"
+                assert ask(db, "SELECT id FROM t") == [(1,)]
+    finally:
+        first.resume()
+
+
+@pytest.mark.parametrize("coordinators", ["run on", "restart"])
+def test_a_cluster_serves_again_once_an_operator_gives_up_what_etcd_has_lost(start_cluster, coordinators):
+    cluster = start_cluster(workers=3, coordinators=2)
+    *lost, left = cluster.catalogs
+    cluster.sql("CREATE TABLE kept (x BIGINT) WITH (buckets = 1); CREATE TABLE emptied (x BIGINT) WITH (buckets = 1)")
+    cluster.sql("CREATE TABLE sealed (x BIGINT) WITH (buckets = 1); INSERT INTO kept VALUES (1), (2)")
+    cluster.sql("INSERT INTO sealed VALUES (1)")
+
+    def everywhere(metric, holds):
+        return lambda: all(holds(worker.metric(metric)) for worker in cluster.workers)
+
+    wait_until(everywhere("berth_links", lambda links: links == 2), "the first commits")
+    # A member is healthy once a change of its own has gone through the log, after those.
+    left.wait_healthy()
+    left.kill()
+    # What the workers make of the changes that will be lost: a table, a seal, and a higher, compacted head.
+    cluster.sql("CREATE TABLE gone WITH (buckets = 1) AS SELECT 'text' AS x")
+    cluster.sql("VACUUM sealed")
+    wait_until(everywhere("berth_seals_total", lambda seals: seals == 1), "the seal")
+    for x in range(20):
+        cluster.sql(f"INSERT INTO emptied VALUES ({x})")
+    wait_until(everywhere("berth_links", lambda links: links == 4), "compaction")
+
+    for node in lost + (cluster.coordinators if coordinators == "restart" else []):
+        node.kill()
+    for member in lost:
+        member.wipe()
+    berth(*lost[0].argv[1:], "--vouch", "present")
+    cluster.up()
+    for coordinator in range(2):
+        wait_until(lambda: answer(cluster, "SELECT sum(x) FROM kept", coordinator) == [(3,)], "an answer")
+    assert answer(cluster, "SELECT * FROM gone") == "42P01"
+
+    cluster.sql("CREATE TABLE new WITH (buckets = 1) AS SELECT 7::BIGINT AS x")
+    cluster.sql("INSERT INTO emptied VALUES (100); INSERT INTO sealed VALUES (2), (3)")
+    expected = {"new": (1, 7), "emptied": (1, 100), "sealed": (3, 6), "kept": (2, 3)}
+    for step in ["restart", "VACUUM", "restart"]:
+        if step == "VACUUM":
+            cluster.sql("VACUUM sealed")
+            cluster.sql("VACUUM emptied")
+            wait_until(everywhere("berth_links", lambda links: links == 4), "the lost links to go")
+        else:
+            for worker in cluster.workers:
+                worker.kill()
+            cluster.up()
+        assert {table: cluster.sql(f"SELECT count(*), sum(x) FROM {table}")[0] for table in expected} == expected
