@@ -103,6 +103,11 @@ def test_rows_for_a_column_or_table_that_was_replaced_are_refused(scene, migrati
     assert scene.run("B SELECT id, n::text FROM t") == [(1, "10")]
 
 
+def test_a_rename_shuts_out_the_rows_that_are_under_way(scene):
+    scene.run(OPEN_ADD, "A ALTER TABLE t RENAME TO old", "A CREATE TABLE new AS SELECT * FROM old")
+    assert scene.error("B COMMIT") == "40001"
+
+
 def test_a_drop_takes_no_table_that_has_another_name_by_now(scene):
     scene.run("A BEGIN; DROP TABLE t PURGE", "B ALTER TABLE t RENAME TO kept")
     assert scene.error("A COMMIT") == "40001"

@@ -10,15 +10,15 @@ since, and added rows asked nothing of the definition.
 **Fix.** A transaction gathers *premises* (`catalog/src/premises.rs`): facts about committed versions that its statements relied
 on. Its coordinator checks them against the very version of each compare-and-swap, so the log has no new entry. `DROP`, `TRUNCATE`
 and `DROP COLUMN` rely on the definition, and on no write since the statement or since the transaction first read the table. A
-rename does so if the table was read. Rows rely on their columns not being dropped, and on their names not passing to another
-column or table. A statement by itself takes effect at its commit, so it yields to writers and is run again if the definition
-changed.
+rename does so if the table was read. Rows rely on the table's name, and on their columns being neither dropped nor replaced by
+namesakes. A statement by itself takes effect at its commit, so it yields to writers and is run again if the definition changed.
 
 **Test.** `tests/test_ddl_conflicts.py`: the migrations, rows for a replaced column, harmless DDL, and each statement under a
 feed. `tests/test_ddl_model.py` interleaves three sessions against a model.
 
 **Cost.** A block, or a request of several statements, that drops or truncates fails with `40001` while the table is being written
-to. So does a `COPY` that has values for a column that is dropped under it. Coordinators of the earlier build do not check their
-own commits.
+to. So does a `COPY` that has values for a column that is dropped under it, or whose table is renamed. Coordinators of the earlier
+build do not check their own commits.
 
-**What failed.** Refusing all rows across any rename was the first idea. It breaks feeds for a change that loses nothing.
+**What failed.** At first rows were refused after a rename only if another table had taken the name. But a rename is also how
+writers are shut out before a copy, and a row that was committed between that copy and the drop was lost.

@@ -9,6 +9,7 @@ that are run again. And a large transaction let go of the version that its keys 
 **Fix.** A version that is older than the writer says nothing of its fence. `EXECUTE` is run again. The oldest version that was
 read stays pinned until the commit.
 
-**Test.** `tests/test_ddl_conflicts.py`: the last two.
+**Test.** `tests/test_ddl_conflicts.py`: the last two. `tests/test_changes.py`:
+`test_a_large_block_keeps_what_it_read_beside_later_commits`.
 
 **Cost.** None but the pin.

@@ -21,6 +21,8 @@ pub enum Premise {
         table: Arc<Table>,
         filled: Vec<usize>,
     },
+    /// The table has the name that it was last written to by. Whoever renames it to shut its writers out may copy it.
+    Named(TableId, String),
     /// The table has this definition, if it is still there.
     Definition(Arc<Table>, Fate),
     /// A view that it defines reads this by its key, directly or not. That key has not come to mean something else.
@@ -113,6 +115,10 @@ impl Premise {
                     format_args!("dropped or replaced a column of \"{}\"", table.name),
                 )
             }
+            Premise::Named(table, name) => require(
+                now.visible_table(*table).is_none_or(|now| now.table.name == *name),
+                format_args!("renamed table \"{name}\""),
+            ),
             Premise::Definition(table, fate) => match now.visible_table(table.id) {
                 Some(_) => now.check_definition(table),
                 None => require(

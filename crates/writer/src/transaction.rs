@@ -331,18 +331,24 @@ impl Transaction {
         let columns = rows.into_iter().flat_map(RecordBatch::columns).enumerate();
         let mut filled =
             Vec::from_iter(columns.filter(|(_, it)| it.null_count() < it.len()).map(|(at, _)| at));
-        let mut is_known = false;
-        for premise in &self.conditions.premises {
-            if let Premise::Rows { table: known, filled: noted } = premise
-                && known == table
-            {
-                is_known = true;
-                filled.retain(|at| noted.binary_search(at).is_err());
+        let (mut is_known, mut is_named) = (false, false);
+        for premise in &mut self.conditions.premises {
+            match premise {
+                Premise::Rows { table: known, filled: noted } if known == table => {
+                    is_known = true;
+                    filled.retain(|at| noted.binary_search(at).is_err());
+                }
+                Premise::Named(id, name) if *id == table.id => {
+                    is_named = true;
+                    name.clone_from(&table.name);
+                }
+                _ => {}
             }
         }
         self.rely_on(
             (!is_known || !filled.is_empty()).then(|| Premise::Rows { table: table.clone(), filled }),
         );
+        self.rely_on((!is_named).then(|| Premise::Named(table.id, table.name.clone())));
         Ok(())
     }
 
