@@ -168,6 +168,7 @@ def test_the_sql_box_shows_errors_bounds_results_and_cancels(cluster, page):
     wait_until(lambda: "running" in states(cluster, "boxed").values(), "the query to run")
     page.get_by_role("button", name="Cancel").click()
     wait_until(lambda: "failed" in states(cluster, "boxed").values(), "the query to be cancelled")
+    expect(page.get_by_role("alert")).to_contain_text("may still take effect")
 
 
 def test_an_admin_cancels_anybody_on_any_coordinator(cluster, page):

@@ -150,7 +150,10 @@ impl Repository {
             PermissionDenied { .. } | Unauthenticated { .. } => Code::Forbidden,
             _ => Code::Unavailable,
         };
-        code.error(format!("cannot use {}/{path}: {error}", self.address))
+        // After its message, S3 quotes the key and the token that it was sent, and a refusal is logged.
+        let text = error.to_string();
+        let cause = text.split_inclusive("</Message>").next().unwrap_or_default();
+        code.error(format!("cannot use {}/{path}: {cause}", self.address))
     }
 }
 

@@ -7,7 +7,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use berth_coordinator::{Answer, Charge};
 use berth_exec::Batches;
-use berth_types::Result;
+use berth_types::{Error, Result};
 use futures::stream::Peekable;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::Notify;
@@ -20,11 +20,20 @@ pub struct Rows {
     reading: Option<Arc<Notify>>,
     /// For what is held in `batches` and `rest`.
     charge: Option<Charge>,
+    /// Given again each time, since a stream that has failed then ends as if it were whole.
+    failure: Option<Error>,
 }
 
 impl Rows {
     pub fn new(schema: SchemaRef, batches: Batches) -> Rows {
-        Rows { schema, batches: Some(batches.peekable()), rest: None, reading: None, charge: None }
+        Rows {
+            schema,
+            batches: Some(batches.peekable()),
+            rest: None,
+            reading: None,
+            charge: None,
+            failure: None,
+        }
     }
 
     /// A result that is already whole.
@@ -34,6 +43,10 @@ impl Rows {
 
     pub fn of(batch: RecordBatch) -> Rows {
         Rows::new(batch.schema(), stream::iter([Ok(batch)]).boxed())
+    }
+
+    pub fn failed(schema: SchemaRef, error: Error) -> Rows {
+        Rows { schema, batches: None, rest: None, reading: None, charge: None, failure: Some(error) }
     }
 
     /// Whether [`Rows::next`] would not have to wait.
@@ -54,8 +67,11 @@ impl Rows {
                 self.rest = Some(batch.slice(len, batch.num_rows() - len));
                 return Ok(Some(batch.slice(0, len)));
             }
-            let Some(batches) = &mut self.batches else { return Ok(None) };
-            self.rest = batches.try_next().await?;
+            let Some(batches) = &mut self.batches else { return self.failure.clone().map_or(Ok(None), Err) };
+            match batches.try_next().await {
+                Ok(batch) => self.rest = batch,
+                Err(error) => self.failure = Some(error),
+            }
             if self.rest.is_none() {
                 (self.batches, self.charge) = (None, None);
             }

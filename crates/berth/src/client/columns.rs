@@ -1,115 +1,290 @@
-//! The columns of a table that is made from a file. Parquet says what they are. For text, the first rows do.
+//! The columns of a table that is made from a file. Parquet says what they are. For text, the values do. The later files
+//! of the load must fit them as they are: a value is never cut to fit a guess.
 
-use std::fs::File;
+use std::collections::HashMap;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
-use berth_sql::literals;
+use ::arrow::datatypes::DataType;
+use anyhow::{Context, Result, bail, ensure};
+use berth_sql::literals::{self, Zone, excerpt};
 use berth_sql::values::{column_for, pg_type, type_modifier, type_name};
-use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 
 use super::sources::{Format, Plain};
-use super::{csv, json_lines, quote_identifier};
+use super::{csv, json_lines, parquet, quote_identifier};
 
-const SAMPLED_ROWS: usize = 100_000;
+/// A double has this many significant digits at most.
+const DOUBLE_DIGITS: usize = 17;
+const ADVICE: &str = "create the table yourself";
 
-/// A column's name, and the type that holds its values so far.
-type Guess = (String, Option<&'static str>);
+pub struct Columns(Vec<(String, DataType)>);
 
-/// As CREATE TABLE lists them.
-pub fn of(file: &Plain, options: &csv::Options) -> Result<String> {
-    let or_text = |guesses: Vec<Guess>| {
-        Vec::from_iter(guesses.into_iter().map(|(name, kind)| (name, kind.unwrap_or("text").to_owned())))
-    };
-    let columns = match file.format {
-        Format::Parquet => of_parquet(&file.path)?,
-        Format::Csv => or_text(of_csv(&file.path, options)?),
-        Format::JsonLines => or_text(of_json(&file.path)?),
-    };
-    ensure!(!columns.is_empty(), "it has no columns");
-    Ok(Vec::from_iter(columns.iter().map(|(name, kind)| format!("{} {kind}", quote_identifier(name))))
-        .join(", "))
+/// What a value in text looks like.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Boolean,
+    /// A whole number that a double holds too.
+    Whole,
+    Long,
+    Double,
+    Date,
+    Timestamp,
+    TimestampTz,
+    Json,
+    Text,
 }
 
-fn of_parquet(path: &Path) -> Result<Vec<(String, String)>> {
-    let footer = ArrowReaderMetadata::load(
-        &File::open(path)?,
-        ArrowReaderOptions::new().with_skip_arrow_metadata(true),
-    )?;
+impl Columns {
+    pub fn of(file: &Plain, options: &csv::Options) -> Result<Columns> {
+        let typed = |(name, kind): (String, Option<Kind>)| (name, kind.unwrap_or(Kind::Text).data_type());
+        let columns = match file.format {
+            Format::Parquet => of_parquet(&file.path)?,
+            Format::Csv => of_csv(&file.path, options)?.into_iter().map(typed).collect(),
+            Format::JsonLines => of_json(&file.path)?.into_iter().map(typed).collect(),
+        };
+        ensure!(!columns.is_empty(), "it has no columns");
+        Ok(Columns(columns))
+    }
+
+    pub fn names(&self) -> Vec<String> {
+        self.0.iter().map(|(name, _)| name.clone()).collect()
+    }
+
+    /// As CREATE TABLE lists them.
+    pub fn definition(&self) -> String {
+        let each = self.0.iter().map(|(name, kind)| format!("{} {}", quote_identifier(name), sql_name(kind)));
+        Vec::from_iter(each).join(", ")
+    }
+
+    /// Fails if a column would change a value of this later file.
+    pub fn check(&self, file: &Plain, options: &csv::Options) -> Result<()> {
+        let made: HashMap<_, _> = self.0.iter().map(|(name, kind)| (name.as_str(), kind)).collect();
+        let check = |line: u64, name: &str, text: &str, kind_of: fn(&str) -> Kind| match made.get(name) {
+            Some(&column) if !column.is_string() && !kind_of(text).fits(column) => bail!(
+                "line {line}, column {name}: {} does not fit the type {}, which is from the first file: {ADVICE}",
+                excerpt(text),
+                sql_name(column)
+            ),
+            _ => Ok(()),
+        };
+        match file.format {
+            Format::Parquet => {
+                for (name, kind) in of_parquet(&file.path)? {
+                    if let Some(column) = made.get(name.as_str()).filter(|column| !is_within(&kind, column)) {
+                        let (kind, column) = (sql_name(&kind), sql_name(column));
+                        bail!(
+                            "column {name} is of type {kind}, and of type {column} in the first file: {ADVICE}"
+                        );
+                    }
+                }
+                Ok(())
+            }
+            Format::Csv => {
+                let header = csv::Header::of(&file.path, options, &self.names())?;
+                let names = header.names.unwrap_or_else(|| self.names());
+                csv::each_value(&file.path, options, header.is_present, |line, position, text| {
+                    names.get(position).map_or(Ok(()), |name| check(line, name, text, Kind::of))
+                })
+            }
+            Format::JsonLines => json_lines::objects(&file.path)?.try_for_each(|object| {
+                let (line, object) = object?;
+                let mut values = object.iter().filter(|(_, value)| value.get() != "null");
+                values.try_for_each(|(name, value)| check(line, name, value.get(), Kind::of_json))
+            }),
+        }
+    }
+}
+
+fn sql_name(kind: &DataType) -> String {
+    let kind = if kind.is_null() { &DataType::Utf8View } else { kind };
+    type_name(&pg_type(kind), Some(type_modifier(kind)))
+}
+
+/// Whether the column holds each value of that type as it is, or refuses it.
+fn is_within(kind: &DataType, column: &DataType) -> bool {
+    use DataType::*;
+    match (kind, column) {
+        (List(item), List(column)) => is_within(item.data_type(), column.data_type()),
+        (Decimal128(_, scale), Decimal128(_, most)) => scale <= most,
+        (Null, _) | (Int16 | Int32 | Float32, Float64) | (Date32, Timestamp(..)) => true,
+        (_, Null) => kind.is_string(),
+        _ => kind == column || kind.is_integer() && (column.is_integer() || column.is_decimal()),
+    }
+}
+
+fn of_parquet(path: &Path) -> Result<Vec<(String, DataType)>> {
+    let footer = parquet::footer(path)?;
     let columns = footer.schema().fields().iter().map(|field| {
-        let column = column_for(field.name(), field.data_type());
-        let kind = column
-            .with_context(|| format!("no column can hold {}, a {}", field.name(), field.data_type()))?
-            .data_type();
-        Ok((field.name().clone(), type_name(&pg_type(&kind), Some(type_modifier(&kind)))))
+        let (name, kind) = (field.name(), field.data_type());
+        let column =
+            column_for(name, kind).with_context(|| format!("no column can hold {name}, a {kind}"))?;
+        Ok((name.clone(), if kind.is_null() { DataType::Null } else { column.data_type() }))
     });
     columns.collect()
 }
 
-fn of_csv(path: &Path, options: &csv::Options) -> Result<Vec<Guess>> {
+fn of_csv(path: &Path, options: &csv::Options) -> Result<Vec<(String, Option<Kind>)>> {
     ensure!(options.header != Some(false), "only a header can name the columns");
-    let mut reader = ::csv::ReaderBuilder::new().delimiter(options.delimiter as u8).from_path(path)?;
-    let mut guesses: Vec<Guess> =
-        reader.headers()?.iter().map(|name| (name.trim().to_owned(), None)).collect();
-    for record in reader.records().take(SAMPLED_ROWS) {
-        for (text, guess) in record?.iter().zip(&mut guesses).filter(|(text, _)| *text != options.null) {
-            widen(guess, kind_of(text));
+    let mut guesses =
+        Vec::from_iter(csv::first_line(path, options)?.iter().map(|name| (name.trim().to_owned(), None)));
+    csv::each_value(path, options, true, |_, position, text| {
+        if let Some((_, guess)) = guesses.get_mut(position) {
+            widen(guess, || Kind::of(text));
         }
+        Ok(())
+    })?;
+    let is_value = |(name, guess): &&(String, Option<Kind>)| {
+        guess.is_some_and(|kind| kind.with(Kind::of(name)) != Kind::Text)
+    };
+    if let (None, Some((name, _))) = (options.header, guesses.iter().find(is_value)) {
+        bail!(
+            "{name} in line 1 looks like a value, and only a header can name the columns: if it is one, give --header"
+        );
     }
     Ok(guesses)
 }
 
-fn of_json(path: &Path) -> Result<Vec<Guess>> {
-    let mut guesses: Vec<Guess> = Vec::new();
-    for object in json_lines::objects(path)?.take(SAMPLED_ROWS) {
-        for (name, value) in object? {
+fn of_json(path: &Path) -> Result<Vec<(String, Option<Kind>)>> {
+    let mut guesses: Vec<(String, Option<Kind>)> = Vec::new();
+    for object in json_lines::objects(path)? {
+        for (name, value) in object?.1 {
             let position = guesses.iter().position(|(known, _)| *known == name).unwrap_or(guesses.len());
             guesses.extend((position == guesses.len()).then_some((name, None)));
-            let kind = match value.get() {
-                "null" => continue,
-                json if json.starts_with(['{', '[']) => "jsonb",
-                json if json.starts_with('"') => kind_of_time(json.trim_matches('"')),
-                json => kind_of(json),
-            };
-            widen(&mut guesses[position], kind);
+            if value.get() != "null" {
+                widen(&mut guesses[position].1, || Kind::of_json(value.get()));
+            }
         }
     }
     Ok(guesses)
 }
 
-fn widen((_, held): &mut Guess, kind: &'static str) {
-    let wider = |other| {
-        let families = [&["bigint", "double precision"][..], &["date", "timestamp", "timestamptz"]];
-        let family = families.into_iter().find(|family| family.contains(&kind) && family.contains(&other));
-        family
-            .and_then(|family| family.iter().copied().rfind(|each| [kind, other].contains(each)))
-            .unwrap_or("text")
-    };
-    *held = Some(held.filter(|other| *other != kind).map_or(kind, wider));
+fn widen(guess: &mut Option<Kind>, kind: impl FnOnce() -> Kind) {
+    *guess = Some(match *guess {
+        None => kind(),
+        Some(Kind::Text) => Kind::Text,
+        Some(held) => held.with(kind()),
+    });
 }
 
-fn kind_of(text: &str) -> &'static str {
-    // Such as a postal code, or an id too long for a bigint, which a number would change.
-    let digits = text.trim_start_matches('-');
-    let is_code = digits.bytes().all(|digit| digit.is_ascii_digit())
-        && (digits.len() > 1 && digits.starts_with('0') || text.parse::<i64>().is_err());
-    match text {
-        "true" | "false" => "boolean",
-        _ if is_code => "text",
-        _ if text.parse::<i64>().is_ok() => "bigint",
-        _ if text.parse::<f64>().is_ok_and(f64::is_finite) => "double precision",
-        _ => kind_of_time(text),
+impl Kind {
+    fn of(text: &str) -> Kind {
+        let unsigned = text.trim_start_matches(['-', '+']);
+        // Such as a postal code or a telephone number, which a number would change.
+        let is_padded = matches!(unsigned.as_bytes(), [b'0', b'0'..=b'9', ..]);
+        match text {
+            "true" | "false" => Kind::Boolean,
+            _ if unsigned.bytes().all(|digit| digit.is_ascii_digit()) => match text.parse::<i64>() {
+                Ok(_) if is_padded || text.starts_with('+') => Kind::Text,
+                Ok(number) if number.unsigned_abs() <= 1 << f64::MANTISSA_DIGITS => Kind::Whole,
+                Ok(_) => Kind::Long,
+                Err(_) => Kind::Text,
+            },
+            _ if !is_padded && is_double(unsigned) && text.len() - unsigned.len() <= 1 => Kind::Double,
+            _ => Kind::of_time(text),
+        }
+    }
+
+    fn of_json(json: &str) -> Kind {
+        match json.as_bytes() {
+            [b'{' | b'[', ..] => Kind::Json,
+            [b'"', ..] => Kind::of_time(json.trim_matches('"')),
+            _ => Kind::of(json),
+        }
+    }
+
+    /// Only those that begin with ISO's spelling of a date count.
+    fn of_time(text: &str) -> Kind {
+        let is_plain = |part: &str, signs: &[u8]| {
+            part.bytes().all(|byte| byte.is_ascii_digit() || signs.contains(&byte))
+        };
+        let names_its_zone = || {
+            let elsewhere = Zone::of_session("9").expect("an offset is a zone");
+            literals::timestamptz(text, &Zone::default()) == literals::timestamptz(text, &elsewhere)
+        };
+        match text.split_at_checked(10) {
+            Some((day, time)) if day.as_bytes()[4] == b'-' && literals::timestamp(text).is_ok() => match time
+            {
+                "" if is_plain(day, b"-") => Kind::Date,
+                _ if is_plain(day, b"- ") && is_plain(time, b" T:.") || !names_its_zone() => Kind::Timestamp,
+                _ => Kind::TimestampTz,
+            },
+            _ => Kind::Text,
+        }
+    }
+
+    /// The narrowest that holds the values of both.
+    fn with(self, other: Kind) -> Kind {
+        use Kind::*;
+        match (self, other) {
+            _ if self == other => self,
+            (Whole, wider @ (Long | Double)) | (wider @ (Long | Double), Whole) => wider,
+            (Date, wider @ (Timestamp | TimestampTz)) | (wider @ (Timestamp | TimestampTz), Date) => wider,
+            (Timestamp, TimestampTz) | (TimestampTz, Timestamp) => TimestampTz,
+            _ => Text,
+        }
+    }
+
+    fn data_type(self) -> DataType {
+        use berth_types::{ColumnType, Textual};
+        match self {
+            Kind::Boolean => ColumnType::Boolean.arrow(),
+            Kind::Whole | Kind::Long => ColumnType::BigInt.arrow(),
+            Kind::Double => ColumnType::Double.arrow(),
+            Kind::Date => ColumnType::Date.arrow(),
+            Kind::Timestamp => ColumnType::Timestamp.arrow(),
+            Kind::TimestampTz => ColumnType::TimestampTz.arrow(),
+            Kind::Json => Textual::Jsonb.arrow(),
+            Kind::Text => ColumnType::Text.arrow(),
+        }
+    }
+
+    /// A type that no text is taken for was declared by a Parquet file, and reads a value as any table's column does.
+    fn fits(self, column: &DataType) -> bool {
+        let widest = match column {
+            _ if column.is_integer() => Kind::Long,
+            DataType::Boolean => Kind::Boolean,
+            DataType::Float64 => Kind::Double,
+            DataType::Date32 => Kind::Date,
+            DataType::Timestamp(_, None) => Kind::Timestamp,
+            DataType::Timestamp(_, Some(_)) => Kind::TimestampTz,
+            _ => return true,
+        };
+        widest.with(self) == widest
     }
 }
 
-/// Only ISO's spellings count.
-fn kind_of_time(text: &str) -> &'static str {
-    match text.split_at_checked(10) {
-        Some((day, time)) if day.as_bytes()[4] == b'-' && literals::timestamp(text).is_ok() => match time {
-            "" => "date",
-            _ if time.contains(['+', '-', 'Z']) => "timestamptz",
-            _ => "timestamp",
-        },
-        _ => "text",
+/// One with more digits than a double has counts only if it is a double that was printed at that length.
+fn is_double(unsigned: &str) -> bool {
+    let digits = |text: &str| {
+        let mantissa = text.split(['e', 'E']).next().unwrap_or_default();
+        mantissa.replace('.', "").trim_matches('0').to_owned()
+    };
+    unsigned.parse::<f64>().is_ok_and(|number| {
+        let is_as_printed = |written: String| {
+            written.len() <= DOUBLE_DIGITS
+                || written.len() < 100 && digits(&format!("{number:.*e}", written.len() - 1)) == written
+        };
+        number.is_finite() && (unsigned.len() <= DOUBLE_DIGITS || is_as_printed(digits(unsigned)))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_guess_keeps_all_that_the_values_say() {
+        for (values, kind) in [
+            ("1|-2|0.5|+1e3|1.000000000000000056e-01", Kind::Double),
+            ("1|9007199254740993", Kind::Long),
+            ("0.5|9007199254740993", Kind::Text),
+            ("12345678901234567.89", Kind::Text),
+            ("+4712345678", Kind::Text),
+            ("01.5", Kind::Text),
+            ("2024-01-01|2024-01-01 10:00 PM", Kind::Timestamp),
+            ("2024-01-01 10:00 PST", Kind::TimestampTz),
+            ("2024-01-01t10:00:00z", Kind::TimestampTz),
+        ] {
+            assert_eq!(values.split('|').map(Kind::of).reduce(Kind::with), Some(kind), "{values}");
+        }
     }
 }

@@ -3,11 +3,12 @@
 use std::path::Path;
 use std::time::Instant;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
 
+use super::columns::Columns;
 use super::sources::{self, Format, Source};
-use super::{Destination, Session, Target, columns, csv, json_lines, parquet, readable};
+use super::{Destination, Refusal, Session, Target, csv, json_lines, parquet, readable};
 
 #[derive(clap::Args)]
 #[group(id = "load")]
@@ -43,9 +44,13 @@ pub async fn run(args: Args) -> Result<()> {
     let session = Session::open(&args.target.url).await?;
     let progress =
         progress_bar(&args.table, inputs.iter().map(|input| input.bytes).sum(), "{binary_bytes_per_sec}");
-    let rows = stage(&session, &args, &inputs, &progress)
-        .await
-        .map_err(|error| anyhow!("{error:#}. Nothing was loaded"))?;
+    let rows = match stage(&session, &args, &inputs, false, &progress).await {
+        Ok(rows) => rows,
+        Err(error) => {
+            progress.finish_and_clear();
+            bail!("{:#}. Nothing was loaded", placed(error, &session, &args, &inputs).await)
+        }
+    };
     progress.set_message("committing");
     session.client.batch_execute("COMMIT").await.map_err(|error| match error.as_db_error() {
         Some(_) => readable(error),
@@ -65,37 +70,91 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-async fn stage(session: &Session, args: &Args, inputs: &[Source], progress: &ProgressBar) -> Result<u64> {
+/// Parquet's rows are sent side by side, so a refusal's row is not that of any file. This finds it by sending them again,
+/// one after the other. It never commits.
+async fn placed(error: anyhow::Error, session: &Session, args: &Args, inputs: &[Source]) -> anyhow::Error {
+    let names_a_row = |error: &anyhow::Error| {
+        error
+            .downcast_ref::<Refusal>()
+            .is_some_and(|refusal| refusal.message.starts_with("COPY ") && refusal.message.contains(", row "))
+    };
+    if !names_a_row(&error) || session.execute("ROLLBACK").await.is_err() {
+        return error;
+    }
+    let progress = progress_bar("Looking for a bad row", inputs.iter().map(|input| input.bytes).sum(), "");
+    stage(session, args, inputs, true, &progress).await.err().filter(names_a_row).unwrap_or(error)
+}
+
+async fn stage(
+    session: &Session,
+    args: &Args,
+    inputs: &[Source],
+    keeps_order: bool,
+    progress: &ProgressBar,
+) -> Result<u64> {
     let (mode, operation, label) = (args.mode.as_deref(), args.operation.as_deref(), args.label.as_deref());
-    let destination = Destination { table: &args.table, mode, operation, label };
+    let destination = Destination { table: &args.table, mode, operation, label, keeps_order };
+    let creates = args.create.is_some() && column_names(session, destination).await.is_err();
     session.execute("BEGIN").await?;
     // Parquet files that are here already are read several at a time.
     let (mut rows, mut waiting) = (0, Vec::new());
+    let (mut made, mut parts) = (None, csv::Parts::default());
     for (position, input) in inputs.iter().enumerate() {
         let file = input.plain().await.with_context(|| format!("cannot read {}", input.name))?;
-        if let (0, Some(options)) = (position, &args.create) {
-            let columns = columns::of(&file, &args.csv)
+        let cannot_load = || format!("cannot load {}", input.name);
+        if let (0, true, Some(options)) = (position, creates, &args.create) {
+            let columns = Columns::of(&file, &args.csv)
                 .with_context(|| format!("cannot make a table from {}", input.name))?;
             let options = if options.is_empty() { String::new() } else { format!(" WITH ({options})") };
+            let definition = made.insert(columns).definition();
             session
-                .execute(&format!("CREATE TABLE IF NOT EXISTS {} ({columns}){options}", args.table))
+                .execute(&format!("CREATE TABLE IF NOT EXISTS {} ({definition}){options}", args.table))
                 .await?;
         }
-        let waits = file.format == Format::Parquet && !file.is_a_copy();
+        if let Some(columns) = &made {
+            input.check_partitions(&input.partitioned_by, &columns.names()).with_context(cannot_load)?;
+            if position > 0 {
+                columns.check(&file, &args.csv).with_context(cannot_load)?;
+            }
+        }
+        if file.format != Format::Csv {
+            parts = csv::Parts::default();
+        }
+        let waits = file.format == Format::Parquet && !file.is_a_copy() && !keeps_order;
         waiting.extend(waits.then(|| Path::new(&input.name)));
         if !waits || waiting.len() == parquet::FILES_AT_ONCE || position + 1 == inputs.len() {
             rows += parquet::copy(session, destination, &std::mem::take(&mut waiting), progress).await?;
         }
         progress.inc_length(file.path.metadata()?.len().saturating_sub(input.bytes));
-        let copied = match file.format {
-            _ if waits => continue,
-            Format::Parquet => parquet::copy(session, destination, &[&file.path], progress).await,
-            Format::Csv => csv::copy(session, destination, &file.path, &args.csv, progress).await,
-            Format::JsonLines => json_lines::copy(session, destination, &file.path, progress).await,
+        let copied = async {
+            match file.format {
+                _ if waits => Ok(0),
+                Format::Parquet => parquet::copy(session, destination, &[&file.path], progress).await,
+                Format::Csv => {
+                    let columns = column_names(session, destination).await?;
+                    let header = csv::Header::of(&file.path, &args.csv, &columns)?;
+                    input.check_partitions(&columns, header.names.as_ref().unwrap_or(&columns))?;
+                    parts.add(input, &header, &columns)?;
+                    csv::copy(session, destination, &file.path, &header, &args.csv, progress).await
+                }
+                Format::JsonLines => {
+                    let columns = column_names(session, destination).await?;
+                    let keys = json_lines::Keys::of(&file.path, &columns)?;
+                    input.check_partitions(&columns, &keys.names())?;
+                    json_lines::copy(session, destination, &file.path, &keys, progress).await
+                }
+            }
         };
-        rows += copied.with_context(|| format!("cannot load {}", input.name))?;
+        rows += copied.await.with_context(cannot_load)?;
     }
     Ok(rows)
+}
+
+/// Those that a file may have.
+async fn column_names(session: &Session, destination: Destination<'_>) -> Result<Vec<String>> {
+    let description = session.describe(&format!("SELECT * FROM {}", destination.table)).await?;
+    let names = description.columns().iter().map(|column| column.name()).chain(destination.operation);
+    Ok(names.map(str::to_owned).collect())
 }
 
 /// Drawn on a terminal only. `rate` is a piece of an indicatif template.

@@ -17,6 +17,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use futures::{SinkExt, Stream, StreamExt};
+use tokio_postgres::error::SqlState;
 use tokio_postgres::{AsyncMessage, Client, Config, SimpleQueryMessage};
 
 use self::output::Rows;
@@ -40,6 +41,8 @@ pub struct Destination<'a> {
     pub mode: Option<&'a str>,
     pub operation: Option<&'a str>,
     pub label: Option<&'a str>,
+    /// The rows must arrive in their files' order, even if that changes nothing.
+    pub keeps_order: bool,
 }
 
 impl Destination<'_> {
@@ -51,9 +54,9 @@ impl Destination<'_> {
         format!("COPY {}{columns} FROM STDIN ({format}{})", self.table, String::from_iter(options))
     }
 
-    /// Whether a later row may take the place of an earlier one.
+    /// It is wherever a later row may take the place of an earlier one.
     fn is_ordered(&self) -> bool {
-        self.operation.is_some() || self.mode == Some("upsert")
+        self.keeps_order || self.operation.is_some() || self.mode == Some("upsert")
     }
 }
 
@@ -132,16 +135,36 @@ impl Session {
     }
 }
 
+/// An error of the coordinator.
+#[derive(Debug)]
+struct Refusal {
+    message: String,
+    code: SqlState,
+}
+
+impl std::fmt::Display for Refusal {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(out, "{} (SQLSTATE {})", self.message, self.code.code())
+    }
+}
+
+impl std::error::Error for Refusal {}
+
 /// The library's own text for an error of the server is just "db error".
 fn readable(error: tokio_postgres::Error) -> anyhow::Error {
     match error.as_db_error() {
-        Some(error) => anyhow!("{} (SQLSTATE {})", error.message(), error.code().code()),
+        Some(error) => Refusal { message: error.message().to_owned(), code: error.code().clone() }.into(),
         None => error.into(),
     }
 }
 
 fn quote_identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+/// As it follows a table's name.
+fn column_list(names: &[String]) -> String {
+    format!(" ({})", Vec::from_iter(names.iter().map(|name| quote_identifier(name))).join(", "))
 }
 
 fn quote_literal(text: &str) -> String {

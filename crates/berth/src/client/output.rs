@@ -1,5 +1,6 @@
 //! An answer as text: for people, and for programs.
 
+use std::collections::HashSet;
 use std::io::{ErrorKind, Write};
 
 use anyhow::Result;
@@ -52,7 +53,8 @@ impl Rows {
         const NUMBERS: [Type; 6] =
             [Type::INT2, Type::INT4, Type::INT8, Type::FLOAT4, Type::FLOAT8, Type::NUMERIC];
         let string = |text: &str| serde_json::Value::from(text).to_string();
-        let member = |(column, value): (&Column, &Option<String>)| {
+        let keys = distinct_names(described);
+        let member = |((column, key), value): ((&Column, &String), &Option<String>)| {
             let kind = column.type_();
             let value = match value {
                 None => "null".into(),
@@ -60,13 +62,30 @@ impl Rows {
                 Some(text) if NUMBERS.contains(kind) && is_number(text) => text.clone(),
                 Some(text) => string(text),
             };
-            format!("{}: {value}", string(column.name()))
+            format!("{}: {value}", string(key))
         };
         let object = |row: &Vec<Option<String>>| {
-            format!("\n  {{{}}}", described.iter().zip(row).map(member).collect::<Vec<_>>().join(", "))
+            format!(
+                "\n  {{{}}}",
+                described.iter().zip(&keys).zip(row).map(member).collect::<Vec<_>>().join(", ")
+            )
         };
         format!("[{}\n]\n", self.rows.iter().map(object).collect::<Vec<_>>().join(","))
     }
+}
+
+/// A reader keeps one value of a key. So a second `sum` becomes `sum_2`, or the next such name that no column has.
+fn distinct_names(columns: &[Column]) -> Vec<String> {
+    let own: HashSet<&str> = columns.iter().map(Column::name).collect();
+    let mut taken = HashSet::new();
+    let distinct = |column: &Column| {
+        let numbered = (2..)
+            .map(|number| format!("{}_{number}", column.name()))
+            .filter(|name| !own.contains(name.as_str()));
+        let mut names = std::iter::once(column.name().to_owned()).chain(numbered);
+        names.find(|name| taken.insert(name.clone())).expect("the numbers do not end")
+    };
+    columns.iter().map(distinct).collect()
 }
 
 /// Not NaN or Infinity, which JSON lacks.

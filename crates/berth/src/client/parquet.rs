@@ -2,12 +2,15 @@
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use ::arrow::datatypes::{DataType, FieldRef, Schema, TimeUnit};
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
+use parquet::basic::Type;
 
 use super::arrow::{self, Emit};
 use super::{Destination, Session};
@@ -55,11 +58,37 @@ pub async fn copy(
     Ok(rows)
 }
 
+/// By Parquet's own types: the writer's Arrow schema may ask for dictionaries.
+pub fn footer(path: &Path) -> Result<ArrowReaderMetadata> {
+    let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
+    let footer = ArrowReaderMetadata::load(&File::open(path)?, options.clone())?;
+    let (leaves, mut fields) = (footer.parquet_schema(), footer.schema().fields().to_vec());
+    // As nanoseconds, which is how they would be read, times outside the years 1677 to 2262 wrap around.
+    for leaf in (0..leaves.num_columns()).filter(|leaf| leaves.column(*leaf).physical_type() == Type::INT96) {
+        let field = &mut fields[leaves.get_column_root_idx(leaf)];
+        *field = in_microseconds(field);
+    }
+    if fields[..] == footer.schema().fields()[..] {
+        return Ok(footer);
+    }
+    Ok(ArrowReaderMetadata::try_new(
+        footer.metadata().clone(),
+        options.with_schema(Arc::new(Schema::new(fields))),
+    )?)
+}
+
+fn in_microseconds(field: &FieldRef) -> FieldRef {
+    let kind = match field.data_type() {
+        DataType::Timestamp(..) => DataType::Timestamp(TimeUnit::Microsecond, None),
+        DataType::List(item) => DataType::List(in_microseconds(item)),
+        other => other.clone(),
+    };
+    Arc::new(field.as_ref().clone().with_data_type(kind))
+}
+
 impl Source {
     fn open(path: &Path) -> Result<Source> {
-        // By Parquet's own types: the writer's Arrow schema may ask for dictionaries.
-        let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
-        Ok(Source { path: path.into(), footer: ArrowReaderMetadata::load(&File::open(path)?, options)? })
+        Ok(Source { path: path.into(), footer: footer(path)? })
     }
 
     fn read(&self, group: usize, emit: Emit, progress: &ProgressBar) -> Result<()> {

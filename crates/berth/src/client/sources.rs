@@ -1,13 +1,14 @@
 //! From what `berth load` is given to plain files on this machine. A file that is remote or compressed is copied to a
 //! temporary one when its turn comes, so the disk needs room for one at a time.
 
+use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
 use std::io::{BufReader, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
 use object_store::aws::AmazonS3Builder;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -19,6 +20,8 @@ pub struct Source {
     /// As the user would write it.
     pub name: String,
     pub bytes: u64,
+    /// The names of the `name=value` folders by which Spark and Hive keep a column out of the files.
+    pub partitioned_by: Vec<String>,
     remote: Option<(Arc<dyn ObjectStore>, object_store::path::Path)>,
 }
 
@@ -37,7 +40,7 @@ pub struct Plain {
 
 /// Each address is a file, a folder, or `s3://` and a key or a prefix. Files are in the order of their names.
 pub async fn list(addresses: &[String]) -> Result<Vec<Source>> {
-    let mut all = Vec::new();
+    let (mut all, mut partitioned_by) = (Vec::new(), BTreeSet::new());
     for address in addresses {
         let found = match address.strip_prefix("s3://") {
             Some(rest) => in_s3(rest).await,
@@ -46,9 +49,25 @@ pub async fn list(addresses: &[String]) -> Result<Vec<Source>> {
         let mut found = found.with_context(|| format!("cannot read {address}"))?;
         ensure!(!found.is_empty(), "there are no files in {address}");
         found.sort_by(|one, other| one.name.cmp(&other.name));
+        let below =
+            found.iter().flat_map(|file| partitions(file.name.strip_prefix(address).unwrap_or_default()));
+        partitioned_by.extend(below.map(|(name, _)| name.to_owned()));
         all.extend(found);
     }
+    // A folder that an address itself has counts only if the files differ in it, as after the shell's `*`.
+    let mut values = HashMap::new();
+    for (name, value) in all.iter().flat_map(|file| partitions(&file.name)) {
+        partitioned_by.extend((*values.entry(name).or_insert(value) != value).then(|| name.to_owned()));
+    }
+    for file in &mut all {
+        let names = partitions(&file.name).map(|(name, _)| name.to_owned());
+        file.partitioned_by = names.filter(|name| partitioned_by.contains(name)).collect();
+    }
     Ok(all)
+}
+
+fn partitions(path: &str) -> impl Iterator<Item = (&str, &str)> {
+    path.rsplit('/').skip(1).filter_map(|folder| folder.split_once('='))
 }
 
 /// Writers such as Spark leave `_SUCCESS` and `.crc` files beside the data.
@@ -63,7 +82,8 @@ fn on_disk(path: &Path) -> Result<Vec<Source>> {
             metadata.is_file(),
             "it is no regular file; to load from a pipe, use COPY ... FROM STDIN in psql"
         );
-        return Ok(vec![Source { name: path.display().to_string(), bytes: metadata.len(), remote: None }]);
+        let (name, bytes) = (path.display().to_string(), metadata.len());
+        return Ok(vec![Source { name, bytes, partitioned_by: Vec::new(), remote: None }]);
     }
     let mut found = Vec::new();
     for entry in path.read_dir()? {
@@ -95,12 +115,25 @@ async fn in_s3(address: &str) -> Result<Vec<Source>> {
     let source = |object: object_store::ObjectMeta| Source {
         name: format!("s3://{bucket}/{}", object.location),
         bytes: object.size,
+        partitioned_by: Vec::new(),
         remote: Some((store.clone(), object.location)),
     };
     Ok(objects.into_iter().map(source).collect())
 }
 
 impl Source {
+    /// Fails if only the name of a folder has the values of one of the `wanted` columns, which the file does not give.
+    pub fn check_partitions(&self, wanted: &[String], given: &[String]) -> Result<()> {
+        let is_among =
+            |name: &str, names: &[String]| names.iter().any(|other| other.eq_ignore_ascii_case(name));
+        match self.partitioned_by.iter().find(|name| is_among(name, wanted) && !is_among(name, given)) {
+            Some(name) => bail!(
+                "column {name} is only in the name of its folder, which is not read: write it into the files, or create the table without it"
+            ),
+            None => Ok(()),
+        }
+    }
+
     pub async fn plain(&self) -> Result<Plain> {
         let mut copy = None;
         if let Some((store, key)) = &self.remote {
@@ -117,6 +150,11 @@ impl Source {
         let unpacked: Option<Box<dyn Read>> = match start_of(&path_of(&copy))?[..] {
             [0x1f, 0x8b, ..] => Some(Box::new(flate2::bufread::MultiGzDecoder::new(BufReader::new(file)))),
             [0x28, 0xb5, 0x2f, 0xfd] => Some(Box::new(zstd::Decoder::new(file)?)),
+            [] | [0x1f] | [0x28] | [0x28, 0xb5] | [0x28, 0xb5, 0x2f]
+                if self.name.ends_with(".gz") || self.name.ends_with(".zst") =>
+            {
+                bail!("it was cut short")
+            }
             _ => None,
         };
         if let Some(mut unpacked) = unpacked {

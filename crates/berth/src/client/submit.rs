@@ -29,7 +29,7 @@ enum Format {
     Table,
     /// With a header line. NULL is nothing, and an empty string is ""
     Csv,
-    /// An array with an object for each row
+    /// An array with an object for each row. A name that is repeated gets a number: sum, sum_2
     Json,
 }
 

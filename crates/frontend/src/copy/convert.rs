@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array};
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{CastOptions, cast, cast_with_options};
 use arrow::datatypes::{
@@ -10,7 +10,7 @@ use arrow::datatypes::{
 };
 use arrow::error::ArrowError;
 use arrow::util::display::array_value_to_string;
-use berth_sql::literals::{Zone, excerpt};
+use berth_sql::literals::{Zone, decimal, excerpt};
 use berth_sql::values::{pg_type, sql_name, stored_text};
 use berth_types::{Code, Column, ColumnType, Error};
 
@@ -84,6 +84,13 @@ fn to_type(values: &ArrayRef, kind: ColumnType, zone: &Zone) -> Result<ArrayRef,
             decimals.validate_decimal_precision(*precision).map_err(whole_column)?;
             Ok(converted)
         }
+        (Float32 | Float64, &Decimal128(precision, scale)) => {
+            // By the digits that it prints as, and not by the binary fraction that is nearest to them.
+            let texts = strictly(&Utf8View)?;
+            let decimals = texts.as_string_view().iter().map(|text| decimal(text?, precision, scale).ok());
+            let converted: ArrayRef = Arc::new(Decimal128Array::from_iter(decimals).with_data_type(to));
+            refuse_new_nulls(values, &converted).map(|()| converted)
+        }
         (from, _) if *from == to => Ok(values.clone()),
         (from, _) if from.is_numeric() && !from.is_integer() && to.is_integer() => cast_exactly(values, &to),
         (from, _) if from.is_numeric() && to.is_numeric() => cast_rounding(values, &to),
@@ -128,20 +135,26 @@ fn cast_exactly(values: &ArrayRef, to: &DataType) -> Result<ArrayRef, Misfit> {
     Ok(converted)
 }
 
-/// Refuses a value that overflows, which Arrow turns into NULL or, for a float, into an infinity.
+/// Refuses a value that overflows, which Arrow turns into NULL or, for a float, into an infinity or zero.
 fn cast_rounding(values: &ArrayRef, to: &DataType) -> Result<ArrayRef, Misfit> {
     let converted = cast(values, to).map_err(whole_column)?;
     if let (Some(wide), Some(narrow)) =
         (values.as_primitive_opt::<Float64Type>(), converted.as_primitive_opt::<Float32Type>())
     {
-        let overflowed =
-            BooleanArray::from_binary(wide, narrow, |wide, narrow| wide.is_finite() && !narrow.is_finite());
+        let overflowed = BooleanArray::from_binary(wide, narrow, |wide, narrow| {
+            wide.is_finite() && !narrow.is_finite() || wide != 0.0 && narrow == 0.0
+        });
         refuse_first(&overflowed, values, to)?;
-    } else if converted.null_count() > values.null_count() {
-        let overflowed = (0..values.len()).map(|row| Some(values.is_valid(row) && converted.is_null(row)));
-        refuse_first(&overflowed.collect(), values, to)?;
     }
-    Ok(converted)
+    refuse_new_nulls(values, &converted).map(|()| converted)
+}
+
+fn refuse_new_nulls(values: &ArrayRef, converted: &ArrayRef) -> Result<(), Misfit> {
+    if converted.null_count() == values.null_count() {
+        return Ok(());
+    }
+    let lost = (0..values.len()).map(|row| Some(values.is_valid(row) && converted.is_null(row)));
+    refuse_first(&lost.collect(), values, converted.data_type())
 }
 
 fn refuse_first(misfits: &BooleanArray, values: &ArrayRef, to: &DataType) -> Result<(), Misfit> {

@@ -23,6 +23,8 @@ pub struct Delimited {
     /// How far the search for that record's end has come, so that a long one is searched only once.
     searched: usize,
     in_quotes: bool,
+    /// The last byte of a line, as the first line has it. A carriage return may come before a line feed.
+    line_end: Option<u8>,
     /// No more input comes.
     ended: bool,
     saw_end_marker: bool,
@@ -56,7 +58,8 @@ impl Decoder for Delimited {
             let input = std::mem::take(&mut self.input);
             let record = &input[self.start..end];
             self.read(record)?;
-            self.line += record.iter().filter(|byte| **byte == b'\n').count() as u64;
+            let line_end = self.line_end.unwrap_or(b'\n');
+            self.line += record.iter().filter(|byte| **byte == line_end).count() as u64;
             (self.input, self.start, self.searched) = (input, end, end);
         }
         (self.batch_rows, self.batch_bytes) = (0, 0);
@@ -75,6 +78,7 @@ impl Delimited {
             line: 1,
             searched: 0,
             in_quotes: false,
+            line_end: None,
             ended: false,
             saw_end_marker: false,
             batch_rows: 0,
@@ -94,13 +98,23 @@ impl Delimited {
                 Some(Quoting { quote, escape }) => self.in_quotes && byte == escape && escape != quote,
                 None => byte == b'\\',
             };
-            if escapes && self.searched + 1 == self.input.len() {
+            let may_end_line = matches!(byte, b'\n' | b'\r') && !self.in_quotes;
+            if self.searched + 1 == self.input.len()
+                && (escapes || may_end_line && byte == b'\r' && !self.ended)
+            {
                 break;
             }
             self.searched += 1 + usize::from(escapes);
             if self.dialect.quoting.is_some_and(|quoting| byte == quoting.quote) {
                 self.in_quotes = !self.in_quotes;
-            } else if byte == b'\n' && !self.in_quotes {
+            } else if may_end_line && (byte == b'\n' || self.input.get(self.searched) != Some(&b'\n')) {
+                if *self.line_end.get_or_insert(byte) != byte {
+                    let name = if byte == b'\n' { "line feed" } else { "carriage return" };
+                    let message = format!(
+                        "the first line does not end in a {name}, so this one must be quoted or escaped"
+                    );
+                    return Err(self.error(malformed(message)));
+                }
                 return Ok(Some(self.searched));
             }
         }
@@ -114,11 +128,13 @@ impl Delimited {
     }
 
     fn read(&mut self, record: &[u8]) -> Result<()> {
+        // In CSV, the marker without a line end is a value.
+        let may_be_marker = self.dialect.quoting.is_none() || record != END_MARKER;
         let record = without_line_end(&self.dialect, record);
         if self.saw_end_marker {
             return Err(self.error(malformed("there is data after the end marker \\.")));
         }
-        if record == END_MARKER {
+        if record == END_MARKER && may_be_marker {
             self.saw_end_marker = true;
             return Ok(());
         }
@@ -175,7 +191,7 @@ fn field<'a: 'b, 'b>(
         unescaped.clear();
         let len = match dialect.quoting {
             Some(quoting) => unquote(bytes, dialect.delimiter, quoting, unescaped),
-            None => unescape(bytes, dialect.delimiter, unescaped),
+            None => unescape(bytes, dialect.delimiter, unescaped)?,
         };
         (len, &unescaped[..])
     } else {
@@ -204,7 +220,7 @@ fn unquote(bytes: &[u8], delimiter: u8, Quoting { quote, escape }: Quoting, out:
 }
 
 /// Returns the length of the field as written.
-fn unescape(bytes: &[u8], delimiter: u8, out: &mut Vec<u8>) -> usize {
+fn unescape(bytes: &[u8], delimiter: u8, out: &mut Vec<u8>) -> Result<usize> {
     let number = |from: usize, radix: u32, most: usize| {
         let digits = bytes[from..].iter().take(most).map_while(|byte| char::from(*byte).to_digit(radix));
         digits.fold((0u8, from), |(sum, end), digit| ((u32::from(sum) * radix + digit) as u8, end + 1))
@@ -212,8 +228,11 @@ fn unescape(bytes: &[u8], delimiter: u8, out: &mut Vec<u8>) -> usize {
     let mut at = 0;
     loop {
         let (byte, end) = match bytes[at..] {
-            [] => return at,
-            [byte, ..] if byte == delimiter => return at,
+            [] => return Ok(at),
+            [byte, ..] if byte == delimiter => return Ok(at),
+            [b'\\', b'.', ..] if delimiter != b'.' => {
+                return Err(malformed("the end marker \\. must be alone on its line"));
+            }
             [b'\\', b'0'..=b'7', ..] => number(at + 1, 8, 3),
             [b'\\', b'x', digit, ..] if digit.is_ascii_hexdigit() => number(at + 2, 16, 2),
             [b'\\', letter, ..] => {

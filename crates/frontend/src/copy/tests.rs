@@ -112,3 +112,22 @@ fn arrow_columns_are_matched_by_name_and_must_keep_their_values() {
         assert!(load(ids).unwrap_err().starts_with("COPY t, row 2, column id: "));
     }
 }
+
+#[test]
+fn lines_end_as_the_first_one_does() {
+    let (csv, text) = (Format::Delimited(Dialect::csv()), Format::Delimited(Dialect::text()));
+    for piece_len in 1..20 {
+        let notes = |format, input: &str| {
+            let rows = decode(format, input.as_bytes(), piece_len).ok()?;
+            let notes = arrow::array::AsArray::as_string_view(rows.column(1));
+            Some(Vec::from_iter(notes.iter().flatten()).join("|"))
+        };
+        assert_eq!(notes(&csv, "1,a\r2,\"b\n\r\"\r3,c\r").unwrap(), "a|b\n\r|c");
+        assert_eq!(notes(&csv, "1,a\r\n2,b\n3,c").unwrap(), "a|b|c");
+        assert_eq!(notes(&text, "1\ta\\\r\r2\t\\\\.\r\\.\r").unwrap(), "a\r|\\.");
+        for input in ["1,a\r2,b\n", "1,a\n2,b\rc\n", "1,a\r2,b\r\n"] {
+            assert_eq!(notes(&csv, input), None, "{input:?}");
+        }
+        assert_eq!(notes(&text, "1\ta\\.\n2\tb\n"), None);
+    }
+}

@@ -1,6 +1,7 @@
-//! Arrow Flight SQL. Nothing is kept between calls: a handle or a ticket holds its whole statement, and is
+//! Arrow Flight SQL. There is no session between calls: a handle or a ticket holds its whole statement, and is
 //! run with the rights of whoever presents it.
 
+mod bindings;
 mod metadata;
 mod statement;
 
@@ -26,16 +27,18 @@ use crate::portable::{portable, portable_schema};
 use crate::rows::Rows;
 use crate::session::Session;
 use crate::users::Login;
+use bindings::UsedBindings;
 use statement::Handle;
 
 type Replies<T> = Pin<Box<dyn Stream<Item = Result<T, Status>> + Send>>;
 type Reply<T> = Result<Response<T>, Status>;
 type Upload = Request<PeekableFlightDataStream>;
 
-pub struct Flight(Arc<Frontend>);
+pub struct Flight(Arc<Frontend>, UsedBindings);
 
 pub fn service(frontend: Arc<Frontend>) -> FlightServiceServer<Flight> {
-    FlightServiceServer::new(Flight(frontend)).max_decoding_message_size(REQUEST_BYTES_MAX)
+    FlightServiceServer::new(Flight(frontend, UsedBindings::default()))
+        .max_decoding_message_size(REQUEST_BYTES_MAX)
 }
 
 impl Flight {
@@ -47,9 +50,10 @@ impl Flight {
     async fn info(&self, handle: Handle, request: Request<FlightDescriptor>) -> Reply<FlightInfo> {
         let session = self.session(&request)?;
         if handle.returns_rows().await.map_err(status)? {
+            handle.use_parameters(&session, &self.1).map_err(status)?;
             return self.ticket_for(TicketStatementQuery { statement_handle: handle.encode() }, request);
         }
-        handle.update(session, None).await.map_err(status)?;
+        handle.update(session, None, &self.1).await.map_err(status)?;
         let no_rows = FlightInfo::new().try_with_schema(&Schema::empty());
         Ok(Response::new(no_rows.map_err(|error| status(Error::internal(error)))?))
     }
@@ -139,7 +143,7 @@ impl FlightSqlService for Flight {
         command: CommandStatementUpdate,
         request: Upload,
     ) -> Result<i64, Status> {
-        Handle::new(command.query).update(self.session(&request)?, None).await.map_err(status)
+        Handle::new(command.query).update(self.session(&request)?, None, &self.1).await.map_err(status)
     }
 
     async fn do_put_prepared_statement_update(
@@ -149,7 +153,7 @@ impl FlightSqlService for Flight {
     ) -> Result<i64, Status> {
         let session = self.session(&request)?;
         let handle = Handle::decode(&command.prepared_statement_handle).map_err(status)?;
-        handle.update(session, Some(request.into_inner())).await.map_err(status)
+        handle.update(session, Some(request.into_inner()), &self.1).await.map_err(status)
     }
 
     async fn do_put_prepared_statement_query(

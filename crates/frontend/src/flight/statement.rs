@@ -15,6 +15,7 @@ use futures::TryStreamExt;
 use pgwire::api::Type;
 use serde::{Deserialize, Serialize};
 
+use super::bindings::{BindingId, UsedBindings};
 use crate::copy::{Format, Load, Messages};
 use crate::rows::Rows;
 use crate::session::{Outcome, Prepared, Session, columns_for};
@@ -28,6 +29,10 @@ type Parameter = (u32, Option<String>);
 pub struct Handle {
     sql: String,
     parameters: Vec<Parameter>,
+    /// The parameters that were bound last had columns, but no row.
+    #[serde(default)]
+    has_no_row: bool,
+    binding: Option<BindingId>,
 }
 
 fn malformed(why: impl std::fmt::Display) -> Error {
@@ -36,7 +41,7 @@ fn malformed(why: impl std::fmt::Display) -> Error {
 
 impl Handle {
     pub fn new(sql: String) -> Handle {
-        Handle { sql, parameters: Vec::new() }
+        Handle { sql, parameters: Vec::new(), has_no_row: false, binding: None }
     }
 
     pub fn encode(&self) -> Bytes {
@@ -83,18 +88,29 @@ impl Handle {
 
     pub async fn bind(mut self, mut upload: Upload) -> Result<Handle> {
         let (mut messages, mut rows) = (Messages::default(), 0);
+        self.parameters.clear();
         while let Some(batch) = next_batch(&mut upload, &mut messages).await? {
             rows += batch.num_rows();
             match rows {
                 0 => {}
-                1 if batch.num_rows() == 1 => self.parameters = row_as_text(&batch, 0)?,
-                _ => return Err(Code::Unsupported.error("a query takes one row of parameters")),
+                1 if batch.num_rows() == 0 => {}
+                1 => self.parameters = row_as_text(&batch, 0)?,
+                _ => return Err(not_one_row()),
             }
         }
+        self.has_no_row = rows == 0 && has_columns(&messages);
+        self.binding = (!self.parameters.is_empty()).then(BindingId::fresh);
         Ok(self)
     }
 
+    pub fn use_parameters(&self, session: &Session, used: &UsedBindings) -> Result<()> {
+        self.binding.map_or(Ok(()), |id| used.take(&session.login.name, id))
+    }
+
     pub async fn query(self, mut session: Session) -> Result<Rows> {
+        if self.has_no_row {
+            return Err(not_one_row());
+        }
         let (statement, interrupt) = (self.statement().await?, session.interrupt());
         if matches!(statement, Statement::Query(_) | Statement::Show(_))
             && let Outcome::Rows(rows) =
@@ -106,25 +122,39 @@ impl Handle {
     }
 
     /// Runs it once for each row of parameters, or just once, all as one transaction.
-    pub async fn update(self, mut session: Session, mut upload: Option<Upload>) -> Result<i64> {
+    pub async fn update(
+        self,
+        mut session: Session,
+        mut upload: Option<Upload>,
+        used: &UsedBindings,
+    ) -> Result<i64> {
         let statement = self.statement().await?;
-        let (mut messages, mut count, mut has_parameters) = (Messages::default(), 0, false);
+        let (mut messages, mut count) = (Messages::default(), 0);
         while let Some(upload) = &mut upload
             && let Some(batch) = next_batch(upload, &mut messages).await?
         {
-            has_parameters |= batch.num_columns() > 0;
-            for row in (0..batch.num_rows()).filter(|_| has_parameters) {
+            for row in (0..batch.num_rows()).filter(|_| batch.num_columns() > 0) {
                 let parameters = values(&row_as_text(&batch, row)?)?;
                 count += row_count(session.run(&statement, &parameters, &session.interrupt()).await?);
             }
         }
-        if !has_parameters {
+        if !has_columns(&messages) && !self.has_no_row {
+            self.use_parameters(&session, used)?;
             count = row_count(
                 session.run_last(&statement, &values(&self.parameters)?, &session.interrupt()).await?,
             );
         }
         session.sync(&session.interrupt()).await.map(|()| count as i64)
     }
+}
+
+/// An upload whose schema has columns gives the parameters, even if no row follows.
+fn has_columns(messages: &Messages) -> bool {
+    messages.schema().is_some_and(|schema| !schema.fields().is_empty())
+}
+
+fn not_one_row() -> Error {
+    Code::Unsupported.error("a query takes one row of parameters")
 }
 
 fn row_count(outcome: Outcome) -> u64 {

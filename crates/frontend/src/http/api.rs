@@ -64,10 +64,7 @@ pub async fn sql(
     let Json(request) = request.map_err(|rejection| malformed(rejection.body_text()))?;
     let mut reply = Reply::new(Session::new(frontend, login)?, request.limit);
     if request.parameters.is_empty() {
-        let mut statements = skim::statements(&request.sql).peekable();
-        while let Some(text) = statements.next() {
-            reply.run(&sql::parse_off_thread(text).await?, &[], statements.peek().is_none()).await?;
-        }
+        reply.run_all(&request.sql).await.map_err(|error| reply.as_reported(error))?;
     } else {
         let prepared = Prepared::new(&request.sql, &[]).await?;
         let values = parameters(
@@ -130,12 +127,41 @@ struct Reply {
     limit: u64,
     json: Vec<u8>,
     charge: Charge,
+    /// How many of the request's statements have been made final by a COMMIT among them.
+    committed: usize,
 }
 
 impl Reply {
     fn new(session: Session, limit: Option<u64>) -> Reply {
         let charge = session.quota.empty_charge();
-        Reply { session, charge, limit: limit.unwrap_or(u64::MAX), json: b"{\"results\":[".to_vec() }
+        let (limit, json) = (limit.unwrap_or(u64::MAX), b"{\"results\":[".to_vec());
+        Reply { session, charge, limit, json, committed: 0 }
+    }
+
+    async fn run_all(&mut self, sql: &str) -> Result<()> {
+        self.session.interrupt().guard(sql::check_syntax_after_commit(sql)).await?;
+        let mut statements = skim::statements(sql).zip(1..).peekable();
+        while let Some((text, number)) = statements.next() {
+            let statement = sql::parse_off_thread(text).await?;
+            let commits = self.session.would_commit(&statement);
+            self.run(&statement, &[], statements.peek().is_none()).await?;
+            if commits {
+                self.committed = number;
+            }
+        }
+        Ok(())
+    }
+
+    /// An error is the whole reply, and any but one says that nothing was committed.
+    fn as_reported(&self, error: Error) -> Error {
+        match self.committed {
+            0 => error,
+            number => Code::OutcomeUnknown.error(format!(
+                "the request was committed up to its statement {number}, but then: {} (SQLSTATE {})",
+                error.message,
+                error.code.sqlstate()
+            )),
+        }
     }
 
     async fn run(&mut self, statement: &Statement, parameters: &[ScalarValue], is_last: bool) -> Result<()> {
@@ -220,13 +246,17 @@ impl Reply {
         serde_json::to_writer(&mut self.json, value).expect("a Vec takes all that is written");
     }
 
-    async fn finish(mut self) -> Result<impl IntoResponse> {
+    async fn commit(&mut self) -> Result<()> {
         if self.session.block() != Block::Implicit {
-            return Err(Code::InvalidStatement.error("the request ends inside BEGIN: nothing was committed"));
+            return Err(Code::InvalidStatement.error("the request ends inside BEGIN, which is rolled back"));
         }
         // Charged before the commit, after which nothing may fail.
         self.charge.grow_to(self.json.capacity()).map_err(|error| self.session.as_reported(error))?;
-        self.session.sync(&self.session.interrupt()).await?;
+        self.session.sync(&self.session.interrupt()).await
+    }
+
+    async fn finish(mut self) -> Result<impl IntoResponse> {
+        self.commit().await.map_err(|error| self.as_reported(error))?;
         self.json.extend(b"],\"notices\":");
         let notices = std::mem::take(&mut self.session.notices);
         self.write(&notices);

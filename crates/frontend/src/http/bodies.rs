@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use berth_coordinator::Charge;
-use berth_types::{Error, Result};
+use berth_types::{Code, Error, Result};
 use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
@@ -21,7 +21,10 @@ impl Upload {
         let shared = Arc::new(Mutex::new(Ok(charge)));
         let (upload, mut received_bytes) = (Upload(shared.clone()), 0);
         let charged = body.into_data_stream().map(move |data| {
-            let data = data?;
+            // Without its cause, by which tonic would take a client's cancel for the end of a whole upload.
+            let data = data.map_err(|cause| {
+                axum::Error::new(Code::ProtocolViolation.error(format!("the request was cut short: {cause}")))
+            })?;
             received_bytes = (received_bytes + data.len()).min(REQUEST_BYTES_MAX);
             let mut state = shared.lock();
             if let Ok(charge) = &mut *state

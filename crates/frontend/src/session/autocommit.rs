@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Block, Outcome, Session};
 use crate::interrupt::Interrupt;
-use crate::sql::Statement;
+use crate::sql::{Control, Statement};
 
 /// From the end of a statement's first run.
 const RETRY_FOR: Duration = Duration::from_secs(30);
@@ -35,6 +35,14 @@ impl Session {
         let may_run_again =
             statement.may_change_rows() || statement.edits_catalog() && self.transaction.reads.is_empty();
         may_run_again && self.block() == Block::Implicit && !self.holds_resources()
+    }
+
+    /// Whether [`Session::run`] would make a change that no later error undoes.
+    pub fn would_commit(&self, statement: &Statement) -> bool {
+        match statement {
+            Statement::Control(Control::Commit) => self.transaction.writes.is_some(),
+            _ => matches!(statement, Statement::DrainWorker(_) | Statement::FinishUpgrade),
+        }
     }
 
     /// Like [`Session::run`], for a statement that only [`Session::sync`] will follow. It may commit.

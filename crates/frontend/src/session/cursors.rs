@@ -40,7 +40,8 @@ impl Session {
     }
 
     pub(super) fn declare(&mut self, name: &str, rows: Rows, is_held: bool) -> Outcome {
-        let cursor = Cursor { schema: rows.schema.clone(), rows: Arc::new(Mutex::new(rows)), is_held };
+        let (schema, savepoints_made) = (rows.schema.clone(), self.savepoints_made());
+        let cursor = Cursor { schema, rows: Arc::new(Mutex::new(rows)), is_held, savepoints_made };
         self.transaction.cursors.insert(name.to_owned(), cursor);
         done("DECLARE CURSOR")
     }
@@ -55,6 +56,15 @@ impl Session {
             }))
         });
         Ok(Rows::new(schema, batches.boxed()))
+    }
+
+    /// After a FETCH or a MOVE that has failed. The rows that it took are gone, so the cursor must give no more.
+    pub fn fail_cursor(&mut self, name: &str) {
+        if let Some(cursor) = self.transaction.cursors.get_mut(name).or(self.held_cursors.get_mut(name)) {
+            let message = format!("cursor \"{name}\" has failed: close it, and declare it again");
+            let rows = Rows::failed(cursor.schema.clone(), Code::InvalidStatement.error(message));
+            cursor.rows = Arc::new(Mutex::new(rows));
+        }
     }
 
     pub(super) async fn skip(&self, name: &str, most: u64) -> Result<Outcome> {

@@ -3,7 +3,6 @@
 use std::sync::OnceLock;
 
 use arrow::datatypes::SchemaRef;
-use berth_coordinator::STATEMENT_BYTES_SHOWN;
 use berth_sql::parse::skim::{self, Lexeme};
 use berth_sql::values::{arrow_type, pg_type, sql_name};
 use berth_types::{Code, Result};
@@ -17,7 +16,7 @@ const LISTS_OF_IDS_MAX: usize = 16;
 pub struct Prepared {
     /// None if the text is empty.
     pub statement: Option<Statement>,
-    /// The start of its text.
+    /// What others may see of its text.
     pub excerpt: String,
     /// None where the client left the type to us.
     declared: Vec<Option<Type>>,
@@ -47,7 +46,7 @@ impl Prepared {
             }
         };
         let declared = (0..count).map(declared).collect::<Result<_>>()?;
-        let excerpt = text[..text.floor_char_boundary(STATEMENT_BYTES_SHOWN)].to_owned();
+        let excerpt = sql::as_shown(text).to_owned();
         Ok(Prepared { statement, excerpt, declared, types: OnceLock::new() })
     }
 

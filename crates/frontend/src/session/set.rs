@@ -79,6 +79,12 @@ impl Session {
     }
 
     pub(super) fn set_modes(&mut self, modes: Modes) -> Result<()> {
+        if modes.read_only == Some(false)
+            && self.is_read_only()
+            && (self.transaction.has_read || self.last_savepoint().is_some())
+        {
+            return Err(Code::ActiveTransaction.error("READ WRITE must be set before any query or savepoint"));
+        }
         if let Some(is_repeatable) = modes.is_repeatable {
             self.set(settings::TRANSACTION_ISOLATION, Some(settings::isolation_level(is_repeatable)), true)?;
         }

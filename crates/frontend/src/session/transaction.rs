@@ -38,6 +38,8 @@ pub struct Cursor {
     /// Shared with the FETCH that is reading them.
     pub rows: Arc<Mutex<Rows>>,
     pub is_held: bool,
+    /// How many its transaction had made before it.
+    pub savepoints_made: u64,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -67,6 +69,7 @@ pub struct Transaction {
     /// The committed versions that the running statement has consulted.
     pub seen: Vec<Arc<Snapshot>>,
     savepoints: Vec<Savepoint>,
+    savepoints_made: u64,
     pub cursors: Cursors,
     /// The table of the last statement, if that was a plain INSERT.
     pub batch_table: Option<(Name, Arc<Table>)>,
@@ -80,6 +83,8 @@ pub struct Transaction {
 /// What the session and its transaction had when it was made.
 struct Savepoint {
     name: String,
+    /// How many were made before it.
+    number: u64,
     /// None if it had written nothing.
     writes: Option<berth_writer::Savepoint>,
     cursors: Vec<Weak<Mutex<Rows>>>,
@@ -96,6 +101,20 @@ pub fn aborted() -> Error {
 impl Session {
     pub fn block(&self) -> Block {
         self.transaction.block
+    }
+
+    pub fn savepoints_made(&self) -> u64 {
+        self.transaction.savepoints_made
+    }
+
+    /// Its number. Only the cursors and portals from before it outlive an error, or a ROLLBACK TO it.
+    pub fn last_savepoint(&self) -> Option<u64> {
+        self.transaction.savepoints.last().map(|savepoint| savepoint.number)
+    }
+
+    fn close_cursors_after_savepoint(&mut self) {
+        let savepoint = self.last_savepoint();
+        self.transaction.cursors.retain(|_, cursor| Some(cursor.savepoints_made) <= savepoint);
     }
 
     /// Whether waiting for the client keeps staged rows, new tables, a version or a running query alive.
@@ -176,7 +195,7 @@ impl Session {
             return self.roll_back();
         }
         self.transaction.block = Block::Failed;
-        self.transaction.cursors.clear();
+        self.close_cursors_after_savepoint();
         if self.transaction.savepoints.is_empty() {
             self.forget_writes();
         }
@@ -272,12 +291,14 @@ impl Session {
             Control::Savepoint(name) => {
                 transaction.savepoints.push(Savepoint {
                     name: name.clone(),
+                    number: transaction.savepoints_made,
                     writes: transaction.writes.as_ref().map(berth_writer::Transaction::savepoint),
                     cursors: transaction.cursors.values().map(|it| Arc::downgrade(&it.rows)).collect(),
                     read_only: transaction.read_only,
                     settings: self.settings.clone(),
                     settings_after: transaction.settings_after.clone(),
                 });
+                transaction.savepoints_made += 1;
                 done("SAVEPOINT")
             }
             Control::Release(name) => {
@@ -286,6 +307,7 @@ impl Session {
             }
             Control::RollbackTo(name) => {
                 self.settings = transaction.roll_back_to(name)?;
+                self.close_cursors_after_savepoint();
                 done("ROLLBACK")
             }
         })

@@ -13,6 +13,7 @@ mod query;
 mod reader;
 mod relations;
 mod schemas;
+mod secrets;
 mod views;
 
 use berth_backup::{Location, Selection};
@@ -28,6 +29,7 @@ use crate::copy::{Format, Load};
 pub use access::{AccessStatement, Target};
 use parse::parse;
 pub use plain_insert::{Cell, PlainInsert};
+pub use secrets::as_shown;
 
 /// A statement that is longer takes too long to parse on an I/O thread.
 const SHORT_BYTES_MAX: usize = 16 << 10;
@@ -285,4 +287,19 @@ pub async fn parse_one(sql: &str) -> Result<Option<Statement>> {
         (Some(only), None) => parse_off_thread(only).await.map(Some),
         _ => Err(Code::Syntax.error("cannot insert multiple commands into a prepared statement")),
     }
+}
+
+/// As in PostgreSQL, a request that cannot be parsed commits nothing. Only what follows a COMMIT needs parsing ahead for that.
+pub async fn check_syntax_after_commit(request: &str) -> Result<()> {
+    let commits = |sql: &&str| ["commit", "end"].iter().any(|verb| skim::starts_with(sql, verb));
+    for sql in skim::statements(request).skip_while(|sql| !commits(sql)).skip(1) {
+        if let Some(query) = parse_off_thread(sql).await?.query()
+            && query.reads != Reads::Plan
+            && !relations::is_long(&query.text)
+        {
+            berth_sql::parse::with_statement(&query.text, |_| Ok(()))?;
+        }
+        tokio::task::yield_now().await;
+    }
+    Ok(())
 }

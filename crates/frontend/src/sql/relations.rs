@@ -16,7 +16,7 @@ const PARSED_BYTES_MAX: usize = 128 << 10;
 /// More than a query may read.
 const GUESSED_TABLES_MAX: usize = 10_000;
 
-fn is_long(sql: &str) -> bool {
+pub fn is_long(sql: &str) -> bool {
     sql.len() > PARSED_BYTES_MAX || skim::lexemes(sql).nth(PARSED_LEXEMES_MAX).is_some()
 }
 

@@ -7,6 +7,8 @@ import { plural, time } from "./format.js";
 const ROWS_MAX = 1000;
 const NUMERIC = /^(smallint|integer|bigint|real|double|numeric)/;
 const EXAMPLE = "SELECT name, zone, state, backlog_ms\nFROM system.workers\nORDER BY backlog_ms DESC";
+/** A request that is dropped gets no answer, and a commit that has reached the catalog goes on. */
+const GIVEN_UP = "Asked to cancel. A change that was already committing may still take effect: look before you repeat it.";
 
 /** Outlasts a look at another page, as does a statement that is running, but not a change of user. */
 let desk = null;
@@ -50,7 +52,7 @@ function makeDesk() {
         reply.results.map(result),
       );
     } catch (error) {
-      const message = running.signal.aborted ? "Cancelled." : error.message;
+      const message = running.signal.aborted ? GIVEN_UP : error.message;
       fill(
         results,
         html("p.card.error", { role: "alert" }, error.sqlstate && html("code", error.sqlstate), message),

@@ -20,8 +20,8 @@ use super::{Connection, Started};
 use crate::interrupt::Interrupt;
 use crate::postgres::statements::NamedStatement;
 use crate::rows::Rows;
-use crate::session::Prepared;
-use crate::sql::Statement;
+use crate::session::{Block, Prepared};
+use crate::sql::{Reads, Statement};
 
 const PORTALS_MAX: usize = 1000;
 const RUNNING_PORTALS_MAX: usize = 32;
@@ -30,6 +30,8 @@ struct Portal {
     named: Arc<NamedStatement>,
     formats: Formats,
     state: State,
+    /// How many savepoints its transaction had made before it.
+    savepoints_made: u64,
     /// For its name, formats and parameters.
     charge: Charge,
 }
@@ -52,6 +54,11 @@ impl Portals {
 
     pub fn clear(&mut self) {
         self.0.clear();
+    }
+
+    /// Those that came after the savepoint of this number, or all.
+    pub fn close_after(&mut self, savepoint: Option<u64>) {
+        self.0.retain(|_, portal| Some(portal.savepoints_made) <= savepoint);
     }
 
     pub fn any_running(&self) -> bool {
@@ -121,7 +128,19 @@ impl Connection {
             (parameters.collect::<Result<_>>()?, Formats(bind.result_column_format_codes));
         let bytes = name.len() + size_of_val(&formats.0[..]) + ScalarValue::size_of_vec(&parameters);
         let charge = self.session.quota.charge(bytes)?;
-        self.portals.put(name, Portal { named, formats, state: State::Bound(parameters), charge })?;
+        let mut state = State::Bound(parameters);
+        // Other statements may come before a named portal's Execute, and its rows are those of now. A query on system
+        // tables is left for later, since it may have effects.
+        if let (State::Bound(parameters), Some(statement @ Statement::Query(query))) =
+            (&state, &prepared.statement)
+            && !name.is_empty()
+            && query.reads != Reads::SystemTables
+            && let Started::Rows(rows) = self.start(statement, parameters, false, &interrupt).await?
+        {
+            state = State::Suspended(rows);
+        }
+        let savepoints_made = self.session.savepoints_made();
+        self.portals.put(name, Portal { named, formats, state, savepoints_made, charge })?;
         self.wire.send(BindComplete::new());
         Ok(())
     }
@@ -183,11 +202,15 @@ impl Connection {
 
     pub async fn execute(&mut self, execute: Execute) -> Result<()> {
         let name = execute.name.unwrap_or_default();
-        let Portal { named, formats, state, charge } = self.portals.take(&name)?;
+        let Portal { named, formats, state, savepoints_made, charge } = self.portals.take(&name)?;
         let Some(statement) = &named.prepared.statement else {
             self.wire.send(EmptyQueryResponse::new());
             return Ok(());
         };
+        if self.session.block() == Block::Failed {
+            self.session.check_allowed(statement)?;
+        }
+        self.note_fetch(statement);
         let ends_request = self.session.may_commit_early(statement) && self.wire.next_is_sync().await?;
         let mut interrupt = self.interrupt();
         let started = match state {
@@ -217,7 +240,7 @@ impl Connection {
                 }
             }
         }
-        self.portals.put(name, Portal { named, formats, state, charge })
+        self.portals.put(name, Portal { named, formats, state, savepoints_made, charge })
     }
 
     pub fn close(&mut self, close: Close) -> Result<()> {

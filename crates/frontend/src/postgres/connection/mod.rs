@@ -13,6 +13,7 @@ use berth_protocol::coordinators::SessionState;
 use berth_sql::parse::skim;
 use berth_types::{Code, Error, Result};
 use datafusion::scalar::ScalarValue;
+use futures::FutureExt;
 use pgwire::messages::PgWireFrontendMessage as Received;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::ParameterStatus;
@@ -38,6 +39,10 @@ pub struct Connection {
     /// The last statement's tag waits here, in case a commit follows that fails: some drivers take the tag
     /// for the confirmation.
     unconfirmed: Option<String>,
+    /// The last statement commits, and the client has not been told how that ended.
+    is_committing: bool,
+    /// The cursor that the last statement has taken rows from, until the client is told that it has them all.
+    fetching: Option<String>,
     /// After an error in the extended protocol, messages are dropped until Sync.
     skipping: bool,
     /// Nothing has come since the client was told that it is in no transaction.
@@ -61,6 +66,8 @@ impl Connection {
             statements: Statements::default(),
             portals: Portals::default(),
             unconfirmed: None,
+            is_committing: false,
+            fetching: None,
             skipping: false,
             at_rest: false,
             reported: Vec::new(),
@@ -72,20 +79,29 @@ impl Connection {
         let terminated = self.registration.terminated().clone();
         while !self.wire.broken {
             let received = terminated.run_until_cancelled(self.receive(stopping)).await;
-            let ended =
-                || self.wire.fatal(Code::Stopping, "terminating connection due to administrator command");
-            result = match received.ok_or_else(ended).flatten() {
+            result = match received.unwrap_or_else(|| self.receive_when_terminated()) {
                 Ok(Received::Terminate(_)) => return,
                 // Boxed, so that an idle connection does not hold a running statement's memory.
                 Ok(message) => Box::pin(self.handle(message)).await,
                 Err(error) => Err(error),
             };
         }
-        let Connection { mut wire, session, portals, .. } = self;
+        let Connection { mut wire, session, portals, is_committing, .. } = self;
         drop((session, portals));
-        if let Err(error) = result {
+        if let Err(mut error) = result {
+            if is_committing {
+                error = Code::OutcomeUnknown.error(format!("the statement may have been committed: {error}"));
+            }
             wire.send_error(&error);
             wire.close().await;
+        }
+    }
+
+    /// A request that has committed is answered first, if only its Sync is left.
+    fn receive_when_terminated(&mut self) -> Result<Received> {
+        match self.is_committing.then(|| self.wire.receive().now_or_never()).flatten() {
+            Some(Ok(sync @ Received::Sync(_))) => Ok(sync),
+            _ => Err(self.wire.fatal(Code::Stopping, "terminating connection due to administrator command")),
         }
     }
 
@@ -153,10 +169,17 @@ impl Connection {
         self.portals.remove("");
         let mut statements = skim::statements(text).peekable();
         let empty = statements.peek().is_none();
+        if text.contains(';') {
+            let interrupt = self.interrupt();
+            self.wire.watch(interrupt.guard(sql::check_syntax_after_commit(text))).await?;
+        }
         while let Some(text) = statements.next() {
             self.confirm();
             let interrupt = self.interrupt();
-            self.registration.begins(text);
+            if self.wire.is_full() {
+                interrupt.guard(self.flush()).await?;
+            }
+            self.registration.begins(sql::as_shown(text));
             let statement = sql::parse_off_thread(text).await?;
             let started = self.start(&statement, &[], statements.peek().is_none(), &interrupt).await?;
             let interrupt = self.session.interrupt_after(interrupt);
@@ -168,9 +191,6 @@ impl Connection {
                     row_tag(&statement, self.send_rows(&mut rows, &formats, u64::MAX, &interrupt).await?)
                 }
             });
-            if self.wire.is_full() {
-                interrupt.guard(self.flush()).await?;
-            }
         }
         if empty {
             self.wire.send(EmptyQueryResponse::new());
@@ -195,6 +215,9 @@ impl Connection {
         ends_request: bool,
         interrupt: &Interrupt,
     ) -> Result<Started> {
+        self.is_committing =
+            self.session.would_commit(statement) || ends_request && self.session.may_commit_early(statement);
+        self.note_fetch(statement);
         let outcome = match ends_request {
             true => self.wire.watch(self.session.run_last(statement, parameters, interrupt)).await?,
             false => self.wire.watch(self.session.run(statement, parameters, interrupt)).await?,
@@ -210,6 +233,9 @@ impl Connection {
                 self.statements = Default::default()
             }
             Statement::Control(Control::Commit | Control::Rollback) => self.portals.clear(),
+            Statement::Control(Control::RollbackTo(_)) => {
+                self.portals.close_after(self.session.last_savepoint())
+            }
             _ => {}
         }
         Ok(Started::Done(match (outcome, statement) {
@@ -225,6 +251,14 @@ impl Connection {
         }))
     }
 
+    fn note_fetch(&mut self, statement: &Statement) {
+        if let Statement::Fetch { cursor, .. } | Statement::Move { cursor, .. } = statement
+            && self.session.block() != Block::Failed
+        {
+            self.fetching = Some(cursor.clone());
+        }
+    }
+
     async fn sync(&mut self) -> Result<()> {
         if self.session.block() == Block::Implicit {
             self.portals.clear();
@@ -236,6 +270,7 @@ impl Connection {
     }
 
     fn confirm(&mut self) {
+        (self.is_committing, self.fetching) = (false, None);
         if let Some(tag) = self.unconfirmed.take() {
             self.wire.send(CommandComplete::new(tag));
         }
@@ -246,9 +281,12 @@ impl Connection {
         if error.code == Code::Internal {
             tracing::error!(user = &*self.session.login.name, %error, "a statement failed");
         }
+        if let Some(cursor) = self.fetching.take() {
+            self.session.fail_cursor(&cursor);
+        }
         self.session.fail();
-        self.portals.clear();
-        self.unconfirmed = None;
+        self.portals.close_after(self.session.last_savepoint());
+        (self.unconfirmed, self.is_committing) = (None, false);
         self.send_notices();
         self.wire.send_error(error);
     }

@@ -1,0 +1,123 @@
+"""`berth load` stores what its files say, or fails with the place and stores nothing."""
+
+import json
+from datetime import datetime
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from cluster import ask, berth
+
+
+def parquet(options=None, **columns):
+    sink = pa.BufferOutputStream()
+    pq.write_table(pa.table(columns), sink, **options or {})
+    return sink.getvalue().to_pybytes()
+
+
+@pytest.fixture
+def load(cluster, db, tmp_path):
+    """Loads a folder of these files into a table of these columns, or with None into one that it makes."""
+
+    def load(columns, files, *flags):
+        db.execute("DROP TABLE IF EXISTS t" + (f"; CREATE TABLE t ({columns})" if columns else ""))
+        for name, data in files.items():
+            (tmp_path / name).parent.mkdir(exist_ok=True)
+            (tmp_path / name).write_bytes(data)
+        flags += () if columns else ("--create",)
+        return berth("load", "--url", cluster.url, "--table", "t", *flags, tmp_path, check=False)
+
+    return load
+
+
+INT96 = {"use_deprecated_int96_timestamps": True}
+ENDS = [datetime(1, 1, 1), datetime(9999, 12, 31)]
+TEXTS = "a TEXT, b TEXT"
+
+STORED = {
+    "lines that end in CR": ("a INT, b TEXT", {"1.csv": b"a,b\r1,x\r2,y\r"}, ["1", "2"]),
+    "a byte order mark": ("a TEXT", {"1.csv": b"\xef\xbb\xbfx\n"}, ["x"]),
+    "INT96": (None, {"1.parquet": parquet(INT96, a=ENDS)}, ["0001-01-01 00:00:00", "9999-12-31 00:00:00"]),
+    "INT96 in a list": (None, {"1.parquet": parquet(INT96, a=[ENDS[1:]])}, ['{"9999-12-31 00:00:00"}']),
+    "floats as decimals": (
+        "a DECIMAL(30, 10)",
+        {"1.parquet": parquet(a=[98765432101.0]), "2.parquet": parquet(a=pa.array([0.1], pa.float32()))},
+        ["0.1000000000", "98765432101.0000000000"],
+    ),
+    "a named zone": (None, {"1.csv": b"a\n2024-01-01 10:00 PST\n"}, ["2024-01-01 18:00:00+00"]),
+    "a telephone number": (None, {"1.csv": b"a\n+4712345678\n"}, ["+4712345678"]),
+    "more digits than a double has": (None, {"1.csv": b"a\n0.5\n9007199254740993\n"}, ["0.5", "9007199254740993"]),
+    "a late postal code": (None, {"1.csv": b"a\n" + b"1\n" * 100_001 + b"0123\n"}, ["0123", "1"]),
+    "a key that a line lacks": (
+        "a INT DEFAULT 2 + 3, b TEXT",
+        {"1.jsonl": b'{"b": "x\\n\\\\.\\t"}\n{"a": 9}\n'},
+        ["5", "9"],
+    ),
+    "lines with no key": ("a TEXT DEFAULT 'it''s'", {"1.jsonl": b"{}\n"}, ["it's"]),
+    "a folder's column that the file has too": (None, {"a=1/1.csv": b"a\n1\n"}, ["1"]),
+    "a folder's column that the table lacks": ("a INT", {"b=1/1.csv": b"a\n1\n"}, ["1"]),
+}
+
+
+@pytest.mark.parametrize("name", STORED)
+def test_a_file_is_stored_as_it_is(load, db, name):
+    columns, files, values = STORED[name]
+    done = load(columns, files)
+    assert done.returncode == 0, done.stderr
+    assert [a for (a,) in ask(db, "SELECT DISTINCT a::text FROM t ORDER BY 1")] == values
+
+
+CHECKED = {"compression": "none", "use_dictionary": False, "write_statistics": False, "write_page_checksum": True}
+ROTTEN = parquet(CHECKED, a=[1001, 1002]).replace((1002).to_bytes(8, "little"), (77).to_bytes(8, "little"))
+NUMBERS = parquet({"row_group_size": 100}, a=range(1000))
+
+REFUSED = {
+    "a stray CR": (TEXTS, {"1.csv": b"x,y\nx,y\rz\n"}, "1.csv: COPY t, line 2"),
+    "a page that fails its checksum": ("a BIGINT", {"1.parquet": ROTTEN}, "1.parquet is damaged"),
+    "a file that was cut to nothing": ("a INT", {"1.csv.gz": b""}, "1.csv.gz: it was cut short"),
+    "a zero byte": ("a TEXT", {"1.parquet": parquet(a=["x", "up\0down"])}, "1.parquet: COPY t, row 2, column a"),
+    "one of many files": (
+        "a INT",
+        {"1.parquet": NUMBERS, "2.parquet": parquet({"row_group_size": 100}, a=[*range(700), 2**40])},
+        "2.parquet: COPY t, row 701, column a",
+    ),
+    "JSON after empty lines": (
+        "a INT",
+        {"1.jsonl": b'\n{"a": 1}\n\n{"a": "x"}\n'},
+        "1.jsonl: COPY t, line 4, column a",
+    ),
+    "a folder's column": (None, {"b=north/1.parquet": NUMBERS}, "1.parquet: column b"),
+    "a folder's column that the table has": (TEXTS, {"b=north/1.csv": b"a\nx\n"}, "1.csv: column b"),
+    "a later time of day": (None, {"1.csv": b"a\n2024-01-01\n", "2.csv": b"a\n2024-01-01 13:45\n"}, "2.csv: line 2"),
+    "a later offset": (
+        None,
+        {"1.jsonl": b'{"a": "2024-01-01 10:00"}\n', "2.jsonl": b'{"a": "2024-01-01 10:00+09"}\n'},
+        "2.jsonl: line 1, column a",
+    ),
+    "a later postal code": (None, {"1.csv": b"a\r\n45\r\n", "2.csv": b"a\r\n1\r\n0123\r\n"}, "2.csv: line 3, column a"),
+    "a later, wider float": (
+        None,
+        {"1.parquet": parquet(a=pa.array([1], pa.float32())), "2.parquet": parquet(a=[0.1234567890123])},
+        "2.parquet: column a",
+    ),
+    "no header to make a table from": (None, {"1.csv": b"1,x\n2,y\n"}, "1.csv: 1 in line 1"),
+    "half a header": (TEXTS, {"1.csv": b"country,a\nNO,Oslo\n"}, "1.csv: line 1"),
+    "a header in line 2": (TEXTS, {"1.csv": b"\na,b\nNO,Oslo\n"}, "1.csv: line 1"),
+    "a header in one part": (TEXTS, {"1.csv": b"b,a\nDE,Kiel\n", "2.csv": b"NO,Oslo\n"}, "2.csv does not name"),
+}
+
+
+@pytest.mark.parametrize("name", REFUSED)
+def test_a_file_that_would_be_changed_is_refused_with_the_place(load, db, name):
+    columns, files, place = REFUSED[name]
+    done = load(columns, files)
+    assert done.returncode == 1 and place in done.stderr, done.stderr
+    assert ask(db, "SELECT * FROM t") == ([] if columns else "42P01")
+
+
+def test_submit_gives_each_column_a_key_of_its_own(cluster):
+    cluster.sql("CREATE TABLE sums WITH (replicated = true) AS SELECT 100 AS paid, 7 AS owed")
+    sql = "SELECT sum(paid), sum(owed), count(*) AS sum_2 FROM sums"
+    done = cluster.submit({"fragments": [{"id": "answer", "sql": sql, "output": "result"}]}, "--format", "json")
+    assert json.loads(done.stdout) == [{"sum": 100, "sum_3": 7, "sum_2": 1}]
