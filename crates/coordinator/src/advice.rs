@@ -6,9 +6,9 @@ use berth_protocol::coordinators::{Dashboard, ListDashboards};
 use berth_types::Result;
 use rustc_hash::FxHashMap;
 
-use crate::Coordinator;
 use crate::dashboards::costliest;
 use crate::planners::Job;
+use crate::{Coordinator, Viewer};
 
 /// The costliest dashboards, and proposals that name them by position.
 pub struct Advice {
@@ -18,11 +18,11 @@ pub struct Advice {
 
 impl Coordinator {
     /// Of all coordinators that answer, costliest first. `viewer` sees only their own; None sees all.
-    pub async fn costliest_dashboards(&self, viewer: Option<&str>) -> Vec<Dashboard> {
-        let list = ListDashboards { user: viewer.map(str::to_owned) };
+    pub async fn costliest_dashboards(&self, viewer: Option<Viewer<'_>>) -> Vec<Dashboard> {
+        let list = ListDashboards { user: Viewer::name(viewer) };
         let mut merged = FxHashMap::<u64, Dashboard>::default();
-        for dashboard in self.dashboards.list(&list).into_iter().chain(self.ask_others(&list).await.flatten())
-        {
+        let all = self.dashboards.list(&list).into_iter().chain(self.ask_others(&list).await.flatten());
+        for dashboard in all.filter(|dashboard| Viewer::sees(viewer, dashboard.role)) {
             let (runs, cpu_us) = (dashboard.runs, dashboard.cpu_us);
             let has_varied = dashboard.has_varied
                 || merged.get(&dashboard.id).is_some_and(|other| other.sql != dashboard.sql);
@@ -33,11 +33,14 @@ impl Coordinator {
         costliest(merged.into_values().collect(), |each| each.cpu_us)
     }
 
-    pub async fn advice(&self, viewer: Option<&str>) -> Result<Advice> {
+    pub async fn advice(&self, viewer: Option<Viewer<'_>>) -> Result<Advice> {
         let (dashboards, snapshot) = (self.costliest_dashboards(viewer).await, self.catalog.latest().await?);
         let job = Job::Advise { dashboards: dashboards.clone() };
-        let proposals =
-            self.planners.run(viewer.unwrap_or_default(), &job, &snapshot.tables).await?.decode()?;
+        let proposals = self
+            .planners
+            .run(viewer.map_or("", |viewer| viewer.name), &job, &snapshot.tables)
+            .await?
+            .decode()?;
         Ok(Advice { dashboards, proposals })
     }
 }

@@ -49,7 +49,7 @@ impl Dashboards {
             return;
         }
         let (zone, mut id) = (request.settings.time_zone().name(), DefaultHasher::new());
-        (&request.user, zone, request.settings.search_path(), shape).hash(&mut id);
+        (&request.user, request.role(), zone, request.settings.search_path(), shape).hash(&mut id);
         let (id, now, mut all) = (id.finish(), Instant::now(), self.0.lock());
         if all.len() >= REMEMBERED_MAX && !all.contains_key(&id) {
             all.retain(|_, seen| now - seen.last_at < FORGOTTEN_AFTER);
@@ -62,6 +62,7 @@ impl Dashboards {
             dashboard: Dashboard {
                 id,
                 user: request.user.clone(),
+                role: request.role(),
                 time_zone: zone.to_owned(),
                 search_path: request.settings.search_path().clone(),
                 ..Dashboard::default()
@@ -70,7 +71,7 @@ impl Dashboards {
             last_at: now,
         });
         // Users whose ids collide must not see each other's text.
-        if seen.dashboard.user != request.user {
+        if (&seen.dashboard.user, seen.dashboard.role) != (&request.user, request.role()) {
             return;
         }
         seen.dashboard.has_varied |=

@@ -42,7 +42,7 @@ pub use client_memory::{Charge, Quota};
 pub use coordinator::{Config, Coordinator, Limits};
 pub use overview::Overview;
 pub use planners::{Introspector, serve as serve_as_planner};
-pub use request::{Answer, Caller, Mode, Request, Source};
+pub use request::{Answer, Caller, Mode, Request, Source, Viewer};
 pub use sessions::{Registration, STATEMENT_BYTES_SHOWN, Sessions};
 pub use settings::{Settings, parse_duration};
 pub use system::system_schema;

@@ -13,26 +13,28 @@ use berth_rpc::{Call, Peer, Router};
 use berth_types::{ReplicaKey, Result, WorkerId};
 use futures::future::{join_all, ready};
 
-use crate::Coordinator;
 use crate::statistics::{Group, grouped};
+use crate::{Coordinator, Viewer};
 
 const TELL_EVERY: Duration = Duration::from_millis(100);
 const TIMEOUT: Duration = Duration::from_millis(700);
 
 impl Coordinator {
     /// The queries of all coordinators that answer, newest first. `viewer` sees only their own; None sees all.
-    pub async fn queries(&self, viewer: Option<&str>, detail: Detail) -> Vec<QueryRecord> {
-        let list = ListQueries { user: viewer.map(str::to_owned), detail };
+    pub async fn queries(&self, viewer: Option<Viewer<'_>>, detail: Detail) -> Vec<QueryRecord> {
+        let list = ListQueries { user: Viewer::name(viewer), detail };
         let mut queries = self.records.list(&list);
         queries.extend(self.ask_others(&list).await.flatten());
+        queries.retain(|query| Viewer::sees(viewer, query.role));
         queries.sort_by_key(|query| std::cmp::Reverse(query.started_unix_us));
         queries
     }
 
     /// The queries of all coordinators that answer, newest first.
-    pub async fn find_queries(&self, find: &FindQueries) -> Vec<QueryRecord> {
+    pub async fn find_queries(&self, viewer: Option<Viewer<'_>>, find: &FindQueries) -> Vec<QueryRecord> {
         let mut queries = self.records.find(find);
         queries.extend(self.ask_others(find).await.flatten());
+        queries.retain(|query| Viewer::sees(viewer, query.role));
         queries.sort_by_key(|query| std::cmp::Reverse(query.started_unix_us));
         queries.truncate(find.most);
         queries
@@ -41,12 +43,13 @@ impl Coordinator {
     /// Of all coordinators that answer: the applications, and the statements of one of them or of all.
     pub async fn statistics(
         &self,
-        viewer: Option<&str>,
+        viewer: Option<Viewer<'_>>,
         application: Option<&str>,
     ) -> (Vec<Group>, Vec<Group>) {
-        let list = ListStatements { user: viewer.map(str::to_owned) };
+        let list = ListStatements { user: Viewer::name(viewer) };
         let mut all = self.records.statistics.list(&list);
         all.extend(self.ask_others(&list).await.flatten());
+        all.retain(|counts| Viewer::sees(viewer, counts.role));
         let chosen = all.iter().filter(|counts| application.is_none_or(|name| name == counts.application));
         (grouped(all.iter(), |counts| &counts.application), grouped(chosen, |counts| counts.shape))
     }
@@ -57,8 +60,8 @@ impl Coordinator {
     }
 
     /// False if no coordinator is running a query of that id that `viewer` may see.
-    pub async fn cancel(&self, query: &str, viewer: Option<&str>) -> Result<bool> {
-        let cancel = Cancel { query: query.parse()?, user: viewer.map(str::to_owned) };
+    pub async fn cancel(&self, query: &str, viewer: Option<Viewer<'_>>) -> Result<bool> {
+        let cancel = Cancel { query: query.parse()?, user: Viewer::name(viewer) };
         Ok(self.records.cancel(cancel.clone()) || self.ask_others(&cancel).await.any(|found| found))
     }
 
@@ -70,9 +73,10 @@ impl Coordinator {
     }
 
     /// The sessions of all coordinators that answer. `viewer` sees only their own; None sees all.
-    pub async fn activity(&self, viewer: Option<&str>) -> Vec<Activity> {
-        let list = ListSessions { user: viewer.map(str::to_owned) };
-        self.ask_others(&list).await.flatten().chain(self.sessions.list(&list)).collect()
+    pub async fn activity(&self, viewer: Option<Viewer<'_>>) -> Vec<Activity> {
+        let list = ListSessions { user: Viewer::name(viewer) };
+        let all = self.ask_others(&list).await.flatten().chain(self.sessions.list(&list));
+        all.filter(|session| Viewer::sees(viewer, session.role)).collect()
     }
 
     pub async fn signal_session(&self, signal: SignalSession) {

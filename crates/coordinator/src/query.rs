@@ -206,7 +206,11 @@ impl Coordinator {
         let planned = self
             .with_fresh_names(edits, |snapshot| self.plans.get(user, &source, &options, snapshot))
             .await?;
-        Ok(Description { parameters: Vec::new(), schema: planned.schema.clone() })
+        Ok(Description {
+            parameters: Vec::new(),
+            schema: planned.schema.clone(),
+            named: planned.named.clone(),
+        })
     }
 
     /// Runs a query on the system tables in a planner, by its [`Introspector`](crate::Introspector).

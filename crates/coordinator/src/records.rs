@@ -74,6 +74,7 @@ impl Records {
             id,
             coordinator: self.name.clone(),
             user: request.user.clone(),
+            role: request.role(),
             application: request.application.clone(),
             shape: 0,
             text: text[..text.floor_char_boundary(TEXT_BYTES_MAX)].into(),

@@ -32,6 +32,31 @@ pub struct Request {
     pub is_alone: bool,
 }
 
+impl Request {
+    pub(crate) fn role(&self) -> Option<u32> {
+        self.caller.as_ref().map(|caller| caller.principal.id)
+    }
+}
+
+/// A user who sees only their own queries and sessions.
+#[derive(Debug, Clone, Copy)]
+pub struct Viewer<'a> {
+    pub name: &'a str,
+    pub role: Option<u32>,
+}
+
+impl Viewer<'_> {
+    /// What coordinators list records by. None lists all.
+    pub fn name(viewer: Option<Viewer>) -> Option<String> {
+        viewer.map(|viewer| viewer.name.to_owned())
+    }
+
+    /// Of the records with the viewer's name, some may be those of a role that was dropped.
+    pub(crate) fn sees(viewer: Option<Viewer>, role: Option<u32>) -> bool {
+        viewer.is_none_or(|viewer| viewer.role == role)
+    }
+}
+
 /// A role of the catalog, as the sender of one statement.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Caller {

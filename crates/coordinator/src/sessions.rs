@@ -76,9 +76,9 @@ impl Sessions {
 
 impl Registration {
     /// Only from then on is it listed. A connection of HTTP never is.
-    pub fn introduce(&self, user: &str, client: String) {
+    pub fn introduce(&self, user: &str, role: Option<u32>, client: String) {
         let mut activity = self.entry.activity.lock();
-        (activity.user, activity.client) = (user.to_owned(), client);
+        (activity.user, activity.role, activity.client) = (user.to_owned(), role, client);
     }
 
     pub fn now_running(&self, cancel: &CancellationToken) {

@@ -57,10 +57,10 @@ impl Statistics {
 
     /// A query that has ended.
     pub fn count(&self, query: &QueryRecord) {
-        let QueryRecord { user, application, shape, elapsed_us, .. } = query;
+        let QueryRecord { user, role, application, shape, elapsed_us, .. } = query;
         let mut spans = self.spans.lock();
         let present = &mut spans.current()[0];
-        let key = |shape: u64| (self.hasher.hash_one((user, application, shape)), shape);
+        let key = |shape: u64| (self.hasher.hash_one((user, role, application, shape)), shape);
         let fits = |(key, _): &(u64, u64), most| present.len() < most || present.contains_key(key);
         let own = Some(key(*shape)).filter(|key| fits(key, STATEMENTS_MAX));
         let Some((key, shape)) =
@@ -70,7 +70,10 @@ impl Statistics {
         };
         let (counts, tally) = present.entry(key).or_insert_with(|| {
             let (user, application) = (user.clone(), application.clone());
-            (StatementCounts { user, application, shape, ..StatementCounts::default() }, Tally::default())
+            (
+                StatementCounts { user, role: *role, application, shape, ..StatementCounts::default() },
+                Tally::default(),
+            )
         });
         let has_failed = matches!(query.state, QueryState::Failed(_));
         tally.count(*elapsed_us, has_failed);

@@ -14,7 +14,7 @@ use berth_types::{BucketState, Code, RelationKind, ReplicaKey, Result, Table, Ta
 
 use crate::fleet::WorkerStatus;
 use crate::views::ViewRow;
-use crate::{Advice, Coordinator, explain};
+use crate::{Advice, Coordinator, Viewer, explain};
 
 pub fn system_schema(name: &str) -> Option<SchemaRef> {
     let empty = match name {
@@ -36,7 +36,7 @@ pub fn system_schema(name: &str) -> Option<SchemaRef> {
 
 impl Coordinator {
     /// `viewer` sees only their own queries; None sees all.
-    pub async fn system_table(&self, name: &str, viewer: Option<&str>) -> Result<RecordBatch> {
+    pub async fn system_table(&self, name: &str, viewer: Option<Viewer<'_>>) -> Result<RecordBatch> {
         match name {
             "queries" => Ok(queries(&self.queries(viewer, Detail::None).await)),
             "instances" => {

@@ -22,8 +22,11 @@ pub fn failed_login(user: &str, client: IpAddr) {
     tracing::warn!(target: TARGET, event = "failed login", user, %client);
 }
 
+/// Passes over any other error.
 pub fn refusal(user: &str, error: &Error) {
-    tracing::warn!(target: TARGET, event = "refusal", user, %error);
+    if error.code == Code::Forbidden {
+        tracing::warn!(target: TARGET, event = "refusal", user, %error);
+    }
 }
 
 /// Of those that took effect, or may have.

@@ -3,6 +3,7 @@
 //! Those of the file are admins, or may read everything. They can log in while the catalog is out of reach.
 
 use std::collections::{BTreeSet, HashMap};
+use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,15 +11,15 @@ use std::time::{Duration, Instant};
 use aws_lc_rs::hmac;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use berth_catalog::{Catalog, Principal};
+use berth_coordinator::Viewer;
 use berth_types::{Code, Error, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep_until;
 
 use crate::audit;
-use crate::guesses::Guesses;
+use crate::guesses::{Guesses, Turn};
 use crate::passwords::Verifier;
 
 const TOKEN_LIFE: Duration = Duration::from_secs(24 * 3600);
@@ -26,6 +27,8 @@ const TOKEN_LIFE: Duration = Duration::from_secs(24 * 3600);
 const REVOKED_TOKENS_MAX: usize = 1024;
 /// So that guessers get no more of the cores.
 const DERIVATIONS_AT_ONCE: usize = 2;
+/// Addresses share them by a hash.
+const QUEUES: usize = 1024;
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -63,8 +66,12 @@ impl Role {
 
 impl Login {
     /// Whose queries this user sees. None is everybody's.
-    pub fn viewer(&self) -> Option<&str> {
-        (self.role != Role::Admin).then_some(&self.name)
+    pub fn viewer(&self) -> Option<Viewer<'_>> {
+        (self.role != Role::Admin).then(|| self.own())
+    }
+
+    pub fn own(&self) -> Viewer<'_> {
+        Viewer { name: &self.name, role: self.principal.as_ref().map(|principal| principal.id) }
     }
 }
 
@@ -76,6 +83,9 @@ pub struct Users {
     started: Instant,
     guesses: Guesses,
     derivations: Semaphore,
+    /// Only the first of an address waits for a derivation, so a flood from one delays the others by one.
+    queues: Vec<Semaphore>,
+    hasher: RandomState,
     /// By name, a tag of the password that last matched each verifier. HTTP sends the password with every request.
     matched: Mutex<HashMap<Arc<str>, (Verifier, hmac::Tag)>>,
     revoked: Mutex<HashMap<Arc<str>, Revoked>>,
@@ -117,6 +127,8 @@ impl Users {
             started: Instant::now(),
             guesses: Guesses::default(),
             derivations: Semaphore::new(DERIVATIONS_AT_ONCE),
+            queues: Vec::from_iter((0..QUEUES).map(|_| Semaphore::new(1))),
+            hasher: RandomState::new(),
             matched: Mutex::default(),
             revoked: Mutex::default(),
         };
@@ -175,8 +187,9 @@ impl Users {
         client: IpAddr,
         check: impl FnOnce() -> Option<T>,
     ) -> Result<T> {
-        self.await_turn(name, client).await?;
-        self.noted(name, client, check())
+        let turn = self.guesses.take_turn(name, client)?;
+        turn.wait().await;
+        self.noted(turn, name, client, check())
     }
 
     pub async fn check_password(&self, name: &str, password: &str, client: IpAddr) -> Result<Login> {
@@ -190,29 +203,25 @@ impl Users {
             return self.attempt(name, client, check).await;
         }
         // The turn is taken with the permit, so that it counts the failures of all who came before.
-        let mut permit = self.derivations.acquire().await;
-        if let Some(turn) = self.guesses.take_turn(self.guesses.guesser(name, client))? {
+        let queue = &self.queues[self.hasher.hash_one(client) as usize % QUEUES];
+        let acquire = async || (queue.acquire().await, self.derivations.acquire().await);
+        let mut permit = acquire().await;
+        let turn = self.guesses.take_turn(name, client)?;
+        if turn.is_later() {
             drop(permit);
-            sleep_until(turn).await;
-            permit = self.derivations.acquire().await;
+            turn.wait().await;
+            permit = acquire().await;
         }
         let (derived, password) = (verifier.clone(), password.to_owned());
         let is_right = spawn_blocking(move || derived.matches(&password)).await.map_err(Error::internal)?;
-        let login = self.noted(name, client, login.filter(|_| is_right))?;
+        let login = self.noted(turn, name, client, login.filter(|_| is_right))?;
         drop(permit);
         self.matched.lock().insert(login.name.clone(), (verifier, hmac::sign(&self.key, message.as_bytes())));
         Ok(login)
     }
 
-    async fn await_turn(&self, name: &str, client: IpAddr) -> Result<()> {
-        if let Some(turn) = self.guesses.take_turn(self.guesses.guesser(name, client))? {
-            sleep_until(turn).await;
-        }
-        Ok(())
-    }
-
-    fn noted<T>(&self, name: &str, client: IpAddr, outcome: Option<T>) -> Result<T> {
-        self.guesses.note(self.guesses.guesser(name, client), outcome.is_some());
+    fn noted<T>(&self, turn: Turn, name: &str, client: IpAddr, outcome: Option<T>) -> Result<T> {
+        self.guesses.note(turn, outcome.is_some());
         outcome.ok_or_else(|| {
             audit::failed_login(name, client);
             refused(name)
@@ -226,12 +235,13 @@ impl Users {
         Ok(format!("{claim}.{}", BASE64.encode(hmac::sign(&self.key, signed.as_bytes()))))
     }
 
-    pub async fn check_token(&self, token: &str) -> Result<Login> {
+    pub async fn check_token(&self, token: &str, client: IpAddr) -> Result<Login> {
         let is_good = |(login, issued): &(Login, Duration)| {
             self.started.elapsed() < *issued + TOKEN_LIFE
                 && !self.revoked.lock().get(&login.name).is_some_and(|revoked| revoked.contains(*issued))
         };
         self.read_token(token).await?.filter(is_good).map(|(login, _)| login).ok_or_else(|| {
+            audit::failed_login(&parts_of(token).map(|(_, _, name, _)| name).unwrap_or_default(), client);
             Code::BadLogin.error("the token is no longer good, or is another coordinator's: log in again")
         })
     }
@@ -245,13 +255,7 @@ impl Users {
 
     /// Whose it is, and when it was issued, if it is one of ours.
     async fn read_token(&self, token: &str) -> Result<Option<(Login, Duration)>> {
-        let parts = || {
-            let (claim, tag) = token.rsplit_once('.')?;
-            let (issued_ns, name) = claim.split_once('.')?;
-            let name = String::from_utf8(BASE64.decode(name).ok()?).ok()?;
-            Some((claim, BASE64.decode(tag).ok()?, name, Duration::from_nanos(issued_ns.parse().ok()?)))
-        };
-        let Some((claim, tag, name, issued)) = parts() else { return Ok(None) };
+        let Some((claim, tag, name, issued)) = parts_of(token) else { return Ok(None) };
         let account = self.account(&name).await?;
         let is_ours = hmac::verify(&self.key, signed(claim, &account).as_bytes(), &tag).is_ok();
         Ok(account.login.filter(|_| is_ours).map(|login| (login, issued)))
@@ -260,6 +264,14 @@ impl Users {
     fn salt(&self, name: &str) -> Vec<u8> {
         hmac::sign(&self.key, format!("salt\0{name}").as_bytes()).as_ref()[..16].to_vec()
     }
+}
+
+/// Its claim and the tag of that, and the name and time that it claims.
+fn parts_of(token: &str) -> Option<(&str, Vec<u8>, String, Duration)> {
+    let (claim, tag) = token.rsplit_once('.')?;
+    let (issued_ns, name) = claim.split_once('.')?;
+    let name = String::from_utf8(BASE64.decode(name).ok()?).ok()?;
+    Some((claim, BASE64.decode(tag).ok()?, name, Duration::from_nanos(issued_ns.parse().ok()?)))
 }
 
 fn signed(claim: &str, account: &Account) -> String {

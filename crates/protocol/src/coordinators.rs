@@ -66,6 +66,9 @@ call!(17, Control, ListSessions => Vec<Activity>);
 pub struct Activity {
     pub pid: i32,
     pub user: String,
+    /// The id of the user's role, if it is one of the catalog's.
+    #[serde(default)]
+    pub role: Option<u32>,
     pub application: String,
     pub client: String,
     pub connected_unix_us: i64,
@@ -138,6 +141,9 @@ pub struct Dashboard {
     /// The same on every coordinator of one build.
     pub id: u64,
     pub user: String,
+    /// The id of the user's role, if it is one of the catalog's.
+    #[serde(default)]
+    pub role: Option<u32>,
     pub time_zone: String,
     pub search_path: berth_types::SearchPath,
     /// Of the costliest run.
@@ -162,6 +168,9 @@ call!(73, Bulk, ListStatements => Vec<StatementCounts>);
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct StatementCounts {
     pub user: String,
+    /// The id of the user's role, if it is one of the catalog's.
+    #[serde(default)]
+    pub role: Option<u32>,
     pub application: String,
     pub shape: u64,
     /// As [`Second::times`].
@@ -201,6 +210,9 @@ pub struct QueryRecord {
     pub id: QueryId,
     pub coordinator: String,
     pub user: String,
+    /// The id of the user's role, if it is one of the catalog's.
+    #[serde(default)]
+    pub role: Option<u32>,
     #[serde(default)]
     pub application: String,
     pub text: String,

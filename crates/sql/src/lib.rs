@@ -83,4 +83,6 @@ pub struct Description {
     /// `None` where the statement does not say.
     pub parameters: Vec<Option<DataType>>,
     pub schema: SchemaRef,
+    /// The keys of the tables and views that it names itself.
+    pub named: Vec<String>,
 }

@@ -64,6 +64,7 @@ struct Described {
     parameters: usize,
     #[serde(with = "encoded_schema")]
     schema: SchemaRef,
+    named: Vec<String>,
 }
 
 impl Job {
@@ -194,23 +195,23 @@ impl Reply {
 }
 
 impl Described {
-    fn of(Description { parameters, schema }: Description) -> Described {
+    fn of(Description { parameters, schema, named }: Description) -> Described {
         let field = |(position, kind): (usize, &Option<_>)| {
             Some(Field::new(position.to_string(), kind.clone()?, true))
         };
         let known: Vec<_> = parameters.iter().enumerate().filter_map(field).collect();
-        Described { known: Arc::new(Schema::new(known)), parameters: parameters.len(), schema }
+        Described { known: Arc::new(Schema::new(known)), parameters: parameters.len(), schema, named }
     }
 }
 
 pub fn described(reply: Reply) -> Result<Description> {
-    let Described { known, parameters, schema } = reply.decode()?;
+    let Described { known, parameters, schema, named } = reply.decode()?;
     let mut parameters = vec![None; parameters];
     for field in known.fields() {
         let position: usize = field.name().parse().map_err(Error::internal)?;
         parameters[position] = Some(field.data_type().clone());
     }
-    Ok(Description { parameters, schema })
+    Ok(Description { parameters, schema, named })
 }
 
 pub fn encode_parameters(parameters: &[ScalarValue]) -> Result<Vec<Bytes>> {

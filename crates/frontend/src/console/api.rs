@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use berth_coordinator::{Advice, Overview};
+use axum::http::Extensions;
+use berth_coordinator::{Advice, Overview, Viewer};
 use berth_protocol::coordinators::{Detail, FindQueries, QueryKind, QueryRecord};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -23,8 +24,12 @@ pub struct Search {
     mine: bool,
 }
 
-pub async fn login(State(frontend): State<Arc<Frontend>>, login: Login) -> Result<Json<Value>, Failure> {
-    let token = frontend.users.token(&login).await?;
+pub async fn login(
+    State(frontend): State<Arc<Frontend>>,
+    login: Login,
+    request: Extensions,
+) -> Result<Json<Value>, Failure> {
+    let token = frontend.token_for(&request).await?;
     Ok(Json(json!({"name": &*login.name, "is_admin": login.role == Role::Admin, "token": token})))
 }
 
@@ -53,9 +58,9 @@ pub async fn queries(
     login: Login,
     Query(Search { kind, containing, mine }): Query<Search>,
 ) -> Json<Value> {
-    let user = if mine { Some(&*login.name) } else { login.viewer() };
-    let find = FindQueries { user: user.map(str::to_owned), kind, containing, most: QUERIES_LISTED };
-    Json(frontend.coordinator.find_queries(&find).await.iter().map(show).collect())
+    let user = if mine { Some(login.own()) } else { login.viewer() };
+    let find = FindQueries { user: Viewer::name(user), kind, containing, most: QUERIES_LISTED };
+    Json(frontend.coordinator.find_queries(user, &find).await.iter().map(show).collect())
 }
 
 #[derive(Deserialize)]

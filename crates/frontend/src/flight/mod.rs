@@ -103,8 +103,9 @@ impl FlightSqlService for Flight {
         &self,
         request: Request<Streaming<HandshakeRequest>>,
     ) -> Reply<Replies<HandshakeResponse>> {
-        let login = self.session(&request)?.login.clone();
-        let token = self.0.users.token(&login).await.map_err(status)?;
+        self.session(&request)?;
+        let (_, extensions, _) = request.into_parts();
+        let token = self.0.token_for(&extensions).await.map_err(status)?;
         let header = format!("Bearer {token}").parse().map_err(|error| status(Error::internal(error)))?;
         let answer = HandshakeResponse { protocol_version: 0, payload: token.into() };
         let mut response = Response::new(stream::iter([Ok(answer)]).boxed());

@@ -5,15 +5,17 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::http::request::Parts;
 use axum::{Extension, Router};
 use berth_coordinator::Registration;
 use berth_rpc::{Pending, Unauthenticated};
-use berth_types::Result;
+use berth_types::{Code, Result};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 use crate::socket::{GREETING_TIMEOUT, Socket, accept, is_on_this_machine};
@@ -21,9 +23,13 @@ use crate::users::Login;
 use crate::{Frontend, audit};
 
 const TLS_HANDSHAKE: u8 = 0x16;
-/// These two bound what one connection can make us hold before it has logged in.
+/// These bound what one connection can make us hold before it has logged in.
 const BUFFER_BYTES_MAX: usize = 32 << 10;
 const STREAMS_MAX: u32 = 64;
+/// For the heads of its requests whose logins are being checked.
+const WAITING_BYTES_MAX: usize = 96 << 10;
+/// For each header, as HTTP/2 counts them.
+const HEADER_OVERHEAD_BYTES: usize = 32;
 
 /// What a request is told of its connection.
 pub struct Client {
@@ -33,10 +39,30 @@ pub struct Client {
     /// The user of its last request.
     user: Mutex<Option<Arc<str>>>,
     pending: Arc<Pending>,
+    waiting_bytes: Semaphore,
+    first_login: Semaphore,
     registration: Mutex<Option<Registration>>,
 }
 
 impl Client {
+    /// To be held while the request's login is checked. Until one has been right they go one at a time, so a stranger's
+    /// connection delays another by one check.
+    pub async fn wait_to_log_in(
+        &self,
+        head: &Parts,
+    ) -> Result<(SemaphorePermit<'_>, Option<SemaphorePermit<'_>>)> {
+        let headers = head
+            .headers
+            .iter()
+            .map(|(name, value)| name.as_str().len() + value.len() + HEADER_OVERHEAD_BYTES);
+        let bytes = headers.sum::<usize>() + head.uri.path_and_query().map_or(0, |path| path.as_str().len());
+        let busy =
+            |_| Code::Busy.error("too many requests of this connection wait for their logins: try again");
+        let room = self.waiting_bytes.try_acquire_many(bytes as u32).map_err(busy)?;
+        let turn = self.first_login.acquire().await.ok();
+        Ok((room, turn))
+    }
+
     /// From its first login on, a connection counts against `connections_max`, and is not evicted.
     pub fn logged_in(&self, frontend: &Frontend, login: &Login) -> Result<()> {
         if self.user.lock().replace(login.name.clone()).as_ref() != Some(&login.name) {
@@ -46,6 +72,7 @@ impl Client {
         if registration.is_none() {
             *registration = Some(frontend.coordinator.sessions().register(frontend.connections_max)?);
             self.pending.authenticated();
+            self.first_login.close();
         }
         Ok(())
     }
@@ -77,6 +104,8 @@ impl Frontend {
                     address,
                     user: Mutex::default(),
                     pending: pending.clone(),
+                    waiting_bytes: Semaphore::new(WAITING_BYTES_MAX),
+                    first_login: Semaphore::new(1),
                     registration: Mutex::default(),
                 };
                 serve(socket, routes.layer(Extension(Arc::new(client)))).await;
@@ -106,6 +135,7 @@ async fn serve(socket: Box<dyn Socket>, routes: Router) {
         .http2()
         .timer(TokioTimer::new())
         .keep_alive_interval(Duration::from_secs(30))
+        .max_header_list_size(BUFFER_BYTES_MAX as u32 / 2)
         .max_concurrent_streams(STREAMS_MAX);
     if let Err(error) = builder.serve_connection(TokioIo::new(socket), TowerToHyperService::new(routes)).await
     {

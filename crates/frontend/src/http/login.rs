@@ -20,10 +20,23 @@ use crate::users::Login;
 /// A request's headers, its session and its task. This also bounds the streams of HTTP/2 connections.
 const REQUEST_OVERHEAD_BYTES: usize = 32 << 10;
 
+/// The token that a request logged in with.
+#[derive(Clone)]
+struct Bearer(String);
+
 impl Frontend {
-    async fn log_in(&self, header: Option<&[u8]>, client: &Client) -> Result<Login> {
-        let header = header.and_then(|value| std::str::from_utf8(value).ok()).unwrap_or_default();
-        let (scheme, secret) = header.split_once(' ').unwrap_or_default();
+    /// Only a password buys a new one, which would outlive the old one's logout and its hours.
+    pub(crate) async fn token_for(&self, request: &Extensions) -> Result<String> {
+        match request.get() {
+            Some(Bearer(token)) => Ok(token.clone()),
+            None => self.users.token(&Login::of(request)?).await,
+        }
+    }
+
+    async fn log_in(&self, head: &mut Parts, client: &Client) -> Result<Login> {
+        let _waiting = client.wait_to_log_in(head).await?;
+        let header = head.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+        let (scheme, secret) = header.unwrap_or_default().split_once(' ').unwrap_or_default();
         let basic = if scheme.eq_ignore_ascii_case("basic") { name_and_password(secret) } else { None };
         if let Some(login) = self.users.trusted(basic.as_ref().map_or("admin", |(name, _)| name)) {
             return Ok(login);
@@ -33,7 +46,10 @@ impl Frontend {
         }
         match basic {
             Some((name, password)) => self.users.check_password(&name, &password, client.address).await,
-            None if scheme.eq_ignore_ascii_case("bearer") => self.users.check_token(secret).await,
+            None if scheme.eq_ignore_ascii_case("bearer") => {
+                head.extensions.insert(Bearer(secret.to_owned()));
+                self.users.check_token(secret, client.address).await
+            }
             None => Err(Code::BadLogin.error("log in with a name and a password, by basic authentication")),
         }
     }
@@ -51,9 +67,9 @@ pub async fn require_login(State(frontend): State<Arc<Frontend>>, request: Reque
     let (mut head, body) = request.into_parts();
     let is_grpc = head.uri.path().starts_with("/arrow.flight.");
     let answering = async {
-        let client = head.extensions.get::<Arc<Client>>().expect("the listener describes every client");
-        let login =
-            frontend.log_in(head.headers.get(AUTHORIZATION).map(|value| value.as_bytes()), client).await?;
+        let client =
+            head.extensions.get::<Arc<Client>>().expect("the listener describes every client").clone();
+        let login = frontend.log_in(&mut head, &client).await?;
         client.logged_in(&frontend, &login)?;
         let charge = frontend.coordinator.quota(&login.name).charge(REQUEST_OVERHEAD_BYTES)?;
         let (body, upload) = Upload::charge(body, charge);

@@ -98,7 +98,8 @@ fn describe(runtime: &Runtime, sql: &str, input: Bytes) -> Result<Description> {
         let parameters = berth_sql::bind::parameter_types(&plan).map_err(error)?;
         let plan = berth_sql::typing::follow_numbers(plan).map_err(error)?;
         let coerced = state.analyzer().execute_and_check(plan.clone(), state.config_options(), |_, _| {});
-        Ok(Description { parameters, schema: with_plain_names(coerced.unwrap_or(plan).schema().inner()) })
+        let schema = with_plain_names(coerced.unwrap_or(plan).schema().inner());
+        Ok(Description { parameters, schema, named: Vec::new() })
     })
 }
 

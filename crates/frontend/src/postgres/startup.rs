@@ -65,7 +65,7 @@ pub async fn greet(frontend: Arc<Frontend>, socket: Box<dyn Socket>, client: IpA
         let register = || frontend.coordinator.sessions().register(frontend.connections_max);
         match admitted.and_then(|session| Ok((session, register()?))) {
             Ok((mut session, registration)) => {
-                registration.introduce(&session.login.name, client.to_string());
+                registration.introduce(&session.login.name, session.login.own().role, client.to_string());
                 session.pid = registration.key.id;
                 wire.charge = Some(session.quota.empty_charge());
                 wire.send(Authentication::Ok);

@@ -56,6 +56,20 @@ impl Session {
         self.login.principal.clone().map(|principal| Caller { principal })
     }
 
+    /// A role may learn the columns only of those tables that are listed for it.
+    pub(super) async fn check_seen(&self, keys: &[String]) -> Result<()> {
+        if self.login.principal.is_none() || keys.is_empty() {
+            return Ok(());
+        }
+        let snapshot = self.newest().await?;
+        self.check(&snapshot, |rights| {
+            keys.iter().filter_map(|key| snapshot.tables.get(key)).try_for_each(|state| {
+                let needed = if rights.sees(&state.table) { Privileges::NONE } else { Privileges::SELECT };
+                rights.check_table(&state.table, needed)
+            })
+        })
+    }
+
     /// Before anything is loaded into it.
     pub(super) fn check_create(&self, spec: &TableSpec, snapshot: &Snapshot) -> Result<()> {
         self.check(snapshot, |rights| {

@@ -142,12 +142,13 @@ impl Session {
             Statement::Control(_) | Statement::DrainWorker(_) | Statement::FinishUpgrade => running.await,
             _ => interrupt.guard(running).await,
         };
-        match (&outcome, statement.operation()) {
-            (Err(error), _) if error.code == Code::Forbidden => audit::refusal(&self.login.name, error),
-            (_, Some(operation)) => audit::changes(&self.login.name, &[operation], &outcome),
-            _ => {}
-        }
-        outcome
+        audit::changes(&self.login.name, statement.operation().as_slice(), &outcome);
+        self.audited(outcome)
+    }
+
+    /// Logs a refusal. It is for whatever a protocol can ask of a session: to run a statement, prepare or describe it.
+    pub fn audited<T>(&self, outcome: Result<T>) -> Result<T> {
+        outcome.inspect_err(|error| audit::refusal(&self.login.name, error))
     }
 
     async fn run_if_allowed(
@@ -296,14 +297,15 @@ impl Session {
             // Rows and parameters are decoded by these types, and a table may just have been replaced.
             coordinator.catalog().sync().await?;
         }
-        match reads {
+        let description = match reads {
             Reads::Tables | Reads::TablesAndSession => {
                 let (settings, version) = (self.settings_for(sql, reads).await?, self.pinned_version());
                 coordinator.describe(&self.login.name, sql, &settings, self.edits(), version.as_deref()).await
             }
             Reads::SystemTables => self.frontend.introspection.describe(sql, self.asker()).await,
             Reads::Plan => coordinator.describe_plan(&self.login.name, sql, self.edits()).await,
-        }
+        }?;
+        self.check_seen(&description.named).await.map(|()| description)
     }
 
     pub fn check_allowed(&self, statement: &Statement) -> Result<()> {

@@ -63,8 +63,9 @@ impl Prepared {
         if let Some(query) =
             self.statement.as_ref().and_then(Statement::query).filter(|_| self.declared.contains(&None))
         {
-            inferred =
-                session.describe(&with_casts(&query.text, &self.declared), query.reads).await?.parameters;
+            inferred = session
+                .audited(session.describe(&with_casts(&query.text, &self.declared), query.reads).await)?
+                .parameters;
         }
         let types = self.declared.iter().enumerate().map(|(index, declared)| {
             let inferred = || inferred.get(index)?.as_ref().map(pg_type);
@@ -76,9 +77,8 @@ impl Prepared {
     pub async fn columns(&self, session: &Session) -> Result<Option<SchemaRef>> {
         let Some(statement) = &self.statement else { return Ok(None) };
         let types: Vec<_> = self.parameter_types(session).await?.iter().cloned().map(Some).collect();
-        session
-            .columns(statement, &with_casts(statement.query().map_or("", |query| &query.text), &types))
-            .await
+        let sql = with_casts(statement.query().map_or("", |query| &query.text), &types);
+        session.audited(session.columns(statement, &sql).await)
     }
 }
 

@@ -136,7 +136,9 @@ pub fn describe(statement: Statement, provider: Provider) -> Result<Description>
     let fields = plan.schema().fields().iter();
     let fields = fields.map(|field| Field::new(column_name(field.name()), field.data_type().clone(), true));
     let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
-    Ok(Description { parameters, schema: change.map_or(schema.clone(), |change| change.returned(&schema)) })
+    let schema = change.map_or(schema.clone(), |change| change.returned(&schema));
+    let named = provider.bindings.take().into_iter().map(|binding| binding.key).collect();
+    Ok(Description { parameters, schema, named })
 }
 
 fn resolve(

@@ -255,6 +255,9 @@ impl Connection {
     }
 
     fn check_allowed(&self, prepared: &Prepared) -> Result<()> {
-        prepared.statement.as_ref().map_or(Ok(()), |statement| self.session.check_allowed(statement))
+        prepared
+            .statement
+            .as_ref()
+            .map_or(Ok(()), |statement| self.session.audited(self.session.check_allowed(statement)))
     }
 }
