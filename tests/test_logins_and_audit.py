@@ -20,7 +20,7 @@ from cluster import Cluster, ask, fetch, wait_until
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     with Cluster(tmp_path_factory.mktemp("cluster"), workers=1, coordinators=2) as cluster:
-        cluster.sql("CREATE SCHEMA hr; CREATE TABLE hr.staff (name TEXT, is_leaving BOOLEAN)")
+        cluster.sql("CREATE SCHEMA hr; CREATE TABLE hr.staff (name TEXT, is_leaving BOOLEAN) WITH (replicated)")
         yield cluster
     assert not cluster.panics()
 
@@ -89,6 +89,27 @@ def test_a_refusal_of_a_prepared_statement_is_logged(cluster):
     with psycopg.connect(cluster.coordinators[0].reader_url, autocommit=True) as reader:
         assert ask(reader, "DELETE FROM hr.staff WHERE name = %s", ["a"]) == "42501"
     assert len(wait_until(lambda: audited(cluster, "refusal", "reader"), "the line", 10)) == 1
+
+
+@pytest.mark.parametrize("overlaps", [False, True])
+def test_a_transaction_whose_label_is_taken_logs_no_change(cluster, overlaps):
+    cluster.sql(f"CREATE TABLE feed{overlaps} (k BIGINT); CREATE TABLE kept{overlaps} (k BIGINT)")
+
+    def begin(db):
+        db.execute("BEGIN")
+        with db.cursor().copy(f"COPY feed{overlaps} FROM STDIN (LABEL 'once {overlaps}')"):
+            pass
+
+    with cluster.connect() as first, cluster.connect() as second:
+        begin(first)
+        if not overlaps:
+            first.execute("COMMIT")
+        begin(second)
+        second.execute(f"DROP TABLE kept{overlaps}")
+        first.execute("COMMIT")
+        second.execute(f"COMMIT; TABLE kept{overlaps}; CREATE TABLE last{overlaps} (k BIGINT)")
+    wait_until(lambda: "last" in audited(cluster, "change", "admin")[-1]["change"], "the last change")
+    assert not [line for line in audited(cluster, "change", "admin") if line["change"].startswith("drop")]
 
 
 def test_a_role_can_describe_only_what_is_listed_for_it(cluster, user):

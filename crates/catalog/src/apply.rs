@@ -31,7 +31,10 @@ impl Snapshot {
                 self.publish(state)?;
             }
             Change::DropTable(table) => self.edit(&Edit::Drop(*table))?,
-            Change::Draft { table, group, owner } => self.draft(table, group.as_ref(), *owner)?,
+            Change::Draft { table, group, owner, creator } => {
+                self.draft(table, group.as_ref(), *owner)?;
+                self.retained.get_mut(&table.id).expect("it was just drafted").creator = creator.clone();
+            }
             Change::Commit(commit) => self.commit(commit)?,
             Change::Join(joiners) => joiners.iter().for_each(|joiner| self.join(joiner)),
             Change::Drain { workers, dismissed } => self.drain(workers, *dismissed)?,

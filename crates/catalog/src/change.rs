@@ -62,6 +62,9 @@ pub enum Change {
         table: Table,
         group: Option<NewGroup>,
         owner: CommitId,
+        /// The role whose room in the catalog it takes.
+        #[serde(default)]
+        creator: Option<String>,
     },
     /// Dropped tables that no query reads, though some read versions from before their creation.
     Forget(Vec<TableId>),

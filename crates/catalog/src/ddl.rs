@@ -281,6 +281,7 @@ impl Snapshot {
             seals: Arc::default(),
             dropped: None,
             recycled_unix_s: None,
+            creator: None,
         };
         self.retained.insert(table.id, retained);
         self.next_table.0 += 1;

@@ -15,6 +15,7 @@
 //! | `recycle_bin` | dropped tables that can be brought back |
 //! | `zones` | what a quorum is, and which buckets cannot do without a zone |
 //! | `eras` | going on after etcd has lost the end of the log |
+//! | `room` | how much of the catalog a definition, a role and the cluster may fill |
 //! | `seals` | how far each bucket is sealed |
 //! | `pins`, `sessions`, `history` | MVCC: which versions are in use, and the GC watermark below them |
 //! | `lock_queue` | fairness among those who keep losing the CAS |
@@ -39,6 +40,7 @@ mod premises;
 mod purges;
 mod recycle_bin;
 mod rights;
+mod room;
 mod schemas;
 mod seals;
 mod sessions;
@@ -62,6 +64,7 @@ pub use log::CasOutcome;
 pub use pins::VersionGuard;
 pub use premises::{Fate, Premise};
 pub use rights::Rights;
+pub use room::check_definition_size;
 pub use sessions::{Presence, SessionId, SessionList};
 pub use snapshot::{Group, Member, MemberState, Registration, Schema, SealState, Snapshot, Start};
 pub use store::EtcdConfig;

@@ -199,6 +199,7 @@ impl Log {
             return Ok(CasOutcome::Lost);
         }
         base.snapshot.check_features(change)?;
+        base.snapshot.check_room(change)?;
         let snapshot = Arc::new(base.snapshot.then(change)?);
         let position = Position { version: snapshot.version, nonce: rand::random() };
         let payload = self.store_payload(position, encode(change)).await?;

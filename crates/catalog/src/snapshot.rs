@@ -87,6 +87,9 @@ pub(crate) struct Retained {
     /// While it is in the recycle bin.
     #[serde(default)]
     pub recycled_unix_s: Option<u64>,
+    /// See [`Snapshot::charged_for`].
+    #[serde(default)]
+    pub creator: Option<String>,
 }
 
 impl Retained {

@@ -1,6 +1,6 @@
 //! From what CREATE TABLE asks for to a change in the catalog.
 
-use berth_catalog::{Group, NewGroup, Snapshot};
+use berth_catalog::{Group, NewGroup, Snapshot, check_definition_size};
 use berth_scheduler::placement::layout;
 use berth_types::{
     Code, Column, ColumnType, Error, GroupId, Layout, Name, PUBLIC, PartitionInterval, PlainView, Result,
@@ -43,6 +43,7 @@ pub struct TableSpec {
 pub(crate) struct Definition {
     pub table: Table,
     pub group: Option<NewGroup>,
+    pub creator: Option<String>,
     /// For the client.
     pub notices: Vec<String>,
 }
@@ -98,7 +99,8 @@ impl TableSpec {
             version_by,
             ..Table::default()
         };
-        Ok(Definition { table, group: new_group, notices })
+        check_definition_size(&table)?;
+        Ok(Definition { table, group: new_group, creator: self.owner.clone(), notices })
     }
 
     /// A table with the very definition of `like`. That is not judged again: it has existed, perhaps by other rules.
@@ -138,7 +140,7 @@ impl TableSpec {
         };
         notices.extend(placed.notices);
         let table = Table { id: snapshot.next_table, group: placed.group, ..like.clone() };
-        Ok(Definition { table, group: placed.new_group, notices })
+        Ok(Definition { table, group: placed.new_group, creator: None, notices })
     }
 
     fn free_name(&self, snapshot: &Snapshot) -> Result<String> {

@@ -81,7 +81,8 @@ async fn expire(
         Terms { edits: vec![Edit::Expire { table: table.id, partitioning, kept_from }], ..Terms::default() };
     let version =
         runner::commit(context, ready(Ok(Contents { encoded, terms, ..Contents::default() })), pending())
-            .await?;
+            .await?
+            .version;
     tracing::info!(table = table.name, %version, "expired old partitions");
     Ok(())
 }

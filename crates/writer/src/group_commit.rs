@@ -133,7 +133,9 @@ async fn commit(context: &Context, group: &[Request]) -> Result<Version> {
     };
     let premises = group.iter().flat_map(|request| request.premises.clone()).collect();
     let terms = Terms { conditions: Conditions { premises, ..Conditions::default() }, ..Terms::default() };
-    runner::commit(context, ready(Ok(Contents { rest, terms, ..Contents::default() })), interrupt).await
+    runner::commit(context, ready(Ok(Contents { rest, terms, ..Contents::default() })), interrupt)
+        .await
+        .map(|committed| committed.version)
 }
 
 impl Request {

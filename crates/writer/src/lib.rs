@@ -39,6 +39,7 @@ pub use additions::Imported;
 pub use alteration::Alteration;
 pub use clock::Clock;
 pub use definition::TableSpec;
+pub use runner::Committed;
 pub use transaction::{Savepoint, Transaction};
 pub use view::View;
 

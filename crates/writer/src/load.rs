@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use berth_catalog::{Snapshot, VersionGuard};
-use berth_types::{CommitId, Error, Result, TableId, Version};
+use berth_types::{CommitId, Error, Result, TableId};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 
@@ -13,7 +13,7 @@ use crate::additions::{Additions, Imported};
 use crate::ids::OpenCommit;
 use crate::memory::{BUFFERS_PER_LOAD, FairShare, Reserved};
 use crate::rows::Rows;
-use crate::runner::{self, Contents, Terms};
+use crate::runner::{self, Committed, Contents, Terms};
 use crate::staging::Staging;
 use crate::view::PrivateHeads;
 
@@ -107,7 +107,7 @@ impl BulkLoad {
         Ok(open)
     }
 
-    pub async fn commit(mut self, terms: Terms, interrupt: impl Future<Output = Error>) -> Result<Version> {
+    pub async fn commit(mut self, terms: Terms, interrupt: impl Future<Output = Error>) -> Result<Committed> {
         let (context, mut _guard) = (self.context.clone(), None);
         let contents = async {
             self.flush_all_but_a_little().await?;

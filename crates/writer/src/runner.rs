@@ -42,12 +42,18 @@ pub(crate) struct Terms {
     pub conditions: Conditions,
 }
 
+pub struct Committed {
+    pub version: Version,
+    /// That version had its label, so it has changed nothing.
+    pub is_repeat: bool,
+}
+
 /// Gives up with the error of `interrupt`, unless the compare-and-swap has won by then. One in flight is awaited.
 pub(crate) async fn commit(
     context: &Context,
     contents: impl Future<Output = Result<Contents>>,
     interrupt: impl Future<Output = Error>,
-) -> Result<Version> {
+) -> Result<Committed> {
     let prepare = async {
         let Contents { open, mut staged, rest, mut encoded, terms } = contents.await?;
         let open = match open {
@@ -72,13 +78,13 @@ pub(crate) async fn commit(
         Ok::<_, Error>((machine, open, (pinned, staged)))
     };
     let mut interrupt = pin!(interrupt);
-    let (machine, _open, _pins) = tokio::select! {
+    let (mut machine, _open, _pins) = tokio::select! {
         biased;
         error = &mut interrupt => return Err(error),
         prepared = prepare => prepared?,
     };
-    let version = drive(context, machine, interrupt).await?;
-    witnesses::tell(context, version).await
+    let version = drive(context, &mut machine, interrupt).await?;
+    Ok(Committed { version: witnesses::tell(context, version).await?, is_repeat: machine.is_repeat })
 }
 
 /// Returns once these private links of commit `id` have their quorums.
@@ -92,7 +98,9 @@ pub(crate) async fn link_privately(
         return Ok(());
     }
     let commit = Arc::new(Commit { id, lowest_open: 0, tables: Vec::new(), edits: Vec::new(), label: None });
-    drive(context, CommitMachine::new(Proposal { commit, writes }, base), pin!(pending())).await.map(drop)
+    drive(context, &mut CommitMachine::new(Proposal { commit, writes }, base), pin!(pending()))
+        .await
+        .map(drop)
 }
 
 /// The workers that were asked to check a commit's keys, which for a large load takes long. Dropping this stops them.
@@ -111,7 +119,7 @@ impl Drop for Checkers<'_> {
 
 async fn drive(
     context: &Context,
-    mut machine: CommitMachine,
+    machine: &mut CommitMachine,
     mut interrupt: Pin<&mut impl Future<Output = Error>>,
 ) -> Result<Version> {
     let (catalog, began) = (&context.catalog, Instant::now());

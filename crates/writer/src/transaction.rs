@@ -21,7 +21,7 @@ use crate::definition::Definition;
 use crate::ids::{OpenCommit, nothing_committed};
 use crate::load::{BulkLoad, SMALL_BYTES_MAX};
 use crate::rows::Rows;
-use crate::runner::{self, Contents, Terms};
+use crate::runner::{self, Committed, Contents, Terms};
 use crate::{Imported, TableSpec, View, Writer, group_commit, witnesses};
 
 /// Dropping it aborts it.
@@ -149,7 +149,8 @@ impl Transaction {
         let empty = |view: &Snapshot| {
             view.check_definition(&old)?;
             let table = Table { id: view.next_table, ..Table::clone(&old) };
-            Ok(Definition { table, group: None, notices: Vec::new() })
+            let creator = view.charged_for(&old).map(str::to_owned);
+            Ok(Definition { table, group: None, creator, notices: Vec::new() })
         };
         let (new, _) = self.publish_draft(empty).await?;
         let before_publish = self.edits.len() - 1;
@@ -203,9 +204,9 @@ impl Transaction {
         let mut created = None;
         let draft = context.catalog.change(|snapshot| {
             let view = Arc::new(snapshot.clone()).as_edited(&self.edits)?;
-            let Definition { table, group, notices } = define(&view)?;
+            let Definition { table, group, creator, notices } = define(&view)?;
             created = Some((Arc::new(table.clone()), notices));
-            Ok(Some(Change::Draft { table, group, owner }))
+            Ok(Some(Change::Draft { table, group, owner, creator }))
         });
         let version = draft.await.map_err(nothing_committed)?.expect("a change was decided on");
         // Before workers store rows under the table's id, which an old copy of the catalog would give out again.
@@ -482,21 +483,24 @@ impl Transaction {
 
     /// Fails with the error of `interrupt` if that comes before the commit has reached the catalog. After any error
     /// but [`Code::OutcomeUnknown`], nothing was committed. If the future is dropped, the commit may go on.
-    pub async fn commit(mut self, interrupt: impl Future<Output = Error>) -> Result<Version> {
+    pub async fn commit(mut self, interrupt: impl Future<Output = Error>) -> Result<Committed> {
         if let Some(version) = self.repeats {
-            return witnesses::tell(&self.writer.context, version).await;
+            let version = witnesses::tell(&self.writer.context, version).await?;
+            return Ok(Committed { version, is_repeat: true });
         }
         self.settle_drafts();
         let (is_small, rest, context) = (self.is_small(), self.small_rows(), &self.writer.context);
         let terms = Terms { edits: self.edits, label: self.label, conditions: self.conditions };
         let is_plain = terms.edits.is_empty() && terms.label.is_none() && !rest.has_read();
+        let made = |version| Committed { version, is_repeat: false };
         match self.state {
             State::Failed(error) => Err(error),
             State::Loading(load) if !is_small => load.commit(terms, interrupt).await,
-            _ if is_plain && rest.is_empty() => Ok(context.catalog.cached().version),
+            _ if is_plain && rest.is_empty() => Ok(made(context.catalog.cached().version)),
             _ if is_plain => {
                 group_commit::join(&self.writer.small_commits, rest, terms.conditions.premises, interrupt)
                     .await
+                    .map(made)
             }
             // By itself, since an edit that is refused would fail a whole group, and a check would not see the others.
             _ => {

@@ -48,6 +48,7 @@ pub fn draft(snapshot: &Snapshot, name: &str, owner: u64) -> Change {
     let [.., Change::CreateTable { table, group }] = set_up(2) else { unreachable!() };
     let table = Table { id: snapshot.next_table, name: name.into(), group: snapshot.next_group, ..table };
     Change::Draft {
+        creator: None,
         table,
         group: group.map(|group| NewGroup { name: None, ..group }),
         owner: commit_id(owner),

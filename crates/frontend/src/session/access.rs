@@ -57,13 +57,16 @@ impl Session {
     }
 
     /// A role may learn the columns only of those tables that are listed for it.
-    pub(super) async fn check_seen(&self, keys: &[String]) -> Result<()> {
-        if self.login.principal.is_none() || keys.is_empty() {
+    pub(super) fn check_seen(&self, keys: &[String]) -> Result<()> {
+        if self.login.principal.is_none() {
             return Ok(());
         }
-        let snapshot = self.newest().await?;
-        self.check(&snapshot, |rights| {
-            keys.iter().filter_map(|key| snapshot.tables.get(key)).try_for_each(|state| {
+        let newest = self.frontend.coordinator.catalog().cached().as_edited(self.edits())?;
+        let read =
+            self.pinned_version().map(|version| version.snapshot().as_edited(self.edits())).transpose()?;
+        let read = read.as_ref().unwrap_or(&newest);
+        self.check(&newest.clone().with_grants_for(read), |rights| {
+            keys.iter().filter_map(|key| read.tables.get(key)).try_for_each(|state| {
                 let needed = if rights.sees(&state.table) { Privileges::NONE } else { Privileges::SELECT };
                 rights.check_table(&state.table, needed)
             })

@@ -305,7 +305,7 @@ impl Session {
             Reads::SystemTables => self.frontend.introspection.describe(sql, self.asker()).await,
             Reads::Plan => coordinator.describe_plan(&self.login.name, sql, self.edits()).await,
         }?;
-        self.check_seen(&description.named).await.map(|()| description)
+        self.check_seen(&description.named).map(|()| description)
     }
 
     pub fn check_allowed(&self, statement: &Statement) -> Result<()> {

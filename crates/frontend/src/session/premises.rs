@@ -52,6 +52,7 @@ impl Session {
         let newest = self.frontend.coordinator.catalog().latest().await?;
         let (earlier, edits) = self.edits().split_at(first);
         newest.check_features_of(edits)?;
+        newest.check_room_for(edits)?;
         if self.login.principal.is_some() {
             let before = newest.as_edited(earlier)?;
             self.check(&before, |rights| {

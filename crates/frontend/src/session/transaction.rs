@@ -233,9 +233,11 @@ impl Session {
         let user = self.login.name.clone();
         let changes = audit::describe(writes.edits(), &self.frontend.coordinator.catalog().cached());
         let committing = self.frontend.sessions.spawn(async move {
-            let outcome = writes.commit(interrupt.fired()).await.map(drop);
-            audit::changes(&user, &changes, &outcome);
-            outcome
+            let outcome = writes.commit(interrupt.fired()).await;
+            if !outcome.as_ref().is_ok_and(|committed| committed.is_repeat) {
+                audit::changes(&user, &changes, &outcome);
+            }
+            outcome.map(drop)
         });
         committing.await.map_err(|error| Code::OutcomeUnknown.error(Error::internal(error).message))?
     }

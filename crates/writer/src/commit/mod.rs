@@ -121,6 +121,8 @@ pub(crate) struct CommitMachine {
     conditions: Conditions,
     /// It ends when its links have their quorums, and appends nothing.
     is_private: bool,
+    /// It has ended with the version of an earlier commit that had its label.
+    pub is_repeat: bool,
     snapshot: Arc<Snapshot>,
     /// Whether the quorums are yet to be brought up to `snapshot`.
     is_new_snapshot: bool,
@@ -141,6 +143,7 @@ impl CommitMachine {
     /// Time starts at zero.
     pub fn new(Proposal { commit, writes }: Proposal, snapshot: Arc<Snapshot>) -> CommitMachine {
         CommitMachine {
+            is_repeat: false,
             is_private: writes.iter().any(|write| write.private.is_some()),
             quorums: Quorums::new(commit.id, writes),
             waiter: LockWaiter::new(
@@ -222,6 +225,7 @@ impl CommitMachine {
             return Err(too_slow());
         }
         if let Some(version) = self.commit.label.and_then(|label| self.snapshot.committed_as(label)) {
+            self.is_repeat = true;
             return Ok(vec![Action::Finish(Ok(version))]);
         }
         if let Some((key, violation)) = self.violation.take() {

@@ -1,0 +1,141 @@
+//! How much of the catalog a definition, a role and the whole cluster may fill.
+//!
+//! Every worker is told of every table that is retained, in one message, and keeps something for each of its replicas.
+//! So a table takes *room*: its definition, and its buckets. Drafts and dropped tables take theirs until they are gone.
+//!
+//! It is asked before an append and never in a replay, and only of what grows. So a catalog that is over a limit already
+//! still opens, and its tables can be dropped.
+
+use std::collections::BTreeSet;
+
+use berth_types::{Code, Result, Table};
+use postcard::ser_flavors::Size;
+
+use crate::{AccessEdit, Change, Edit, SchemaEdit, Snapshot};
+
+const DEFINITION_BYTES_MAX: usize = 4 << 20;
+/// Of a schema, a role or a group, and a role's verifier.
+const NAME_BYTES_MAX: usize = 1 << 10;
+const OF_ONE_ROLE_MAX: usize = 64 << 20;
+/// Only admins may fill the rest, so that roles cannot keep them from working.
+const OF_ALL_ROLES_MAX: usize = 192 << 20;
+/// Half of what a message between nodes may have.
+const OF_ALL_MAX: usize = 256 << 20;
+const COLUMN_BYTES: usize = 100;
+/// On the worker that holds it.
+const REPLICA_BYTES: usize = 128;
+/// However many workers there are, since coordinators keep every bucket.
+const BUCKET_BYTES_MIN: usize = 4;
+
+/// Fails for a new definition that is too large by itself.
+pub fn check_definition_size(table: &Table) -> Result<()> {
+    match definition_bytes(table) <= DEFINITION_BYTES_MAX {
+        true => Ok(()),
+        false => Err(Code::TooComplex.error(format!(
+            "the definition is too large: its names, defaults and comments may have {} MiB together",
+            DEFINITION_BYTES_MAX >> 20
+        ))),
+    }
+}
+
+fn definition_bytes(table: &Table) -> usize {
+    let encoded: usize =
+        postcard::serialize_with_flavor(table, Size::default()).expect("a table can be encoded");
+    encoded + table.columns.len() * COLUMN_BYTES
+}
+
+fn check_name(name: &str) -> Result<()> {
+    match name.len() <= NAME_BYTES_MAX {
+        true => Ok(()),
+        false => Err(Code::TooComplex.error(format!(
+            "the name of a schema, a role or a group of tables, and a verifier, may have {NAME_BYTES_MAX} bytes"
+        ))),
+    }
+}
+
+impl Snapshot {
+    pub(crate) fn check_room(&self, change: &Change) -> Result<()> {
+        match change {
+            Change::Draft { table, group, creator, .. } => {
+                group.iter().flat_map(|group| &group.name).try_for_each(|name| check_name(name))?;
+                let wanted = group.as_ref().map(|group| group.replicas_wanted);
+                self.check_growth(&[(self.unless_admin(creator.as_deref()), self.room_of(table, wanted))])
+            }
+            Change::Commit(commit) => self.check_room_for(&commit.edits),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn check_room_for(&self, edits: &[Edit]) -> Result<()> {
+        let mut growth = Vec::new();
+        for edit in edits {
+            match edit {
+                Edit::Schema { name, edit: SchemaEdit::Create { .. } } => check_name(name)?,
+                Edit::Access(AccessEdit::CreateRole(name)) => check_name(name)?,
+                Edit::Access(AccessEdit::AlterRole(_, change)) => {
+                    change.verifier.as_deref().map_or(Ok(()), check_name)?
+                }
+                Edit::Alter { after, .. } | Edit::Undrop(after) => {
+                    let before = match edit {
+                        Edit::Alter { before, .. } => Some(before),
+                        _ => self.retained_table(after.id).map(|state| &state.table),
+                    };
+                    let before = before.map_or(0, |before| definition_bytes(before));
+                    if let added @ 1.. = definition_bytes(after).saturating_sub(before) {
+                        check_definition_size(after)?;
+                        growth.push((self.charged_for(after), added));
+                    }
+                }
+                _ => {}
+            }
+        }
+        self.check_growth(&growth)
+    }
+
+    /// `growth` is by role, where None stands for the admins.
+    fn check_growth(&self, growth: &[(Option<&str>, usize)]) -> Result<()> {
+        if growth.is_empty() {
+            return Ok(());
+        }
+        let tables = self.retained_tables().map(|(state, _)| &state.table);
+        let mut taken =
+            Vec::from_iter(tables.map(|table| (self.charged_for(table), self.room_of(table, None))));
+        taken.extend(growth);
+        let require = |counts: &dyn Fn(Option<&str>) -> bool, most: usize, whose: &str| {
+            let bytes: usize = taken.iter().filter(|(role, _)| counts(*role)).map(|(_, bytes)| bytes).sum();
+            match bytes <= most {
+                true => Ok(()),
+                false => Err(Code::TooComplex.error(format!(
+                    "the tables of {whose} may take {} MiB of the catalog, with their definitions and buckets: drop \
+                     some with PURGE, also from the recycle bin",
+                    most >> 20
+                ))),
+            }
+        };
+        for role in BTreeSet::from_iter(growth.iter().filter_map(|(role, _)| *role)) {
+            require(&|other| other == Some(role), OF_ONE_ROLE_MAX, &format!("role \"{role}\""))?;
+            require(&|other| other.is_some(), OF_ALL_ROLES_MAX, "all roles")?;
+        }
+        require(&|_| true, OF_ALL_MAX, "a cluster")
+    }
+
+    /// Its owner, or before it has one its creator. None stands for the admins.
+    pub fn charged_for(&self, table: &Table) -> Option<&str> {
+        self.unless_admin(match self.access.tables.get(&table.id) {
+            Some(acl) => acl.owner.as_deref(),
+            None => self.retained.get(&table.id)?.creator.as_deref(),
+        })
+    }
+
+    fn unless_admin<'a>(&self, role: Option<&'a str>) -> Option<&'a str> {
+        role.filter(|role| !self.access.roles.get(*role).is_some_and(|role| role.is_admin))
+    }
+
+    /// `replicas` are those of its group, if that is new.
+    fn room_of(&self, table: &Table, replicas: Option<usize>) -> usize {
+        let replicas = replicas.or(self.groups.get(&table.group).map(|group| group.replicas_wanted));
+        let workers = self.workers.len().max(1);
+        let each = REPLICA_BYTES * replicas.unwrap_or(1).min(workers) / workers;
+        definition_bytes(table) + table.buckets() as usize * each.max(BUCKET_BYTES_MIN)
+    }
+}

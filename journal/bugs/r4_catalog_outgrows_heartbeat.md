@@ -1,0 +1,14 @@
+# Definitions had no size limit, and past 512 MiB no worker could join
+
+**How it showed.** A role with no grant added a column with a default of 50 MB to each of eleven temporary tables. Every heartbeat then failed, and a worker that
+restarted never came back.
+
+**Cause.** Every heartbeat's reply has all retained definitions in one frame, and nothing limited a name, an added column's value, or the number of tables and buckets.
+
+**Fix.** A table takes *room* in the catalog for its definition and its buckets (`catalog/src/room.rs`). A definition, a role, all roles and the cluster each have a
+[limit](../../docs/sql.md#limits-of-the-catalog), which is checked before every append. A draft names its creator, so that tables that are not committed count for their role.
+Only growth is refused, so a catalog that is over a limit still opens, and its tables can be dropped.
+
+**Test.** `tests/test_catalog_limits.py`.
+
+**Cost.** A statement that creates a table or lengthens a definition adds up the room of all tables. A draft has one new field, which the build before passes over.
