@@ -108,6 +108,10 @@ def add_default_between_rows(db, table):
     db.execute(f"INSERT INTO {table} SELECT i, 0, 7 FROM generate_series(1001, 2000) i")
 
 
+def await_seals(cluster):
+    wait_until(lambda: all(worker.metric("berth_seals_total") >= 32 for worker in cluster.workers), "the seals")
+
+
 def test_a_reader_from_before_a_drop_finds_the_columns_default_in_sealed_files(start_cluster, uncached):
     cluster = start_cluster(workers=3)
     with cluster.connect() as db, cluster.connect() as reader:
@@ -116,7 +120,7 @@ def test_a_reader_from_before_a_drop_finds_the_columns_default_in_sealed_files(s
         assert reader.execute("SELECT count(c) FROM t").fetchall() == [(2000,)]
         db.execute("ALTER TABLE t DROP c")
         db.execute("VACUUM t")
-        wait_until(lambda: all(worker.metric("berth_seals_total") >= 32 for worker in cluster.workers), "the seals")
+        await_seals(cluster)
         assert reader.execute("SELECT count(c), sum(c) FROM t").fetchall() == [(2000, 14000)]
 
 
@@ -134,5 +138,5 @@ def test_deletes_by_value_find_their_rows_in_a_seal_that_is_built_after_a_drop(s
             db.execute("ALTER TABLE t DROP c")
         vacuum.result()
         cluster.workers[2].resume()
-        db.execute("VACUUM t")
+        await_seals(cluster)
         assert db.execute("SELECT count(*), count(DISTINCT id), min(id) FROM t").fetchall() == [(1500, 1500, 501)]

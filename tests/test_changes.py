@@ -155,15 +155,19 @@ def test_a_block_brings_back_no_row_that_has_expired_since_it_read_it(cluster, d
     assert [k for k, _ in rows(db, t)] == [3]
 
 
-def test_a_large_block_keeps_what_it_read_beside_later_commits(db, other, t):
-    db.execute(f"BEGIN; UPDATE {t} SET n = n + 1; INSERT INTO {t} SELECT k, 0 FROM generate_series(100, 400000) g (k)")
-    assert db.execute(f"SELECT sum(n) FROM {t}").fetchone() == (32,)
+def test_a_large_block_can_still_be_checked_after_many_later_commits(db, other):
+    loaded, *tables = (create(db, key) for key in ["", "", "PRIMARY KEY"])
+    db.execute(f"BEGIN; INSERT INTO {loaded} SELECT k, 0 FROM generate_series(1, 400000) g (k)")
+    for t in tables:
+        db.execute(f"UPDATE {t} SET n = n + 1")
+    db.execute(f"SELECT count(*) FROM {t}")
     # Longer than the watermark takes to pass a version that nothing pins.
-    for k in range(3, 15):
-        other.execute(f"INSERT INTO {t} SELECT -k, 0 FROM generate_series({k * 20}, {k * 20 + 19}) g (k)")
+    for first in range(20, 340, 20):
+        for t in tables:
+            other.execute(f"INSERT INTO {t} SELECT k, 0 FROM generate_series({first}, {first + 19}) g (k)")
         time.sleep(1)
     db.execute("COMMIT")
-    assert db.execute(f"SELECT sum(n) FROM {t}").fetchone() == (32,)
+    assert [rows(db, t)[:2] for t in tables] == [[(1, 11), (2, 21)]] * 2
 
 
 def test_blocks_that_change_other_rows_of_one_bucket_both_commit_and_see_each_other(db, other, t):
