@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use berth_types::{Result, Table, TableId, View};
 
-use crate::Snapshot;
+use crate::{Edit, Snapshot};
 
 impl Snapshot {
     /// The visible materialized ones.
@@ -34,6 +34,20 @@ impl Snapshot {
         {
             Arc::make_mut(&mut Arc::make_mut(state).table).follow_rename(before, renamed);
         }
+    }
+
+    /// Fails if `edits` would make a materialized view stand on a column that is stored as its own was, but has another
+    /// type. The log has such commits from earlier builds, so this is no part of applying one.
+    pub fn check_views_types(self: &Arc<Self>, edits: &[Edit]) -> Result<()> {
+        let Some(after) = self.as_edited(edits).ok().filter(|_| !edits.is_empty()) else { return Ok(()) };
+        let check = |snapshot: &Snapshot, table: &Table| {
+            table.view.iter().flat_map(|view| &view.sources).try_for_each(|source| {
+                let now = snapshot.tables.get(&source.table.name);
+                now.map_or(Ok(()), |now| source.check_types(&table.name, &now.table))
+            })
+        };
+        let was_sound = |id| self.visible_table(id).is_none_or(|before| check(self, &before.table).is_ok());
+        after.views().filter(|(table, _)| was_sound(table.id)).try_for_each(|(table, _)| check(&after, table))
     }
 
     /// Called after a transaction's edits, which it refuses if they leave a view without what it reads.

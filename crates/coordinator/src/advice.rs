@@ -35,7 +35,8 @@ impl Coordinator {
 
     pub async fn advice(&self, viewer: Option<Viewer<'_>>) -> Result<Advice> {
         let (dashboards, snapshot) = (self.costliest_dashboards(viewer).await, self.catalog.latest().await?);
-        let job = Job::Advise { dashboards: dashboards.clone() };
+        let views = self.compilations.offer(&snapshot, &snapshot.tables).await.views;
+        let job = Job::Advise { dashboards: dashboards.clone(), views };
         let proposals = self
             .planners
             .run(viewer.map_or("", |viewer| viewer.name), &job, &snapshot.tables)

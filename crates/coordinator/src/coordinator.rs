@@ -21,6 +21,7 @@ use tokio::runtime::Handle;
 use crate::admission::Admission;
 use crate::client_memory::{Quota, Quotas};
 use crate::coalescing::Flights;
+use crate::compilations::Compilations;
 use crate::dashboards::Dashboards;
 use crate::fleet::Fleet;
 use crate::health_check::HealthCheck;
@@ -34,6 +35,8 @@ use crate::sessions::Sessions;
 
 /// Decoding and running a fragment plan recurse over it.
 const STACK_BYTES: usize = 64 << 20;
+/// Compiled views may take this part of its memory.
+const MEMORY_OVER_VIEWS: usize = 16;
 
 pub struct Config {
     pub name: String,
@@ -84,6 +87,7 @@ pub struct Coordinator {
     pub(crate) limits: Limits,
     pub(crate) planners: Arc<Planners>,
     pub(crate) plans: Plans,
+    pub(crate) compilations: Arc<Compilations>,
     pub(crate) repeats: Repeats,
     pub(crate) flights: Flights,
     pub(crate) dashboards: Dashboards,
@@ -126,6 +130,7 @@ impl Coordinator {
         let memory = Memory::new(memory_bytes, data_dir.join("spill"))?;
         let planners =
             Planners::new(program, threads, (memory.clone(), memory_bytes), limits.admission.wait_max);
+        let compilations = Compilations::new(planners.clone(), memory_bytes / MEMORY_OVER_VIEWS);
         let (fleet, admission) = (Fleet::new(network.clone()), Admission::new(limits.admission.clone()));
         let flights = Flights::new(limits.admission.waiting_max, limits.result_cache_bytes);
         let controller = Controller::new(catalog.clone(), network.clone(), incarnation, controller);
@@ -146,7 +151,7 @@ impl Coordinator {
             repeats: Repeats::new(),
             flights,
             dashboards: Dashboards::default(),
-            plans: Plans::new(planners.clone(), compute.clone()),
+            plans: Plans::new(planners.clone(), compilations.clone(), compute.clone()),
             health_check: HealthCheck::start(planners.clone(), compute.clone()),
             quotas: Quotas::new(memory.clone(), memory_bytes),
             limits,
@@ -160,6 +165,7 @@ impl Coordinator {
             fleet,
             admission,
             planners,
+            compilations,
             compute,
             memory,
             memory_bytes,
@@ -170,6 +176,7 @@ impl Coordinator {
         let mut router = Router::default();
         coordinator.controller.route(&mut router);
         coordinator.route_peers(&mut router);
+        coordinator.route_views(&mut router);
         crate::proxy_fetches::route(coordinator.fleet.clone(), &mut router);
         tokio::spawn(server.serve(router));
         tokio::spawn(coordinator.controller.clone().run());
@@ -177,6 +184,7 @@ impl Coordinator {
         tokio::spawn(coordinator.clone().share_admission());
         tokio::spawn(coordinator.clone().watch_builds());
         tokio::spawn(coordinator.clone().keep_history());
+        tokio::spawn(coordinator.clone().keep_views_compiled());
         Ok(coordinator)
     }
 

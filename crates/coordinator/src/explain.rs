@@ -14,16 +14,16 @@ use berth_types::{
 };
 use futures::{StreamExt, stream};
 
-use crate::Answer;
 use crate::plans::Planned;
 use crate::records::Live;
 use crate::workers::Workers;
+use crate::{Answer, Caller};
 
 const ON_DEMAND: &str = "no instances, unless a join that reads its input turns out to have a hot key";
 const WORKERS_NAMED_MAX: usize = 12;
 const MERGED: &str = "1 instance, on the coordinator: it only merges, and its input is small";
 
-pub fn preview(planned: &Planned, workers: &mut Workers) -> Answer {
+pub fn preview(planned: &Planned, workers: &mut Workers, caller: Option<&Caller>) -> Answer {
     let snapshot = workers.snapshot.clone();
     let sizes = planned.sizes(&snapshot, planned.costs.ns_per_row());
     let previews = berth_scheduler::supervisor::preview(&planned.graph, &sizes, workers);
@@ -44,11 +44,29 @@ pub fn preview(planned: &Planned, workers: &mut Workers) -> Answer {
         }
         lines.extend(operators(fragment));
     }
-    lines.extend(planned.notes.iter().cloned());
+    lines.extend(notes(planned, &snapshot, caller));
     answer(lines, snapshot.version)
 }
 
-pub fn analysis(planned: &Planned, graph: &Graph, live: &Live, snapshot: &Snapshot) -> Answer {
+/// Without those on unused views that `caller` has no privilege on.
+fn notes(planned: &Planned, snapshot: &Snapshot, caller: Option<&Caller>) -> Vec<String> {
+    let rights = caller.map(|caller| snapshot.access.rights(&caller.principal));
+    let is_seen = |view: &str| match (&rights, snapshot.tables.get(view)) {
+        (None, _) => true,
+        (Some(Ok(rights)), Some(state)) => rights.sees(&state.table),
+        _ => false,
+    };
+    let shown = planned.notes.iter().filter(|note| note.is_used || is_seen(&note.view));
+    shown.map(|note| note.text.clone()).collect()
+}
+
+pub fn analysis(
+    planned: &Planned,
+    graph: &Graph,
+    live: &Live,
+    snapshot: &Snapshot,
+    caller: Option<&Caller>,
+) -> Answer {
     let record = live.record();
     let mut lines = Vec::new();
     for (index, (fragment, noted)) in graph.fragments.iter().zip(&record.fragments).enumerate() {
@@ -67,7 +85,7 @@ pub fn analysis(planned: &Planned, graph: &Graph, live: &Live, snapshot: &Snapsh
             operators(fragment).zip(stats).map(|(line, stats)| format!("{line} ({})", actual(&stats))),
         );
     }
-    lines.extend(planned.notes.iter().cloned());
+    lines.extend(notes(planned, snapshot, caller));
     lines.push(format!(
         "Total: {} rows at version {} in {} (planning {}, queued {}), {} of CPU on workers",
         record.totals.rows,

@@ -45,7 +45,12 @@ impl HealthCheck {
 }
 
 async fn select_one(planners: &Planners, compute: &Handle) -> Result<()> {
-    let job = Job::Plan { sql: "SELECT 1".into(), parameters: Vec::new(), options: Options::default() };
+    let job = Job::Plan {
+        sql: "SELECT 1".into(),
+        parameters: Vec::new(),
+        options: Options::default(),
+        views: Vec::new(),
+    };
     let reply = planners.run("", &job, &Tables::new()).await?;
     let decoding = compute.spawn(async { reply.decode::<Plan>()?.graph.check() });
     AbortOnDropHandle::new(decoding).await.map_err(Error::internal)?

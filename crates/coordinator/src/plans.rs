@@ -6,9 +6,12 @@ use std::sync::atomic::AtomicBool;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use berth_catalog::Snapshot;
 use berth_exec::FragmentPlan;
+use berth_planner::views::Note;
 use berth_planner::{Change, Options, Plan};
 use berth_scheduler::supervisor::Sizes;
-use berth_types::{Error, FragmentId, Graph, Partitioning, Program, Result, Table, TableId, TableState};
+use berth_types::{
+    Code, Error, FragmentId, Graph, Partitioning, Program, Result, Table, TableId, TableState,
+};
 use bytes::Bytes;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -16,9 +19,10 @@ use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Source;
+use crate::compilations::{Compilation, Compilations, Offered};
 use crate::costs::{Costs, QueryShapes};
 use crate::dashboards::shape;
-use crate::planners::{Job, Planners};
+use crate::planners::{Job, Planners, Reply};
 use crate::repeats::Fingerprint;
 
 const CACHE_BYTES: u64 = 256 << 20;
@@ -47,10 +51,12 @@ pub struct Planned {
     passed_over: Vec<String>,
     /// The views that each of those had.
     views: Vec<Vec<TableId>>,
+    /// Those that had yet to be compiled.
+    awaited: Vec<Compilation>,
     /// Its [`shape`].
     pub shape: u64,
     /// For EXPLAIN.
-    pub notes: Vec<String>,
+    pub notes: Vec<Note>,
     is_reusable: bool,
 }
 
@@ -58,6 +64,7 @@ pub struct Plans {
     cache: Cache<Key, Arc<Planned>, ByBytes>,
     shapes: Arc<QueryShapes>,
     planners: Arc<Planners>,
+    compilations: Arc<Compilations>,
     compute: Handle,
 }
 
@@ -92,11 +99,12 @@ impl Key {
 }
 
 impl Plans {
-    pub fn new(planners: Arc<Planners>, compute: Handle) -> Plans {
+    pub fn new(planners: Arc<Planners>, compilations: Arc<Compilations>, compute: Handle) -> Plans {
         Plans {
             cache: Cache::with_weighter(8192, CACHE_BYTES, ByBytes),
             shapes: Arc::new(QueryShapes::new()),
             planners,
+            compilations,
             compute,
         }
     }
@@ -112,8 +120,7 @@ impl Plans {
         let sql = match source {
             Source::Sql { text, parameters } if parameters.is_empty() => text.clone(),
             _ => {
-                return Err(berth_types::Code::Unsupported
-                    .error("only SQL without parameters can be exported as a plan"));
+                return Err(Code::Unsupported.error("only SQL without parameters can be exported as a plan"));
             }
         };
         let options = Options { workers: snapshot.workers.len().max(1), ..options.clone() };
@@ -132,16 +139,41 @@ impl Plans {
         if let Some(planned) = self.cache.get(&key).filter(|planned| planned.is_still_good(&snapshot)) {
             return Ok(planned);
         }
-        let job = Job::plan(source, &Options { times: options.times, ..key.options.clone() })?;
-        let reply = self.planners.run(user, &job, &snapshot.tables).await?;
+        let mut job = Job::plan(source, &Options { times: options.times, ..key.options.clone() })?;
+        let (plan, awaited) = self.plan(user, &mut job, &snapshot).await?;
         let shapes = self.shapes.clone();
-        let decoding =
-            self.compute.spawn(async move { Planned::new(reply.decode()?, job.text(), &snapshot, &shapes) });
+        let decoding = self.compute.spawn(async move {
+            Planned::new(plan.decode()?, job.text(), &snapshot, &shapes).map(|it| Planned { awaited, ..it })
+        });
         let planned = Arc::new(AbortOnDropHandle::new(decoding).await.map_err(Error::internal)??);
         if planned.is_reusable && planned.change.is_none() {
             self.cache.insert(key, planned.clone());
         }
         Ok(planned)
+    }
+
+    /// Also gives the views that were not ready for it.
+    async fn plan(
+        &self,
+        user: &str,
+        job: &mut Job,
+        snapshot: &Snapshot,
+    ) -> Result<(Reply, Vec<Compilation>)> {
+        let (tables, mut awaited) = (job.may_name(&snapshot.tables), Vec::new());
+        if let Job::Plan { views, .. } = job {
+            Offered { views: *views, awaited } = self.compilations.offer(snapshot, &tables).await;
+        }
+        let reply = self.planners.run(user, job, &tables).await;
+        let is_too_complex = |error: &Error| matches!(error.code, Code::TooComplex | Code::Internal);
+        let has_failed = reply
+            .as_ref()
+            .map_or_else(is_too_complex, |reply| reply.error().is_some_and(|it| is_too_complex(&it)));
+        match job {
+            // A plan with a rollup is larger than one without, and may be alone in passing a limit.
+            Job::Plan { views, .. } if has_failed && !views.is_empty() => views.clear(),
+            _ => return Ok((reply?, awaited)),
+        }
+        Ok((self.planners.run(user, job, &tables).await?, awaited))
     }
 }
 
@@ -167,6 +199,7 @@ impl Planned {
                 .transpose()?,
             tables: plan.tables.iter().map(|table| (table.clone(), rows(table))).collect(),
             views: plan.tables.iter().map(|table| snapshot.views_of(&table.name).to_vec()).collect(),
+            awaited: Vec::new(),
             notes: plan.notes,
             named: plan.named,
             passed_over: plan.passed_over,
@@ -237,6 +270,7 @@ impl Planned {
         self.is_valid(snapshot)
             && !self.tables.iter().any(has_doubled)
             && views.all(|((table, _), views)| snapshot.views_of(&table.name) == views)
+            && self.awaited.iter().all(|compilation| compilation.outcome().is_none())
     }
 
     /// Its tables in `snapshot`, where it must be valid.

@@ -12,7 +12,7 @@ use berth_protocol::coordinators::QueryState;
 use berth_scheduler::admission::Estimate;
 use berth_scheduler::tuning::FIXED_COST_US;
 use berth_sql::change::Kind;
-use berth_types::{Code, Error, PlainView, Result, View, batch_bytes};
+use berth_types::{Code, Error, PlainView, Result, batch_bytes};
 use berth_writer::Transaction;
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
@@ -116,7 +116,8 @@ impl Coordinator {
             }
             let (planned, snapshot) = (&admitted.execution.planned, &admitted.execution.workers.snapshot);
             if request.mode == Mode::Analyze {
-                return Ok((explain::analysis(planned, admitted.execution.graph(), &live, snapshot), None));
+                let (graph, caller) = (admitted.execution.graph(), request.caller.as_ref());
+                return Ok((explain::analysis(planned, graph, &live, snapshot, caller), None));
             }
             if planned.names_tables() && planned.change.is_none() {
                 self.dashboards.count(&request, planned.shape, live.record().totals.cpu_us);
@@ -161,22 +162,7 @@ impl Coordinator {
         }
     }
 
-    /// Checks that `sql` can be a materialized view. Gives the view, and its columns.
-    pub async fn define_view(
-        &self,
-        user: &str,
-        sql: &str,
-        settings: &Settings,
-        edits: &[Edit],
-    ) -> Result<(View, Description)> {
-        let tables = &self.catalog.latest().await?.as_edited(edits)?.tables;
-        let define = Job::DefineView { sql: sql.into(), options: settings.planner.clone() };
-        let view = self.planners.run(user, &define, tables).await?.decode()?;
-        let describe = Job::Describe { sql: sql.to_owned(), options: settings.planner.clone() };
-        Ok((view, described(self.planners.run(user, &describe, tables).await?)?))
-    }
-
-    /// The same for a plain view, over these tables.
+    /// Checks that `sql` can be a plain view over these tables. Gives the view, and its columns.
     pub async fn define_plain_view(
         &self,
         user: &str,
@@ -259,7 +245,7 @@ impl Coordinator {
             return Ok(explain::answer(vec![json], snapshot.version));
         }
         let planned = self.plans.get(user, source, &settings.planner, snapshot.clone()).await?;
-        Ok(explain::preview(&planned, &mut self.workers(snapshot, settings)))
+        Ok(explain::preview(&planned, &mut self.workers(snapshot, settings), request.caller.as_ref()))
     }
 
     /// The query counts as queued from then on.

@@ -69,7 +69,10 @@ impl Coordinator {
             "grants" => Ok(grants(&*self.catalog.latest().await?)),
             "roles" => Ok(roles(&*self.catalog.latest().await?)),
             "dropped_tables" => Ok(dropped_tables(&self.catalog.latest().await?.recycled_tables())),
-            "views" => Ok(views(&self.view_rows(&*self.catalog.latest().await?).await)),
+            "views" => {
+                let statuses = self.view_statuses(&*self.catalog.latest().await?).await;
+                Ok(views(&self.view_rows(&self.catalog.cached(), &statuses)))
+            }
             "dashboards" => Ok(dashboards(&self.costliest_dashboards(viewer).await)),
             "advice" => Ok(advice(&self.advice(viewer).await?)),
             _ => Err(Code::UndefinedTable.error(format!(

@@ -24,6 +24,7 @@ pub use berth_sql::change::Change;
 pub use berth_sql::{Description, Tables};
 use import::{Relation, import};
 use tree::{Col, Columns};
+use views::{Candidate, Note};
 
 pub use options::{JoinStrategy, Options};
 
@@ -41,14 +42,24 @@ pub struct Plan {
     /// False if it holds a value that is only good for one run, such as that of `now()`.
     pub reusable: bool,
     /// For EXPLAIN: which materialized views it uses, and why it does not use others.
-    pub notes: Vec<String>,
+    pub notes: Vec<Note>,
 }
 
 /// Plans a query, or the query of a statement that changes rows.
 pub async fn plan(sql: &str, parameters: &[ScalarValue], tables: &Tables, options: &Options) -> Result<Plan> {
+    plan_with_views(sql, parameters, (tables, &[]), options)
+}
+
+/// The same, with the rollups of those `views` that can answer it.
+pub fn plan_with_views(
+    sql: &str,
+    parameters: &[ScalarValue],
+    (tables, views): (&Tables, &[Candidate]),
+    options: &Options,
+) -> Result<Plan> {
     berth_sql::parse::with_statement(sql, |statement| {
         let Distributed { bound, columns, root, assembly, result, notes } =
-            distributed(statement, parameters, tables, options)?;
+            distributed(statement, parameters, (tables, views), options)?;
         let graph = fragment::graph(&root, assembly, &result, &columns, options)?;
         let named = bound.bindings.iter().map(|binding| binding.key.clone()).collect();
         let Bound { tables, passed_over, change, reusable, .. } = bound;
@@ -78,23 +89,22 @@ struct Distributed {
     assembly: Assembly,
     /// The answer's columns, with their names.
     result: Vec<(Col, String)>,
-    notes: Vec<String>,
+    notes: Vec<Note>,
 }
 
 fn distributed(
     statement: Statement,
     parameters: &[ScalarValue],
-    tables: &Tables,
+    (tables, views): (&Tables, &[Candidate]),
     options: &Options,
 ) -> Result<Distributed> {
     let mut bound = bind::bind(statement, parameters, options.provider(tables)).map_err(planning_error)?;
     let mut columns = Columns::default();
     let Relation { tree, columns: result } =
         import(&bound, &mut columns, &|_, _| None, Some(tables)).map_err(planning_error)?;
-    let is_named = |table: &Table| bound.tables.iter().any(|named| named.id == table.id);
-    let usable = tables.values().map(|state| &*state.table);
-    let usable = usable.filter(|table| !options.for_export && (options.view_rewrite || is_named(table)));
-    let mut rewriter = views::Rewriter::new(usable, &mut columns);
+    let is_named = |view: &Candidate| bound.tables.iter().any(|named| named.name == view.name);
+    let usable = views.iter().filter(|view| !options.for_export && (options.view_rewrite || is_named(view)));
+    let mut rewriter = views::Rewriter::new(usable.cloned(), &mut columns).naming(&bound.tables, tables);
     let (tree, notes) = (rewriter.rewritten(&tree), rewriter.notes);
     let sources = bound.tables.iter().filter_map(|table| table.view.as_ref()).flat_map(|view| &view.sources);
     let sources: Vec<_> =

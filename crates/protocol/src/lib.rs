@@ -1,6 +1,6 @@
 //! The messages that nodes send each other, and nothing that acts on them.
 //!
-//! Those of `query` pass only between nodes of one build, and may change freely. All others are *portable*: nodes of
+//! Those of `query` and `rollups` pass only between nodes of one build, and may change freely. All others are *portable*: nodes of
 //! two releases exchange them during an upgrade. Their types may gain a field that has `#[serde(default)]`, but nothing
 //! may be renamed or removed. A new call, a new variant, or a field that must not be passed over is sent only once the
 //! cluster's [feature version](berth_types::FEATURE_VERSION) says that every node knows it.
@@ -10,6 +10,7 @@ pub mod coordinators;
 pub mod data;
 pub mod members;
 pub mod query;
+pub mod rollups;
 pub mod seals;
 
 use berth_rpc::{Call, Parties};
@@ -17,9 +18,11 @@ use berth_rpc::{Call, Parties};
 /// A worker may make only the calls that are listed here.
 const fn parties(number: u16) -> Parties {
     match number {
-        query::ProxyFetch::NUMBER | members::Heartbeat::NUMBER | members::Locate::NUMBER => {
-            Parties::ToCoordinator
-        }
+        query::ProxyFetch::NUMBER
+        | members::Heartbeat::NUMBER
+        | members::Locate::NUMBER
+        | rollups::ListRollups::NUMBER
+        | rollups::FetchRecipe::NUMBER => Parties::ToCoordinator,
         query::Fetch::NUMBER
         | data::Describe::NUMBER
         | data::FetchSegments::NUMBER

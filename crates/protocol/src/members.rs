@@ -135,6 +135,9 @@ pub struct ViewStatus {
     pub bytes: u64,
     /// Why some segment's rollup could not be built.
     pub error: Option<String>,
+    /// The table whose rows that error may quote. An earlier build does not say.
+    #[serde(default)]
+    pub fact_table: Option<berth_types::TableId>,
 }
 
 impl Fences {

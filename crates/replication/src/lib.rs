@@ -61,6 +61,7 @@ use crate::sealing::Sealer;
 use crate::sweeping::Sweeper;
 use crate::transfer::PAGES_SERVED_MAX;
 pub use crate::views::HeldView;
+use crate::views::WantedRollups;
 
 /// How long a query waits for heads that are being fetched.
 const READ_WAIT: Duration = Duration::from_secs(10);
@@ -85,6 +86,7 @@ pub struct Replicas {
     runtime: tokio::runtime::Handle,
     store: Arc<Store>,
     rollups: Rollups,
+    wanted_rollups: Mutex<Option<Arc<WantedRollups>>>,
     identity: Identity,
     log_writer: LogWriter,
     checks: Checks,
@@ -116,8 +118,9 @@ impl Replicas {
             sealer: Sealer::new(&config),
             download_writes: Semaphore::new(1),
             serving: Semaphore::new(PAGES_SERVED_MAX),
-            rollups: Rollups::new(store.clone(), config.data_dir.join(folder::ROLLUPS)),
             checks: Checks::new(config.cores.max(1) as usize),
+            rollups: Rollups::new(store.clone(), config.data_dir.join(folder::ROLLUPS), network.build()),
+            wanted_rollups: Mutex::default(),
             config,
             network,
             runtime: tokio::runtime::Handle::current(),
@@ -156,6 +159,7 @@ impl Replicas {
             self.keep_indexing(),
             self.keep_scrubbing(),
             self.keep_probing(),
+            self.keep_listing_rollups(),
         );
     }
 

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use berth_protocol::seals::{DescribeSeals, PrepareSeals, SealOrder, SealProgress};
 use berth_rpc::Router;
-use berth_storage::{Built, Contents, SealLimits, Store, Vote};
-use berth_types::{Error, Head, ManifestId, ReplicaKey, Result, Sealed, Seals, Table};
+use berth_storage::{Built, Contents, Intent, SealLimits, Store, Vote};
+use berth_types::{Code, Error, Head, ManifestId, ReplicaKey, Result, Sealed, Seals, Table};
 use futures::future::{BoxFuture, FutureExt, Shared};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
@@ -104,6 +104,14 @@ impl Replicas {
         };
         let current = self.current.borrow().clone();
         current.map_or(0, |current| current.votes().filter(is_outstanding).count() as u64)
+    }
+
+    /// Not once its table is gone, or another voter's seal has been published. An order may be ahead of the last heartbeat.
+    fn is_wanted(&self, SealOrder { key, seals, .. }: &SealOrder) -> bool {
+        self.current.borrow().as_ref().is_none_or(|current| {
+            !current.is_dropped(key.table)
+                && current.vote(*key).is_none_or(|vote| vote.seals.generation <= seals.generation)
+        })
     }
 
     /// Those that no job has.
@@ -264,8 +272,12 @@ impl Job {
         let vote = |order: &SealOrder| (order.key, Vote { seals: order.seals, ..Vote::default() });
         let installed = self.replicas.install_seals(self.orders.iter().map(vote).collect()).await;
         let (orders, limits) = (self.orders.clone(), self.replicas.sealer.limits);
-        let built =
-            self.replicas.on_disk(move |store| niced(|| build(store, &tables, &orders, limits))).await;
+        let replicas = self.replicas.clone();
+        let is_wanted = move |order: &SealOrder| replicas.is_wanted(order);
+        let built = self
+            .replicas
+            .on_disk(move |store| niced(|| build(store, &tables, &orders, limits, &is_wanted)))
+            .await;
         if let Err(error) = installed.and(built.flatten()) {
             tracing::warn!(%error, "cannot build sealed files");
         }
@@ -286,12 +298,19 @@ fn niced(work: impl FnOnce() -> Result<()> + Send) -> Result<()> {
 }
 
 /// One bucket's failure does not stop the others.
-fn build(store: &Store, tables: &[Table], orders: &[SealOrder], limits: SealLimits) -> Result<()> {
+fn build(
+    store: &Store,
+    tables: &[Table],
+    orders: &[SealOrder],
+    limits: SealLimits,
+    is_wanted: &impl Fn(&SealOrder) -> bool,
+) -> Result<()> {
     let (mut done, mut outcome) = (Vec::<Built>::new(), Ok(()));
-    for SealOrder { key, seals, purges, .. } in orders {
+    for order @ SealOrder { key, seals, purges, .. } in orders {
         let Some(table) = tables.iter().find(|table| table.id == key.table) else { continue };
-        match store.build_seal(table, key.bucket, seals, *purges, limits) {
+        match store.build_seal_while(table, key.bucket, seals, *purges, limits, &|| is_wanted(order)) {
             Ok(built) => done.push(built),
+            Err(error) if error.code == Code::Cancelled => {}
             Err(error) => outcome = Err(error),
         }
         if done.iter().map(Built::bytes).sum::<u64>() >= FRAME_BYTES {

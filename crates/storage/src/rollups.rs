@@ -2,16 +2,21 @@
 //!
 //! ```text
 //! rollups/ROLLUP-TABLE-BUCKET-SEGMENT-CHECKSUM-SECTION-DELETED
+//! rollups/ROLLUP.building      while one is built. Its length counts the runs in a row that have ended meanwhile
 //! ```
 //!
 //! A file's name says all that its rows follow from, so it is never out of date: a part that has changed has another
 //! name, and no rollup yet. Any file may be lost, and none is copied between workers.
+//!
+//! The segment is followed by a *stamp*: a digest of the file's name and of the build that made it, since another may
+//! compute a function differently. A file without the right one is made again.
 //!
 //! Invariant: a rollup is read only in place of the very part that it was made from.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -37,6 +42,7 @@ const RESIDENT_BYTES: usize = 1024;
 const RESIDENT_COLUMN_BYTES: usize = 64;
 /// What a rollup's segment is labelled with, so that damage to it is put down to no replica.
 const NO_TABLE: TableId = TableId(u32::MAX);
+const BUILDING: &str = ".building";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct RollupKey {
@@ -48,7 +54,12 @@ pub struct RollupKey {
 pub struct Rollups {
     store: Arc<Store>,
     directory: PathBuf,
+    build: String,
+    /// Shared while a file is written, so that none is deleted meanwhile.
+    writing: RwLock<()>,
     opened: RwLock<FxHashMap<RollupKey, Part>>,
+    /// As earlier runs left them.
+    interruptions: RwLock<FxHashMap<RollupId, u64>>,
 }
 
 /// What one rollup takes.
@@ -85,8 +96,16 @@ impl RollupKey {
 }
 
 impl Rollups {
-    pub fn new(store: Arc<Store>, directory: PathBuf) -> Rollups {
-        Rollups { store, directory, opened: RwLock::default() }
+    pub fn new(store: Arc<Store>, directory: PathBuf, build: &str) -> Rollups {
+        let mark = |entry: fs::DirEntry| {
+            let rollup =
+                u128::from_str_radix(entry.file_name().to_str()?.strip_suffix(BUILDING)?, 16).ok()?;
+            Some((RollupId(rollup), entry.metadata().ok()?.len()))
+        };
+        let interruptions =
+            RwLock::new(fs::read_dir(&directory).into_iter().flatten().flatten().filter_map(mark).collect());
+        let (build, writing, opened) = (build.to_owned(), RwLock::default(), RwLock::default());
+        Rollups { store, directory, build, writing, opened, interruptions }
     }
 
     /// For each bucket, the rollups of those of its parts that have one, and its other parts. Together they stand for
@@ -112,6 +131,22 @@ impl Rollups {
         [stored.into(), others.into()]
     }
 
+    /// How many runs of the worker in a row have ended while they built such a rollup.
+    pub fn interruptions(&self, rollup: RollupId) -> u64 {
+        self.interruptions.read().get(&rollup).copied().unwrap_or(0)
+    }
+
+    /// Runs `build` so that the next run knows if this one ends meanwhile. A disk that cannot note that stops nothing.
+    pub fn while_building<T>(&self, rollup: RollupId, build: impl FnOnce() -> T) -> T {
+        let mark = self.directory.join(mark_name(rollup));
+        let marked = fs::create_dir_all(&self.directory).and_then(|()| File::create(&mark));
+        _ = marked.and_then(|file| file.set_len(self.interruptions(rollup) + 1));
+        let built = build();
+        self.interruptions.write().remove(&rollup);
+        _ = remove(&mark);
+        built
+    }
+
     /// None unless it is open and sound.
     pub fn size(&self, key: &RollupKey) -> Option<RollupSize> {
         let opened = self.opened.read();
@@ -128,19 +163,32 @@ impl Rollups {
     pub fn write(&self, key: &RollupKey, table: &Table, rows: &RecordBatch) -> Result<()> {
         let (bytes, path) = (segment::encode(table, rows)?, self.directory.join(key.file_name()));
         let write = || {
+            let _writing = self.writing.read();
             fs::create_dir_all(&self.directory)?;
             let temporary = path.with_extension("tmp");
             let mut file = File::create(&temporary)?;
-            file.write_all(&bytes).and_then(|()| file.sync_data())?;
+            file.write_all(&bytes)?;
+            file.write_all(&self.stamp(key))?;
+            file.sync_data()?;
             fs::rename(temporary, &path)?;
             self.open(key)
         };
         write().map_err(disk_error)
     }
 
+    fn stamp(&self, key: &RollupKey) -> [u8; blake3::OUT_LEN] {
+        blake3::hash(format!("{} {}", self.build, key.file_name()).as_bytes()).into()
+    }
+
     fn open(&self, key: &RollupKey) -> io::Result<()> {
         let path = self.directory.join(key.file_name());
-        let length = u32::try_from(fs::metadata(&path)?.len()).map_err(io::Error::other)?;
+        let (file, mut stamp) = (File::open(&path)?, [0; blake3::OUT_LEN]);
+        let length = file.metadata()?.len().saturating_sub(stamp.len() as u64);
+        file.read_exact_at(&mut stamp, length)?;
+        if stamp != self.stamp(key) {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        let length = u32::try_from(length).map_err(io::Error::other)?;
         let place = Place::File(Arc::new(OwnFile::at(path)));
         let read = |range: Range<u64>| place.read(range.start, (range.end - range.start) as usize).ok();
         let summary = Summary::read(length.into(), read).ok_or(io::ErrorKind::InvalidData)?;
@@ -158,8 +206,10 @@ impl Rollups {
         Ok(())
     }
 
-    /// Deletes all but those that are `wanted` or being read. Call it while none is being written.
+    /// Deletes all but those that are `wanted` or being read.
     pub fn keep_only(&self, wanted: &FxHashSet<RollupKey>) -> io::Result<()> {
+        let _alone = self.writing.write();
+        self.forget_lost();
         let mut unwanted: Vec<RollupKey> =
             self.opened.read().keys().filter(|key| !wanted.contains(key)).copied().collect();
         let mut opened = self.opened.write();
@@ -168,10 +218,23 @@ impl Rollups {
         unwanted.iter().try_for_each(|key| remove(&self.directory.join(key.file_name())))
     }
 
+    /// Where a query has missed one file, others may be gone too.
+    fn forget_lost(&self) {
+        let is_lost = |key: &RollupKey| !self.directory.join(key.file_name()).exists();
+        let damaged = Vec::from_iter(
+            self.opened.read().iter().filter(|(_, part)| !part.segment.is_sound()).map(|(key, _)| *key),
+        );
+        if damaged.iter().any(is_lost) {
+            let all = Vec::from_iter(self.opened.read().keys().copied());
+            all.into_iter().filter(is_lost).for_each(|key| drop(self.opened.write().remove(&key)));
+        }
+    }
+
     /// Deletes the files that are not open: those of an earlier run that nothing has taken up, and half-written ones.
-    /// Call it while none is being written.
-    pub fn sweep(&self) -> io::Result<()> {
-        let known: FxHashSet<String> = self.opened.read().keys().map(RollupKey::file_name).collect();
+    pub fn sweep(&self, wanted: impl Iterator<Item = RollupId>) -> io::Result<()> {
+        let _alone = self.writing.write();
+        let known: FxHashSet<String> =
+            self.opened.read().keys().map(RollupKey::file_name).chain(wanted.map(mark_name)).collect();
         for entry in fs::read_dir(&self.directory).into_iter().flatten() {
             let entry = entry?;
             if entry.file_name().to_str().is_none_or(|name| !known.contains(name)) {
@@ -192,6 +255,10 @@ impl Store {
         })
         .collect()
     }
+}
+
+fn mark_name(rollup: RollupId) -> String {
+    format!("{:032x}{BUILDING}", rollup.0)
 }
 
 fn remove(path: &Path) -> io::Result<()> {

@@ -387,3 +387,27 @@ fn scans_of_a_large_bucket_see_few_parts_of_its_tail_and_exactly_its_rows() {
     }
     assert!(most_saved >= 30, "{most_saved}");
 }
+
+#[test]
+fn a_seal_that_is_no_longer_wanted_stops() {
+    let mut bucket = Bucket::new();
+    bucket.commit(rows(80_000, 0, |_| Some(0)));
+    let (begun, asked) =
+        (Seals { next_base: Some(bucket.vote.head), ..bucket.vote.seals }, std::cell::Cell::new(0));
+    let build = |batches| {
+        let is_wanted = || asked.replace(asked.get() + 1) < batches;
+        asked.set(0);
+        bucket
+            .store
+            .build_seal_while(&bucket.table, 0, &begun, false, LIMITS, &is_wanted)
+            .err()
+            .map(|error| error.code)
+    };
+    assert_eq!(build(usize::MAX), None);
+    let all = asked.get();
+    for batches in [0, all - 1] {
+        assert_eq!((build(batches), asked.get()), (Some(berth_types::Code::Cancelled), batches + 1));
+    }
+    bucket.seal();
+    bucket.check();
+}

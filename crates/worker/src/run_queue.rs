@@ -15,7 +15,7 @@ use rustix::process::{getpid, getpriority_process, setpriority_process};
 use tokio::runtime::Handle;
 
 /// Plans are trees, and DataFusion recurses over them.
-const STACK_BYTES: usize = 16 << 20;
+pub const STACK_BYTES: usize = 16 << 20;
 /// Each thread that has stepped aside holds a batch that no memory limit counts.
 const ASIDE_FOR_EACH_THREAD_MAX: usize = 12;
 const ASIDE_NICENESS: i32 = 12;

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
+use berth_planner::views::Candidate;
 use berth_planner::{Description, Options, Tables, advice, submitted};
 use berth_protocol::coordinators::Dashboard;
 use berth_sql::error;
@@ -22,15 +23,17 @@ use crate::Source;
 #[derive(Serialize, Deserialize)]
 pub enum Job {
     /// Gives a [`berth_planner::Plan`].
-    Plan { sql: Arc<str>, parameters: Vec<Bytes>, options: Options },
+    Plan { sql: Arc<str>, parameters: Vec<Bytes>, options: Options, views: Vec<Candidate> },
     /// Gives a [`berth_planner::Plan`] too.
     Submitted { json: Arc<str>, options: Options },
     /// Gives the JSON of a plan.
     Export { sql: Arc<str>, options: Options },
-    /// Gives a [`berth_types::View`].
+    /// Gives a [`berth_types::View`], and what it is [compiled](berth_planner::views::Compiled) to.
     DefineView { sql: Arc<str>, options: Options },
+    /// Gives the latter, for the view that has this key.
+    CompileView { name: String, sql: Arc<str> },
     /// Gives a list of [`advice::Proposal`].
-    Advise { dashboards: Vec<Dashboard> },
+    Advise { dashboards: Vec<Dashboard>, views: Vec<Candidate> },
     /// Gives what [`described`] reads.
     Describe { sql: String, options: Options },
     /// Gives a [`berth_types::PlainView`].
@@ -74,6 +77,7 @@ impl Job {
                 sql: text.clone(),
                 parameters: encode_parameters(parameters)?,
                 options: options.clone(),
+                views: Vec::new(),
             },
             Source::Plan(json) => Job::Submitted { json: json.clone(), options: options.clone() },
         })
@@ -88,6 +92,7 @@ impl Job {
             Job::Plan { sql, .. }
             | Job::Export { sql, .. }
             | Job::DefineView { sql, .. }
+            | Job::CompileView { sql, .. }
             | Job::DefinePlainView { sql, .. } => sql,
             Job::Describe { sql, .. }
             | Job::Introspect { sql, .. }
@@ -97,9 +102,8 @@ impl Job {
         }
     }
 
-    /// At least those tables that it names, found without parsing it. With a view come its tables, and with a table its
-    /// views.
-    pub(super) fn may_name(&self, tables: &Tables) -> Tables {
+    /// At least those tables that it names, found without parsing it. With a view come its tables.
+    pub fn may_name(&self, tables: &Tables) -> Tables {
         /// A longer word may be cut short to make a name.
         const NAME_BYTES_MAX: usize = 63;
         let is_letter = |c: char| c.is_ascii_alphabetic() || c == '_';
@@ -109,8 +113,10 @@ impl Job {
                 && name.chars().all(|c| c.is_ascii_lowercase() || c.is_ascii_digit() || c == '_')
         };
         // Substrait and JSON spell names in ways of their own.
-        let is_hidden =
-            |name: &str| matches!(self, Job::Submitted { .. } | Job::Advise { .. }) || !is_plain(name);
+        let is_hidden = |name: &str| {
+            matches!(self, Job::Submitted { .. } | Job::Advise { .. } | Job::CompileView { .. })
+                || !is_plain(name)
+        };
         let text = self.text().to_ascii_lowercase();
         let words: HashSet<&str> = text.split(|c: char| !is_letter(c) && !c.is_ascii_digit()).collect();
         let is_named = |name: &str| words.contains(name) || is_hidden(name);
@@ -120,11 +126,6 @@ impl Job {
         while let Some((name, state)) = wanted.pop() {
             if named.insert(name.clone(), state.clone()).is_none() {
                 wanted.extend(state.table.sources().filter_map(|source| tables.get_key_value(source)));
-            }
-        }
-        for (name, state) in tables {
-            if state.table.view.as_ref().is_some_and(|view| named.contains_key(&view.fact_table().name)) {
-                named.insert(name.clone(), state.clone());
             }
         }
         named
@@ -138,9 +139,12 @@ impl Job {
         introspector: Introspector,
     ) -> Result<Vec<u8>> {
         match self {
-            Job::Plan { sql, parameters, options } => {
-                message(&runtime.block_on(berth_planner::plan(&sql, &decode(parameters)?, tables, &options)))
-            }
+            Job::Plan { sql, parameters, options, views } => message(&berth_planner::plan_with_views(
+                &sql,
+                &decode(parameters)?,
+                (tables, &views),
+                &options,
+            )),
             Job::Submitted { json, options } => {
                 message(&runtime.block_on(submitted::plan(&json, tables, &options)))
             }
@@ -150,7 +154,11 @@ impl Job {
             Job::DefineView { sql, options } => {
                 message(&berth_planner::views::define(&sql, tables, &options))
             }
-            Job::Advise { dashboards } => {
+            Job::CompileView { name, .. } => {
+                let view = tables[&name].table.view.as_ref().expect("it is a materialized view");
+                message(&berth_planner::views::compile(view, tables))
+            }
+            Job::Advise { dashboards, views } => {
                 let sample =
                     |Dashboard { sql, parameters, time_zone, search_path, has_varied, cpu_us, .. }| {
                         let (parameters, zone) = (decode(parameters)?, Zone::of_session(&time_zone)?);
@@ -164,7 +172,7 @@ impl Job {
                         })
                     };
                 let samples: Result<Vec<_>> = dashboards.into_iter().map(sample).collect();
-                message(&samples.map(|samples| advice::advise(&samples, tables)))
+                message(&samples.map(|samples| advice::advise(&samples, tables, &views)))
             }
             Job::DefinePlainView { sql, options } => {
                 message(&berth_planner::plain_view(&sql, tables, &options))
@@ -189,6 +197,11 @@ impl Job {
 }
 
 impl Reply {
+    /// If the job has failed. It decodes nothing else.
+    pub fn error(&self) -> Option<Error> {
+        postcard::from_bytes::<Result<()>>(&self.0).ok()?.err()
+    }
+
     pub fn decode<T: DeserializeOwned>(self) -> Result<T> {
         postcard::from_bytes(&self.0).map_err(Error::internal)?
     }

@@ -10,6 +10,8 @@
 //! ```
 //!
 //! Invariant: no statement holds a quick slot beyond the quick budget, so `SELECT 1` never waits for a slow one.
+//!
+//! Views are compiled in the *background*, which takes one slot of each pool at most, however many there are.
 
 mod child;
 mod job;
@@ -51,6 +53,8 @@ pub struct Planners {
     program: PathBuf,
     quick: Pool,
     slow: Pool,
+    /// Turns at those two.
+    background: [Pool; 2],
     /// The budget of one slow slot. What it uses of that is charged to `memory`.
     slow_bytes: usize,
     pool_bytes: usize,
@@ -66,6 +70,7 @@ struct Statement<'a> {
     user: &'a str,
     text_bytes: usize,
     is_slow: bool,
+    is_background: bool,
     /// The most that its planner was seen to hold.
     peak_bytes: usize,
     _slot: Slot,
@@ -92,6 +97,7 @@ impl Planners {
             program,
             quick: Pool::new(threads.min(pool_bytes / QUICK.bytes).max(2)),
             slow: Pool::new((threads / 2).min(pool_bytes / slow_bytes).max(1)),
+            background: [Pool::new(1), Pool::new(1)],
             slow_bytes,
             pool_bytes,
             memory,
@@ -102,14 +108,21 @@ impl Planners {
 
     /// Dropping the future kills the planner that works on it.
     pub async fn run(&self, user: &str, job: &Job, tables: &Tables) -> Result<Reply> {
-        let (text_bytes, deadline) = (job.text().len(), Instant::now() + self.wait_max);
-        let (mut is_slow, mut was_lost) = (false, false);
+        let (text_bytes, mut deadline) = (job.text().len(), Instant::now() + self.wait_max);
+        let (mut is_slow, mut was_lost, is_background) =
+            (false, false, matches!(job, Job::CompileView { .. }));
         loop {
+            let mut _turn = None;
+            if is_background {
+                _turn = Some(self.background[usize::from(is_slow)].enter(user, text_bytes).await);
+                deadline = Instant::now() + self.wait_max;
+            }
             let pool = if is_slow { &self.slow } else { &self.quick };
             let slot = timeout_at(deadline, pool.enter(user, text_bytes)).await.map_err(|_| {
                 Code::Busy.error("too many statements are waiting to be planned: try again later")
             })?;
-            let mut statement = Statement { user, text_bytes, is_slow, peak_bytes: 0, _slot: slot };
+            let mut statement =
+                Statement { user, text_bytes, is_slow, is_background, peak_bytes: 0, _slot: slot };
             let mut process = self.process()?;
             let pid = process.pid();
             let outcome = tokio::select! {
@@ -159,7 +172,8 @@ impl Planners {
             let cpu = cpu.saturating_sub(*cpu_before.get_or_insert(cpu));
             statement.peak_bytes = statement.peak_bytes.max(bytes);
             if !statement.is_slow && (cpu > QUICK.cpu || bytes > QUICK.bytes) {
-                let Some(slot) = self.slow.try_enter(statement.user, statement.text_bytes) else {
+                let slot = self.slow.try_enter(statement.user, statement.text_bytes);
+                let Some(slot) = slot.filter(|_| !statement.is_background) else {
                     return Stop::Slow;
                 };
                 (statement._slot, statement.is_slow) = (slot, true);

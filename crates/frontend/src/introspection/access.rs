@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use arrow::array::{AsArray, BooleanArray, RecordBatch};
-use arrow::compute::filter_record_batch;
+use arrow::compute::{filter_record_batch, nullif};
 use berth_catalog::{Object, Privileges, Snapshot};
 use berth_types::{Error, Name, Result};
 use serde::{Deserialize, Serialize};
@@ -80,4 +80,24 @@ pub fn without_hidden_tables(rows: RecordBatch, login: &Login, snapshot: &Snapsh
     let seen =
         BooleanArray::from_iter(names.as_string::<i32>().iter().map(|name| Some(name.is_none_or(is_seen))));
     filter_record_batch(&rows, &seen).map_err(Error::internal)
+}
+
+/// Leaves out the rows of `system.views` about the views that `login` has no privilege on. An error may quote any value
+/// that its view reads, so it is left only for those who may read all of that.
+pub fn without_hidden_views(rows: RecordBatch, login: &Login, snapshot: &Snapshot) -> Result<RecordBatch> {
+    let Some(principal) = &login.principal else { return Ok(rows) };
+    let (rights, schema) = (snapshot.access.rights(principal)?, rows.schema());
+    let [name, error] = ["name", "error"].map(|column| schema.index_of(column).expect("system.views has it"));
+    let table = |key: &str| snapshot.tables.get(key).map(|state| &*state.table);
+    let views = || rows.column(name).as_string::<i32>().iter().map(|key| key.and_then(table));
+    let may_read =
+        |key: &str| table(key).is_some_and(|it| rights.check_table(it, Privileges::SELECT).is_ok());
+    let secret =
+        BooleanArray::from_iter(views().map(|view| Some(!view.is_some_and(|it| it.sources().all(may_read)))));
+    let seen = BooleanArray::from_iter(views().map(|view| Some(view.is_some_and(|it| rights.sees(it)))));
+    let mut columns = rows.columns().to_vec();
+    columns[error] = nullif(&columns[error], &secret).map_err(Error::internal)?;
+    RecordBatch::try_new(schema, columns)
+        .and_then(|rows| filter_record_batch(&rows, &seen))
+        .map_err(Error::internal)
 }

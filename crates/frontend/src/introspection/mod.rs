@@ -164,7 +164,9 @@ impl Introspection {
         let gathering = spawn_blocking(move || {
             let _turn = turn;
             let rows = Handle::current().block_on(coordinator.system_table(&name, login.viewer()))?;
-            run::encode(&access::without_hidden_tables(rows, &login, &coordinator.catalog().cached())?)
+            let hide =
+                if name == "views" { access::without_hidden_views } else { access::without_hidden_tables };
+            run::encode(&hide(rows, &login, &coordinator.catalog().cached())?)
         });
         gathering.await.map_err(Error::internal)?
     }

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use berth_catalog::Snapshot;
+use berth_coordinator::DefinedView;
 use berth_sql::suffix::check_name;
 use berth_types::{Code, Column, Name, RelationKind, Result, TEMPORARY, Table};
 use berth_writer::TableSpec;
@@ -40,8 +41,12 @@ impl Session {
                 self.notices.push(format!("relation \"{name}\" already exists, skipping"))
             }
             ViewStatement::Create { name, columns, if_not_exists, sql } => {
-                let spec = self.view_spec(name, columns, sql, &snapshot).await?;
-                self.create_table(&spec, *if_not_exists).await?;
+                let (coordinator, settings) = (self.frontend.coordinator.clone(), &self.settings.query);
+                let defined = coordinator.define_view(&self.login.name, sql, settings, self.edits()).await?;
+                let spec = view_spec(name, columns, &defined, &snapshot)?;
+                if let Some(table) = self.create_table(&spec, *if_not_exists).await? {
+                    coordinator.note_view(table.id, defined);
+                }
             }
             ViewStatement::CreatePlain { name, columns, or_replace, sql } => {
                 self.create_plain_view(name, columns, *or_replace, sql, &snapshot).await?
@@ -57,35 +62,6 @@ impl Session {
         Ok(snapshot
             .tables
             .contains_key(&Name::key(&self.schema_for_new(name.schema.as_deref(), snapshot)?, &name.table)))
-    }
-
-    async fn view_spec(
-        &self,
-        name: &Name,
-        names: &[String],
-        sql: &str,
-        snapshot: &Snapshot,
-    ) -> Result<TableSpec> {
-        let coordinator = &self.frontend.coordinator;
-        let (view, description) =
-            coordinator.define_view(&self.login.name, sql, &self.settings.query, self.edits()).await?;
-        if view.sources.iter().any(|source| source.table.is_temporary()) {
-            return Err(Code::Unsupported.error("materialized views must not use temporary tables or views"));
-        }
-        let fact = &view.fact_table().name;
-        if snapshot.views_of(fact).len() >= VIEWS_OF_A_TABLE_MAX {
-            return Err(Code::TooComplex.error(format!(
-                "table \"{fact}\" has {VIEWS_OF_A_TABLE_MAX} materialized views: drop one first"
-            )));
-        }
-        Ok(TableSpec {
-            name: name.table.clone(),
-            schema: name.schema.clone(),
-            columns: named_columns(&description.schema, names.iter())?,
-            replicated: true,
-            view: Some(view),
-            ..TableSpec::default()
-        })
     }
 
     async fn create_plain_view(
@@ -144,4 +120,25 @@ impl Session {
             }
         }
     }
+}
+
+fn view_spec(name: &Name, names: &[String], defined: &DefinedView, snapshot: &Snapshot) -> Result<TableSpec> {
+    let DefinedView { view, description, .. } = defined;
+    if view.sources.iter().any(|source| source.table.is_temporary()) {
+        return Err(Code::Unsupported.error("materialized views must not use temporary tables or views"));
+    }
+    let fact = &view.fact_table().name;
+    if snapshot.views_of(fact).len() >= VIEWS_OF_A_TABLE_MAX {
+        return Err(Code::TooComplex.error(format!(
+            "table \"{fact}\" has {VIEWS_OF_A_TABLE_MAX} materialized views: drop one first"
+        )));
+    }
+    Ok(TableSpec {
+        name: name.table.clone(),
+        schema: name.schema.clone(),
+        columns: named_columns(&description.schema, names.iter())?,
+        replicated: true,
+        view: Some(view.clone()),
+        ..TableSpec::default()
+    })
 }

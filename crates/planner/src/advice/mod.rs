@@ -25,7 +25,7 @@ use self::needs::{Needs, name_sql};
 use crate::Options;
 use crate::import::import;
 use crate::tree::{Columns, Tree};
-use crate::views::{Rewriter, define};
+use crate::views::{Candidate, Rewriter, define};
 
 /// For each of the two rounds of planning. The cheapest dashboards are left out if it runs out.
 const PLANNING_MAX: Duration = Duration::from_millis(1500);
@@ -61,11 +61,11 @@ pub enum ProposalKind {
 }
 
 /// `samples` are costliest first, and so is the answer. One that cannot be planned any more is passed over.
-pub fn advise(samples: &[Sample], tables: &Tables) -> Vec<Proposal> {
+pub fn advise(samples: &[Sample], tables: &Tables, views: &[Candidate]) -> Vec<Proposal> {
     let (mut needs, began) = (Needs::default(), Instant::now());
     for (position, sample) in samples.iter().enumerate().take_while(|_| began.elapsed() < PLANNING_MAX) {
         let _ = with_tree(sample, tables, |tree, columns| {
-            let tree = Rewriter::new(tables.values().map(|state| &*state.table), columns).rewritten(tree);
+            let tree = Rewriter::new(views.iter().cloned(), columns).rewritten(tree);
             needs.add(position, sample, &tree, columns)
         });
     }
@@ -106,12 +106,13 @@ fn named_after(table: &Table, number: usize) -> Table {
 
 /// The proposal, if the view can be made and some of its dashboards really use it.
 fn tried(merged: &merging::Merged, named: Table, samples: &[Sample], tables: &Tables) -> Option<Proposal> {
-    let view = define(&merged.query, tables, &Options::default()).ok()?;
+    let (view, compiled) = define(&merged.query, tables, &Options::default()).ok()?;
     let sql = format!("CREATE MATERIALIZED VIEW {} AS {}", name_sql(&named), merged.query);
-    let table = Table { view: Some(Box::new(view)), ..named };
+    let (fact_table, outline) = (view.fact_table().name.clone(), Some(Ok(compiled.outline)));
+    let view = Candidate { name: named.name, fact_table, outline };
     let saved_us = |&position: &usize| {
         let spared = with_tree(&samples[position], tables, |tree, columns| {
-            let mut rewriter = Rewriter::new(std::iter::once(&table), columns);
+            let mut rewriter = Rewriter::new(std::iter::once(view.clone()), columns);
             rewriter.rewritten(tree);
             rewriter.spared_rows / needs::rows_read(tree).max(1.0)
         });

@@ -1,51 +1,29 @@
-//! From a view's SQL to its rollup. Every node of one build derives the same from the same definition.
+//! From a view's SQL to its rollup. That costs as much as planning a query, and so is only ever done in a planner process.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::fmt::Write;
-use std::sync::{Arc, Mutex};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use crate::Options;
 use berth_sql::bind::{self, Bound};
-
 use berth_sql::{Tables, planning_error};
 use berth_types::{
-    Code, Column, Error, Input, Layout, Program, RelationKind, Result, RollupId, Table, TableState, View,
-    ViewSource,
+    Code, Column, Error, Input, Layout, Recipe, RelationKind, Result, Table, TableState, View, ViewSource,
 };
 use datafusion::logical_expr::lit;
 use datafusion::sql::sqlparser::ast;
 
+use super::compiled::{Compiled, Derived, Outline, cpu_time};
 use super::region::Region;
-use super::rollup::{Function, Key, Rollup};
+use super::rewrite::rollup_size;
+use super::rollup::{Function, Rollup};
 use crate::import::import;
 use crate::tree::{Aggregate, Col, Columns, Node, Op, Scan, Tree};
-use crate::{fragment, prune};
+use crate::{Options, fragment, prune};
 
-/// Binding a definition costs as much as planning a query, so a planner remembers this many.
-const REMEMBERED_MAX: usize = 1024;
-
-static REMEMBERED: Mutex<VecDeque<(View, Arc<Compiled>)>> = Mutex::new(VecDeque::new());
-
-pub struct Compiled {
-    pub id: RollupId,
-    /// Its columns are numbered by their positions in the fact table.
-    pub rollup: Rollup,
-    /// The fact table's, under those numbers.
-    pub source_columns: Columns,
-    pub columns: Vec<Column>,
-}
-
-/// How a worker makes a segment's rollup.
-pub struct Recipe {
-    pub id: RollupId,
-    /// The rollup's columns and their order, as if it were a table.
-    pub table: Table,
-    /// It has one input: a scan of the fact table.
-    pub program: Program,
-}
+/// Coordinators keep every view compiled. Its SQL has 64 KiB at most, but constants are copied to each of their uses.
+const COMPILED_BYTES_MAX: usize = 2 << 20;
 
 /// Checks that `sql` can be a materialized view.
-pub fn define(sql: &str, tables: &Tables, options: &Options) -> Result<View> {
+pub fn define(sql: &str, tables: &Tables, options: &Options) -> Result<(View, Compiled)> {
     let bound = berth_sql::parse::with_statement(sql, |statement| {
         if let datafusion::sql::parser::Statement::Statement(inner) = &statement
             && !matches!(**inner, ast::Statement::Query(_))
@@ -82,51 +60,62 @@ pub fn define(sql: &str, tables: &Tables, options: &Options) -> Result<View> {
         source.columns = read.remove(&source.table.name).into_iter().flatten().collect();
     }
     view.sources.sort_by_key(|source| source.table.name != fact);
-    recipe(&view)?;
-    Ok(view)
+    let compiled = compile(&view, tables)?;
+    Ok((view, compiled))
 }
 
-pub fn compile(view: &View) -> Result<Arc<Compiled>> {
-    let remembered = || REMEMBERED.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
-    if let Some((_, compiled)) = remembered().iter().find(|(known, _)| known == view) {
-        return Ok(compiled.clone());
+/// For its fact table as `tables` has it, which need not be the one that it was created over.
+pub fn compile(view: &View, tables: &Tables) -> Result<Compiled> {
+    let mut fact = view.fact_table().clone();
+    let now = tables.get(&fact.name).ok_or_else(|| Error::internal("a view lacks its fact table"))?;
+    let read = &view.sources[0].columns;
+    for &position in read {
+        let missing = now.table.columns[position].missing.clone();
+        fact.columns[position] = Column { nullable: true, missing, ..fact.columns[position].clone() };
     }
-    let compiled = Arc::new(with_tree(view, |_, tree, columns| {
-        let fact = view.fact_table();
-        let regions = Region::all(only_aggregate(tree)?, &|scan| scan.state.table.name == fact.name);
+    let (definitions, source_columns) = (fact.definitions(read.iter().copied()), Columns::of_table(&fact));
+    let positions = read.iter().map(|&position| (Col::numbered(position), position));
+    let scan = Scan::whole(Arc::new(TableState::empty(Arc::new(fact))), positions.collect());
+
+    // All of it runs on a stack as deep as the view's expressions need.
+    with_tree(view, |_, tree, columns| {
+        let is_fact = |other: &Scan| other.state.table.name == scan.state.table.name;
+        let regions = Region::all(only_aggregate(tree)?, &is_fact);
         let region = regions.first().ok_or_else(|| Error::internal("a view does not read its fact table"))?;
-        let source_columns = Columns::of_table(fact);
         let rollup = Rollup::answering(region, columns).map_err(refused)?.mapped(|column| {
             Col::numbered(
                 region.scan.columns.iter().find(|(own, _)| *own == column).expect("it is the scan's").1,
             )
         });
-        Ok(Compiled {
-            id: digest(view, &rollup),
-            columns: rollup.columns(&source_columns),
-            rollup,
-            source_columns,
-        })
-    })?);
-    let mut remembered = remembered();
-    remembered.push_front((view.clone(), compiled.clone()));
-    remembered.truncate(REMEMBERED_MAX);
-    Ok(compiled)
+        let mut outline = Outline::new(&rollup, &rollup.columns(&source_columns), &definitions)?;
+        check_size(outline.bytes())?;
+
+        let began = cpu_time();
+        let derived = outline.decode()?;
+        rollup_size(&derived.rollup, &scan, &source_columns);
+        prune::enforce(&scan, &derived.rollup.filters, &source_columns);
+        outline.trial_time = cpu_time() - began;
+
+        let compiled = Compiled { outline, recipe: recipe(&derived, &scan, source_columns.clone())? };
+        check_size(compiled.bytes()).map(|()| compiled)
+    })
 }
 
-pub fn recipe(view: &View) -> Result<Recipe> {
-    let compiled = compile(view)?;
-    // For a stack as deep as the view's expressions need.
-    berth_sql::parse::with_statement(&view.sql, |_| recipe_of(view, &compiled))
+fn check_size(bytes: usize) -> Result<()> {
+    if bytes <= COMPILED_BYTES_MAX {
+        return Ok(());
+    }
+    Err(Code::TooComplex.error(format!(
+        "the view's filters, keys and measures take more than {} MiB with their constants: split it up",
+        COMPILED_BYTES_MAX >> 20
+    )))
 }
 
-fn recipe_of(view: &View, compiled: &Compiled) -> Result<Recipe> {
-    let (rollup, mut columns) = (&compiled.rollup, compiled.source_columns.clone());
-    let state = Arc::new(TableState::empty(Arc::new(view.fact_table().clone())));
-    let positions = view.sources[0].columns.iter().map(|&position| (Col::numbered(position), position));
-    let scan = Node::new(Op::Scan(Scan::whole(state, positions.collect())), vec![]);
+fn recipe(derived: &Derived, scan: &Scan, mut columns: Columns) -> Result<Recipe> {
+    let (rollup, fact) = (&derived.rollup, &scan.state.table);
+    let scan = Node::new(Op::Scan(scan.clone()), vec![]);
     let mut result = Vec::new();
-    for (index, Column { name, kind, .. }) in compiled.columns.iter().enumerate() {
+    for (index, Column { name, kind, .. }) in derived.columns.iter().enumerate() {
         let value = columns.add(name, &kind.arrow());
         result.push((value, rollup.of_one_row(index, &columns)));
     }
@@ -149,38 +138,8 @@ fn recipe_of(view: &View, compiled: &Compiled) -> Result<Recipe> {
     let result: Vec<Col> = result.iter().map(|(column, _)| *column).collect();
     let program = fragment::over_one_scan(&Node::compute(grouped, stored), &result, &mut columns)?;
     assert!(matches!(program.inputs[..], [Input::Scan(_)]));
-    let table = Table { columns: compiled.columns.clone(), ..compiled.table(view.fact_table(), "") };
-    Ok(Recipe { id: compiled.id, table, program })
-}
-
-impl Compiled {
-    /// The rollup as a table in the buckets of `fact`. Bucket columns that it lacks follow its own, and are never read.
-    pub fn table(&self, fact: &Table, name: &str) -> Table {
-        let mut columns = self.columns.clone();
-        let mut position = |source: &usize| {
-            let is_source = |key: &Key| *key == Key::Value(Col::numbered(*source).expr());
-            self.rollup.keys.iter().position(is_source).unwrap_or_else(|| {
-                columns.push(fact.columns[*source].clone());
-                columns.len() - 1
-            })
-        };
-        let layout = match &fact.layout {
-            Layout::Bucketed { key, buckets } => {
-                Layout::Bucketed { key: key.iter().map(&mut position).collect(), buckets: *buckets }
-            }
-            Layout::Replicated => Layout::Replicated,
-        };
-        let sort_by = (0..self.rollup.keys.len()).collect();
-        Table {
-            id: fact.id,
-            name: name.to_owned(),
-            columns,
-            group: fact.group,
-            layout,
-            sort_by,
-            ..Table::default()
-        }
-    }
+    let table = Table { columns: derived.columns.clone(), ..derived.table(fact, "") };
+    Ok(Recipe { table, program })
 }
 
 fn refused(reason: impl std::fmt::Display) -> Error {
@@ -238,22 +197,4 @@ fn columns_read(tree: &Node) -> BTreeMap<String, BTreeSet<usize>> {
         }
     }
     read
-}
-
-/// It covers the rollup as this build derives it, so that no build reads another's by mistake.
-fn digest(view: &View, rollup: &Rollup) -> RollupId {
-    let mut text = format!("{:?} {:?}", view.sql, view.time_zone);
-    for &position in &view.sources[0].columns {
-        let _ = write!(text, " {position}:{:?}", view.fact_table().columns[position].kind);
-    }
-    let _ = rollup.filters.iter().try_for_each(|filter| write!(text, " where {filter}"));
-    let _ = rollup.keys.iter().try_for_each(|key| match key {
-        Key::Period(period) => write!(text, " by {period:?}"),
-        Key::Value(value) => write!(text, " by {value}"),
-    });
-    let _ =
-        rollup.measures.iter().try_for_each(|each| write!(text, " {:?} {}", each.function, each.argument));
-    RollupId(u128::from_le_bytes(
-        *blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("it has 32 bytes"),
-    ))
 }

@@ -11,11 +11,13 @@
 //! | `count(DISTINCT city)` | the key `city` | `count(DISTINCT city)` |
 
 use arrow::datatypes::DataType;
+use berth_sql::functions::QUOTIENT_SCALE;
 use berth_sql::session::SESSION;
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Case, Expr, lit, when};
 
+use super::hazards::tells_zeros_apart;
 use super::period::Period;
 use super::region::is_strict;
 use super::rollup::{Call, Function, Key, Measure, Rollup, sum_kind};
@@ -56,9 +58,20 @@ impl Matcher<'_> {
                 Ok(Transformed::no(part))
             }
         });
+        let replaced = replaced.expect("the rewriter cannot fail").data;
         match lacking {
             Some(column) => Err(format!("it is not grouped by {}", self.columns.label(column))),
-            None => Ok(replaced.expect("the rewriter cannot fail").data),
+            None => self.check_zeros(&replaced).map(|()| replaced),
+        }
+    }
+
+    /// A key has 0 for -0 too.
+    fn check_zeros(&self, over_keys: &Expr) -> Result<(), Lack> {
+        let keys = self.stored[..self.rollup.keys.len()].iter().copied();
+        let floats: ColSet = keys.filter(|key| self.columns.kind(*key).is_floating()).collect();
+        match !floats.is_empty() && tells_zeros_apart(over_keys, &floats, self.columns) {
+            true => Err("it does not tell -0 from 0".to_owned()),
+            false => Ok(()),
         }
     }
 
@@ -107,6 +120,11 @@ impl Matcher<'_> {
                 )?;
                 let count =
                     self.merged(&Measure { function: Function::Count, argument }, &DataType::Int64, calls)?;
+                // A quotient has its dividend's places, if those are many. The argument's may come from a cast.
+                let sum = match kind {
+                    DataType::Decimal128(_, scale) if *scale > QUOTIENT_SCALE => self.columns.cast(sum, kind),
+                    _ => sum,
+                };
                 arithmetic("/", sum, self.columns.cast(count, if is_float { kind } else { &COUNT }))
             }
         };
@@ -174,7 +192,7 @@ impl Matcher<'_> {
                     arithmetic("*", self.columns.cast(value, kind), rows)
                 }
                 Function::Sum => return Err(format!("no view can answer a sum of {kind}")),
-                _ => value,
+                _ => self.check_zeros(&function.call(value.clone())).map(|()| value)?,
             });
         }
         let lack = || format!("it has no {}", measure.show(self.columns));

@@ -21,6 +21,8 @@ use crate::tree::{Aggregate, Col, ColSet, Join, Node, Op, Scan, Side, Tree, subs
 
 /// Values that use each other grow exponentially when they are written out.
 const EXPRESSION_NODES_MAX: usize = 20_000;
+/// They also grow deeper, and workers recurse over them. The parser lets no expression be as deep as this.
+const EXPRESSION_DEPTH_MAX: usize = 2_600;
 
 #[derive(Clone)]
 pub struct Region {
@@ -156,7 +158,7 @@ pub fn is_strict(expr: &Expr) -> bool {
 struct Values(Vec<(Col, Expr)>);
 
 impl Values {
-    /// None if it is volatile, or would be too large.
+    /// None if it is volatile, or would be too large or too deep.
     fn one(&self, expr: &Expr) -> Option<Expr> {
         let value = |column: Col| self.0.iter().find(|(known, _)| *known == column).map(|(_, value)| value);
         let mut nodes = 0;
@@ -166,6 +168,7 @@ impl Values {
         });
         (counted.is_ok() && nodes <= EXPRESSION_NODES_MAX && !expr.is_volatile())
             .then(|| substitute(expr, |column| value(column).cloned().unwrap_or_else(|| column.expr())))
+            .filter(|written| depth(written) <= EXPRESSION_DEPTH_MAX)
     }
 
     fn each(&self, exprs: &[Expr]) -> Option<Vec<Expr>> {
@@ -184,4 +187,17 @@ fn size(expr: &Expr) -> usize {
         Ok(TreeNodeRecursion::Continue)
     });
     nodes
+}
+
+fn depth(expr: &Expr) -> usize {
+    1 + children(expr).into_iter().map(depth).max().unwrap_or(0)
+}
+
+pub fn children(expr: &Expr) -> Vec<&Expr> {
+    let mut children = Vec::new();
+    let _ = expr.apply_children(|child| {
+        children.push(child);
+        Ok(TreeNodeRecursion::Continue)
+    });
+    children
 }

@@ -15,12 +15,13 @@ use berth_sql::literals::calendar::DAY_US;
 use berth_types::{ColumnStats, ColumnType, Layout, TableState};
 use datafusion::logical_expr::Expr;
 
+use super::compiled::Derived;
 use super::conditions::select;
-use super::definition::Compiled;
+use super::hazards::may_fail;
 use super::matching::{Lack, Matcher};
 use super::period::Period;
 use super::region::{Region, Step};
-use super::rollup::{Call, Key, Measure, Rollup, may_fail};
+use super::rollup::{Call, Key, Measure, Rollup};
 use crate::prune;
 use crate::tree::estimate::Estimate;
 use crate::tree::{Aggregate, Col, ColSet, Columns, Join, Node, Op, RollupScan, Scan, Tree};
@@ -37,12 +38,12 @@ pub struct Rewritten {
 pub fn rewrite(
     region: &Region,
     name: &str,
-    compiled: &Compiled,
+    derived: &Derived,
     columns: &mut Columns,
 ) -> Result<Rewritten, Lack> {
     // The rollup may use columns that the query does not.
     let mut scan = Scan::whole(region.scan.state.clone(), region.scan.columns.clone());
-    let rollup = compiled.rollup.mapped(|column| {
+    let rollup = derived.rollup.mapped(|column| {
         let position = column.number();
         scan.columns.iter().find(|(_, own)| *own == position).map(|(column, _)| *column).unwrap_or_else(
             || {
@@ -56,7 +57,7 @@ pub fn rewrite(
         Some(Key::Value(value)) if let Some(own) = Col::of(value) => own,
         _ => columns.add(&column.name, &column.kind.arrow()),
     };
-    let stored: Vec<Col> = compiled.columns.iter().enumerate().map(stored_column).collect();
+    let stored: Vec<Col> = derived.columns.iter().enumerate().map(stored_column).collect();
     let never_null =
         scan.columns.iter().filter(|(_, position)| !scan.state.table.columns[*position].nullable);
     let mut matcher = Matcher {
@@ -88,8 +89,8 @@ pub fn rewrite(
     let arms = Arms { scan: &scan, rollup: &rollup, stored: &stored, used: &used, columns };
     let rows = arms.computed(selection.rows);
     let leaf = Scan {
-        view: Some(Rc::new(RollupScan { id: compiled.id, computed: rows, source: scan.state.clone() })),
-        ..Scan::whole(arms.state(compiled, name), arms.positions().collect())
+        view: Some(Rc::new(RollupScan { id: derived.id, computed: rows, source: scan.state.clone() })),
+        ..Scan::whole(arms.state(derived, name), arms.positions().collect())
     };
     // A condition on the bucket key need not be one of the rollup's, if the view has it too.
     let leaf = Node::new(Op::Scan(Scan { buckets: region.scan.buckets.clone(), ..leaf }), vec![]);
@@ -179,9 +180,9 @@ impl Arms<'_> {
     }
 
     /// The rollup as a table, with guesses at its size.
-    fn state(&self, compiled: &Compiled, name: &str) -> Arc<TableState> {
+    fn state(&self, derived: &Derived, name: &str) -> Arc<TableState> {
         let fact = &*self.scan.state;
-        let mut state = TableState::empty(Arc::new(compiled.table(&fact.table, name)));
+        let mut state = TableState::empty(Arc::new(derived.table(&fact.table, name)));
         let (keys, rows) = rollup_size(self.rollup, self.scan, self.columns);
         state.columns[..keys.len()].clone_from_slice(&keys);
         for ((own, source), rows) in state.buckets.iter_mut().zip(&fact.buckets).zip(rows) {

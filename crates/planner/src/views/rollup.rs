@@ -7,9 +7,11 @@ use berth_types::{Column, ColumnType};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Expr, lit, when};
+use serde::{Deserialize, Serialize};
 
+use super::hazards::may_fail;
 use super::period::Period;
-use super::region::{Region, is_strict};
+use super::region::{Region, children, is_strict};
 use crate::tree::{Col, ColSet, Columns, substitute};
 
 /// `SELECT keys, measures FROM table WHERE filters GROUP BY keys`. Its columns are the keys and then the measures.
@@ -35,7 +37,7 @@ pub struct Measure {
 }
 
 /// The aggregates whose value for many rows follows from their values for parts of those rows.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Function {
     Count,
     Sum,
@@ -295,51 +297,6 @@ impl Builder<'_> {
         }
         Ok(())
     }
-}
-
-/// Whether it is likely to fail for some rows, as a division may. What is under a CASE is taken to be guarded by it, and
-/// an overflow does not count, or no arithmetic could be stored.
-pub fn may_fail(expr: &Expr, columns: &Columns) -> bool {
-    const PARTIAL: [&str; 12] = [
-        "read_as",
-        "div",
-        "ln",
-        "log",
-        "log2",
-        "log10",
-        "sqrt",
-        "power",
-        "asin",
-        "acos",
-        "to_date",
-        "to_number",
-    ];
-    let is_never_zero = |divisor: &Expr| match columns.uncast(divisor) {
-        Expr::ScalarFunction(call) => call.name() == "nullif",
-        other => other.as_literal().is_some(),
-    };
-    let fails_itself = match expr {
-        Expr::Case(_) => return false,
-        Expr::Cast(cast) => {
-            columns.kind_of(&cast.expr).is_some_and(|kind| kind.is_string())
-                && !cast.field.data_type().is_string()
-        }
-        Expr::ScalarFunction(call) if let ("/" | "%", [_, divisor]) = (call.name(), &call.args[..]) => {
-            !is_never_zero(divisor)
-        }
-        Expr::ScalarFunction(call) => PARTIAL.contains(&call.name()),
-        _ => false,
-    };
-    fails_itself || children(expr).into_iter().any(|child| may_fail(child, columns))
-}
-
-fn children(expr: &Expr) -> Vec<&Expr> {
-    let mut children = Vec::new();
-    let _ = expr.apply_children(|child| {
-        children.push(child);
-        Ok(TreeNodeRecursion::Continue)
-    });
-    children
 }
 
 fn stored_kind(kind: &DataType) -> Option<ColumnType> {

@@ -34,7 +34,7 @@ use text::{bytea, concatenation, patterns, print, quoting, reading, regex, templ
 
 pub use datetime::extract::period_of_part;
 pub use datetime::time::period_around;
-pub use number::arithmetic::decimal::add_small;
+pub use number::arithmetic::decimal::{QUOTIENT_SCALE, add_small};
 pub use number::casts::PLAIN_SCALE;
 pub use number::floats::with_one_nan;
 pub use only_row::only_row;

@@ -51,6 +51,7 @@ struct Builder<'a> {
     layout: &'a Layout,
     limits: SealLimits,
     files: Vec<File>,
+    is_wanted: &'a dyn Fn() -> bool,
 }
 
 struct File {
@@ -85,13 +86,27 @@ impl Store {
         purges: bool,
         limits: SealLimits,
     ) -> Result<Built> {
+        self.build_seal_while(table, bucket, seals, purges, limits, &|| true)
+    }
+
+    /// Ends with [`Code::Cancelled`] within a batch of when it is no longer wanted.
+    pub fn build_seal_while(
+        &self,
+        table: &Table,
+        bucket: Bucket,
+        seals: &Seals,
+        purges: bool,
+        limits: SealLimits,
+        is_wanted: &dyn Fn() -> bool,
+    ) -> Result<Built> {
         let key = ReplicaKey { table: table.id, bucket };
         let lacking = || Code::Unavailable.error(format!("this replica of {key} lacks the head to seal"));
         self.check_room_to_build()?;
         self.derive([key]);
         let (base, contents, before) = self.base(key, seals).ok_or_else(lacking)?;
         let layout = Layout::new(table, contents.parts().map(|part| &*part.segment.shape))?;
-        let mut builder = Builder { store: self, key, base, layout: &layout, limits, files: Vec::new() };
+        let mut builder =
+            Builder { store: self, key, base, layout: &layout, limits, files: Vec::new(), is_wanted };
 
         let markers = self.seal_markers(&contents, before.as_ref().map_or(&[], |link| &link.segments))?;
         let before = before.iter().flat_map(|link| &link.manifest).flat_map(|manifest| &manifest.files);
@@ -177,7 +192,7 @@ impl<'a> Builder<'a> {
         let (mut chunk, mut bytes) = (Vec::new(), 0);
         for part in parts {
             for batch in self.read(Part::clone(part)) {
-                let batch = batch?;
+                let batch = self.check_wanted().and(batch)?;
                 bytes += batch.columns().iter().map(arrow_bytes).sum::<u64>();
                 chunk.push(batch);
                 if bytes >= self.limits.chunk_bytes {
@@ -236,6 +251,10 @@ impl<'a> Builder<'a> {
         Ok(())
     }
 
+    fn check_wanted(&self) -> Result<()> {
+        (self.is_wanted)().then_some(()).ok_or_else(|| Code::Cancelled.error("the seal is no longer wanted"))
+    }
+
     fn spans(&self) -> Vec<Span> {
         self.files.iter().map(|file| file.span.clone()).collect()
     }
@@ -291,6 +310,7 @@ impl<'a> Builder<'a> {
         let mut writer = Writer::new(shape, expected_rows, Output::new(&self.store.log));
         let mut times = Times::NONE;
         merge(runs, schema, order, |batch| {
+            self.check_wanted()?;
             self.layout.add_times(&mut times, &batch);
             writer.write(batch.columns())
         })?;

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Table;
-use crate::{Binding, Code, Name, Result};
+use crate::{Binding, Code, Column, Error, Name, Result};
 
 /// A materialized view's definition.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,7 +30,7 @@ pub struct ViewSource {
     pub columns: Vec<usize>,
 }
 
-/// Names what a rollup holds: a digest of its view's SQL, and of the filters, keys and measures derived from that.
+/// Names what a rollup holds: a digest of its filters, keys and measures, and of how the columns in them are read.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RollupId(pub u128);
 
@@ -73,26 +73,35 @@ impl Table {
 impl ViewSource {
     /// Fails unless `now` has all that the view called `view` reads.
     pub fn check(&self, view: &str, now: Option<&Table>) -> Result<()> {
-        let table = &self.table.name;
-        let lacks = |what: String| {
-            Err(Code::DependentObjects.error(format!(
-                "materialized view \"{view}\" depends on {what}, which cannot be dropped, renamed or changed: drop \
-                 the view first"
-            )))
+        let Some(now) = now.filter(|now| now.view.is_none() && now.name == self.table.name) else {
+            return Err(depends(view, format!("table \"{}\"", self.table.name)));
         };
-        let Some(now) = now.filter(|now| now.view.is_none() && now.name == *table) else {
-            return lacks(format!("table \"{table}\""));
-        };
+        self.check_columns(view, now, |now, then| {
+            !now.is_dropped && (&now.name, now.kind) == (&then.name, then.kind)
+        })
+    }
+
+    /// Fails if a column that is stored as text has another type in `now`.
+    pub fn check_types(&self, view: &str, now: &Table) -> Result<()> {
+        self.check_columns(view, now, |now, then| now.textual == then.textual)
+    }
+
+    fn check_columns(&self, view: &str, now: &Table, is_kept: fn(&Column, &Column) -> bool) -> Result<()> {
         for &position in &self.columns {
             let then = &self.table.columns[position];
-            if now
-                .columns
-                .get(position)
-                .is_none_or(|now| now.is_dropped || (&now.name, now.kind) != (&then.name, then.kind))
-            {
-                return lacks(format!("column \"{}\" of table \"{table}\"", then.name));
+            if !now.columns.get(position).is_some_and(|now| is_kept(now, then)) {
+                return Err(depends(
+                    view,
+                    format!("column \"{}\" of table \"{}\"", then.name, self.table.name),
+                ));
             }
         }
         Ok(())
     }
+}
+
+fn depends(view: &str, what: String) -> Error {
+    Code::DependentObjects.error(format!(
+        "materialized view \"{view}\" depends on {what}, which cannot be dropped, renamed or changed: drop the view first"
+    ))
 }

@@ -132,8 +132,18 @@ impl Attempt {
         }
         let received = inputs.iter().map(|input| input.rows().map_or(0, |rows| rows.rows())).collect();
         let assignments = self.divide(&program.inputs, &inputs);
-        let output = drivers::run(self, &prepared, inputs.into(), &assignments).await?;
-        Ok((output, received, assignments.len()))
+        let inputs: Arc<[LocalInput]> = inputs.into();
+        let lost = || {
+            inputs.iter().filter(|it| matches!(it, LocalInput::View(view) if view.has_lost_rollup())).count()
+        };
+        loop {
+            let lost_before = lost();
+            match drivers::run(self, &prepared, inputs.clone(), &assignments).await {
+                // No other replica is needed for what this one can compute.
+                Err(_) if lost() > lost_before => {}
+                output => return Ok((output?, received, assignments.len())),
+            }
+        }
     }
 
     async fn read(&self, input: usize, scan: &Scan, heads: &[(Bucket, Head)]) -> Result<LocalInput, Failure> {

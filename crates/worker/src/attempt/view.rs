@@ -2,6 +2,7 @@
 //! rows of all others.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use berth_exec::{Batches, FragmentPlan, Request, RunContext};
 use berth_storage::Contents;
@@ -12,10 +13,13 @@ use super::Attempt;
 
 /// Divided once for an attempt, so that a driver that is run again reads what it read before.
 pub struct ViewInput {
-    /// Ascending. The two lists that follow have an entry for each.
+    /// Ascending. The three lists that follow have an entry for each.
     buckets: Vec<Bucket>,
     stored: Arc<[Contents]>,
     others: Arc<[Contents]>,
+    whole: Arc<[Contents]>,
+    /// A rollup could not be read. From then on all is computed from the rows.
+    has_lost_rollup: Arc<AtomicBool>,
     computed: Arc<FragmentPlan>,
 }
 
@@ -29,7 +33,19 @@ impl ViewInput {
     ) -> Result<ViewInput> {
         let [stored, others] = attempt.worker.replicas.rollups().divide(view.rollup, contents, scan);
         attempt.worker.metrics.rollups_read.inc_by(stored.iter().flat_map(Contents::parts).count() as u64);
-        Ok(ViewInput { buckets, stored, others, computed: attempt.worker.plan_cache.plan(&view.computed)? })
+        let computed = attempt.worker.plan_cache.plan(&view.computed)?;
+        Ok(ViewInput {
+            buckets,
+            stored,
+            others,
+            whole: contents.into(),
+            has_lost_rollup: Arc::default(),
+            computed,
+        })
+    }
+
+    pub fn has_lost_rollup(&self) -> bool {
+        self.has_lost_rollup.load(Relaxed)
     }
 
     pub fn rows(&self) -> u64 {
@@ -55,13 +71,18 @@ impl ViewInput {
             }
             None => (0..self.buckets.len()).collect(),
         };
-        let has_others = positions.iter().any(|&position| self.others[position].rows() > 0);
-        let stored = read(attempt, &self.stored, &view.stored, positions.clone(), runtime_filters);
-        if !has_others {
+        let (with_rollups, others) = match self.has_lost_rollup() {
+            true => (Vec::new(), self.whole.clone()),
+            false => (positions.clone(), self.others.clone()),
+        };
+        let has_lost_rollup = self.has_lost_rollup.clone();
+        let stored = read(attempt, &self.stored, &view.stored, with_rollups, runtime_filters);
+        let stored = stored.inspect_err(move |_| has_lost_rollup.store(true, Relaxed)).boxed();
+        if positions.iter().all(|&position| others[position].rows() == 0) {
             return stored;
         }
         let context = RunContext { memory: attempt.memory.clone(), cancel: attempt.cancel.clone() };
-        let (attempt, others, scan) = (attempt.clone(), self.others.clone(), scan.clone());
+        let (attempt, scan) = (attempt.clone(), scan.clone());
         let open = move |Request { runtime_filters, .. }| {
             read(&attempt, &others, &scan, positions.clone(), runtime_filters)
         };

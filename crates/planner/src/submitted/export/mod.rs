@@ -20,7 +20,8 @@ use crate::{Distributed, Options, Tables, distributed, split};
 pub async fn export(sql: &str, tables: &Tables, options: &Options) -> Result<String> {
     let options = &Options { for_export: true, ..options.clone() };
     let fragments = berth_sql::parse::with_statement(sql, |statement| {
-        let Distributed { bound, columns, root, result, .. } = distributed(statement, &[], tables, options)?;
+        let Distributed { bound, columns, root, result, .. } =
+            distributed(statement, &[], (tables, &[]), options)?;
         if bound.change.is_some() {
             return Err(unsupported("a statement that changes rows"));
         }
