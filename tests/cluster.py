@@ -270,6 +270,11 @@ class Cluster:
 
     def __exit__(self, *_):
         self.down()
+        # `berth down` knows a node by its command line, to which a test may have added.
+        for node in self.nodes:
+            with contextlib.suppress(OSError):
+                if Path(f"/proc/{node.pid}/cmdline").read_bytes().split(b"\0")[:-1] == [*map(os.fsencode, node.argv)]:
+                    node.kill()
 
     def up(self, *flags):
         """Starts the nodes that are not running. `up("--workers", n)` adds workers."""
