@@ -9,6 +9,7 @@ use datafusion::sql::sqlparser::ast::{
 
 use super::from::rename;
 use super::scope::{Column, Output, Resolver, Scope, WithQuery, ambiguous, exact, suffixed, unsupported};
+use super::select::drop_brackets_of_position;
 use crate::ast::{folded, query, whole};
 
 /// A WITH query that may read itself: its place among those in sight, and its alias.
@@ -80,6 +81,7 @@ impl Resolver<'_> {
 
     /// A key of the ORDER BY of a set operation or of VALUES, which sees only the outputs.
     fn order_of_set(&mut self, key: &mut OrderByExpr, outputs: &[Output]) -> Result<()> {
+        drop_brackets_of_position(&mut key.expr);
         if let Expr::Identifier(word) = &key.expr {
             let name = folded(word);
             let mut positions = outputs.iter().zip(1..).filter(|(output, _)| output.name == name);

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use berth_types::{Code, Result};
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, DataType, Distinct, Expr, GroupByExpr, OrderByExpr, Select, SelectItem,
-    SelectItemQualifiedWildcardKind, SetExpr, TimezoneInfo, TrimWhereField,
+    SelectItemQualifiedWildcardKind, SetExpr, TimezoneInfo, TrimWhereField, Value,
 };
 
 use super::scope::{Column, Output, Resolver, Scope, ambiguous, exact, only, suffixed, unsupported};
@@ -109,6 +109,7 @@ impl Resolver<'_> {
 
     /// In ORDER BY and DISTINCT ON a bare name is first an output's. Inside an expression it is an input's.
     fn sort_key(&mut self, key: &mut Expr, list: &Outputs) -> Result<()> {
+        drop_brackets_of_position(key);
         match list.named_by(key)? {
             Some(output) => *key = output,
             None => self.expressions(key, &list.references)?,
@@ -128,6 +129,16 @@ impl Resolver<'_> {
                 self.sort_key(key, list)
             }
             _ => self.expressions(key, &list.references),
+        }
+    }
+}
+
+/// The binder would take the `(1)` of `ORDER BY (1)` for a constant, and not sort.
+pub fn drop_brackets_of_position(key: &mut Expr) {
+    if let Expr::Nested(inner) = key {
+        drop_brackets_of_position(inner);
+        if matches!(&**inner, Expr::Value(constant) if matches!(constant.value, Value::Number(..))) {
+            *key = Expr::clone(inner);
         }
     }
 }
