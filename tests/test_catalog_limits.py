@@ -2,7 +2,7 @@
 
 import pytest
 
-from cluster import Cluster, ask, comes_true
+from cluster import Cluster, ask, comes_true, memory_limit, settings
 
 TOO_LARGE = "54001"
 
@@ -61,3 +61,55 @@ def test_a_role_that_has_filled_its_room_keeps_no_other_from_working(cluster, an
 
     ann.execute("DROP TABLE ann.t0 PURGE")
     assert comes_true(lambda: fill(ann, 3) == 4, 60)
+
+
+def test_a_refused_truncate_takes_no_room(cluster):
+    cluster.sql("CREATE TABLE large (id INTEGER) WITH (buckets = 65536)")
+    with cluster.connect(user="bob", password="p") as bob:
+        bob.execute("BEGIN; CREATE TEMP TABLE t (id INTEGER) WITH (buckets = 1); SAVEPOINT s")
+        for _ in range(40):
+            assert ask(bob, "TRUNCATE large") == "42501"
+            bob.execute("ROLLBACK TO s")
+        cluster.sql("TRUNCATE large; DROP TABLE large PURGE")
+
+
+@pytest.fixture
+def small(tmp_path):
+    """A coordinator that is killed if it takes over twice its memory, and a session of a role with no grant."""
+    with Cluster(tmp_path, workers=1, flags=settings(coordinator="memory=512MiB threads=2")) as cluster:
+        cluster.sql("CREATE USER eve PASSWORD 'p'; CREATE SCHEMA AUTHORIZATION eve")
+        with memory_limit(cluster.coordinators, 1024) as killed, cluster.connect(user="eve", password="p") as eve:
+            yield cluster, eve
+        assert not killed and not cluster.panics()
+
+
+def test_no_grant_fills_a_coordinator(small):
+    _, eve = small
+    eve.execute("; ".join(f"CREATE TABLE eve.t{n} (id INTEGER) WITH (buckets = 1)" for n in range(300)))
+    many = lambda name: ",".join([name] * 6000)
+    assert ask(eve, f"GRANT SELECT ON {many('eve.t0')} TO {many('public')}") is None
+    assert ask(eve, f"GRANT SELECT ON ALL TABLES IN SCHEMA {many('eve')} TO {many('public')}") is None
+    assert ask(eve, f"REVOKE SELECT ON ALL TABLES IN SCHEMA eve FROM {'x' * 10_000_000}") == "53200"
+
+
+def test_no_run_of_alterations_fills_a_coordinator(small):
+    _, eve = small
+    eve.execute("CREATE TEMP TABLE t (a INTEGER) WITH (buckets = 1)")
+    columns = ", ".join(f"ADD c{n} TEXT DEFAULT repeat('x', 20000000)" for n in range(100))
+    assert ask(eve, f"ALTER TABLE t {columns}") == TOO_LARGE
+
+    eve.execute("ALTER TABLE t ADD s TEXT DEFAULT repeat('x', 3500000)")
+    there_and_back = "ALTER TABLE t RENAME a TO b; ALTER TABLE t RENAME b TO a;"
+    assert ask(eve, there_and_back * 500) in (TOO_LARGE, "53200")
+    assert ask(eve, there_and_back) is None
+
+
+@pytest.mark.parametrize("schema", ["pg_temp", "eve"])
+def test_the_tables_of_one_role_do_not_count_against_the_plans_of_others(small, schema):
+    cluster, eve = small
+    cluster.sql('CREATE SCHEMA "Far away"; CREATE TABLE "Far away".t AS SELECT 1 AS id')
+    for n in range(16):
+        eve.execute(f'CREATE TABLE {schema}."Odd {n}" (id INTEGER) WITH (buckets = 1)')
+        eve.execute(f"ALTER TABLE {schema}.\"Odd {n}\" ADD s TEXT DEFAULT repeat('x', 4000000)")
+    assert cluster.sql('SELECT id FROM "Far away".t') == [(1,)]
+    assert cluster.sql("SELECT count(*) FROM pg_class WHERE relname = 't'") == [(1,)]

@@ -14,3 +14,5 @@ without being made. The fence would not do for that, since one idle transaction 
 
 **Cost.** One new call, which the build before declines. A check cannot stop inside one segment. Deriving the bitmaps of a commit that was made cannot be stopped,
 since the replica needs them.
+
+The table in which a coordinator reduces a feed to one change for each key is seeded too.

@@ -12,3 +12,6 @@ Only growth is refused, so a catalog that is over a limit still opens, and its t
 **Test.** `tests/test_catalog_limits.py`.
 
 **Cost.** A statement that creates a table or lengthens a definition adds up the room of all tables. A draft has one new field, which the build before passes over.
+
+**What failed.** `TRUNCATE` made its draft before the privilege was checked, and that counts for the table's owner until the transaction ends. So thirty refused ones, each
+rolled back to a savepoint, let a stranger fill the cluster's room, and the admin could neither create nor truncate. The privilege is now checked first.

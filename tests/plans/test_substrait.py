@@ -65,3 +65,18 @@ def test_a_type_of_a_fixed_size_is_refused(db, reference):
     sized = table.select(sub.lit(None, sub.fixed_binary(1000)).alias("n"))
     with pytest.raises(psycopg.errors.FeatureNotSupported, match="FixedSizeBinary"):
         submit(db, [fragment("part", sized, "gather"), result("SELECT count(n) FROM fragment.part")])
+
+
+def test_a_read_names_no_dropped_column_and_no_plain_view(db):
+    def read(table, column):
+        rows = sub.read_named_table(table, {column: sub.string}).rename({column: "value"})
+        return submit(db, [fragment("part", rows, "gather"), result("SELECT * FROM fragment.part")])
+
+    db.execute("CREATE TABLE people AS SELECT 1 AS id, 'zebra' AS secret, 'ann' AS name")
+    db.execute("ALTER TABLE people DROP secret; CREATE VIEW names AS SELECT name FROM people")
+    assert read("people", "name") == [("ann",)]
+    with pytest.raises(psycopg.errors.UndefinedColumn):
+        read("people", "........pg.dropped.2........")
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="view"):
+        read("names", "name")
+    db.execute("DROP TABLE people CASCADE")

@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 
 use berth_types::{Code, Result, Table};
 use postcard::ser_flavors::Size;
+use serde::Serialize;
 
 use crate::{AccessEdit, Change, Edit, SchemaEdit, Snapshot};
 
@@ -21,6 +22,8 @@ const OF_ONE_ROLE_MAX: usize = 64 << 20;
 const OF_ALL_ROLES_MAX: usize = 192 << 20;
 /// Half of what a message between nodes may have.
 const OF_ALL_MAX: usize = 256 << 20;
+/// They are one entry of the log, which every coordinator reads in one message.
+const EDITS_BYTES_MAX: usize = 128 << 20;
 const COLUMN_BYTES: usize = 100;
 /// On the worker that holds it.
 const REPLICA_BYTES: usize = 128;
@@ -38,10 +41,23 @@ pub fn check_definition_size(table: &Table) -> Result<()> {
     }
 }
 
+/// The memory that a transaction takes with these edits, and then to commit them. Fails if they are too large for that.
+pub fn memory_for_edits(edits: &[Edit]) -> Result<usize> {
+    match encoded_bytes(edits) {
+        encoded @ ..=EDITS_BYTES_MAX => Ok(2 * (encoded + size_of_val(edits))),
+        _ => Err(Code::TooComplex.error(format!(
+            "a transaction's changes to definitions and grants may have {} MiB together: commit them in parts",
+            EDITS_BYTES_MAX >> 20
+        ))),
+    }
+}
+
 fn definition_bytes(table: &Table) -> usize {
-    let encoded: usize =
-        postcard::serialize_with_flavor(table, Size::default()).expect("a table can be encoded");
-    encoded + table.columns.len() * COLUMN_BYTES
+    encoded_bytes(table) + table.columns.len() * COLUMN_BYTES
+}
+
+fn encoded_bytes(value: &(impl Serialize + ?Sized)) -> usize {
+    postcard::serialize_with_flavor(value, Size::default()).expect("what the catalog has can be encoded")
 }
 
 fn check_name(name: &str) -> Result<()> {

@@ -4,11 +4,12 @@
 //! upsert a=1, upsert b=1, delete a, upsert b=2    ─►    tombstones: a    rows: b=2
 //! ```
 
+use std::collections::HashMap;
+
 use arrow::array::{AsArray, RecordBatch, UInt32Array, make_comparator};
 use arrow::compute::{SortOptions, take_record_batch};
 use arrow::row::{RowConverter, SortField};
 use berth_types::{Error, Key, Result};
-use rustc_hash::FxHashMap;
 
 /// The tombstones and the rows that `changes` come to. Their last column says which are deletes. Of the changes to one
 /// key the last counts, unless the key's version says that it is late. With versions its greatest delete is kept too:
@@ -23,8 +24,8 @@ pub(crate) fn reduce(key: &Key, changes: &RecordBatch) -> Result<(RecordBatch, R
         let is_late = |row, live| order.as_ref().is_some_and(|order| order(row, live).is_lt());
         let width = changes.num_columns() - 1;
         let is_delete = changes.column(width).as_boolean();
-        let mut latest = FxHashMap::with_capacity_and_hasher(changes.num_rows(), Default::default());
-        let mut greatest_deletes = FxHashMap::default();
+        // Seeded, since clients choose the keys.
+        let (mut latest, mut greatest_deletes) = (HashMap::with_capacity(changes.num_rows()), HashMap::new());
         for (row, key) in keys.iter().enumerate() {
             let overtake = |live: &mut usize| *live = if is_late(row, *live) { *live } else { row };
             overtake(latest.entry(key).or_insert(row));

@@ -9,7 +9,7 @@ use berth_planner::{Description, Options, Tables, advice, submitted};
 use berth_protocol::coordinators::Dashboard;
 use berth_sql::error;
 use berth_sql::literals::Zone;
-use berth_types::{Error, Result, TableState, encoded_schema};
+use berth_types::{Error, Name, Result, Table, TableState, encoded_schema};
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use datafusion_proto::protobuf;
@@ -102,7 +102,8 @@ impl Job {
         }
     }
 
-    /// At least those tables that it names, found without parsing it. With a view come its tables.
+    /// At least those tables that it names, found without parsing it. With a view come its tables. They count against
+    /// its budget, so the tables in another's schema must not be among them, whatever they are called.
     pub fn may_name(&self, tables: &Tables) -> Tables {
         /// A longer word may be cut short to make a name.
         const NAME_BYTES_MAX: usize = 63;
@@ -118,10 +119,28 @@ impl Job {
                 || !is_plain(name)
         };
         let text = self.text().to_ascii_lowercase();
-        let words: HashSet<&str> = text.split(|c: char| !is_letter(c) && !c.is_ascii_digit()).collect();
+        let is_break = |c: char| !is_letter(c) && !c.is_ascii_digit();
+        let words: HashSet<&str> = text.split(is_break).collect();
         let is_named = |name: &str| words.contains(name) || is_hidden(name);
-        let mut wanted: Vec<_> =
-            tables.iter().filter(|(_, state)| is_named(state.table.local_name())).collect();
+        let is_written = |schema: &str| {
+            let mut own = schema.split(is_break).filter(|word| !word.is_empty());
+            schema.len() >= NAME_BYTES_MAX || own.all(|word| words.contains(&*word.to_ascii_lowercase()))
+        };
+        let bare = Name { schema: None, table: String::new() };
+        let is_in_reach = |table: &Table| match self {
+            Job::Plan { options, .. }
+            | Job::Export { options, .. }
+            | Job::DefineView { options, .. }
+            | Job::Describe { options, .. }
+            | Job::DefinePlainView { options, .. } => {
+                options.search_path.schemas_for(&bare).any(|schema| schema == table.schema_name())
+                    || !table.is_temporary() && is_written(table.schema_name())
+            }
+            Job::CompileView { .. } => true,
+            _ => !table.is_temporary(),
+        };
+        let is_wanted = |table: &Table| is_named(table.local_name()) && is_in_reach(table);
+        let mut wanted: Vec<_> = tables.iter().filter(|(_, state)| is_wanted(&state.table)).collect();
         let mut named = Tables::new();
         while let Some((name, state)) = wanted.pop() {
             if named.insert(name.clone(), state.clone()).is_none() {

@@ -5,6 +5,7 @@
 //! Both name tables by their ids, so a name cannot come to
 //! mean another in between, and a new kind of statement cannot forget its check.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use berth_catalog::{AccessEdit, Edit, Object, Privileges, Rights, RoleChange, Snapshot};
@@ -89,7 +90,7 @@ impl Session {
         })
     }
 
-    /// For rows that go to the writer without a plan.
+    /// For what goes to the writer without a plan, and takes room before its statement ends.
     pub(super) async fn table_to_fill(&mut self, name: &Name, needed: Privileges) -> Result<Arc<Table>> {
         let mut snapshot = self.snapshot().await?;
         let table = self.table_named(&snapshot, name)?;
@@ -170,11 +171,15 @@ impl Session {
             }
             &AccessStatement::Grant { ref on, privileges, ref grantees, is_granted } => {
                 let (creator, mut edits) = (self.creator_in(on, snapshot)?, Vec::new());
-                for object in self.owned_objects(on, snapshot)? {
-                    // Those of the file can read everything as it is.
-                    for grantee in
-                        grantees.iter().filter(|name| !is_granted || !self.is_beyond_grants(name, privileges))
-                    {
+                let objects = self.owned_objects(on, snapshot)?;
+                let mut grantees = BTreeSet::from_iter(grantees);
+                // Those of the file can read everything as it is.
+                grantees.retain(|name| !is_granted || !self.is_beyond_grants(name, privileges));
+                // First, since a short statement can ask for very many.
+                let bytes_of_each: usize = grantees.iter().map(|name| size_of::<Edit>() + name.len()).sum();
+                self.charge_edits(objects.len() * bytes_of_each)?;
+                for object in objects {
+                    for &grantee in &grantees {
                         let (object, creator, grantee) = (object.clone(), creator.clone(), grantee.clone());
                         edits.push(AccessEdit::Grant { object, creator, grantee, privileges, is_granted });
                     }
@@ -267,20 +272,24 @@ impl Session {
         };
         match target {
             Target::Database => self.check_admin("a grant on the database").map(|()| vec![Object::Database]),
-            Target::Schemas(names) => {
-                names.iter().map(|name| schema(name, &|it| it.check_schema_owner(name))).collect()
-            }
-            Target::FutureTablesIn { schemas, .. } => schemas
-                .iter()
+            Target::Schemas(names) => BTreeSet::from_iter(names)
+                .into_iter()
+                .map(|name| schema(name, &|it| it.check_schema_owner(name)))
+                .collect(),
+            Target::FutureTablesIn { schemas, .. } => BTreeSet::from_iter(schemas)
+                .into_iter()
                 .map(|name| schema(name, &|it| it.check_schema(name, Privileges::CREATE)))
                 .collect(),
             Target::Tables(names) => {
-                names.iter().map(|name| table(&*self.relation_named(snapshot, name, None)?)).collect()
+                let mut seen = BTreeSet::new();
+                let tables = names.iter().map(|name| self.relation_named(snapshot, name, None));
+                let tables = tables.filter(|found| found.as_ref().map_or(true, |it| seen.insert(it.id)));
+                tables.map(|found| table(&*found?)).collect()
             }
             Target::TablesIn(schemas) => {
                 schemas.iter().try_for_each(|name| snapshot.check_schema(name))?;
-                schemas
-                    .iter()
+                BTreeSet::from_iter(schemas)
+                    .into_iter()
                     .flat_map(|name| snapshot.tables_of_schema(name))
                     .map(|state| table(&state.table))
                     .collect()

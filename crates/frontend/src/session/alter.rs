@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use berth_catalog::{Privileges, check_definition_size};
 use berth_sql::suffix::check_name;
 use berth_types::{Code, Column, Name, RelationKind, Result, TEMPORARY, Table};
 use berth_writer::Alteration;
@@ -54,7 +55,12 @@ impl Session {
                 Alteration::SetSchema(schema) => drop(self.schema_for_new(Some(schema), &snapshot)?),
                 _ => {}
             }
+            let width = after.columns.len();
             self.notices.extend(alteration.apply(&mut after)?);
+            // At once, since a default's value can be far larger than its text.
+            if after.columns.len() > width {
+                check_definition_size(&after)?;
+            }
         }
         // Only the new ones, so that a name from an older build can be changed.
         let names = after
@@ -76,7 +82,7 @@ impl Session {
 
     pub(super) async fn truncate(&mut self, names: &[Name]) -> Result<Outcome> {
         for name in names {
-            let table = self.table_to_write(name).await?;
+            let table = self.table_to_fill(name, Privileges::TRUNCATE).await?;
             self.writes().truncate(table).await?;
         }
         Ok(done("TRUNCATE TABLE"))

@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
-use berth_catalog::{Premise, Snapshot};
+use berth_catalog::{Premise, Snapshot, memory_for_edits};
 use berth_types::Result;
 
 use super::{Block, Session};
+
+/// Of a transaction's edits. So that an admin can lock out whoever has filled the coordinator.
+const UNCHARGED_BYTES: usize = 64 << 10;
 
 impl Session {
     /// The tables as the next statement would see them.
@@ -49,6 +52,7 @@ impl Session {
         if self.edits().len() <= first {
             return Ok(());
         }
+        self.charge_edits(memory_for_edits(self.edits())?)?;
         let newest = self.frontend.coordinator.catalog().latest().await?;
         let (earlier, edits) = self.edits().split_at(first);
         newest.check_features_of(edits)?;
@@ -63,6 +67,12 @@ impl Session {
         let premises = Premise::of_statement(self.edits(), first, self.login.principal.as_ref(), &seen)?;
         self.writes().rely_on(premises);
         Ok(())
+    }
+
+    /// Counts that much against its user, until the transaction ends.
+    pub(super) fn charge_edits(&mut self, bytes: usize) -> Result<()> {
+        let charge = self.transaction.edits_charge.get_or_insert_with(|| self.quota.empty_charge());
+        charge.grow_to(bytes.saturating_sub(UNCHARGED_BYTES))
     }
 
     /// For the commit. A statement that `is_alone` in its transaction has told nobody of its effect yet, and so may as

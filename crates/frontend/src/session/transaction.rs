@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use arrow::datatypes::SchemaRef;
 use berth_catalog::{Edit, Pinned, Snapshot};
+use berth_coordinator::Charge;
 use berth_sql::times::Times;
 use berth_types::{Code, Error, Name, Result, Table, TableId, Version};
 use tokio::sync::Mutex;
@@ -64,6 +65,8 @@ pub struct Transaction {
     /// Under REPEATABLE READ, what it reads and since when.
     version: Option<(Arc<Pinned>, Instant)>,
     pub writes: Option<berth_writer::Transaction>,
+    /// For the edits among those.
+    pub edits_charge: Option<Charge>,
     /// The tables that it has read, each with the first version that it read of it.
     pub reads: BTreeMap<TableId, (Arc<Table>, Version)>,
     /// The committed versions that the running statement has consulted.
@@ -126,7 +129,7 @@ impl Session {
     pub(super) fn forget_writes(&mut self) {
         let Transaction { writes, version, has_read, .. } = &mut self.transaction;
         (*writes, *version, *has_read) = (None, None, false);
-        self.transaction.batch_table = None;
+        (self.transaction.batch_table, self.transaction.edits_charge) = (None, None);
     }
 
     /// The version of all the transaction's statements, if it has just one.
@@ -204,8 +207,9 @@ impl Session {
     async fn commit(&mut self, interrupt: &Interrupt) -> Result<()> {
         let expected = self.temporary_tables_at_stake();
         let writes = self.take_writes(false);
-        let Transaction { settings_before, settings_after, mut cursors, .. } =
-            std::mem::take(&mut self.transaction);
+        let Transaction {
+            settings_before, settings_after, mut cursors, edits_charge: _until_committed, ..
+        } = std::mem::take(&mut self.transaction);
         if let Some(settings) = settings_after {
             self.settings = settings;
         }

@@ -4,16 +4,17 @@ use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex};
 
+use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use berth_sql::bind::{self, Bound, Provider};
+use berth_sql::bind::{self, Bound, Provider, Source};
 use berth_sql::error;
 use berth_sql::session::SESSION;
 use berth_types::{Code, Result};
 use datafusion::catalog::TableProvider;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
-use datafusion::common::{DFSchema, TableReference, plan_err};
+use datafusion::common::{DFSchema, TableReference, not_impl_err, plan_err};
 use datafusion::datasource::empty::EmptyTable;
 use datafusion::execution::FunctionRegistry;
 use datafusion::logical_expr::planner::ContextProvider;
@@ -95,6 +96,16 @@ fn with_our_source(
     ))
 }
 
+/// The columns that a read may name. SQL has the resolver for this, which also puts a view's query in its place.
+fn readable(source: &dyn TableSource) -> datafusion::error::Result<SchemaRef> {
+    let Some(Source(state)) = source.downcast_ref() else { return Ok(source.schema()) };
+    if state.table.plain_view.is_some() {
+        return not_impl_err!("the view \"{}\" in Substrait: read it in a fragment in SQL", state.table.name);
+    }
+    let visible = Vec::from_iter(state.table.visible_columns().map(|(position, _)| position));
+    Ok(Arc::new(source.schema().project(&visible)?))
+}
+
 struct Consumer {
     extensions: Extensions,
     sources: Sources,
@@ -113,7 +124,7 @@ impl SubstraitConsumer for Consumer {
         if source.is_none() {
             *self.lacking.lock().expect("no thread shares it") = Some(name.clone());
         }
-        Ok(source.map(|source| Arc::new(EmptyTable::new(source.schema())) as _))
+        source.map(|source| Ok(Arc::new(EmptyTable::new(readable(source.as_ref())?)) as _)).transpose()
     }
 
     /// DataFusion indexes by the field's number unchecked.
