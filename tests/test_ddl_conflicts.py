@@ -10,6 +10,7 @@ import pytest
 from psycopg import errors
 
 from cluster import Cluster
+from known_bugs import expect, known_bug
 
 NUMBERS = itertools.count()
 
@@ -105,6 +106,17 @@ def test_rows_for_a_column_or_table_that_was_replaced_are_refused(scene, migrati
 
 def test_a_rename_shuts_out_the_rows_that_are_under_way(scene):
     scene.run(OPEN_ADD, "A ALTER TABLE t RENAME TO old", "A CREATE TABLE new AS SELECT * FROM old")
+    assert scene.error("B COMMIT") == "40001"
+
+
+def test_the_rename_of_a_column_shuts_out_the_values_that_are_under_way(scene):
+    scene.run(OPEN_ADD, "A ALTER TABLE t RENAME n TO was", "A ALTER TABLE t ADD m INT", "A UPDATE t SET m = was::int")
+    assert scene.error("B COMMIT") == "40001"
+
+
+def test_a_null_does_not_become_the_default_of_a_column_that_took_its_name(scene):
+    scene.run("B BEGIN; INSERT INTO t VALUES (2, NULL)", "A ALTER TABLE t RENAME n TO was")
+    scene.run("A ALTER TABLE t ADD n INT DEFAULT 7", "A UPDATE t SET n = was::int")
     assert scene.error("B COMMIT") == "40001"
 
 
@@ -243,6 +255,13 @@ def test_undrop_and_purge_see_the_drops_of_their_transaction(scene):
         scene.run("A ROLLBACK")
     scene.run("A DROP TABLE t; PURGE TABLE t")
     assert scene.error("B UNDROP TABLE t") == "42P01"
+
+
+@known_bug("of two namesakes that one transaction dropped, UNDROP brings back the one that was made last")
+def test_undrop_brings_back_the_namesake_that_a_transaction_dropped_last(scene):
+    scene.run("A CREATE TABLE u AS SELECT 2 AS id", "A DROP TABLE u; ALTER TABLE t RENAME TO u; DROP TABLE u")
+    found = scene.run("A UNDROP TABLE u", "A SELECT id FROM u")
+    expect(found == [(1,)], found)
 
 
 @pytest.mark.parametrize("has_others", [False, True])

@@ -98,8 +98,7 @@ class Statements:
             table = state.table(key)
             require(state.names().get(name, key) == key)
             for column, called in columns.items():
-                require(column in table.columns)
-                require(table.columns[column] == called or called not in table.columns.values())
+                require(table.columns.get(column) == called)
             table.rows.append(dict.fromkeys(columns, value))
 
         sql = f"INSERT INTO {name} VALUES ({', '.join([str(value)] * len(columns))})"

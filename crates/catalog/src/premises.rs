@@ -15,8 +15,8 @@ use crate::{AccessEdit, Acl, Edit, Object, Principal, Privileges, SchemaEdit, Sn
 pub enum Premise {
     /// It deletes or overwrites rows that have just these columns.
     Columns(Arc<Table>),
-    /// It writes rows under these names, with values in the columns that are `filled`. None of those has been dropped,
-    /// and no name has passed to another table or column: what was copied there would lack these rows.
+    /// It writes rows under these names, with values in the columns that are `filled`. None of those has been dropped
+    /// or renamed, and no name has passed to another table or column: what was copied there would lack these rows.
     Rows {
         table: Arc<Table>,
         filled: Vec<usize>,
@@ -104,15 +104,13 @@ impl Premise {
                 let Some(state) = now.visible_table(table.id) else { return Ok(()) };
                 let keeps_name = now.tables.get(&table.name).is_none_or(|it| it.table.id == table.id);
                 require(keeps_name, format_args!("given the name \"{}\" to another table", table.name))?;
-                let is_kept = |&at: &usize| {
-                    let (name, column) = (&table.columns[at].name, state.table.columns.get(at));
-                    column.is_none_or(|it| {
-                        it.name == *name || it.is_visible() && state.table.position(name).is_none()
-                    })
+                let is_kept = |(at, column): (usize, &Column)| match state.table.position(&column.name) {
+                    Some(position) => position == at,
+                    None => !filled.contains(&at) || at >= state.table.columns.len(),
                 };
                 require(
-                    filled.iter().all(is_kept),
-                    format_args!("dropped or replaced a column of \"{}\"", table.name),
+                    table.visible_columns().all(is_kept),
+                    format_args!("dropped, renamed or replaced a column of \"{}\"", table.name),
                 )
             }
             Premise::Named(table, name) => require(
