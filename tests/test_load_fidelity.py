@@ -2,6 +2,7 @@
 
 import json
 from datetime import datetime
+from decimal import Decimal
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -44,6 +45,11 @@ STORED = {
         "a DECIMAL(30, 10)",
         {"1.parquet": parquet(a=[98765432101.0]), "2.parquet": parquet(a=pa.array([0.1], pa.float32()))},
         ["0.1000000000", "98765432101.0000000000"],
+    ),
+    "a decimal as a double": (
+        "a FLOAT8",
+        {"1.parquet": parquet(a=[Decimal("0.059115343500130396")])},
+        ["0.059115343500130396"],
     ),
     "a named zone": (None, {"1.csv": b"a\n2024-01-01 10:00 PST\n"}, ["2024-01-01 18:00:00+00"]),
     "a telephone number": (None, {"1.csv": b"a\n+4712345678\n"}, ["+4712345678"]),

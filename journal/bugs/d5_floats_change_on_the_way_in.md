@@ -7,8 +7,9 @@ double. So did a parameter over HTTP. `ARRAY[1.5, 2.5]` went into an `INT[]` as 
 of arrays were left to Arrow, which cuts fractions off.
 
 **Fix.** `cast_number` divides where that is exact, and else goes through the digits. It casts the items of arrays too. The HTTP
-API passes a number on as it is written.
+API passes a number on as it is written. A decimal that is loaded into a float column, from Parquet or Arrow, goes through its digits too.
 
 **Test.** `tests/slt/number_casts.slt`, and `test_a_number_as_a_parameter_keeps_all_its_digits` in `tests/clients/test_http.py`.
+For a load, `tests/test_load_fidelity.py`.
 
 **Cost.** A decimal of over 15 significant digits, as a quotient is, is printed and parsed on its way to a float.

@@ -91,6 +91,8 @@ fn to_type(values: &ArrayRef, kind: ColumnType, zone: &Zone) -> Result<ArrayRef,
             let converted: ArrayRef = Arc::new(Decimal128Array::from_iter(decimals).with_data_type(to));
             refuse_new_nulls(values, &converted).map(|()| converted)
         }
+        // Through its digits too: Arrow would divide them as a float, which rounds twice.
+        (Decimal128(_, 1..), Float32 | Float64) => cast_rounding(&strictly(&Utf8View)?, &to),
         (from, _) if *from == to => Ok(values.clone()),
         (from, _) if from.is_numeric() && !from.is_integer() && to.is_integer() => cast_exactly(values, &to),
         (from, _) if from.is_numeric() && to.is_numeric() => cast_rounding(values, &to),
