@@ -6,6 +6,9 @@ from decimal import Decimal
 import psycopg
 import pytest
 
+from cluster import ask
+from known_bugs import expect, known_bug
+
 TIME, DATES, TIMESTAMPS = 1083, 1182, 1115
 
 
@@ -73,3 +76,11 @@ def test_a_numeric_keeps_its_digits_as_a_parameter_and_in_binary_copy(db):
 def test_the_text_of_nested_arrays_does_not_double_with_each_level(db, form):
     nested = "SELECT " + "ARRAY[" * 20 + "'\"'" + "]" * 20
     assert len(db.pgconn.exec_params(nested.encode(), [], result_format=form).get_value(0, 0)) < 100
+
+
+@known_bug("a plain NUMERIC column rounds past the 18th place, so 1e-20 is stored as 0")
+def test_a_plain_numeric_keeps_a_tiny_value_or_refuses_it(db):
+    db.execute("CREATE TEMP TABLE tiny (v NUMERIC)")
+    ask(db, "INSERT INTO tiny VALUES (1e-20)")
+    found = ask(db, "SELECT v FROM tiny")
+    expect(found in ([], [(Decimal("1e-20"),)]), found)

@@ -23,7 +23,7 @@ use datafusion::optimizer::AnalyzerRule;
 use datafusion::scalar::ScalarValue;
 
 use super::interval_groups::regroup;
-use super::{casts, short_circuit};
+use super::{casts, large_constants, short_circuit};
 use crate::functions::aggregate::{SQL_SUM, SUM};
 use crate::functions::arrays::{MERGE_ZEROS, has_floats};
 use crate::functions::datetime::interval_order::{LONGEST, SHORTEST, by_spans, has_fields};
@@ -66,7 +66,8 @@ impl AnalyzerRule for Checks {
     }
 }
 
-fn rewrite(expr: Expr, schema: &DFSchema) -> Result<Expr> {
+fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    large_constants::saturate(&mut expr, schema);
     Ok(match expr {
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::StringConcat, right }) => {
             CONCATENATE.call(vec![*left, *right])

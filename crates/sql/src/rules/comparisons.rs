@@ -15,6 +15,11 @@ use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, binary_e
 
 use crate::search::{any_expression, rewrite_node};
 
+pub(crate) fn compares(operator: Operator) -> bool {
+    use Operator::*;
+    matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
+}
+
 /// For a filter, and for those right below it, which `push_down_filter` merges with it in one call.
 pub(super) fn in_filters(mut plan: LogicalPlan) -> Result<LogicalPlan> {
     let mut next = &mut plan;

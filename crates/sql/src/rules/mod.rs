@@ -1,9 +1,9 @@
 //! Our rules for DataFusion's analyser and optimiser. `session` puts them in order.
 //!
 //! The *analyser* runs once and settles what a plan means. Its rules here run after type coercion, and never change a
-//! type: `session_zone`, then `checks` (with `casts`, `short_circuit` and `interval_groups`), then `bounding`. The
-//! *optimiser* must keep that meaning, and `optimiser`, `comparisons` and `dependencies` stop its rules where they
-//! would not.
+//! type: `session_zone`, then `checks` (with `casts`, `large_constants`, `short_circuit` and `interval_groups`), then
+//! `bounding`. The *optimiser* must keep that meaning, and `optimiser`, `comparisons` and `dependencies` stop its rules
+//! where they would not.
 
 pub(crate) mod bounding;
 pub(crate) mod casts;
@@ -11,9 +11,11 @@ pub(crate) mod checks;
 mod comparisons;
 pub(crate) mod dependencies;
 mod interval_groups;
+mod large_constants;
 pub(crate) mod optimiser;
 pub(crate) mod session_zone;
 mod short_circuit;
 
+pub(crate) use comparisons::compares;
 pub use comparisons::other_zero;
 pub use session_zone::set_time_zone;

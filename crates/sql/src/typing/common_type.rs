@@ -15,7 +15,7 @@ use datafusion::error::Result;
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::type_coercion::binary::binary_numeric_coercion;
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Union, case, cast, lit, when,
+    BinaryExpr, Expr, ExprSchemable, LogicalPlan, Projection, Union, case, cast, lit, when,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
@@ -27,6 +27,7 @@ use crate::functions::datetime::intervals::SPAN;
 use crate::functions::datetime::zone::is_instant;
 use crate::functions::text::bytea;
 use crate::functions::text::reading::is_huge;
+use crate::rules::compares;
 use crate::search::{any_expression, rewrite_node};
 
 /// Runs before DataFusion's own coercion, which then has nothing to do.
@@ -253,11 +254,6 @@ fn with_types(plan: &Arc<LogicalPlan>, kinds: &[Option<DataType>]) -> Result<Arc
         None => Expr::Column(column),
     });
     Ok(Arc::new(LogicalPlan::Projection(Projection::try_new(columns.collect(), plan.clone())?)))
-}
-
-fn compares(operator: Operator) -> bool {
-    use Operator::*;
-    matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
 }
 
 fn as_spans(peers: Vec<&mut Expr>, kinds: &[DataType]) -> bool {
