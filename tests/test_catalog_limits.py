@@ -40,6 +40,7 @@ def test_a_definition_has_a_limit(ann):
 
 def test_names_of_schemas_and_roles_have_a_limit(db):
     assert [ask(db, f"CREATE {what} {'x' * 2000}") for what in ("SCHEMA", "ROLE")] == [TOO_LARGE] * 2
+    assert ask(db, f"CREATE TABLE grouped (n INT) WITH (colocate_with = '{'x' * 2000}')") == TOO_LARGE
 
 
 def test_a_role_that_has_filled_its_room_keeps_no_other_from_working(cluster, ann):

@@ -10,6 +10,7 @@ import psycopg
 import pytest
 
 from cluster import ask, berth, by_hand, free_port, wait_until
+from known_bugs import expect, known_bug
 
 
 def node_address(node):
@@ -191,3 +192,22 @@ def test_a_cluster_serves_again_once_an_operator_gives_up_what_etcd_has_lost(sta
                 worker.kill()
             cluster.up()
         assert {table: cluster.sql(f"SELECT count(*), sum(x) FROM {table}")[0] for table in expected} == expected
+
+
+@known_bug("after `--vouch present`, a table whose lost commits the workers have merged never reads again")
+def test_a_table_keeps_its_earlier_rows_when_an_operator_gives_up_its_later_commits(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=2)
+    (*lost, left), worker = cluster.catalogs, cluster.workers[0]
+    cluster.sql("CREATE TABLE t WITH (buckets = 1) AS SELECT 1 AS x")
+    left.wait_healthy()
+    left.kill()
+    cluster.sql("INSERT INTO t VALUES (2)")
+    wait_until(lambda: worker.metric("berth_links") == 1, "compaction")
+    for member in lost:
+        member.kill()
+        member.wipe()
+    berth(*lost[0].argv[1:], "--vouch", "present")
+    cluster.up()
+    wait_until(lambda: answer(cluster, "CREATE TABLE IF NOT EXISTS other (x INT)") is None, "a commit")
+    with cluster.connect(options="-c statement_timeout=5s") as db:
+        expect(ask(db, "SELECT x FROM t WHERE x = 1") == [(1,)])

@@ -6,8 +6,9 @@
 to do, and only then did its call fail.
 
 **Fix.** There are no rounds. A bucket is offered again as soon as its call fails, and whoever failed last chooses last. A claim that
-is 15 s old may be taken by an idle voter too, so a worker that only answers probes costs that long, and not ten minutes.
+is 15 s old may be taken by an idle voter too, so a worker that only answers probes costs that long, and not ten minutes. At first it cost that for every table, and 30 s for every table of a restore.
+Now nobody waits for a worker that has been overtaken, until it has replied again.
 
-**Test.** `test_a_backup_succeeds_without_any_one_worker` in `tests/test_restore.py`.
+**Test.** `test_a_backup_succeeds_without_any_one_worker` in `tests/test_restore.py`, and the one in `dispatch.rs`.
 
 **Cost.** A very large file may be copied twice.

@@ -11,6 +11,6 @@ SQL inserted with a lower version. Listings of format 1 are not reused, though t
 
 **Test.** `test_a_restored_table_keeps_late_upserts_out` in `tests/test_restore.py`.
 
-**Cost.** Backups are of format 2, which earlier builds refuse. This one still restores from format 1, which has no markers to give. Calls
+**Cost.** After `FINISH UPGRADE` backups are of format 2, which earlier builds refuse. Their own backups have no markers to give. Calls
 74 and 75 replace 70 and 71, so that a worker of an earlier build takes no part in a backup. While there is such a worker, a table with
 markers cannot be restored.

@@ -3,7 +3,7 @@
 //! Each worker takes a few buckets at a time, so a slow one does less of a backup. One whose call has failed rests, and
 //! then chooses after the others. It goes on until every bucket is done, or none has got anywhere for a while.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use berth_catalog::{Catalog, Member};
@@ -12,6 +12,7 @@ use berth_protocol::data::Addressee;
 use berth_rpc::{Call, Network};
 use berth_types::{Bucket, BucketMap, Code, Error, GroupId, Result, WorkerId};
 use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
 
 const BUCKETS_PER_CALL: usize = 16;
@@ -32,11 +33,16 @@ pub(crate) enum Need {
     Majority,
 }
 
+/// The workers that had not replied when an earlier table was done. They are still asked, but nobody waits for them until
+/// they have replied again. Otherwise one that hangs would hold up every table.
+pub(crate) type Stragglers = Mutex<BTreeSet<WorkerId>>;
+
 pub(crate) struct Dispatch<'a> {
     pub catalog: &'a Catalog,
     pub network: &'a Network,
     pub group: GroupId,
     pub need: Need,
+    pub stragglers: &'a Stragglers,
 }
 
 struct State<T> {
@@ -45,6 +51,7 @@ struct State<T> {
     needed: usize,
     tasks: BTreeMap<Bucket, Task<T>>,
     workers: BTreeMap<WorkerId, Voter>,
+    stragglers: BTreeSet<WorkerId>,
     copied_bytes: u64,
     progressed_at: Instant,
     last_failure: Option<Error>,
@@ -72,7 +79,8 @@ impl Dispatch<'_> {
         buckets: impl Iterator<Item = Bucket>,
         call: impl Fn(Addressee, &[Bucket]) -> C,
     ) -> Result<(Vec<(Bucket, T)>, u64)> {
-        let (mut state, mut calls) = (State::new(self.need, buckets), FuturesUnordered::new());
+        let mut state = State::new(self.need, buckets, self.stragglers.lock().clone());
+        let mut calls = FuturesUnordered::new();
         let mut look_at = Instant::now();
         loop {
             let snapshot = self.catalog.cached();
@@ -90,8 +98,11 @@ impl Dispatch<'_> {
                 let message = call(Addressee { cluster: snapshot.cluster, worker }, &buckets);
                 calls.push(self.ask(snapshot.workers[worker.index()].clone(), worker, buckets, message));
             }
-            let awaits_others = self.need == Need::Majority && !is_stuck && !calls.is_empty();
+            let awaits_others = self.need == Need::Majority
+                && !is_stuck
+                && state.busy().any(|worker| !state.stragglers.contains(&worker));
             if is_done && !awaits_others {
+                *self.stragglers.lock() = state.busy().chain(state.stragglers.iter().copied()).collect();
                 let outcomes =
                     state.tasks.into_iter().map(|(bucket, task)| (bucket, task.outcome.expect("it is done")));
                 return Ok((outcomes.collect(), state.copied_bytes));
@@ -125,13 +136,14 @@ impl Dispatch<'_> {
 }
 
 impl<T> State<T> {
-    fn new(need: Need, buckets: impl Iterator<Item = Bucket>) -> State<T> {
+    fn new(need: Need, buckets: impl Iterator<Item = Bucket>, stragglers: BTreeSet<WorkerId>) -> State<T> {
         let task = |bucket| (bucket, Task { claimed_at: None, done_by: Vec::new(), outcome: None });
         State {
             need,
             needed: 1,
             tasks: buckets.map(task).collect(),
             workers: BTreeMap::new(),
+            stragglers,
             copied_bytes: 0,
             progressed_at: Instant::now(),
             last_failure: None,
@@ -144,6 +156,10 @@ impl<T> State<T> {
 
     fn voter(&mut self, worker: WorkerId) -> &mut Voter {
         self.workers.entry(worker).or_default()
+    }
+
+    fn busy(&self) -> impl Iterator<Item = WorkerId> {
+        self.workers.iter().filter(|(_, voter)| voter.is_busy).map(|(&worker, _)| worker)
     }
 
     fn deal(&mut self, map: &BucketMap) {
@@ -187,7 +203,9 @@ impl<T> State<T> {
         // A small share of what is left, so that the other voters have some, and all end together.
         let share = if self.need == Need::AnyVoter { open.len().div_ceil(8) } else { open.len() };
         open.truncate(share.min(BUCKETS_PER_CALL));
-        open.iter().for_each(|bucket| self.task(*bucket).claimed_at = Some(Instant::now()));
+        if !self.stragglers.contains(&worker) {
+            open.iter().for_each(|bucket| self.task(*bucket).claimed_at = Some(Instant::now()));
+        }
         self.voter(worker).is_busy = !open.is_empty();
         open
     }
@@ -210,6 +228,7 @@ impl<T> State<T> {
             }
             reply => reply?,
         };
+        self.stragglers.remove(&worker);
         for (&bucket, Progress { copied_bytes, checked_bytes, done }) in buckets.iter().zip(progress) {
             self.copied_bytes += copied_bytes;
             if copied_bytes + checked_bytes > 0 || done.is_some() {
@@ -222,5 +241,23 @@ impl<T> State<T> {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_straggler_keeps_no_bucket_from_the_other_voters_until_it_has_replied() {
+        let [straggler, other] = [0, 1].map(WorkerId);
+        let mut state = State::<()>::new(Need::AnyVoter, 0..1, [straggler].into());
+        state.deal(&BucketMap::new(2, vec![straggler, other]));
+        assert_eq!(state.claims(true), [(straggler, vec![0]), (other, vec![0])]);
+        for worker in [straggler, other] {
+            let progress = Progress { copied_bytes: 1, checked_bytes: 0, done: None };
+            state.record(worker, &[0], Ok(vec![progress])).unwrap();
+        }
+        assert_eq!(state.claims(true), [(straggler, vec![0])]);
     }
 }

@@ -11,12 +11,12 @@ use berth_catalog::{
 };
 use berth_protocol::backups::{Job, Location, Restore, RestoreWhole, Restored};
 use berth_rpc::Network;
-use berth_types::{Bucket, Code, CommitId, Name, PUBLIC, RelationKind, Result, Table};
+use berth_types::{Bucket, Code, CommitId, Name, PUBLIC, RelationKind, Result, Table, ViewSource};
 use berth_writer::{Imported, Transaction};
 
 use crate::Report;
 use crate::choice::{newest, read_manifest};
-use crate::dispatch::{Dispatch, Need};
+use crate::dispatch::{Dispatch, Need, Stragglers};
 use crate::format::{Manifest, SavedSchema, SavedTable};
 use crate::repository::Repository;
 
@@ -37,6 +37,7 @@ struct Restoration<'a> {
     network: &'a Network,
     location: &'a Location,
     backup: &'a str,
+    stragglers: Stragglers,
 }
 
 /// The caller commits `transaction`.
@@ -52,9 +53,11 @@ pub async fn restore(
         Some(name) => name.clone(),
         None => newest(&repository, &location.address, &mut report.notices).await?,
     };
-    let restoration = Restoration { catalog, network, location, backup: &backup };
+    let restoration =
+        Restoration { catalog, network, location, backup: &backup, stragglers: Stragglers::default() };
     let restored = async {
-        let manifest = read_manifest(&repository, &backup).await?;
+        let mut manifest = read_manifest(&repository, &backup).await?;
+        retype_views_sources(&mut manifest.tables);
         if selection.table.is_none() {
             let present = catalog.latest().await?.as_edited(transaction.edits())?;
             surroundings(&manifest, &present, &mut report.notices)
@@ -126,6 +129,7 @@ impl Restoration<'_> {
             network: self.network,
             group: draft.group,
             need: Need::Majority,
+            stragglers: &self.stragglers,
         };
         let (snapshot, buckets) = (self.catalog.cached(), listings.keys().copied());
         let mut workers = snapshot.workers.iter().filter(|member| member.state != MemberState::Removed);
@@ -227,6 +231,21 @@ fn expiry_notice(saved: &SavedTable, draft: &Table) -> Option<String> {
             draft.name
         )
     })
+}
+
+/// Earlier builds let a materialized view come to stand on a column of another type that is stored as text. No commit
+/// may do so now, so the view takes the type that its table has.
+fn retype_views_sources(tables: &mut [SavedTable]) {
+    let columns = |SavedTable { definition: it, .. }: &SavedTable| (it.name.clone(), it.columns.clone());
+    let columns = BTreeMap::from_iter(tables.iter().map(columns));
+    let views = tables.iter_mut().filter_map(|saved| saved.definition.view.as_mut());
+    for ViewSource { table, .. } in views.flat_map(|view| &mut view.sources) {
+        for (then, now) in table.columns.iter_mut().zip(columns.get(&table.name).into_iter().flatten()) {
+            if then.kind == now.kind {
+                then.textual.clone_from(&now.textual);
+            }
+        }
+    }
 }
 
 /// A bare name is in `public`, and a bare new one stays in the table's schema.

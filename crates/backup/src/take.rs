@@ -6,8 +6,8 @@ use berth_rpc::Network;
 use berth_types::{Bucket, Head, PUBLIC, Result, TableState};
 
 use crate::Report;
-use crate::dispatch::{Dispatch, Need};
-use crate::format::{FORMAT, Manifest, SavedSchema, SavedTable, hash_of, json};
+use crate::dispatch::{Dispatch, Need, Stragglers};
+use crate::format::{Manifest, SavedSchema, SavedTable, format_at, hash_of, json};
 use crate::repository::Repository;
 
 /// Dropping the future leaves an unfinished backup, whose files the next one need not copy.
@@ -20,6 +20,7 @@ pub async fn take(catalog: &Catalog, network: &Network, location: &Location) -> 
     tracing::info!(backup = name, to = location.address, "began a backup");
 
     let (mut tables, mut report) = (Vec::new(), Report::default());
+    let stragglers = &Stragglers::default();
     for state in snapshot.tables.values().filter(|state| !state.table.is_temporary()) {
         let (table, mut saved) = (&*state.table, described(&snapshot, state));
         let head = |bucket: Bucket| state.buckets[bucket as usize].head;
@@ -28,7 +29,7 @@ pub async fn take(catalog: &Catalog, network: &Network, location: &Location) -> 
             let job = Job { to, location, backup, table: table.clone(), folder };
             BackUpWhole(BackUp { job, heads: buckets.iter().map(|&bucket| (bucket, head(bucket))).collect() })
         };
-        let dispatch = Dispatch { catalog, network, group: table.group, need: Need::AnyVoter };
+        let dispatch = Dispatch { catalog, network, group: table.group, need: Need::AnyVoter, stragglers };
         let copied = dispatch.run((0..table.buckets()).filter(|&bucket| head(bucket) != Head::EMPTY), call);
         let (buckets, copied_bytes) =
             copied.await.map_err(|error| error.at(format!("backup {name} is unfinished")))?;
@@ -60,7 +61,7 @@ fn manifest(snapshot: &Snapshot, tables: Vec<SavedTable>) -> Manifest {
         acl: snapshot.access.schema(name).clone(),
     };
     Manifest {
-        format: FORMAT,
+        format: format_at(snapshot.feature_version),
         cluster: snapshot.cluster.to_string(),
         version: snapshot.version,
         tables,

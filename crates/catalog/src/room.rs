@@ -60,7 +60,19 @@ fn encoded_bytes(value: &(impl Serialize + ?Sized)) -> usize {
     postcard::serialize_with_flavor(value, Size::default()).expect("what the catalog has can be encoded")
 }
 
-fn check_name(name: &str) -> Result<()> {
+/// Fails if a statement's `edits` make a name that is too long. A restore is not asked: its names have existed.
+pub fn check_name_sizes(edits: &[Edit]) -> Result<()> {
+    edits.iter().try_for_each(|edit| match edit {
+        Edit::Schema { name, edit: SchemaEdit::Create { .. } }
+        | Edit::Access(AccessEdit::CreateRole(name)) => check_name_size(name),
+        Edit::Access(AccessEdit::AlterRole(_, change)) => {
+            change.verifier.as_deref().map_or(Ok(()), check_name_size)
+        }
+        _ => Ok(()),
+    })
+}
+
+pub fn check_name_size(name: &str) -> Result<()> {
     match name.len() <= NAME_BYTES_MAX {
         true => Ok(()),
         false => Err(Code::TooComplex.error(format!(
@@ -73,7 +85,6 @@ impl Snapshot {
     pub(crate) fn check_room(&self, change: &Change) -> Result<()> {
         match change {
             Change::Draft { table, group, creator, .. } => {
-                group.iter().flat_map(|group| &group.name).try_for_each(|name| check_name(name))?;
                 let wanted = group.as_ref().map(|group| group.replicas_wanted);
                 self.check_growth(&[(self.unless_admin(creator.as_deref()), self.room_of(table, wanted))])
             }
@@ -85,24 +96,16 @@ impl Snapshot {
     pub fn check_room_for(&self, edits: &[Edit]) -> Result<()> {
         let mut growth = Vec::new();
         for edit in edits {
-            match edit {
-                Edit::Schema { name, edit: SchemaEdit::Create { .. } } => check_name(name)?,
-                Edit::Access(AccessEdit::CreateRole(name)) => check_name(name)?,
-                Edit::Access(AccessEdit::AlterRole(_, change)) => {
-                    change.verifier.as_deref().map_or(Ok(()), check_name)?
+            if let Edit::Alter { after, .. } | Edit::Undrop(after) = edit {
+                let before = match edit {
+                    Edit::Alter { before, .. } => Some(before),
+                    _ => self.retained_table(after.id).map(|state| &state.table),
+                };
+                let before = before.map_or(0, |before| definition_bytes(before));
+                if let added @ 1.. = definition_bytes(after).saturating_sub(before) {
+                    check_definition_size(after)?;
+                    growth.push((self.charged_for(after), added));
                 }
-                Edit::Alter { after, .. } | Edit::Undrop(after) => {
-                    let before = match edit {
-                        Edit::Alter { before, .. } => Some(before),
-                        _ => self.retained_table(after.id).map(|state| &state.table),
-                    };
-                    let before = before.map_or(0, |before| definition_bytes(before));
-                    if let added @ 1.. = definition_bytes(after).saturating_sub(before) {
-                        check_definition_size(after)?;
-                        growth.push((self.charged_for(after), added));
-                    }
-                }
-                _ => {}
             }
         }
         self.check_growth(&growth)

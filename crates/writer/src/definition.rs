@@ -1,6 +1,6 @@
 //! From what CREATE TABLE asks for to a change in the catalog.
 
-use berth_catalog::{Group, NewGroup, Snapshot, check_definition_size};
+use berth_catalog::{Group, NewGroup, Snapshot, check_definition_size, check_name_size};
 use berth_scheduler::placement::layout;
 use berth_types::{
     Code, Column, ColumnType, Error, GroupId, Layout, Name, PUBLIC, PartitionInterval, PlainView, Result,
@@ -100,6 +100,7 @@ impl TableSpec {
             ..Table::default()
         };
         check_definition_size(&table)?;
+        new_group.iter().flat_map(|group| &group.name).try_for_each(|name| check_name_size(name))?;
         Ok(Definition { table, group: new_group, creator: self.owner.clone(), notices })
     }
 

@@ -165,6 +165,9 @@ impl Session {
         }
         let first_edit = self.edits().len();
         let outcome = self.dispatch(statement, parameters, interrupt).await?;
+        if !matches!(statement, Statement::Restore(..)) {
+            berth_catalog::check_name_sizes(self.edits().get(first_edit..).unwrap_or_default())?;
+        }
         self.settle_edits(first_edit).await.map(|()| outcome)
     }
 
