@@ -11,5 +11,7 @@ result depends on it.
 
 **Cost.** One XOR for each row of a join.
 
-**Left.** Keys that are not packed (floats, decimals, text of over 44 bytes) are grouped by DataFusion, whose seed is fixed and cannot be set. We did not build keys that
-collide there.
+**What failed.** Keys that are not packed are grouped by DataFusion, whose seed is fixed and cannot be set. All decimals with one certain upper half have the hash zero there:
+100,000 took 19 s, against 0.03 s. They are now masked with the process's seed on their way in and out, which costs a copy of each batch's keys.
+
+**Left.** Floats, text of over 44 bytes, and decimals inside arrays still meet that hash as they are. We did not build such keys that collide.

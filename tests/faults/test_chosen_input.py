@@ -96,6 +96,10 @@ def test_groups_that_collide_in_an_unseeded_hash_are_counted_like_others(db):
     db.execute(f"SET statement_timeout = '{FREED_WITHIN_S}s'")
     assert ask(db, "SELECT max(n) FROM (SELECT count(*) n FROM twins GROUP BY a, b) q") == [(1,)]
 
+    zeroing = signed(0xC0AC29B7C97C50DD) << 64
+    decimals = f"SELECT '{zeroing}'::numeric(38, 0) + n AS d FROM generate_series(1, 300000) n GROUP BY 1"
+    assert ask(db, f"SELECT count(*), min(d) FROM ({decimals}) q") == [(300_000, zeroing + 1)]
+
 
 @pytest.mark.timeout(60)
 @pytest.mark.parametrize("filler", ["x" * 10, "ééé\nxx"], ids=["one line", "many lines"])

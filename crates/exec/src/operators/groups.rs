@@ -23,9 +23,10 @@ use arrow::array::{
 };
 use arrow::compute::{cast, concat, take};
 use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Date32Type, Field, FieldRef, Int16Type, Int32Type, Int64Type, Schema,
-    TimeUnit, TimestampMicrosecondType,
+    ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Field, FieldRef, Int16Type, Int32Type,
+    Int64Type, Schema, TimeUnit, TimestampMicrosecondType,
 };
+use berth_types::hash::seed;
 use datafusion::error::Result;
 use datafusion::logical_expr::EmitTo;
 use datafusion::physical_plan::aggregates::group_values::{GroupValues, new_group_values};
@@ -95,7 +96,7 @@ impl Groups {
                 }
                 Ok(())
             }
-            Groups::Any(any) => any.intern(keys, numbers),
+            Groups::Any(any) => any.intern(&Vec::from_iter(keys.iter().map(masked)), numbers),
         }
     }
 
@@ -119,13 +120,23 @@ impl Groups {
     pub fn into_keys(self) -> Result<Vec<ArrayRef>> {
         match self {
             Groups::Packed(packed) => packed.keys(),
-            Groups::Any(mut any) => any.emit(EmitTo::All),
+            Groups::Any(mut any) => Ok(any.emit(EmitTo::All)?.iter().map(masked).collect()),
         }
     }
 }
 
 fn any(keys: &[FieldRef]) -> Result<Box<dyn GroupValues>> {
     new_group_values(Arc::new(Schema::new(keys.to_vec())), &GroupOrdering::None)
+}
+
+/// DataFusion's hash is fixed, and is zero for all decimals with one certain upper half. So it is given them with bits
+/// flipped that nobody knows. Masking twice gives the key back.
+fn masked(key: &ArrayRef) -> ArrayRef {
+    let Some(decimals) = key.as_primitive_opt::<Decimal128Type>() else { return key.clone() };
+    let mask = i128::from(seed()) << 64 | i128::from(seed().rotate_left(32));
+    Arc::new(
+        decimals.unary::<_, Decimal128Type>(|value| value ^ mask).with_data_type(key.data_type().clone()),
+    )
 }
 
 /// The positions of the rows that have these `numbers`, group after group, and how many each group has.
