@@ -2,17 +2,16 @@
 
 import base64
 import json
+from datetime import timedelta
 
 from cluster import ask
 from fragments import fragment, result
-from known_bugs import expect, known_bug
 
 
 def outcome(db, *fragments):
     return ask(db, f"SUBMIT $plan${json.dumps({'fragments': fragments})}$plan$")
 
 
-@known_bug("x3: a submitted plan sends equal keys of different types to different runs")
 def test_equal_keys_meet(db):
     db.execute("""
         SET TIME ZONE 'Asia/Tokyo';
@@ -39,10 +38,25 @@ def test_equal_keys_meet(db):
     keys = [("local", "instant", True), ("day", "instant", True), ("local", "instant", False)]
     keys += [("small", "large", False), ("span", "span", False)]
     wrong = [key for key in keys if not isinstance(got := joined(*key), str) and got != [(300000,)]]
-    expect(not wrong, wrong)
+    assert not wrong
+    assert joined("small", "large", False) == joined("span", "span", False) == [(300000,)]
+    assert joined("local", "instant", False) == "42000"
+    db.execute("SET TIME ZONE 'UTC'")
+    assert joined("local - INTERVAL '9 hours'", "instant", False) == [(300000,)]
+
+    def distinct(one, other):
+        values = f"SELECT CASE WHEN id % 2 = 0 THEN {one} ELSE {other} END AS k FROM (SELECT id, id / 2 AS n FROM a) a"
+        pairs = "SELECT count(*) n FROM fragment.l JOIN fragment.l AS r USING (k)"
+        plan = fragment("l", f"{values} WHERE id > 1 AND id < 200000", {"hash": ["k"]}), fragment("j", pairs, "gather")
+        return outcome(db, *plan, result("SELECT sum(n) / 4 FROM fragment.j"))
+
+    assert distinct("ARRAY[n::float8, 0]", "ARRAY[n::float8, '-0'::float8]") == [(99999,)]
+    assert distinct("n::text::jsonb", "(n || '.0')::jsonb") == [(99999,)]
+
+    by_span = fragment("l", "SELECT DISTINCT span FROM a", "gather", split={"by": ["span"]})
+    assert outcome(db, by_span, result("SELECT count(*) FROM fragment.l")) == "42000"
 
 
-@known_bug("x4: within one run of a submitted body, DISTINCT is not distinct")
 def test_a_distinct_holds_for_a_whole_run(db):
     def first_ten(table, rows):
         db.execute(f"CREATE TABLE {table} (id BIGINT, port INTEGER) WITH (buckets = 64)")
@@ -52,7 +66,17 @@ def test_a_distinct_holds_for_a_whole_run(db):
 
     ten = [(port,) for port in range(10)]
     assert first_ten("few", 20_000) == ten
-    expect(first_ten("many", 2_000_000) == ten)
+    assert first_ten("many", 2_000_000) == ten
+
+    # Each of these adds up for any assignment, if the subquery sees all of the run's rows.
+    db.execute("""
+        CREATE TABLE ranked WITH (buckets = 64) AS SELECT i AS id FROM generate_series(1, 2000000) i;
+        CREATE TABLE ports WITH (replicated = true) AS SELECT i AS port FROM generate_series(0, 1) i""")
+    least = "SELECT min(id) AS id, count(*) AS n FROM ranked WHERE id = (SELECT min(id) FROM ranked)"
+    joined = "SELECT port, count(*) AS n FROM ports JOIN (SELECT DISTINCT port FROM many) d USING (port) GROUP BY 1"
+    for body in (least, joined):
+        for _ in range(3):
+            assert outcome(db, fragment("each", body, "gather"), result("SELECT max(n) FROM fragment.each")) == [(1,)]
 
 
 # Substrait is written by the field numbers of its .proto files, since no producer makes all of these plans.
@@ -72,9 +96,11 @@ def message(**fields):
     return out
 
 
-FUNCTIONS = {name: anchor for anchor, name in enumerate("count lt like concat modulus row_number divide".split(), 1)}
+NAMES = "count lt like concat modulus row_number divide greatest max avg is_not_distinct_from round substring"
+FUNCTIONS = {name: anchor for anchor, name in enumerate(NAMES.split(), 1)}
 BOOL, I64, TEXT = (message(**{field: message(f2=1)}) for field in ("f1", "f7", "f12"))
 TO_INTERMEDIATE, TO_RESULT, FROM_INTERMEDIATE, ALL, DISTINCT = 1, 3, 4, 1, 2
+SEMI, MARK = 5, 11
 
 
 def schema(**columns):
@@ -108,7 +134,11 @@ def window(name, *values, invocation=ALL):
 
 
 def count(rows, phase, *values):
-    measure = message(f1=message(f1=FUNCTIONS["count"], f4=phase, f5=I64, f7=arguments(values)))
+    return aggregate("count", I64, rows, phase, *values)
+
+
+def aggregate(name, kind, rows, phase, *values):
+    measure = message(f1=message(f1=FUNCTIONS[name], f4=phase, f5=kind, f7=arguments(values)))
     return message(f4=message(f2=rows, f3=b"", f4=measure))
 
 
@@ -128,7 +158,6 @@ def greater_in(*table):
     return selected(column(1), message(f6=message(f2=read("t", x=I64), f3=read(*table, x=I64), f4=on, f6=1)))
 
 
-@known_bug("n2: a Substrait body reads a view as empty, mixes up namesakes, and passes over phases and options")
 def test_every_part_of_a_substrait_body_is_honoured_or_refused(db):
     db.execute("""
         CREATE TABLE t (x BIGINT, s TEXT) WITH (replicated = true); INSERT INTO t VALUES (1, 'a'), (1, 'A'), (-7, NULL);
@@ -141,7 +170,7 @@ def test_every_part_of_a_substrait_body_is_honoured_or_refused(db):
 
     def values(*fragments):
         rows = outcome(db, *fragments)
-        return "refused" if isinstance(rows, str) else sorted((value for (value,) in rows), key=str)
+        return rows if isinstance(rows, str) else sorted((value for (value,) in rows), key=str)
 
     assert values(substrait(count(read("t", x=I64), TO_RESULT))) == [3]
     assert values(greater_in("sales", "u")) == [7, 7, 7]
@@ -153,7 +182,7 @@ def test_every_part_of_a_substrait_body_is_honoured_or_refused(db):
     concat = call("concat", TEXT, column(1), constant("!"), null_handling="ACCEPT_NULLS")
     file = message(f1=message(f2=schema(x=I64), f6=message(f1=message(f3="file:///no/such/t", f9=b""))))
     cases = {
-        "a view": (values(substrait(count(read("v", x=I64), TO_RESULT))), [3]),
+        "a view": (values(substrait(count(read("v", x=I64), TO_RESULT))), "0A000"),
         "a namesake in a schema": (values(greater_in("sales", "t")), [7, 7, 7]),
         "a namesake among the fragments": (
             values(fragment("t", "SELECT x FROM sales.t", "broadcast"), greater_in("fragment", "t")),
@@ -163,12 +192,56 @@ def test_every_part_of_a_substrait_body_is_honoured_or_refused(db):
             values(partial, substrait(count(read("fragment", "part", n=I64), FROM_INTERMEDIATE, column(0)))),
             [1000],
         ),
-        "a distinct window": (values(selected(window("count", column(0), invocation=DISTINCT))), [2, 2, 2]),
+        "a distinct window": (values(selected(window("count", column(0), invocation=DISTINCT))), "0A000"),
         "like": (values(selected(like)), [None, True, True]),
         "concat": (values(selected(concat)), ["A!", None, "a!"]),
-        "modulus": (values(selected(call("modulus", I64, column(0), constant(3), division_type="FLOOR"))), [1, 1, 2]),
+        "modulus": (values(selected(call("modulus", I64, column(0), constant(3), division_type="FLOOR"))), "0A000"),
         "a rank's quotient": (values(selected(call("divide", I64, window("row_number"), constant(2)))), [0, 1, 1]),
-        "a file": (values(substrait(file)), "refused"),
+        "a file": (values(substrait(file)), "0A000"),
     }
-    wrong = {name: got for name, (got, wanted) in cases.items() if got not in (wanted, "refused")}
-    expect(not wrong, wrong)
+
+    def answer(relation):
+        return values(substrait(relation))
+
+    def joined(kind, on):
+        sides = {"f2": read("t", x=I64), "f3": read("t", x=I64)}
+        return message(f6=message(f1=message(f2=message(f1=1 if kind == MARK else 0)), f4=on, f6=kind, **sides))
+
+    def longest(kind):
+        return answer(aggregate("max", kind, read("spans", span=kind), TO_RESULT, column(0)))
+
+    db.execute("CREATE TABLE spans (span INTERVAL) WITH (replicated = true)")
+    db.execute("INSERT INTO spans VALUES ('9 days'), ('10 days')")
+    x, lt = column(0), call("lt", BOOL, column(0), constant(2))
+    rows = message(f2=[message(f1=constant(n)) for n in (1, 2)])
+    ones = message(f1=message(f2=schema(x=I64), f5=message(f2=message(f1=constant(1)))))
+    same = call("is_not_distinct_from", BOOL, column(0), column(1))
+    enhanced = message(f2=schema(x=I64), f7=message(f1="t"), f10=message(f2=message(f1="sample")))
+    brief = message(f1=message(f20=message(f2=3_000_000, f4=6, f5=7)))
+    cut = message(f11=message(f1=message(f22=message(f1=2, f3=1)), f2=constant("abc")))
+    old_count = message(f1=message(f1=FUNCTIONS["count"], f2=column(0), f4=TO_RESULT))
+    cases |= {
+        "greatest": (values(selected(call("greatest", TEXT, column(1), constant("0")))), ["A", None, "a"]),
+        "a later preference": (
+            values(selected(call("modulus", I64, x, constant(3), division_type=["FLOOR", "TRUNCATE"]))),
+            [-1, 1, 1],
+        ),
+        "rounding": (values(selected(call("round", I64, x, constant(0), rounding="FLOOR"))), "0A000"),
+        "a start": (values(selected(call("substring", TEXT, column(1), x, negative_start="WRAP_FROM_END"))), "0A000"),
+        "an integer's average": (answer(aggregate("avg", I64, read("t", x=I64), TO_RESULT, x)), [-1]),
+        "a phase of an average": (answer(aggregate("avg", I64, read("t", x=I64), TO_INTERMEDIATE, x)), "0A000"),
+        "old arguments": (answer(message(f4=message(f2=read("t", s=TEXT), f4=old_count))), "0A000"),
+        "a mark join": (answer(joined(MARK, call("lt", BOOL, column(0), column(1)))), "0A000"),
+        "a semi join in which NULLs match": (
+            answer(message(f6=message(f2=read("t", x=I64), f3=ones, f4=same, f6=SEMI))),
+            [1, 1],
+        ),
+        "a filter of a virtual table": (answer(message(f1=message(f2=schema(x=I64), f3=lt, f5=rows))), [1]),
+        "an enhancement": (answer(message(f1=enhanced)), "0A000"),
+        "microseconds": (values(selected(brief)), [timedelta(seconds=3_000_000, microseconds=7)] * 3),
+        "a cast's length": (values(selected(cut)), ["ab"] * 3),
+        "an interval as text": (longest(TEXT), "0A000"),
+        "an interval": (longest(message(f35=message(f2=1, f3=6))), [timedelta(days=10)]),
+    }
+    wrong = {name: got for name, (got, wanted) in cases.items() if got != wanted}
+    assert not wrong

@@ -80,3 +80,11 @@ def test_a_read_names_no_dropped_column_and_no_plain_view(db):
     with pytest.raises(psycopg.errors.FeatureNotSupported, match="view"):
         read("names", "name")
     db.execute("DROP TABLE people CASCADE")
+
+
+def test_grouping_sets_give_their_keys_as_declared_and_then_their_measures(db, reference):
+    carriers = sub.read_named_table("carriers", {"carrier_id": sub.i32, "carrier_name": sub.string})
+    sets = [["carrier_name"], ["carrier_id"], []]
+    grouped = carriers.filter(sub.col("carrier_id") == 3).group_by("carrier_id", "carrier_name", grouping_sets=sets)
+    counted = grouped.agg(sub.f.count(sub.col("carrier_id")).alias("n")).select("carrier_id", "carrier_name", "n")
+    assert set(submit(db, [result(counted)])) == {(None, "Carrier 3", 1), (3, None, 1), (None, None, 1)}

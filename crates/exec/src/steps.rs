@@ -56,6 +56,8 @@ pub(crate) enum Step {
         name: String,
         is_distinct: bool,
     },
+    /// Its input runs once over all of the run's partitions, and never in morsels.
+    Undivided,
     /// No operator: the steps since the last of these are profiled as this line of the fragment's outline.
     Line(usize),
 }

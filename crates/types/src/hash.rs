@@ -1,7 +1,8 @@
 //! The bucket hash. Stored data depends on every bit of it, so test vectors pin it.
 //!
 //! Numbers that are mathematically equal hash alike whatever their types, and so do equal strings and
-//! equal instants. A cast that rounds changes the value, and may change its hash.
+//! equal instants, intervals of one length, and arrays and records of equal parts. A cast that rounds changes the
+//! value, and may change its hash.
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::LazyLock;
@@ -10,7 +11,7 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::*;
 use arrow::row::{RowConverter, SortField};
 
-use crate::{Bucket, Error, HASH_PARTITIONS, Partition, Result};
+use crate::{Bucket, Error, HASH_PARTITIONS, JSONB, Partition, Result};
 
 const NULL: u64 = 0x6e75_6c6c_6e75_6c6c;
 const NOT_A_NUMBER: u64 = 0x7ff8_0000_0000_0000;
@@ -96,7 +97,35 @@ fn add_column(column: &ArrayRef, hashes: &mut [u64]) -> Result<()> {
         }
         DataType::Utf8 | DataType::LargeUtf8 => add_cast(column, &DataType::Utf8View, hashes)?,
         DataType::Dictionary(_, values) => add_cast(column, values, hashes)?,
-        // No table stores the rest, and an exchange only compares them with their own type.
+        // No table stores the rest, so their hashes only pass between workers of one build.
+        DataType::Interval(IntervalUnit::MonthDayNano) => each!(IntervalMonthDayNanoType, length),
+        DataType::Interval(_) => add_cast(column, &DataType::Interval(IntervalUnit::MonthDayNano), hashes)?,
+        DataType::Duration(precision) => match precision {
+            TimeUnit::Second => each!(DurationSecondType, |value| instant(value, 1_000_000_000)),
+            TimeUnit::Millisecond => each!(DurationMillisecondType, |value| instant(value, 1_000_000)),
+            TimeUnit::Microsecond => each!(DurationMicrosecondType, |value| instant(value, 1_000)),
+            TimeUnit::Nanosecond => each!(DurationNanosecondType, |value| instant(value, 1)),
+        },
+        // Its numbers are equal whatever zeros they end in.
+        &JSONB => add_words(column, hashes, |row| {
+            let text = column.as_binary::<i64>().value(row).iter().copied();
+            bytes(&Vec::from_iter(text.filter(|byte| !matches!(byte, b'0' | b'.'))))
+        }),
+        DataType::List(_) => {
+            let lists = column.as_list::<i32>();
+            // A slice of lists still has the items of all.
+            let offsets = lists.offsets();
+            let (first, end) = (offsets[0] as usize, offsets[lists.len()] as usize);
+            let items = rows(&[lists.values().slice(first, end - first)], end - first)?;
+            add_words(column, hashes, |row| {
+                let own = &items[offsets[row] as usize - first..offsets[row + 1] as usize - first];
+                own.iter().fold(own.len() as u64, |hash, item| mix(hash ^ item))
+            })
+        }
+        DataType::Struct(_) => {
+            let records = rows(column.as_struct().columns(), column.len())?;
+            add_words(column, hashes, |row| records[row])
+        }
         other => {
             let converter =
                 RowConverter::new(vec![SortField::new(other.clone())]).map_err(Error::internal)?;
@@ -128,6 +157,12 @@ fn integer(value: i128) -> u64 {
 
 fn instant(value: i64, nanoseconds_each: i64) -> u64 {
     integer(i128::from(value) * i128::from(nanoseconds_each))
+}
+
+/// SQL compares intervals as if a month had 30 days.
+fn length(interval: IntervalMonthDayNano) -> u64 {
+    let days = i128::from(interval.months) * 30 + i128::from(interval.days);
+    integer(days * 86_400_000_000_000 + i128::from(interval.nanoseconds))
 }
 
 fn float(value: f64) -> u64 {
@@ -199,6 +234,21 @@ mod tests {
         let midnight = TimestampMicrosecondArray::from(vec![2 * 86_400_000_000]);
         assert_eq!(hash(Date32Array::from(vec![2])), hash(midnight));
         assert_eq!(hash(Int32Array::from(vec![None])), hash(NullArray::new(1)));
+    }
+
+    #[test]
+    fn intervals_of_one_length_and_arrays_of_equal_items_hash_alike() {
+        let interval = |months, days| {
+            hash(IntervalMonthDayNanoArray::from(vec![IntervalMonthDayNano::new(months, days, 0)]))
+        };
+        assert_eq!(interval(1, 0), interval(0, 30));
+        assert_eq!(interval(0, 1), hash(DurationSecondArray::from(vec![86_400])));
+
+        let whole = [Some(vec![Some(7)]), Some(vec![Some(0), None]), Some(vec![]), None];
+        let whole = hash(ListArray::from_iter_primitive::<Int32Type, _, _>(whole).slice(1, 3));
+        let floats = [Some(vec![Some(-0.0), None]), Some(vec![]), None];
+        assert_eq!(hash(ListArray::from_iter_primitive::<Float64Type, _, _>(floats)), whole);
+        assert!(whole[0] != whole[1] && whole[1] != whole[2]);
     }
 
     #[test]

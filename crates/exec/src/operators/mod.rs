@@ -96,6 +96,7 @@ pub(crate) fn compile(
             first: input(),
             again: input(),
         }),
+        Step::Undivided => Arc::new(morsels::Undivided(input())),
         Step::Line(line) => Arc::new(profiled::Profiled { operator: input(), line: *line }),
     })
 }

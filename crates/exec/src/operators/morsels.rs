@@ -10,8 +10,9 @@
 //! scan  scan
 //! ```
 //!
-//! Invariant: a fragment plan is right for any set of partitions. So an operator whose inputs are all partitioned
-//! never needs rows of two partitions together, and its outputs over the morsels add up to its whole output.
+//! Invariant: in the SQL planner's trees, an operator whose inputs are all partitioned never needs rows of two
+//! partitions together, so its outputs over the morsels add up to its whole output. A submitted body promises that
+//! only of itself as a whole, and so runs [`Undivided`].
 //!
 //! An operator over a replicated or broadcast input is not run this way, since it would read that input again for
 //! each morsel. Nor is a partial aggregate, which would emit its groups again for each.
@@ -21,6 +22,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
 use berth_types::RuntimeFilter;
 use futures::{StreamExt, TryStreamExt};
 
@@ -32,6 +34,23 @@ use crate::Request;
 const MORSEL_ROWS: usize = 16 << 10;
 /// A morsel has at most this many times the partitions of the last, since an empty one says little.
 const GROWTH_MAX: usize = 64;
+
+/// No operator below it runs in morsels.
+pub(super) struct Undivided(pub Arc<dyn Operator>);
+
+impl Operator for Undivided {
+    fn schema(&self) -> &SchemaRef {
+        self.0.schema()
+    }
+
+    fn reads_only(&self, _: &[bool]) -> bool {
+        false
+    }
+
+    fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> BatchStream {
+        self.0.clone().start(&Run { partitions: None, ..run.clone() }, runtime_filters)
+    }
+}
 
 /// `None` unless every input of `operator` is partitioned, and they are too large for one morsel.
 pub(super) fn start(

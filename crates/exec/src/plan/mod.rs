@@ -146,6 +146,11 @@ impl Plan {
         Ok(self)
     }
 
+    /// For a plan whose operators may need rows of different partitions together.
+    pub fn undivided(self) -> Result<Plan> {
+        self.then(Step::Undivided)
+    }
+
     /// Says which line of the fragment's outline its newest operators are profiled as.
     pub fn on_line(self, line: usize) -> Result<Plan> {
         self.then(Step::Line(line))
@@ -180,7 +185,7 @@ impl Plan {
     fn new(step: Step, inputs: Vec<Plan>) -> Result<Plan> {
         let functions = inputs.first().map_or(&*FUNCTIONS, |input| &input.functions).clone();
         let below = inputs.iter().map(|input| input.height).max().unwrap_or(0);
-        let height = below + usize::from(!matches!(step, Step::Line(_)));
+        let height = below + usize::from(!matches!(step, Step::Line(_) | Step::Undivided));
         if height > LEVELS_MAX {
             return Err(too_deep());
         }

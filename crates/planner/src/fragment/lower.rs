@@ -22,6 +22,7 @@ pub struct Lowering<'a> {
     columns: &'a Columns,
     inputs: &'a [Input],
     fragments: &'a [Fragment],
+    is_submitted: bool,
     next_input: usize,
     /// Nodes are lowered in the order of the outline's lines.
     next_line: usize,
@@ -32,11 +33,17 @@ pub struct Lowering<'a> {
 }
 
 impl<'a> Lowering<'a> {
-    pub fn new(columns: &'a Columns, inputs: &'a [Input], fragments: &'a [Fragment]) -> Lowering<'a> {
+    pub fn new(
+        columns: &'a Columns,
+        inputs: &'a [Input],
+        fragments: &'a [Fragment],
+        is_submitted: bool,
+    ) -> Lowering<'a> {
         Lowering {
             columns,
             inputs,
             fragments,
+            is_submitted,
             next_input: 0,
             next_line: 0,
             named: HashMap::new(),
@@ -161,6 +168,11 @@ impl<'a> Lowering<'a> {
 
     fn aggregate(&mut self, input: &Node, aggregate: &Aggregate) -> Result<Plan> {
         let decomposable = decomposable::of(aggregate, input, self.inputs, self.next_input, self.columns);
+        // Each bucket's result would be made from only that bucket of the other inputs.
+        let joins_buckets = |found: &Decomposable| {
+            found.inputs.clone().any(|input| input != found.scan && self.inputs[input].is_partitioned())
+        };
+        let decomposable = decomposable.filter(|found| !(self.is_submitted && joins_buckets(found)));
         let decomposable_over = decomposable.as_ref().map(|found| found.scan);
         self.decomposable.extend(decomposable);
         let (input, calls, phase) = (self.lower(input)?, self.calls(&aggregate.calls), aggregate.phase);

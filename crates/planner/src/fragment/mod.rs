@@ -57,18 +57,21 @@ pub struct Blueprint<'a> {
     pub output: Output,
     pub split: Option<Split>,
     pub partitioning: Partitioning,
+    /// A client wrote it, so any of its operators may need all the rows of a run together.
+    pub is_submitted: bool,
 }
 
 impl Blueprint<'_> {
     /// The fragment, and whether it calls anything like `random()`.
     pub fn build(self, earlier: &[Fragment], columns: &Columns) -> Result<(Fragment, bool)> {
-        let Blueprint { name, root, named, inputs, output, split, partitioning } = self;
+        let Blueprint { name, root, named, inputs, output, split, partitioning, is_submitted } = self;
         let operators = operators(root);
-        let mut lowering = Lowering::new(columns, &inputs, earlier);
+        let mut lowering = Lowering::new(columns, &inputs, earlier, is_submitted);
         let plan = match named {
             Some(named) => lowering.exactly(root, &Vec::from_iter(named.iter().map(|(column, _)| *column))),
             None => lowering.output(root),
         };
+        let plan = if is_submitted { plan.and_then(berth_exec::Plan::undivided) } else { plan };
         let (plan, is_volatile) = (plan.map_err(error)?, lowering.is_volatile);
         let decomposable = lowering.decomposable;
         let program = Program { plan: plan.encode(), inputs, output, split, decomposable };
@@ -165,7 +168,16 @@ impl Fragmenter<'_> {
             let of_leaves = by_input.iter().zip(&leaves).map(|(by, leaf)| split_by(by, leaf));
             Split { by_input: of_leaves.chain(sample.map(|_| SplitBy::Repeat)).collect() }
         });
-        let blueprint = Blueprint { name: String::new(), root, named, inputs, output, split, partitioning };
+        let blueprint = Blueprint {
+            name: String::new(),
+            root,
+            named,
+            inputs,
+            output,
+            split,
+            partitioning,
+            is_submitted: false,
+        };
         Ok(blueprint.build(&self.fragments, self.columns)?.0)
     }
 
@@ -253,7 +265,16 @@ pub fn over_one_scan(tree: &Tree, result: &[Col], columns: &mut Columns) -> Resu
     let partitioning = Partitioning::Single;
     let (name, inputs) = (String::new(), vec![scan_input(scan, &partitioning)]);
     let (named, output) = (Some(&named[..]), Output::Gather);
-    let blueprint = Blueprint { name, root: &root, named, inputs, output, split: None, partitioning };
+    let blueprint = Blueprint {
+        name,
+        root: &root,
+        named,
+        inputs,
+        output,
+        split: None,
+        partitioning,
+        is_submitted: false,
+    };
     Ok(Arc::unwrap_or_clone(blueprint.build(&[], columns)?.0.program))
 }
 

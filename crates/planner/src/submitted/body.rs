@@ -111,18 +111,21 @@ fn assemble(spec: &Spec, bound: &Bound, context: &Context) -> Result<(Fragment, 
     let leaf = |scan: &TableScan, columns: &mut Columns| exchange(scan, columns, &context.fragments);
     let Relation { tree, columns: result } = import(bound, &mut columns, &leaf, None).map_err(error)?;
     let mut root = distribute::in_place(&tree, &result, &mut columns);
-    let by_input =
-        spec.split.as_ref().map(|split| split::apply(split, &mut root, &mut columns, &context.fragments));
+    let zone = &context.options.time_zone;
+    let by_input = spec
+        .split
+        .as_ref()
+        .map(|split| split::apply(split, &mut root, &mut columns, &context.fragments, zone));
     let by_input = by_input.transpose()?;
 
     let leaves = fragment::leaves(&root).into_iter().map(|node| Leaf::of(node, &context.fragments));
     let leaves = leaves.collect::<Result<Vec<_>>>()?;
-    let partitioning = layout::partitioning(&leaves)?;
+    let partitioning = layout::partitioning(&leaves, zone)?;
     layout::check_instances(spec, &root, &leaves, &partitioning, by_input.as_ref())?;
     let fields = bound.plan.schema().fields().iter();
     let fields = fields.map(|field| field.as_ref().clone().with_name(berth_sql::column_name(field.name())));
     let schema = &Schema::new(fields.collect::<Vec<_>>());
-    let (output, target) = layout::output(&spec.output, schema, context.tables)?;
+    let (output, target) = layout::output(&spec.output, schema, context.tables, zone)?;
     let inputs = leaves.iter().map(|leaf| match leaf {
         Leaf::Scan(scan) => fragment::scan_input(scan, &partitioning),
         Leaf::Received(from, sender) => {
@@ -139,6 +142,7 @@ fn assemble(spec: &Spec, bound: &Bound, context: &Context) -> Result<(Fragment, 
         output,
         split: by_input,
         partitioning,
+        is_submitted: true,
     };
     Ok((blueprint.build(&context.fragments, &columns)?.0, target))
 }

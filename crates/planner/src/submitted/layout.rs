@@ -1,9 +1,9 @@
 //! Where a submitted fragment's rows come from and go to, and the layouts that are refused.
 
-use std::mem::discriminant;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Schema};
+use berth_sql::literals::Zone;
 use berth_types::{
     BucketSet, Code, Fragment, FragmentId, Layout, Output, Partitioning, Result, Split, SplitBy, Table,
 };
@@ -83,24 +83,32 @@ impl<'a> Leaf<'a> {
     }
 }
 
-pub fn partitioning(leaves: &[Leaf]) -> Result<Partitioning> {
+pub fn partitioning(leaves: &[Leaf], zone: &Zone) -> Result<Partitioning> {
     let mut demands = leaves.iter().filter_map(|leaf| Some((leaf, leaf.demand()?)));
     let Some((first, mut common)) = demands.next() else { return Ok(Partitioning::Single) };
+    let differ = |one: &Leaf, other: &Leaf| {
+        Err(refusal(format!(
+            "its inputs are partitioned differently: {}, but {}. Broadcast one, or send both the same way",
+            one.describe(),
+            other.describe()
+        )))
+    };
+    let mut hashed = vec![first];
     for (other, demand) in demands {
         match (&mut common, demand) {
             (
                 Partitioning::Buckets { group, buckets },
                 Partitioning::Buckets { group: theirs, buckets: more },
             ) if *group == theirs => *buckets = unite(buckets, &more),
-            (Partitioning::Hash, Partitioning::Hash) if hash_alike(&first.hash_key(), &other.hash_key()) => {}
-            (Partitioning::Single, Partitioning::Single) => {}
-            _ => {
-                return Err(refusal(format!(
-                    "its inputs are partitioned differently: {}, but {}. Broadcast one, or send both the same way",
-                    first.describe(),
-                    other.describe()
-                )));
+            (Partitioning::Hash, Partitioning::Hash) => {
+                // With each, since a key of NULLs is like any other.
+                match hashed.iter().find(|one| !hash_alike(&one.hash_key(), &other.hash_key(), zone)) {
+                    Some(one) => return differ(one, other),
+                    None => hashed.push(other),
+                }
             }
+            (Partitioning::Single, Partitioning::Single) => {}
+            _ => return differ(first, other),
         }
     }
     Ok(common)
@@ -173,7 +181,12 @@ fn repeated<'a>(
 }
 
 /// The output, and the table that it names.
-pub fn output(spec: &OutputSpec, schema: &Schema, tables: &Tables) -> Result<(Output, Option<Arc<Table>>)> {
+pub fn output(
+    spec: &OutputSpec,
+    schema: &Schema,
+    tables: &Tables,
+    zone: &Zone,
+) -> Result<(Output, Option<Arc<Table>>)> {
     let names = schema.fields().iter().map(|field| field.name().as_str());
     let twice =
         names.clone().enumerate().find(|(at, name)| names.clone().take(*at).any(|other| other == *name));
@@ -196,7 +209,7 @@ pub fn output(spec: &OutputSpec, schema: &Schema, tables: &Tables) -> Result<(Ou
             let (by, theirs) = (positions(by, schema, "its output")?, table.schema());
             let sent: Vec<_> = by.iter().map(|column| schema.field(*column).data_type()).collect();
             let key: Vec<_> = key.iter().map(|column| theirs.field(*column).data_type()).collect();
-            if !hash_alike(&sent, &key) {
+            if !hash_alike(&sent, &key, zone) {
                 return Err(refusal(format!(
                     "it sends by {}, but {name} is bucketed by {}",
                     kinds(&sent),
@@ -222,16 +235,25 @@ pub fn positions(wanted: &[String], schema: &Schema, owner: &str) -> Result<Vec<
     wanted.iter().map(position).collect()
 }
 
-/// Whether values that SQL calls equal have the same hash. Where a comparison rounds, they may not.
-pub fn hash_alike(left: &[&DataType], right: &[&DataType]) -> bool {
-    let exact = |kind: &DataType| kind.is_integer() || kind.is_decimal();
-    let instant = |kind: &DataType| matches!(kind, DataType::Date32 | DataType::Timestamp(..));
-    let families: [fn(&DataType) -> bool; 4] = [exact, instant, DataType::is_floating, DataType::is_string];
-    let alike = |(a, b): (&&DataType, &&DataType)| {
-        discriminant(*a) == discriminant(*b)
-            || a.is_null()
-            || b.is_null()
-            || families.iter().any(|is| is(a) && is(b))
+/// Whether values that SQL calls equal have the same hash. Where a comparison rounds, they may not, nor where it
+/// reads a local time in the session's `zone`.
+pub fn hash_alike(left: &[&DataType], right: &[&DataType], zone: &Zone) -> bool {
+    use DataType::*;
+    let is_utc = ["UTC", "Etc/UTC", "GMT", "Etc/GMT"].contains(&zone.name());
+    let is_zoned = |kind: &DataType| matches!(kind, Timestamp(_, Some(_)));
+    let exact = |kind: &DataType| kind.is_integer() || matches!(kind, Decimal128(..));
+    let alike = |(a, b): (&&DataType, &&DataType)| match (a, b) {
+        (Null, _) | (_, Null) => true,
+        (Float32 | Float64, Float32 | Float64) | (Interval(_) | Duration(_), Interval(_) | Duration(_)) => {
+            true
+        }
+        (Date32 | Timestamp(..), Date32 | Timestamp(..)) => is_utc || is_zoned(a) == is_zoned(b),
+        (List(a), List(b)) => hash_alike(&[a.data_type()], &[b.data_type()], zone),
+        (Struct(a), Struct(b)) => {
+            let [a, b] = [a, b].map(|fields| Vec::from_iter(fields.iter().map(|field| field.data_type())));
+            hash_alike(&a, &b, zone)
+        }
+        _ => a == b || exact(a) && exact(b) || a.is_string() && b.is_string(),
     };
     left.len() == right.len() && left.iter().zip(right).all(alike)
 }

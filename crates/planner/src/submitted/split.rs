@@ -3,7 +3,8 @@
 use std::rc::Rc;
 
 use arrow::datatypes::DataType;
-use berth_types::{Fragment, Layout, Result, Split, SplitBy};
+use berth_sql::literals::Zone;
+use berth_types::{Column, Fragment, Layout, Result, Split, SplitBy};
 
 use super::document::{SplitSpec, refusal};
 use super::layout::{Leaf, hash_alike, positions};
@@ -16,11 +17,12 @@ pub fn apply(
     root: &mut Tree,
     columns: &mut Columns,
     fragments: &[Fragment],
+    zone: &Zone,
 ) -> Result<Split> {
     let inputs =
         leaves(root).into_iter().map(|node| Leaf::of(node, fragments)).collect::<Result<Vec<_>>>()?;
     let (wanted, kind): (_, fn(_) -> _) = match spec {
-        SplitSpec::By { by } => (by_columns(by, &inputs)?, SplitBy::By),
+        SplitSpec::By { by } => (by_columns(by, &inputs, zone)?, SplitBy::By),
         SplitSpec::RowsOf { rows_of } => (by_rows(rows_of, &inputs)?, SplitBy::Rows),
     };
     let mut by_input = Vec::new();
@@ -36,8 +38,8 @@ pub fn apply(
 /// For each input, positions in its table or its sender's output. None to repeat it.
 type Wanted = Vec<Vec<usize>>;
 
-fn by_columns(names: &[String], inputs: &[Leaf]) -> Result<Wanted> {
-    let mut first: Option<Vec<DataType>> = None;
+fn by_columns(names: &[String], inputs: &[Leaf], zone: &Zone) -> Result<Wanted> {
+    let mut keys: Vec<Vec<DataType>> = Vec::new();
     let of_input = |input: &Leaf| {
         let schema = match input {
             _ if !input.is_partitioned() => return Ok(Vec::new()),
@@ -49,15 +51,28 @@ fn by_columns(names: &[String], inputs: &[Leaf]) -> Result<Wanted> {
             &schema,
             &format!("its split divides every partitioned input, and {}", input.name()),
         )?;
-        let kinds: Vec<_> = by.iter().map(|column| schema.field(*column).data_type()).collect();
-        let first = first.get_or_insert_with(|| kinds.iter().copied().cloned().collect());
-        match hash_alike(&first.iter().collect::<Vec<_>>(), &kinds) {
-            true => Ok(by),
-            false => Err(refusal(format!("the columns of its split have other types in {}", input.name()))),
+        if let Leaf::Scan(scan) = input
+            && let Some(column) = by.iter().map(|at| &scan.state.table.columns[*at]).find(|it| !can_split(it))
+        {
+            let name = &column.name;
+            return Err(refusal(format!(
+                "it cannot be split by \"{name}\", whose equal values may be stored differently"
+            )));
         }
+        let kinds: Vec<_> = by.iter().map(|column| schema.field(*column).data_type()).collect();
+        if !keys.iter().all(|key| hash_alike(&Vec::from_iter(key), &kinds, zone)) {
+            return Err(refusal(format!("the columns of its split have other types in {}", input.name())));
+        }
+        keys.push(kinds.into_iter().cloned().collect());
+        Ok(by)
     };
     let wanted = inputs.iter().map(of_input).collect::<Result<Wanted>>()?;
-    first.map(|_| wanted).ok_or_else(|| refusal("it has a split, but no partitioned input to divide"))
+    keys.first().map(|_| wanted).ok_or_else(|| refusal("it has a split, but no partitioned input to divide"))
+}
+
+/// A scan hashes what is stored, and `1 day` is not stored as `24:00:00` is.
+pub fn can_split(column: &Column) -> bool {
+    column.textual.is_none_or(|kind| kind.has_one_spelling())
 }
 
 fn by_rows(name: &str, inputs: &[Leaf]) -> Result<Wanted> {

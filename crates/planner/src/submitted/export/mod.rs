@@ -12,6 +12,7 @@ use self::select::Writer;
 use berth_types::{BucketSet, Code, Error, Layout, Partitioning, Result};
 
 use super::document::{Document, OutputSpec, Spec, SplitSpec, Whole};
+use super::split::can_split;
 use crate::fragment::leaves;
 use crate::tree::{Col, Columns, Distribution, Node, Op, Route, Space, Tree};
 use crate::{Distributed, Options, Tables, distributed, split};
@@ -113,11 +114,9 @@ fn split_by(root: &Node, columns: &Columns) -> Option<SplitSpec> {
         match &leaf.op {
             Op::Scan(scan) if scan.state.table.layout != Layout::Replicated => {
                 let name = |column: &Col| {
-                    Some(
-                        scan.state.table.columns[scan.columns.iter().find(|read| read.0 == *column)?.1]
-                            .name
-                            .clone(),
-                    )
+                    let position = scan.columns.iter().find(|read| read.0 == *column)?.1;
+                    let column = &scan.state.table.columns[position];
+                    can_split(column).then(|| column.name.clone())
                 };
                 names.push(split_by.columns().iter().map(name).collect::<Option<_>>()?);
             }

@@ -1,32 +1,38 @@
 //! Bodies in Substrait.
+//!
+//! DataFusion's consumer passes over the fields that it does not know. [`relations`] and [`expressions`] stand
+//! around it, to honour or refuse each of those that says which rows are meant. Hints say nothing of that.
+
+mod expressions;
+mod relations;
 
 use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
-use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use berth_sql::bind::{self, Bound, Provider, Source};
+use berth_sql::bind::{self, Bound, Provider};
 use berth_sql::error;
 use berth_sql::session::SESSION;
 use berth_types::{Code, Result};
 use datafusion::catalog::TableProvider;
-use datafusion::common::tree_node::{Transformed, TransformedResult};
-use datafusion::common::{DFSchema, TableReference, not_impl_err, plan_err};
-use datafusion::datasource::empty::EmptyTable;
+use datafusion::common::{DFSchema, TableReference, internal_err, not_impl_err, plan_err};
+use datafusion::error::Result as Consumed;
 use datafusion::execution::FunctionRegistry;
 use datafusion::logical_expr::planner::ContextProvider;
-use datafusion::logical_expr::utils::conjunction;
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, TableSource};
+use datafusion::logical_expr::{Expr, LogicalPlan, TableSource};
 use datafusion_substrait::extensions::Extensions;
 use datafusion_substrait::logical_plan::consumer::{
-    SubstraitConsumer, from_field_reference, from_substrait_plan_with_consumer,
+    SubstraitConsumer, from_field_reference, from_substrait_plan_with_consumer, from_substrait_rel,
 };
-use datafusion_substrait::substrait::proto::Plan;
 use datafusion_substrait::substrait::proto::expression::field_reference::{ReferenceType, RootType};
-use datafusion_substrait::substrait::proto::expression::{FieldReference, reference_segment};
+use datafusion_substrait::substrait::proto::expression::{
+    Cast, FieldReference, Literal, ScalarFunction, WindowFunction, reference_segment,
+};
+use datafusion_substrait::substrait::proto::{AggregateRel, JoinRel, Plan, ReadRel, Rel};
 use prost::Message;
 
 /// Protobuf nests at most 100 deep, but a long list, of a union's arms say, can become as deep a tree.
@@ -58,81 +64,98 @@ pub fn with_plan<T>(encoded: &str, provider: Provider, work: impl FnOnce(Bound) 
 
 /// The consumer must be `Sync`, and a provider is not. So it is given the tables that it was found to
 /// lack, one by one, until it has them all.
-fn consume(plan: &Plan, provider: &Provider) -> datafusion::error::Result<LogicalPlan> {
+fn consume(plan: &Plan, provider: &Provider) -> Consumed<LogicalPlan> {
+    relations::check_extension(&plan.advanced_extensions)?;
     let mut consumer = Consumer {
         extensions: Extensions::try_from(&plan.extensions)?,
+        is_from_datafusion: plan.version.as_ref().is_some_and(|version| version.producer == "datafusion"),
         sources: Sources::new(),
         lacking: Mutex::default(),
+        named: AtomicUsize::new(0),
         outer: Mutex::default(),
     };
+    if !consumer.extensions.type_variations.is_empty() || !plan.parameter_bindings.is_empty() {
+        return not_impl_err!("a plan's own variations of types, or its parameters");
+    }
     loop {
         // With no catalog to ask, it never waits.
         let consumed = futures::executor::block_on(from_substrait_plan_with_consumer(&consumer, plan));
         let Some(name) = consumer.lacking.get_mut().expect("no thread shares it").take() else {
-            return consumed?
-                .transform_up_with_subqueries(|part| with_our_source(part, &consumer.sources))
-                .data();
+            return consumed;
         };
         consumer.sources.insert(name.clone(), provider.get_table_source(name)?);
         consumer.outer = Mutex::default();
     }
 }
 
-/// A read may carry a filter, which our scans leave to an operator above them.
-fn with_our_source(
-    plan: LogicalPlan,
-    sources: &Sources,
-) -> datafusion::error::Result<Transformed<LogicalPlan>> {
-    let LogicalPlan::TableScan(scan) = plan else { return Ok(Transformed::no(plan)) };
-    let Some(source) = sources.get(&scan.table_name) else {
-        return plan_err!("{} is no table", scan.table_name);
-    };
-    let mut read = LogicalPlanBuilder::scan(scan.table_name, source.clone(), None)?;
-    if let Some(condition) = conjunction(scan.filters) {
-        read = read.filter(condition)?;
-    }
-    Ok(Transformed::yes(
-        read.project(scan.projected_schema.columns().into_iter().map(Expr::Column))?.build()?,
-    ))
-}
-
-/// The columns that a read may name. SQL has the resolver for this, which also puts a view's query in its place.
-fn readable(source: &dyn TableSource) -> datafusion::error::Result<SchemaRef> {
-    let Some(Source(state)) = source.downcast_ref() else { return Ok(source.schema()) };
-    if state.table.plain_view.is_some() {
-        return not_impl_err!("the view \"{}\" in Substrait: read it in a fragment in SQL", state.table.name);
-    }
-    let visible = Vec::from_iter(state.table.visible_columns().map(|(position, _)| position));
-    Ok(Arc::new(source.schema().project(&visible)?))
-}
-
 struct Consumer {
     extensions: Extensions,
+    /// Its producer writes grouping sets, mark joins, `greatest` and decimals as it means them itself.
+    is_from_datafusion: bool,
     sources: Sources,
     lacking: Mutex<Option<TableReference>>,
+    /// How many reads and measures have been given a name.
+    named: AtomicUsize,
     /// The scopes around the subquery that is being read, innermost last.
     outer: Mutex<Vec<Arc<DFSchema>>>,
 }
 
+impl Consumer {
+    /// For a name that nothing else in the plan has.
+    fn number(&self) -> usize {
+        self.named.fetch_add(1, Relaxed)
+    }
+
+    fn source(&self, name: &TableReference) -> Consumed<&Arc<dyn TableSource>> {
+        let Some(source) = self.sources.get(name) else {
+            *self.lacking.lock().expect("no thread shares it") = Some(name.clone());
+            return plan_err!("{name} is not looked up yet");
+        };
+        Ok(source)
+    }
+}
+
 #[async_trait]
 impl SubstraitConsumer for Consumer {
-    async fn resolve_table_ref(
-        &self,
-        name: &TableReference,
-    ) -> datafusion::error::Result<Option<Arc<dyn TableProvider>>> {
-        let source = self.sources.get(name);
-        if source.is_none() {
-            *self.lacking.lock().expect("no thread shares it") = Some(name.clone());
-        }
-        source.map(|source| Ok(Arc::new(EmptyTable::new(readable(source.as_ref())?)) as _)).transpose()
+    async fn resolve_table_ref(&self, name: &TableReference) -> Consumed<Option<Arc<dyn TableProvider>>> {
+        internal_err!("DataFusion was left to read {name}")
+    }
+
+    async fn consume_rel(&self, relation: &Rel) -> Consumed<LogicalPlan> {
+        relations::check(relation)?;
+        from_substrait_rel(self, relation).await
+    }
+
+    async fn consume_read(&self, read: &ReadRel) -> Consumed<LogicalPlan> {
+        relations::read(self, read).await
+    }
+
+    async fn consume_join(&self, join: &JoinRel) -> Consumed<LogicalPlan> {
+        relations::join(self, join).await
+    }
+
+    async fn consume_aggregate(&self, aggregate: &AggregateRel) -> Consumed<LogicalPlan> {
+        relations::aggregate(self, aggregate).await
+    }
+
+    async fn consume_scalar_function(&self, call: &ScalarFunction, input: &DFSchema) -> Consumed<Expr> {
+        expressions::scalar(self, call, input).await
+    }
+
+    async fn consume_window_function(&self, call: &WindowFunction, input: &DFSchema) -> Consumed<Expr> {
+        expressions::window(self, call, input).await
+    }
+
+    async fn consume_cast(&self, cast: &Cast, input: &DFSchema) -> Consumed<Expr> {
+        expressions::converted(self, cast, input).await
+    }
+
+    async fn consume_literal(&self, literal: &Literal) -> Consumed<Expr> {
+        expressions::literal(self, literal).await
     }
 
     /// DataFusion indexes by the field's number unchecked.
-    async fn consume_field_reference(
-        &self,
-        reference: &FieldReference,
-        input: &DFSchema,
-    ) -> datafusion::error::Result<Expr> {
+    async fn consume_field_reference(&self, reference: &FieldReference, input: &DFSchema) -> Consumed<Expr> {
         let width = match &reference.root_type {
             None | Some(RootType::RootReference(_)) => Some(input.fields().len()),
             Some(RootType::OuterReference(outer)) => {
