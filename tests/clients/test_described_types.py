@@ -3,13 +3,13 @@
 from decimal import Decimal
 
 import psycopg
+import pytest
 
 from known_bugs import expect, known_bug
 
 INTEGER_OIDS = (20, 21, 23)
 
 
-@known_bug("d7: a prepared statement sends a replaced table's columns under the old names")
 def test_a_prepared_statement_does_not_swap_columns(cluster):
     def replace(columns):
         cluster.sql(
@@ -23,20 +23,20 @@ def test_a_prepared_statement_does_not_swap_columns(cluster):
         assert db.pgconn.exec_prepared(b"bills", []).get_value(0, 0) == b"9"
         replace("owed INT, paid INT")
         rows = db.pgconn.exec_prepared(b"bills", [])
-        expect(rows.error_field(ord("C")) == b"0A000" or rows.get_value(0, 0) == b"9")
+        assert rows.error_field(ord("C")) == b"0A000"
 
 
-@known_bug("d9: a setting that Berth lacks is ignored at login, such as PGDATESTYLE='ISO, DMY'")
 def test_a_setting_at_login_is_obeyed_or_refused(cluster, monkeypatch):
     def month(style):
         monkeypatch.setenv("PGDATESTYLE", style)
         return cluster.sql("SELECT to_char('01/02/2024'::date, 'Mon')")[0][0]
 
     assert month("ISO, MDY") == "Jan"
-    try:
-        expect(month("ISO, DMY") == "Feb")
-    except psycopg.OperationalError as error:
-        assert "datestyle" in str(error).lower()
+    with pytest.raises(psycopg.OperationalError, match="DateStyle"):
+        month("ISO, DMY")
+    monkeypatch.setenv("PGGEQO", "off")
+    monkeypatch.setenv("PGCLIENTENCODING", "LATIN1")
+    assert month("ISO") == "Jan"
 
 
 @known_bug("n9: a parameter takes too narrow a type, and loses its fraction, time of day or offset")

@@ -173,12 +173,26 @@ async fn ask(wire: &mut Wire, question: Authentication) -> Result<PasswordMessag
     }
 }
 
-/// Drivers send settings of their own accord, such as the encoding of their machine. Those that cannot
-/// be had are passed over, and the client is told the real values. What the user put in `options` must hold.
+/// Whether no answer depends on it, so that a login may ask for it in vain. Drivers send their machine's encoding of their
+/// own accord, and go by the one that they are then told.
+fn is_harmless(name: &str) -> bool {
+    const NAMES: &str =
+        "user database options client_encoding plan_cache_mode synchronous_commit idle_session_timeout";
+    const PREFIXES: &str = "enable_ geqo jit_ log_ max_parallel_ tcp_";
+    NAMES.split(' ').any(|known| name == known)
+        || PREFIXES.split(' ').any(|prefix| name.starts_with(prefix))
+        || name.ends_with("_mem")
+        || name.ends_with("_cost")
+        || name.contains('.') && !name.starts_with("berth.")
+}
+
+/// Any other setting that cannot be had refuses the login, as does any that the user put in `options`.
 fn apply(parameters: &BTreeMap<String, String>, settings: &mut Settings) -> Result<()> {
     for (name, value) in parameters {
-        match settings.set(&name.to_lowercase(), value) {
-            Err(error) if matches!(error.code, Code::Unsupported | Code::UndefinedObject) => {}
+        let name = name.to_lowercase();
+        match settings.set(&name, value) {
+            Err(error)
+                if matches!(error.code, Code::Unsupported | Code::UndefinedObject) && is_harmless(&name) => {}
             applied => applied?,
         }
     }

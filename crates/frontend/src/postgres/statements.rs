@@ -21,19 +21,19 @@ const OVERHEAD_BYTES: usize = 1 << 10;
 pub struct NamedStatement {
     pub prepared: Prepared,
     /// The columns that the client was last told, by which it reads rows that come without a description.
-    told: Mutex<Option<Vec<Type>>>,
+    told: Mutex<Option<Vec<(String, Type)>>>,
     charge: Charge,
 }
 
 impl NamedStatement {
     pub fn tell(&self, schema: &Schema) {
-        *self.told.lock() = Some(pg_types(schema));
+        *self.told.lock() = Some(columns(schema));
     }
 
     /// Drivers know this message, and prepare the statement again.
     pub fn check_as_told(&self, schema: &Schema) -> Result<()> {
         match &*self.told.lock() {
-            Some(told) if *told != pg_types(schema) => {
+            Some(told) if *told != columns(schema) => {
                 Err(Code::Unsupported.error("cached plan must not change result type"))
             }
             _ => Ok(()),
@@ -41,8 +41,9 @@ impl NamedStatement {
     }
 }
 
-fn pg_types(schema: &Schema) -> Vec<Type> {
-    schema.fields().iter().map(|field| pg_type(field.data_type())).collect()
+/// With their names, since a table may be replaced by one that has the same types in another order.
+fn columns(schema: &Schema) -> Vec<(String, Type)> {
+    schema.fields().iter().map(|field| (field.name().clone(), pg_type(field.data_type()))).collect()
 }
 
 #[derive(Default)]

@@ -18,12 +18,14 @@ mod views;
 
 use berth_backup::{Location, Selection};
 use std::sync::Arc;
+use std::time::Duration;
 
 use berth_coordinator::Mode;
 use berth_sql::parse::skim;
 use berth_types::{Code, Error, Name, RelationKind, Result};
 use berth_writer::{Alteration, TableSpec};
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 use crate::copy::{Format, Load};
 pub use access::{AccessStatement, Target};
@@ -35,6 +37,7 @@ pub use secrets::as_shown;
 const SHORT_BYTES_MAX: usize = 16 << 10;
 /// For the longer ones. Each takes a few tens of MiB to parse, which no quota is charged for.
 static LONG_PARSES: Semaphore = Semaphore::const_new(2);
+const PARSE_WAIT_MAX: Duration = Duration::from_secs(20);
 
 #[derive(Debug, Clone)]
 pub enum Statement {
@@ -270,7 +273,9 @@ pub async fn parse_off_thread(sql: &str) -> Result<Statement> {
     if sql.len() <= SHORT_BYTES_MAX {
         return parse(sql);
     }
-    let permit = LONG_PARSES.acquire().await.map_err(Error::internal)?;
+    let busy = |_| Code::Busy.error("too many long statements are waiting to be parsed: try again");
+    let permit =
+        timeout(PARSE_WAIT_MAX, LONG_PARSES.acquire()).await.map_err(busy)?.map_err(Error::internal)?;
     let sql = sql.to_owned();
     let parse = move || {
         let _permit = permit;

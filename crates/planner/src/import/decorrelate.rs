@@ -287,9 +287,9 @@ impl DomainPushdown<'_> {
 
     /// Numbers the rows of `input` for each combination of the arguments, and keeps some by that.
     fn limit(&mut self, input: &Tree, skip: usize, fetch: Option<usize>) -> Result<Tree> {
-        let (order, rows) = match &input.op {
-            Op::Sort { order, .. } => (order.clone(), &input.inputs[0]),
-            _ => (input.order(), input),
+        let (order, rows, sorted_max) = match &input.op {
+            Op::Sort { order, fetch, .. } => (order.clone(), &input.inputs[0], *fetch),
+            _ => (input.order(), input, None),
         };
         let rows = self.carry(rows)?;
         let number = self.columns.add_for(&row_number())?;
@@ -298,8 +298,8 @@ impl DomainPushdown<'_> {
             Result::<_>::Ok(lit(ScalarValue::from(count as u64).cast_to(self.columns.kind(number))?))
         };
         let mut conditions = vec![number.expr().gt(bound(skip)?)];
-        if let Some(fetch) = fetch {
-            conditions.push(number.expr().lt_eq(bound(skip.saturating_add(fetch))?));
+        if let Some(end) = fetch.map(|fetch| skip.saturating_add(fetch)).into_iter().chain(sorted_max).min() {
+            conditions.push(number.expr().lt_eq(bound(end)?));
         }
         Ok(Node::new(Op::Filter(conditions), vec![Node::new(Op::Window(window), vec![rows])]))
     }

@@ -286,18 +286,20 @@ impl Importer<'_> {
         }
         let mark = matches!(join.join_type, JoinType::LeftMark | JoinType::RightMark)
             .then(|| self.columns.add("matched", &arrow::datatypes::DataType::Boolean));
+        let is_subquery =
+            matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti | JoinType::LeftMark);
         let join = Join::new(join.join_type, mark, conditions, &left.tree, &right.tree);
         let columns = join.columns(&left.columns, &right.columns);
-        scope.tree = self.joined(join, left.tree, right.tree);
+        scope.tree = self.joined(join, left.tree, right.tree, is_subquery);
         self.filter(above, &mut scope)?;
         Ok(Relation { tree: scope.tree, columns })
     }
 
-    /// A subquery that filters sorted rows has become a join, which must not lose their order. Only a sort that
-    /// something above sees is left by now, unless it has a limit.
-    fn joined(&self, join: Join, left: Tree, right: Tree) -> Tree {
+    /// A subquery beside sorted rows has become a join, which must not lose their order. Only a sort that something
+    /// above sees is left by now, unless it has a limit: that stays below, and a join that was written keeps no order.
+    fn joined(&self, join: Join, left: Tree, right: Tree, is_subquery: bool) -> Tree {
         let (order, unsorted) = (left.order(), left.unsorted());
-        if order.is_empty() || !unsorted.order().is_empty() || !join.gives_side(0) {
+        if order.is_empty() || !is_subquery && !unsorted.order().is_empty() || !join.gives_side(0) {
             return prune::join(join, [left, right], self.columns);
         }
         let joined = prune::join(join, [unsorted, right], self.columns);

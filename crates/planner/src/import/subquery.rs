@@ -172,7 +172,7 @@ impl Importer<'_> {
 
     fn attach(&self, scope: &mut Scope, kind: JoinType, mark: Option<Col>, inner: Decorrelated) {
         let join = Join::new(kind, mark, inner.conditions, &scope.tree, &inner.tree);
-        scope.tree = self.joined(join, scope.tree.clone(), inner.tree);
+        scope.tree = self.joined(join, scope.tree.clone(), inner.tree, true);
     }
 }
 

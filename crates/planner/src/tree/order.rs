@@ -16,7 +16,7 @@ impl Node {
     /// Empty if its rows are not sorted, or it no longer has the columns that they are sorted by.
     pub fn order(&self) -> Vec<SortKey> {
         let order = match &self.op {
-            // An ordered aggregate cannot have a key twice.
+            // A key that comes again says nothing new.
             Op::Sort { order, .. } => {
                 let mut seen = ColSet::new();
                 order.iter().copied().filter(|key| seen.insert(key.column)).collect()

@@ -48,7 +48,9 @@ impl Call {
     ) -> Result<Call> {
         let AggregateCall { call, order, filter } = step;
         let arguments = decode_all(&call.arguments, raw, functions)?;
-        let order: Vec<_> = order.iter().map(sort_expr).collect();
+        // DataFusion drops a repeated key from some of its lists and not from others, and so compares the wrong ones.
+        let is_new = |at: &usize| order[..*at].iter().all(|earlier| earlier.column != order[*at].column);
+        let order: Vec<_> = (0..order.len()).filter(is_new).map(|at| sort_expr(&order[at])).collect();
         let build = |function| {
             let builder = AggregateExprBuilder::new(function, arguments.clone()).order_by(order.clone());
             let builder = builder.with_distinct(call.is_distinct).with_ignore_nulls(call.ignores_nulls);

@@ -6,7 +6,7 @@ use arrow::datatypes::{DataType, SchemaRef};
 use berth_sql::bounds::windows::charged;
 use datafusion::error::Result;
 use datafusion::execution::FunctionRegistry;
-use datafusion::logical_expr::WindowFunctionDefinition;
+use datafusion::logical_expr::{WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition};
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::Literal;
 use datafusion::physical_expr::window::{PlainAggregateWindowExpr, WindowExpr};
@@ -25,6 +25,9 @@ pub(super) struct Call {
     pub function: Arc<dyn WindowExpr>,
     pub method: Method,
     pub kind: DataType,
+    /// Its frame ends at `n PRECEDING` in a RANGE. DataFusion takes that to lie before the row, but for a key of NULL, NaN
+    /// or infinity it is the row's last peer.
+    pub may_end_with_peers: bool,
 }
 
 pub(super) enum Method {
@@ -61,6 +64,8 @@ impl Call {
         };
         let (arguments, frame) = (decode_all(&call.arguments, input, functions)?, Arc::new(frame.decode()?));
         let is_whole = frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded();
+        let may_end_with_peers = frame.units == WindowFrameUnits::Range
+            && matches!(frame.end_bound, WindowFrameBound::Preceding(_));
         let function = create_window_expr(
             &definition,
             call.function.clone(),
@@ -82,6 +87,7 @@ impl Call {
             kind: function.field()?.data_type().clone(),
             function: charged(&function, input.clone())?,
             method,
+            may_end_with_peers,
         })
     }
 }

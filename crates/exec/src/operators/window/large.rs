@@ -46,6 +46,8 @@ struct Frames {
     kept: Option<RecordBatch>,
     added: Vec<RecordBatch>,
     added_rows: usize,
+    /// The last so many, whose peers may yet come, are not shown to the function.
+    withheld_rows: usize,
     bytes: usize,
     states: PartitionWindowAggStates,
 }
@@ -107,7 +109,7 @@ impl<'a> Evaluator<'a> {
                 evaluate(value, rows)?.slice(skipped, rows.num_rows() - skipped)
             }
             (State::Total(_, Some(value)), _) => take(value, &UInt32Array::from_value(0, rows.num_rows()))?,
-            (State::RowByRow(frames), _) => frames.push(self.call, rows)?,
+            (State::RowByRow(frames), _) => frames.push(self.call, rows, peers)?,
             _ => unreachable!("a state is made for its method, and a total has had its preview"),
         };
         self.give(values);
@@ -170,7 +172,11 @@ fn bytes(values: &ArrayRef) -> usize {
 }
 
 impl Frames {
-    fn push(&mut self, call: &Call, rows: &RecordBatch) -> Result<ArrayRef> {
+    fn push(&mut self, call: &Call, rows: &RecordBatch, peers: &[usize]) -> Result<ArrayRef> {
+        if call.may_end_with_peers {
+            self.withheld_rows =
+                peers[peers.len() - 1] + if peers.len() == 1 { self.withheld_rows } else { 0 };
+        }
         self.added.push(rows.clone());
         self.added_rows += rows.num_rows();
         self.bytes += Frames::bytes_for(rows);
@@ -196,7 +202,8 @@ impl Frames {
         if !call.function.uses_bounded_memory() {
             return call.function.evaluate(&rows);
         }
-        let partition = PartitionBatchState { record_batch: rows.clone(), is_end, n_out_row: 0 };
+        let shown = rows.slice(0, rows.num_rows() - if is_end { 0 } else { self.withheld_rows });
+        let partition = PartitionBatchState { record_batch: shown, is_end, n_out_row: 0 };
         let partitions = PartitionBatches::from_iter([(Vec::new(), partition)]);
         call.function.evaluate_stateful(&partitions, &mut self.states, &WindowEvalContext::default())?;
         let state = &mut self.states[0].state;

@@ -60,8 +60,9 @@ pub(super) fn compile(
     let calls = calls.collect::<Result<Vec<_>>>()?;
     let results = calls.iter().map(|call| column_of_type(call.kind.clone()));
     let fields: Vec<_> = input.schema().fields().iter().cloned().chain(results).collect();
-    let needs_peers =
-        calls.iter().any(|call| matches!(call.method, Method::Position(function) if function.needs_peers()));
+    let needs_peers = calls.iter().any(|call| {
+        call.may_end_with_peers || matches!(call.method, Method::Position(function) if function.needs_peers())
+    });
     let peers = step.partition.iter().copied().chain(step.order.iter().map(|key| key.column));
     Ok(Arc::new(Window {
         partition: step.partition.clone(),

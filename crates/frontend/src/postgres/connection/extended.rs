@@ -89,7 +89,7 @@ impl Portals {
 
 impl Connection {
     pub async fn parse(&mut self, parse: Parse) -> Result<()> {
-        let prepared = Prepared::new(&parse.query, &parse.type_oids).await?;
+        let prepared = self.interrupt().guard(Prepared::new(&parse.query, &parse.type_oids)).await?;
         self.check_allowed(&prepared)?;
         self.statements.insert(
             parse.name.unwrap_or_default(),

@@ -180,7 +180,7 @@ impl Connection {
                 interrupt.guard(self.flush()).await?;
             }
             self.registration.begins(sql::as_shown(text));
-            let statement = sql::parse_off_thread(text).await?;
+            let statement = interrupt.guard(sql::parse_off_thread(text)).await?;
             let started = self.start(&statement, &[], statements.peek().is_none(), &interrupt).await?;
             let interrupt = self.session.interrupt_after(interrupt);
             self.unconfirmed = Some(match started {

@@ -1,0 +1,11 @@
+# A prepared statement swapped columns
+
+**How it showed.** After a table was replaced by one with `(owed, paid)` for `(paid, owed)`, asyncpg read each value under the other's name.
+
+**Cause.** A result was held only to the types that the client had been told.
+
+**Fix.** It is held to the names too. Drivers prepare again on that error, as with PostgreSQL.
+
+**Test.** `tests/clients/test_described_types.py`.
+
+**Cost.** A renamed column now has a driver prepare its `SELECT *` again.
