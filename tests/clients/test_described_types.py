@@ -1,10 +1,13 @@
 """What a driver is told, or asks for, when it logs in or prepares a statement holds when the statement runs."""
 
+import os
+import socket
 from decimal import Decimal
 
 import psycopg
 import pytest
 
+from fuzz.raw_client import message
 from known_bugs import expect, known_bug
 
 INTEGER_OIDS = (20, 21, 23)
@@ -17,13 +20,22 @@ def test_a_prepared_statement_does_not_swap_columns(cluster):
         )
 
     replace("paid INT, owed INT")
-    with cluster.connect() as db:
+    with cluster.connect(sslmode="disable") as db, socket.socket(fileno=os.dup(db.fileno())) as wire:
+
+        def run():
+            """As asyncpg does, with no Describe."""
+            wire.sendall(message(b"B", b"\0bills\0" + bytes(6)) + message(b"E", bytes(5)) + message(b"S"))
+            replies = b""
+            while not replies.endswith(message(b"Z", b"I")):
+                replies += wire.recv(1 << 16)
+            return replies
+
         db.pgconn.prepare(b"bills", b"SELECT * FROM bill")
         assert db.pgconn.describe_prepared(b"bills").fname(0) == b"paid"
-        assert db.pgconn.exec_prepared(b"bills", []).get_value(0, 0) == b"9"
+        wire.settimeout(60)
+        assert b"SELECT 1" in run()
         replace("owed INT, paid INT")
-        rows = db.pgconn.exec_prepared(b"bills", [])
-        assert rows.error_field(ord("C")) == b"0A000"
+        assert b"cached plan must not change result type" in run()
 
 
 def test_a_setting_at_login_is_obeyed_or_refused(cluster, monkeypatch):

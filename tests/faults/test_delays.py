@@ -176,3 +176,14 @@ def test_a_coordinator_that_stops_finishes_its_replies(start_cluster):
         assert len(json.load(reply)["results"][0]["rows"]) == rows
     except (http.client.IncompleteRead, ConnectionError) as error:
         expect(False, error)
+
+
+@known_bug("two zones: with one worker down, commits fail where it has a bucket's only replica in its zone")
+def test_one_failed_worker_fails_no_commit_in_two_zones(start_cluster):
+    cluster = start_cluster(workers=4)
+    fill(cluster)
+    cluster.sql("DRAIN WORKER 'w1'")
+    wait_until(lambda: cluster.sql("SELECT 1 FROM system.workers WHERE state = 'removed'"), "the drain")
+    cluster.node("w2").kill()
+    with cluster.connect() as db:
+        expect(ask(db, "INSERT INTO numbers SELECT generate_series(1, 1000)") is None)

@@ -209,3 +209,21 @@ def test_keys_compare_alike_in_every_operator(compare):
         "SELECT id FROM z ORDER BY a NULLS FIRST": [(1,), (3,), (4,), (5,), (2,)],
     }
     compare(tables, cases)
+
+
+@known_bug("a group of floats takes -0 for 0, also beside a key that tells them apart")
+def test_a_key_that_tells_the_zeros_apart_keeps_them_apart(compare):
+    tables = ["CREATE TABLE z (f DOUBLE PRECISION)", "INSERT INTO z VALUES (0), ('-0')"]
+    compare(tables, {"SELECT count(*) FROM z GROUP BY f, f::text": [(1,), (1,)]})
+
+
+@known_bug("rare forms that are refused, accepted or rounded unlike in PostgreSQL")
+def test_rare_forms(compare):
+    cases = {
+        "SELECT 1e-20::float8::numeric > 0": [(True,)],
+        "SELECT 2>--a comment\n1": [(True,)],
+        "SELECT '{a,}'::text[]": "22P02",
+        "SELECT n = ANY (ARRAY[n, 2]::numeric[]) FROM generate_series(1, 1) n": [(True,)],
+        "SET statement_timeout = '3s'; WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n::text FROM r) SELECT count(*) FROM r": "42804",
+    }
+    compare([], cases)

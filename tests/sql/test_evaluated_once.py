@@ -21,7 +21,6 @@ def count(db, sql):
     return db.execute(sql).fetchone()[0]
 
 
-@known_bug("x1: a WITH query with GROUP BY is evaluated once for each use")
 def test_all_uses_of_a_with_query_see_the_same_rows(db):
     groups = "FROM sales GROUP BY customer"
     cases = {
@@ -30,7 +29,12 @@ def test_all_uses_of_a_with_query_see_the_same_rows(db):
         f"WITH w AS (SELECT customer, gen_random_uuid() u {groups}) SELECT count(*) FROM w {{}} JOIN w b USING (u)": 100,
     }
     assert all(count(db, sql.format("a", "b")) == rows for sql, rows in cases.items())
-    expect(not [sql for sql, rows in cases.items() if count(db, sql.format("", "")) != rows])
+    assert all(count(db, sql.format("", "")) == rows for sql, rows in cases.items())
+
+
+def test_two_with_queries_of_one_name_and_text_are_drawn_apart(db):
+    draw = "(WITH w AS (SELECT random() r) SELECT a.r FROM w a JOIN w b USING (r))"
+    assert count(db, f"SELECT {draw} <> {draw}")
 
 
 @known_bug("x2: a filter with random() moves below a GROUP BY, a window or a DISTINCT")

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use berth_catalog::{Catalog, Group, Snapshot};
-use berth_protocol::members::{DesiredReplica, DesiredState, DesiredTable, Fences};
-use berth_types::{Bucket, GroupId, ReplicaKey, Result, Table, WorkerId};
+use berth_protocol::members::{Definitions, DesiredReplica, DesiredState, DesiredTable, Fences};
+use berth_types::{Bucket, GroupId, Incarnation, ReplicaKey, Result, Table, TableId, WorkerId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -14,6 +14,37 @@ use rustc_hash::FxHashMap;
 #[derive(Default)]
 pub(crate) struct DesiredStates {
     indexes: Mutex<FxHashMap<GroupId, Arc<Index>>>,
+    sent: Mutex<Sent>,
+}
+
+/// Definitions may be large and seldom change, so each is sent to a worker once.
+///
+/// Invariant: it has the tables of the last desired state, and any that differs from those gets a higher number.
+struct Sent {
+    all: Definitions,
+    numbers: FxHashMap<TableId, (Arc<Table>, u64)>,
+}
+
+impl Default for Sent {
+    fn default() -> Sent {
+        Sent {
+            all: Definitions { coordinator: Incarnation(rand::random()), up_to: 0 },
+            numbers: FxHashMap::default(),
+        }
+    }
+}
+
+impl Sent {
+    fn number(&mut self, table: &Arc<Table>) -> u64 {
+        match self.numbers.get(&table.id) {
+            Some((sent, number)) if Arc::ptr_eq(sent, table) => *number,
+            _ => {
+                self.all.up_to += 1;
+                self.numbers.insert(table.id, (table.clone(), self.all.up_to));
+                self.all.up_to
+            }
+        }
+    }
 }
 
 struct Index {
@@ -22,7 +53,17 @@ struct Index {
 }
 
 impl DesiredStates {
-    pub fn of_worker(&self, snapshot: &Snapshot, worker: WorkerId) -> DesiredState {
+    /// `held` are the definitions of the worker's last one.
+    pub fn of_worker(
+        &self,
+        snapshot: &Snapshot,
+        worker: WorkerId,
+        held: Option<Definitions>,
+    ) -> DesiredState {
+        let mut sent = self.sent.lock();
+        sent.numbers.retain(|id, _| snapshot.retained_table(*id).is_some());
+        let held_up_to =
+            held.filter(|held| held.coordinator == sent.all.coordinator).map_or(0, |held| held.up_to);
         self.indexes.lock().retain(|group, _| snapshot.groups.contains_key(group));
         let tables = snapshot.retained_tables().map(|(state, watermark_heads)| {
             let index = self.index(snapshot, state.table.group);
@@ -33,8 +74,14 @@ impl DesiredStates {
                 seals: snapshot.seal_state(state.table.id, bucket).seals(),
             };
             let replicas = index.buckets.get(&worker).into_iter().flatten().map(replica).collect();
+            let is_left_out = sent.number(&state.table) <= held_up_to;
             DesiredTable {
-                table: Table::clone(&state.table),
+                table: if is_left_out {
+                    Table { id: state.table.id, ..Table::default() }
+                } else {
+                    Table::clone(&state.table)
+                },
+                is_left_out,
                 purges: snapshot.purges(state.table.id),
                 replicas,
             }
@@ -46,6 +93,7 @@ impl DesiredStates {
             stamp: snapshot.version.0,
             watermark: snapshot.watermark,
             tables: tables.collect(),
+            definitions: Some(sent.all),
             next_table: snapshot.next_table,
             fences: Fences { next_writer: snapshot.next_writer, open },
         }
@@ -91,7 +139,7 @@ pub(crate) async fn locate(catalog: &Catalog, keys: &[ReplicaKey]) -> Result<Vec
 #[cfg(test)]
 mod tests {
     use berth_catalog::{Change, PendingMove, WaiterId};
-    use berth_types::{Head, TableId};
+    use berth_types::Head;
 
     use super::*;
     use crate::fixture::{GROUP, cluster, join};
@@ -102,8 +150,9 @@ mod tests {
         let mut snapshot = join(&cluster(3), 4);
         let mut counts_after = |change: &dyn Fn(&Snapshot) -> Change| {
             snapshot = snapshot.then(&change(&snapshot)).unwrap();
-            [0, 3]
-                .map(|worker| desired_states.of_worker(&snapshot, WorkerId(worker)).tables[0].replicas.len())
+            [0, 3].map(|worker| {
+                desired_states.of_worker(&snapshot, WorkerId(worker), None).tables[0].replicas.len()
+            })
         };
         let planned = |at: &Snapshot| PendingMove {
             bucket: 7,
@@ -123,11 +172,29 @@ mod tests {
     }
 
     #[test]
+    fn a_definition_is_left_out_only_for_a_worker_that_has_it() {
+        let (desired_states, first) = (DesiredStates::default(), cluster(3));
+        let ask = |snapshot, held| {
+            let state = desired_states.of_worker(snapshot, WorkerId(0), held);
+            (state.tables[0].is_left_out, state.definitions)
+        };
+        let mut second = first.clone();
+        let state = Arc::make_mut(second.tables.values_mut().next().unwrap());
+        Arc::make_mut(&mut state.table).comment = Some("new".into());
+
+        let (_, of_first) = ask(&first, None);
+        assert!(ask(&first, of_first).0 && !ask(&first, None).0);
+        assert!(!DesiredStates::default().of_worker(&first, WorkerId(0), of_first).tables[0].is_left_out);
+        let (is_left_out, of_second) = ask(&second, of_first);
+        assert!(!is_left_out && ask(&second, of_second).0 && !ask(&first, of_second).0);
+    }
+
+    #[test]
     fn a_dropped_table_stays_assigned_above_the_watermark() {
         let dropped = cluster(3).then(&Change::DropTable(TableId(0))).unwrap();
-        let replica = DesiredStates::default().of_worker(&dropped, WorkerId(0)).tables[0].replicas[0];
+        let replica = DesiredStates::default().of_worker(&dropped, WorkerId(0), None).tables[0].replicas[0];
         assert!(replica.watermark == Head::EMPTY && replica.head != Head::EMPTY);
         let passed = dropped.then(&Change::Watermark(dropped.version)).unwrap();
-        assert!(DesiredStates::default().of_worker(&passed, WorkerId(0)).tables.is_empty());
+        assert!(DesiredStates::default().of_worker(&passed, WorkerId(0), None).tables.is_empty());
     }
 }

@@ -53,6 +53,7 @@ impl Membership {
             seen_epoch: _,
             incarnation,
             applied_stamp,
+            definitions,
             lagging,
             has_failed_disk,
             build,
@@ -87,7 +88,7 @@ impl Membership {
             snapshot.member_named(&joiner.name).ok_or_else(|| Error::internal("a join was lost"))?;
         self.reports.lock().insert(worker, (Instant::now(), lagging));
         let desired_state = (applied_stamp != Some(snapshot.version.0))
-            .then(|| self.desired_states.of_worker(&snapshot, worker));
+            .then(|| self.desired_states.of_worker(&snapshot, worker, definitions));
         Ok(HeartbeatReply {
             cluster: snapshot.cluster,
             worker,
@@ -162,6 +163,7 @@ mod tests {
             seen,
             seen_epoch: None,
             incarnation,
+            definitions: None,
             applied_stamp: None,
             lagging: Vec::new(),
             has_failed_disk: false,

@@ -30,6 +30,9 @@ pub struct Heartbeat {
     pub incarnation: Option<Incarnation>,
     /// The [`DesiredState::stamp`] of the last desired state that it accepted.
     pub applied_stamp: Option<u64>,
+    /// Its [`DesiredState::definitions`], so that those which the worker has can be left out.
+    #[serde(default)]
+    pub definitions: Option<Definitions>,
     /// Replicas of its last desired state that it cannot serve yet.
     pub lagging: Vec<ReplicaKey>,
     /// If so, this heartbeat does not make the worker an active member again.
@@ -63,11 +66,23 @@ pub struct DesiredState {
     /// Tables from this id up were made after `version`: this state says nothing of them.
     pub next_table: berth_types::TableId,
     pub fences: Fences,
+    #[serde(default)]
+    pub definitions: Option<Definitions>,
+}
+
+/// A coordinator numbers the definitions of tables as it first sends them. This stands for those that had been sent then.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Definitions {
+    pub coordinator: Incarnation,
+    pub up_to: u64,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct DesiredTable {
     pub table: Table,
+    /// Then `table` has only its id, and is as in the last desired state.
+    #[serde(default)]
+    pub is_left_out: bool,
     /// How many times all of its buckets have been sealed without their deleted rows.
     pub purges: u32,
     /// The buckets that it votes on at any version from the watermark on. Whatever else it holds is a read replica,

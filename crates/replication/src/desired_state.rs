@@ -20,10 +20,17 @@ pub(crate) struct Current {
 }
 
 impl Current {
-    pub fn new(mut desired_state: DesiredState, confirmed_at: Instant) -> Current {
+    /// `last` is the one that the heartbeat named.
+    pub fn new(mut desired_state: DesiredState, confirmed_at: Instant, last: Option<&Current>) -> Current {
         desired_state.tables.sort_by_key(|desired| desired.table.id);
         for desired in &mut desired_state.tables {
             desired.replicas.sort_by_key(|replica| replica.bucket);
+            if std::mem::take(&mut desired.is_left_out) {
+                let last = last.map_or(&[][..], |last| &last.desired_state.tables);
+                let at = last.binary_search_by_key(&desired.table.id, |last| last.table.id);
+                desired.table =
+                    last[at.expect("a definition is left out only once it was sent")].table.clone();
+            }
         }
         Current { desired_state: Arc::new(desired_state), confirmed_at }
     }

@@ -73,6 +73,7 @@ impl Replicas {
             seen_epoch,
             incarnation: Some(self.identity.incarnation),
             applied_stamp: held.as_ref().map(|held| held.desired_state.stamp),
+            definitions: held.as_ref().and_then(|held| held.desired_state.definitions),
             lagging: self.lagging.lock().iter().copied().collect(),
             has_failed_disk: self.check_disk().is_err(),
             build: self.network.build().to_owned(),
@@ -100,7 +101,7 @@ impl Replicas {
         self.store.set_owner(Owner::new(cluster, &self.config.name));
         *self.coordinator.lock() = Some(coordinator);
         self.current.send_replace(match desired_state {
-            Some(desired_state) => Some(Current::new(desired_state, sent_at)),
+            Some(desired_state) => Some(Current::new(desired_state, sent_at, held.as_ref())),
             None => held.map(|held| Current { confirmed_at: sent_at, ..held }),
         });
         Ok(())

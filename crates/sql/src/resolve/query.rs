@@ -132,8 +132,10 @@ impl Resolver<'_> {
             let message = format!("WITH query name \"{name}\" specified more than once");
             return Err(Code::DuplicateAlias.error(message));
         }
-        // Never its own, since the binder would take the table `sales.t` for a WITH query "sales.t".
-        let relation = suffixed(&name, self.with_queries.len());
+        // Never its own, since the binder would take the table `sales.t` for a WITH query "sales.t". Nor another's,
+        // since all that have one name and text are evaluated once.
+        let relation = suffixed(&name, self.with_queries_declared);
+        self.with_queries_declared += 1;
         self.with_queries.push(WithQuery { name, relation, outputs: None, is_read: false });
         Ok(())
     }

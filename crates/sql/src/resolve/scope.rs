@@ -16,6 +16,8 @@ pub struct Resolver<'a> {
     /// The binder's names for the relations of all open queries, whether they are in sight or not.
     pub relation_names: Vec<String>,
     pub with_queries: Vec<WithQuery>,
+    /// In the whole statement, in scope or not.
+    pub with_queries_declared: usize,
     pub session: &'a SessionValues,
     /// The plain views whose queries are being resolved, from the outermost.
     pub open_views: Vec<OpenView>,
@@ -103,6 +105,7 @@ impl<'a> Resolver<'a> {
             scopes: Vec::new(),
             relation_names: Vec::new(),
             with_queries: Vec::new(),
+            with_queries_declared: 0,
             session,
             open_views: Vec::new(),
             expansions: 0,
