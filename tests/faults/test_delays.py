@@ -5,6 +5,7 @@ import http.client
 import json
 import os
 import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
@@ -176,6 +177,39 @@ def test_a_coordinator_that_stops_finishes_its_replies(start_cluster):
         assert len(json.load(reply)["results"][0]["rows"]) == rows
     except (http.client.IncompleteRead, ConnectionError) as error:
         expect(False, error)
+
+
+def commit_after_two_restarts(cluster):
+    """The outcome of an UPDATE whose block is open while two workers restart in turn, under a feed of other keys."""
+    cluster.sql("CREATE TABLE t (k BIGINT PRIMARY KEY, v BIGINT) WITH (buckets = 1); INSERT INTO t VALUES (0, 0)")
+    done = threading.Event()
+
+    def feed():
+        with cluster.connect() as db:
+            while not done.wait(0.02):
+                ask(db, "INSERT INTO t VALUES (%s, 0)", [time.monotonic_ns()])
+
+    with cluster.connect() as db, ThreadPoolExecutor() as pool:
+        db.execute("BEGIN; UPDATE t SET v = 1 WHERE k = 0")
+        feeding = pool.submit(feed)
+        try:
+            for worker in cluster.workers[:2]:
+                worker.stop()
+                time.sleep(4)
+                worker.start()
+                wait_until(lambda: not worker.metric("berth_replicas_lagging"), f"{worker.name} to catch up")
+                time.sleep(3)
+            return ask(db, "COMMIT")
+        finally:
+            done.set()
+            feeding.result()
+
+
+@known_bug("an open UPDATE gets 40001 with no rival, after two of its bucket's workers have restarted", race=True)
+def test_restarts_in_turn_do_not_fail_an_open_update(start_cluster):
+    outcome = commit_after_two_restarts(start_cluster(workers=3))
+    assert outcome in (None, "40001")
+    expect(outcome is None)
 
 
 @known_bug("two zones: with one worker down, commits fail where it has a bucket's only replica in its zone")

@@ -221,6 +221,7 @@ def test_a_key_that_tells_the_zeros_apart_keeps_them_apart(compare):
 def test_rare_forms(compare):
     cases = {
         "SELECT 1e-20::float8::numeric > 0": [(True,)],
+        "SELECT 1e25::float8::numeric > 0": [(True,)],
         "SELECT 2>--a comment\n1": [(True,)],
         "SELECT '{a,}'::text[]": "22P02",
         "SELECT n = ANY (ARRAY[n, 2]::numeric[]) FROM generate_series(1, 1) n": [(True,)],

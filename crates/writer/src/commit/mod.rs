@@ -284,6 +284,8 @@ impl CommitMachine {
         }
         self.conditions.premises.iter().try_for_each(|premise| premise.check(&self.snapshot))?;
         self.is_new_snapshot = false;
+        // Under a feed every rebase finds a new parent, and asks those again who have abstained.
+        let was_uncheckable = self.quorums.uncheckable();
         if self.quorums.rebase(&self.snapshot)? {
             self.relinks += 1;
             self.linked_at = now;
@@ -293,7 +295,10 @@ impl CommitMachine {
             return Err(violated(&self.snapshot, key.table, Violation::Conflict));
         }
         match self.quorums.unreachable(&self.snapshot) {
-            Some(error) if now >= *self.stuck_since.get_or_insert(now) + STUCK_MAX => return Err(error),
+            Some(error) if now >= *self.stuck_since.get_or_insert(now) + STUCK_MAX => {
+                return Err(was_uncheckable
+                    .map_or(error, |key| violated(&self.snapshot, key.table, Violation::Conflict)));
+            }
             Some(_) => self.refresh_at = Some(now + ASK_AGAIN_AFTER),
             None => self.stuck_since = None,
         }
