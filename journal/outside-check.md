@@ -3,9 +3,10 @@
 Berth's own fault tests were written beside the code, and can share its blind spots. [`tests/audit`](../tests/audit)
 was written from the requirements, the README and `docs/`, without reading the code or its tests. Only the idea of killing
 one etcd member while another returns came from elsewhere. **Under faults it has found no wrong or stale row and no lost commit.**
-[The last round](#keys-seals-views-and-caches) covers rows that change, and left one breach open:
+[The latest check](#the-repeat-after-the-fixes) adds other recorders and aimed cases, and gives the verdicts of the [list of promises](../docs/promises.md).
+[The one before it](#keys-seals-views-and-caches) covers rows that change, and left one breach open:
 [five statements at once that make values of tens of megabytes take a worker past its memory's room](#memory-again), by 150 MiB.
-[The two before it](#ddl-disks-and-a-hostile-reader) found three breaches by aimed cases, and the earlier ones [four needless errors](#what-was-found).
+[The two before that](#ddl-disks-and-a-hostile-reader) found three breaches by aimed cases, and the earlier ones [four needless errors](#what-was-found).
 
 ```sh
 berth up --dir /dev/shm/audit --workers 6 --coordinators 3 --worker-set threads=2 --coordinator-set threads=4
@@ -35,6 +36,88 @@ table and makes it again every few seconds, in one of four shapes, while two rea
 Each statement also returns the set of batches that it saw. Batches never join with each other, so the right answer follows
 from the sum of each batch's own, which SQLite gives. The checker objects to all of 34 doctored records, such as a repeated
 row, a torn commit, a lost one, an old answer, a dropped table's rows, a slow worker, a failure during a drain and an answer without its lost bucket.
+
+## The repeat after the fixes
+
+At `fcc8f3c`, 134 aimed cases showed a bug each, and broke 63 of the [78 promises](../docs/promises.md). After the fixes, someone who wrote none of them
+repeated that check with new seeds. **It found two breaches besides the open bugs,** both with causes that `fcc8f3c` has too.
+Three builds were checked as the fixes came in. They were lightly optimised, and shared a host of 32 cores whose load was 20 to 140, so no count says anything of speed.
+Only `scripts/faults` and `tests/audit` are in this repository. The other recorders share no code with them, and are not kept here.
+
+Every node was a process, and links were really cut. Where a run has power cuts, each disk was a block device that lost what was not synced.
+
+| Build | Load | Faults | Seed | Count | Answers | Commits | Breaches |
+|---|---|---|---|---|---|---|---|
+| `c4f2e67` | Commits and reads, by four protocols | Mixed | 101 | 26 | 3,552 | 1,273 | 0 |
+| `1da6639` | The same | Mixed | 205 | 19 | 3,406 | 1,192 | 0 |
+| `c4f2e67` | Changing rows and views, with a backup and its restore | Mixed | 104 | 34 | 18,194 | 3,040 | 0 |
+| `1da6639` | Changing rows and views | Storm | 201 | 33 | 18,077 | 2,796 | 0 |
+| `1da6639` | The same | Singles | 207 | 25 | 17,629 | 3,010 | 0 |
+| `c4f2e67` | Features, with a backup and its restore | Mixed | 102 | 40 | 20,429 | 4,636 | 2 needless conflicts |
+| `1da6639` | The same | Mixed | 202 | 30 | 17,992 | 3,695 | 1, likewise |
+| `c4f2e67` | Features | Storm | 105 | 42 | 16,559 | 3,240 | 5, likewise |
+| `9cce3ac` | The same | Storm | 302 | 45 | 14,324 | 3,014 | 5, likewise |
+| `c4f2e67` | The same, embedded catalog | Storm | 106 | 41 | 18,691 | 4,642 | 0 |
+| `1da6639` | The same, embedded catalog | Storm | 211 | 38 | 16,754 | 4,397 | 5, likewise |
+| `c4f2e67` | The same, etcd | Singles | 109 | 30 | 20,975 | 6,113 | 0 |
+| `c4f2e67` | `tests/audit --keyed` | `storm` | 103 | 35 | 6,105 | 882 | p1, which it excuses |
+| `1da6639` | The same, embedded catalog | `storm` | 206 | 35 | 8,280 | 1,900 | p1, likewise |
+| `1da6639` | The same, etcd | `together` | 203 | 57 | 12,524 | 2,183 | 0 |
+| `fcc8f3c` | Migrations, as a control | Kills, pauses, cuts | 112 | 6 | 688 | 255 | **Lost rows and values:** t1 |
+| `c4f2e67` | Migrations | The same | 112 | 21 | 2,111 | 889 | 0 |
+| `1da6639` | The same | The same | 204 | 35 | 2,818 | 1,364 | 0 |
+| `9cce3ac` | The same | The same | 301 | 20 | 2,342 | 946 | 0 |
+| `c4f2e67` | `scripts/faults upgrade` | Upgrade | 1 | 36 | 64,191 | 1,797 | 0 |
+| `1da6639` | The same | Upgrade | 1 | 36 | 71,128 | 1,877 | 0 |
+| `1da6639` | The same, with four tellers and views | Upgrade | 208 | 27 | 77,803 | 1,774 | 0 |
+| `9cce3ac` | The same | Upgrade | 208 | 27 | 76,025 | 1,717 | 0 |
+| `1da6639` | Migrations | Upgrade | 209 | 27 | 3,967 | 1,750 | **[9 commits lost rows or values](#a-migration-during-an-upgrade)** |
+
+- **Mixed** faults come one to three at a time: kills, pauses, cuts, power cuts, failed syncs, drains, and full, slow, hung, dead, empty and old disks.
+  A **storm** repeats power cuts and flips bits. **Singles** are graceful stops and partial cuts of one node. An **upgrade** goes from `fcc8f3c` to the build, back, there again, and ends with `FINISH UPGRADE`.
+- **Features** are labels, `version_by`, `ALTER`, expiry, `UNDROP`, `VACUUM`, rollups and an index. Their checker excuses a needless conflict under several faults, and so passed every run.
+- **Migrations** race with writers: a table is copied and swapped, archived and truncated, dropped and brought back, a column is replaced, and a role's grants come and go beside DDL.
+
+These passed too, each in one run:
+
+| Build | Check |
+|---|---|
+| `c4f2e67` | A model of tables under 14 power cuts of all workers (seed 108), and under wiped and old disks (110). Changes of membership under partitions (107). An old snapshot of an etcd member, and of a zone, beside a laggard |
+| `1da6639` | The model under joins and a drain (111), and under a paused leader (210). Changes of membership (212). Hung disks under a commit, a dead disk, freeing, results of 42 MB, a failed refresh, and transactions that stay open through long faults. 7,914 statements of roles that lack their grants (213) |
+| `9cce3ac` | The outcomes of 19,094 transactions under pauses and restarts (214). The freshness of 61,528 shared queries (215) |
+
+**Not run:** overload, the hostile schedules, lasting faults, comparisons of random SQL with PostgreSQL, doctored records, real machines, and any build after `9cce3ac`.
+
+### Two restarts fail an open UPDATE
+
+Eighteen transactions without a rival got `40001`, all under several faults. An aimed case needs only one at a time. A block updates one row, others commit other keys,
+and two of the bucket's three workers are stopped and started in turn, with their disks. Each is healthy and has caught up before the next. The `COMMIT` then gets `40001`, or, if
+the other commits go on, `58000` after 8 s. Nothing is lost. It commits after one restart, or if the workers missed nothing. `fcc8f3c` and `1da6639` do the same.
+
+By the code, a voter that missed commits fetches a peer's shortcut, and then [abstains](conflicts.md#the-replicas-check). The guarantees excuse voters that were refilled, and these were only restarted.
+The `58000` [has since been given a fix](bugs/abstentions_under_a_feed.md), which this check did not meet. The `40001` is a known issue.
+
+### A migration during an upgrade
+
+Tables were swapped and columns replaced through an upgraded coordinator, while writers used all three. Six confirmed commits lost their rows, and three a value.
+Each was a block on a coordinator that still ran `fcc8f3c`, open across the migration's commit. That is [t1](bugs/t1_ddl_loses_concurrent_writes.md), which such a coordinator still has.
+No commit through an upgraded one lost anything. [Operations](../docs/operations.md#a-rolling-upgrade) now says to pause those writers, which is no fix.
+
+### The 134 cases
+
+The eight on materialized views ran on `1da6639`, and the other 126 on `c4f2e67`. Those on lost data and rights ran again on `1da6639`, and all 78 that count as mended on `9cce3ac`.
+
+| Last verdict | Cases |
+|---|---|
+| Mended: 77 pass | a1 to a16, c1, c5, c7, c12, d1 to d5, d15 to d17, n1, n3 to n5, n7, n8, n10, p4, p5, r1 to r4, r6 to r8, r16, s1, s2, s7 to s9, s12 to s14, t1 to t6, t8 to t12, t14, t15, t17, t18, v1 to v9 |
+| Mended, though its case fails | t7 |
+| Open, though their cases passed once | c6 and x1, whose tests were still expected to fail |
+| Open: 54 show their bug | c2 to c4, c8 to c11, c13 to c15, d6 to d14, n2, n6, n9, p1 to p3, r5, r9 to r15, s3 to s6, s10, s11, t13, t16, x2 to x14 |
+
+- **t7 failed on all three builds,** on one file of eight. It compares the text of a plain `DECIMAL` with ten places, which since d4's fix has eighteen. The values are right, and with the column declared
+  `DECIMAL(38,10)` and nothing else changed, the case passes on `c4f2e67`.
+- **a14 failed on `c4f2e67`,** in the part that it shares with v4, whose fix came later. It passed on both later builds.
+- **p5 was once undecided on `1da6639`,** at a load of 100: its control, on a coordinator that is cut off from all workers, got `58000`. That is an allowed answer, and we take it for slowness. Four other runs passed.
 
 ## Keys, seals, views and caches
 
