@@ -4,7 +4,7 @@ One file for each design decision: the problem, what was tried, what it measured
 the build at the time; [Performance](../docs/performance.md) has the present ones. Older entries use words that have since changed: [the table](words.md) has today's.
 
 To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](herding.md), [Skew](skew.md) and
-[Replicas on disk](replicas-on-disk.md) first. For how far it can be trusted, read [Faults](faults.md).
+[Replicas on disk](replicas-on-disk.md) first. For how far it can be trusted, read [Faults](faults.md), and the [bugs](bugs/README.md) that aimed cases found after it.
 
 ## Scheduling
 

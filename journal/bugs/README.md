@@ -1,0 +1,144 @@
+# Bugs
+
+One file for each bug that was fixed after fcc8f3c: how it showed, its cause, the fix, the test and the cost. Those that are still open are the README's
+[known issues](../../README.md#known-issues).
+
+Random faults had found almost none of them. Most needed no fault at all, or two particular ones in a particular order, and were found by reading the code as an
+adversary. They had a few causes in common: a check that was made when a statement ran and not when it committed; a second reading of a statement's text; a name
+where an identity was meant, of a table, a role or a disk; and a library's behaviour that was trusted and not compared with PostgreSQL's.
+
+## Logins and grants
+
+- a1: [A role with no grant could change any table](a1_write_without_any_grant.md)
+- a2: [A view's reader could replace the tables inside it](a2_with_query_inside_a_view.md)
+- a3: [A default could read the tables under a view](a3_default_reads_under_a_view.md)
+- a4: [A REVOKE was lost to a TRUNCATE](a4_revoke_lost_to_truncate.md)
+- a5: [An open transaction kept rights that had been taken away](a5_open_transaction_keeps_rights.md)
+- a6: [Replacing a view checked no rights](a6_replace_view_unchecked.md)
+- a7: [A view whose owner was gone read with the admins' rights](a7_view_without_owner_reads_all.md)
+- a8: [One role could forge another's label](a8_forged_label.md)
+- a9: [Any role could empty the recycle bin](a9_anybody_empties_the_bin.md)
+- a10: [Any role could push out everybody's labels](a10_anybody_pushes_labels_out.md)
+- a11: [Views in a circle spoiled every backup](a11_view_circle_spoils_backups.md)
+- a12: [A stranger's temporary view stopped all DDL](a12_temporary_view_stops_all_ddl.md)
+- a13: [A stranger chose the replicas of another's table](a13_stranger_sets_replicas.md)
+- a14: [Eight small breaches of logins, the audit log and what a role sees](a14_logins_and_audit.md)
+- a15: [One role's views failed everybody's aggregates](a15_analysts_views_fail_all_queries.md)
+- a16: [Connections without a login filled a coordinator, and kept real logins out](a16_strangers_fill_the_coordinator.md)
+
+## Transactions, loads, backups and the catalog
+
+- t1: [Migrations lost rows that others had committed](t1_ddl_loses_concurrent_writes.md)
+- t2: [FOR UPDATE was ignored](t2_for_update_is_ignored.md)
+- t3: [A lost temporary table exposed the lasting one of its name](t3_lost_temp_table_exposes_the_real_one.md)
+- t4: [ON CONFLICT DO UPDATE could lose updates](t4_on_conflict_loses_updates.md)
+- t5: [now() moved within a transaction](t5_now_moves_within_a_transaction.md)
+- t6: [A Flight SQL upload that was cancelled was committed as far as it had got](t6_cancelled_flight_upload_commits.md)
+- t7: [`berth load` and `COPY` reported success for files that they stored wrongly](t7_load_stores_other_rows.md)
+- t8: [40001 with nobody to conflict with](t8_conflicts_with_nobody.md)
+- t9: [Finished backups could not be restored](t9_backups_that_cannot_be_restored.md)
+- t10: [A late upsert revived a deleted key](t10_deleted_keys_come_back.md)
+- t11: [A labelled load was committed twice](t11_labelled_loads_commit_twice.md)
+- t12: [A rotten etcd key and its copy outvoted the sound member](t12_rotten_etcd_key_outvotes_the_good_copy.md)
+- t14: [UNDROP and PURGE did not see their transaction's drops](t14_undrop_in_a_transaction.md)
+- t15: [An UPDATE without a key took an equal row that was inserted since](t15_keyless_update_takes_another_row.md)
+- t17: [An old catalog that had caught up in numbers was never noticed](t17_old_catalog_is_never_noticed.md)
+- t18: [Parameters got a column's old type](t18_parameters_get_the_old_types.md)
+
+## Storage
+
+- s1: [A seal after DROP COLUMN forgot the column's default](s1_seal_forgets_dropped_default.md)
+- s2: [One flipped bit on each replica made a bucket unreadable for good](s2_damage_in_different_blocks.md)
+- s7: [A late UNDROP put an old definition over newer rows](s7_undrop_with_stale_definition.md)
+- s8: [Rotten links and manifests were never found while a worker ran](s8_rotten_manifests_are_never_found.md)
+- s9: [A worker without its `cluster-ID` file deleted its packs on another cluster's word](s9_packs_without_cluster_id_are_deleted.md)
+- s12: [An UPDATE brought expired rows back](s12_update_revives_expired_rows.md)
+- s13: [One wrong clock emptied the recycle bin](s13_wrong_clock_empties_the_bin.md)
+- s14: [A feed's delete was dropped for an upsert that came late](s14_feed_drops_a_delete.md)
+
+## The cluster and the network
+
+- c1: [After `--vouch present`, the cluster never served](c1_vouch_present_never_serves.md)
+- c5: [Two replicas in one zone were a quorum](c5_one_zone_holds_a_quorum.md)
+- c7: [A commit counted disks that were gone](c7_commit_counts_disks_that_are_gone.md)
+- c12: [A statement that had committed was answered by `57P01`](c12_57p01_after_a_commit.md)
+
+## Under faults
+
+- p4: [One lost worker stopped all backups](p4_one_lost_worker_stops_backups.md)
+- p5: [A delayed query read NULLs that were never stored](p5_delayed_query_reads_nulls.md)
+
+## Views and conditions
+
+- v1: [A comparison with its constant on the left gave no rows, or too many](v1_constant_on_the_left.md)
+- v2: [A view took up rollups that held another default](v2_rollup_of_another_default.md)
+- v3: [A deep view ended every worker, at every start](v3_deep_view_kills_workers.md)
+- v4: [A view's error showed values that the role could not read](v4_view_error_shows_forbidden_rows.md)
+- v5: [A view changed the answer of a query that did not name it](v5_view_changes_answers.md)
+- v6: [Lost rollups failed queries, and a misplaced one was believed](v6_lost_rollups_fail_queries.md)
+- v7: [Lists that the planner made told -0 from 0](v7_lists_made_by_the_planner.md)
+- v8: [`x % 1` was 0 for a decimal that cannot be NULL](v8_remainder_of_one_is_zero.md)
+- v9: [A grouped `bit_xor(DISTINCT x)` ignored the word](v9_distinct_bit_xor.md)
+
+## The planner and the executor
+
+- x1: [A WITH query with GROUP BY was evaluated once for each use](x1_with_query_is_evaluated_twice.md)
+- x3: [A submitted plan sent equal keys to different runs](x3_submitted_keys_hash_apart.md)
+- x4: [Within one run of a submitted body, DISTINCT was not distinct](x4_submitted_distinct_is_not_distinct.md)
+- x10: [In a correlated subquery, an OFFSET dropped the LIMIT below it](x10_inner_limit_is_dropped.md)
+- x11: [A subquery in an expression undid ORDER BY ... LIMIT](x11_subquery_undoes_order_by.md)
+- x13: [A RANGE frame that ends at `n PRECEDING` was cut off with its batch](x13_range_frame_ends_with_its_batch.md)
+- x14: [An ordered aggregate that named a key twice ignored its last key](x14_repeated_key_drops_the_order.md)
+
+## The dialect
+
+- d1: [The schema in a column's name was ignored](d1_schema_in_a_column_name_is_ignored.md)
+- d2: [DEFAULT gen_random_uuid() gave every row one UUID](d2_one_uuid_for_every_row.md)
+- d3: [Values that are stored as text did not read back](d3_stored_text_does_not_read_back.md)
+- d4: [A plain `NUMERIC` dropped the digits after the tenth](d4_plain_numeric_drops_digits.md)
+- d5: [One double in ten changed when it was written as a number](d5_floats_change_on_the_way_in.md)
+- d7: [A prepared statement swapped columns](d7_prepared_statement_swaps_columns.md)
+- d9: [A setting that Berth lacks was ignored at login](d9_date_style_at_login_is_ignored.md)
+- d15: [pg_dump lost the scale of an array of decimals](d15_pg_dump_loses_digits.md)
+- d16: [Six rare values differed from PostgreSQL's](d16_rare_values.md)
+- d17: [A long `(a, b) IN (...)` ignored the session's zone](d17_long_list_of_keys_ignores_the_zone.md)
+
+## Drivers, HTTP, Flight SQL and `berth load`
+
+- n1: [A cursor `WITH HOLD` ended as if it were whole after it had failed](n1_held_cursor_hides_missing_rows.md)
+- n2: [Substrait bodies gave other rows than they asked for](n2_substrait_bodies_give_other_rows.md)
+- n3: [A Flight SQL statement with no row of parameters ran again with the earlier ones](n3_empty_flight_batch_repeats_the_last.md)
+- n4: [Cursors and portals outlived `ROLLBACK TO`](n4_cursor_shows_rows_rolled_back.md)
+- n5: [Over HTTP, an error hid a commit that came before it](n5_http_error_after_a_commit.md)
+- n7: [`berth load` went on with a wrong guess](n7_load_guesses_and_changes_rows.md)
+- n8: [`pg_stat_activity` showed S3 secrets and passwords](n8_s3_secret_in_activity.md)
+- n10: [`berth submit --format json` repeated a key](n10_submit_json_repeats_a_key.md)
+
+## Crashes, hangs and memory
+
+- r1: [A cast to `bigint[2000000000]` ended workers and coordinators](r1_array_size_ends_nodes.md)
+- r2: [Thirty nested arrays ended a coordinator](r2_nested_array_ends_coordinator.md)
+- r3: [Chosen keys stopped all keyed writes, and a check could not be cancelled](r3_colliding_keys_stall_commits.md)
+- r4: [Definitions had no size limit, and past 512 MiB no worker could join](r4_catalog_outgrows_heartbeat.md)
+- r6: [Two statements stopped every statement over 16 KiB](r6_parsing_never_ends.md)
+- r7: [A rollup or a seal could not be stopped](r7_dropped_work_goes_on.md)
+- r8: [A view took workers far past their memory](r8_workers_plan_views_unbounded.md)
+- r16: [A GROUP BY of chosen keys ignored its cancel](r16_colliding_groups_ignore_cancel.md)
+
+## Found while mending those
+
+- [A Substrait plan read dropped columns, and found views empty](substrait_reads_dropped_columns.md)
+- [A column's rename let rows that were under way through](column_rename_let_open_rows_through.md)
+- [A commit that no majority could check said that replicas were missing](abstentions_under_a_feed.md)
+- [A comparison with a large constant was an error](large_constant_overflows_a_comparison.md)
+- [A heartbeat from a stranger stopped a coordinator](stranger_heartbeat_stops_coordinator.md)
+- [A read-only transaction could be made writable](read_only_transaction_made_writable.md)
+- [A restore could take another backup than the newest](restore_takes_the_wrong_backup.md)
+- [A restore made huge segments of long values](restore_makes_huge_segments.md)
+- [A role with no grant ended a coordinator with DDL on a temporary table](ddl_fills_the_coordinator.md)
+- [A stranger's temporary tables failed everybody's queries](strangers_tables_fail_every_plan.md)
+- [Edits did not ask for the feature version](edits_that_ignored_the_feature_version.md)
+- [ORDER BY (1) did not sort](position_in_brackets_does_not_sort.md)
+- [RESET ALL changed the isolation level, and pg_temp had no place on the search path](settings_that_changed_a_transaction.md)
+- [Restored rows expired with no word](restored_rows_expire_at_once.md)
+- [Some backups did not cross from one build to the other](backups_do_not_cross_builds.md)
