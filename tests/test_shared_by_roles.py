@@ -3,6 +3,7 @@
 import pytest
 
 from cluster import Cluster, ask
+from known_bugs import expect, known_bug
 
 
 @pytest.fixture(scope="module")
@@ -110,3 +111,30 @@ def test_namesakes_of_another_role_do_not_push_a_dropped_table_out(db, ann, etl)
     etl.execute("UNDROP TABLE sales.orders")
     assert ask(etl, "SELECT * FROM sales.orders") == [(7,)]
     db.execute("REVOKE CREATE ON SCHEMA public FROM ann; REVOKE USAGE, CREATE ON SCHEMA sales FROM ann")
+
+
+def test_a_role_can_neither_lock_a_hidden_table_nor_learn_its_columns_by_altering_it(ann):
+    for column in "n", "absent":
+        for alteration in f"DROP {column}", f"ADD IF NOT EXISTS {column} INTEGER", f"ALTER {column} TYPE BIGINT":
+            assert ask(ann, f"ALTER TABLE secret {alteration}") == "42501"
+    assert ask(ann, "BEGIN; LOCK secret") == "42501"
+    ann.execute("ROLLBACK; CREATE TEMP TABLE own (n INTEGER); BEGIN; LOCK own; COMMIT")
+
+
+@known_bug("the errors of a query tell a role whether a table that it may not see has a column")
+def test_errors_tell_nothing_of_a_hidden_table(ann):
+    assert ask(ann, "SELECT n FROM secret") == "42501"
+    expect(ask(ann, "SELECT absent FROM secret") == "42501")
+
+
+@known_bug("a role that may read a table can take all its 64 places for materialized views")
+def test_a_reader_leaves_the_owner_room_for_views(db, ann):
+    db.execute("CREATE TABLE viewed AS SELECT 1 AS n; GRANT SELECT ON viewed TO ann")
+    view = "CREATE MATERIALIZED VIEW {} AS SELECT n, count(*) FROM viewed GROUP BY n"
+    try:
+        assert not ask(ann, view.format("ann.first"))
+        for number in range(63):
+            ask(ann, view.format(f"ann.view{number}"))
+        expect(ask(db, view.format("owners")) is None)
+    finally:
+        db.execute("DROP TABLE viewed CASCADE")

@@ -195,6 +195,11 @@ impl Rights<'_> {
         self.on(&Object::Table(table.id)) != Privileges::NONE
     }
 
+    /// Any privilege will do.
+    pub fn check_seen(&self, table: &Table) -> Result<()> {
+        self.check_table(table, if self.sees(table) { Privileges::NONE } else { Privileges::SELECT })
+    }
+
     fn check(&self, acl: &Acl, needed: Privileges, object: std::fmt::Arguments) -> Result<()> {
         match needed.without(self.granted(acl)) {
             Privileges::NONE => Ok(()),

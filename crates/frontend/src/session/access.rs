@@ -67,10 +67,9 @@ impl Session {
             self.pinned_version().map(|version| version.snapshot().as_edited(self.edits())).transpose()?;
         let read = read.as_ref().unwrap_or(&newest);
         self.check(&newest.clone().with_grants_for(read), |rights| {
-            keys.iter().filter_map(|key| read.tables.get(key)).try_for_each(|state| {
-                let needed = if rights.sees(&state.table) { Privileges::NONE } else { Privileges::SELECT };
-                rights.check_table(&state.table, needed)
-            })
+            keys.iter()
+                .filter_map(|key| read.tables.get(key))
+                .try_for_each(|state| rights.check_seen(&state.table))
         })
     }
 

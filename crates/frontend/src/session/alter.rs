@@ -33,6 +33,8 @@ impl Session {
             }
             found => found?,
         };
+        // Its edit is checked too, but the errors before that would tell of its columns.
+        self.check(&snapshot, |rights| rights.check_owner(&before))?;
         if before.kind() != RelationKind::Table && !alterations.iter().all(Alteration::suits_a_view) {
             return Err(Code::WrongObjectType
                 .error(format!("\"{name}\" is a {}, and can only be renamed", before.kind())));
@@ -96,10 +98,9 @@ impl Session {
         let snapshot = self.snapshot().await?;
         for name in names {
             let table = self.relation_named(&snapshot, name, None)?;
+            self.check(&snapshot, |rights| rights.check_seen(&table))?;
             if excludes_writes {
                 table.check_writable()?;
-            }
-            if excludes_writes {
                 self.writes().lock_table(table.id, snapshot.version);
             }
         }
