@@ -135,6 +135,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [A read-only transaction could be made writable](read_only_transaction_made_writable.md)
 - [A restore could take another backup than the newest](restore_takes_the_wrong_backup.md)
 - [A restore made huge segments of long values](restore_makes_huge_segments.md)
+- [A role could lock any table, and learn its columns by altering it](alter_and_lock_of_hidden_tables.md)
 - [A role with no grant ended a coordinator with DDL on a temporary table](ddl_fills_the_coordinator.md)
 - [A stranger's temporary tables failed everybody's queries](strangers_tables_fail_every_plan.md)
 - [Edits did not ask for the feature version](edits_that_ignored_the_feature_version.md)
