@@ -9,3 +9,5 @@
 **Test.** `tests/clients/test_described_types.py`.
 
 **Cost.** A renamed column now has a driver prepare its `SELECT *` again.
+
+**What failed.** Comparing every name refused `SELECT $1`, which is described as a cast and so under its type's name. A column that has no name is compared by type alone.

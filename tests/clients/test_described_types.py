@@ -1,7 +1,9 @@
 """What a driver is told, or asks for, when it logs in or prepares a statement holds when the statement runs."""
 
+import json
 import os
 import socket
+import struct
 from decimal import Decimal
 
 import psycopg
@@ -13,29 +15,56 @@ from known_bugs import expect, known_bug
 INTEGER_OIDS = (20, 21, 23)
 
 
-def test_a_prepared_statement_does_not_swap_columns(cluster):
-    def replace(columns):
-        cluster.sql(
-            f"DROP TABLE IF EXISTS bill; CREATE TABLE bill ({columns}); INSERT INTO bill (paid, owed) VALUES (9, 7)"
-        )
-
-    replace("paid INT, owed INT")
+@pytest.fixture
+def prepare(cluster):
+    """Prepares and describes a statement. What it returns runs that with no further Describe, as asyncpg does."""
     with cluster.connect(sslmode="disable") as db, socket.socket(fileno=os.dup(db.fileno())) as wire:
 
-        def run():
-            """As asyncpg does, with no Describe."""
-            wire.sendall(message(b"B", b"\0bills\0" + bytes(6)) + message(b"E", bytes(5)) + message(b"S"))
+        def run(parameters):
+            values = struct.pack("!h", parameters) + struct.pack("!ic", 1, b"1") * parameters
+            wire.settimeout(60)
+            wire.sendall(message(b"B", bytes(4) + values + bytes(2)) + message(b"E", bytes(5)) + message(b"S"))
             replies = b""
             while not replies.endswith(message(b"Z", b"I")):
                 replies += wire.recv(1 << 16)
             return replies
 
-        db.pgconn.prepare(b"bills", b"SELECT * FROM bill")
-        assert db.pgconn.describe_prepared(b"bills").fname(0) == b"paid"
-        wire.settimeout(60)
-        assert b"SELECT 1" in run()
-        replace("owed INT, paid INT")
-        assert b"cached plan must not change result type" in run()
+        def prepare(sql):
+            db.pgconn.prepare(b"", sql.encode())
+            described = db.pgconn.describe_prepared(b"")
+            assert described.nfields, described.error_message
+            return lambda: run(described.nparams)
+
+        yield prepare
+
+
+def test_a_prepared_statement_does_not_swap_columns(db, prepare):
+    db.execute("CREATE TABLE bill (paid INT, owed INT); INSERT INTO bill VALUES (9, 7)")
+    run = prepare("SELECT * FROM bill")
+    assert b"SELECT 1" in run()
+    db.execute("DROP TABLE bill; CREATE TABLE bill (owed INT, paid INT); INSERT INTO bill VALUES (7, 9)")
+    assert b"cached plan must not change result type" in run()
+
+
+def test_a_statement_runs_with_the_columns_that_it_was_described_with(db, prepare):
+    db.execute("CREATE TABLE p (id INT, note TEXT) WITH (replicated); INSERT INTO p VALUES (1, 'a')")
+    plan = json.dumps({"fragments": [{"id": "a", "sql": "SELECT id, id + 1, * FROM p", "output": "result"}]})
+    statements = [
+        "SELECT $1",
+        "SELECT $1, $1, ($2), $3::int, (SELECT $1), CASE WHEN id = 1 THEN note ELSE $1 END, id + $4, * FROM p",
+        "SELECT * FROM (SELECT $1) q, (VALUES ($2)) v UNION ALL SELECT $1, $2",
+        "SELECT count(*), count(*), sum(id), sum(id) FROM p WHERE id = $1",
+        "INSERT INTO p (id) VALUES ($1) RETURNING id, id + $1, $1, *",
+        "SELECT id, $2 FROM p WHERE id = $1 FOR UPDATE",
+        "SELECT $1, current_user, current_user, now()",
+        "SELECT $1, $1, $2::int, relname, relname || $1, * FROM pg_class LIMIT 1",
+        "SELECT count(*), count(*), max(name || $1) FROM system.workers",
+        "EXPLAIN SELECT * FROM p WHERE id = $1",
+        "EXPLAIN ANALYZE SELECT * FROM p",
+        "SHOW timezone",
+        f"SUBMIT '{plan}'",
+    ]
+    assert not {sql: replies for sql in statements if b"SERROR" in (replies := prepare(sql)())}
 
 
 def test_a_setting_at_login_is_obeyed_or_refused(cluster, monkeypatch):

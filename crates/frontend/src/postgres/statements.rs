@@ -32,8 +32,14 @@ impl NamedStatement {
 
     /// Drivers know this message, and prepare the statement again.
     pub fn check_as_told(&self, schema: &Schema) -> Result<()> {
+        // A bare parameter has no name when it runs, and was described as a cast, which has.
+        let is_same = |(told, is): (&(String, Type), (String, Type))| {
+            told.1 == is.1 && (told.0 == is.0 || is.0.starts_with("?column?"))
+        };
         match &*self.told.lock() {
-            Some(told) if *told != columns(schema) => {
+            Some(told)
+                if told.len() != schema.fields().len() || !told.iter().zip(columns(schema)).all(is_same) =>
+            {
                 Err(Code::Unsupported.error("cached plan must not change result type"))
             }
             _ => Ok(()),
