@@ -38,13 +38,24 @@ TEXTS = "a TEXT, b TEXT"
 
 STORED = {
     "lines that end in CR": ("a INT, b TEXT", {"1.csv": b"a,b\r1,x\r2,y\r"}, ["1", "2"]),
+    "lines of one column that end in CR": ("a TEXT", {"1.csv": b"x\ry\r"}, ["x", "y"]),
     "a byte order mark": ("a TEXT", {"1.csv": b"\xef\xbb\xbfx\n"}, ["x"]),
     "INT96": (None, {"1.parquet": parquet(INT96, a=ENDS)}, ["0001-01-01 00:00:00", "9999-12-31 00:00:00"]),
+    "INT96 into a table that exists": (
+        "a TIMESTAMP",
+        {"1.parquet": parquet(INT96, a=ENDS)},
+        ["0001-01-01 00:00:00", "9999-12-31 00:00:00"],
+    ),
     "INT96 in a list": (None, {"1.parquet": parquet(INT96, a=[ENDS[1:]])}, ['{"9999-12-31 00:00:00"}']),
     "floats as decimals": (
         "a DECIMAL(30, 10)",
         {"1.parquet": parquet(a=[98765432101.0]), "2.parquet": parquet(a=pa.array([0.1], pa.float32()))},
         ["0.1000000000", "98765432101.0000000000"],
+    ),
+    "floats as decimals with no scale": (
+        "a DECIMAL",
+        {"1.parquet": parquet(a=[98765432101.0, 123456789012345.0])},
+        ["123456789012345." + "0" * 18, "98765432101." + "0" * 18],
     ),
     "a decimal as a double": (
         "a FLOAT8",
@@ -83,6 +94,11 @@ REFUSED = {
     "a page that fails its checksum": ("a BIGINT", {"1.parquet": ROTTEN}, "1.parquet is damaged"),
     "a file that was cut to nothing": ("a INT", {"1.csv.gz": b""}, "1.csv.gz: it was cut short"),
     "a zero byte": ("a TEXT", {"1.parquet": parquet(a=["x", "up\0down"])}, "1.parquet: COPY t, row 2, column a"),
+    "a time of day past midnight": (
+        "a TIME",
+        {"1.parquet": parquet(a=pa.array([90000 * 10**6], pa.time64("us")))},
+        "1.parquet",
+    ),
     "one of many files": (
         "a INT",
         {"1.parquet": NUMBERS, "2.parquet": parquet({"row_group_size": 100}, a=[*range(700), 2**40])},

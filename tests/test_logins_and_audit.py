@@ -8,6 +8,7 @@ import struct
 import time
 import urllib.error
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import psycopg
@@ -59,9 +60,8 @@ def test_a_right_password_neither_helps_a_guesser_nor_stays_slow(cluster, user):
         assert not any(works(cluster, f"{user}:wrong{n}") for n in range(4))
         assert works(cluster, f"{user}:p")
     assert len(audited(cluster, "failed login", user)) <= 11 + (time.monotonic() - began) / 2
-    began = time.monotonic()
-    assert all(works(cluster, f"{user}:p") for _ in range(20))
-    assert time.monotonic() - began < 20
+    with ThreadPoolExecutor(16) as pool:
+        assert all(pool.map(lambda _: works(cluster, f"{user}:p"), range(400)))
 
 
 def test_a_token_buys_no_other(cluster, user):

@@ -12,3 +12,5 @@ keeps no order, as before.
 **Test.** `tests/slt/distributed/order_and_limits.slt`.
 
 **Cost.** One more sort, of no more rows than the limit.
+
+**What failed.** The first fix knew a subquery's join by its kind, and missed the inner and left joins that DataFusion makes of a simple aggregate in a `WHERE`.

@@ -9,10 +9,13 @@ from decimal import Decimal
 import psycopg
 import pytest
 
-from fuzz.raw_client import message
 from known_bugs import expect, known_bug
 
 INTEGER_OIDS = (20, 21, 23)
+
+
+def message(kind, body=b""):
+    return kind + struct.pack("!i", len(body) + 4) + body
 
 
 @pytest.fixture
@@ -77,7 +80,7 @@ def test_a_setting_at_login_is_obeyed_or_refused(cluster, monkeypatch):
         month("ISO, DMY")
     monkeypatch.setenv("PGGEQO", "off")
     monkeypatch.setenv("PGCLIENTENCODING", "LATIN1")
-    assert month("ISO") == "Jan"
+    assert [month(style) for style in ("ISO", "MDY", "ISO, US")] == ["Jan"] * 3
 
 
 @known_bug("n9: a parameter takes too narrow a type, and loses its fraction, time of day or offset")

@@ -187,8 +187,7 @@ impl Users {
         client: IpAddr,
         check: impl FnOnce() -> Option<T>,
     ) -> Result<T> {
-        let turn = self.guesses.take_turn(name, client)?;
-        turn.wait().await;
+        let turn = self.guesses.turn(name, client).await?;
         self.noted(turn, name, client, check())
     }
 
@@ -206,12 +205,15 @@ impl Users {
         let queue = &self.queues[self.hasher.hash_one(client) as usize % QUEUES];
         let acquire = async || (queue.acquire().await, self.derivations.acquire().await);
         let mut permit = acquire().await;
-        let turn = self.guesses.take_turn(name, client)?;
-        if turn.is_later() {
-            drop(permit);
-            turn.wait().await;
-            permit = acquire().await;
-        }
+        let turn = match self.guesses.free_turn(name, client) {
+            Some(turn) => turn,
+            None => {
+                drop(permit);
+                let turn = self.guesses.turn(name, client).await?;
+                permit = acquire().await;
+                turn
+            }
+        };
         let (derived, password) = (verifier.clone(), password.to_owned());
         let is_right = spawn_blocking(move || derived.matches(&password)).await.map_err(Error::internal)?;
         let login = self.noted(turn, name, client, login.filter(|_| is_right))?;
@@ -221,8 +223,8 @@ impl Users {
     }
 
     fn noted<T>(&self, turn: Turn, name: &str, client: IpAddr, outcome: Option<T>) -> Result<T> {
-        self.guesses.note(turn, outcome.is_some());
         outcome.ok_or_else(|| {
+            self.guesses.note_failure(turn);
             audit::failed_login(name, client);
             refused(name)
         })

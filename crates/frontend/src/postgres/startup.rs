@@ -6,9 +6,11 @@ use std::sync::Arc;
 
 use berth_protocol::coordinators::SessionKey;
 use berth_rpc::{AnyError, Identity};
+use berth_sql::literals::boolean;
 use berth_types::{Code, Result};
 use pgwire::api::auth::sasl::scram::ScramServerAuth;
 use pgwire::api::auth::sasl::{SCRAM_SHA_256_METHOD, SCRAM_SHA_256_PLUS_METHOD};
+use pgwire::error::PgWireError;
 use pgwire::messages::startup::{
     Authentication, BackendKeyData, NegotiateProtocolVersion, PasswordMessageFamily, SecretKey, Startup,
 };
@@ -158,8 +160,16 @@ async fn log_in(
         .await?
         .into_sasl_response()
         .map_err(failed)?;
-    let check = || login.zip(scram.on_client_final_message(&proof.data).ok());
-    let (login, signature) = frontend.users.attempt(user, client, check).await?;
+    let signature = match scram.on_client_final_message(&proof.data) {
+        Ok(signature) => Some(signature),
+        Err(PgWireError::InvalidPassword(_)) => None,
+        // No password was checked, so it is no guess, and slows nobody.
+        Err(error) => {
+            audit::failed_login(user, client);
+            return Err(failed(error));
+        }
+    };
+    let (login, signature) = frontend.users.attempt(user, client, || login.zip(signature)).await?;
     wire.send(Authentication::SASLFinal(signature.into()));
     Ok(login)
 }
@@ -173,16 +183,31 @@ async fn ask(wire: &mut Wire, question: Authentication) -> Result<PasswordMessag
     }
 }
 
-/// Whether no answer depends on it, so that a login may ask for it in vain. Drivers send their machine's encoding of their
-/// own accord, and go by the one that they are then told.
-fn is_harmless(name: &str) -> bool {
-    const NAMES: &str =
-        "user database options client_encoding plan_cache_mode synchronous_commit idle_session_timeout";
-    const PREFIXES: &str = "enable_ geqo jit_ log_ max_parallel_ tcp_";
-    NAMES.split(' ').any(|known| name == known)
+/// Whether a login may ask for this in vain: no answer depends on it, or Berth behaves so anyway. Drivers send their
+/// machine's encoding of their own accord, and go by the one that they are then told.
+fn is_harmless(name: &str, value: &str) -> bool {
+    const NAMES: &str = "user database options client_encoding plan_cache_mode synchronous_commit idle_session_timeout \
+        deadlock_timeout client_connection_check_interval cursor_tuple_fraction default_statistics_target \
+        effective_cache_size effective_io_concurrency escape_string_warning lc_messages temp_buffers temp_file_limit \
+        constraint_exclusion force_parallel_mode hash_mem_multiplier parallel_leader_participation";
+    const PREFIXES: &str = "debug_ enable_ geqo gin_ jit_ log_ max_parallel_ min_parallel_ tcp_ track_";
+    const SUFFIXES: &str = "_collapse_limit _cost _mem";
+    let is_so_anyway = match name {
+        "array_nulls" => boolean(value) == Ok(true),
+        "default_transaction_deferrable"
+        | "quote_all_identifiers"
+        | "replication"
+        | "transform_null_equals" => boolean(value) == Ok(false),
+        "backslash_quote" => value == "safe_encoding",
+        "lc_monetary" | "lc_numeric" | "lc_time" => matches!(value, "C" | "C.UTF-8" | "POSIX"),
+        "role" => value == "none",
+        "session_replication_role" => value == "origin",
+        _ => false,
+    };
+    is_so_anyway
+        || NAMES.split_whitespace().any(|known| name == known)
         || PREFIXES.split(' ').any(|prefix| name.starts_with(prefix))
-        || name.ends_with("_mem")
-        || name.ends_with("_cost")
+        || SUFFIXES.split(' ').any(|suffix| name.ends_with(suffix))
         || name.contains('.') && !name.starts_with("berth.")
 }
 
@@ -192,7 +217,8 @@ fn apply(parameters: &BTreeMap<String, String>, settings: &mut Settings) -> Resu
         let name = name.to_lowercase();
         match settings.set(&name, value) {
             Err(error)
-                if matches!(error.code, Code::Unsupported | Code::UndefinedObject) && is_harmless(&name) => {}
+                if matches!(error.code, Code::Unsupported | Code::UndefinedObject)
+                    && is_harmless(&name, value) => {}
             applied => applied?,
         }
     }

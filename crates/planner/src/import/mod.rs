@@ -17,7 +17,7 @@ use berth_sql::search::{nulled_in_each_set, recurses, takes_rows_in_order};
 use berth_types::View;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{
-    DFSchema, DataFusionError, JoinType, NullEquality, Result, internal_err, not_impl_err,
+    DFSchema, DataFusionError, JoinType, NullEquality, Result, TableReference, internal_err, not_impl_err,
 };
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, split_conjunction};
 use datafusion::logical_expr::{
@@ -286,8 +286,10 @@ impl Importer<'_> {
         }
         let mark = matches!(join.join_type, JoinType::LeftMark | JoinType::RightMark)
             .then(|| self.columns.add("matched", &arrow::datatypes::DataType::Boolean));
-        let is_subquery =
-            matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti | JoinType::LeftMark);
+        // DataFusion joins a simple scalar subquery under an alias of its own.
+        let is_scalar = |name: &TableReference| name.table().starts_with("__scalar_sq_");
+        let is_subquery = join.right.schema().iter().any(|(name, _)| name.is_some_and(is_scalar))
+            || matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti | JoinType::LeftMark);
         let join = Join::new(join.join_type, mark, conditions, &left.tree, &right.tree);
         let columns = join.columns(&left.columns, &right.columns);
         scope.tree = self.joined(join, left.tree, right.tree, is_subquery);
