@@ -185,10 +185,10 @@ impl Users {
         &self,
         name: &str,
         client: IpAddr,
-        check: impl FnOnce() -> Option<T>,
+        check: impl FnOnce() -> Result<Option<T>>,
     ) -> Result<T> {
         let turn = self.guesses.turn(name, client).await?;
-        self.noted(turn, name, client, check())
+        self.noted(turn, name, client, check()?)
     }
 
     pub async fn check_password(&self, name: &str, password: &str, client: IpAddr) -> Result<Login> {
@@ -198,7 +198,7 @@ impl Users {
             self.matched.lock().get(name).filter(|(known, _)| *known == verifier).map(|(_, tag)| *tag);
         if let Some(tag) = matched {
             let check =
-                || login.filter(|_| hmac::verify(&self.key, message.as_bytes(), tag.as_ref()).is_ok());
+                || Ok(login.filter(|_| hmac::verify(&self.key, message.as_bytes(), tag.as_ref()).is_ok()));
             return self.attempt(name, client, check).await;
         }
         // The turn is taken with the permit, so that it counts the failures of all who came before.

@@ -160,16 +160,16 @@ async fn log_in(
         .await?
         .into_sasl_response()
         .map_err(failed)?;
-    let signature = match scram.on_client_final_message(&proof.data) {
-        Ok(signature) => Some(signature),
-        Err(PgWireError::InvalidPassword(_)) => None,
+    let check = || match scram.on_client_final_message(&proof.data) {
+        Ok(signature) => Ok(login.map(|login| (login, signature))),
+        Err(PgWireError::InvalidPassword(_)) => Ok(None),
         // No password was checked, so it is no guess, and slows nobody.
         Err(error) => {
             audit::failed_login(user, client);
-            return Err(failed(error));
+            Err(failed(error))
         }
     };
-    let (login, signature) = frontend.users.attempt(user, client, || login.zip(signature)).await?;
+    let (login, signature) = frontend.users.attempt(user, client, check).await?;
     wire.send(Authentication::SASLFinal(signature.into()));
     Ok(login)
 }
