@@ -86,7 +86,7 @@ These passed too, each in one run:
 | `1da6639` | The model under joins and a drain (111), and under a paused leader (210). Changes of membership (212). Hung disks under a commit, a dead disk, freeing, results of 42 MB, a failed refresh, and transactions that stay open through long faults. 7,914 statements of roles that lack their grants (213) |
 | `9cce3ac` | The outcomes of 19,094 transactions under pauses and restarts (214). The freshness of 61,528 shared queries (215) |
 
-**Not run:** overload, the hostile schedules, lasting faults, comparisons of random SQL with PostgreSQL, doctored records, real machines, and any build after `9cce3ac`.
+**Not run:** overload, the hostile schedules, lasting faults, comparisons of random SQL with PostgreSQL, doctored records, real machines, and, but for [a shorter check](#the-build-with-the-last-fixes), any build after `9cce3ac`.
 
 ### Two restarts fail an open UPDATE
 
@@ -95,7 +95,7 @@ and two of the bucket's three workers are stopped and started in turn, with thei
 the other commits go on, `58000` after 8 s. Nothing is lost. It commits after one restart, or if the workers missed nothing. `fcc8f3c` and `1da6639` do the same.
 
 By the code, a voter that missed commits fetches a peer's shortcut, and then [abstains](conflicts.md#the-replicas-check). The guarantees excuse voters that were refilled, and these were only restarted.
-The `58000` [has since been given a fix](bugs/abstentions_under_a_feed.md), which this check did not meet. The `40001` is a known issue.
+The `58000` [has since been given a fix](bugs/abstentions_under_a_feed.md), which only [the last build](#the-build-with-the-last-fixes) had. The `40001` is a known issue.
 
 ### A migration during an upgrade
 
@@ -107,7 +107,7 @@ No commit through an upgraded one lost anything. [Operations](../docs/operations
 
 The eight on materialized views ran on `1da6639`, and the other 126 on `c4f2e67`. Those on lost data and rights ran again on `1da6639`, and all 78 that count as mended on `9cce3ac`.
 
-| Last verdict | Cases |
+| Verdict up to `9cce3ac` | Cases |
 |---|---|
 | Mended: 77 pass | a1 to a16, c1, c5, c7, c12, d1 to d5, d15 to d17, n1, n3 to n5, n7, n8, n10, p4, p5, r1 to r4, r6 to r8, r16, s1, s2, s7 to s9, s12 to s14, t1 to t6, t8 to t12, t14, t15, t17, t18, v1 to v9 |
 | Mended, though its case fails | t7 |
@@ -118,6 +118,31 @@ The eight on materialized views ran on `1da6639`, and the other 126 on `c4f2e67`
   `DECIMAL(38,10)` and nothing else changed, the case passes on `c4f2e67`.
 - **a14 failed on `c4f2e67`,** in the part that it shares with v4, whose fix came later. It passed on both later builds.
 - **p5 was once undecided on `1da6639`,** at a load of 100: its control, on a coordinator that is cut off from all workers, got `58000`. That is an allowed answer, and we take it for slowness. Four other runs passed.
+
+### The build with the last fixes
+
+Someone who wrote none of the code repeated part of the check on it, with new seeds, once each. It too was lightly optimised, and the host's load reached 77.
+**No answer was wrong or stale, and no confirmed commit was lost.** The needless `40001` remains.
+
+| Load | Faults | Seed | Count | Answers | Commits | Breaches |
+|---|---|---|---|---|---|---|
+| Commits and reads, by four protocols | Mixed | 401 | 51 | 4,848 | 1,882 | 0 |
+| Changing rows and views, with a backup and its restore | Mixed | 402 | 43 | 34,249 | 11,052 | 0 |
+| Features | Storm | 403 | 54 | 26,756 | 7,659 | 1 needless conflict |
+| The same, embedded catalog | Storm | 409 | 40 | 20,001 | 5,145 | 4, likewise |
+| Migrations | Kills, pauses, cuts | 408 | 41 | 4,452 | 2,099 | 0 |
+| `scripts/faults upgrade` | Upgrade | 1, as before | 36 | 159,623 | 2,319 | 0 |
+
+These passed too: 14 changes of membership under partitions (404), the outcomes of 13,452 transactions under pauses and restarts (405), 257 answers with forced splits and waves
+under 27 faults (406), and 7,914 statements of roles that lack their grants (407).
+
+- **Ten more cases pass:** d7, d9, n2, x1, x3, x4, x10, x11, x13 and x14. Those of d7 and d9 now get an error, as their fixes intend. x1 depends on timing, and passed once before its fix too.
+- **Of the 78 that were mended before, 76 pass.** t7 fails as before, on the text of right values.
+- **p5 was undecided again:** its control got `58000`, so it did not reach its question. That error is allowed to a coordinator that is cut off, but its cause was not found.
+  A copy of the control that prints the error gave the right rows in all of 35 tries, with cuts of 3 to 7 s. p5 itself was not run again, and last passed on `9cce3ac`.
+- **[Two restarts](#two-restarts-fail-an-open-update) still fail an open `UPDATE`.** Under a feed, the error after 8 s is now `40001`, where it was `58000`.
+
+**Not run on it:** the 46 open cases, `tests/audit`, singles, migrations during an upgrade, the models of tables, the aimed faults of disks and etcd, and all that was not run before.
 
 ## Keys, seals, views and caches
 
