@@ -142,6 +142,8 @@ under 27 faults (406), and 7,914 statements of roles that lack their grants (407
   A copy of the control that prints the error gave the right rows in all of 35 tries, with cuts of 3 to 7 s. p5 itself was not run again, and last passed on `9cce3ac`.
 - **[Two restarts](#two-restarts-fail-an-open-update) still fail an open `UPDATE`.** Under a feed, the error after 8 s is now `40001`, where it was `58000`.
 
+Three small changes to logins came after it: more settings are let through, a try may wait for 9 s, and [a malformed SCRAM message is no guess](bugs/a14_logins_and_audit.md).
+
 **Not run on it:** the 46 open cases, `tests/audit`, singles, migrations during an upgrade, the models of tables, the aimed faults of disks and etcd, and all that was not run before.
 
 ## Keys, seals, views and caches

@@ -64,6 +64,23 @@ def test_a_right_password_neither_helps_a_guesser_nor_stays_slow(cluster, user):
         assert all(pool.map(lambda _: works(cluster, f"{user}:p"), range(400)))
 
 
+def test_a_malformed_proof_is_logged_and_slows_nobody(cluster, user):
+    def message(kind, body):
+        return kind + struct.pack("!i", len(body) + 4) + body
+
+    first, url = b"n,,n=,r=nonce", urlsplit(cluster.coordinators[0].url)
+    greeting = message(b"", struct.pack("!hh", 3, 0) + f"user\0{user}\0\0".encode())
+    greeting += message(b"p", b"SCRAM-SHA-256\0" + struct.pack("!i", len(first)) + first)
+    greeting += message(b"p", b"c=biws,r=another,p=" + base64.b64encode(bytes(32)))
+    began = time.monotonic()
+    for _ in range(40):
+        with socket.create_connection((url.hostname, url.port), 60) as wire:
+            wire.sendall(greeting)
+            assert b"C28P01" in wire.makefile("rb").read()
+    assert time.monotonic() - began < 30, "as many guesses take a minute"
+    wait_until(lambda: len(audited(cluster, "failed login", user)) == 40, "a line for each")
+
+
 def test_a_token_buys_no_other(cluster, user):
     token = http(cluster, "/console/api/login", f"{user}:p")["token"]
     assert works(cluster, token) and http(cluster, "/console/api/login", token)["token"] == token

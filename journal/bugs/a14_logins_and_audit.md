@@ -20,4 +20,4 @@ own queries on coordinators of the build before.
 
 **What failed.** At first every try booked its pause ahead, and a right one gave it back when it had been checked. Right logins that overlapped then held each other's
 pauses, and most were refused for minutes after the last wrong guess. Tries now wait in a queue and book nothing.
-Then `tests/fuzz` crawled: its damaged SCRAM messages counted as guesses, which its right logins no longer wiped. A message that is refused before its proof is checked is no guess now.
+Then `tests/fuzz` crawled: its damaged SCRAM messages counted as guesses, which its right logins no longer wiped. A message that is refused before its proof is checked is no guess now, and has a test of its own.
