@@ -138,6 +138,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [A role could lock any table, and learn its columns by altering it](alter_and_lock_of_hidden_tables.md)
 - [A role with no grant ended a coordinator with DDL on a temporary table](ddl_fills_the_coordinator.md)
 - [A stranger's temporary tables failed everybody's queries](strangers_tables_fail_every_plan.md)
+- [A test of large results sometimes lost a worker that no longer mattered](a_test_lost_a_worker_that_held_nothing.md)
 - [Edits did not ask for the feature version](edits_that_ignored_the_feature_version.md)
 - [ORDER BY (1) did not sort](position_in_brackets_does_not_sort.md)
 - [RESET ALL changed the isolation level, and pg_temp had no place on the search path](settings_that_changed_a_transaction.md)

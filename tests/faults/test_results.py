@@ -19,6 +19,8 @@ QUERIES = {
     "ranges": ("SELECT n / 2, body FROM notes ORDER BY n", True),
     "sorted by one worker": ("SELECT n / 2, body FROM lone ORDER BY 1", True),
 }
+# The coordinator may have read all of a bucket's first split, and then the loss of its holder shows nothing.
+WHOLE_BUCKETS = "SET berth.skew_splitting = off"
 
 
 @pytest.fixture(scope="module")
@@ -72,6 +74,8 @@ def read_through_a_loss(cluster, db, sql, how):
 def test_a_result_that_is_partly_sent_outlives_its_worker(cluster, db, case, how):
     sql, is_sorted = QUERIES[case]
     db.execute(f"SET berth.always_split = {case == 'ranges'}")
+    if case in ("buckets too large to hold back", "a limit"):
+        db.execute(WHOLE_BUCKETS)
     rows = read_through_a_loss(cluster, db, sql, how)
     numbers = [number for number, _ in rows]
     assert (numbers if is_sorted else sorted(numbers)) == [n // 2 for n in range(ROWS)]
@@ -82,6 +86,15 @@ def test_a_result_that_is_partly_sent_outlives_its_worker(cluster, db, case, how
     assert retries > 0 or case in ("shuffled", "ranges", "sorted by one worker"), "the loss did not matter"
 
 
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGSTOP])
+@pytest.mark.parametrize("case", ["buckets too large to hold back", "a limit"])
+def test_a_result_of_split_buckets_outlives_a_worker(cluster, db, case, how):
+    db.execute("SET berth.skew_splitting = always")
+    rows = read_through_a_loss(cluster, db, QUERIES[case][0], how)
+    assert sorted(number for number, _ in rows) == [n // 2 for n in range(ROWS)]
+    assert len(set(rows)) == ROWS // 2
+
+
 @pytest.mark.parametrize(
     "sql",
     ["SELECT n, body, random() FROM bulky", "SELECT n, body FROM notes ORDER BY random()"],
@@ -89,6 +102,8 @@ def test_a_result_that_is_partly_sent_outlives_its_worker(cluster, db, case, how
 )
 def test_rows_that_would_come_out_otherwise_are_not_mixed_with_those_that_were_sent(cluster, db, sql):
     db.execute(f"SET berth.always_split = {'ORDER' in sql}")
+    if "bulky" in sql:
+        db.execute(WHOLE_BUCKETS)
     with pytest.raises(psycopg.OperationalError, match="the rest of the result") as failure:
         read_through_a_loss(cluster, db, sql, signal.SIGKILL)
     assert failure.value.sqlstate == "58000"
