@@ -2,6 +2,7 @@
 
 import signal
 import time
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -53,6 +54,19 @@ def next_holder(cluster):
     return buffers and min(buffers, key=lambda held: (-held[0]["fragment"], held[0]["attempt"]))[1]
 
 
+def freeze(node):
+    """One thread takes the signal, and the others serve on until that one gets a core."""
+
+    def is_stopped():
+        try:
+            return all("(stopped)" in it.read_text() for it in Path(f"/proc/{node.pid}/task").glob("*/status"))
+        except OSError:
+            return False
+
+    node.pause()
+    wait_until(is_stopped, "every thread to stop")
+
+
 def read_through_a_loss(cluster, db, sql, how):
     with db.transaction():
         db.execute(f"DECLARE c CURSOR FOR {sql}")
@@ -60,7 +74,7 @@ def read_through_a_loss(cluster, db, sql, how):
         # So that the coordinator has read all that it has room for.
         time.sleep(0.7)
         victim = wait_until(lambda: next_holder(cluster), "a worker to hold part of the result")
-        victim.kill() if how == signal.SIGKILL else victim.pause()
+        victim.kill() if how == signal.SIGKILL else freeze(victim)
         try:
             return first + db.execute("FETCH ALL FROM c").fetchall()
         finally:
