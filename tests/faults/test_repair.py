@@ -10,15 +10,14 @@ import pytest
 
 import machines
 from cluster import Cluster, ask, berth, by_hand, comes_true, fill, settings, total, wait_until
-from known_bugs import expect, known_bug
 
 HASTY = settings(worker="threads=1", coordinator="replace-after=4s")
 REPLACED_WITHIN_S = 45
 
 
-def is_replaced(cluster, name="w0", coordinator=0):
+def is_replaced(cluster, name="w0", coordinator=0, within_s=REPLACED_WITHIN_S):
     replicas = f"SELECT 1 FROM system.replicas WHERE table_name = 'numbers' AND worker = '{name}'"
-    return comes_true(lambda: not cluster.sql(replicas, coordinator=coordinator), REPLACED_WITHIN_S)
+    return comes_true(lambda: not cluster.sql(replicas, coordinator=coordinator), within_s)
 
 
 def state(cluster, name="w0"):
@@ -30,18 +29,38 @@ def node_port(node):
 
 
 @pytest.mark.root
-@known_bug("c2: a leading coordinator that reaches etcd but no worker stops all upkeep")
 def test_a_coordinator_that_reaches_no_worker_does_not_lead(start_cluster):
     cluster = start_cluster(workers=6, coordinators=2, flags=HASTY)
     expected = fill(cluster)
     with machines.cut(cluster.coordinators[:1], cluster.workers):
         cluster.workers[0].kill()
         assert total(cluster, 1) == expected
-        expect(is_replaced(cluster, coordinator=1))
+        assert is_replaced(cluster, coordinator=1)
+        assert not cluster.coordinators[0].is_healthy() and cluster.coordinators[1].is_healthy()
+    cluster.coordinators[0].wait_healthy()
 
 
 @pytest.mark.root
-@known_bug("c3: one full disk stops the repair of a lost worker")
+def test_a_worker_that_one_coordinator_cannot_reach_keeps_its_buckets(start_cluster):
+    cluster = start_cluster(workers=6, coordinators=2, flags=HASTY)
+    fill(cluster)
+    with machines.cut(cluster.coordinators[:1], cluster.workers[1:2]):
+        cluster.workers[0].kill()
+        assert is_replaced(cluster, coordinator=1)
+        assert cluster.sql("SELECT 1 FROM system.replicas WHERE worker = 'w1'", coordinator=1)
+
+
+@pytest.mark.root
+def test_repair_passes_over_a_learner_that_is_cut_off_from_its_peers(start_cluster):
+    cluster = start_cluster(workers=9, flags=HASTY)
+    cluster.sql("CREATE TABLE numbers WITH (buckets = 36) AS SELECT generate_series(1, 1000) AS n")
+    learner = cluster.workers[3]
+    with machines.cut([learner], [worker for worker in cluster.workers if worker is not learner]):
+        cluster.workers[0].kill()
+        assert is_replaced(cluster, within_s=2 * REPLACED_WITHIN_S)
+
+
+@pytest.mark.root
 def test_repair_passes_over_a_full_worker(tmp_path):
     disk = tmp_path / "cluster/data/w3"
     with machines.own_disk(disk, "24m"), Cluster(tmp_path / "cluster", workers=9, flags=HASTY) as cluster:
@@ -51,11 +70,10 @@ def test_repair_passes_over_a_full_worker(tmp_path):
         with open(disk / "ballast", "wb", buffering=0) as ballast:
             ballast.write(bytes(shutil.disk_usage(disk).free))
         cluster.workers[0].kill()
-        expect(is_replaced(cluster))
+        assert is_replaced(cluster)
 
 
 @pytest.mark.root
-@known_bug("c6: a worker whose heartbeats arrive nowhere never catches up, and looks well")
 def test_a_worker_that_knows_no_live_coordinator_catches_up_or_says_so(start_cluster):
     cluster = start_cluster(workers=3, coordinators=2, flags=settings(worker="threads=1"))
     (old, new), laggard = cluster.coordinators, cluster.workers[2]
@@ -73,20 +91,32 @@ def test_a_worker_that_knows_no_live_coordinator_catches_up_or_says_so(start_clu
         looks_well = laggard.is_healthy() and not laggard.metric("berth_replicas_lagging")
         looks_well &= ask(db, "SELECT DISTINCT state FROM system.replicas") == [("ok",)]
         cluster.workers[0].kill()
-        expect(not looks_well or ask(db, "INSERT INTO numbers SELECT generate_series(2000, 2999)") is None)
+        assert not looks_well or ask(db, "INSERT INTO numbers SELECT generate_series(2000, 2999)") is None
 
 
 @pytest.mark.root
-@known_bug("c8: a worker that nobody can call is not replaced while its heartbeats get out", race=True)
+def test_a_worker_whose_heartbeats_are_dropped_says_so_and_is_replaced(start_cluster):
+    cluster = start_cluster(workers=6, flags=settings("threads=1", "replace-after=15s"))
+    fill(cluster)
+    mute, coordinator = cluster.workers[0], cluster.coordinators[0]
+    with machines.dropping([f"ip saddr {mute.host} ip daddr {coordinator.host} tcp dport {node_port(coordinator)}"]):
+        wait_until(lambda: not mute.is_healthy() and state(cluster) == "suspect", "it to say so", 60)
+        assert cluster.sql("SELECT DISTINCT state FROM system.replicas WHERE worker = 'w0'") == [("unknown",)]
+        assert berth("status", "--url", cluster.url, check=False).returncode == 1
+        assert is_replaced(cluster)
+    wait_until(lambda: mute.is_healthy() and state(cluster) == "up", "it to come back")
+
+
+@pytest.mark.root
 def test_a_worker_whose_port_is_blocked_is_replaced(start_cluster):
     cluster = start_cluster(workers=6, flags=HASTY)
     fill(cluster)
     blocked = cluster.workers[0]
     with machines.dropping([f"ip daddr {blocked.host} tcp dport {node_port(blocked)}"]):
-        expect(is_replaced(cluster))
+        assert is_replaced(cluster)
+    wait_until(lambda: state(cluster) == "up", "it to come back")
 
 
-@known_bug("c10: a dead worker is `up` if another has taken its address")
 def test_a_dead_worker_is_down_though_another_has_its_address(start_cluster):
     cluster = start_cluster(workers=3, flags=settings(coordinator="replace-after=15m"))
     fill(cluster)
@@ -96,11 +126,10 @@ def test_a_dead_worker_is_down_though_another_has_its_address(start_cluster):
     dead.wipe()
     with by_hand(*dead.argv[1:], "--name", "newcomer") as process:
         dataclasses.replace(dead, pid=process.pid).wait_healthy()
-        expect(not comes_true(lambda: state(cluster) == "up", 10))
-        expect(berth("status", "--url", cluster.url, check=False).returncode == 1)
+        assert not comes_true(lambda: state(cluster) == "up", 10)
+        assert berth("status", "--url", cluster.url, check=False).returncode == 1
 
 
-@known_bug("c11: an open transaction holds up repair while buckets move")
 def test_an_open_transaction_does_not_delay_repair(start_cluster):
     cluster = start_cluster(workers=6, flags=HASTY)
     cluster.sql("CREATE TABLE numbers WITH (buckets = 96) AS SELECT n FROM generate_series(1, 1000) n")
@@ -110,20 +139,18 @@ def test_an_open_transaction_does_not_delay_repair(start_cluster):
         cluster.up("--workers", 9)
         time.sleep(6)
         cluster.workers[0].kill()
-        expect(is_replaced(cluster))
+        assert is_replaced(cluster)
 
 
-@known_bug("c13: DRAIN overlooks dropped tables, and then never ends")
 def test_a_drain_counts_dropped_tables(start_cluster):
     cluster = start_cluster(workers=3)
     fill(cluster)
     with cluster.connect() as db:
         assert ask(db, "DRAIN WORKER 'w0'")
         db.execute("DROP TABLE numbers")
-        expect(ask(db, "DRAIN WORKER 'w0'") or comes_true(lambda: state(cluster) == "removed", 20))
+        assert ask(db, "DRAIN WORKER 'w0'") or comes_true(lambda: state(cluster) == "removed", 20)
 
 
-@known_bug("s11: with one worker away, one table stops the sealing or the repair of all others")
 def test_one_table_does_not_stop_the_upkeep_of_others(start_cluster):
     def without_a_worker(replace_after, layout):
         cluster = start_cluster(flags=settings("threads=1", f"replace-after={replace_after}"))
@@ -136,5 +163,5 @@ def test_one_table_does_not_stop_the_upkeep_of_others(start_cluster):
         db.execute("SET statement_timeout = '15s'")
         assert ask(db, "VACUUM other") == "57014"
         db.execute("SET statement_timeout = '30s'; DELETE FROM numbers WHERE n < 100")
-        expect(ask(db, "VACUUM numbers") is None)
-    expect(is_replaced(without_a_worker("3s", "replicas = 4, buckets = 1"), "w3"))
+        assert ask(db, "VACUUM numbers") is None
+    assert is_replaced(without_a_worker("3s", "replicas = 4, buckets = 1"), "w3")

@@ -17,7 +17,9 @@ use crate::log::{CasOutcome, Log};
 use crate::pins::Pins;
 use crate::sessions::{self, ObservedSession, RENEW_EVERY, Session};
 use crate::store::{self, Embedded, Etcd, Reply, Store, Transaction, Write};
-use crate::{Change, EtcdConfig, Presence, SessionId, SessionList, Snapshot, VersionGuard, is_of_later_era};
+use crate::{
+    Change, EtcdConfig, Presence, Reach, SessionId, SessionList, Snapshot, VersionGuard, is_of_later_era,
+};
 
 const READERS_MAX: usize = 4096;
 const READ_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -43,6 +45,8 @@ struct Shared {
     id: SessionId,
     /// Locked for the whole of a lease renewal.
     session: Mutex<Session>,
+    /// For the next renewal.
+    reach: parking_lot::Mutex<Reach>,
     /// When the last successful renewal began.
     last_renewal_began: parking_lot::Mutex<Instant>,
     /// When a read or a renewal last failed.
@@ -87,6 +91,7 @@ impl Catalog {
             oldest_load: Version(0),
             presence: None,
             unpinned: Vec::new(),
+            reach: Reach::Unknown,
         };
         // Nothing is written until all has been found to be in a known format.
         read_sessions(&*store).await?;
@@ -102,6 +107,7 @@ impl Catalog {
             epochs,
             id,
             session: Mutex::new(session),
+            reach: Reach::Unknown.into(),
             last_renewal_began: Instant::now().into(),
             last_failed: Instant::now().into(),
             sessions: ArcSwap::default(),
@@ -234,6 +240,11 @@ impl Catalog {
         self.shared.sessions.load().coordinators()
     }
 
+    /// The others learn of it by the next lease renewal.
+    pub fn set_reach(&self, reach: Reach) {
+        *self.shared.reach.lock() = reach;
+    }
+
     pub fn sessions(&self) -> Arc<SessionList> {
         self.shared.sessions.load_full()
     }
@@ -349,6 +360,7 @@ impl Shared {
         let mut session = self.session.lock().await;
         let began = Instant::now();
         session.renewal += 1;
+        session.reach = self.reach.lock().clone();
         session.oldest_pin = self.pins.oldest(&self.log);
         session.unpinned = self.pins.gaps(&self.log);
         session.oldest_load = self.loads.oldest(&self.log);

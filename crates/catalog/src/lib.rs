@@ -65,7 +65,7 @@ pub use pins::VersionGuard;
 pub use premises::{Fate, Premise};
 pub use rights::Rights;
 pub use room::{check_definition_size, check_name_size, check_name_sizes, memory_for_edits};
-pub use sessions::{Presence, SessionId, SessionList};
+pub use sessions::{Presence, Reach, SessionId, SessionList};
 pub use snapshot::{Group, Member, MemberState, Registration, Schema, SealState, Snapshot, Start};
 pub use store::EtcdConfig;
 pub use summary::ColumnSummary;

@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
-use berth_types::{Incarnation, Version};
+use berth_types::{Incarnation, Version, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use crate::store::Read;
@@ -37,6 +37,17 @@ pub struct Presence {
     pub http: String,
 }
 
+/// What a coordinator's probes of the workers have found, by which the others tell who leads.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reach {
+    /// Its build does not say, and leads whenever its name sorts first.
+    Unsaid,
+    /// It has only just started, or its catalog is not trusted.
+    Unknown,
+    /// Ascending.
+    AllBut(Vec<WorkerId>),
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Session {
     pub id: SessionId,
@@ -46,6 +57,8 @@ pub(crate) struct Session {
     pub presence: Option<Presence>,
     /// Versions after `oldest_pin` that it has not pinned, and never will.
     pub unpinned: Vec<Range<Version>>,
+    /// Last, where earlier builds pass it over.
+    pub reach: Reach,
 }
 
 /// A session as it was read.
@@ -110,10 +123,15 @@ impl SessionList {
 
     /// By name.
     pub(crate) fn coordinators(&self) -> Vec<Presence> {
+        self.reaches().into_iter().map(|(presence, _)| presence.clone()).collect()
+    }
+
+    /// Of the coordinators that have been heard from in the last few seconds, by name.
+    pub fn reaches(&self) -> Vec<(&Presence, &Reach)> {
         let lately = self.all().filter(|observed| observed.missed_renewals < MISSED_RENEWALS_SUSPECTED);
-        let mut all: Vec<Presence> =
-            lately.filter_map(|observed| observed.session.presence.clone()).collect();
-        all.sort_by(|a, b| a.name.cmp(&b.name));
+        let mut all: Vec<_> =
+            lately.filter_map(|it| Some((it.session.presence.as_ref()?, &it.session.reach))).collect();
+        all.sort_by_key(|(presence, _)| &presence.name);
         all
     }
 
@@ -123,5 +141,30 @@ impl SessionList {
 
     pub(crate) fn all(&self) -> impl Iterator<Item = &ObservedSession> {
         self.sessions.values()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::{decode, encode};
+
+    #[test]
+    fn a_session_of_an_earlier_build_says_nothing_of_its_reach() {
+        let session = |reach| Session {
+            id: SessionId(1),
+            renewal: 2,
+            oldest_pin: Version(3),
+            oldest_load: Version(4),
+            presence: None,
+            unpinned: vec![Version(5)..Version(6), Version(7)..Version(8)],
+            reach,
+        };
+        let (mut earlier, later) =
+            (encode(&session(Reach::Unsaid)), session(Reach::AllBut(vec![WorkerId(7)])));
+        earlier.pop();
+        assert_eq!(decode::<Session>(&earlier).unwrap(), session(Reach::Unsaid));
+        assert!(encode(&later).starts_with(&earlier));
+        assert_eq!(decode::<Session>(&encode(&later)).unwrap(), later);
     }
 }

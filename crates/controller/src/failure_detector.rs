@@ -1,9 +1,13 @@
-//! Gives up workers that stay away, or whose disks stay out of order, so that their buckets get new replicas.
+//! Gives up workers that stay away, or that cannot do their job, so that their buckets get new replicas.
+//!
+//! Every coordinator probes, since what it finds decides who leads. Counting probes and not time means that one that
+//! was itself paused blames nobody.
 
 use std::time::Duration;
 
-use berth_catalog::{Change, Snapshot};
+use berth_catalog::{Change, Group, MemberState, Reach, Snapshot};
 use berth_protocol::data::{Addressee, CatchUp};
+use berth_rpc::Network;
 use berth_types::WorkerId;
 use futures::future::join_all;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -11,83 +15,165 @@ use tokio::time::{self, Instant, sleep_until};
 
 use crate::Controller;
 
-/// A worker is lost once it has missed this many probes in a row. Counting probes and not time means that a coordinator
-/// that was itself paused blames nobody.
-const MISSED_PROBES_LOST: u32 = 12;
+const MISSED_PROBES_LOST_MIN: u32 = 12;
 const PROBE_EVERY_MIN: Duration = Duration::from_millis(250);
+const PROBE_EVERY_MAX: Duration = Duration::from_secs(5);
+const AWAY_AFTER: Duration = Duration::from_secs(3);
+
+/// How many probes in a row each worker has missed.
+pub(crate) struct Probes {
+    pub every: Duration,
+    /// Well below `lost_after`, so that the other coordinators have had their say by then.
+    away_after: u32,
+    lost_after: u32,
+    rounds: u32,
+    missed: FxHashMap<WorkerId, u32>,
+}
 
 impl Controller {
     pub(crate) async fn watch_workers(&self) {
-        let every = (self.config.replace_after / MISSED_PROBES_LOST).max(PROBE_EVERY_MIN);
-        let mut missed: FxHashMap<WorkerId, u32> = FxHashMap::default();
-        let mut next_at = Instant::now() + every;
+        let mut probes = Probes::new(self.config.replace_after);
+        let mut next_at = Instant::now() + probes.every;
         loop {
             sleep_until(next_at).await;
-            next_at = Instant::now() + every;
+            next_at = Instant::now() + probes.every;
+            let probed = self.catalog.cached();
+            probes.note(self.probe_workers(&probed, probes.every).await);
+            *self.away.lock() = probes.away();
+            self.catalog.set_reach(if self.check().is_ok() { probes.reach() } else { Reach::Unknown });
             if !self.is_leader() {
-                missed.clear();
                 continue;
             }
-            let away = self.probe_workers(every).await;
-            missed = away.into_iter().map(|worker| (worker, missed.get(&worker).unwrap_or(&0) + 1)).collect();
-            let give_up = |snapshot: &Snapshot| {
-                let workers = lost(snapshot, &missed);
-                (!workers.is_empty()).then_some(Change::Drain { workers, dismissed: false })
+            let missed_by_others = self.missed_by_others();
+            let lost = |snapshot: &Snapshot| {
+                let mut workers = probes.lost(snapshot, &missed_by_others);
+                // One that has come back since the probes deserves another.
+                workers.retain(|worker| snapshot.workers[worker.index()] == probed.workers[worker.index()]);
+                workers
             };
-            let snapshot = self.catalog.cached();
-            for worker in lost(&snapshot, &missed) {
+            for worker in lost(&self.catalog.cached()) {
                 tracing::warn!(
-                    name = snapshot.workers[worker.index()].name,
+                    name = probed.workers[worker.index()].name,
                     "replacing a worker that stays away"
                 );
             }
+            let give_up = |snapshot: &Snapshot| {
+                let workers = lost(snapshot);
+                (!workers.is_empty()).then_some(Change::Drain { workers, dismissed: false })
+            };
             if let Err(error) = self.change_if_due(give_up).await {
                 tracing::debug!(%error, "cannot give up a worker yet");
             }
         }
     }
 
-    /// The active workers that do not answer, or that refuse because their disks have failed.
-    async fn probe_workers(&self, timeout: Duration) -> Vec<WorkerId> {
-        let snapshot = self.catalog.cached();
-        let calls = snapshot.active_members().map(|(worker, member)| {
-            let nothing = CatchUp { to: Addressee { cluster: snapshot.cluster, worker }, heads: Vec::new() };
-            let reply = time::timeout(timeout, self.network.peer(member.address).call(&nothing, timeout));
-            async move { (!matches!(reply.await, Ok(Ok(Ok(_))))).then_some(worker) }
+    /// The workers that fail a probe.
+    async fn probe_workers(&self, snapshot: &Snapshot, timeout: Duration) -> Vec<WorkerId> {
+        let members = snapshot.members().filter(|(_, member)| member.state != MemberState::Removed);
+        let calls = members.map(async |(worker, _)| {
+            (!passes_probe(&self.network, snapshot, worker, timeout).await).then_some(worker)
         });
         join_all(calls).await.into_iter().flatten().collect()
     }
 }
 
-/// The workers to replace. None if so many are away that the fault is more likely here or in a whole zone, if there
-/// are not enough others to take their buckets, or if that would leave every replica in one zone.
-fn lost(snapshot: &Snapshot, missed: &FxHashMap<WorkerId, u32>) -> Vec<WorkerId> {
-    let active: Vec<WorkerId> = snapshot.active_members().map(|(worker, _)| worker).collect();
-    let away: Vec<WorkerId> = active.iter().copied().filter(|worker| missed.contains_key(worker)).collect();
-    if away.len() > (active.len() / 4).max(1) || active.len() - away.len() < workers_needed(snapshot) {
-        return Vec::new();
+/// A worker refuses if its disk has failed, or if its heartbeats get no answer.
+pub(crate) async fn passes_probe(
+    network: &Network,
+    snapshot: &Snapshot,
+    worker: WorkerId,
+    timeout: Duration,
+) -> bool {
+    let nothing = CatchUp { to: Addressee { cluster: snapshot.cluster, worker }, heads: Vec::new() };
+    let reply = network.peer(snapshot.workers[worker.index()].address).call(&nothing, timeout);
+    matches!(time::timeout(timeout, reply).await, Ok(Ok(Ok(_))))
+}
+
+impl Probes {
+    pub fn new(replace_after: Duration) -> Probes {
+        let every = (replace_after / MISSED_PROBES_LOST_MIN).clamp(PROBE_EVERY_MIN, PROBE_EVERY_MAX);
+        let probes_in = |time: Duration| time.div_duration_f64(every).round() as u32;
+        Probes {
+            every,
+            away_after: probes_in(AWAY_AFTER).clamp(2, MISSED_PROBES_LOST_MIN / 2),
+            lost_after: probes_in(replace_after).max(MISSED_PROBES_LOST_MIN),
+            rounds: 0,
+            missed: FxHashMap::default(),
+        }
     }
-    let zones = |workers: &mut dyn Iterator<Item = &WorkerId>| {
-        FxHashSet::from_iter(workers.map(|worker| snapshot.zone(*worker))).len()
-    };
-    if zones(&mut active.iter().filter(|worker| !missed.contains_key(worker)))
-        < zones(&mut active.iter()).min(2)
-    {
-        return Vec::new();
+
+    /// Takes the workers that have failed this round's.
+    pub fn note(&mut self, failed: Vec<WorkerId>) {
+        let count = |worker| (worker, self.missed.get(&worker).unwrap_or(&0).saturating_add(1));
+        self.missed = failed.into_iter().map(count).collect();
+        self.rounds = self.rounds.saturating_add(1);
     }
-    away.into_iter().filter(|worker| missed[worker] >= MISSED_PROBES_LOST).collect()
+
+    /// Ascending.
+    pub fn away(&self) -> Vec<WorkerId> {
+        let away = self.missed.iter().filter(|(_, missed)| **missed >= self.away_after);
+        let mut away = Vec::from_iter(away.map(|(worker, _)| *worker));
+        away.sort_unstable();
+        away
+    }
+
+    fn reach(&self) -> Reach {
+        if self.rounds < self.away_after { Reach::Unknown } else { Reach::AllBut(self.away()) }
+    }
+
+    /// The workers to replace. None if so many are away that the fault is more likely here or in a whole zone, or if
+    /// that would leave every replica in one zone. Nor one that another coordinator reaches, or none of whose buckets
+    /// the others could take.
+    pub fn lost(&self, snapshot: &Snapshot, missed_by_others: &[Vec<WorkerId>]) -> Vec<WorkerId> {
+        let is_overdue = |worker: &WorkerId| self.missed.get(worker).is_some_and(|it| *it >= self.lost_after);
+        let is_reached =
+            |worker: &WorkerId| missed_by_others.iter().any(|it| it.binary_search(worker).is_err());
+        let active = Vec::from_iter(snapshot.active_members().map(|(worker, _)| worker));
+        let (away, present): (Vec<WorkerId>, Vec<WorkerId>) = active.iter().partition(|worker| {
+            self.missed.contains_key(worker) && !(is_overdue(worker) && is_reached(worker))
+        });
+        let zones =
+            |workers: &[WorkerId]| FxHashSet::from_iter(workers.iter().map(|it| snapshot.zone(*it))).len();
+        if away.len() > (active.len() / 4).max(1) || zones(&present) < zones(&active).min(2) {
+            return Vec::new();
+        }
+        let can_be_spared = |worker: &WorkerId| {
+            let held = kept_groups(snapshot).filter(|group| group.copies().any(|(_, it)| it == *worker));
+            let needed = held.map(|group| group.map.replicas()).min();
+            present.len() >= needed.unwrap_or_else(|| workers_needed(snapshot))
+        };
+        away.into_iter().filter(is_overdue).filter(can_be_spared).collect()
+    }
 }
 
 /// The fewest workers that can hold every replica that there is.
 pub(crate) fn workers_needed(snapshot: &Snapshot) -> usize {
-    let replicas = snapshot.tables.values().map(|state| snapshot.groups[&state.table.group].map.replicas());
-    replicas.max().unwrap_or(1)
+    kept_groups(snapshot).map(|group| group.map.replicas()).max().unwrap_or(1)
+}
+
+/// Those of visible tables, of drafts, and of dropped tables that can be brought back.
+fn kept_groups(snapshot: &Snapshot) -> impl Iterator<Item = &Group> {
+    let kept = snapshot.groups.iter().filter(|(id, _)| snapshot.kept_in(**id).next().is_some());
+    kept.map(|(_, group)| &**group)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::fixture::{cluster, give_up};
+
+    const MISSED_PROBES_LOST: u32 = 12;
+
+    fn lost(snapshot: &Snapshot, missed: &FxHashMap<WorkerId, u32>) -> Vec<WorkerId> {
+        Probes { missed: missed.clone(), ..Probes::new(Duration::from_secs(60)) }.lost(snapshot, &[])
+    }
+
+    #[test]
+    fn a_worker_that_another_coordinator_reaches_is_not_given_up_and_keeps_no_other_from_it() {
+        let mut probes = Probes::new(Duration::from_secs(60));
+        (0..MISSED_PROBES_LOST).for_each(|_| probes.note(vec![WorkerId(0), WorkerId(1)]));
+        assert_eq!(probes.lost(&cluster(6), &[vec![WorkerId(1), WorkerId(2)]]), [WorkerId(1)]);
+    }
 
     fn lost_of(workers: u16, away: u32, missed_calls: u32) -> usize {
         lost(&cluster(workers), &(0..away).map(|worker| (WorkerId(worker), missed_calls)).collect()).len()

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use berth_catalog::{Catalog, Change, Joiner, Member, MemberState, Snapshot};
 use berth_protocol::members::{Heartbeat, HeartbeatReply};
+use berth_rpc::Network;
 use berth_types::{Code, Error, FEATURE_VERSION, ReplicaKey, Result, WorkerId};
 use futures::TryFutureExt;
 use parking_lot::Mutex;
@@ -11,16 +12,19 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::desired_state::DesiredStates;
+use crate::failure_detector::passes_probe;
 use crate::witnesses::Witnesses;
 
 const JOINERS_MAX: usize = 2048;
 const NAME_BYTES_MAX: usize = 255;
 const REPORT_LIFE: Duration = Duration::from_secs(10);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 type JoinRequest = (Joiner, oneshot::Sender<Result<()>>);
 
 pub(crate) struct Membership {
     catalog: Catalog,
+    network: Network,
     witnesses: Witnesses,
     desired_states: DesiredStates,
     join_requests: mpsc::Sender<JoinRequest>,
@@ -30,11 +34,12 @@ pub(crate) struct Membership {
 }
 
 impl Membership {
-    pub fn new(catalog: Catalog, is_established: bool) -> Membership {
+    pub fn new(catalog: Catalog, network: Network, is_established: bool) -> Membership {
         let (join_requests, queue) = mpsc::channel(JOINERS_MAX);
         Membership {
             witnesses: Witnesses::new(catalog.clone(), is_established),
             catalog,
+            network,
             desired_states: DesiredStates::default(),
             join_requests,
             queue: queue.into(),
@@ -79,7 +84,8 @@ impl Membership {
             )));
         }
         // Joining would end its replacement. It still needs its desired state, to rewrite what its disk failed to sync.
-        let stays_as_it_is = has_failed_disk && recent.member_named(&joiner.name).is_some();
+        let stays_as_it_is = has_failed_disk && recent.member_named(&joiner.name).is_some()
+            || self.is_still_lost(&recent, &joiner).await;
         if !is_on_record(&recent, &joiner) && !stays_as_it_is {
             self.join(joiner.clone()).await?;
         }
@@ -95,6 +101,16 @@ impl Membership {
             desired_state,
             epochs: self.catalog.epochs().recent(),
         })
+    }
+
+    /// A worker that was given up must show that it can be called. One that has started again joins regardless, since
+    /// it refuses every call until its start is on record.
+    async fn is_still_lost(&self, snapshot: &Snapshot, joiner: &Joiner) -> bool {
+        let Some((worker, member)) = snapshot.member_named(&joiner.name) else { return false };
+        member.state != MemberState::Active
+            && !member.dismissed
+            && Member { state: MemberState::Active, ..member.clone() }.describes(joiner)
+            && !passes_probe(&self.network, snapshot, worker, PROBE_TIMEOUT).await
     }
 
     async fn join(&self, joiner: Joiner) -> Result<()> {
@@ -177,7 +193,8 @@ mod tests {
         let catalog = Catalog::embedded(dir.path()).await.unwrap();
         catalog.change(|_| Ok(Some(Change::Join((0..workers).map(joiner).collect())))).await.unwrap();
         let snapshot = catalog.cached();
-        (Membership::new(catalog, false), Some((snapshot.cluster, snapshot.version)))
+        let network = Network::new([127, 0, 0, 1].into(), berth_rpc::Security::plain("b"));
+        (Membership::new(catalog, network, false), Some((snapshot.cluster, snapshot.version)))
     }
 
     #[tokio::test]
@@ -236,6 +253,20 @@ mod tests {
             () = membership.admit_joiners() => unreachable!(),
         };
         assert!(membership.catalog.cached().version < Version(20));
+    }
+
+    #[tokio::test]
+    async fn heartbeats_alone_do_not_bring_back_a_worker_that_was_given_up() {
+        let dir = tempfile::tempdir().unwrap();
+        let (membership, seen) = desk_with(3, &dir).await;
+        membership.catalog.set_trust(Trust::Confirmed);
+        let give_up = Change::Drain { workers: vec![WorkerId(1)], dismissed: false };
+        membership.catalog.change(|_| Ok(Some(give_up.clone()))).await.unwrap();
+        tokio::select! {
+            reply = membership.heartbeat(heartbeat(1, seen)) => assert!(reply.is_ok()),
+            () = membership.admit_joiners() => unreachable!(),
+        };
+        assert_eq!(membership.catalog.cached().workers[1].state, MemberState::Draining);
     }
 
     #[tokio::test]

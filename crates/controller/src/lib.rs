@@ -1,7 +1,7 @@
 //! The cluster's control loops: membership, failure detection, rebalancing, sealing and garbage collection.
 //!
-//! Every coordinator answers heartbeats. Only the *leader*, the live coordinator whose name sorts first, runs the other
-//! loops. There is no election: if two believe that they lead, the catalog's compare-and-swap still validates each
+//! Every coordinator answers heartbeats. Only the *leader*, the live coordinator that reaches most workers, changes the
+//! cluster. There is no election: if two believe that they lead, the catalog's compare-and-swap still validates each
 //! change against the version that it follows.
 
 mod desired_state;
@@ -10,11 +10,15 @@ mod failure_detector;
 mod fixture;
 mod gc;
 mod heartbeat;
+mod leader;
 mod moves;
 mod promotion;
 mod purging;
 mod rebalancer;
 mod sealing;
+mod setbacks;
+#[cfg(test)]
+mod simulation;
 mod witnesses;
 
 use std::sync::Arc;
@@ -25,6 +29,7 @@ use berth_protocol::members::{Heartbeat, Locate};
 use berth_rpc::{Network, Router};
 use berth_types::{Code, Incarnation, ReplicaKey, Result, WorkerId};
 use berth_writer::Clock;
+use parking_lot::Mutex;
 
 pub use self::sealing::SealBacklog;
 
@@ -70,6 +75,8 @@ pub struct Controller {
     incarnation: Incarnation,
     config: Config,
     membership: heartbeat::Membership,
+    /// Ascending: the workers that have missed this coordinator's probes for a few seconds.
+    away: Mutex<Vec<WorkerId>>,
 }
 
 impl Controller {
@@ -80,9 +87,17 @@ impl Controller {
         incarnation: Incarnation,
         config: Config,
     ) -> Arc<Controller> {
-        let membership = heartbeat::Membership::new(catalog.clone(), config.is_established);
+        let membership = heartbeat::Membership::new(catalog.clone(), network.clone(), config.is_established);
         let clock = Clock::new(catalog.clone(), network.clone());
-        Arc::new(Controller { membership, catalog, network, clock, incarnation, config })
+        Arc::new(Controller {
+            membership,
+            catalog,
+            network,
+            clock,
+            incarnation,
+            config,
+            away: Mutex::default(),
+        })
     }
 
     pub fn route(self: &Arc<Self>, router: &mut Router) {
@@ -127,11 +142,6 @@ impl Controller {
         let snapshot = self.catalog.cached();
         Ok(snapshot.groups.values().find_map(|group| snapshot.zone_warning(group.map.replicas())))
     }
-
-    fn is_leader(&self) -> bool {
-        self.check().is_ok()
-            && self.catalog.coordinators().first().is_none_or(|it| it.incarnation == self.incarnation)
-    }
 }
 
 fn dismissal(snapshot: &Snapshot, name: &str) -> Result<Option<Change>> {
@@ -139,7 +149,8 @@ fn dismissal(snapshot: &Snapshot, name: &str) -> Result<Option<Change>> {
         Code::InvalidStatement.error(format!("there is no worker \"{name}\"; system.workers lists them"))
     })?;
     let needed = failure_detector::workers_needed(snapshot);
-    if member.state == MemberState::Active && snapshot.active_members().count() <= needed {
+    let others = snapshot.active_members().filter(|(other, _)| *other != id).count();
+    if member.state != MemberState::Removed && !member.dismissed && others < needed {
         return Err(Code::InvalidStatement.error(format!(
             "cannot drain \"{name}\": the cluster needs {needed} active workers for its replicas; add one first"
         )));

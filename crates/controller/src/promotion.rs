@@ -13,12 +13,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use berth_catalog::{CasOutcome, Change, LockWaiter, MemberState, PendingMove, Snapshot, Start, WaiterId};
-use berth_protocol::data::{Addressee, CatchUp};
+use berth_protocol::data::{Addressee, CatchUp, ListStalls, Stall};
 use berth_types::{Bucket, GroupId, Head, ReplicaKey, Result, WorkerId};
 use futures::future::join_all;
 use rustc_hash::FxHashSet;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::setbacks::{Failures, Setbacks};
 use crate::{Controller, moves};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -36,7 +37,7 @@ pub(crate) struct Promotion<'a> {
     /// The moves that it is still trying to finish.
     moves: Vec<PendingMove>,
     held: Held,
-    pub unreachable: Vec<WorkerId>,
+    pub failures: Failures,
     pub has_moved: bool,
 }
 
@@ -81,7 +82,7 @@ impl Held {
 
 /// If the move takes a replica to a zone that has one already: the voters that stay in other zones. A commit that they
 /// all missed would be left in one zone.
-fn other_zones(snapshot: &Snapshot, group: GroupId, incoming: &PendingMove) -> Vec<WorkerId> {
+pub(crate) fn other_zones(snapshot: &Snapshot, group: GroupId, incoming: &PendingMove) -> Vec<WorkerId> {
     let is_beside = |voter: &WorkerId| snapshot.zone(*voter) == snapshot.zone(incoming.to);
     let voters = snapshot.groups[&group].map.voters(incoming.bucket);
     if incoming.from.is_none_or(|from| is_beside(&from)) || !voters.iter().any(is_beside) {
@@ -94,16 +95,16 @@ fn other_zones(snapshot: &Snapshot, group: GroupId, incoming: &PendingMove) -> V
 }
 
 impl Promotion<'_> {
-    pub fn new(controller: &Controller, group: GroupId) -> Promotion<'_> {
+    pub fn new<'a>(controller: &'a Controller, group: GroupId, setbacks: &Setbacks) -> Promotion<'a> {
         let snapshot = controller.catalog.cached();
         Promotion {
-            moves: moves::promotable(&snapshot, group, controller.catalog.sessions().oldest_load()),
+            moves: moves::promotable(&snapshot, group, setbacks, controller.catalog.sessions().oldest_load()),
             controller,
             group,
             waiter_id: WaiterId(rand::random()),
             snapshot,
             held: Held::default(),
-            unreachable: Vec::new(),
+            failures: Failures::default(),
             has_moved: false,
         }
     }
@@ -194,18 +195,40 @@ impl Promotion<'_> {
         let calls = wanted.into_iter().filter(|(_, heads)| !heads.is_empty()).map(|(worker, heads)| {
             let call = CatchUp { to: Addressee { cluster: self.snapshot.cluster, worker }, heads };
             let peer = self.controller.network.peer(self.snapshot.workers[worker.index()].address);
-            let reply = timeout(CATCH_UP_WAIT_MAX, peer.call(&call, TIMEOUT));
-            async move { (worker, call.heads, reply.await) }
-        });
-        for (worker, heads, reply) in join_all(calls).await {
-            match reply {
-                Ok(Ok(Ok(lacking))) => {
-                    let lacking = FxHashSet::from_iter(lacking);
-                    let fetched = heads.into_iter().filter(|(key, _)| !lacking.contains(key));
-                    self.held.note(&self.snapshot, worker, fetched);
+            let reply = async move {
+                let lacking = FxHashSet::from_iter(peer.call(&call, TIMEOUT).await.ok()?.ok()?);
+                let mut stalls = Vec::new();
+                if !lacking.is_empty() {
+                    stalls = peer.call(&ListStalls, TIMEOUT).await.unwrap_or_default();
+                    stalls.retain(|(key, _)| lacking.contains(key));
                 }
-                Ok(_) => self.unreachable.push(worker),
+                Some((call.heads.into_iter().filter(move |(key, _)| !lacking.contains(key)), stalls))
+            };
+            async move { (worker, timeout(CATCH_UP_WAIT_MAX, reply).await) }
+        });
+        let mut stalled = FxHashSet::default();
+        for (worker, reply) in join_all(calls).await {
+            match reply {
+                Ok(Some((fetched, stalls))) => {
+                    self.held.note(&self.snapshot, worker, fetched);
+                    stalled.extend(stalls.iter().map(|(key, _)| (key.bucket, worker)));
+                    self.failures
+                        .full
+                        .extend(stalls.iter().any(|it| it.1 == Stall::DiskFull).then_some(worker));
+                }
+                Ok(None) => self.failures.unreachable.push(worker),
                 Err(_still_fetching) => {}
+            }
+        }
+        for incoming in &self.moves {
+            let fails = |worker| {
+                stalled.contains(&(incoming.bucket, worker)) || self.failures.unreachable.contains(&worker)
+            };
+            let others = other_zones(&self.snapshot, self.group, incoming);
+            if stalled.contains(&(incoming.bucket, incoming.to))
+                || !others.is_empty() && others.into_iter().all(fails)
+            {
+                self.failures.stalled.push((incoming.bucket, incoming.to));
             }
         }
         self.moves = self.ready();

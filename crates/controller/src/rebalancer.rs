@@ -2,14 +2,15 @@
 //! up.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use berth_catalog::{Change, Group, Member, Snapshot};
-use berth_types::{GroupId, Result, WorkerId};
-use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::time::{Instant, sleep};
+use berth_types::{GroupId, Result};
+use rustc_hash::FxHashMap;
+use tokio::time::sleep;
 
 use crate::promotion::Promotion;
+use crate::setbacks::Setbacks;
 use crate::{Controller, moves};
 
 const IDLE_EVERY: Duration = Duration::from_millis(500);
@@ -17,20 +18,26 @@ const BUSY_EVERY: Duration = Duration::from_millis(100);
 /// Workers tend to join in crowds, and a plan for the first would be undone for the next.
 const MEMBERS_SETTLE_FOR: Duration = Duration::from_secs(2);
 const MEMBERS_SETTLE_MAX: Duration = Duration::from_secs(30);
-const BACK_OFF_FOR: Duration = Duration::from_secs(5);
+/// For a group that would perhaps move, but for a setback.
+const PLAN_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 struct Rebalancer<'a> {
     controller: &'a Controller,
-    /// Learners that were out of reach, and when.
-    backed_off: FxHashMap<WorkerId, Instant>,
-    /// Groups that needed no move with these members.
-    balanced: FxHashMap<GroupId, (Arc<Group>, Arc<Vec<Member>>)>,
+    setbacks: Setbacks,
+    balanced: FxHashMap<GroupId, Balanced>,
+}
+
+/// A group that needed no move with these members.
+struct Balanced {
+    group: Arc<Group>,
+    members: Arc<Vec<Member>>,
+    until: Option<Instant>,
 }
 
 impl Controller {
     pub(crate) async fn move_buckets(&self) {
         let mut rebalancer =
-            Rebalancer { controller: self, backed_off: FxHashMap::default(), balanced: FxHashMap::default() };
+            Rebalancer { controller: self, setbacks: Setbacks::default(), balanced: FxHashMap::default() };
         // A restart changes nothing that a plan goes by.
         let places = || Vec::from_iter(self.catalog.cached().workers.iter().map(|it| (it.zone, it.state)));
         let mut members = places();
@@ -51,7 +58,7 @@ impl Rebalancer<'_> {
     /// Says whether any move took effect.
     async fn round(&mut self) -> bool {
         let snapshot = self.controller.catalog.cached();
-        self.backed_off.retain(|_, at| at.elapsed() < BACK_OFF_FOR);
+        self.setbacks.tick(self.controller.away.lock().clone(), Instant::now());
         self.balanced.retain(|group, _| snapshot.groups.contains_key(group));
         let mut has_moved = false;
         for &group in snapshot.groups.keys() {
@@ -66,30 +73,34 @@ impl Rebalancer<'_> {
     async fn plan(&mut self, id: GroupId) -> Result<()> {
         let snapshot = self.controller.catalog.cached();
         let Some(group) = snapshot.groups.get(&id) else { return Ok(()) };
-        let is_unchanged =
-            |(known, members): &(_, _)| Arc::ptr_eq(known, group) && Arc::ptr_eq(members, &snapshot.workers);
+        let is_unchanged = |known: &Balanced| {
+            Arc::ptr_eq(&known.group, group)
+                && Arc::ptr_eq(&known.members, &snapshot.workers)
+                && known.until.is_none_or(|until| Instant::now() < until)
+        };
         if self.balanced.get(&id).is_some_and(is_unchanged) {
             return Ok(());
         }
-        let backed_off: FxHashSet<WorkerId> = self.backed_off.keys().copied().collect();
         let plan = |snapshot: &Snapshot| {
             snapshot.kept_in(id).next()?;
-            let incoming = moves::wanted(snapshot, id, &self.controller.config, &backed_off);
+            let incoming = moves::wanted(snapshot, id, &self.controller.config, &self.setbacks);
             (incoming != snapshot.groups[&id].incoming).then_some(Change::PlanMoves { group: id, incoming })
         };
         if plan(&snapshot).is_some() {
             self.controller.catalog.change(|snapshot| Ok(plan(snapshot))).await?;
-        } else if group.incoming.is_empty() && backed_off.is_empty() {
-            self.balanced.insert(id, (group.clone(), snapshot.workers.clone()));
+        } else if group.incoming.is_empty() {
+            let until = (!self.setbacks.bars_nothing()).then(|| Instant::now() + PLAN_AGAIN_AFTER);
+            self.balanced
+                .insert(id, Balanced { group: group.clone(), members: snapshot.workers.clone(), until });
         }
         Ok(())
     }
 
     async fn advance(&mut self, group: GroupId) -> Result<bool> {
         self.plan(group).await?;
-        let mut promotion = Promotion::new(self.controller, group);
+        let mut promotion = Promotion::new(self.controller, group, &self.setbacks);
         let outcome = promotion.run().await;
-        self.backed_off.extend(promotion.unreachable.iter().map(|&worker| (worker, Instant::now())));
+        self.setbacks.note(group, &promotion.failures, Instant::now());
         outcome.map(|()| promotion.has_moved)
     }
 }

@@ -224,7 +224,20 @@ impl Coordinator {
     pub fn ready(&self) -> Result<()> {
         match self.is_draining.load(Relaxed) {
             true => Err(Code::Unavailable.error("this coordinator is stopping: connect to another")),
-            false => self.controller.check().and(self.check_build()).and_then(|()| self.health_check.check()),
+            false => self
+                .controller
+                .check()
+                .and(self.check_reach())
+                .and(self.check_build())
+                .and_then(|()| self.health_check.check()),
+        }
+    }
+
+    /// Renewals are the first to find that the workers are back. The controller's probes also span builds.
+    fn check_reach(&self) -> Result<()> {
+        match 2 * self.fleet.count(Health::Up) >= self.catalog.cached().active_members().count() {
+            true => Ok(()),
+            false => self.controller.check_reach(),
         }
     }
 

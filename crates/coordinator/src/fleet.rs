@@ -155,13 +155,18 @@ impl Fleet {
 }
 
 impl WorkerStatus {
+    /// Whether a replica that it has not reported as lagging can be taken for whole.
+    pub fn vouches_for_replicas(&self) -> bool {
+        self.status != Status::OutOfTouch && self.state() != "down"
+    }
+
     /// As `system.workers` and the console call it.
     pub fn state(&self) -> &'static str {
         match self.status {
             Status::Removed => "removed",
             Status::Unreachable if !self.is_same_build => "other build",
             Status::Unreachable | Status::DiskFailed => "down",
-            Status::Unresponsive => "suspect",
+            Status::Unresponsive | Status::OutOfTouch => "suspect",
             Status::Stopping => "draining",
             Status::Up if self.member.state == MemberState::Draining => "draining",
             Status::Up => "up",

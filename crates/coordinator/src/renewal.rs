@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use berth_catalog::MemberState;
+use berth_protocol::query::Renewal;
 use berth_scheduler::tuning::lease::{RENEW_EVERY, RENEWAL_TIMEOUT, RETRY_EVERY};
 use berth_types::WorkerId;
 use tokio::time::sleep;
@@ -34,7 +35,16 @@ impl Coordinator {
             let snapshot = self.catalog.cached();
             let member = &snapshot.workers[worker.index()];
             if member.state != MemberState::Removed {
-                let reply = self.fleet.peer(worker).call(&self.records.renewal(), RENEWAL_TIMEOUT).await;
+                let renewal = Renewal {
+                    cluster: snapshot.cluster,
+                    worker: member.name.clone(),
+                    coordinator: self.controller.check().is_ok().then_some(self.address),
+                    renew: self.records.renewal(),
+                };
+                let reply = self.fleet.peer(worker).call(&renewal, RENEWAL_TIMEOUT).await;
+                let reply = reply
+                    .map_err(|error| error.to_string())
+                    .and_then(|load| load.ok_or_else(|| "another worker has its address".into()));
                 match (&reply, std::mem::replace(&mut was_reachable, reply.is_ok())) {
                     (Err(error), true) => tracing::warn!(worker = member.name, %error, "a worker is down"),
                     (Ok(_), false) => tracing::info!(worker = member.name, "a worker is back"),

@@ -58,7 +58,8 @@ impl Coordinator {
             }
             "replicas" => {
                 let snapshot = self.catalog.latest().await?;
-                Ok(replicas(&all_replicas(&snapshot, &self.lagging().await)))
+                self.fleet.follow(&snapshot);
+                Ok(replicas(&all_replicas(&snapshot, &self.lagging().await, &self.fleet.statuses())))
             }
             "storage" => {
                 let snapshot = self.catalog.latest().await?;
@@ -166,10 +167,19 @@ struct Replica<'a> {
     bucket: u32,
     state: BucketState,
     member: &'a Member,
-    is_lagging: bool,
+    condition: &'static str,
 }
 
-fn all_replicas<'a>(snapshot: &'a Snapshot, lagging: &HashSet<(WorkerId, ReplicaKey)>) -> Vec<Replica<'a>> {
+fn all_replicas<'a>(
+    snapshot: &'a Snapshot,
+    lagging: &HashSet<(WorkerId, ReplicaKey)>,
+    statuses: &[WorkerStatus],
+) -> Vec<Replica<'a>> {
+    let condition = |worker: WorkerId, key| match lagging.contains(&(worker, key)) {
+        true => "lagging",
+        false if statuses[worker.index()].vouches_for_replicas() => "ok",
+        false => "unknown",
+    };
     let mut rows = Vec::new();
     for contents in snapshot.tables.values().filter(|state| state.table.kind() == RelationKind::Table) {
         let table = &*contents.table;
@@ -179,7 +189,7 @@ fn all_replicas<'a>(snapshot: &'a Snapshot, lagging: &HashSet<(WorkerId, Replica
                 bucket,
                 state,
                 member: &snapshot.workers[worker.index()],
-                is_lagging: lagging.contains(&(worker, ReplicaKey { table: table.id, bucket })),
+                condition: condition(worker, ReplicaKey { table: table.id, bucket }),
             }));
         }
     }
@@ -192,7 +202,7 @@ fn replicas(rows: &[Replica]) -> RecordBatch {
         ("bucket", counts(rows, |row| Some(row.bucket.into()))),
         ("worker", texts(rows, |row| Some(&row.member.name))),
         ("zone", texts(rows, |row| Some(&row.member.zone_name))),
-        ("state", texts(rows, |row| Some(if row.is_lagging { "lagging" } else { "ok" }))),
+        ("state", texts(rows, |row| Some(row.condition))),
         ("rows", counts(rows, |row| Some(row.state.rows))),
         ("bytes", counts(rows, |row| Some(row.state.bytes))),
     ])

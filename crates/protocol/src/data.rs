@@ -98,6 +98,19 @@ pub struct CatchUp {
 }
 call!(22, Bulk, CatchUp => Result<Vec<ReplicaKey>>);
 
+/// Asks which replicas a worker keeps failing to fetch, as against those that only take long. A build that lacks this
+/// call declines it.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct ListStalls;
+call!(84, Bulk, ListStalls => Vec<(ReplicaKey, Stall)>);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stall {
+    DiskFull,
+    /// No peer that it can reach gives the replica.
+    NoSource,
+}
+
 /// The reply has, for each head that the peer can prove, its links from the newest down.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Describe {

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use berth_types::{
-    Assignment, AttemptId, Bucket, Caching, Error, FragmentId, Head, Incarnation, OperatorStats,
+    Assignment, AttemptId, Bucket, Caching, ClusterId, Error, FragmentId, Head, Incarnation, OperatorStats,
     PartialCounts, Partition, QueryId, Seals, SplitBy, WorkerId,
 };
 use bytes::Bytes;
@@ -160,6 +160,8 @@ pub struct WorkerLoad {
     pub has_failed_disk: bool,
     /// A write is stuck, so attempts that need newer commits would wait. The disk need not have failed.
     pub has_stalled_disk: bool,
+    /// Its heartbeats have long had no answer, so it does not know what it lacks.
+    pub is_out_of_touch: bool,
 }
 
 /// Reads one page of a materialized output. The reader pulls, so a slow one costs the producer nothing.
@@ -213,7 +215,18 @@ pub struct Renew {
     /// Ascending.
     pub live: Vec<u64>,
 }
-call!(5, Control, Renew => WorkerLoad);
+
+/// Carries a [`Renew`]. The reply is None from any worker but the one that is meant: another may have its address.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Renewal {
+    pub cluster: ClusterId,
+    /// Its name, which it knows even before it has joined.
+    pub worker: String,
+    /// Where it may send heartbeats, whatever its settings name. None while the catalog may be a stray copy.
+    pub coordinator: Option<SocketAddr>,
+    pub renew: Renew,
+}
+call!(5, Control, Renewal => Option<WorkerLoad>);
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Failure {

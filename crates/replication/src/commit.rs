@@ -171,6 +171,7 @@ impl Replicas {
 
     async fn catch_up(self: Arc<Self>, CatchUp { to, heads }: CatchUp) -> Result<Vec<ReplicaKey>> {
         self.check_addressee(to)?;
+        self.check_heartbeats()?;
         if heads.is_empty() {
             return Ok(Vec::new());
         }

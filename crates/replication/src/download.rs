@@ -124,6 +124,7 @@ impl Replicas {
             let download = download.clone();
             wanted = self.on_disk(move |store| store.finish_download(&download)).await??;
             if wanted.is_empty() {
+                self.stalls.lock().note_progress([key]);
                 return Ok(true);
             }
         }

@@ -1,5 +1,6 @@
 //! Asks a coordinator, every few seconds, what this worker should hold, and remembers how far it had got.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -7,7 +8,8 @@ use std::time::{Duration, Instant, SystemTime};
 use berth_protocol::members::{Heartbeat, HeartbeatReply, ReadClock, Remember};
 use berth_rpc::Router;
 use berth_storage::Owner;
-use berth_types::{Code, Error, FEATURE_VERSION, Mark, Result};
+use berth_types::{ClusterId, Code, Error, FEATURE_VERSION, Mark, Result};
+use parking_lot::Mutex;
 
 use crate::Replicas;
 use crate::desired_state::Current;
@@ -17,8 +19,48 @@ const RETRY: Duration = Duration::from_millis(300);
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// For a coordinator that answers probes, and nothing else.
 const DEADLINE: Duration = Duration::from_secs(15);
+/// Counted from the first heartbeat that fails, so that a process that was paused is not taken for one that is cut off.
+const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(30);
+const CALLERS_KEPT_FOR: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(crate) struct Contact {
+    /// The coordinators that have called lately, and when.
+    callers: Mutex<BTreeMap<SocketAddr, Instant>>,
+    /// Why the last heartbeat failed, once they have long been failing.
+    lost: Mutex<Option<Error>>,
+}
 
 impl Replicas {
+    /// Notes where a coordinator is. False if it is of another cluster. An empty disk could belong to any, so then
+    /// only the worker's settings say where to join.
+    pub fn hear_from(&self, coordinator: Option<SocketAddr>, cluster: ClusterId) -> bool {
+        let Some(own) = self.identity.cluster() else { return true };
+        if own == cluster {
+            self.contact.callers.lock().extend(coordinator.map(|address| (address, Instant::now())));
+        }
+        own == cluster
+    }
+
+    /// An error while no coordinator tells it what it should hold: it then neither repairs nor compacts its replicas.
+    pub fn check_heartbeats(&self) -> Result<()> {
+        self.contact.lost.lock().as_ref().map_or(Ok(()), |cause| {
+            let name = &self.config.name;
+            Err(Code::Unavailable
+                .error(format!("no coordinator answers {name}'s heartbeats: {}", cause.message)))
+        })
+    }
+
+    /// Those of its settings, and those that have called.
+    fn coordinators(&self) -> Vec<SocketAddr> {
+        let (mut all, mut callers) = (self.config.coordinators.borrow().clone(), self.contact.callers.lock());
+        callers.retain(|_, at| at.elapsed() < CALLERS_KEPT_FOR);
+        all.extend(callers.keys());
+        all.sort_unstable();
+        all.dedup();
+        all
+    }
+
     pub(crate) fn route_versions(self: &Arc<Self>, router: &mut Router) {
         router.on(|ReadClock| std::future::ready(SystemTime::now()));
         let this = self.clone();
@@ -36,22 +78,26 @@ impl Replicas {
     pub(crate) async fn keep_sending_heartbeats(self: &Arc<Self>) {
         // Spreads the workers over the coordinators.
         let mut coordinator_index = usize::from(rand::random::<u16>());
-        let mut last_failure = None;
+        let (mut last_failure, mut failing_since) = (None, None);
         loop {
-            let coordinators = self.config.coordinators.borrow().clone();
+            let coordinators = self.coordinators();
             let outcome = match coordinators.get(coordinator_index % coordinators.len().max(1)) {
                 Some(&coordinator) => self.heartbeat(coordinator).await,
                 None => Err(Code::Unavailable.error("no coordinator is known yet")),
             };
             let pause = match outcome {
                 Ok(()) => {
-                    last_failure = None;
+                    (last_failure, failing_since) = (None, None);
+                    *self.contact.lost.lock() = None;
                     INTERVAL
                 }
                 Err(error) => {
                     if last_failure.is_none_or(|at: Instant| at.elapsed() > 30 * INTERVAL) {
                         tracing::warn!(%error, "cannot send a heartbeat, and will keep trying");
                         last_failure = Some(Instant::now());
+                    }
+                    if failing_since.get_or_insert_with(Instant::now).elapsed() >= OUT_OF_TOUCH_AFTER {
+                        *self.contact.lost.lock() = Some(error);
                     }
                     coordinator_index += 1;
                     RETRY

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `commit`, `gaps`, `checks` | stages, checks and links a coordinator's commits |
 //! | `heartbeat`, `desired_state` | learns which heads it should have |
-//! | `repair`, `pull` | anti-entropy: fetches the heads that it lacks from its peers |
+//! | `repair`, `pull`, `stalls` | anti-entropy: fetches the heads that it lacks from its peers |
 //! | `mend` | pieces together a head that no one peer can prove |
 //! | `sealing` | builds, copies and installs sealed files |
 //! | `transfer` | moves segments and files between workers |
@@ -32,6 +32,7 @@ mod metrics;
 mod pull;
 mod repair;
 mod sealing;
+mod stalls;
 mod sweeping;
 mod transfer;
 mod views;
@@ -54,10 +55,12 @@ use crate::checks::Checks;
 use crate::commit::LogWriter;
 use crate::desired_state::Current;
 use crate::disk::Fault;
+use crate::heartbeat::Contact;
 use crate::identity::Identity;
 use crate::metrics::Counters;
 use crate::pull::{KEYS_PER_PULL, Pulls};
 use crate::sealing::Sealer;
+use crate::stalls::Stalls;
 use crate::sweeping::Sweeper;
 use crate::transfer::PAGES_SERVED_MAX;
 pub use crate::views::HeldView;
@@ -91,6 +94,7 @@ pub struct Replicas {
     log_writer: LogWriter,
     checks: Checks,
     pulls: Pulls,
+    stalls: Mutex<Stalls>,
     mend_rests: Mutex<mend::Rests>,
     sweeper: Arc<Mutex<Sweeper>>,
     sealer: Sealer,
@@ -98,6 +102,7 @@ pub struct Replicas {
     serving: Semaphore,
     download_writes: Semaphore,
     current: watch::Sender<Option<Current>>,
+    contact: Contact,
     /// The one that last answered a heartbeat.
     coordinator: Mutex<Option<SocketAddr>>,
     /// Replicas of its desired state that it cannot serve yet.
@@ -128,9 +133,11 @@ impl Replicas {
             identity,
             log_writer: LogWriter::start()?,
             pulls: Pulls::default(),
+            stalls: Mutex::default(),
             mend_rests: Mutex::default(),
             sweeper: Arc::default(),
             current: watch::Sender::new(None),
+            contact: Contact::default(),
             coordinator: Mutex::default(),
             lagging: Mutex::default(),
             stuck: Notify::new(),

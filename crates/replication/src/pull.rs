@@ -2,9 +2,9 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use berth_protocol::data::Describe;
+use berth_protocol::data::{Describe, ListStalls, Stall};
 use berth_protocol::members::Locate;
 use berth_rpc::{Call, Router};
 use berth_storage::Intent;
@@ -66,6 +66,8 @@ struct Pull {
 
 impl Replicas {
     pub(crate) fn route_pulls(self: &Arc<Self>, router: &mut Router) {
+        let this = self.clone();
+        router.on(move |ListStalls| std::future::ready(this.stalls.lock().list(Instant::now())));
         let this = self.clone();
         router.on(move |Describe { cluster, heads, depth, even_unproved }| {
             let chain = |&(key, head)| match even_unproved {
@@ -153,13 +155,26 @@ impl Pull {
             Urgency::Awaited => pulls.awaited.acquire().await,
             Urgency::Background => pulls.background.acquire().await,
         };
+        let outcome =
+            self.rounds().await.inspect_err(|error| tracing::debug!(%error, "cannot fetch from peers"));
+        let lacking = self.replicas.store.lacking(self.heads.iter().copied());
+        let lacking: FxHashSet<_> = lacking.into_iter().map(|(key, _)| key).collect();
+        let mut stalls = self.replicas.stalls.lock();
+        stalls.note_progress(self.heads.iter().map(|(key, _)| *key).filter(|key| !lacking.contains(key)));
+        if matches!(self.urgency, Urgency::Background) {
+            let is_full = outcome.is_err_and(|error| error.code == Code::DiskFull);
+            let why = if is_full { Stall::DiskFull } else { Stall::NoSource };
+            stalls.note_failure(lacking.into_iter(), why, Instant::now());
+        }
+    }
+
+    async fn rounds(&self) -> Result<()> {
         for _ in 0..ROUNDS {
-            match self.round().await {
-                Ok(true) => {}
-                Ok(false) => return,
-                Err(error) => return tracing::debug!(%error, "cannot fetch from peers"),
+            if !self.round().await? {
+                break;
             }
         }
+        Ok(())
     }
 
     async fn derive(&self) -> Result<()> {

@@ -114,7 +114,9 @@ impl Transfer<'_> {
 
     async fn adopt(&self, segments: Vec<Arrival>, links: Vec<(ReplicaKey, Link)>) -> Result<()> {
         let bytes: usize = segments.iter().map(|segment| segment.bytes.len()).sum();
+        let keys = Vec::from_iter(segments.iter().map(|segment| segment.key));
         self.replicas.write(bytes, |store| store.adopt(segments, links)).await?;
+        self.replicas.stalls.lock().note_progress(keys);
         self.replicas.counters.pulled_bytes.fetch_add(bytes as u64, Relaxed);
         Ok(())
     }

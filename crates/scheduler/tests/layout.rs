@@ -36,7 +36,7 @@ fn assert_in_most_zones(map: &BucketMap, members: &[Member]) {
 fn settle(map: &mut BucketMap, members: &[Member], most: usize) -> usize {
     let mut count = 0;
     loop {
-        let batch = moves(map, members, most);
+        let batch = moves(map, members, most, &());
         assert!(batch.len() <= most);
         assert_eq!(batch.iter().map(|step| step.bucket).collect::<BTreeSet<_>>().len(), batch.len());
         if batch.is_empty() {
@@ -62,7 +62,7 @@ proptest! {
         for zone in (0..5).map(Zone) {
             prop_assert!(spread(&map, members.iter().filter(|member| member.zone == zone)) <= 1);
         }
-        prop_assert_eq!(moves(&map, &members, 10), []);
+        prop_assert_eq!(moves(&map, &members, 10, &()), []);
     }
 
     #[test]

@@ -124,6 +124,7 @@ impl Worker {
             is_draining: false,
             has_failed_disk: false,
             has_stalled_disk: false,
+            is_out_of_touch: false,
         }
     }
 

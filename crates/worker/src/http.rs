@@ -37,7 +37,7 @@ async fn health(State(worker): State<Arc<Worker>>) -> (StatusCode, String) {
         return (StatusCode::SERVICE_UNAVAILABLE, "all its threads for queries are stuck\n".into());
     }
     let replicas = &worker.resources.replicas;
-    if let Err(error) = replicas.check_disk() {
+    if let Err(error) = replicas.check_disk().and_then(|()| replicas.check_heartbeats()) {
         return (StatusCode::SERVICE_UNAVAILABLE, error.message + "\n");
     }
     let (status, text) = match replicas.identity() {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use berth_exec::{Memory, Profile};
 use berth_protocol::members::ListViews;
 use berth_protocol::query::{
-    Abort, Done, Failure, Fetch, Page, Release, Renew, Report, Run, Usage, WorkerLoad,
+    Abort, Done, Failure, Fetch, Page, Release, Renewal, Report, Run, Usage, WorkerLoad,
 };
 use berth_replication::Replicas;
 use berth_rpc::{Network, Router, Server};
@@ -186,17 +186,22 @@ impl Worker {
             async {}
         });
         let worker = self.clone();
-        router.on(move |renew: Renew| {
-            let load = worker.load(renew.coordinator);
-            worker.queries.renew(renew);
-            async move { load }
-        });
+        router.on(move |renewal: Renewal| std::future::ready(worker.renew(renewal)));
         let views = self.views.clone();
         router.on(move |_: ListViews| {
             let views = views.clone();
             async { tokio::task::spawn_blocking(move || views.statuses()).await.unwrap_or_default() }
         });
         router
+    }
+
+    fn renew(&self, Renewal { cluster, worker, coordinator, renew }: Renewal) -> Option<WorkerLoad> {
+        if !self.resources.replicas.hear_from(coordinator, cluster) || worker != self.resources.name {
+            return None;
+        }
+        let load = self.load(renew.coordinator);
+        self.queries.renew(renew);
+        Some(load)
     }
 
     /// Takes the attempt's slot before it returns, so that an abort that follows finds it.
@@ -311,6 +316,7 @@ impl Worker {
             is_draining: self.is_draining.load(Relaxed),
             has_failed_disk: self.resources.replicas.check_disk().is_err(),
             has_stalled_disk: self.resources.replicas.is_disk_stalled(),
+            is_out_of_touch: self.resources.replicas.check_heartbeats().is_err(),
         }
     }
 

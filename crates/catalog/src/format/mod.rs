@@ -89,7 +89,12 @@ impl Stored for Snapshot {
 
 impl Stored for Session {
     fn from_first_format(bytes: &[u8]) -> Result<Session> {
-        first::with_empty_list(bytes).map_err(damaged)
+        Session::from_second_format(&[bytes, &[0]].concat())
+    }
+
+    /// A record that ends before its last field gets the first variant.
+    fn from_second_format(body: &[u8]) -> Result<Session> {
+        first::with_empty_list(body).map_err(damaged)
     }
 }
 

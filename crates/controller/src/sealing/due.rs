@@ -3,13 +3,13 @@
 use std::time::Instant;
 
 use berth_catalog::{Change, SealState, Snapshot};
-use berth_types::{Bucket, BucketState, TableId, TableState};
+use berth_types::{Bucket, BucketState, ReplicaKey, TableId, TableState};
 use rustc_hash::FxHashMap;
 
 use crate::Config;
 
-/// Seals under way in the whole cluster. It bounds every message about them.
-const SEALS_MAX: usize = 2048;
+/// Seals that are making progress in the whole cluster.
+pub(super) const SEALS_MAX: usize = 2048;
 /// A tail as large as its bucket's files is sealed at this fraction of the usual size, so that a first load is.
 const SMALL_BUCKET_DIVISOR: u64 = 16;
 
@@ -18,8 +18,14 @@ const SMALL_BUCKET_DIVISOR: u64 = 16;
 pub(super) struct Tails(FxHashMap<TableId, Vec<Option<Instant>>>);
 
 impl Tails {
-    /// The buckets that are due, by table.
-    pub fn due(&mut self, snapshot: &Snapshot, config: &Config, now: Instant) -> Vec<(TableId, Vec<Bucket>)> {
+    /// The buckets that are due, by table. A seal that `is_stalled` is not begun, and takes no other's place.
+    pub fn due(
+        &mut self,
+        snapshot: &Snapshot,
+        config: &Config,
+        is_stalled: impl Fn(ReplicaKey) -> bool,
+        now: Instant,
+    ) -> Vec<(TableId, Vec<Bucket>)> {
         self.0.retain(|table, _| snapshot.table(*table).is_some());
         let (mut due, mut under_way) = (Vec::new(), 0);
         for state in snapshot.tables.values() {
@@ -30,12 +36,14 @@ impl Tails {
                 (0..).zip(ages.iter_mut().zip(&state.buckets).zip(seals))
             {
                 let seals = seal.seals();
-                under_way += usize::from(seals.next_base.is_some());
+                let key = ReplicaKey { table, bucket };
+                under_way += usize::from(seals.next_base.is_some() && !is_stalled(key));
                 if contents.head == seals.base && !seal.owes_purge || seals.next_base.is_some() {
                     *since = None;
-                } else if now >= *since.get_or_insert(now) + config.seal_after
+                } else if (now >= *since.get_or_insert(now) + config.seal_after
                     || seal.owes_purge
-                    || is_large(contents, &seal, config)
+                    || is_large(contents, &seal, config))
+                    && !is_stalled(key)
                 {
                     due.push((*since, table, bucket));
                 }

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use berth_catalog::Snapshot;
 use berth_protocol::data::Addressee;
 use berth_protocol::seals::{PrepareSeals, SealOrder, SealProgress};
-use berth_types::{Result, Table, TableState, WorkerId};
+use berth_types::{Code, Result, Table, TableState, WorkerId};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
@@ -45,9 +45,12 @@ impl Controller {
     }
 
     async fn seal_once(&self, tails: &mut Tails, progress: &mut Progress) -> Result<()> {
-        self.begin_due_purges().await?;
-        for (table, buckets) in tails.due(&self.catalog.cached(), &self.config, Instant::now()) {
-            self.change_if_due(|snapshot| due::beginning(snapshot, table, &buckets)).await?;
+        unless_refused(self.begin_due_purges().await)?;
+        progress.away = self.away.lock().clone();
+        let snapshot = self.catalog.cached();
+        let is_stalled = |key| progress.is_stalled(&snapshot, key);
+        for (table, buckets) in tails.due(&snapshot, &self.config, is_stalled, Instant::now()) {
+            unless_refused(self.change_if_due(|snapshot| due::beginning(snapshot, table, &buckets)).await)?;
         }
         let snapshot = self.catalog.cached();
         let calls = progress.orders(&snapshot, Instant::now()).into_iter().map(async |(worker, orders)| {
@@ -57,7 +60,9 @@ impl Controller {
             progress.hear(&snapshot, worker, &orders, replies, Instant::now());
         }
         for state in snapshot.tables.values() {
-            self.change_if_due(|snapshot| progress.publication(snapshot, state.table.id)).await?;
+            unless_refused(
+                self.change_if_due(|snapshot| progress.publication(snapshot, state.table.id)).await,
+            )?;
         }
         Ok(())
     }
@@ -76,4 +81,15 @@ impl Controller {
         let peer = self.network.peer(snapshot.workers[worker.index()].address);
         timeout(DEADLINE, peer.call(&call, TIMEOUT)).await.ok()?.ok()?.ok()
     }
+}
+
+/// A change that the catalog refuses for one table holds up no other. Only its absence ends the round.
+fn unless_refused(outcome: Result<()>) -> Result<()> {
+    outcome.or_else(|error| match error.code {
+        Code::Unavailable | Code::OutcomeUnknown => Err(error),
+        _ => {
+            tracing::debug!(%error, "a table's seals must wait");
+            Ok(())
+        }
+    })
 }

@@ -17,15 +17,20 @@ use berth_protocol::seals::{SealOrder, SealProgress};
 use berth_types::hash::mix;
 use berth_types::{ReplicaKey, Sealed, TableId, WorkerId};
 
+use super::due::SEALS_MAX;
+
 /// A worker that has not answered is not asked for this long.
 const UNREACHABLE_FOR: Duration = Duration::from_secs(5);
 /// After a failure a seal rests, twice as long each time, since a full disk or a lost majority may last.
 const REST_MIN: Duration = Duration::from_millis(250);
 const REST_MAX: Duration = Duration::from_secs(30);
 const FAILED_COPIES_MAX: u32 = 4;
+const FAILURES_STALLED: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct Progress {
+    /// As the failure detector has them.
+    pub away: Vec<WorkerId>,
     seals: BTreeMap<ReplicaKey, Seal>,
     unreachable_until: BTreeMap<WorkerId, Instant>,
 }
@@ -43,6 +48,20 @@ struct Seal {
 }
 
 impl Progress {
+    /// Whether the bucket's seal, begun or not, cannot be expected to end for now.
+    pub fn is_stalled(&self, snapshot: &Snapshot, key: ReplicaKey) -> bool {
+        self.seals.get(&key).is_some_and(|seal| seal.failures >= FAILURES_STALLED)
+            || self.lacks_quorum(snapshot, key)
+    }
+
+    fn lacks_quorum(&self, snapshot: &Snapshot, key: ReplicaKey) -> bool {
+        let is_present = |voter| self.away.binary_search(&voter).is_err();
+        !self.away.is_empty()
+            && snapshot.table(key.table).is_some_and(|state| {
+                !snapshot.is_quorum(snapshot.groups[&state.table.group].map.voters(key.bucket), is_present)
+            })
+    }
+
     /// Follows the catalog, and says what to ask of each worker.
     pub fn orders(&mut self, snapshot: &Snapshot, now: Instant) -> BTreeMap<WorkerId, Vec<SealOrder>> {
         self.unreachable_until.retain(|_, until| now < *until);
@@ -59,7 +78,10 @@ impl Progress {
                         let turn = mix(u64::from(bucket) << 32 | u64::from(generation)) as u16;
                         Seal { generation, turn: turn.into(), ..Seal::default() }
                     });
-                let asked = seal.asked(map.voters(bucket), is_reachable, now);
+                let asked = match self.lacks_quorum(snapshot, key) {
+                    true => Vec::new(),
+                    false => seal.asked(map.voters(bucket), is_reachable, now),
+                };
                 let built = seal.built.map(|built| built.manifest);
                 for worker in asked {
                     orders.entry(worker).or_default().push(SealOrder {
@@ -71,6 +93,12 @@ impl Progress {
                 }
                 self.seals.insert(key, seal);
             }
+        }
+        // Stalled seals have no bound, so this is the messages'. Those that have failed least go first.
+        for orders in orders.values_mut().filter(|orders| orders.len() > SEALS_MAX) {
+            orders.sort_by_cached_key(|order| self.seals[&order.key].failures);
+            orders.truncate(SEALS_MAX);
+            orders.sort_unstable_by_key(|order| order.key);
         }
         orders
     }

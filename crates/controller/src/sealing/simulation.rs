@@ -56,7 +56,8 @@ impl World {
     fn round(&mut self) {
         self.now += ROUND_EVERY;
         let config = Config { seal_bytes: 20 * ROW_BYTES, ..Config::default() };
-        for (table, buckets) in self.leader.0.due(&self.snapshot, &config, self.now) {
+        let is_stalled = |key| self.leader.1.is_stalled(&self.snapshot, key);
+        for (table, buckets) in self.leader.0.due(&self.snapshot, &config, is_stalled, self.now) {
             self.rows_at_base.extend(buckets.iter().map(|bucket| (*bucket, self.rows)));
             self.apply(&due::beginning(&self.snapshot, table, &buckets).unwrap());
         }

@@ -75,6 +75,8 @@ pub enum Status {
     Stopping,
     /// It does not answer probes, or its disk has stalled.
     Unresponsive,
+    /// It answers, but no coordinator answers its heartbeats.
+    OutOfTouch,
     DiskFailed,
     Unreachable,
     Removed,
@@ -250,7 +252,9 @@ impl Status {
         match self {
             Status::Up => Health::Up,
             // A last resort. Even with a failed disk, a worker can still answer from its cache.
-            Status::Stopping | Status::Unresponsive | Status::DiskFailed => Health::Suspect,
+            Status::Stopping | Status::Unresponsive | Status::OutOfTouch | Status::DiskFailed => {
+                Health::Suspect
+            }
             Status::Unreachable | Status::Removed => Health::Down,
         }
     }
@@ -268,6 +272,7 @@ impl WorkerState {
                 is_draining: false,
                 has_failed_disk: false,
                 has_stalled_disk: false,
+                is_out_of_touch: false,
             },
             is_fresh: false,
             reported_us: 0,
@@ -283,6 +288,7 @@ impl WorkerState {
             _ if self.membership.is_removed => Status::Removed,
             _ if self.is_unreachable => Status::Unreachable,
             _ if self.observed.has_failed_disk => Status::DiskFailed,
+            _ if self.observed.is_out_of_touch => Status::OutOfTouch,
             _ if self.is_unresponsive || self.observed.has_stalled_disk => Status::Unresponsive,
             _ if self.observed.is_draining => Status::Stopping,
             _ => Status::Up,

@@ -35,6 +35,19 @@ pub struct Move {
     pub to: WorkerId,
 }
 
+/// Narrows the moves that may be chosen, so that the next best takes the place of one that could not be made.
+pub trait Obstacles {
+    fn may_leave(&self, _bucket: Bucket, _from: WorkerId) -> bool {
+        true
+    }
+
+    fn may_take(&self, _candidate: Move) -> bool {
+        true
+    }
+}
+
+impl Obstacles for () {}
+
 /// A new map, with each bucket in as many zones as can be and then as evenly as can be. With fewer members
 /// than `replicas`, every member holds every bucket.
 pub fn deal(buckets: u32, replicas: usize, members: &[Member], seed: u64) -> BucketMap {
@@ -79,7 +92,7 @@ pub fn deal(buckets: u32, replicas: usize, members: &[Member], seed: u64) -> Buc
 /// Uneven zones can leave a new map a few moves short of even, and those cost nothing while it is empty.
 fn settled(mut map: BucketMap, members: &[Member]) -> BucketMap {
     loop {
-        let moves = moves(&map, members, usize::MAX);
+        let moves = moves(&map, members, usize::MAX, &());
         if moves.is_empty() {
             return map;
         }
@@ -92,8 +105,8 @@ fn settled(mut map: BucketMap, members: &[Member]) -> BucketMap {
 /// Up to `most` moves, of different buckets, towards a map held by `members` alone: first off the workers
 /// that are not members, then into more zones, then from the fullest to the emptiest. None at all once
 /// there is nothing to gain.
-pub fn moves(map: &BucketMap, members: &[Member], most: usize) -> Vec<Move> {
-    let mut mover = Mover::new(map, members);
+pub fn moves(map: &BucketMap, members: &[Member], most: usize, obstacles: &dyn Obstacles) -> Vec<Move> {
+    let mut mover = Mover::new(map, members, obstacles);
     let replicas = || (0..map.buckets()).flat_map(|b| map.voters(b).iter().map(move |voter| (b, *voter)));
     for urgent in [Gain::Evacuates, Gain::AddsZone] {
         for (bucket, from) in replicas() {
@@ -126,6 +139,7 @@ enum Gain {
 
 struct Mover<'a> {
     map: &'a BucketMap,
+    obstacles: &'a dyn Obstacles,
     zones: FxHashMap<WorkerId, Zone>,
     counts: FxHashMap<WorkerId, usize>,
     /// Each zone's members, emptiest first.
@@ -135,7 +149,7 @@ struct Mover<'a> {
 }
 
 impl<'a> Mover<'a> {
-    fn new(map: &'a BucketMap, members: &[Member]) -> Mover<'a> {
+    fn new(map: &'a BucketMap, members: &[Member], obstacles: &'a dyn Obstacles) -> Mover<'a> {
         let mut counts: FxHashMap<_, _> = members.iter().map(|member| (member.id, 0)).collect();
         for voter in (0..map.buckets()).flat_map(|bucket| map.voters(bucket)) {
             counts.entry(*voter).and_modify(|count| *count += 1);
@@ -145,7 +159,15 @@ impl<'a> Mover<'a> {
             emptiest.entry(member.zone).or_default().insert((counts[&member.id], member.id));
         }
         let zones = members.iter().map(|member| (member.id, member.zone)).collect();
-        Mover { map, zones, counts, emptiest, moved: vec![false; map.buckets() as usize], moves: Vec::new() }
+        Mover {
+            map,
+            obstacles,
+            zones,
+            counts,
+            emptiest,
+            moved: vec![false; map.buckets() as usize],
+            moves: Vec::new(),
+        }
     }
 
     fn try_move(&mut self, bucket: Bucket, from: WorkerId, gain: Gain) -> bool {
@@ -159,11 +181,12 @@ impl<'a> Mover<'a> {
             (Gain::AddsZone, now) => now.is_none_or(|(crowd, _)| crowd == 0),
             (Gain::Evens, _) => false,
         };
-        if hopeless || self.moved[bucket as usize] {
+        if hopeless || self.moved[bucket as usize] || !self.obstacles.may_leave(bucket, from) {
             return false;
         }
+        let may_take = |to| !voters.contains(&to) && self.obstacles.may_take(Move { bucket, from, to });
         let offers = self.emptiest.iter().filter_map(|(zone, members)| {
-            let (count, to) = members.iter().find(|(_, member)| !voters.contains(member))?;
+            let (count, to) = members.iter().find(|(_, to)| may_take(*to))?;
             Some((crowd(*zone), *count, *to))
         });
         let Some((crowd, count, to)) = offers.min() else { return false };
