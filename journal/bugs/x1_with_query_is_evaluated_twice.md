@@ -11,4 +11,4 @@ name is now numbered through the whole statement, and not by its depth.
 
 **Test.** `tests/sql/test_evaluated_once.py`, for both.
 
-**Cost.** None. A correlated WITH query is still copied, which is x5.
+**Cost.** None. A correlated WITH query was still copied, which was [x5](x5_subquery_is_drawn_twice.md).

@@ -174,25 +174,6 @@ def test_a_difference_of_timestamps_is_an_interval(compare):
     compare(tables, cases)
 
 
-@known_bug("d14: DISTINCT ON ignores its subquery's order, and rows share one random draw")
-def test_subqueries_keep_their_order_and_draws(compare):
-    tables = [
-        "CREATE TABLE reading (id INT, meter INT)",
-        "INSERT INTO reading SELECT g, g % 3 FROM generate_series(1, 300) g",
-    ]
-    cases = {
-        "SELECT min(id) FROM (SELECT DISTINCT ON (meter) id FROM (SELECT * FROM reading ORDER BY meter, id DESC)"
-        " x) y": [(298,)],
-        "SELECT count(*) FROM (SELECT DISTINCT ON (1) (SELECT max(id) FROM reading WHERE meter = r.meter) FROM"
-        " reading r) x": [(3,)],
-        "SELECT count(DISTINCT drawn.id) > 3 FROM reading r, LATERAL (SELECT id FROM reading WHERE meter ="
-        " r.meter ORDER BY random() LIMIT 1) drawn": [(True,)],
-        "SELECT count(DISTINCT u) FROM reading r, LATERAL (SELECT r.meter, gen_random_uuid() AS u) x": [(300,)],
-        "SELECT count(DISTINCT u) FROM (SELECT unnest(ARRAY[1, 2]), gen_random_uuid() AS u FROM reading) x": [(600,)],
-    }
-    compare(tables, cases)
-
-
 @known_bug("x9: some operators tell -0 from 0, or apply NULLS FIRST inside arrays")
 def test_keys_compare_alike_in_every_operator(compare):
     tables = [

@@ -37,7 +37,6 @@ def test_two_with_queries_of_one_name_and_text_are_drawn_apart(db):
     assert count(db, f"SELECT {draw} <> {draw}")
 
 
-@known_bug("x2: a filter with random() moves below a GROUP BY, a window or a DISTINCT")
 def test_a_sample_is_taken_where_it_is_written(db):
     totals = "SELECT customer, sum(tonnes) total FROM sales GROUP BY 1"
     mistakes = [
@@ -53,10 +52,9 @@ def test_a_sample_is_taken_where_it_is_written(db):
     ]
     assert not [sql for sql in mistakes if count(db, sql.replace("@", "0::float8"))]
     wrong = [sql for sql in mistakes if count(db, sql.replace("@", "random()"))]
-    expect(not wrong, wrong)
+    assert not wrong
 
 
-@known_bug("x5: IN, ANY, ALL and VALUES draw random() more than once")
 def test_a_subquery_is_drawn_once(db):
     one = "SELECT k FROM two ORDER BY random() LIMIT 1"
     possible = {
@@ -75,10 +73,9 @@ def test_a_subquery_is_drawn_once(db):
         "SELECT (SELECT id FROM n WHERE id > r ORDER BY id LIMIT 1) FROM (VALUES (random())) v(r)": {1},
     }
     wrong = [sql for sql, answers in possible.items() if any(count(db, sql) not in answers for _ in range(30))]
-    expect(not wrong, wrong)
+    assert not wrong
 
 
-@known_bug("x6: a correlated subquery with random() runs once for each distinct argument")
 def test_a_volatile_subquery_is_drawn_for_each_row(db):
     draws = [
         "SELECT count(DISTINCT (SELECT id FROM n v WHERE v.depot = j.depot ORDER BY random() LIMIT 1)) FROM n j",
@@ -86,10 +83,9 @@ def test_a_volatile_subquery_is_drawn_for_each_row(db):
         "SELECT count(DISTINCT label) FROM n j, LATERAL (SELECT j.depot || '-' || gen_random_uuid() AS label) l",
     ]
     wrong = [sql for sql in draws if count(db, sql) < 400]
-    expect(not wrong, wrong)
+    assert not wrong
 
 
-@known_bug("x7: two uses of a view add its floats in different orders", race=True)
 def test_a_view_of_float_sums_has_its_own_maximum(cluster, db):
     done = threading.Event()
 
@@ -106,13 +102,12 @@ def test_a_view_of_float_sums_has_its_own_maximum(cluster, db):
     db.execute("SET berth.replica_choice = random")
     (rival := threading.Thread(target=keep_busy)).start()
     try:
-        expect(all(map(finds_it, range(60))))
+        assert all(map(finds_it, range(60)))
     finally:
         done.set()
         rival.join()
 
 
-@known_bug("x12: a WHERE with a subquery is copied, and the copies pick different rows")
 def test_rows_pass_their_own_where(db):
     db.execute("""
         CREATE TABLE parcels (parcel BIGINT); INSERT INTO parcels SELECT generate_series(0, 19999);
@@ -127,4 +122,114 @@ def test_rows_pass_their_own_where(db):
         f"SELECT count(DISTINCT parcel) FROM ({both}) u WHERE parcel = {pick}": 1,
     }
     wrong = [sql for sql, answer in answers.items() if any(count(db, sql) != answer for _ in range(3))]
-    expect(not wrong, wrong)
+    assert not wrong
+
+
+PICK = "SELECT id FROM n WHERE depot = o.depot ORDER BY random() LIMIT 1"
+COIN = "floor(random() * 2)"
+# Each query with all the answers that it can have, but for a chance of under one in a billion.
+DRAWS = {
+    # One operator writes a draw out twice.
+    "SELECT count(*) FROM sales WHERE CASE WHEN random() < 0.5 THEN id > 0 ELSE tonnes > 0 END": {20000},
+    f"SELECT count(*) FROM sales WHERE {COIN} IN (0, 1, CASE WHEN id > 0 THEN 2 END)": {20000},
+    f"SELECT count(*) FROM sales WHERE {COIN} = 0": range(9500, 10500),
+    f"SELECT count(*) FROM sales WHERE {COIN} > ALL (ARRAY[0, 0, 0])": range(9500, 10500),
+    f"SELECT count(*) FROM sales WHERE ({COIN}, tonnes) IN ((0, 1), (1, 1))": {20000},
+    f"SELECT count(*) FROM sales WHERE ({COIN}, tonnes) <= (1, 1)": {20000},
+    f"SELECT count(*) FROM sales WHERE {COIN}::text LIKE ANY (ARRAY['0%', '1%'])": {20000},
+    f"SELECT count(*) FROM n WHERE ({COIN}, depot) IN (SELECT a.depot, b.depot FROM n a, n b WHERE a.id + b.id < 5)": {
+        1000
+    },
+    f"SELECT count(*) FROM n WHERE {COIN} > ALL (SELECT depot * 0 FROM n)": range(390, 610),
+    f"SELECT count(*) FROM n WHERE {COIN} IN (SELECT depot FROM n)": {1000},
+    f"SELECT count(*) FROM (SELECT {COIN} NOT IN (SELECT depot FROM n) b FROM n) q WHERE NOT b": {1000},
+    # Keys that name an output or one another.
+    "SELECT count(*) - count(DISTINCT r) FROM (SELECT DISTINCT ON (r) floor(random() * 50) r FROM n) q": {0},
+    "SELECT count(*) FROM (SELECT row_number() OVER w a, count(*) OVER w b FROM n"
+    " WINDOW w AS (ORDER BY random())) q WHERE a <> b": {0},
+    f"SELECT sum(c) FROM (SELECT count(*) c FROM n GROUP BY ROLLUP ({COIN}, depot)) q": {3000},
+    # Conditions of joins are drawn for each pair.
+    "SELECT count(DISTINCT c) FROM generate_series(0, 99) g(c) JOIN sales ON customer = c AND random() < 0.5": {100},
+    "SELECT count(DISTINCT n.id) FROM generate_series(1, 60) g(c) LEFT JOIN n ON random() < 0.5": {1000},
+    f"SELECT count(DISTINCT n.id) FROM generate_series(1, 60) g(c), n WHERE c * 0 = depot * 0 + {COIN}": {1000},
+    "SELECT count(DISTINCT id) FROM (SELECT id, unnest(array_repeat(1, 60)) FROM n) q WHERE random() < 0.5": {1000},
+    # Correlated subqueries are drawn for each row.
+    "SELECT count(*) FROM n o WHERE EXISTS (SELECT FROM two WHERE k >= o.depot AND random() < 0.5)": range(390, 610),
+    "SELECT count(DISTINCT (SELECT sum(random()) FROM two WHERE k = o.depot)) FROM n o": {500},
+    "SELECT count(DISTINCT (SELECT max(k) + random() FROM two WHERE k = o.depot)) FROM n o": {500},
+    "SELECT count(DISTINCT (SELECT (SELECT o.depot + k + random()) FROM two WHERE k = 1)) FROM n o": {1000},
+    "SELECT count(DISTINCT (SELECT o.depot + (SELECT random()))) FROM n o": {2},
+    "WITH w AS (SELECT random() r) SELECT count(DISTINCT (SELECT o.depot + r FROM w)) FROM n o": {2},
+    f"SELECT count(*) FROM n o WHERE id < 99 AND ({PICK}) NOT IN (SELECT id FROM n)": {0},
+    f"SELECT count(*) FROM n o WHERE id < 99 AND ({PICK}) <= ALL (SELECT 1000 FROM two)": {98},
+    "SELECT count(*) FROM n o WHERE 1 NOT IN (SELECT k FROM two WHERE o.id > 0 ORDER BY random() LIMIT 1)": {0},
+    f"SELECT count(e.id) FROM n o LEFT JOIN n e ON e.id = ({PICK}) WHERE o.id < 99": {98},
+    f"SELECT count(*) FROM n o, n e WHERE e.id = ({PICK}) * 0 + o.id AND o.id < 3 AND e.id < 9": {2},
+    # WITH queries, wherever they are read.
+    f"SELECT count((WITH w AS ({PICK}) SELECT 1 FROM w WHERE id = (SELECT max(id) FROM w))) FROM n o WHERE id < 99": {
+        98
+    },
+    f"SELECT count(*) FROM n o WHERE id < 99 AND (WITH w AS ({PICK})"
+    " SELECT (SELECT min(id) FROM w) = (SELECT max(id) FROM w))": {98},
+    f"SELECT count((WITH w AS ({PICK}) SELECT 1 FROM w a WHERE EXISTS"
+    " (SELECT FROM w b WHERE b.id = a.id LIMIT 1))) FROM n o WHERE id < 99": {98},
+    "WITH w AS (SELECT (SELECT random()) r) SELECT count(*) FROM w a JOIN w b USING (r)": {1},
+    "WITH RECURSIVE w (i, r) AS (SELECT 1, random() UNION ALL SELECT i + 1, random() FROM w WHERE i < 9)"
+    " SELECT count(*) FROM w a JOIN w b USING (r)": {9},
+    "SELECT count(DISTINCT r) FROM (VALUES (random())) v(r),"
+    " (SELECT id FROM n UNION ALL SELECT id FROM sales UNION ALL SELECT 1) u": {1},
+    # What is written twice is drawn twice.
+    "SELECT count(*) FROM n WHERE random() = random() OR (SELECT random()) = (SELECT random())": {0},
+}
+
+
+@pytest.mark.parametrize("sql", DRAWS, ids=range(len(DRAWS)))
+def test_copies_of_a_draw_agree(db, sql):
+    for _ in range(3):
+        assert count(db, sql) in DRAWS[sql]
+
+
+def test_uses_of_a_view_share_its_choices_but_not_its_draws(db):
+    db.execute("CREATE VIEW drawn AS SELECT (SELECT random()) r, random() s LIMIT 1")
+    assert count(db, "SELECT count(*) FROM drawn a, drawn b WHERE a.r = b.r OR a.s = b.s") == 0
+    db.execute("CREATE VIEW some_sales AS SELECT id, customer FROM sales ORDER BY tonnes LIMIT 500")
+    db.execute("SET berth.replica_choice = random")
+    both = "SELECT count(*) FROM some_sales a WHERE id IN (SELECT id FROM some_sales WHERE customer >= 0)"
+    assert all(count(db, both) == 500 for _ in range(10))
+
+
+def test_an_update_stores_a_draw_for_each_row(db):
+    db.execute("CREATE TABLE jobs AS SELECT id, depot, 0::bigint AS van FROM n")
+    db.execute(f"UPDATE jobs o SET van = ({PICK})")
+    assert count(db, "SELECT count(DISTINCT van) FROM jobs WHERE van % 2 = depot") > 500
+
+
+def test_distinct_on_and_unnest_keep_their_order_and_draws(db):
+    answers = {
+        "SELECT min(id) FROM (SELECT DISTINCT ON (customer) id"
+        " FROM (SELECT * FROM sales ORDER BY customer, id DESC) x) y": 19901,
+        "SELECT min(id) FROM (SELECT DISTINCT ON (customer) id"
+        " FROM (SELECT * FROM sales ORDER BY customer, id DESC) x ORDER BY customer) y": 19901,
+        "SELECT count(*) FROM (SELECT DISTINCT ON (1) (SELECT max(id) FROM n WHERE depot = r.depot) FROM n r) x": 2,
+        "SELECT count(*) FROM (SELECT DISTINCT ON (1) (SELECT max(id) FROM n WHERE depot = r.depot), id"
+        " FROM n r ORDER BY 1, 2) x WHERE id < 3": 2,
+        "SELECT count(DISTINCT u) FROM (SELECT unnest(ARRAY[1, 2]), gen_random_uuid() AS u FROM n) x": 2000,
+        "SELECT count(DISTINCT u) FROM (SELECT id, generate_series(1, 2), depot + random() AS u FROM n) x": 2000,
+    }
+    assert {sql: count(db, sql) for sql in answers} == answers
+
+
+@known_bug("a draw that cannot be a column is made for each copy of it, and one in VALUES once for all outer rows")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT count(b.id) FROM n a LEFT JOIN n b"
+        " ON a.id = b.id AND CASE WHEN random() < 0.5 THEN a.id > 0 ELSE b.depot < 2 END",
+        "WITH RECURSIVE w (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM w"
+        " WHERE CASE WHEN random() < 0.5 THEN i < 1000 ELSE i <= 999 END) SELECT count(*) FROM w",
+        "SELECT count(DISTINCT (SELECT o.depot + r FROM (VALUES (random())) v(r))) FROM n o",
+    ],
+    ids=["outer_join", "recursion", "values"],
+)
+def test_draws_in_rare_places(db, sql):
+    expect(count(db, sql) == 1000)

@@ -20,6 +20,7 @@
 //! |---|---|
 //! | what a function or an operator computes | `functions`, and give it a cost in `bounds` |
 //! | what INSERT, UPDATE, DELETE or MERGE does | `resolve::change`, which writes each as a query, and `change` |
+//! | what must be evaluated once, since it may come out in more than one way | `once` |
 //! | the type of a result | `typing` |
 //! | how text is read as a number, a date or an interval | `literals` |
 //! | how a value is sent to a client, or received from one | `values` |
@@ -50,6 +51,7 @@ pub mod desugar;
 pub mod error;
 pub mod functions;
 pub mod literals;
+mod once;
 pub mod parse;
 pub mod pg_catalog;
 pub mod reference;

@@ -1,13 +1,13 @@
 //! Helpers that search and rewrite a logical plan.
 
 use datafusion::catalog::cte_worktable::CteWorkTable;
-use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchema};
 use datafusion::datasource::source_as_provider;
 use datafusion::error::Result;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Expr, GroupingSet, LogicalPlan, TableScan, WindowFrameUnits};
+use datafusion::logical_expr::{Expr, GroupingSet, LogicalPlan, WindowFrameUnits};
 
 /// Whether any operator of the plan, or of a subquery in it, passes the test.
 pub fn any_operator(plan: &LogicalPlan, mut test: impl FnMut(&LogicalPlan) -> Result<bool>) -> Result<bool> {
@@ -48,9 +48,53 @@ pub(crate) fn rewrite_node(
 
 /// Whether it reads the previous round of a recursive query.
 pub fn recurses(plan: &LogicalPlan) -> Result<bool> {
-    let is_work_table =
-        |scan: &TableScan| source_as_provider(&scan.source).is_ok_and(|table| table.is::<CteWorkTable>());
-    any_operator(plan, |part| Ok(matches!(part, LogicalPlan::TableScan(scan) if is_work_table(scan))))
+    any_operator(plan, |part| Ok(round_read_by(part).is_some()))
+}
+
+/// Whether it reads that of a recursive query that it is a part of.
+pub(crate) fn reads_outer_round(plan: &LogicalPlan) -> Result<bool> {
+    let mut own = Vec::new();
+    any_operator(plan, |part| {
+        if let LogicalPlan::RecursiveQuery(query) = part {
+            own.push(query.name.clone());
+        }
+        Ok(round_read_by(part).is_some_and(|name| !own.contains(&name)))
+    })
+}
+
+/// The name of the recursive query, if the operator is a scan of its previous round.
+fn round_read_by(operator: &LogicalPlan) -> Option<String> {
+    let LogicalPlan::TableScan(scan) = operator else { return None };
+    Some(source_as_provider(&scan.source).ok()?.downcast_ref::<CteWorkTable>()?.name().to_owned())
+}
+
+/// Whether it, or a subquery in it, names a column of a query around it.
+pub(crate) fn has_outer_columns(plan: &LogicalPlan) -> Result<bool> {
+    fn outer_columns(plan: &LogicalPlan) -> Result<Vec<Column>> {
+        let (mut found, inputs) = (Vec::new(), plan.inputs());
+        plan.apply_subqueries(|subquery| {
+            found.extend(outer_columns(subquery)?);
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        // The right side of a join may be LATERAL.
+        if let LogicalPlan::Join(join) = plan {
+            found.extend(outer_columns(&join.right)?);
+        }
+        found.retain(|column| !inputs.iter().any(|input| input.schema().has_column(column)));
+        for input in if matches!(plan, LogicalPlan::Join(_)) { &inputs[..1] } else { &inputs } {
+            found.extend(outer_columns(input)?);
+        }
+        plan.apply_expressions(|expr| {
+            expr.apply(|part| {
+                if let Expr::OuterReferenceColumn(_, column) = part {
+                    found.push(column.clone());
+                }
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })?;
+        Ok(found)
+    }
+    Ok(!outer_columns(plan)?.is_empty())
 }
 
 /// Whether an aggregate or window call has no ORDER BY, and gives what it would with that of its input.

@@ -10,6 +10,25 @@ pub fn is_made_up(name: &str) -> bool {
     name.contains([NAME_SUFFIX, '\0'])
 }
 
+/// A query that has a name. In a bound plan each of its uses is under one alias, which nothing else has.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Named {
+    With,
+    View,
+}
+
+impl Named {
+    /// `number` tells it from others of that name. Only such an alias has two suffixes.
+    pub fn alias(self, name: &str, number: usize) -> String {
+        format!("{name}{NAME_SUFFIX}{number}{NAME_SUFFIX}{}", self as u8)
+    }
+
+    pub fn of(alias: &str) -> Option<Named> {
+        let kind = alias.split(NAME_SUFFIX).nth(2)?.parse().ok();
+        [Named::With, Named::View].into_iter().find(|named| Some(*named as u8) == kind)
+    }
+}
+
 /// For a name that a client gives.
 pub fn check_name(name: &str) -> Result<()> {
     match is_made_up(name) {

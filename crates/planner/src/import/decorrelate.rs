@@ -15,6 +15,8 @@
 //! Invariant: each outer row joins exactly the rows that the subquery would give for it. So the domain is matched
 //! with IS NOT DISTINCT FROM, since an argument may be NULL, and a `count` over no rows is restored to 0.
 //!
+//! A volatile subquery has one more argument, in which no two outer rows are alike (`once.rs`).
+//!
 //! Grouping sets and recursion that depend on an argument are refused.
 
 use std::collections::{HashMap, HashSet};
@@ -49,10 +51,15 @@ pub fn is_correlated(tree: &Node) -> bool {
 /// Which trees are correlated, for a pass that asks about every operator in turn.
 /// Each answer is kept with its tree, so that the tree's address is not used again.
 #[derive(Default)]
-struct Correlated(HashMap<*const Node, (bool, Tree)>);
+pub struct Correlated(HashMap<*const Node, (bool, Tree)>);
 
 impl Correlated {
-    fn contains(&mut self, tree: &Tree) -> bool {
+    /// `further_out` name only the arguments of a subquery around this one, and are left for that to decorrelate.
+    pub fn apart_from<'a>(further_out: impl Iterator<Item = &'a Tree>) -> Correlated {
+        Correlated(further_out.map(|tree| (Rc::as_ptr(tree), (false, tree.clone()))).collect())
+    }
+
+    pub fn contains(&mut self, tree: &Tree) -> bool {
         if let Some((known, _)) = self.0.get(&Rc::as_ptr(tree)) {
             return *known;
         }
@@ -63,11 +70,7 @@ impl Correlated {
 }
 
 /// If outer columns are only in filters and inner joins at its top, those conditions can simply move.
-pub fn pull_up(tree: &Tree) -> Option<Decorrelated> {
-    pull_up_with(tree, &mut Correlated::default())
-}
-
-fn pull_up_with(tree: &Tree, correlated: &mut Correlated) -> Option<Decorrelated> {
+pub fn pull_up(tree: &Tree, correlated: &mut Correlated) -> Option<Decorrelated> {
     fn without(tree: &Tree, pulled: &mut Vec<Expr>, correlated: &mut Correlated) -> Option<Tree> {
         if !correlated.contains(tree) {
             return Some(tree.clone());
@@ -102,17 +105,23 @@ fn pull_up_with(tree: &Tree, correlated: &mut Correlated) -> Option<Decorrelated
 
 /// For an aggregate over `inner = outer` conditions: the same grouped by the inner sides, to be left joined.
 /// With it come the values to compute after that join, innermost first.
-pub fn group_by_keys(tree: &Tree, columns: &mut Columns) -> Result<Option<(Decorrelated, Vec<Values>)>> {
+pub fn group_by_keys(
+    tree: &Tree,
+    correlated: &mut Correlated,
+    columns: &mut Columns,
+) -> Result<Option<(Decorrelated, Vec<Values>)>> {
     let aggregate = match &tree.op {
-        Op::Compute(values) => {
-            let mut found = group_by_keys(&tree.inputs[0], columns)?;
+        Op::Compute(values) if tree.op.is_repeatable(columns) => {
+            let mut found = group_by_keys(&tree.inputs[0], correlated, columns)?;
             found.iter_mut().for_each(|(_, above)| above.push(values.clone()));
             return Ok(found);
         }
         Op::Aggregate(aggregate) if aggregate.keys().is_empty() => aggregate,
         _ => return Ok(None),
     };
-    let Some(Decorrelated { tree: input, conditions }) = pull_up(&tree.inputs[0]) else { return Ok(None) };
+    let Some(Decorrelated { tree: input, conditions }) = pull_up(&tree.inputs[0], correlated) else {
+        return Ok(None);
+    };
     let (mut keys, mut equalities) = (Vec::new(), Vec::new());
     for condition in &conditions {
         let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = condition else {
@@ -145,8 +154,13 @@ pub fn inline(expr: &Expr, values: &[(Col, Expr)]) -> Expr {
 }
 
 /// The general way. `domain` has one row for each combination of the arguments, which are its columns.
-pub fn for_each_value(tree: &Tree, domain: Tree, columns: &mut Columns) -> Result<Decorrelated> {
-    let mut pushdown = DomainPushdown::new(domain, columns);
+pub fn for_each_value(
+    tree: &Tree,
+    domain: Tree,
+    correlated: Correlated,
+    columns: &mut Columns,
+) -> Result<Decorrelated> {
+    let mut pushdown = DomainPushdown { correlated, ..DomainPushdown::new(domain, columns) };
     let carried = pushdown.carry(tree)?;
     Ok(pushdown.apart(carried))
 }
@@ -184,7 +198,7 @@ impl DomainPushdown<'_> {
         }
         let carried = match &tree.op {
             // As a join's conditions, and not above a product of all rows and all arguments.
-            Op::Filter(_) if let Some(pulled) = pull_up_with(tree, &mut self.correlated) => {
+            Op::Filter(_) if let Some(pulled) = pull_up(tree, &mut self.correlated) => {
                 joined(JoinType::Inner, None, pulled.conditions, pulled.tree, self.values.clone())
             }
             Op::Filter(conditions)
@@ -262,6 +276,13 @@ impl DomainPushdown<'_> {
 
     /// The left join, and then the right side's unmatched rows.
     fn full_join(&mut self, join: &Join, inputs: &[Tree]) -> Result<Tree> {
+        if join.conditions.iter().any(Expr::is_volatile) {
+            return not_impl_err!("a FULL JOIN on a volatile condition in a correlated subquery");
+        }
+        let once = |input: &Tree| {
+            if input.is_repeatable(self.columns) { input.clone() } else { input.unsorted().shared() }
+        };
+        let inputs = &Vec::from_iter(inputs.iter().map(once));
         let kept = inputs.iter().flat_map(|input| &input.output).chain(&self.arguments).copied().collect();
         let matched = self.join(&Join { kind: JoinType::Left, ..join.clone() }, inputs)?.keep(&kept);
         let unmatched = self.join(&Join { kind: JoinType::RightAnti, ..join.clone() }, inputs)?;

@@ -10,6 +10,7 @@
 //! Invariant: a domain has every value that the outer rows have, in the evaluation that the subquery is joined to.
 //! It has further values only if the subquery cannot raise an error for them.
 
+use std::collections::HashMap;
 use std::rc::Rc;
 
 use berth_sql::rewrite::SubqueryCall;
@@ -17,6 +18,7 @@ use berth_sql::search::{any_expression, any_operator};
 use datafusion::common::{JoinType, Result};
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator};
 
+use super::Relation;
 use super::decorrelate::{carry, is_correlated};
 use crate::tree::{Aggregate, Col, ColSet, Columns, Join, Node, Op, Tree};
 
@@ -27,16 +29,23 @@ const COPIED_OPERATORS_MAX: usize = 24;
 pub struct Outer {
     /// Finding the domain may change it to a shared tree.
     pub rows: Tree,
-    /// The columns of `rows` that the subquery's placeholders stand for.
-    pub arguments: Vec<Col>,
+    /// The columns that the subquery's placeholders stand for.
+    pub placeholders: Vec<Col>,
+    /// The columns of `rows` that its result depends on: those, and `row`.
+    arguments: Vec<Col>,
+    /// For a volatile subquery, a column in which no two of `rows` are alike.
+    pub row: Option<Col>,
+    /// The correlated WITH queries that are evaluated once for each of `rows`, by name.
+    pub with_queries: HashMap<String, Relation>,
     /// What [`may_fail`] says of the outermost subquery that this one is in.
     pub may_fail: bool,
     domain: Option<Tree>,
 }
 
 impl Outer {
-    pub fn new(rows: Tree, arguments: Vec<Col>, may_fail: bool) -> Outer {
-        Outer { rows, arguments, may_fail, domain: None }
+    pub fn new(rows: Tree, placeholders: Vec<Col>, row: Option<Col>, may_fail: bool) -> Outer {
+        let arguments = placeholders.iter().copied().chain(row).collect();
+        Outer { rows, placeholders, arguments, row, with_queries: HashMap::new(), may_fail, domain: None }
     }
 
     /// One row for each combination of the arguments. `further_out` is for the subqueries that `rows` is in,
@@ -53,7 +62,7 @@ impl Outer {
         let arguments = ColSet::from_iter(self.arguments.iter().copied());
         let mut source = source_of(&self.rows, &arguments, is_deep);
         if !source.is_repeatable(columns) || is_large(&source) {
-            self.rows = shared(&self.rows);
+            self.rows = self.rows.shared();
             source = self.rows.unsorted();
         }
         // A second carrying would evaluate a shared tree a second time.
@@ -70,7 +79,7 @@ impl Outer {
         let distinct = Aggregate::new(arguments.into_iter().collect(), vec![]);
         let mut domain = Node::new(Op::Aggregate(distinct), vec![source]);
         if is_large(&domain) {
-            domain = shared(&domain);
+            domain = domain.shared();
         }
         Ok(self.domain.insert(domain).clone())
     }
@@ -131,15 +140,5 @@ fn source_of(tree: &Tree, wanted: &ColSet, is_deep: bool) -> Tree {
             Node::compute(source_of(&tree.inputs[0], &below, is_deep), values)
         }
         _ => tree.clone(),
-    }
-}
-
-/// The same rows in the same order, evaluated once however often they are read.
-fn shared(tree: &Tree) -> Tree {
-    let same = tree.output.iter().map(|column| (*column, *column)).collect();
-    let shared = Node::new(Op::Shared(same), vec![tree.unsorted()]);
-    match tree.order() {
-        order if order.is_empty() => shared,
-        order => Node::new(Op::Sort { order, fetch: None, early: false }, vec![shared]),
     }
 }

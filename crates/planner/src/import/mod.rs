@@ -2,17 +2,18 @@
 
 mod decorrelate;
 mod domain;
+mod once;
 mod repeated;
 mod subquery;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use self::domain::Outer;
 use self::repeated::Repeated;
 use arrow::compute::SortOptions;
 use berth_sql::Tables;
 use berth_sql::bind::{self, Bound, Source};
-use berth_sql::rewrite::{Fence, Lateral, SharedRef, SubqueryCall, has_call};
+use berth_sql::rewrite::{CorrelatedWith, Fence, Lateral, SharedRef, SubqueryCall, has_call};
 use berth_sql::search::{nulled_in_each_set, recurses, takes_rows_in_order};
 use berth_types::View;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
@@ -48,8 +49,16 @@ pub fn import(
     tables: Option<&Tables>,
 ) -> Result<Relation> {
     let repeated = if tables.is_some() { repeated::find(&bound.plan)? } else { Vec::new() };
-    let mut importer =
-        Importer { columns, other_leaf, tables, repeated, shared: Vec::new(), outer: Vec::new() };
+    let mut importer = Importer {
+        columns,
+        other_leaf,
+        tables,
+        repeated,
+        shared: Vec::new(),
+        shared_uses: once::count_uses(bound)?,
+        evaluated: HashSet::new(),
+        outer: Vec::new(),
+    };
     for plan in &bound.shared {
         let relation = importer.relation(plan)?;
         importer.shared.push(relation);
@@ -63,6 +72,10 @@ struct Importer<'a> {
     /// As they are now. A view is bound to its tables as they once were.
     tables: Option<&'a Tables>,
     shared: Vec<Relation>,
+    /// How often each of those is read, at most.
+    shared_uses: Vec<usize>,
+    /// The draws, and the subqueries that may differ, which some operator evaluates already.
+    evaluated: HashSet<String>,
     repeated: Vec<Repeated>,
     /// One for each subquery that is being imported, outermost first.
     outer: Vec<Outer>,
@@ -76,12 +89,16 @@ struct Scope<'a> {
     /// Values that the operator wants as columns, not yet added to `tree`.
     pending: Vec<(Col, Expr)>,
     subqueries: HashMap<Expr, Expr>,
+    draws: HashMap<String, Col>,
+    /// Its expressions are for the pairs of a join's rows, and `tree` is not of those.
+    is_for_pairs: bool,
 }
 
 impl<'a> Scope<'a> {
     fn new(relation: Relation, schema: &'a DFSchema) -> Scope<'a> {
         let Relation { tree, columns } = relation;
-        Scope { tree, schema, columns, pending: Vec::new(), subqueries: HashMap::new() }
+        let (subqueries, draws) = Default::default();
+        Scope { tree, schema, columns, pending: Vec::new(), subqueries, draws, is_for_pairs: false }
     }
 
     fn finish(self) -> Tree {
@@ -149,7 +166,14 @@ impl Importer<'_> {
                 let added = self.lateral(lateral, &mut scope)?;
                 Ok(Relation { tree: scope.tree, columns: [scope.columns, added].concat() })
             }
+            LogicalPlan::Extension(extension)
+                if let Some(with) = extension.node.as_any().downcast_ref::<CorrelatedWith>() =>
+            {
+                let shared = self.correlated_with(with)?;
+                Ok(self.one_use(shared, plan))
+            }
             LogicalPlan::Extension(extension) => match extension.node.as_any().downcast_ref::<SharedRef>() {
+                Some(only) if self.shared_uses[only.index] == 1 => Ok(self.shared[only.index].clone()),
                 Some(reference) => Ok(self.one_use(self.shared[reference.index].clone(), plan)),
                 None => internal_err!("an unknown operator: {}", extension.node.name()),
             },
@@ -246,12 +270,14 @@ impl Importer<'_> {
         Ok(tree.keep(&wanted.iter().map(|(column, _)| *column).collect()))
     }
 
-    /// Conditions without subqueries go first, so that they stay next to the scan that they prune.
+    /// Conditions without subqueries or draws go first, so that they stay next to the scan that they prune.
     fn filter(&mut self, conditions: Vec<&Expr>, scope: &mut Scope) -> Result<()> {
-        let (late, early): (Vec<_>, Vec<_>) = conditions.into_iter().partition(|c| has_call(c));
+        let (late, early): (Vec<_>, Vec<_>) =
+            conditions.into_iter().partition(|c| has_call(c) || c.is_volatile());
         let early = early.into_iter().map(|condition| self.expr(condition, scope)).collect::<Result<_>>()?;
         scope.tree = prune::filter(scope.tree.clone(), early, self.columns);
-        late.into_iter().try_for_each(|condition| self.filter_by_subquery(condition, scope))
+        let is_copied = late.iter().filter(|condition| condition.is_volatile()).count() > 1;
+        late.into_iter().try_for_each(|condition| self.filter_by_subquery(condition, is_copied, scope))
     }
 
     /// A null-aware anti join is taken as a plain one: `sql::membership` has added what it lacks.
@@ -271,15 +297,16 @@ impl Importer<'_> {
         let mut scope = Scope::new(both, &schema);
         let mut above = Vec::new();
         for condition in join.filter.iter().flat_map(split_conjunction) {
-            if !has_call(condition) {
-                conditions.push(self.expr(condition, &mut scope)?);
-            } else if join.join_type == JoinType::Inner {
+            scope.is_for_pairs = !has_call(condition);
+            if join.join_type == JoinType::Inner && (has_call(condition) || condition.is_volatile()) {
                 above.push(condition);
+            } else if !has_call(condition) {
+                conditions.push(self.expr(condition, &mut scope)?);
             } else {
                 // A subquery's value is joined to the side that it refers to, where the condition can read it.
                 let side = if refers_to(condition, join.right.schema())? { &mut right } else { &mut left };
                 scope.tree = side.tree.clone();
-                scope.subqueries.clear();
+                scope.subqueries.retain(|call, _| call.is_volatile());
                 conditions.push(self.expr(condition, &mut scope)?);
                 side.tree = scope.tree.clone();
             }
@@ -293,6 +320,7 @@ impl Importer<'_> {
         let join = Join::new(join.join_type, mark, conditions, &left.tree, &right.tree);
         let columns = join.columns(&left.columns, &right.columns);
         scope.tree = self.joined(join, left.tree, right.tree, is_subquery);
+        scope.is_for_pairs = false;
         self.filter(above, &mut scope)?;
         Ok(Relation { tree: scope.tree, columns })
     }

@@ -1,17 +1,29 @@
 //! Expressions, and the subqueries that are left in them. Each becomes a join.
 
 use arrow::datatypes::DataType;
-use berth_sql::rewrite::{Lateral, SubqueryCall};
+use berth_sql::rewrite::{Draw, Lateral, SubqueryCall};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{JoinType, Result, internal_err, not_impl_err};
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::functions_aggregate::first_last::first_value_udaf;
-use datafusion::logical_expr::{Expr, LogicalPlan, lit};
+use datafusion::logical_expr::{Expr, LogicalPlan, ScalarUDFImpl, lit};
 
-use super::decorrelate::{self, Decorrelated};
+use super::decorrelate::{self, Correlated, Decorrelated};
 use super::domain::{Outer, is_large, may_fail};
 use super::{Importer, Relation, Scope};
 use crate::tree::{Aggregate, Col, Join, Node, Op, Tree};
+
+/// A subquery's plan, and its call unless DataFusion has left it as it was written.
+struct Body<'a> {
+    plan: &'a LogicalPlan,
+    call: Option<&'a SubqueryCall>,
+}
+
+impl Body<'_> {
+    fn of(call: &SubqueryCall) -> Body<'_> {
+        Body { plan: &call.plan, call: Some(call) }
+    }
+}
 
 impl Importer<'_> {
     pub(super) fn expr(&mut self, expr: &Expr, scope: &mut Scope) -> Result<Expr> {
@@ -29,6 +41,7 @@ impl Importer<'_> {
                 Expr::OuterReferenceColumn(_, name) => {
                     return not_impl_err!("a subquery that refers to {name} from here; write it as a join");
                 }
+                _ if let Some((name, value)) = Draw::of(&part) => self.draw(name, value, scope)?,
                 _ if scope.subqueries.contains_key(&part) => scope.subqueries[&part].clone(),
                 _ => match self.subquery(&part, scope)? {
                     Some(value) => scope.subqueries.entry(part).or_insert(value).clone(),
@@ -39,16 +52,24 @@ impl Importer<'_> {
         imported.data()
     }
 
-    /// Filters the scope by a condition that holds a subquery.
-    pub(super) fn filter_by_subquery(&mut self, condition: &Expr, scope: &mut Scope) -> Result<()> {
+    /// Filters the scope by a condition that holds a subquery or a draw. `is_copied` if another may hold the same.
+    pub(super) fn filter_by_subquery(
+        &mut self,
+        condition: &Expr,
+        is_copied: bool,
+        scope: &mut Scope,
+    ) -> Result<()> {
         let (test, kind) = match condition {
             Expr::Not(test) => (test.as_ref(), JoinType::LeftAnti),
             test => (test, JoinType::LeftSemi),
         };
-        if let Some((call, arguments)) = SubqueryCall::of(test).filter(|(call, _)| call.is_exists) {
+        // Another copy of what may differ needs the same answer as a column.
+        if let Some((call, arguments)) = SubqueryCall::of(test).filter(|(call, _)| call.is_exists)
+            && !(call.may_differ() && is_copied)
+        {
             let arguments =
                 arguments.iter().map(|argument| self.expr(argument, scope)).collect::<Result<Vec<_>>>()?;
-            let (inner, _) = self.rows(&call.plan, &arguments, scope)?;
+            let (inner, _) = self.rows(call, &arguments, scope)?;
             self.attach(scope, kind, None, inner);
         } else {
             let condition = self.expr(condition, scope)?;
@@ -64,7 +85,7 @@ impl Importer<'_> {
         };
         let arguments =
             arguments.iter().map(|argument| self.expr(argument, scope)).collect::<Result<Vec<_>>>()?;
-        let (inner, columns) = self.rows(&call.plan, &arguments, scope)?;
+        let (inner, columns) = self.rows(call, &arguments, scope)?;
         self.attach(scope, lateral.kind, None, inner);
         Ok(columns)
     }
@@ -73,13 +94,15 @@ impl Importer<'_> {
     fn subquery(&mut self, expr: &Expr, scope: &mut Scope) -> Result<Option<Expr>> {
         Ok(Some(match (SubqueryCall::of(expr), expr) {
             (Some((call, arguments)), _) if call.is_exists => {
-                let (inner, _) = self.rows(&call.plan, arguments, scope)?;
+                let (inner, _) = self.rows(call, arguments, scope)?;
                 let mark = self.columns.add("matched", &DataType::Boolean);
                 self.attach(scope, JoinType::LeftMark, Some(mark), inner);
                 mark.expr()
             }
-            (Some((call, arguments)), _) => self.scalar(&call.plan, arguments, scope)?,
-            (_, Expr::ScalarSubquery(subquery)) => self.scalar(&subquery.subquery, &[], scope)?,
+            (Some((call, arguments)), _) => self.scalar(Body::of(call), arguments, scope)?,
+            (_, Expr::ScalarSubquery(subquery)) => {
+                self.scalar(Body { plan: &subquery.subquery, call: None }, &[], scope)?
+            }
             (_, Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_)) => {
                 return not_impl_err!("this subquery; write it as a join");
             }
@@ -90,19 +113,19 @@ impl Importer<'_> {
     /// All the subquery's rows, ready to be joined to the scope, and its columns.
     fn rows(
         &mut self,
-        plan: &LogicalPlan,
+        call: &SubqueryCall,
         arguments: &[Expr],
         scope: &mut Scope,
     ) -> Result<(Decorrelated, Vec<Col>)> {
-        let (Relation { tree, columns }, outer) = self.inner(plan, arguments, scope)?;
-        match decorrelate::pull_up(&tree) {
+        let (Relation { tree, columns }, outer) = self.inner(Body::of(call), arguments, scope)?;
+        match decorrelate::pull_up(&tree, &mut self.correlated()) {
             Some(pulled) => Ok((pulled, columns)),
             None => Ok((self.for_each_value(&tree, outer, scope)?, columns)),
         }
     }
 
-    fn scalar(&mut self, plan: &LogicalPlan, arguments: &[Expr], scope: &mut Scope) -> Result<Expr> {
-        let (Relation { mut tree, columns }, outer) = self.inner(plan, arguments, scope)?;
+    fn scalar(&mut self, body: Body, arguments: &[Expr], scope: &mut Scope) -> Result<Expr> {
+        let (Relation { mut tree, columns }, outer) = self.inner(body, arguments, scope)?;
         let mut value = columns[0].expr();
         if !has_one_row(&tree) {
             if arguments.is_empty() {
@@ -115,9 +138,10 @@ impl Importer<'_> {
             // Checked row by row above the join, as a subquery that no row needs is no error.
             value = berth_sql::functions::only_row().call(vec![count.expr(), first.expr()]);
         }
-        if !decorrelate::is_correlated(&tree) {
+        let correlated = &mut self.correlated();
+        if !correlated.contains(&tree) {
             self.attach(scope, JoinType::Inner, None, Decorrelated { tree, conditions: vec![] });
-        } else if let Some((grouped, above)) = decorrelate::group_by_keys(&tree, self.columns)? {
+        } else if let Some((grouped, above)) = decorrelate::group_by_keys(&tree, correlated, self.columns)? {
             self.attach(scope, JoinType::Left, None, grouped);
             value = above.iter().rev().fold(value, |value, step| decorrelate::inline(&value, step));
         } else {
@@ -130,10 +154,13 @@ impl Importer<'_> {
     /// The subquery, in which some columns of the scope stand for its arguments.
     fn inner(
         &mut self,
-        plan: &LogicalPlan,
+        Body { plan, call }: Body,
         arguments: &[Expr],
         scope: &mut Scope,
     ) -> Result<(Relation, Outer)> {
+        if let Some(call) = call.filter(|call| call.may_differ()) {
+            self.note_evaluated(call.name())?;
+        }
         let mut columns = Vec::new();
         for argument in arguments {
             if !Col::used_by([argument])
@@ -152,7 +179,9 @@ impl Importer<'_> {
             });
         }
         let may_fail = self.outer.first().map_or_else(|| may_fail(plan), |outermost| outermost.may_fail);
-        self.outer.push(Outer::new(scope.tree.clone(), columns, may_fail));
+        let is_for_each_row = call.is_some_and(|call| call.is_volatile) && !arguments.is_empty();
+        let row = is_for_each_row.then(|| self.tell_rows_apart(scope)).transpose()?;
+        self.outer.push(Outer::new(scope.tree.clone(), columns, row, may_fail));
         let relation = self.relation(plan);
         let outer = self.outer.pop().expect("it was pushed above");
         scope.tree = outer.rows.clone();
@@ -161,13 +190,19 @@ impl Importer<'_> {
 
     /// The outer columns that the placeholders stand for here.
     fn arguments(&self) -> &[Col] {
-        self.outer.last().map_or(&[], |outer| &outer.arguments)
+        self.outer.last().map_or(&[], |outer| &outer.placeholders)
+    }
+
+    /// For a subquery that has just been imported.
+    fn correlated(&self) -> Correlated {
+        let with_queries = self.outer.iter().flat_map(|outer| outer.with_queries.values());
+        Correlated::apart_from(with_queries.map(|with| &with.tree))
     }
 
     fn for_each_value(&mut self, tree: &Tree, mut outer: Outer, scope: &mut Scope) -> Result<Decorrelated> {
         let domain = outer.domain(&mut self.outer, is_large(tree) && !outer.may_fail, self.columns)?;
         scope.tree = outer.rows;
-        decorrelate::for_each_value(tree, domain, self.columns)
+        decorrelate::for_each_value(tree, domain, self.correlated(), self.columns)
     }
 
     fn attach(&self, scope: &mut Scope, kind: JoinType, mark: Option<Col>, inner: Decorrelated) {

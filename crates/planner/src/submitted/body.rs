@@ -104,7 +104,8 @@ fn assemble(spec: &Spec, bound: &Bound, context: &Context) -> Result<(Fragment, 
         );
     }
     if !bound.shared.is_empty() {
-        let message = "a WITH query that is read twice could differ between the two: make it a fragment";
+        let message =
+            "a WITH query or a view that is read twice could differ between the two: make it a fragment";
         return Err(Code::Unsupported.error(message));
     }
     let mut columns = Columns::default();

@@ -16,7 +16,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::compute::SortOptions;
-use berth_sql::search::ignores_order;
+use berth_sql::search::{any_expression, ignores_order};
 use berth_types::{BucketSet, ColumnRange, RollupId, TableState};
 use datafusion::common::JoinType;
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Unnest};
@@ -246,7 +246,9 @@ impl Op {
                 .iter()
                 .all(|(column, call)| ignores_order(call, columns.kind(*column).is_floating())),
             Op::Window(_) | Op::Limit { .. } | Op::Sort { fetch: Some(_), .. } => false,
-            Op::Opaque { plan, .. } => is_literal(plan),
+            Op::Opaque { plan, .. } => {
+                is_literal(plan) && any_expression(plan, Expr::is_volatile_node).is_ok_and(|found| !found)
+            }
             _ => true,
         }
     }

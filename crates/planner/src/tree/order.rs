@@ -31,6 +31,16 @@ impl Node {
         if order.iter().all(|key| self.output.contains(&key.column)) { order } else { vec![] }
     }
 
+    /// The same rows in the same order, evaluated once however often they are read.
+    pub fn shared(self: &Tree) -> Tree {
+        let same = self.output.iter().map(|column| (*column, *column)).collect();
+        let shared = Node::new(Op::Shared(same), vec![self.unsorted()]);
+        match self.order() {
+            order if order.is_empty() => shared,
+            order => Node::new(Op::Sort { order, fetch: None, early: false }, vec![shared]),
+        }
+    }
+
     /// The same rows in any order.
     pub fn unsorted(self: &Tree) -> Tree {
         match self.op {

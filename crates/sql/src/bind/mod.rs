@@ -27,6 +27,7 @@ use datafusion::sql::sqlparser::ast::{self, visit_expressions};
 use crate::Description;
 use crate::change::Change;
 use crate::literals::Zone;
+use crate::once::Draws;
 use crate::repair::{frame_bounds, labels, repair};
 use crate::resolve::column_name;
 use crate::rewrite::subquery::Hider;
@@ -87,9 +88,9 @@ pub fn optimise(plan: LogicalPlan, change: Option<Change>, provider: Provider) -
         let plan = fence::add(analyse(plan, &provider.analysis)?)?;
         SESSION.optimizer().optimize(plan, &context, |_, _| {})
     };
-    let hider = Hider::new(&finish);
-    let optimise = |plan| finish(hider.hide(prepare(plan)?)?.data);
-    let (plan, shared) = shared::extract(plan, &provider.with_names.take(), &optimise)?;
+    let (hider, draws) = (Hider::new(&finish), Draws::default());
+    let optimise = |plan| finish(hider.hide(prepare(plan, &draws)?)?.data);
+    let (plan, shared) = shared::extract(plan, provider.is_submitted(), &optimise)?;
     let plan = optimise(plan)?;
     let (passed_over, bindings) = (provider.passed_over(), provider.bindings.take());
     Ok(Bound { plan, shared, bindings, passed_over, tables: provider.into_tables(), change, reusable })
@@ -130,7 +131,8 @@ pub fn describe(statement: Statement, provider: Provider) -> Result<Description>
     let (plan, change) = resolve(statement, &[], &provider)?;
     let parameters = parameter_types(&plan)?;
     let null = |kind: &Option<DataType>| ScalarValue::try_from(kind.as_ref().unwrap_or(&DataType::Null));
-    let plan = prepare(complete(plan, &parameters.iter().map(null).collect::<Result<Vec<_>>>()?)?)?;
+    let plan = complete(plan, &parameters.iter().map(null).collect::<Result<Vec<_>>>()?)?;
+    let plan = prepare(plan, &Draws::default())?;
     let analyse = |plan| analyse(plan, SESSION.config_options());
     let plan = analyse(Hider::new(&analyse).hide(plan)?.data)?;
     let fields = plan.schema().fields().iter();
@@ -152,7 +154,7 @@ fn resolve(
     let ours = |cause: berth_types::Error| DataFusionError::External(cause.into());
     let change = provider.resolve_names(&mut statement).map_err(ours)?;
     provider.times.write_into(&mut statement);
-    *provider.with_names.borrow_mut() = repair(&mut statement)?;
+    repair(&mut statement)?;
     crate::desugar::check_available(&statement, &SESSION).map_err(ours)?;
     let binder =
         SqlToRel::new_with_options(provider, ParserOptions::from(&SESSION.config_options().sql_parser));

@@ -50,8 +50,6 @@ pub struct Provider<'a> {
     folded_time: Cell<bool>,
     /// For the analyser, with the session's time zone.
     pub(super) analysis: Arc<ConfigOptions>,
-    /// The names of the statement's WITH queries.
-    pub(super) with_names: RefCell<Vec<String>>,
 }
 
 impl<'a> Provider<'a> {
@@ -68,7 +66,6 @@ impl<'a> Provider<'a> {
             used: RefCell::default(),
             folded_time: Cell::new(false),
             analysis: SESSION.config_options().clone(),
-            with_names: RefCell::default(),
         }
     }
 
@@ -121,6 +118,11 @@ impl<'a> Provider<'a> {
             keys.extend(tried.take_while(|tried| tried != key));
         }
         keys
+    }
+
+    /// Whether it is for the body of a submitted fragment.
+    pub(super) fn is_submitted(&self) -> bool {
+        self.fragments.is_some()
     }
 
     pub fn with_fragments(self, fragments: Fragments<'a>) -> Provider<'a> {

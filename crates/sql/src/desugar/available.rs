@@ -8,8 +8,9 @@ use std::ops::ControlFlow;
 use berth_types::{Code, Error, Result};
 use datafusion::execution::SessionState;
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, Function, FunctionArguments, Statement, TableFactor, Value, Visit, Visitor,
+    BinaryOperator, Expr, Function, FunctionArguments, Spanned, Statement, TableFactor, Value, Visit, Visitor,
 };
+use datafusion::sql::sqlparser::tokenizer::Span;
 
 use crate::ast::{folded, has_part, has_subquery, is_name};
 use crate::reference::{is_operator, missing_call, missing_overload};
@@ -75,7 +76,9 @@ impl Available<'_> {
     fn refusal(&self, call: &Function) -> Option<Error> {
         let words: Vec<String> = call.name.0.iter().filter_map(|part| part.as_ident()).map(folded).collect();
         let name = words.join(".");
+        // One that `repair::copies` has added is nowhere in the text.
         let is_scalar = name == "unnest"
+            || name == "labelled" && call.name.span() == Span::empty()
             || self.0.scalar_functions().contains_key(&name)
             || self.0.higher_order_functions().contains_key(&name);
         let is_aggregate = self.0.aggregate_functions().contains_key(&name);

@@ -73,11 +73,14 @@ fn without_brackets(group: Expr) -> Vec<Expr> {
 fn write_out_position(key: &mut Expr, outputs: &[SelectItem]) {
     let Expr::Value(ValueWithSpan { value: Value::Number(position, _), .. }) = key else { return };
     let index = position.parse::<usize>().ok().and_then(|position| position.checked_sub(1));
-    // A copy of a subquery could hold another such copy, and so on.
-    if let Some(output) = index.and_then(|index| outputs.iter().map_while(item_value).nth(index))
-        && !has_subquery(output)
-    {
-        *key = output.clone();
+    let Some(item) = index.and_then(|index| outputs.get(index)) else { return };
+    match (item, item_value(item)) {
+        // A copy of a subquery could hold another such copy, and so on.
+        (SelectItem::ExprWithAlias { alias, expr }, _) if has_subquery(expr) => {
+            *key = Expr::Identifier(alias.clone())
+        }
+        (_, Some(output)) => *key = output.clone(),
+        (_, None) => {}
     }
 }
 

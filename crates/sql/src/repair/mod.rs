@@ -5,6 +5,7 @@
 //!
 //! Upstream gap: FETCH FIRST.
 
+mod copies;
 pub(crate) mod frame_bounds;
 mod grouping;
 pub(crate) mod labels;
@@ -23,18 +24,16 @@ use datafusion::sql::sqlparser::ast::{
 use crate::ast::{cast, folded, has_part, plain_arguments};
 use crate::desugar::desugar;
 
-/// Returns the names of its WITH queries, which a bound plan no longer tells from other aliases.
-pub fn repair(statement: &mut Statement) -> Result<Vec<String>> {
-    let mut repairs = Repairs { with_names: Vec::new() };
-    if let ControlFlow::Break(feature) = statement.visit(&mut repairs) {
+pub fn repair(statement: &mut Statement) -> Result<()> {
+    if let ControlFlow::Break(feature) = statement.visit(&mut Repairs { labels: 0 }) {
         return not_impl_err!("{feature}");
     }
     desugar(statement);
-    Ok(repairs.with_names)
+    Ok(())
 }
 
 struct Repairs {
-    with_names: Vec<String>,
+    labels: usize,
 }
 
 impl VisitorMut for Repairs {
@@ -42,8 +41,6 @@ impl VisitorMut for Repairs {
     type Break = &'static str;
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
-        let with_queries = query.with.iter().flat_map(|with| &with.cte_tables);
-        self.with_names.extend(with_queries.map(|with| folded(&with.alias.name)));
         fetch_as_limit(query);
         series::values_as_union(query);
         ControlFlow::Continue(())
@@ -103,6 +100,7 @@ impl VisitorMut for Repairs {
             _ => series::in_expression(expr),
         }
         flatten_coalesce(expr);
+        copies::label(expr, &mut self.labels);
         ControlFlow::Continue(())
     }
 }

@@ -14,6 +14,10 @@ use super::scope::{Column, Origin, Output, Relation, Resolver, Scope, exact, onl
 use crate::ast::{binary, call, cast, folded, joined, plain_arguments, sql_type};
 use crate::error;
 use crate::source::Source;
+use crate::suffix::Named;
+
+/// A plain view's query, and the alias that all its uses have.
+type ViewQuery = (Box<Query>, String);
 
 /// Whose columns a join gives, and whose value a merged column has.
 #[derive(Clone, Copy)]
@@ -140,12 +144,17 @@ impl Resolver<'_> {
         match relation {
             TableFactor::Table { name, args: None, alias, sample, .. } => {
                 let (scope, view) = self.table(name, alias)?;
-                if let Some(subquery) = view {
-                    *relation = TableFactor::Derived {
+                if let Some((subquery, own)) = view {
+                    let own = TableAlias { explicit: true, name: exact(own), columns: Vec::new(), at: None };
+                    let query = TableFactor::Derived {
                         lateral: false,
                         subquery,
-                        alias: alias.take(),
+                        alias: Some(own),
                         sample: sample.take(),
+                    };
+                    *relation = TableFactor::NestedJoin {
+                        table_with_joins: Box::new(TableWithJoins { relation: query, joins: Vec::new() }),
+                        alias: alias.take(),
                     };
                 }
                 Ok(scope)
@@ -191,7 +200,7 @@ impl Resolver<'_> {
         &mut self,
         name: &mut ObjectName,
         alias: &mut Option<TableAlias>,
-    ) -> Result<(Scope, Option<Box<Query>>)> {
+    ) -> Result<(Scope, Option<ViewQuery>)> {
         let first_in_sight = self.open_views.last().map_or(0, |open| open.first_with_query);
         let (mut view, mut all_fields, mut origin) = (None, Vec::new(), None);
         // For each output that is stored as text, a NULL of its type.
@@ -229,8 +238,10 @@ impl Resolver<'_> {
                     && let Some(plain) = &table.plain_view
                 {
                     let (query, outputs) = self.expanded(table, plain)?;
-                    (view, all_fields) =
-                        (Some(query), outputs.into_iter().map(|output| output.field).collect());
+                    (view, all_fields) = (
+                        Some((query, Named::View.alias(&table.name, 0))),
+                        outputs.into_iter().map(|output| output.field).collect(),
+                    );
                 } else if let Some(table) = table {
                     let typed_null = |column: &berth_types::Column| {
                         column.textual.map(|_| cast(Expr::value(Value::Null), sql_type(column)))

@@ -39,6 +39,7 @@ use datafusion::sql::sqlparser::ast::{SetExpr, Statement};
 
 use crate::change::Change;
 
+pub use calls::is_volatile;
 pub use scope::column_name;
 pub use session::{SESSION_FUNCTIONS, SessionValues};
 pub use standalone::check_standalone;

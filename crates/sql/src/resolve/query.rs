@@ -8,9 +8,10 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::from::rename;
-use super::scope::{Column, Output, Resolver, Scope, WithQuery, ambiguous, exact, suffixed, unsupported};
+use super::scope::{Column, Output, Resolver, Scope, WithQuery, ambiguous, exact, unsupported};
 use super::select::drop_brackets_of_position;
 use crate::ast::{folded, query, whole};
+use crate::suffix::Named;
 
 /// A WITH query that may read itself: its place among those in sight, and its alias.
 type Recursion<'a> = Option<(usize, &'a TableAlias)>;
@@ -133,8 +134,8 @@ impl Resolver<'_> {
             return Err(Code::DuplicateAlias.error(message));
         }
         // Never its own, since the binder would take the table `sales.t` for a WITH query "sales.t". Nor another's,
-        // since all that have one name and text are evaluated once.
-        let relation = suffixed(&name, self.with_queries_declared);
+        // since all that have one name are evaluated once.
+        let relation = Named::With.alias(&name, self.with_queries_declared);
         self.with_queries_declared += 1;
         self.with_queries.push(WithQuery { name, relation, outputs: None, is_read: false });
         Ok(())

@@ -5,7 +5,7 @@
 //! they reach every instance like any broadcast, and what is left is a plain semi or anti join.
 //!
 //! That reads the subquery three times, and one inside it nine times. So a subquery with much inside it is read
-//! once, by an aggregate that compares `x` with each of its rows.
+//! once, by an aggregate that compares `x` with each of its rows. So is one that may differ, and is not shared.
 //!
 //! Upstream bug: NOT IN under an OR ignores the subquery's NULLs, and a scalar subquery of a NOT NULL column is taken
 //! never to be NULL, though it may have no row.
@@ -26,6 +26,7 @@ use datafusion::optimizer::rewrite_set_comparison::RewriteSetComparison;
 use datafusion::optimizer::{OptimizerContext, OptimizerRule};
 
 use super::subquery::{has_call, nesting};
+use crate::once::{Draw, may_differ};
 use crate::search::{any_expression, any_operator};
 use crate::session::SESSION;
 
@@ -156,11 +157,12 @@ fn read_once(expr: &Expr, input: &Input) -> Result<Option<Expr>> {
         return Ok(None);
     };
     let members = subquery.subquery;
-    if nesting(&members)? <= COPIED_NESTING_MAX
-        || has_call(&tested)
-        || tested.is_volatile()
-        || members.schema().fields().len() != 1
-    {
+    // DataFusion's rule for the other comparisons would move the left side into copies of the subquery.
+    let is_drawn = Draw::of(&tested).is_some();
+    let must = may_differ(&members)? || is_drawn && as_membership(expr).is_none();
+    let is_plain = !has_call(&tested) && !tested.is_volatile();
+    let should = is_plain && nesting(&members)? > COPIED_NESTING_MAX;
+    if !must && !should || members.schema().fields().len() != 1 {
         return Ok(None);
     }
     let from_inside = tested.transform_up(|part| match &part {
@@ -170,7 +172,8 @@ fn read_once(expr: &Expr, input: &Input) -> Result<Option<Expr>> {
         }
         _ => Ok(Transformed::no(part)),
     });
-    let compared = binary_expr(from_inside.data()?, op, Expr::from(members.schema().qualified_field(0)));
+    let from_inside = if is_plain { from_inside.data()? } else { Draw::outer(from_inside.data()?) };
+    let compared = binary_expr(from_inside, op, Expr::from(members.schema().qualified_field(0)));
     // One true decides an ANY, and one false an ALL.
     let decisive = quantifier == SetQuantifier::Any;
     let weight = case(compared)

@@ -7,7 +7,9 @@
 //! |---|---|
 //! | [`SubqueryCall`] | a subquery that is still to be decorrelated |
 //! | [`Lateral`] | a join with a LATERAL subquery |
-//! | [`SharedRef`] | one use of a WITH query that is evaluated once |
+//! | [`SharedRef`] | one use of a query that is evaluated once |
+//! | [`CorrelatedWith`] | one use of a WITH query that is evaluated once for each outer row |
+//! | [`Draw`] | a value that is computed once for each row, however often it is written |
 //! | [`Fence`] | its input, unchanged |
 
 mod distinct_on;
@@ -23,15 +25,17 @@ pub(crate) mod subquery;
 use datafusion::common::Result;
 use datafusion::logical_expr::LogicalPlan;
 
+use crate::once;
+
+pub use crate::once::{CorrelatedWith, Draw, SubqueryCall};
 pub use fence::Fence;
 pub use lateral::Lateral;
 pub use shared::SharedRef;
-pub use subquery::{SubqueryCall, has_call, is_correlated};
+pub use subquery::{has_call, is_correlated};
 
 /// Rewrites what DataFusion would get wrong.
-pub(crate) fn prepare(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let plan = membership::spell_out_nulls(inner_order::drop_unseen_sorts(plan)?)?;
-    let plan = set_operations::count_copies(plan)?;
-    let plan = distinct_on::number_rows(plan)?;
-    membership::quantifiers_as_exists(plan)
+pub(crate) fn prepare(plan: LogicalPlan, draws: &once::Draws) -> Result<LogicalPlan> {
+    let plan = inner_order::drop_unseen_sorts(distinct_on::number_rows(plan)?)?;
+    let plan = membership::spell_out_nulls(draws.number(once::after_unnest(plan)?)?)?;
+    membership::quantifiers_as_exists(set_operations::count_copies(plan)?)
 }

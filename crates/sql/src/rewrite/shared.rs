@@ -1,7 +1,7 @@
-//! WITH queries that must be evaluated once.
+//! Queries that must be evaluated once.
 //!
-//! A copy for each use lets filters into a WITH query. But if two evaluations could differ, by `random()`, a LIMIT,
-//! ties in a window or the order of a float sum, all uses must share one.
+//! A copy for each use lets filters into a WITH query or a view. But if two evaluations [may differ](crate::once), all
+//! uses must share one. So must the copies that later rules make of an uncorrelated subquery.
 //!
 //! Upstream bug: every use gets a copy.
 
@@ -10,14 +10,16 @@ use std::collections::HashMap;
 use std::fmt;
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchemaRef, Result};
+use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
 use datafusion::logical_expr::{
-    Distinct, Expr, Extension, LogicalPlan, SubqueryAlias, UserDefinedLogicalNodeCore,
+    Expr, Extension, LogicalPlan, Projection, SubqueryAlias, UserDefinedLogicalNodeCore,
 };
 
-use super::subquery::is_correlated;
-use crate::search::{any_expression, any_operator, ignores_order, recurses};
+use crate::once::{CorrelatedWith, has_outer_draw, is_volatile, may_differ};
+use crate::search::{has_outer_columns, reads_outer_round};
+use crate::suffix::Named;
 
 /// A leaf that stands for one of [`Bound::shared`](crate::bind::Bound::shared).
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -26,79 +28,135 @@ pub struct SharedRef {
     schema: DFSchemaRef,
 }
 
-/// The plan with a [`SharedRef`] for each use of such a query, and those queries, optimised.
-/// `names` are those of the statement's WITH queries.
+/// The plan with a [`SharedRef`] for each use of such a query, and those queries, optimised. If `is_one_run` there is
+/// no exchange to share, so only what is written twice is extracted, and later rules copy no subquery that may differ.
 pub fn extract(
     plan: LogicalPlan,
-    names: &[String],
+    is_one_run: bool,
     optimise: &dyn Fn(LogicalPlan) -> Result<LogicalPlan>,
 ) -> Result<(LogicalPlan, Vec<LogicalPlan>)> {
-    let mut uses = HashMap::<SubqueryAlias, usize>::new();
-    plan.apply_with_subqueries(|part| match part {
-        LogicalPlan::SubqueryAlias(alias) if names.iter().any(|name| name == alias.alias.table()) => {
-            let count = uses.entry(alias.clone()).or_default();
-            *count += 1;
-            Ok(if *count == 1 { TreeNodeRecursion::Continue } else { TreeNodeRecursion::Jump })
-        }
-        _ => Ok(TreeNodeRecursion::Continue),
+    let mut uses = HashMap::<String, usize>::new();
+    plan.apply_with_subqueries(|part| {
+        let Some((alias, named)) = named_query(part) else { return Ok(TreeNodeRecursion::Continue) };
+        let count = uses.entry(alias.alias.table().to_owned()).or_default();
+        *count += 1;
+        // Each use of a volatile view has its own WITH queries.
+        let is_copy = *count > 1 && (named == Named::With || !is_volatile(&alias.input)?);
+        Ok(if is_copy { TreeNodeRecursion::Jump } else { TreeNodeRecursion::Continue })
     })?;
-    let mut extractor = Extractor { wanted: HashMap::new(), plans: Vec::new(), optimise };
-    for (alias, count) in uses {
-        let query = &alias.input;
-        if count > 1 && may_differ(query)? && !is_correlated(query)? && !recurses(query)? {
-            extractor.wanted.insert(alias, None);
-        }
-    }
-    let plan = if extractor.wanted.is_empty() { plan } else { extractor.replace(plan)? };
-    Ok((plan, extractor.plans))
+    let mut extractor = Extractor {
+        uses,
+        is_one_run,
+        depth: 0,
+        named: HashMap::new(),
+        subqueries: Vec::new(),
+        plans: Vec::new(),
+        optimise,
+    };
+    Ok((extractor.replace(plan)?, extractor.plans))
+}
+
+fn named_query(plan: &LogicalPlan) -> Option<(&SubqueryAlias, Named)> {
+    let LogicalPlan::SubqueryAlias(alias) = plan else { return None };
+    Some((alias, Named::of(alias.alias.table())?))
 }
 
 struct Extractor<'a> {
-    /// With the index in `plans`, once it is there.
-    wanted: HashMap<SubqueryAlias, Option<usize>>,
+    uses: HashMap<String, usize>,
+    is_one_run: bool,
+    /// How many subqueries are open.
+    depth: usize,
+    /// What stands for each WITH query or view that has been extracted.
+    named: HashMap<String, LogicalPlan>,
+    /// The same for subqueries that are not volatile, so that one evaluation is right for all that are equal.
+    subqueries: Vec<(Arc<LogicalPlan>, Arc<LogicalPlan>)>,
     plans: Vec<LogicalPlan>,
     optimise: &'a dyn Fn(LogicalPlan) -> Result<LogicalPlan>,
 }
 
 impl Extractor<'_> {
     fn replace(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        let replaced = plan.transform_down_with_subqueries(|part| {
-            let LogicalPlan::SubqueryAlias(alias) = &part else { return Ok(Transformed::no(part)) };
-            let index = match self.wanted.get(alias) {
-                None => return Ok(Transformed::no(part)),
-                Some(Some(index)) => *index,
-                Some(None) => {
-                    let query = self.replace(alias.input.as_ref().clone())?;
-                    self.plans.push((self.optimise)(query)?);
-                    self.wanted.insert(alias.clone(), Some(self.plans.len() - 1));
-                    self.plans.len() - 1
-                }
-            };
-            let node = Arc::new(SharedRef { index, schema: self.plans[index].schema().clone() });
-            let alias = SubqueryAlias::try_new(
-                Arc::new(LogicalPlan::Extension(Extension { node })),
-                alias.alias.clone(),
-            )?;
-            Ok(Transformed::new(LogicalPlan::SubqueryAlias(alias), true, TreeNodeRecursion::Jump))
-        });
-        replaced.data()
-    }
-}
-
-fn may_differ(query: &LogicalPlan) -> Result<bool> {
-    any_operator(query, |part| {
-        let differs = match part {
-            LogicalPlan::Limit(_) | LogicalPlan::Window(_) | LogicalPlan::Distinct(Distinct::On(_)) => true,
-            LogicalPlan::Aggregate(aggregate) => {
-                let mut calls = aggregate.aggr_expr.iter().rev().zip(aggregate.schema.fields().iter().rev());
-                calls.any(|(call, field)| {
-                    !ignores_order(&call.clone().unalias(), field.data_type().is_floating())
-                })
+        let Some((alias, named)) = named_query(&plan) else { return self.replace_inside(plan) };
+        let (name, query) = (alias.alias.table().to_owned(), alias.input.as_ref());
+        if let Some(known) = self.named.get(&name) {
+            return Ok(known.clone());
+        }
+        // As in PostgreSQL, each use of a view draws anew, and a WITH query does not for each row of a query around it.
+        let is_wanted = match (named, self.uses.get(&name).is_some_and(|uses| *uses > 1)) {
+            (Named::With, true) => may_differ(query)?,
+            (Named::View, true) => may_differ(query)? && !is_volatile(query)?,
+            (Named::With, false) => {
+                self.depth > 0 && !self.is_one_run && is_volatile(query)? && !has_outer_columns(query)?
             }
-            _ => false,
+            (Named::View, false) => false,
         };
-        Ok(differs || any_expression(part, Expr::is_volatile_node)?)
-    })
+        if !is_wanted || reads_outer_round(query)? {
+            return self.replace_inside(plan);
+        }
+        // Once its parts are shared, it may have nothing left that differs.
+        let mut query = self.replace(query.clone())?;
+        if may_differ(&query)? {
+            query = match has_outer_columns(&query)? {
+                true => {
+                    let node = Arc::new(CorrelatedWith { name: name.clone(), input: query });
+                    LogicalPlan::Extension(Extension { node })
+                }
+                false => self.shared(query)?,
+            };
+        }
+        let replaced =
+            LogicalPlan::SubqueryAlias(SubqueryAlias::try_new(Arc::new(query), alias.alias.clone())?);
+        Ok(self.named.entry(name).or_insert(replaced).clone())
+    }
+
+    fn replace_inside(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let deeper = usize::from(matches!(plan, LogicalPlan::Subquery(_)));
+        self.depth += deeper;
+        let plan = plan.map_children(|input| self.replace(input).map(Transformed::yes))?.data;
+        self.depth -= deeper;
+        let plan = plan.map_subqueries(|subquery| self.replace(subquery).map(Transformed::yes))?;
+        if !plan.transformed || self.is_one_run {
+            return Ok(plan.data);
+        }
+        plan.data.map_expressions(|expr| expr.transform_up(|part| self.subquery(part))).data()
+    }
+
+    fn subquery(&mut self, mut expr: Expr) -> Result<Transformed<Expr>> {
+        let (Expr::ScalarSubquery(subquery)
+        | Expr::Exists(Exists { subquery, .. })
+        | Expr::InSubquery(InSubquery { subquery, .. })
+        | Expr::SetComparison(SetComparison { subquery, .. })) = &mut expr
+        else {
+            return Ok(Transformed::no(expr));
+        };
+        let query = subquery.subquery.clone();
+        if !may_differ(&query)?
+            || has_outer_columns(&query)?
+            || has_outer_draw(&query)?
+            || reads_outer_round(&query)?
+        {
+            return Ok(Transformed::no(expr));
+        }
+        if let Some((_, known)) = self.subqueries.iter().find(|(other, _)| *other == query) {
+            subquery.subquery = known.clone();
+            return Ok(Transformed::yes(expr));
+        }
+        // DataFusion looks for the value of a subquery in a select list.
+        let shared = Arc::new(self.shared(query.as_ref().clone())?);
+        let columns = shared.schema().columns().into_iter().map(Expr::Column).collect();
+        subquery.subquery = Arc::new(LogicalPlan::Projection(Projection::try_new(columns, shared)?));
+        if !is_volatile(&query)? {
+            self.subqueries.push((query, subquery.subquery.clone()));
+        }
+        Ok(Transformed::yes(expr))
+    }
+
+    fn shared(&mut self, query: LogicalPlan) -> Result<LogicalPlan> {
+        let optimised = (self.optimise)(query)?;
+        let node = Arc::new(SharedRef { index: self.plans.len(), schema: optimised.schema().clone() });
+        self.plans.push(optimised);
+        Ok(LogicalPlan::Extension(Extension { node }))
+    }
 }
 
 impl PartialOrd for SharedRef {

@@ -10,6 +10,7 @@
 //! Upstream gap: many correlated subqueries are refused, such as one with a LIMIT, and some lose their columns.
 
 use std::cell::Cell;
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field};
@@ -19,38 +20,23 @@ use datafusion::logical_expr::expr::Placeholder;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{merge_schema, split_conjunction};
 use datafusion::logical_expr::{
-    BinaryExpr, ColumnarValue, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator,
-    ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+    BinaryExpr, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator, ScalarUDF, Signature,
+    Volatility,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use super::lateral::Lateral;
+use crate::once::SubqueryCall;
+use crate::once::{Draw, is_volatile, may_differ};
+use crate::search::any_expression;
 use crate::session::{SESSION, analyse};
 
 /// DataFusion's checks of a plan take time that doubles with each subquery inside another.
 const SHOWN_NESTING_MAX: usize = 3;
 
-#[derive(Debug, PartialEq, Eq, Hash)]
-pub struct SubqueryCall {
-    /// Optimised. Placeholder `$n` is the call's argument number `n`, from one.
-    pub plan: LogicalPlan,
-    /// Whether it asks if there is a row, or for the value of the only one.
-    pub is_exists: bool,
-    kinds: Vec<DataType>,
-    name: String,
-    signature: Signature,
-}
-
 pub struct Hider<'a> {
     optimise: &'a dyn Fn(LogicalPlan) -> Result<LogicalPlan>,
     calls: Cell<usize>,
-}
-
-impl SubqueryCall {
-    pub fn of(expr: &Expr) -> Option<(&SubqueryCall, &[Expr])> {
-        let Expr::ScalarFunction(call) = expr else { return None };
-        Some((call.func.inner().downcast_ref()?, &call.args))
-    }
 }
 
 impl<'a> Hider<'a> {
@@ -91,9 +77,16 @@ impl<'a> Hider<'a> {
         let plan = plan.map_subqueries(|subquery| self.hide(subquery))?.data;
         let (schema, names) = (coerced_schema(&plan.inputs())?, NamePreserver::new(&plan));
         let place = plan.clone();
+        // The copies of a draw hold the same calls.
+        let mut draws = HashMap::new();
         let hidden = plan.map_expressions(|expr| {
             let name = names.save(&expr);
-            let hidden = expr.transform_up(|part| self.call(part, &place, &schema))?;
+            let hidden = expr.transform_up(|part| match Draw::of(&part) {
+                Some((name, _)) if Draw::of_outer(&part).is_none() => {
+                    Ok(Transformed::yes(draws.entry(name.to_owned()).or_insert(part).clone()))
+                }
+                _ => self.call(part, &place, &schema),
+            })?;
             Ok(hidden.update_data(|expr| name.restore(expr)))
         })?;
         Ok(Transformed::yes(hidden.data))
@@ -133,6 +126,9 @@ impl<'a> Hider<'a> {
         if is_simple
             && nesting(&subquery.subquery)? < SHOWN_NESTING_MAX
             && !tested.is_some_and(|tested| tested.contains_outer() || tested.column_refs().is_empty())
+            && !tested.is_some_and(Expr::is_volatile)
+            && !may_differ(&subquery.subquery)?
+            && !any_expression(place, |part| Draw::of(part).is_some() && has_call(part))?
         {
             return Ok(Transformed::no(expr));
         }
@@ -156,17 +152,32 @@ impl<'a> Hider<'a> {
         schema: &DFSchema,
     ) -> Result<Expr> {
         let kinds = arguments.iter().map(|argument| final_type(argument, schema)).collect::<Result<_>>()?;
+        let is_volatile = is_volatile(&plan)?;
+        let differs = is_volatile || may_differ(if is_exists { counted_rows(&plan) } else { &plan })?;
+        let volatility = if differs { Volatility::Volatile } else { Volatility::Stable };
         let call = SubqueryCall {
             plan,
             is_exists,
+            is_volatile,
             name: format!("subquery_{}", self.calls.replace(self.calls.get() + 1)),
             signature: match arguments.is_empty() {
-                true => Signature::nullary(Volatility::Stable),
-                false => Signature::user_defined(Volatility::Stable),
+                true => Signature::nullary(volatility),
+                false => Signature::user_defined(volatility),
             },
             kinds,
         };
         Ok(ScalarUDF::from(call).call(arguments))
+    }
+}
+
+/// What decides whether `plan` has a row: which rows a LIMIT picks does not.
+fn counted_rows(plan: &LogicalPlan) -> &LogicalPlan {
+    match plan {
+        LogicalPlan::Limit(limit) => counted_rows(&limit.input),
+        LogicalPlan::Projection(list) if !list.expr.iter().any(Expr::is_volatile) => {
+            counted_rows(&list.input)
+        }
+        _ => plan,
     }
 }
 
@@ -207,7 +218,11 @@ fn with_placeholders(plan: LogicalPlan, outer: &DFSchema, arguments: &mut Vec<Ex
         let names = NamePreserver::new(&part);
         part.map_expressions(|expr| {
             let name = names.save(&expr);
-            let replaced = expr.transform_up(|part| match part {
+            let expr = expr.transform_down(|part| match Draw::of_outer(&part) {
+                Some(value) => placeholder(from_outside(value, outer)?, outer, arguments).map(Transformed::yes),
+                None => Ok(Transformed::no(part)),
+            })?;
+            let replaced = expr.data.transform_up(|part| match part {
                 Expr::OuterReferenceColumn(_, name) if outer.has_column(&name) => {
                     placeholder(Expr::Column(name), outer, arguments).map(Transformed::yes)
                 }
@@ -221,6 +236,15 @@ fn with_placeholders(plan: LogicalPlan, outer: &DFSchema, arguments: &mut Vec<Ex
         })
     });
     replaced.data()
+}
+
+/// A subquery's `value`, as the query around it would write it.
+fn from_outside(value: &Expr, outer: &DFSchema) -> Result<Expr> {
+    let own = value.clone().transform_up(|part| match part {
+        Expr::OuterReferenceColumn(_, name) if outer.has_column(&name) => Ok(Transformed::yes(name.into())),
+        other => Ok(Transformed::no(other)),
+    });
+    own.data()
 }
 
 /// A call is planned before the queries around it, with the types that their columns claimed when bound.
@@ -314,30 +338,6 @@ pub fn has_call(expr: &Expr) -> bool {
 
 pub fn is_correlated(plan: &LogicalPlan) -> Result<bool> {
     plan.exists(|part| Ok(part.contains_outer_reference()))
-}
-
-impl ScalarUDFImpl for SubqueryCall {
-    fn name(&self) -> &str {
-        &self.name
-    }
-
-    fn signature(&self) -> &Signature {
-        &self.signature
-    }
-
-    /// Before coercion an argument may still claim another type.
-    fn coerce_types(&self, _: &[DataType]) -> Result<Vec<DataType>> {
-        Ok(self.kinds.clone())
-    }
-
-    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
-        Ok(if self.is_exists { DataType::Boolean } else { self.plan.schema().field(0).data_type().clone() })
-    }
-
-    /// Constant folding tries this, and leaves the call alone when it fails.
-    fn invoke_with_args(&self, _: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        not_impl_err!("a subquery in this place")
-    }
 }
 
 /// The right side of a join with a LATERAL subquery, filtered by the join's condition.

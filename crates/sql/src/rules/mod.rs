@@ -15,6 +15,7 @@ mod large_constants;
 pub(crate) mod optimiser;
 pub(crate) mod session_zone;
 mod short_circuit;
+mod volatile;
 
 pub(crate) use comparisons::compares;
 pub use comparisons::other_zero;

@@ -16,8 +16,9 @@ use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Projecti
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 
 use super::dependencies::{DropDependencies, RULES_USING_DEPENDENCIES};
-use super::{comparisons, short_circuit};
+use super::{comparisons, short_circuit, volatile};
 use crate::functions::datetime::time::CompareAsDates;
+use crate::once::is_volatile;
 use crate::search::{any_expression, any_operator, rewrite_node};
 
 type Rule = Arc<dyn OptimizerRule + Send + Sync>;
@@ -39,12 +40,18 @@ pub(crate) fn rules() -> Vec<Rule> {
             "eliminate_cross_join" => keep_wide_keys,
             "single_distinct_aggregation_to_group_by" => keep_types,
             "common_sub_expression_eliminate" => keep_zones_apart,
-            "eliminate_join" => keep_marks_named,
+            // Under a DISTINCT it makes a semi join, and a draw for each pair becomes one for each row.
+            "eliminate_join" => |plan, rewrite| match is_volatile(&plan)? {
+                true => Ok(Transformed::no(plan)),
+                false => keep_marks_named(plan, rewrite),
+            },
             "push_down_filter" => {
                 rules.push(Arc::new(CompareAsDates));
                 |plan, rewrite| {
                     let plan = short_circuit::across_filters(plan)?;
-                    stay_above_totals(comparisons::in_filters(plan)?, rewrite)
+                    volatile::stay_in_place(comparisons::in_filters(plan)?, &|plan| {
+                        stay_above_totals(plan, rewrite)
+                    })
                 }
             }
             _ => {
@@ -97,16 +104,21 @@ fn keep_null_safe_keys_out(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transf
     let is_null_safe = join.null_equality == NullEquality::NullEqualsNull
         || conditions
             .any(|c| matches!(c, Expr::BinaryExpr(BinaryExpr { op: Operator::IsNotDistinctFrom, .. })));
-    if is_null_safe { Ok(Transformed::no(plan)) } else { rewrite(plan) }
+    if is_null_safe || volatile::has_volatile_equality(&plan) {
+        Ok(Transformed::no(plan))
+    } else {
+        rewrite(plan)
+    }
 }
 
 /// The rule takes a run of joins apart, and drops any key that fits none of the joins that it builds, as
 /// `a.k = b.x + c.y` may not. It is given the whole plan.
 fn keep_wide_keys(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
     let is_wide = |(left, right): &(Expr, Expr)| left.column_refs().len() + right.column_refs().len() > 2;
-    let has_wide_key =
-        |node: &LogicalPlan| Ok(matches!(node, LogicalPlan::Join(join) if join.on.iter().any(is_wide)));
-    if any_operator(&plan, has_wide_key)? { Ok(Transformed::no(plan)) } else { rewrite(plan) }
+    let is_wide_join =
+        |node: &LogicalPlan| matches!(node, LogicalPlan::Join(join) if join.on.iter().any(is_wide));
+    let has_bad_key = |node: &LogicalPlan| Ok(is_wide_join(node) || volatile::has_volatile_equality(node));
+    if any_operator(&plan, has_bad_key)? { Ok(Transformed::no(plan)) } else { rewrite(plan) }
 }
 
 /// The boolean column of a mark join takes its table name from the columns of the join's right side. The rule may
