@@ -103,57 +103,6 @@ def test_no_clause_is_passed_over(compare):
     compare(tables, cases)
 
 
-@known_bug("d11: arrays are joined, cast, read and compared wrongly")
-def test_arrays(compare):
-    tables = [
-        "CREATE TABLE box (id INT PRIMARY KEY, tags TEXT[], f FLOAT8, sizes DECIMAL(4,1)[], whole INT[])",
-        "INSERT INTO box VALUES (1, '{a}', 1e-20, '{1.5,2.7}', '{1,NULL}')",
-    ]
-    cases = {
-        "SELECT tags || '{b,c}' FROM box": [(["a", "b", "c"],)],
-        "UPDATE box SET tags = '{b,c}' || tags; SELECT tags FROM box": [(["b", "c", "a"],)],
-        "SELECT sizes::int[] FROM box": [([2, 3],)],
-        "CREATE TABLE rounded (a INT[]); INSERT INTO rounded SELECT sizes FROM box; SELECT a FROM rounded": [([2, 3],)],
-        "SELECT ARRAY[timestamp '2024-01-01 10:00']::text[], ARRAY[interval '1 day']::text[],"
-        " ARRAY['Infinity'::float8]::text[]": [(["2024-01-01 10:00:00"], ["1 day"], ["Infinity"])],
-        "SELECT (ARRAY[f, 0.5])[1] > 0 FROM box": [(True,)],
-        "SELECT min(x) > 0 FROM (VALUES (1e-20::float8), (0.5)) v(x)": [(True,)],
-        'SELECT E\'{"a",\\n\\t"b"}\'::text[]': [(["a", "b"],)],
-        "SELECT '{a\\ ,\\NULL}'::text[]": [(["a ", "NULL"],)],
-        "SELECT whole > ARRAY[1, 2] FROM box": [(True,)],
-        "SELECT array_ndims('{}'::int[])": [(None,)],
-        "SELECT array_agg(whole) FROM box": [([[1, None]],)],
-        "SELECT whole[1:1][1:1] FROM box": [([],)],
-        "SELECT date '2024-01-01' = ANY ('{2024-01-01 10:00}'::timestamp[]), '10' > ANY ('{9}'::int[])": [
-            (False, True)
-        ],
-    }
-    compare(tables, cases)
-
-
-@known_bug("d12: equal jsonb values and intervals are told apart")
-def test_equal_values_are_equal_everywhere(compare):
-    tables = [
-        "CREATE TABLE t (id INT, j JSONB, i INTERVAL)",
-        "INSERT INTO t VALUES (1, '{\"n\": 1}', '1 day'), (2, '{\"n\": 1.0}', '24 hours')",
-    ]
-    cases = {
-        "SELECT count(*) FROM t GROUP BY j -> 'n'": [(2,)],
-        "SELECT count(DISTINCT j) FROM t": [(1,)],
-        "SELECT max(c) FROM (SELECT count(*) OVER (PARTITION BY j) AS c FROM t) x": [(2,)],
-        "SELECT count(*) FROM t WHERE j NOT IN (SELECT j FROM t WHERE id = 1)": [(0,)],
-        "SELECT count(*) FROM (SELECT j FROM t WHERE id = 1 EXCEPT SELECT j FROM t WHERE id = 2) x": [(0,)],
-        "SELECT count(CASE j -> 'n' WHEN '1' THEN 1 END) FROM t": [(2,)],
-        "SELECT count(nullif(j -> 'n', '1')) FROM t": [(0,)],
-        "SELECT count(*) FROM t WHERE i = ANY (ARRAY['1 day', '2 days']::interval[])": [(2,)],
-        "SELECT count(*) FROM t WHERE ARRAY[i] @> ARRAY[interval '1 day']": [(2,)],
-        "SELECT ARRAY[interval '1 day'] < ARRAY[interval '25 hours']": [(True,)],
-        "WITH RECURSIVE r (i) AS (SELECT interval '1 day' UNION SELECT interval '24 hours' FROM r) SELECT"
-        " count(*) FROM r": [(1,)],
-    }
-    compare(tables, cases)
-
-
 @known_bug("d13: sums of differences of timestamps carry hours into days")
 def test_a_difference_of_timestamps_is_an_interval(compare):
     tables = [
@@ -172,40 +121,3 @@ def test_a_difference_of_timestamps_is_an_interval(compare):
         "SELECT (time '24:00' - time '01:00')::text": [("23:00:00",)],
     }
     compare(tables, cases)
-
-
-@known_bug("x9: some operators tell -0 from 0, or apply NULLS FIRST inside arrays")
-def test_keys_compare_alike_in_every_operator(compare):
-    tables = [
-        "CREATE TABLE z (id INTEGER, k INTEGER, f DOUBLE PRECISION, a INTEGER[])",
-        "INSERT INTO z VALUES (1, 1, 0, '{1}'), (2, 1, '-0', '{NULL}'), (3, 1, 0, '{2}'), (4, 1, -5, '{3}'), (5,"
-        " 1, -5, '{4}')",
-    ]
-    cases = {
-        "SELECT string_agg(id::text, '' ORDER BY f, id) FROM z": [("45123",)],
-        "SELECT array_agg(id ORDER BY f, id) FROM z": [([4, 5, 1, 2, 3],)],
-        "SELECT mode() WITHIN GROUP (ORDER BY f) FROM z": [(0,)],
-        "SELECT count(DISTINCT (k, f)) FROM z": [(2,)],
-        "SELECT count(*) FROM z WHERE ARRAY[f] IN (SELECT ARRAY[f] FROM z WHERE id = 1)": [(3,)],
-        "SELECT id FROM z ORDER BY a NULLS FIRST": [(1,), (3,), (4,), (5,), (2,)],
-    }
-    compare(tables, cases)
-
-
-@known_bug("a group of floats takes -0 for 0, also beside a key that tells them apart")
-def test_a_key_that_tells_the_zeros_apart_keeps_them_apart(compare):
-    tables = ["CREATE TABLE z (f DOUBLE PRECISION)", "INSERT INTO z VALUES (0), ('-0')"]
-    compare(tables, {"SELECT count(*) FROM z GROUP BY f, f::text": [(1,), (1,)]})
-
-
-@known_bug("rare forms that are refused, accepted or rounded unlike in PostgreSQL")
-def test_rare_forms(compare):
-    cases = {
-        "SELECT 1e-20::float8::numeric > 0": [(True,)],
-        "SELECT 1e25::float8::numeric > 0": [(True,)],
-        "SELECT 2>--a comment\n1": [(True,)],
-        "SELECT '{a,}'::text[]": "22P02",
-        "SELECT n = ANY (ARRAY[n, 2]::numeric[]) FROM generate_series(1, 1) n": [(True,)],
-        "SET statement_timeout = '3s'; WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n::text FROM r) SELECT count(*) FROM r": "42804",
-    }
-    compare([], cases)

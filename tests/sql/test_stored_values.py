@@ -72,10 +72,10 @@ def test_a_numeric_keeps_its_digits_as_a_parameter_and_in_binary_copy(db):
     assert db.execute("SELECT v FROM rates ORDER BY k").fetchall() == [([small, None],), (None,)]
 
 
-@pytest.mark.parametrize("form", [0, 1])
-def test_the_text_of_nested_arrays_does_not_double_with_each_level(db, form):
+@pytest.mark.parametrize(("form", "length"), [(0, 2 * 20 + 4), (1, 12 + 8 * 20 + 5)])
+def test_the_text_of_nested_arrays_does_not_double_with_each_level(db, form, length):
     nested = "SELECT " + "ARRAY[" * 20 + "'\"'" + "]" * 20
-    assert len(db.pgconn.exec_params(nested.encode(), [], result_format=form).get_value(0, 0)) < 100
+    assert len(db.pgconn.exec_params(nested.encode(), [], result_format=form).get_value(0, 0)) == length
 
 
 @known_bug("a plain NUMERIC column rounds past the 18th place, so 1e-20 is stored as 0")

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::SchemaRef;
+use berth_sql::functions::canonical;
 use berth_types::RuntimeFilter;
 use datafusion::error::Result;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -73,7 +74,7 @@ impl Recursive {
 
 fn unseen(rows: &RecordBatch, seen: &mut Groups) -> Result<RecordBatch> {
     let (before, mut numbers) = (seen.count(), Vec::new());
-    seen.number(rows.columns(), &mut numbers)?;
+    seen.number(&rows.columns().iter().map(canonical).collect::<Result<Vec<_>>>()?, &mut numbers)?;
     let mut is_new = vec![true; seen.count() - before];
     let is_first = |number: usize| number >= before && std::mem::take(&mut is_new[number - before]);
     Ok(filter_record_batch(rows, &BooleanArray::from_iter(numbers.into_iter().map(is_first).map(Some)))?)

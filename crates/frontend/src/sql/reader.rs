@@ -36,7 +36,8 @@ fn first_tokens(sql: &str) -> Result<(Vec<TokenWithSpan>, bool)> {
         count += 1;
         if count > TOKENS_MAX { resume_unwind(Box::new(OutOfTokens)) } else { token }
     };
-    let mut tokeniser = Tokenizer::new(&PostgreSqlDialect {}, sql);
+    let dialect = berth_sql::parse::Postgres::with_steps(usize::MAX);
+    let mut tokeniser = Tokenizer::new(&dialect, sql);
     match catch_unwind(AssertUnwindSafe(|| {
         tokeniser.tokenize_with_location_into_buf_with_mapper(&mut tokens, counted)
     })) {

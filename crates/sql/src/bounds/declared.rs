@@ -23,11 +23,11 @@ const SCALARS: &[(CostBound, &str)] = &[
          || concat ascii chr bit_length octet_length character_length left right substr overlay reverse ends_with
          lower upper initcap to_hex encode decode digest md5 sha224 sha256 sha384 sha512 like_escape wide_number add_in_zone
          make_date make_time date_bin date_part date_trunc from_unixtime timezone to_local_time width_bucket
-         make_array array_append array_prepend array_concat array_element subscript array_slice array_pop_back
+         make_array array_append array_prepend array_concat array_element subscript subscript_in_chain array_slice array_pop_back
          array_pop_front array_any_value array_compact array_reverse flatten cardinality array_length array_ndims
          empty array_min array_max array_sum array_avg array_product array_add array_subtract array_scale
          array_normalize array_distance cosine_distance inner_product map_keys map_values map_entries
-         array_elements array_merge_zeros shift_left shift_right exclusive_or bytea_length text_to_bytea
+         array_elements canonical shift_left shift_right exclusive_or bytea_length text_to_bytea
          cast_number as_numeric as_numerics",
     ),
     (CostBound::Expands, "as_text items_as_text to_char parse_timestamp similar_to_escape string_to_array quote_ident
@@ -36,7 +36,7 @@ const SCALARS: &[(CostBound, &str)] = &[
     (
         CostBound::Sorts,
         "array_sort array_distinct array_union array_intersect array_except array_mode array_percentile_cont
-         array_percentile_disc map arraycontains arrayoverlap",
+         array_percentile_disc map arraycontains arrayoverlap array_sorted_set order_key greatest_by_key least_by_key",
     ),
     (
         CostBound::EachArgument,
@@ -45,7 +45,7 @@ const SCALARS: &[(CostBound, &str)] = &[
     ),
     (CostBound::Searches, "strpos contains starts_with split_part substr_index find_in_set btrim ltrim rtrim"),
     (CostBound::ReadsStored, "stored_as"),
-    (CostBound::ReadsJson, "read_as try_read_as json_get json_get_text jsonb_concat jsonb_compared"),
+    (CostBound::ReadsJson, "read_as try_read_as json_get json_get_text jsonb_concat"),
 (CostBound::ComparesJson, "jsonb_contains jsonb_exists_any jsonb_exists_all jsonb_delete"),
 (CostBound::Aligns, "levenshtein translate"),
     (CostBound::ComparesItems, "array_has_all array_has_any"),

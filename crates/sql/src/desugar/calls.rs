@@ -4,6 +4,7 @@
 //!
 //! Upstream gap: `lag` and `lead` take only a constant for their default.
 
+use crate::functions::keys::SORTED_SET;
 use crate::functions::text::to_number::to_number;
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
@@ -15,7 +16,7 @@ use datafusion::sql::sqlparser::ast::{
 use super::{literals, refusals};
 use crate::ast::{
     binary, call, cast, folded, function, has_part, has_subquery, interval, is_name, joined, nested,
-    plain_arguments, quoted, text, whole,
+    plain_arguments, quoted, whole,
 };
 use crate::functions::aggregate::distributions::{INTERPOLATE, MODE, PERCENTILE};
 use crate::functions::arrays;
@@ -274,7 +275,7 @@ fn sorted_set(aggregate: &Function, arguments: &[Expr]) -> Option<Expr> {
             return None;
         }
         [] => OrderByOptions::default(),
-        [FunctionArgumentClause::OrderBy(keys)] if keys.len() == 1 && keys[0].expr == *value => {
+        [FunctionArgumentClause::OrderBy(keys)] if keys.iter().all(|key| bare(&key.expr) == bare(value)) => {
             keys[0].options
         }
         _ => return None,
@@ -292,9 +293,9 @@ fn sorted_set(aggregate: &Function, arguments: &[Expr]) -> Option<Expr> {
         .map(Box::new);
     }
     let is_descending = order.asc == Some(false);
-    let direction = text(if is_descending { "DESC" } else { "ASC" });
-    let nulls = text(if order.nulls_first.unwrap_or(is_descending) { "NULLS FIRST" } else { "NULLS LAST" });
-    let sorted = call("array_sort", [Expr::Function(set), direction, nulls]);
+    let options = [is_descending, order.nulls_first.unwrap_or(is_descending)];
+    let [direction, nulls] = options.map(|option| Expr::value(Value::Boolean(option)));
+    let sorted = call(SORTED_SET.name, [Expr::Function(set), direction, nulls]);
     match separator {
         [] => Some(sorted),
         [separator] if quoted(separator).is_some() => {
@@ -319,6 +320,10 @@ fn made_interval(arguments: &[FunctionArg]) -> Option<Expr> {
         Some(binary(interval(&format!("1 {unit}")), BinaryOperator::Multiply, count.clone()))
     };
     joined(arguments.iter().enumerate().map(part).collect::<Option<_>>()?, &BinaryOperator::Plus)
+}
+
+fn bare(value: &Expr) -> &Expr {
+    if let Expr::Nested(inner) = value { bare(inner) } else { value }
 }
 
 /// Those that an ordered-set aggregate is given, as an array.

@@ -10,10 +10,10 @@ use datafusion::sql::sqlparser::ast::{
 
 use super::refusals::refusal;
 use crate::ast::{call, cast, nested, plain_arguments, quoted, text};
-use crate::functions::number::casts::{AS_NUMERIC, AS_NUMERICS, PLAIN_SCALE_MIN};
+use crate::functions::number::casts::{AS_NUMERIC, AS_NUMERICS, PLAIN_SCALE, PLAIN_SCALE_MIN};
 use crate::functions::text::reading::WIDE_NUMBER;
 use crate::functions::text::{array_text, print};
-use crate::literals::{Decimal, Interval, Qualifier, Unit, exact_decimal, interval};
+use crate::literals::{Decimal, Interval, Qualifier, Unit, exact_decimal, float as float_of, interval};
 
 /// Its operands have been desugared.
 pub(super) fn desugared(expr: Expr) -> Expr {
@@ -189,6 +189,9 @@ fn constant_cast(value: &Expr, to: &DataType) -> Option<Expr> {
         _ if is_plain_numeric(to) => {
             let number = match value {
                 Expr::Value(ValueWithSpan { value: Value::Number(number, _), .. }) => number,
+                other if let Some(digits) = sure_digits(other) => {
+                    return Some(desugared(cast(text(digits), to.clone())));
+                }
                 other => quoted(other)?,
             };
             let Ok(Decimal { scale, precision, .. }) = exact_decimal(number) else {
@@ -206,6 +209,30 @@ fn constant_cast(value: &Expr, to: &DataType) -> Option<Expr> {
         }
         _ => None,
     }
+}
+
+/// Those of a constant that is cast to a float, if a plain numeric's usual scale would not hold them.
+fn sure_digits(float: &Expr) -> Option<String> {
+    let (constant, kind) = match float {
+        Expr::Nested(inner) => return sure_digits(inner),
+        Expr::Cast { expr, data_type, .. } => (expr.as_ref(), data_type),
+        _ => return None,
+    };
+    let written = match constant {
+        Expr::Value(ValueWithSpan { value: Value::Number(number, _), .. }) => number,
+        other => quoted(other)?,
+    };
+    let (value, digits) = match kind {
+        DataType::Float8 | DataType::DoublePrecision | DataType::Float(ExactNumberInfo::None) => {
+            (float_of::<f64>("double precision", written).ok()?, f64::DIGITS)
+        }
+        DataType::Float4 | DataType::Real => (float_of::<f32>("real", written).ok()?.into(), f32::DIGITS),
+        _ => return None,
+    };
+    let sure: f64 = format!("{value:.*e}", digits as usize - 1).parse().ok()?;
+    let digits = format!("{sure:e}");
+    let Decimal { precision, scale, .. } = exact_decimal(&digits).ok()?;
+    (scale > PLAIN_SCALE || precision as i8 - scale > 38 - PLAIN_SCALE).then_some(digits)
 }
 
 fn qualifier(first: &str, last: &str, digits: Option<u64>) -> Option<Qualifier> {

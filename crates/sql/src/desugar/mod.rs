@@ -16,13 +16,14 @@ mod rows;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    ArrayElemTypeDef, BinaryOperator, CharacterLength, DataType, Expr, Function, NamedWindowDefinition,
-    NamedWindowExpr, Query, Select, SetExpr, Statement, TableFactor, TypedString, UnaryOperator, Value,
-    ValueWithSpan, VisitMut, VisitorMut, WindowType,
+    AccessExpr, ArrayElemTypeDef, BinaryOperator, CharacterLength, DataType, Expr, Function,
+    NamedWindowDefinition, NamedWindowExpr, Query, Select, SetExpr, Statement, Subscript, TableFactor,
+    TypedString, UnaryOperator, Value, ValueWithSpan, VisitMut, VisitorMut, WindowType,
 };
 
 use crate::ast::{binary, call, cast, has_part, is_name, quoted, text, whole};
 use crate::functions::datetime::time::ROUND;
+use crate::functions::subscripts::IN_CHAIN;
 use crate::functions::text::regex::{SUBSTRING, TO_REGEX};
 
 pub use available::check_available;
@@ -131,8 +132,39 @@ fn desugared(expr: Expr) -> Expr {
         Expr::BinaryOp { left, op: BinaryOperator::PGStartsWith, right } => {
             call("starts_with", [*left, *right])
         }
+        Expr::CompoundFieldAccess { root, mut access_chain } => {
+            mark_subscripts(&mut access_chain);
+            Expr::CompoundFieldAccess { root, access_chain }
+        }
         Expr::Function(function) => calls::desugared_call(function),
         other => rows::field_by_field(&other).unwrap_or(other),
+    }
+}
+
+/// Several subscripts are one operation. If one is a slice they all are, and `[n]` is `[1:n]`.
+fn mark_subscripts(chain: &mut [AccessExpr]) {
+    let subscripts = chain.iter_mut().filter_map(|step| match step {
+        AccessExpr::Subscript(Subscript::Index { index }) if quoted(index).is_some() => None,
+        AccessExpr::Subscript(subscript) => Some(subscript),
+        AccessExpr::Dot(_) => None,
+    });
+    let subscripts: Vec<&mut Subscript> = subscripts.collect();
+    let has_slice = subscripts.iter().any(|subscript| matches!(subscript, Subscript::Slice { .. }));
+    let count = subscripts.len();
+    for (position, subscript) in subscripts.into_iter().enumerate() {
+        if let (true, Subscript::Index { index }) = (has_slice, &*subscript) {
+            *subscript = Subscript::Slice {
+                lower_bound: Some(whole(1)),
+                upper_bound: Some(index.clone()),
+                stride: None,
+            };
+        }
+        let marked = match subscript {
+            Subscript::Index { index } if position + 1 < count => index,
+            Subscript::Slice { lower_bound: Some(start), .. } if position > 0 => start,
+            _ => continue,
+        };
+        *marked = call(IN_CHAIN.name, [marked.clone()]);
     }
 }
 

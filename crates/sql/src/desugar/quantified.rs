@@ -3,9 +3,12 @@
 //! Upstream bug: `ANY` ignores an array's NULLs, so `1 = ANY (ARRAY[2, NULL])` is false and not NULL.
 
 use datafusion::sql::sqlparser::ast::BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
-use datafusion::sql::sqlparser::ast::{Expr, FunctionArguments, UnaryOperator, Value};
+use datafusion::sql::sqlparser::ast::{
+    ArrayElemTypeDef, DataType, Expr, Function, FunctionArguments, UnaryOperator, Value,
+};
 
-use crate::ast::{binary, call, has_part, is_name, joined, plain_arguments, quoted, text};
+use crate::ast::{binary, call, cast, has_part, is_name, joined, plain_arguments, quoted, text};
+use crate::functions::number::casts::{AS_NUMERIC, AS_NUMERICS};
 use crate::functions::text::array_text;
 use crate::functions::text::patterns::LIKE_ESCAPE;
 
@@ -79,16 +82,32 @@ fn can_copy(value: &Expr, elements: &[Expr]) -> bool {
     value.to_string().len() * elements.len() <= COPIED_BYTES_MAX
 }
 
-/// Those of an array that is spelt out. Quoted ones take the type of what they are compared with.
+/// Those of an array that is spelt out. Without a cast, quoted ones take the type of what they are compared with.
 fn elements(array: &Expr) -> Option<Vec<Expr>> {
     match array {
         Expr::Nested(inner) => elements(inner),
-        Expr::Cast { expr, .. } if quoted(expr).is_some() => elements(expr),
+        Expr::Cast { expr, data_type: DataType::Array(kind), .. } if quoted(expr).is_some() => {
+            let (ArrayElemTypeDef::SquareBracket(item, _) | ArrayElemTypeDef::AngleBracket(item)) = kind
+            else {
+                return None;
+            };
+            let typed = |element| match **item {
+                DataType::Text | DataType::Varchar(None) => element,
+                _ => cast(element, item.as_ref().clone()),
+            };
+            Some(elements(expr)?.into_iter().map(typed).collect())
+        }
         Expr::Array(array) => Some(array.elem.clone()),
         Expr::Function(function) if function.name.to_string() == "make_array" => match &function.args {
             FunctionArguments::List(list) => plain_arguments(&list.args),
             _ => None,
         },
+        Expr::Function(Function { name, args: FunctionArguments::List(list), .. })
+            if name.to_string() == AS_NUMERICS.name =>
+        {
+            let spelt = elements(plain_arguments(&list.args)?.first()?)?;
+            Some(spelt.into_iter().map(|element| call(AS_NUMERIC.name, [element])).collect())
+        }
         other => {
             let element = |item: Option<Vec<u8>>| {
                 item.map_or(Expr::value(Value::Null), |item| text(String::from_utf8_lossy(&item)))

@@ -6,16 +6,18 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, ListArray, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int32Array, UInt32Array};
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::kernels::cmp::not_distinct;
 use arrow::compute::kernels::zip::zip;
 use arrow::compute::{filter, not, take};
-use arrow::datatypes::{DataType, Field, Float32Type, Float64Type};
+use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, SortField};
 use datafusion::error::Result;
 use datafusion::logical_expr::type_coercion::binary::comparison_coercion;
 
+use super::items::{Items, lists};
+use super::keys::canonical;
 use super::scalar::Scalar;
 
 pub(crate) const REMOVE: Scalar = Scalar {
@@ -73,6 +75,31 @@ pub(crate) const ELEMENTS: Scalar = Scalar {
     },
 };
 
+/// An array without elements has no dimensions.
+pub(crate) const DIMENSIONS: Scalar = Scalar {
+    name: "array_ndims",
+    takes: ELEMENTS.takes,
+    gives: |_| DataType::Int32,
+    compute: |arguments| {
+        let elements = (ELEMENTS.compute)(arguments)?;
+        let Some(lists) = elements.as_list_opt::<i32>() else {
+            return Ok(Arc::new(Int32Array::new_null(elements.len())));
+        };
+        let count = dimensions(arguments[0].data_type()).0 as i32;
+        let each = |row| (lists.is_valid(row) && lists.value_length(row) > 0).then_some(count);
+        Ok(Arc::new((0..lists.len()).map(each).collect::<Int32Array>()))
+    },
+};
+
+/// How many a type has, and the type of its elements.
+pub(crate) fn dimensions(mut kind: &DataType) -> (usize, &DataType) {
+    let mut count = 0;
+    while let DataType::List(item) = kind {
+        (count, kind) = (count + 1, item.data_type());
+    }
+    (count, kind)
+}
+
 pub(crate) const CONTAINS: Scalar = Scalar {
     name: "arraycontains",
     takes: two_arrays,
@@ -86,39 +113,6 @@ pub(crate) const OVERLAPS: Scalar = Scalar {
     ..CONTAINS
 };
 
-/// An array whose floats compare as in PostgreSQL, where Arrow tells -0 from 0.
-pub(crate) const MERGE_ZEROS: Scalar = Scalar {
-    name: "array_merge_zeros",
-    takes: |kinds| matches!(kinds, [DataType::List(_)]).then(|| kinds.to_vec()),
-    gives: |kinds| kinds[0].clone(),
-    compute: |arguments| Ok(with_one_zero(&arguments[0])),
-};
-
-pub(crate) fn has_floats(kind: &DataType) -> bool {
-    matches!(kind, DataType::List(item) if item.data_type().is_floating() || has_floats(item.data_type()))
-}
-
-fn with_one_zero(values: &ArrayRef) -> ArrayRef {
-    match values.data_type() {
-        DataType::Float32 => {
-            Arc::new(values.as_primitive::<Float32Type>().unary::<_, Float32Type>(|x| x + 0.0))
-        }
-        DataType::Float64 => {
-            Arc::new(values.as_primitive::<Float64Type>().unary::<_, Float64Type>(|x| x + 0.0))
-        }
-        kind @ DataType::List(item) if has_floats(kind) => {
-            let items = Items::of(values);
-            Arc::new(ListArray::new(
-                item.clone(),
-                items.offsets,
-                with_one_zero(&items.values),
-                values.nulls().cloned(),
-            ))
-        }
-        _ => values.clone(),
-    }
-}
-
 fn two_arrays(kinds: &[DataType]) -> Option<Vec<DataType>> {
     let [DataType::List(one), DataType::List(other)] = kinds else { return None };
     Some(vec![DataType::new_list(comparison_coercion(one.data_type(), other.data_type())?, true); 2])
@@ -126,7 +120,7 @@ fn two_arrays(kinds: &[DataType]) -> Option<Vec<DataType>> {
 
 /// Looks for the items of each second array in the first. `judge` gets how many were found, and of how many.
 fn look_up(arguments: &[ArrayRef], judge: fn(usize, usize) -> bool) -> Result<ArrayRef> {
-    let [whole, part] = [0, 1].map(|at| Items::of(&with_one_zero(&arguments[at])));
+    let (whole, part) = (Items::of(&canonical(&arguments[0])?), Items::of(&canonical(&arguments[1])?));
     let converter = RowConverter::new(vec![SortField::new(whole.values.data_type().clone())])?;
     let (held, sought) = (
         converter.convert_columns(&[whole.values])?,
@@ -153,19 +147,7 @@ fn with_items(kinds: &[DataType]) -> Option<Vec<DataType>> {
     Some([vec![DataType::new_list(item.clone(), true)], vec![item; others.len()]].concat())
 }
 
-/// Those of a column of arrays, end to end.
-pub(crate) struct Items {
-    pub values: ArrayRef,
-    pub offsets: OffsetBuffer<i32>,
-}
-
 impl Items {
-    pub fn of(column: &ArrayRef) -> Items {
-        let (lists, ends) = (column.as_list::<i32>(), column.as_list::<i32>().offsets());
-        let values = lists.values().slice(ends[0] as usize, (ends[lists.len()] - ends[0]) as usize);
-        Items { values, offsets: OffsetBuffer::from_lengths(ends.lengths()) }
-    }
-
     /// For each item, the value that `column` has in its row.
     fn beside(&self, column: &ArrayRef) -> Result<ArrayRef> {
         let rows = self.offsets.lengths().zip(0..).flat_map(|(length, row)| std::iter::repeat_n(row, length));
@@ -173,12 +155,6 @@ impl Items {
     }
 
     fn matching(&self, wanted: &ArrayRef) -> Result<BooleanArray> {
-        Ok(not_distinct(&with_one_zero(&self.values), &self.beside(&with_one_zero(wanted))?)?)
+        Ok(not_distinct(&canonical(&self.values)?, &self.beside(&canonical(wanted)?)?)?)
     }
-}
-
-/// They are NULL where `original` is.
-pub(crate) fn lists(offsets: OffsetBuffer<i32>, values: ArrayRef, original: &ArrayRef) -> ArrayRef {
-    let item = Arc::new(Field::new_list_field(values.data_type().clone(), true));
-    Arc::new(ListArray::new(item, offsets, values, original.nulls().cloned()))
 }

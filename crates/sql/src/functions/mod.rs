@@ -11,7 +11,9 @@ pub(crate) mod arrays;
 pub(crate) mod checked;
 mod coalesce;
 pub(crate) mod datetime;
+pub(crate) mod items;
 pub(crate) mod json;
+pub(crate) mod keys;
 pub(crate) mod number;
 mod only_row;
 pub(crate) mod scalar;
@@ -34,6 +36,7 @@ use text::{bytea, concatenation, patterns, print, quoting, reading, regex, templ
 
 pub use datetime::extract::period_of_part;
 pub use datetime::time::period_around;
+pub use keys::canonical;
 pub use number::arithmetic::decimal::{QUOTIENT_SCALE, add_small};
 pub use number::casts::PLAIN_SCALE;
 pub use number::floats::with_one_nan;
@@ -45,8 +48,8 @@ const LEFT_OUT: [&str; 6] =
     ["arrow_cast", "arrow_try_cast", "array_dims", "array_remove", "array_replace", "to_char"];
 const OWN_SCALARS: &[scalar::Scalar] = &[
     arrays::CONTAINS,
+    arrays::DIMENSIONS,
     arrays::ELEMENTS,
-    arrays::MERGE_ZEROS,
     arrays::OVERLAPS,
     arrays::REMOVE,
     arrays::REPLACE,
@@ -67,6 +70,11 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     intervals::SPAN,
     interval_order::LONGEST,
     interval_order::SHORTEST,
+    keys::CANONICAL,
+    keys::GREATEST,
+    keys::LEAST,
+    keys::ORDER_KEY,
+    keys::SORTED_SET,
     patterns::LIKE_ESCAPE,
     print::AS_TEXT,
     print::ITEMS_AS_TEXT,
@@ -75,6 +83,7 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     reading::STORED,
     reading::READ_OR_NULL,
     reading::WIDE_NUMBER,
+    subscripts::IN_CHAIN,
     subscripts::SUBSCRIPT,
     templates::PARSE,
     templates::TO_CHAR,

@@ -74,6 +74,26 @@ pub fn normalised(text: &str, trims: bool) -> Result<String> {
     write(parts(checked(text)?)?, trims, 0, &mut out).map(|()| out)
 }
 
+/// Takes a text that is [`normalised`], and gives what `trims` would have, without parsing it again.
+pub fn without_final_zeros(text: &[u8]) -> Vec<u8> {
+    let (mut out, mut rest) = (Vec::with_capacity(text.len()), text);
+    let mut in_string = false;
+    while let Some(&byte) = rest.first() {
+        let (kept, read) = match byte {
+            b'\\' => (rest.len().min(2), rest.len().min(2)),
+            b'.' if !in_string => {
+                let digits = &rest[1..=rest[1..].iter().take_while(|digit| digit.is_ascii_digit()).count()];
+                (digits.iter().rposition(|digit| *digit != b'0').map_or(0, |last| last + 2), digits.len() + 1)
+            }
+            _ => (1, 1),
+        };
+        in_string ^= byte == b'"';
+        out.extend(&rest[..kept]);
+        rest = &rest[read..];
+    }
+    out
+}
+
 pub fn joined(parts: Parts) -> Result<String> {
     let mut out = String::new();
     write(parts, false, 0, &mut out).map(|()| out)

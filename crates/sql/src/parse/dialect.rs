@@ -62,7 +62,6 @@ impl Dialect for Postgres {
     as_in_sqlparser! {
         dialect() -> TypeId;
         identifier_quote_style(name: &str) -> Option<char>;
-        is_custom_operator_part(symbol: char) -> bool;
         is_delimited_identifier_start(symbol: char) -> bool;
         is_identifier_part(symbol: char) -> bool;
         is_identifier_start(symbol: char) -> bool;
@@ -84,6 +83,11 @@ impl Dialect for Postgres {
         supports_select_wildcard_with_alias() -> bool;
         supports_string_escape_constant() -> bool;
         supports_unicode_string_literal() -> bool;
+    }
+
+    /// The tokeniser would take the sign in `x>-5`, or the start of a comment, for a part of the operator.
+    fn is_custom_operator_part(&self, symbol: char) -> bool {
+        !matches!(symbol, '+' | '-' | '/') && PostgreSqlDialect {}.is_custom_operator_part(symbol)
     }
 
     fn supports_named_fn_args_with_assignment_operator(&self) -> bool {

@@ -11,6 +11,7 @@ mod screen;
 pub mod skim;
 mod tokens;
 
+pub use dialect::Postgres;
 pub use grammar::unless_valid;
 pub(crate) use nesting::with_expression;
 pub use nesting::{check_size, with_statement};

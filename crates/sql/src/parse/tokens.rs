@@ -26,7 +26,6 @@ pub fn repaired(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             continue;
         }
         let tokens = match &token {
-            Token::CustomBinaryOperator(symbols) if let Some(parts) = without_signs(symbols) => parts,
             // The tokeniser knows the operators of `jsonb` only together with those of geometry.
             Token::Placeholder(mark) if mark == "?" => {
                 vec![match rest
@@ -187,23 +186,4 @@ fn is_unicode_name(letter: Option<&TokenWithSpan>, ampersand: Span, next: Option
             next.span.start == ampersand.end
                 && matches!(&next.token, Token::Word(word) if word.quote_style.is_some())
         })
-}
-
-/// In `x>-5` the tokeniser takes the sign for a part of the operator, which PostgreSQL does only after rare symbols.
-fn without_signs(symbols: &str) -> Option<Vec<Token>> {
-    let (operator, signs) = symbols.split_at(symbols.trim_end_matches(['+', '-']).len());
-    let operator = match operator {
-        // That is a comment, and no double negation.
-        _ if signs.contains("--") => return None,
-        "" => None,
-        "<" => Some(Token::Lt),
-        "<=" => Some(Token::LtEq),
-        ">" => Some(Token::Gt),
-        ">=" => Some(Token::GtEq),
-        "<>" => Some(Token::Neq),
-        "%" => Some(Token::Mod),
-        _ => return None,
-    };
-    let signs = signs.chars().map(|sign| if sign == '+' { Token::Plus } else { Token::Minus });
-    Some(operator.into_iter().chain(signs).collect())
 }

@@ -25,7 +25,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::sql::sqlparser::ast::{self, Query, Select, SetExpr, Value, VisitMut, VisitorMut};
 
-use crate::ast::{call, text};
+use crate::ast::{call, has_part, text};
 
 /// Enough for most names.
 const NAME_BYTES: usize = 96;
@@ -44,6 +44,9 @@ impl VisitorMut for Labeller {
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
         in_body(&mut query.body, &mut query.order_by);
+        if let SetExpr::Values(values) = query.body.as_mut() {
+            values.rows.iter_mut().flat_map(|row| row.iter_mut()).for_each(in_cell);
+        }
         ControlFlow::Continue(())
     }
 
@@ -54,6 +57,23 @@ impl VisitorMut for Labeller {
             wrap(expr, None);
         }
         ControlFlow::Continue(())
+    }
+}
+
+/// A parameter may be a float. Its cast to a decimal must not look like the one that the binder adds beside a decimal.
+fn in_cell(cell: &mut ast::Expr) {
+    use ast::DataType::{Dec, Decimal, Numeric};
+    match cell {
+        ast::Expr::Nested(inner) => in_cell(inner),
+        ast::Expr::Cast { expr, data_type: Dec(_) | Decimal(_) | Numeric(_), .. }
+            if has_part(
+                expr,
+                |part| matches!(part, ast::Expr::Value(value) if matches!(value.value, Value::Placeholder(_))),
+            ) =>
+        {
+            wrap(cell, None)
+        }
+        _ => {}
     }
 }
 

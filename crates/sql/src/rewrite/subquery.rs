@@ -26,6 +26,7 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use super::lateral::Lateral;
+use crate::functions::keys::{has_parts, is_told_apart};
 use crate::once::SubqueryCall;
 use crate::once::{Draw, is_volatile, may_differ};
 use crate::search::any_expression;
@@ -104,12 +105,13 @@ impl<'a> Hider<'a> {
             return plan_err!("a subquery that is used as a value must give exactly one column");
         }
         let is_simple = match (is_exists, place) {
-            // DataFusion's join would compare them field by field.
-            _ if tested.is_some()
-                && matches!(
-                    subquery.subquery.schema().field(0).data_type(),
-                    DataType::Interval(_) | DataType::Duration(_)
-                ) =>
+            // DataFusion's join would compare them as they are written.
+            _ if let Some(tested) = tested
+                && [&final_type(tested, schema)?, subquery.subquery.schema().field(0).data_type()]
+                    .into_iter()
+                    .any(|kind| {
+                        has_parts(kind) || is_told_apart(kind) || matches!(kind, DataType::Duration(_))
+                    }) =>
             {
                 false
             }

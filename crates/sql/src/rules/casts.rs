@@ -20,9 +20,9 @@ use crate::functions::datetime::intervals::{DURATION, IN_DAYS};
 use crate::functions::number::arithmetic::Arithmetic;
 use crate::functions::number::casts::{AS_NUMERIC, CAST, is_needed};
 use crate::functions::number::digits::TO_DECIMAL;
+use crate::functions::text::bytea;
 use crate::functions::text::print::{AS_TEXT, ITEMS_AS_TEXT};
 use crate::functions::text::reading::{self, WIDE_NUMBER};
-use crate::functions::text::{array_text, bytea};
 use crate::literals::Zone;
 
 pub(crate) fn checked(value: Expr, field: FieldRef, schema: &DFSchema) -> Result<Expr> {
@@ -109,10 +109,8 @@ pub(crate) fn prepared(
         (_, DataType::List(item)) if from.is_string() && *item.data_type() == DataType::Binary => {
             return not_impl_err!("text as an array of bytea");
         }
-        (_, DataType::List(item))
-            if from.is_string() && (value.as_literal().is_some() || item.data_type().is_list()) =>
-        {
-            reading::read(array(&value)?, to, session, schema)?
+        (_, DataType::List(item)) if from.is_string() && item.data_type().is_list() => {
+            return not_impl_err!("text as an array of two dimensions");
         }
         _ => reading::read(value, to, session, schema)?,
     })
@@ -143,19 +141,4 @@ pub(super) fn without_added_zeros(expr: Expr, schema: &DFSchema) -> Result<Trans
 /// A cast would round too, but DataFusion takes it out of a comparison with a constant.
 fn rounded(decimal: Expr, places: i8) -> Expr {
     round(vec![decimal, lit(i32::from(places))])
-}
-
-/// The items of `'{a,b}'`, all of which Arrow would take for one.
-fn array(text: &Expr) -> Result<Expr> {
-    let items = match text.as_literal().and_then(ScalarValue::try_as_str) {
-        Some(None) => return Ok(lit(ScalarValue::Null)),
-        text => text.flatten().and_then(array_text::items),
-    };
-    let Some(items) = items else {
-        return not_impl_err!("text as an array, but for a constant such as '{{a,b}}'; use string_to_array");
-    };
-    let item =
-        |item: Option<Vec<u8>>| ScalarValue::Utf8(item.map(|item| String::from_utf8_lossy(&item).into()));
-    let items: Vec<_> = items.into_iter().map(item).collect();
-    Ok(lit(ScalarValue::List(ScalarValue::new_list_nullable(&items, &DataType::Utf8))))
 }

@@ -1,7 +1,7 @@
 //! The analyser rule that replaces an operator, cast or call by one that has PostgreSQL's meaning.
 //!
 //! The invariant: a replacement has the type of what it replaces. So `a + b` of integers becomes a call that fails on
-//! overflow, and intervals are compared and sorted by their lengths.
+//! overflow, and values are compared and sorted by their keys.
 //!
 //! Upstream difference: a RANGE frame's offset is added in the key's own type, so a date drops its hours.
 
@@ -22,11 +22,12 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::scalar::ScalarValue;
 
-use super::interval_groups::regroup;
+use super::comparisons::compares;
+use super::keys::{self, for_equality, for_order, regroup};
 use super::{casts, large_constants, short_circuit};
 use crate::functions::aggregate::{SQL_SUM, SUM};
-use crate::functions::arrays::{MERGE_ZEROS, has_floats};
-use crate::functions::datetime::interval_order::{LONGEST, SHORTEST, by_spans, has_fields};
+use crate::functions::datetime::interval_order::{LONGEST, SHORTEST, has_fields};
+use crate::functions::keys::{GREATEST, LEAST, has_parts, is_told_apart, shows_spellings};
 use crate::functions::number::arithmetic::{Arithmetic, decimal};
 use crate::functions::number::casts::{AS_NUMERIC, AS_NUMERICS};
 use crate::functions::text::concatenation::CONCATENATE;
@@ -36,6 +37,11 @@ use crate::functions::windows;
 use crate::search::{any_expression, rewrite_node};
 
 const ORDERED_AGGREGATES: [&str; 5] = ["array_agg", "first_value", "last_value", "nth_value", "string_agg"];
+
+/// DataFusion's functions that compare their arguments, or the items of those.
+const COMPARING: &str =
+    "nullif array_has array_has_all array_has_any array_position array_positions array_min array_max
+    array_sort array_distinct array_union array_intersect array_except array_remove_n array_remove_all";
 
 /// Runs after coercion, when operands have their final types.
 #[derive(Debug)]
@@ -48,15 +54,7 @@ impl AnalyzerRule for Checks {
 
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
         plan.transform_up_with_subqueries(|mut node| {
-            if let LogicalPlan::Sort(sort) = &mut node {
-                by_spans(keys(&mut sort.expr), sort.input.schema());
-                let leading = sort.expr.iter_mut().rev().skip(1);
-                merge_zeros(leading.map(|key| &mut key.expr), sort.input.schema())?;
-            }
-            if let LogicalPlan::Join(join) = &mut node {
-                by_spans(join.on.iter_mut().map(|(left, _)| left), join.left.schema());
-                by_spans(join.on.iter_mut().map(|(_, right)| right), join.right.schema());
-            }
+            keys::in_operator(&mut node)?;
             if any_expression(&node, |part| casts::under_plain_cast(part).is_some())? {
                 node = rewrite_node(node, casts::without_added_zeros)?.data;
             }
@@ -80,15 +78,23 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::ScalarFunction(call) => scalar(call, schema)?,
         Expr::Case(mut case) if case.expr.is_some() => {
             let compared = case.when_then_expr.iter_mut().map(|(when, _)| when).chain(&mut case.expr);
-            let mut compared: Vec<&mut Expr> = compared.map(Box::as_mut).collect();
-            by_spans(compared.iter_mut().map(|value| &mut **value), schema);
-            merge_zeros(compared.into_iter(), schema)?;
+            for_equality(compared.map(Box::as_mut), schema)?;
             Expr::Case(case)
         }
         Expr::BinaryExpr(binary) if binary.op.is_logic_operator() => short_circuit::guarded(binary, schema)?,
-        Expr::BinaryExpr(mut test) if has_floats(&test.left.get_type(schema)?) => {
-            merge_zeros([test.left.as_mut(), test.right.as_mut()].into_iter(), schema)?;
+        Expr::BinaryExpr(mut test) if compares(test.op) => {
+            let (kind, sides) = (test.left.get_type(schema)?, [test.left.as_mut(), test.right.as_mut()]);
+            let is_order = matches!(test.op, Operator::Lt | Operator::LtEq | Operator::Gt | Operator::GtEq);
+            if is_order && has_parts(&kind) {
+                for_order(sides, schema)?;
+            } else if is_told_apart(&kind) {
+                for_equality(sides, schema)?;
+            }
             Expr::BinaryExpr(test)
+        }
+        Expr::Between(mut test) if has_parts(&test.expr.get_type(schema)?) => {
+            for_order([&mut test.expr, &mut test.low, &mut test.high].map(Box::as_mut), schema)?;
+            Expr::Between(test)
         }
         Expr::BinaryExpr(binary) => checked(binary, schema)?,
         Expr::Negative(operand) => match operand.get_type(schema)? {
@@ -104,7 +110,7 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             })
         }
         Expr::InList(mut list) => {
-            merge_zeros(list.list.iter_mut().chain([list.expr.as_mut()]), schema)?;
+            for_equality(list.list.iter_mut().chain([list.expr.as_mut()]), schema)?;
             without_case_items(list)
         }
         Expr::AggregateFunction(call) => aggregate(call, schema)?,
@@ -145,14 +151,14 @@ fn scalar(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
         }
         "greatest" if has_fields(&call.args[0], schema) => call.func = LONGEST.function(),
         "least" if has_fields(&call.args[0], schema) => call.func = SHORTEST.function(),
-        "nullif" if has_fields(&call.args[0], schema) => {
+        "greatest" if has_parts(&call.args[0].get_type(schema)?) => call.func = GREATEST.function(),
+        "least" if has_parts(&call.args[0].get_type(schema)?) => call.func = LEAST.function(),
+        "nullif" if is_told_apart(&call.args[0].get_type(schema)?) => {
             let [mut value, mut other] = [0, 1].map(|at| call.args[at].clone());
-            by_spans([&mut value, &mut other], schema);
+            for_equality([&mut value, &mut other], schema)?;
             return when(value.eq(other).is_not_true(), call.args[0].clone()).end();
         }
-        "nullif" | "array_has" | "array_position" | "array_positions" => {
-            merge_zeros(call.args.iter_mut(), schema)?
-        }
+        name if COMPARING.split_whitespace().any(|own| own == name) => for_equality(&mut call.args, schema)?,
         _ => {}
     }
     Ok(Expr::ScalarFunction(call))
@@ -182,14 +188,16 @@ fn aggregate(mut call: AggregateFunction, schema: &DFSchema) -> Result<Expr> {
     if !ORDERED_AGGREGATES.contains(&call.func.name()) && !call.func.supports_within_group_clause() {
         call.params.order_by.clear();
     }
-    check_comparable(call.func.name(), &call.params.args, schema)?;
-    if call.params.distinct {
-        distinct_spans(call.func.name(), &mut call.params.args, schema)?;
+    let AggregateFunctionParams { args, distinct, order_by, .. } = &mut call.params;
+    // `array_sorted_set` drops the equal items that this leaves.
+    let is_sorted_later = call.func.name() == "array_agg" && order_by.is_empty();
+    compared_arguments(call.func.name(), args, *distinct && !is_sorted_later, schema)?;
+    // These keys must stay the same as the arguments.
+    if *distinct {
+        for_equality(sort_keys(order_by), schema)?;
+    } else if !call.func.supports_within_group_clause() {
+        for_order(sort_keys(order_by), schema)?;
     }
-    if call.params.distinct && call.params.order_by.is_empty() {
-        merge_zeros(call.params.args.iter_mut(), schema)?;
-    }
-    by_spans(keys(&mut call.params.order_by), schema);
     guard_arguments(&mut call.params, schema)?;
     Ok(Expr::AggregateFunction(call))
 }
@@ -199,12 +207,9 @@ fn window(mut call: WindowFunction, schema: &DFSchema) -> Result<Expr> {
         call.fun = WindowFunctionDefinition::AggregateUDF(SUM.clone());
         widen(&mut call.params.args[0], schema)?;
     }
-    check_comparable(call.fun.name(), &call.params.args, schema)?;
-    if call.params.distinct {
-        distinct_spans(call.fun.name(), &mut call.params.args, schema)?;
-    }
-    by_spans(keys(&mut call.params.order_by).chain(&mut call.params.partition_by), schema);
-    merge_zeros(keys(&mut call.params.order_by).chain(&mut call.params.partition_by), schema)?;
+    compared_arguments(call.fun.name(), &mut call.params.args, call.params.distinct, schema)?;
+    for_equality(&mut call.params.partition_by, schema)?;
+    for_order(sort_keys(&mut call.params.order_by), schema)?;
     widen_range(&mut call.params, schema)?;
     windows::make_encodable(&mut call)?;
     Ok(call.into())
@@ -282,44 +287,39 @@ fn widen(summand: &mut Expr, schema: &DFSchema) -> Result<()> {
     Ok(())
 }
 
-fn keys(order: &mut [SortExpr]) -> impl Iterator<Item = &mut Expr> {
+fn sort_keys(order: &mut [SortExpr]) -> impl Iterator<Item = &mut Expr> {
     order.iter_mut().map(|key| &mut key.expr)
 }
 
-/// DataFusion compares only one level of a nested value.
-fn check_comparable(function: &str, arguments: &[Expr], schema: &DFSchema) -> Result<()> {
-    let ("min" | "max", [value]) = (function, arguments) else { return Ok(()) };
-    match value.get_type(schema)? {
-        DataType::List(item) if item.data_type().is_nested() => not_impl_err!("{function} of nested arrays"),
-        DataType::Map(..) => not_impl_err!("{function} of maps"),
-        _ => Ok(()),
-    }
-}
-
-/// For the arguments of a call with DISTINCT.
-fn distinct_spans(function: &str, arguments: &mut [Expr], schema: &DFSchema) -> Result<()> {
-    if function == "regr_count" {
-        // DataFusion would pass over the word.
-        return not_impl_err!("regr_count(DISTINCT ...); use SELECT DISTINCT in a subquery");
-    } else if function == "count" {
-        by_spans(arguments, schema);
-    } else if !["min", "max"].contains(&function) && arguments.iter().any(|value| has_fields(value, schema)) {
-        return not_impl_err!("{function}(DISTINCT ...) of intervals; use SELECT DISTINCT in a subquery");
-    }
-    Ok(())
-}
-
-/// Comparisons, joins and groups take -0 for 0, but sorts, windows, DISTINCT aggregates, IN lists, `nullif`
-/// and `CASE x WHEN` do not, nor does anything inside an array. Adding 0 makes it so.
-pub(crate) fn merge_zeros<'a>(keys: impl Iterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
-    for key in keys {
-        let kind = key.get_type(schema)?;
-        if kind.is_floating() {
-            let zero = Expr::Literal(ScalarValue::new_zero(&kind)?, None);
-            *key = Arithmetic::Add.call(vec![std::mem::take(key), zero]);
-        } else if has_floats(&kind) {
-            *key = MERGE_ZEROS.call(vec![std::mem::take(key)]);
+/// For an aggregate that compares the values of its arguments with each other.
+fn compared_arguments(
+    function: &str,
+    arguments: &mut [Expr],
+    is_distinct: bool,
+    schema: &DFSchema,
+) -> Result<()> {
+    let Some(kind) = arguments.first().map(|value| value.get_type(schema)).transpose()? else {
+        return Ok(());
+    };
+    match (function, &kind) {
+        // DataFusion compares only one level of a nested value.
+        ("min" | "max", DataType::List(item)) if item.data_type().is_nested() => {
+            not_impl_err!("{function} of nested arrays")
         }
+        ("min" | "max", DataType::Map(..)) => not_impl_err!("{function} of maps"),
+        ("min" | "max", _) if !has_parts(&kind) => Ok(()),
+        ("min" | "max", _) if shows_spellings(&kind) => {
+            not_impl_err!("{function} of arrays of intervals or of JSON; use ORDER BY and LIMIT")
+        }
+        ("min" | "max" | "approx_distinct", _) if is_told_apart(&kind) => for_equality(arguments, schema),
+        _ if !is_distinct => Ok(()),
+        // DataFusion would pass over the word.
+        ("regr_count", _) => not_impl_err!("regr_count(DISTINCT ...); use SELECT DISTINCT in a subquery"),
+        _ if function != "count" && shows_spellings(&kind) => {
+            not_impl_err!(
+                "{function}(DISTINCT ...) of intervals or of JSON; use SELECT DISTINCT in a subquery"
+            )
+        }
+        _ => for_equality(arguments, schema),
     }
-    Ok(())
 }

@@ -1,7 +1,7 @@
 //! Our rules for DataFusion's analyser and optimiser. `session` puts them in order.
 //!
 //! The *analyser* runs once and settles what a plan means. Its rules here run after type coercion, and never change a
-//! type: `session_zone`, then `checks` (with `casts`, `large_constants`, `short_circuit` and `interval_groups`), then
+//! type: `session_zone`, then `checks` (with `casts`, `large_constants`, `short_circuit` and `keys`), then
 //! `bounding`. The *optimiser* must keep that meaning, and `optimiser`, `comparisons` and `dependencies` stop its rules
 //! where they would not.
 
@@ -10,7 +10,7 @@ pub(crate) mod casts;
 pub(crate) mod checks;
 mod comparisons;
 pub(crate) mod dependencies;
-mod interval_groups;
+mod keys;
 mod large_constants;
 pub(crate) mod optimiser;
 pub(crate) mod session_zone;

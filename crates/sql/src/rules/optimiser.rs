@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{JoinType, NullEquality, ScalarValue};
+use datafusion::common::{Column, ExprSchema, JoinType, NullEquality, ScalarValue};
 use datafusion::error::Result;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Projection, binary_expr, cast};
@@ -40,6 +40,7 @@ pub(crate) fn rules() -> Vec<Rule> {
             "eliminate_cross_join" => keep_wide_keys,
             "single_distinct_aggregation_to_group_by" => keep_types,
             "common_sub_expression_eliminate" => keep_zones_apart,
+            "eliminate_group_by_constant" => keep_keys_of_floats,
             // Under a DISTINCT it makes a semi join, and a draw for each pair becomes one for each row.
             "eliminate_join" => |plan, rewrite| match is_volatile(&plan)? {
                 true => Ok(Transformed::no(plan)),
@@ -48,6 +49,9 @@ pub(crate) fn rules() -> Vec<Rule> {
             "push_down_filter" => {
                 rules.push(Arc::new(CompareAsDates));
                 |plan, rewrite| {
+                    if comparisons::would_cross_zeros(&plan) {
+                        return Ok(Transformed::no(plan));
+                    }
                     let plan = short_circuit::across_filters(plan)?;
                     volatile::stay_in_place(comparisons::in_filters(plan)?, &|plan| {
                         stay_above_totals(plan, rewrite)
@@ -148,6 +152,17 @@ fn keep_zones_apart(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<L
     if any_operator(&plan, has_twins)? { Ok(Transformed::no(plan)) } else { rewrite(plan) }
 }
 
+/// The rule drops a key that is computed from the others, but `f::text` tells apart the zeros that `f` does not.
+fn keep_keys_of_floats(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Aggregate(node) = &plan else { return Ok(Transformed::no(plan)) };
+    let is_float = |column: &&Column| {
+        node.input.schema().field_from_column(column).is_ok_and(|field| field.data_type().is_floating())
+    };
+    let mut computed = node.group_expr.iter().filter(|key| !matches!(key, Expr::Column(_)));
+    let reads_float = computed.any(|key| key.column_refs().iter().any(is_float));
+    if reads_float { Ok(Transformed::no(plan)) } else { rewrite(plan) }
+}
+
 /// The rule puts one sum on top of another, which widens a decimal a second time.
 fn keep_types(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
     let schema = plan.schema().clone();
@@ -214,7 +229,7 @@ mod tests {
     #[test]
     fn every_guard_finds_its_rule() {
         let rules: Vec<String> = rules().iter().map(|rule| format!("{rule:?}")).collect();
-        assert_eq!(rules.iter().filter(|rule| rule.starts_with("Guarded")).count(), 7);
+        assert_eq!(rules.iter().filter(|rule| rule.starts_with("Guarded")).count(), 8);
         assert_eq!(
             rules.iter().filter(|rule| *rule == "DropDependencies").count(),
             RULES_USING_DEPENDENCIES.len()

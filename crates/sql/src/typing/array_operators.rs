@@ -1,10 +1,11 @@
 //! The operators of arrays, and the types that their untyped operands take.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Field};
 use datafusion::common::DFSchema;
 use datafusion::error::Result;
+use datafusion::functions_nested::expr_fn::make_array;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
-use datafusion::logical_expr::{Expr, ExprSchemable, cast};
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, cast};
 use datafusion::scalar::ScalarValue;
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
@@ -12,7 +13,10 @@ use super::quoted::numerics;
 use crate::functions::arrays::{CONTAINS, ELEMENTS, OVERLAPS};
 use crate::functions::scalar::is_untyped;
 
-/// `@>`, `<@`, `&&`, and `||` with a bare NULL, which is an array where DataFusion takes it for an item.
+/// Names the cast of a parameter beside `||` that has no type, or is text. The binder is not told which.
+const OPEN_OPERAND: &str = "item or array";
+
+/// `@>`, `<@`, `&&`, and `||` with a bare NULL or a quoted constant, which is an array where DataFusion takes it for an item.
 #[derive(Debug)]
 pub(crate) struct ArrayOperators;
 
@@ -27,6 +31,7 @@ impl ExprPlanner for ArrayOperators {
             BinaryOperator::StringConcat if is_null(&raw.left) && is_array(&raw.right) => {
                 return Ok(PlannerResult::Planned(raw.right));
             }
+            BinaryOperator::StringConcat => return joined(raw, schema),
             BinaryOperator::AtArrow => (CONTAINS, &raw.left, &raw.right),
             BinaryOperator::ArrowAt => (CONTAINS, &raw.right, &raw.left),
             BinaryOperator::PGOverlap => (OVERLAPS, &raw.left, &raw.right),
@@ -42,6 +47,38 @@ impl ExprPlanner for ArrayOperators {
         };
         Ok(PlannerResult::Planned(test.call(vec![elements(whole, &kinds[0])?, elements(part, &kinds[1])?])))
     }
+}
+
+fn joined(
+    RawBinaryExpr { op, mut left, mut right }: RawBinaryExpr,
+    schema: &DFSchema,
+) -> Result<PlannerResult<RawBinaryExpr>> {
+    let kinds = [left.get_type(schema)?, right.get_type(schema)?];
+    if let Some(array) = kinds.iter().find(|kind| kind.is_list()) {
+        for operand in [&mut left, &mut right] {
+            *operand = match &*operand {
+                Expr::Literal(ScalarValue::Utf8(_), _) => as_array(operand, array)?,
+                Expr::Placeholder(parameter) if parameter.field.is_none() => {
+                    let field = Field::new(OPEN_OPERAND, array.clone(), true).into();
+                    Expr::Cast(Cast { expr: operand.clone().into(), field })
+                }
+                _ => continue,
+            };
+        }
+    }
+    Ok(PlannerResult::Original(RawBinaryExpr { op, left, right }))
+}
+
+/// Once parameters have their values: one beside `||` that was declared as text is an item after all.
+pub(super) fn in_expression(expr: &mut Expr) -> bool {
+    let Expr::Cast(Cast { expr: operand, field }) = expr else { return false };
+    if field.name() != OPEN_OPERAND {
+        return false;
+    }
+    let value = std::mem::take(operand.as_mut());
+    let is_item = matches!(value, Expr::Literal(ScalarValue::Utf8View(_), _));
+    *expr = cast(if is_item { make_array(vec![value]) } else { value }, field.data_type().clone());
+    true
 }
 
 /// A text or a NULL as an array like `kind`. A constant keeps all the digits of its numerics.

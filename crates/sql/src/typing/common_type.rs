@@ -21,7 +21,7 @@ use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::scalar::ScalarValue;
 
-use super::{quoted, rows, tagged};
+use super::{array_operators, quoted, rows, tagged};
 use crate::functions::datetime::interval_order::has_range_of_intervals;
 use crate::functions::datetime::intervals::SPAN;
 use crate::functions::datetime::zone::is_instant;
@@ -62,6 +62,9 @@ fn typed_and_rewritten(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<
 }
 
 fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    if array_operators::in_expression(&mut expr) {
+        return Ok(Transformed::yes(expr));
+    }
     if let Expr::ScalarFunction(call) = &mut expr
         && bytea::type_arguments(call, schema)?
     {
@@ -182,7 +185,8 @@ fn make_room_for_default(arguments: &mut [Expr], schema: &DFSchema) -> Result<bo
     let [value, _, default] = arguments else { return Ok(false) };
     let (kind, other) = (value.get_type(schema)?, default.get_type(schema)?);
     // That cast would also be in UTC, whatever the session's zone.
-    if is_instant(&kind) && other != kind {
+    // And it would take a quoted array for one item.
+    if is_instant(&kind) && other != kind || kind.is_list() && other.is_string() {
         *default = cast(std::mem::take(default), kind);
         return Ok(true);
     }

@@ -10,8 +10,6 @@ use datafusion::error::Result;
 use datafusion::logical_expr::type_coercion::other::get_coerce_type_for_list;
 use datafusion::logical_expr::{Expr, ExprSchemable};
 
-use crate::rules::checks::merge_zeros;
-
 /// Types the operands of one expression.
 type Typing = fn(Expr, &DFSchema) -> Result<Transformed<Expr>>;
 
@@ -52,8 +50,5 @@ fn of_one_type(value: Expr, items: Vec<Expr>, typed: Typing, schema: &DFSchema) 
         let other = kinds.iter().rfind(|kind| **kind != kinds[0]).unwrap_or(&kinds[0]);
         return plan_err!("Can not find compatible types to compare {} with [{other}]", kinds[0]);
     };
-    let mut values =
-        values.into_iter().map(|value| value.cast_to(&common, schema)).collect::<Result<Vec<_>>>()?;
-    merge_zeros(values.iter_mut(), schema)?;
-    Ok(values)
+    values.into_iter().map(|value| value.cast_to(&common, schema)).collect()
 }

@@ -9,13 +9,14 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, SortE
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
 use crate::functions::json::{self, is_json};
+use crate::functions::keys::holds;
 use crate::functions::scalar::{is_tagged, is_untyped};
 use crate::functions::text::reading::{READ, READ_OR_NULL, STORED};
 use crate::values::{pg_type, sql_name};
 
 /// They pass values on, or are made for these types.
 const INDIFFERENT: &str =
-    "coalesce labelled only_row make_array array_append array_prepend as_text as_json as_numeric
+    "coalesce labelled only_row canonical make_array array_append array_prepend as_text as_json as_numeric
     count array_agg first_value last_value nth_value lag lead any_value grouping";
 /// They compare, which for a `uuid` is to compare its bytes.
 const COMPARING: &str = "nullif greatest least array_has array_position array_remove array_replace";
@@ -106,7 +107,7 @@ pub(super) fn check_sort(plan: &LogicalPlan) -> Result<()> {
 }
 
 fn check_order(order: &[SortExpr], schema: &DFSchema) -> Result<()> {
-    match order.iter().filter_map(|key| tag_of(&key.expr, schema)).any(|kind| is_json(&kind)) {
+    match order.iter().filter_map(|key| key.expr.get_type(schema).ok()).any(|kind| holds(&kind, is_json)) {
         true => not_impl_err!("an order of JSON values; order by a part of them, with ->>"),
         false => Ok(()),
     }
@@ -120,11 +121,13 @@ fn check_call(name: &str, arguments: &[Expr], order: &[SortExpr], schema: &DFSch
     check_order(order, schema)?;
     let Some(kind) = arguments.iter().find_map(|value| tag_of(value, schema)) else { return Ok(false) };
     let is_in = |names: &str| names.split_whitespace().any(|own| own == name);
-    let is_own = name.starts_with("json") || [READ.name, READ_OR_NULL.name, STORED.name].contains(&name);
+    let is_own = name.starts_with("json")
+        || name.starts_with("subquery_")
+        || [READ.name, READ_OR_NULL.name, STORED.name].contains(&name);
     match is_own
         || is_in(INDIFFERENT)
         || kind == UUID && is_in(COMPARING)
-        || kind == JSONB && name == "nullif"
+        || kind == JSONB && is_in("nullif array_has array_position array_remove array_replace")
     {
         true => Ok(false),
         false => not_impl_err!("{name} of a {}", sql_name(&pg_type(&kind))),
@@ -147,8 +150,8 @@ fn compared(peers: Vec<&mut Expr>, is_equality: bool, schema: &DFSchema) -> Resu
                 call.args.swap_remove(0)
             }
             other if as_text => cast(cast(other, UUID), DataType::Utf8View),
-            other if kind == UUID => cast(other, UUID),
-            other => json::COMPARED.call(vec![cast(other, JSONB)]),
+            other if tag_of(&other, schema).as_ref() == Some(&kind) => other,
+            other => cast(other, kind.clone()),
         };
     }
     Ok(true)

@@ -1,5 +1,7 @@
 //! Writes a column's values in PostgreSQL's text or binary form.
 
+use std::ops::Range;
+
 use arrow::array::{Array, ArrayRef, AsArray, ListArray, StringViewArray};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::*;
@@ -7,7 +9,6 @@ use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use berth_types::{Code, Error, JSON, JSONB, Result, UUID};
 use bytes::BufMut;
-use postgres_types::Type;
 
 use super::types::{canonical, pg_type};
 use super::{DAY_US, EPOCH_DAYS, EPOCH_US, Form, JSONB_VERSION, numeric};
@@ -109,7 +110,7 @@ fn text_form(column: &ArrayRef, zone: &Zone) -> Result<WriteValue> {
         }
         DataType::Interval(_) => each::<IntervalMonthDayNanoType>(column, interval),
         DataType::Duration(_) => each::<DurationMicrosecondType>(column, duration),
-        DataType::List(_) => text_array(column.as_list().clone(), zone)?,
+        DataType::List(_) => text_array(column, zone)?,
         _ => {
             let values = strings(column)?;
             Box::new(move |row, out| out.extend(values.value(row).as_bytes()))
@@ -170,7 +171,7 @@ fn binary_form(column: &ArrayRef, zone: &Zone) -> Result<WriteValue> {
         DataType::Duration(_) => each::<DurationMicrosecondType>(column, move |us, out| {
             put_interval(0, (us / DAY_US) as i32, us % DAY_US, out)
         }),
-        DataType::List(_) => binary_array(column.as_list().clone(), zone)?,
+        DataType::List(_) => binary_array(column, zone)?,
         _ => text_form(column, zone)?,
     })
 }
@@ -183,59 +184,98 @@ fn strings(column: &ArrayRef) -> Result<StringViewArray> {
     (0..column.len()).map(|row| formatter.value(row).try_to_string().map(Some).map_err(unsendable)).collect()
 }
 
-fn item_range(lists: &ListArray, row: usize) -> std::ops::Range<usize> {
-    lists.value_offsets()[row] as usize..lists.value_offsets()[row + 1] as usize
+/// A column of arrays of any number of dimensions.
+struct Arrays {
+    /// From the outermost in.
+    levels: Vec<ListArray>,
+    elements: Encoder,
 }
 
-fn text_array(lists: ListArray, zone: &Zone) -> Result<WriteValue> {
-    let items = Encoder::new(lists.values(), Form::Text, zone)?;
-    let is_nested = lists.value_type().is_list();
-    Ok(Box::new(move |row, out| {
-        let mut buffer = Vec::new();
-        out.push(b'{');
-        for (position, item) in item_range(&lists, row).enumerate() {
-            if position > 0 {
-                out.push(b',');
+impl Arrays {
+    fn new(column: &ArrayRef, form: Form, zone: &Zone) -> Result<Arrays> {
+        let inner = |lists: &ListArray| lists.values().as_list_opt().cloned();
+        let levels: Vec<ListArray> = std::iter::successors(Some(column.as_list().clone()), inner).collect();
+        let elements = Encoder::new(levels[levels.len() - 1].values(), form, zone)?;
+        let arrays = Arrays { levels, elements };
+        let is_ragged = |row| column.is_valid(row) && arrays.shape(row).is_none();
+        if arrays.levels.len() > 1 && (0..column.len()).any(is_ragged) {
+            return Err(Code::Unsupported.error(
+                "not supported: an array of arrays that differ in length, or are NULL; cast those to text",
+            ));
+        }
+        Ok(arrays)
+    }
+
+    /// The length of each dimension, and the places of the elements. `None` if its rows are not all alike.
+    fn shape(&self, row: usize) -> Option<(Vec<usize>, Range<usize>)> {
+        let (mut lengths, mut places) = (Vec::new(), row..row + 1);
+        for lists in &self.levels {
+            let length = lists.value_length(places.start);
+            if places.clone().any(|at| lists.is_null(at) || lists.value_length(at) != length) {
+                return None;
             }
-            // Quoting an inner array would double its backslashes, at each level.
-            if is_nested && items.column.is_valid(item) {
-                (items.write)(item, out);
+            places = lists.offsets()[places.start] as usize..lists.offsets()[places.end] as usize;
+            if places.is_empty() {
+                return Some((Vec::new(), places));
+            }
+            lengths.push(length as usize);
+        }
+        Some((lengths, places))
+    }
+
+    fn write_text(
+        &self,
+        lengths: &[usize],
+        places: &mut Range<usize>,
+        buffer: &mut Vec<u8>,
+        out: &mut Vec<u8>,
+    ) {
+        out.push(b'{');
+        for position in 0..lengths.first().copied().unwrap_or(0) {
+            out.extend((position > 0).then_some(b','));
+            if lengths.len() > 1 {
+                self.write_text(&lengths[1..], places, buffer, out);
                 continue;
             }
-            match items.value(item, &mut buffer) {
+            match places.next().and_then(|place| self.elements.value(place, buffer)) {
                 Some(value) => array_text::write_item(value, out),
                 None => out.extend(b"NULL"),
             }
         }
         out.push(b'}');
+    }
+}
+
+fn text_array(column: &ArrayRef, zone: &Zone) -> Result<WriteValue> {
+    let arrays = Arrays::new(column, Form::Text, zone)?;
+    Ok(Box::new(move |row, out| {
+        let (lengths, mut places) = arrays.shape(row).expect("all shapes were checked");
+        arrays.write_text(&lengths, &mut places, &mut Vec::new(), out);
     }))
 }
 
-fn binary_array(lists: ListArray, zone: &Zone) -> Result<WriteValue> {
-    let (item_type, form) = match lists.value_type() {
-        DataType::List(_) => (Type::TEXT, Form::Text),
-        scalar => (pg_type(&scalar), Form::Binary),
-    };
-    let items = Encoder::new(lists.values(), form, zone)?;
+fn binary_array(column: &ArrayRef, zone: &Zone) -> Result<WriteValue> {
+    let arrays = Arrays::new(column, Form::Binary, zone)?;
+    let element_type = pg_type(arrays.elements.column.data_type());
     Ok(Box::new(move |row, out| {
-        let range = item_range(&lists, row);
-        let dimensions = i32::from(!range.is_empty());
-        let has_nulls = range.clone().any(|item| items.column.is_null(item));
-        out.put_i32(dimensions);
+        let (lengths, places) = arrays.shape(row).expect("all shapes were checked");
+        let has_nulls = places.clone().any(|place| arrays.elements.column.is_null(place));
+        out.put_i32(lengths.len() as i32);
         out.put_i32(has_nulls.into());
-        out.put_u32(item_type.oid());
-        if dimensions == 1 {
+        out.put_u32(element_type.oid());
+        for length in lengths {
             let lower_bound = 1;
-            out.put_i32(range.len() as i32);
+            out.put_i32(length as i32);
             out.put_i32(lower_bound);
         }
-        range.for_each(|item| items.write_field(item, out));
+        places.for_each(|place| arrays.elements.write_field(place, out));
     }))
 }
 
 #[cfg(test)]
 mod tests {
     use datafusion::scalar::ScalarValue;
+    use postgres_types::Type;
 
     use super::*;
     use crate::values::parameter;

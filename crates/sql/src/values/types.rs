@@ -6,6 +6,8 @@ use arrow::datatypes::{DataType, Field, IntervalUnit, TimeUnit};
 use berth_types::{Column, ColumnType, JSON, JSONB, Textual, UUID};
 use postgres_types::Type;
 
+use crate::functions::arrays::dimensions;
+
 /// The one Arrow type that values of this type's kind are encoded from.
 pub fn canonical(data_type: &DataType) -> DataType {
     use DataType::*;
@@ -55,7 +57,7 @@ const ARRAYS: [(Type, Type); 19] = [
     (Type::OID, Type::OID_ARRAY),
 ];
 
-/// Structs and maps are text, and so are the items of a list of lists.
+/// Structs and maps are text.
 pub fn pg_type(data_type: &DataType) -> Type {
     match canonical(data_type) {
         DataType::Boolean => Type::BOOL,
@@ -74,8 +76,8 @@ pub fn pg_type(data_type: &DataType) -> Type {
         DataType::Timestamp(_, None) => Type::TIMESTAMP,
         DataType::Timestamp(_, Some(_)) => Type::TIMESTAMPTZ,
         DataType::Interval(_) | DataType::Duration(_) => Type::INTERVAL,
-        DataType::List(item) => {
-            let item = pg_type(item.data_type());
+        list @ DataType::List(_) => {
+            let item = pg_type(dimensions(&list).1);
             ARRAYS
                 .into_iter()
                 .find(|(scalar, _)| *scalar == item)

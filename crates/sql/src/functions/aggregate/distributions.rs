@@ -13,7 +13,8 @@ use datafusion::common::not_impl_err;
 use datafusion::error::Result;
 
 use crate::error::wrap;
-use crate::functions::datetime::intervals::{DURATION, INTERVAL, SPAN};
+use crate::functions::datetime::intervals::DURATION;
+use crate::functions::keys::sortable;
 use crate::functions::scalar::Scalar;
 
 /// Takes the values, whether their order is descending, and the fraction.
@@ -150,11 +151,7 @@ fn pick(arguments: &[ArrayRef], position: impl Fn(usize, &ArrayRef) -> Result<us
             continue;
         };
         let order = SortOptions { descending: arguments[1].as_boolean().value(row), nulls_first: false };
-        let keys = if *list.data_type() == INTERVAL {
-            (SPAN.compute)(std::slice::from_ref(&list))?
-        } else {
-            list.clone()
-        };
+        let keys = sortable(&list)?;
         let places =
             sort_to_indices(&keys, Some(order), None)?.slice(0, list.len() - list.logical_null_count());
         let chosen = position(row, &take(&keys, &places, None)?)?;

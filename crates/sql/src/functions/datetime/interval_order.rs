@@ -14,7 +14,7 @@ use datafusion::logical_expr::expr::WindowFunctionParams;
 use datafusion::logical_expr::{Accumulator, Expr, ExprSchemable, WindowFrameBound, WindowFrameUnits};
 use datafusion::scalar::ScalarValue;
 
-use super::intervals::{DAYS_IN_MONTH, INTERVAL, SPAN, is_interval};
+use super::intervals::{DAYS_IN_MONTH, INTERVAL, is_interval};
 use crate::functions::scalar::{Scalar, is_untyped};
 
 pub(crate) const LONGEST: Scalar = Scalar {
@@ -49,13 +49,14 @@ fn in_each_row(
     Arc::new(chosen.collect::<IntervalMonthDayNanoArray>())
 }
 
-/// Replaces each key that is an interval with its length.
-pub(crate) fn by_spans<'a>(keys: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) {
-    for key in keys {
-        if has_fields(key, schema) {
-            *key = SPAN.call(vec![std::mem::take(key)]);
-        }
-    }
+/// Of the same length, with under 30 days and under 24 hours, neither negative. Field by field, these are in order.
+pub(crate) fn justified(interval: IntervalMonthDayNano) -> IntervalMonthDayNano {
+    let days = i64::from(interval.days) + interval.nanoseconds.div_euclid(NANOSECONDS_IN_DAY);
+    let days = i64::from(interval.months) * DAYS_IN_MONTH + days;
+    // Past the range of the months, the days take the rest.
+    let months = days.div_euclid(DAYS_IN_MONTH).clamp(i32::MIN.into(), i32::MAX.into());
+    let days = (days - months * DAYS_IN_MONTH).clamp(i32::MIN.into(), i32::MAX.into());
+    IntervalMonthDayNano::new(months as i32, days as i32, interval.nanoseconds.rem_euclid(NANOSECONDS_IN_DAY))
 }
 
 /// Whether it is an interval of the kind that Arrow compares field by field.

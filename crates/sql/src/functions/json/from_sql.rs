@@ -8,8 +8,8 @@ use berth_types::{Code, JSON, JSONB};
 use datafusion::error::Result;
 
 use crate::error::wrap;
-use crate::functions::arrays::{Items, lists};
 use crate::functions::datetime::zone;
+use crate::functions::items::{Items, lists};
 use crate::functions::scalar::Scalar;
 use crate::functions::text::print::printed;
 use crate::literals::json::quoted;

@@ -12,13 +12,13 @@ use arrow::compute::cast;
 use arrow::datatypes::DataType::{self, Boolean, Int32, Utf8View};
 use berth_types::{Code, JSON, JSONB, Result};
 
-use super::arrays::lists;
+use super::items::lists;
 use super::scalar::{Scalar, is_untyped};
 use crate::error::wrap;
 use crate::literals::json::{self, Parts, contains, joined, normalised, parts, unquoted};
 pub(crate) use from_sql::{AS_JSON, AS_KEY};
 
-pub(crate) const FUNCTIONS: [Scalar; 18] = [
+pub(crate) const FUNCTIONS: [Scalar; 17] = [
     AS_JSON,
     AS_KEY,
     GET,
@@ -28,7 +28,6 @@ pub(crate) const FUNCTIONS: [Scalar; 18] = [
     CONTAINS,
     CONCATENATE,
     DELETE,
-    COMPARED,
     TYPE,
     LENGTH,
     ITEMS,
@@ -121,16 +120,6 @@ pub(crate) const DELETE: Scalar = Scalar {
             })
             .map(Some)
         })
-    },
-};
-
-/// Two values are equal if these are.
-pub(crate) const COMPARED: Scalar = Scalar {
-    name: "jsonb_compared",
-    takes: |kinds| only_jsonb(kinds, 1),
-    gives: |_| Utf8View,
-    compute: |arguments| {
-        each::<_, StringViewArray>(&arguments[0], |_, value| normalised(value, true).map(Some))
     },
 };
 

@@ -17,7 +17,7 @@ use datafusion::error::Result;
 use super::digits::TO_DECIMAL;
 use super::floats::round_to_even;
 use crate::error::wrap;
-use crate::functions::arrays::Items;
+use crate::functions::items::Items;
 use crate::functions::scalar::Scalar;
 
 /// Takes a value that Arrow [would cast otherwise](is_needed), and a NULL of the type that is wanted.

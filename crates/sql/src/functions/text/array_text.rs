@@ -20,16 +20,18 @@ pub fn each_item(text: &str, most: usize, mut visit: impl FnMut(Option<&str>)) -
     }
     let (mut chars, mut item) = (inside.chars(), String::new());
     for _ in 0..most {
-        let (mut in_quotes, mut is_bare, mut length) = (false, true, 0);
+        let (mut in_quotes, mut is_closed, mut is_bare, mut length) = (false, false, true, 0);
         let is_last = loop {
             match chars.next() {
                 None if in_quotes => return None,
                 None => break true,
+                Some(more) if is_closed && more != ',' && !more.is_ascii_whitespace() => return None,
                 Some('\\') => {
                     item.push(chars.next()?);
                     is_bare = false;
                 }
-                Some('"') => (in_quotes, is_bare) = (!in_quotes, false),
+                Some('"') if !in_quotes && length > 0 => return None,
+                Some('"') => (is_closed, in_quotes, is_bare) = (in_quotes, !in_quotes, false),
                 Some(quoted) if in_quotes => item.push(quoted),
                 Some('{' | '}') => return None,
                 Some(',') => break false,
@@ -42,6 +44,9 @@ pub fn each_item(text: &str, most: usize, mut visit: impl FnMut(Option<&str>)) -
             }
             length = item.len();
         };
+        if is_bare && length == 0 {
+            return None;
+        }
         visit(Some(&item[..length]).filter(|item| !is_bare || !item.eq_ignore_ascii_case("null")));
         item.clear();
         if is_last {

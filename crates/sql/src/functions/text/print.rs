@@ -19,9 +19,9 @@ use chrono::{Datelike, NaiveDate, TimeDelta};
 use datafusion::error::Result;
 
 use super::{array_text, bytea};
-use crate::functions::arrays::{Items, lists};
 use crate::functions::datetime::intervals::{DURATION, INTERVAL};
 use crate::functions::datetime::zone;
+use crate::functions::items::{Items, lists};
 use crate::functions::scalar::Scalar;
 use crate::literals::Zone;
 

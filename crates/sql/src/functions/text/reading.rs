@@ -18,9 +18,9 @@ use datafusion::scalar::ScalarValue;
 
 use super::array_text::{self, ITEMS_MAX};
 use crate::error::wrap;
-use crate::functions::arrays::{Items, lists};
 use crate::functions::datetime::intervals::{ADD_DAYS, INTERVAL};
 use crate::functions::datetime::{time, zone};
+use crate::functions::items::{Items, lists};
 use crate::functions::scalar::Scalar;
 use crate::literals::{self, Qualifier, Zone, printed};
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, TimeUnit};
-use berth_types::ColumnType;
+use berth_types::{Code, ColumnType};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::error::Result;
@@ -12,8 +12,10 @@ use datafusion::logical_expr::{
     BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, RecursiveQuery, cast,
 };
 
+use crate::error::wrap;
 use crate::functions::datetime::zone::is_instant;
 use crate::functions::number::casts::PLAIN_SCALE_MIN;
+use crate::values::{pg_type, sql_name};
 
 /// The binder has cast each cell of VALUES to what it took for its column's type. That is done again.
 pub(super) fn without_early_casts(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
@@ -27,6 +29,9 @@ pub(super) fn without_early_casts(mut plan: LogicalPlan) -> Result<Transformed<L
         {
             (*cell, changed) = (std::mem::take(to.expr.as_mut()), true);
         }
+    }
+    for column in 0..rows.schema.fields().len() {
+        changed |= keep_floats(rows.values.iter_mut().map(|row| &mut row[column]).collect());
     }
     // Beside a date, a timestamp was cast to nanoseconds without a zone, a type that no statement can name.
     for (column, field) in rows.schema.fields().iter().enumerate() {
@@ -52,6 +57,25 @@ pub(super) fn without_early_casts(mut plan: LogicalPlan) -> Result<Transformed<L
     Ok(Transformed::new_transformed(plan, changed))
 }
 
+/// Beside a decimal, a float was cast to one. Such a cast that was written has a label round it.
+fn keep_floats(cells: Vec<&mut Expr>) -> bool {
+    let has_type = |value: &Expr, test: fn(&DataType) -> bool| {
+        value.get_type(&DFSchema::empty()).is_ok_and(|kind| test(&kind))
+    };
+    let is_cast = |cell: &Expr, from| matches!(cell, Expr::Cast(to) if to.field.data_type().is_decimal() && has_type(&to.expr, from));
+    if !cells.iter().any(|cell| is_cast(cell, DataType::is_floating)) {
+        return false;
+    }
+    for cell in cells {
+        let value = match std::mem::take(cell) {
+            Expr::Cast(to) if has_type(&to.expr, DataType::is_floating) => *to.expr,
+            other => other,
+        };
+        *cell = cast(value, DataType::Float64);
+    }
+    true
+}
+
 /// The table of a recursive query has been bound with its first term's types.
 pub(super) fn with_types_kept(mut query: RecursiveQuery) -> Result<LogicalPlan> {
     let mut types = query.static_term.schema().fields().iter().zip(query.schema.fields());
@@ -64,7 +88,7 @@ pub(super) fn with_types_kept(mut query: RecursiveQuery) -> Result<LogicalPlan> 
     Ok(LogicalPlan::RecursiveQuery(query))
 }
 
-/// Each round is cast to those types, so `balance * 1.05` would be rounded again and again.
+/// Each round is cast to those types, so `balance * 1.05` would be rounded again and again, and a text read as a number.
 pub(super) fn check_digits_kept(query: &RecursiveQuery) -> Result<()> {
     let LogicalPlan::Projection(list) = query.recursive_term.as_ref() else { return Ok(()) };
     let scale = |kind: &DataType| match kind {
@@ -72,7 +96,18 @@ pub(super) fn check_digits_kept(query: &RecursiveQuery) -> Result<()> {
         _ if kind.is_integer() => 0,
         _ => i8::MAX,
     };
-    for value in &list.expr {
+    for (value, column) in list.expr.iter().zip(1..) {
+        if let Expr::Cast(to) = value.clone().unalias()
+            && let Ok(from) = to.expr.get_type(list.input.schema())
+            && !may_be_quoted(&to.expr)
+            && is_mismatch(&from, to.field.data_type())
+        {
+            let [first, later] = [to.field.data_type(), &from].map(|kind| sql_name(&pg_type(kind)));
+            let message = format!(
+                "column {column} of a recursive query has type {first} in its first term, but {later} later"
+            );
+            return Err(wrap(Code::DatatypeMismatch.error(message)));
+        }
         if let Expr::Cast(to) = value.clone().unalias()
             && let Ok(from) = to.expr.get_type(list.input.schema())
             && from.is_numeric()
@@ -84,4 +119,17 @@ pub(super) fn check_digits_kept(query: &RecursiveQuery) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Until coercion, it may only claim to be text.
+fn may_be_quoted(value: &Expr) -> bool {
+    match value {
+        Expr::ScalarFunction(call) => ["coalesce", "nullif", "greatest", "least"].contains(&call.name()),
+        other => matches!(other, Expr::Literal(..) | Expr::Placeholder(_) | Expr::Case(_)),
+    }
+}
+
+fn is_mismatch(from: &DataType, to: &DataType) -> bool {
+    let family = |kind: &DataType| (kind.is_string(), kind.is_numeric(), kind.is_list());
+    !from.is_null() && !to.is_null() && family(from) != family(to)
 }

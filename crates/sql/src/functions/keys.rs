@@ -1,0 +1,179 @@
+//! Values as keys. Arrow compares what is written, so whatever groups, sorts or compares is given these in their place.
+//!
+//! Upstream difference: -0 is not 0, `1 day` is not `24 hours`, and where an array's NULL goes depends on who compares.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, LargeBinaryArray, ListArray, StringViewBuilder, StructArray, UInt32Array,
+    make_comparator,
+};
+use arrow::buffer::OffsetBuffer;
+use arrow::compute::{SortOptions, interleave, take};
+use arrow::datatypes::{DataType, Float32Type, Float64Type, IntervalMonthDayNanoType};
+use arrow::row::{RowConverter, SortField};
+use berth_types::JSONB;
+use datafusion::error::Result;
+
+use super::datetime::interval_order::justified;
+use super::datetime::intervals::INTERVAL;
+use super::items::{Items, lists};
+use super::scalar::Scalar;
+use crate::literals::json::without_final_zeros;
+
+/// How SQL orders the parts of a value.
+const ASCENDING: SortOptions = SortOptions { descending: false, nulls_first: false };
+
+pub(crate) const CANONICAL: Scalar = Scalar {
+    name: "canonical",
+    takes: |kinds| (kinds.len() == 1).then(|| kinds.to_vec()),
+    gives: |kinds| kinds[0].clone(),
+    compute: |arguments| canonical(&arguments[0]),
+};
+
+/// A text that is in the order of the array or the row that it stands for, beside those of the same type.
+pub(crate) const ORDER_KEY: Scalar = Scalar {
+    name: "order_key",
+    takes: |kinds| matches!(kinds, [kind] if has_parts(kind)).then(|| kinds.to_vec()),
+    gives: |_| DataType::Utf8View,
+    compute: |arguments| order_key(&arguments[0]),
+};
+
+/// Takes an array, whether its order is descending, and whether NULL is first. Of equal items, one stays.
+pub(crate) const SORTED_SET: Scalar = Scalar {
+    name: "array_sorted_set",
+    takes: |kinds| {
+        matches!(kinds, [DataType::List(_), DataType::Boolean, DataType::Boolean]).then(|| kinds.to_vec())
+    },
+    gives: |kinds| match &kinds[0] {
+        DataType::List(item) => DataType::new_list(item.data_type().clone(), true),
+        other => other.clone(),
+    },
+    compute: sorted_set,
+};
+
+/// `greatest`, of values that have been given one type.
+pub(crate) const GREATEST: Scalar = Scalar {
+    name: "greatest_by_key",
+    takes: |kinds| kinds.first().map(|kind| vec![kind.clone(); kinds.len()]),
+    gives: |kinds| kinds[0].clone(),
+    compute: |arguments| first_in_order(arguments, true),
+};
+
+pub(crate) const LEAST: Scalar =
+    Scalar { name: "least_by_key", compute: |arguments| first_in_order(arguments, false), ..GREATEST };
+
+pub(crate) fn has_parts(kind: &DataType) -> bool {
+    matches!(kind, DataType::List(_) | DataType::Struct(_))
+}
+
+/// Whether it is of such a type, or has a part that is.
+pub(crate) fn holds(kind: &DataType, test: fn(&DataType) -> bool) -> bool {
+    match kind {
+        DataType::List(item) => holds(item.data_type(), test),
+        DataType::Struct(fields) => fields.iter().any(|field| holds(field.data_type(), test)),
+        _ => test(kind),
+    }
+}
+
+/// Whether equal values of it may be written differently.
+pub(crate) fn has_spellings(kind: &DataType) -> bool {
+    holds(kind, DataType::is_floating) || shows_spellings(kind)
+}
+
+/// Whether comparisons, joins and groups need its canonical values. They take a lone -0 for 0 by themselves.
+pub(crate) fn is_told_apart(kind: &DataType) -> bool {
+    has_spellings(kind) && !kind.is_floating()
+}
+
+/// Whether they differ by more than the sign of a zero, so that a result must not have the canonical one.
+pub(crate) fn shows_spellings(kind: &DataType) -> bool {
+    holds(kind, |kind| [INTERVAL, JSONB].contains(kind))
+}
+
+/// Equal values of the same type, written in the one way in which Arrow finds just the equal ones equal.
+pub fn canonical(values: &ArrayRef) -> Result<ArrayRef> {
+    Ok(match values.data_type() {
+        kind if !has_spellings(kind) => values.clone(),
+        DataType::Float32 => {
+            let same = |x: f32| if x.is_nan() { f32::NAN } else { x + 0.0 };
+            Arc::new(values.as_primitive::<Float32Type>().unary::<_, Float32Type>(same))
+        }
+        DataType::Float64 => {
+            let same = |x: f64| if x.is_nan() { f64::NAN } else { x + 0.0 };
+            Arc::new(values.as_primitive::<Float64Type>().unary::<_, Float64Type>(same))
+        }
+        &INTERVAL => {
+            let intervals = values.as_primitive::<IntervalMonthDayNanoType>();
+            Arc::new(intervals.unary::<_, IntervalMonthDayNanoType>(justified))
+        }
+        &JSONB => {
+            let documents = values.as_binary::<i64>().iter();
+            Arc::new(documents.map(|text| text.map(without_final_zeros)).collect::<LargeBinaryArray>())
+        }
+        DataType::List(item) => {
+            let Items { values: items, offsets } = Items::of(values);
+            Arc::new(ListArray::try_new(item.clone(), offsets, canonical(&items)?, values.nulls().cloned())?)
+        }
+        DataType::Struct(fields) => {
+            let columns = values.as_struct().columns().iter().map(canonical).collect::<Result<_>>()?;
+            Arc::new(StructArray::try_new(fields.clone(), columns, values.nulls().cloned())?)
+        }
+        _ => values.clone(),
+    })
+}
+
+/// Values that are in the same order under any [`SortOptions`], which Arrow would apply to their parts too.
+pub(crate) fn sortable(values: &ArrayRef) -> Result<ArrayRef> {
+    if has_parts(values.data_type()) { order_key(values) } else { canonical(values) }
+}
+
+/// Arrow's row format of each part, end to end, as hexadecimal digits. No such row is the start of another.
+fn order_key(values: &ArrayRef) -> Result<ArrayRef> {
+    let (parts, ends) = match values.as_list_opt::<i32>().map(|_| Items::of(values)) {
+        Some(items) => (items.values, items.offsets),
+        None => (values.clone(), OffsetBuffer::from_repeated_length(1, values.len())),
+    };
+    let converter =
+        RowConverter::new(vec![SortField::new_with_options(parts.data_type().clone(), ASCENDING)])?;
+    let parts = converter.convert_columns(&[canonical(&parts)?])?;
+    let (mut keys, mut key) = (StringViewBuilder::with_capacity(values.len()), String::new());
+    for (row, ends) in ends.windows(2).enumerate() {
+        key.clear();
+        for byte in (ends[0]..ends[1]).flat_map(|at| parts.row(at as usize).data()) {
+            key.extend(
+                [byte >> 4, byte & 15].map(|digit| char::from(b"0123456789abcdef"[usize::from(digit)])),
+            );
+        }
+        keys.append_option(values.is_valid(row).then_some(&key));
+    }
+    Ok(Arc::new(keys.finish()))
+}
+
+fn sorted_set(arguments: &[ArrayRef]) -> Result<ArrayRef> {
+    let Items { values, offsets } = Items::of(&arguments[0]);
+    let [descending, nulls_first] = [1, 2].map(|at| arguments[at].as_boolean().has_true());
+    let keys = sortable(&values)?;
+    let order = make_comparator(&keys, &keys, SortOptions { descending, nulls_first })?;
+    let (mut kept, mut lengths) = (Vec::new(), Vec::new());
+    for ends in offsets.windows(2) {
+        let mut own = Vec::from_iter(ends[0] as u32..ends[1] as u32);
+        own.sort_unstable_by(|a, b| order(*a as usize, *b as usize));
+        own.dedup_by(|a, b| order(*a as usize, *b as usize).is_eq());
+        lengths.push(own.len());
+        kept.extend(own);
+    }
+    let items = take(&values, &UInt32Array::from(kept), None)?;
+    Ok(lists(OffsetBuffer::from_lengths(lengths), items, &arguments[0]))
+}
+
+/// In each row, the argument that comes first. NULLs come last.
+fn first_in_order(arguments: &[ArrayRef], descending: bool) -> Result<ArrayRef> {
+    let options = SortOptions { descending, nulls_first: false };
+    let converter = RowConverter::new(vec![SortField::new_with_options(DataType::Utf8View, options)])?;
+    let keys = arguments.iter().map(|values| Ok(converter.convert_columns(&[order_key(values)?])?));
+    let keys = keys.collect::<Result<Vec<_>>>()?;
+    let first = |row| ((0..keys.len()).min_by_key(|at| keys[*at].row(row)).unwrap_or(0), row);
+    let chosen = Vec::from_iter((0..arguments[0].len()).map(first));
+    Ok(interleave(&Vec::from_iter(arguments.iter().map(AsRef::as_ref)), &chosen)?)
+}

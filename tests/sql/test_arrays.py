@@ -1,0 +1,39 @@
+"""What `tests/slt` cannot show of arrays: parameters, and the binary form."""
+
+from decimal import Decimal
+
+from known_bugs import expect, known_bug
+
+
+def test_an_open_parameter_beside_an_array_is_an_array(db):
+    sql = "SELECT ARRAY['a'] || %s, %s || ARRAY[1]"
+    assert db.execute(sql, ["{b,c}", "{2,3}"]).fetchone() == (["a", "b", "c"], [2, 3, 1])
+
+
+def test_a_parameter_that_is_declared_as_text_is_an_item(db):
+    assert db.execute("SELECT ARRAY['a'] || %b", ["{b,c}"]).fetchone() == (["a", "{b,c}"],)
+
+
+@known_bug("a float is rounded to 15 places beside a decimal, by `||` and as a bare parameter in VALUES")
+def test_a_float_beside_a_decimal_stays_a_float(db):
+    listed = db.execute("VALUES (%s), (0.5)", [1e-20]).fetchall()
+    joined = db.execute("SELECT ARRAY[0.5] || ARRAY[1e-20::float8]").fetchone()
+    expect((listed, joined) == ([(1e-20,), (0.5,)], ([0.5, 1e-20],)), (listed, joined))
+
+
+def test_a_parameter_in_values_keeps_its_cast(db):
+    rounded = db.execute("VALUES (%s::numeric(3,1)), (0.5)", [0.26]).fetchall()
+    assert rounded == [(Decimal("0.3"),), (Decimal("0.5"),)]
+
+
+def test_an_array_is_sent_with_its_dimensions(db):
+    sql = "SELECT ARRAY[ARRAY[n, NULL], ARRAY[3, 4]], ARRAY[ARRAY[]::int[]] FROM generate_series(1, 2) n ORDER BY n"
+    for binary in (False, True):
+        assert db.execute(sql, binary=binary).fetchall() == [([[n, None], [3, 4]], []) for n in (1, 2)]
+
+
+@known_bug("a correlated subquery runs once for both zeros")
+def test_a_subquery_sees_the_sign_of_an_outer_zero(db):
+    db.execute("CREATE TABLE zero (id INTEGER, f DOUBLE PRECISION); INSERT INTO zero VALUES (1, 0), (2, '-0')")
+    sql = "SELECT (SELECT o.f::text FROM zero WHERE id <= o.id LIMIT 1) FROM zero o ORDER BY id"
+    expect((shown := db.execute(sql).fetchall()) == [("0",), ("-0",)], shown)
