@@ -179,7 +179,7 @@ def test_a_coordinator_that_stops_finishes_its_replies(start_cluster):
         expect(False, error)
 
 
-def commit_after_two_restarts(cluster):
+def commit_after_restarts(cluster, count):
     """The outcome of an UPDATE whose block is open while two workers restart in turn, under a feed of other keys."""
     cluster.sql("CREATE TABLE t (k BIGINT PRIMARY KEY, v BIGINT) WITH (buckets = 1); INSERT INTO t VALUES (0, 0)")
     done = threading.Event()
@@ -193,7 +193,7 @@ def commit_after_two_restarts(cluster):
         db.execute("BEGIN; UPDATE t SET v = 1 WHERE k = 0")
         feeding = pool.submit(feed)
         try:
-            for worker in cluster.workers[:2]:
+            for worker in cluster.workers[:count]:
                 worker.stop()
                 time.sleep(4)
                 worker.start()
@@ -205,9 +205,13 @@ def commit_after_two_restarts(cluster):
             feeding.result()
 
 
-@known_bug("an open UPDATE gets 40001 with no rival, after two of its bucket's workers have restarted", race=True)
 def test_restarts_in_turn_do_not_fail_an_open_update(start_cluster):
-    outcome = commit_after_two_restarts(start_cluster(workers=3))
+    assert commit_after_restarts(start_cluster(workers=3), 2) is None
+
+
+@known_bug("an open UPDATE gets 40001 with no rival, after all of its bucket's workers have restarted", race=True)
+def test_restarts_of_every_replica_do_not_fail_an_open_update(start_cluster):
+    outcome = commit_after_restarts(start_cluster(workers=3), 3)
     assert outcome in (None, "40001")
     expect(outcome is None)
 

@@ -240,7 +240,7 @@ impl CommitMachine {
             self.refresh_at.get_or_insert(now + LOCK_POLL_INTERVAL);
             return Ok(Vec::from_iter(self.refresh_if_due(now)));
         }
-        let mut actions = if self.is_new_snapshot { self.link(now)? } else { Vec::new() };
+        let mut actions = self.link(now)?;
         let is_reached = self.quorums.are_reached();
         let should_queue = if is_reached { must_wait } else { self.relinks >= RELINKS_BEFORE_QUEUEING };
         if should_queue && !is_queued && self.stuck_since.is_none() {
@@ -255,7 +255,7 @@ impl CommitMachine {
     }
 
     fn advance_private(&mut self, now: Duration) -> Result<Vec<Action>> {
-        let mut actions = if self.is_new_snapshot { self.link(now)? } else { Vec::new() };
+        let mut actions = self.link(now)?;
         match self.quorums.are_reached() {
             true => actions.push(Action::Finish(Ok(self.snapshot.version))),
             false => actions.extend(self.refresh_if_due(now)),
@@ -277,6 +277,9 @@ impl CommitMachine {
     }
 
     fn link(&mut self, now: Duration) -> Result<Vec<Action>> {
+        if !self.is_new_snapshot {
+            return Ok(self.quorums.ask_relieved(&self.snapshot));
+        }
         // Private links start from the version that a statement reads, which may be older than the writer.
         let predates_writer = self.is_private && self.commit.id.writer >= self.snapshot.next_writer;
         if !predates_writer && !self.snapshot.may_still_win(self.commit.id) {
@@ -285,20 +288,17 @@ impl CommitMachine {
         self.conditions.premises.iter().try_for_each(|premise| premise.check(&self.snapshot))?;
         self.is_new_snapshot = false;
         // Under a feed every rebase finds a new parent, and asks those again who have abstained.
-        let was_uncheckable = self.quorums.uncheckable();
+        let uncheckable = self.quorums.uncheckable();
         if self.quorums.rebase(&self.snapshot)? {
             self.relinks += 1;
             self.linked_at = now;
         }
         self.snapshot.check_views_types(&self.commit.edits)?;
-        if let Some(key) = self.quorums.uncheckable() {
+        if let Some(key) = uncheckable {
             return Err(violated(&self.snapshot, key.table, Violation::Conflict));
         }
         match self.quorums.unreachable(&self.snapshot) {
-            Some(error) if now >= *self.stuck_since.get_or_insert(now) + STUCK_MAX => {
-                return Err(was_uncheckable
-                    .map_or(error, |key| violated(&self.snapshot, key.table, Violation::Conflict)));
-            }
+            Some(error) if now >= *self.stuck_since.get_or_insert(now) + STUCK_MAX => return Err(error),
             Some(_) => self.refresh_at = Some(now + ASK_AGAIN_AFTER),
             None => self.stuck_since = None,
         }

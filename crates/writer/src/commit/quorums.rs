@@ -4,6 +4,9 @@
 //! commit changes that bucket's head, or the worker has started again, perhaps on another disk. It counts only while the
 //! worker is a voter.
 //!
+//! Every replica that can check a commit comes to the same verdict. So once one has passed it, those that have abstained
+//! are asked to link it on that one's word.
+//!
 //! ```text
 //! bucket  parent  w0      w1       w2       w3 (learner)
 //! 0       a7      synced  synced   pending                 reached
@@ -27,6 +30,8 @@ pub(super) struct Quorums {
     quorums: Vec<BucketQuorum>,
     /// How many quorums are not reached, so that a reply need not look at them all.
     unreached: usize,
+    /// Some that had abstained are yet to be asked again.
+    has_relieved: bool,
     calls: FxHashMap<CallId, OpenCall>,
     next_call: u32,
     failures: FxHashMap<WorkerId, Error>,
@@ -64,7 +69,7 @@ enum Ack {
     Pending,
     Synced,
     Refused,
-    /// It cannot check this commit, and is not asked again about this parent.
+    /// It cannot check this commit, and waits for another that can.
     Abstained,
 }
 
@@ -74,7 +79,9 @@ impl BucketQuorum {
         let (newest, head) = private.map_or((self.parent, self.parent.then(commit)), |it| (it.base, it.head));
         let step = |&OrderedSegment { ordinal, read }: &OrderedSegment| Step {
             ordinal,
-            unseen: read.filter(|read| *read != newest).map(|read| Unseen { read, newest }),
+            unseen: read
+                .filter(|read| *read != newest && !self.has_passed())
+                .map(|read| Unseen { read, newest }),
         };
         let segments = match *has_effects || private.is_some() {
             true => LinkedSegments::Checked { head, steps: segments.iter().map(step).collect() },
@@ -85,6 +92,15 @@ impl BucketQuorum {
 
     fn voters(&self) -> impl Iterator<Item = &Recipient> + Clone {
         self.recipients.iter().filter(|recipient| recipient.is_voter)
+    }
+
+    fn has_passed(&self) -> bool {
+        self.recipients.iter().any(|recipient| recipient.ack == Ack::Synced)
+    }
+
+    fn is_uncheckable(&self) -> bool {
+        self.voters().any(|voter| voter.ack == Ack::Abstained)
+            && self.voters().all(|voter| voter.ack == Ack::Abstained || voter.has_failed)
     }
 
     fn is_reached(&self) -> bool {
@@ -102,6 +118,7 @@ impl Quorums {
         Quorums {
             commit,
             unreached: writes.len(),
+            has_relieved: false,
             quorums: writes.into_iter().map(quorum).collect(),
             calls: FxHashMap::default(),
             next_call: 0,
@@ -159,12 +176,22 @@ impl Quorums {
 
     /// One message for each worker that has not been asked, or whose refusal leaves a bucket without its quorum.
     pub fn ask(&mut self, snapshot: &Snapshot) -> Vec<Action> {
+        self.ask_some(snapshot, true)
+    }
+
+    /// Those that had abstained, at once: under a feed the next snapshot has another parent.
+    pub fn ask_relieved(&mut self, snapshot: &Snapshot) -> Vec<Action> {
+        if self.has_relieved { self.ask_some(snapshot, false) } else { Vec::new() }
+    }
+
+    fn ask_some(&mut self, snapshot: &Snapshot, even_refused: bool) -> Vec<Action> {
+        self.has_relieved = false;
         let mut asked: BTreeMap<WorkerId, Vec<(usize, Head)>> = BTreeMap::new();
         for (index, quorum) in self.quorums.iter_mut().enumerate() {
             let is_unreached = !quorum.is_reached();
             for recipient in &mut quorum.recipients {
                 if recipient.ack == Ack::Unsent
-                    || (recipient.ack == Ack::Refused && recipient.is_voter && is_unreached)
+                    || (even_refused && recipient.ack == Ack::Refused && recipient.is_voter && is_unreached)
                 {
                     recipient.ack = Ack::Pending;
                     asked.entry(recipient.worker).or_default().push((index, quorum.parent));
@@ -211,8 +238,13 @@ impl Quorums {
             };
             let no = if abstained.contains(&quorum.write.key) { Ack::Abstained } else { Ack::Refused };
             recipient.ack = if is_synced { Ack::Synced } else { no };
-            recipient.has_failed = !is_synced;
-            is_refused |= !is_synced && !was_reached;
+            recipient.has_failed = recipient.ack == Ack::Refused;
+            is_refused |= !was_reached && (recipient.has_failed || quorum.is_uncheckable());
+            if quorum.has_passed() {
+                for recipient in quorum.recipients.iter_mut().filter(|it| it.ack == Ack::Abstained) {
+                    (recipient.ack, self.has_relieved) = (Ack::Unsent, true);
+                }
+            }
             self.unreached -= usize::from(!was_reached && quorum.is_reached());
         }
         if is_refused {
@@ -222,11 +254,9 @@ impl Quorums {
         is_refused
     }
 
-    /// A bucket whose quorum would need a voter that has abstained.
+    /// A bucket that no voter can check.
     pub fn uncheckable(&self) -> Option<ReplicaKey> {
-        let has_abstained = |quorum: &&BucketQuorum| quorum.voters().any(|voter| voter.ack == Ack::Abstained);
-        let mut unreachable = self.quorums.iter().filter(|quorum| quorum.is_unreachable());
-        unreachable.find(has_abstained).map(|quorum| quorum.write.key)
+        self.quorums.iter().find(|quorum| quorum.is_uncheckable()).map(|quorum| quorum.write.key)
     }
 
     /// Why some bucket gets no quorum unless a worker changes its answer.
