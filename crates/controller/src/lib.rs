@@ -9,6 +9,7 @@ mod failure_detector;
 #[cfg(test)]
 mod fixture;
 mod gc;
+mod handover;
 mod heartbeat;
 mod leader;
 mod moves;
