@@ -64,6 +64,14 @@ def test_a_right_password_neither_helps_a_guesser_nor_stays_slow(cluster, user):
         assert all(pool.map(lambda _: works(cluster, f"{user}:p"), range(400)))
 
 
+def test_a_login_that_is_refused_unchecked_is_logged(cluster, user):
+    with ThreadPoolExecutor(30) as pool:
+        replies = list(pool.map(lambda n: http(cluster, "/console/api/login", f"{user}:wrong{n}"), range(30)))
+    unchecked = sum("too many logins" in str(reply) for reply in replies)
+    assert unchecked
+    wait_until(lambda: len(audited(cluster, "unchecked login", user)) == unchecked, "a line for each", 10)
+
+
 def test_a_malformed_proof_is_logged_and_slows_nobody(cluster, user):
     def message(kind, body):
         return kind + struct.pack("!i", len(body) + 4) + body

@@ -1,9 +1,10 @@
 """No role spoils for another what they share, or gets more rights through a view than it has."""
 
+import json
+
 import pytest
 
 from cluster import Cluster, ask
-from known_bugs import expect, known_bug
 
 
 @pytest.fixture(scope="module")
@@ -121,20 +122,62 @@ def test_a_role_can_neither_lock_a_hidden_table_nor_learn_its_columns_by_alterin
     ann.execute("ROLLBACK; CREATE TEMP TABLE own (n INTEGER); BEGIN; LOCK own; COMMIT")
 
 
-@known_bug("the errors of a query tell a role whether a table that it may not see has a column")
-def test_errors_tell_nothing_of_a_hidden_table(ann):
-    assert ask(ann, "SELECT n FROM secret") == "42501"
-    expect(ask(ann, "SELECT absent FROM secret") == "42501")
+def submit(body, output="result"):
+    fragments = [{"id": "a", "sql": body, "output": output}]
+    if output != "result":
+        fragments.append({"id": "b", "sql": "SELECT * FROM fragment.a", "output": "result"})
+    return f"SUBMIT '{json.dumps({'fragments': fragments})}'"
 
 
-@known_bug("a role that may read a table can take all its 64 places for materialized views")
-def test_a_reader_leaves_the_owner_room_for_views(db, ann):
-    db.execute("CREATE TABLE viewed AS SELECT 1 AS n; GRANT SELECT ON viewed TO ann")
+ABOUT_A_HIDDEN_TABLE = [
+    "SELECT n FROM secret",
+    "SELECT absent FROM secret",
+    "SELECT upper(n) FROM secret",
+    "SELECT 1, 2 UNION TABLE secret",
+    "SELECT * FROM secret AS s(a, b)",
+    "SELECT (SELECT n FROM secret), absent",
+    "WITH unread AS (SELECT absent FROM secret) SELECT 1",
+    "WITH unread AS (SELECT n FROM secret) SELECT 1",
+    "EXPLAIN SELECT absent FROM secret",
+    "INSERT INTO secret VALUES (1, 2)",
+    "INSERT INTO secret (absent) VALUES (1)",
+    "UPDATE secret SET absent = 1",
+    "DELETE FROM secret RETURNING absent",
+    "CREATE TEMP TABLE copy AS SELECT absent FROM secret",
+    "CREATE TEMP TABLE copy (a, b) AS TABLE secret",
+    "CREATE TEMP VIEW copy AS SELECT absent FROM secret",
+    "CREATE TEMP VIEW copy (a, b) AS SELECT * FROM secret",
+    "CREATE MATERIALIZED VIEW ann.copy AS SELECT absent, count(*) FROM secret GROUP BY 1",
+    "CREATE INDEX ON secret (absent)",
+    "COMMENT ON COLUMN secret.absent IS 'x'",
+    "COPY secret (absent) FROM STDIN",
+    "COPY secret (absent) TO STDOUT",
+    "PREPARE p AS SELECT absent FROM secret; EXECUTE p",
+    "BEGIN ISOLATION LEVEL REPEATABLE READ; DECLARE c CURSOR FOR SELECT absent FROM secret; FETCH c",
+    submit("SELECT absent FROM secret"),
+    submit("SELECT true AS a", {"buckets_of": "secret", "by": ["a"]}),
+]
+
+
+@pytest.mark.parametrize("statement", ABOUT_A_HIDDEN_TABLE)
+def test_errors_tell_nothing_of_a_hidden_table(ann, statement):
+    assert ask(ann, statement) == "42501"
+
+
+def test_a_role_is_told_of_its_other_mistakes(db, ann):
+    db.execute("CREATE VIEW shown AS SELECT n FROM secret; GRANT SELECT ON shown TO ann")
+    assert ask(ann, "SELECT absent FROM secret WHERE n = %s", [1]) == "42501"
+    assert ask(ann, "SELECT absent AS secret FROM shown") == "42703"
+    assert ask(ann, "SELECT secret FROM") == "42601"
+    assert ask(ann, submit("SELECT absent")) == ask(db, submit("SELECT absent"))
+
+
+def test_a_reader_leaves_others_room_for_views(db, ann, etl):
+    db.execute("CREATE TABLE viewed AS SELECT 1 AS n; GRANT SELECT ON viewed TO ann, etl")
     view = "CREATE MATERIALIZED VIEW {} AS SELECT n, count(*) FROM viewed GROUP BY n"
     try:
-        assert not ask(ann, view.format("ann.first"))
-        for number in range(63):
-            ask(ann, view.format(f"ann.view{number}"))
-        expect(ask(db, view.format("owners")) is None)
+        assert [ask(ann, view.format(f"ann.view{number}")) for number in range(64)] == [None] * 16 + ["54001"] * 48
+        assert ask(etl, view.format("sales.readers")) is None
+        assert [ask(db, view.format(f"owners{number}")) for number in range(65)] == [None] * 64 + ["54001"]
     finally:
         db.execute("DROP TABLE viewed CASCADE")

@@ -237,22 +237,28 @@ impl Coordinator {
             None => self.catalog.latest().await?.as_edited(edits)?,
         };
         if request.caller.is_some() {
-            let planned = self.plans.get(user, source, &settings.planner, snapshot.clone()).await?;
+            let planned = self.planned(request, snapshot.clone()).await?;
             self.check_grants(request, &planned, &snapshot).await?;
         }
         if *mode == Mode::Export {
             let json = self.plans.export(user, source, &settings.planner, snapshot.clone()).await?;
             return Ok(explain::answer(vec![json], snapshot.version));
         }
-        let planned = self.plans.get(user, source, &settings.planner, snapshot.clone()).await?;
+        let planned = self.planned(request, snapshot.clone()).await?;
         Ok(explain::preview(&planned, &mut self.workers(snapshot, settings), request.caller.as_ref()))
+    }
+
+    async fn planned(&self, request: &Request, snapshot: Arc<Snapshot>) -> Result<Arc<Planned>> {
+        let Request { source, settings, user, caller, edits, version, .. } = request;
+        let planned = self.plans.get(user, source, &settings.planner, snapshot).await;
+        self.concealing(planned, caller.as_ref(), (source, settings), (edits, version.as_deref())).await
     }
 
     /// The query counts as queued from then on.
     async fn plan(&self, request: &Request, live: &Live) -> Result<(Arc<Planned>, Arc<Snapshot>)> {
-        let Request { source, settings, user, edits, version, .. } = request;
+        let Request { edits, version, .. } = request;
         let plan = |snapshot: Arc<Snapshot>| async move {
-            let planned = self.plans.get(user, source, &settings.planner, snapshot.clone()).await?;
+            let planned = self.planned(request, snapshot.clone()).await?;
             Ok((planned, snapshot))
         };
         let planned = match version {
@@ -298,7 +304,7 @@ impl Coordinator {
         (mut planned, mut snapshot): (Arc<Planned>, Arc<Snapshot>),
         flight: Option<&Flight<'_>>,
     ) -> Result<Admitted> {
-        let Request { source, settings, user, edits, version, .. } = request;
+        let Request { settings, user, edits, version, .. } = request;
         let estimate_us = |ns_per_row| {
             let (sizes, workers) = (planned.sizes(&snapshot, ns_per_row), snapshot.workers.len());
             berth_scheduler::supervisor::estimate_us(&planned.graph, &sizes, FIXED_COST_US.into(), workers)
@@ -326,7 +332,7 @@ impl Coordinator {
             writes.iter().filter(|_| version.is_none()).try_for_each(|writes| writes.check_rights(&base))?;
             snapshot = base.snapshot().as_edited(edits)?;
             if !planned.is_valid(&snapshot) {
-                planned = self.plans.get(user, source, &settings.planner, snapshot.clone()).await?;
+                planned = self.planned(request, snapshot.clone()).await?;
             }
             self.check_grants(request, &planned, &snapshot).await?;
             pinned = Some(match writes.filter(|writes| needs_view(&planned, writes, request)) {

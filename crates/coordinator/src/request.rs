@@ -74,6 +74,10 @@ pub enum Source {
 }
 
 impl Source {
+    pub fn sql(text: &str) -> Source {
+        Source::Sql { text: text.into(), parameters: Vec::new() }
+    }
+
     pub fn text(&self) -> &str {
         match self {
             Source::Sql { text, .. } | Source::Plan(text) => text,

@@ -22,6 +22,12 @@ pub fn failed_login(user: &str, client: IpAddr) {
     tracing::warn!(target: TARGET, event = "failed login", user, %client);
 }
 
+/// One that was refused after too many others had failed.
+pub fn unchecked_login(user: &str, client: IpAddr) {
+    let user: String = user.chars().take(NAME_CHARS_MAX).collect();
+    tracing::warn!(target: TARGET, event = "unchecked login", user, %client);
+}
+
 /// Passes over any other error.
 pub fn refusal(user: &str, error: &Error) {
     if error.code == Code::Forbidden {

@@ -187,7 +187,7 @@ impl Users {
         client: IpAddr,
         check: impl FnOnce() -> Result<Option<T>>,
     ) -> Result<T> {
-        let turn = self.guesses.turn(name, client).await?;
+        let turn = self.turn(name, client).await?;
         self.noted(turn, name, client, check()?)
     }
 
@@ -209,7 +209,7 @@ impl Users {
             Some(turn) => turn,
             None => {
                 drop(permit);
-                let turn = self.guesses.turn(name, client).await?;
+                let turn = self.turn(name, client).await?;
                 permit = acquire().await;
                 turn
             }
@@ -220,6 +220,10 @@ impl Users {
         drop(permit);
         self.matched.lock().insert(login.name.clone(), (verifier, hmac::sign(&self.key, message.as_bytes())));
         Ok(login)
+    }
+
+    async fn turn(&self, name: &str, client: IpAddr) -> Result<Turn> {
+        self.guesses.turn(name, client).await.inspect_err(|_| audit::unchecked_login(name, client))
     }
 
     fn noted<T>(&self, turn: Turn, name: &str, client: IpAddr, outcome: Option<T>) -> Result<T> {

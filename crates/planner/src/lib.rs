@@ -74,6 +74,11 @@ pub async fn describe(sql: &str, tables: &Tables, options: &Options) -> Result<D
     })
 }
 
+/// See [`bind::named`].
+pub fn named(sql: &str, tables: &Tables, options: &Options) -> Result<Vec<String>> {
+    berth_sql::parse::with_statement(sql, |statement| Ok(bind::named(statement, options.provider(tables))))
+}
+
 /// What the catalog is to keep of a plain view.
 pub fn plain_view(sql: &str, tables: &Tables, options: &Options) -> Result<PlainView> {
     berth_sql::parse::with_statement(sql, |statement| {

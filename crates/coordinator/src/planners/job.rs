@@ -36,6 +36,8 @@ pub enum Job {
     Advise { dashboards: Vec<Dashboard>, views: Vec<Candidate> },
     /// Gives what [`described`] reads.
     Describe { sql: String, options: Options },
+    /// Gives what [`berth_planner::named`] does.
+    Named { sql: Arc<str>, options: Options },
     /// Gives a [`berth_types::PlainView`].
     DefinePlainView { sql: Arc<str>, options: Options },
     /// Gives, for each, what [`berth_sql::check_standalone`] does.
@@ -93,6 +95,7 @@ impl Job {
             | Job::Export { sql, .. }
             | Job::DefineView { sql, .. }
             | Job::CompileView { sql, .. }
+            | Job::Named { sql, .. }
             | Job::DefinePlainView { sql, .. } => sql,
             Job::Describe { sql, .. }
             | Job::Introspect { sql, .. }
@@ -132,6 +135,7 @@ impl Job {
             | Job::Export { options, .. }
             | Job::DefineView { options, .. }
             | Job::Describe { options, .. }
+            | Job::Named { options, .. }
             | Job::DefinePlainView { options, .. } => {
                 options.search_path.schemas_for(&bare).any(|schema| schema == table.schema_name())
                     || !table.is_temporary() && is_written(table.schema_name())
@@ -196,6 +200,7 @@ impl Job {
             Job::DefinePlainView { sql, options } => {
                 message(&berth_planner::plain_view(&sql, tables, &options))
             }
+            Job::Named { sql, options } => message(&berth_planner::named(&sql, tables, &options)),
             Job::CheckStandalone { texts, place } => message(
                 &texts
                     .iter()

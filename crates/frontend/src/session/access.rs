@@ -8,8 +8,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use berth_catalog::{AccessEdit, Edit, Object, Privileges, Rights, RoleChange, Snapshot};
-use berth_coordinator::Caller;
+use berth_catalog::{AccessEdit, Edit, Object, Pinned, Privileges, Rights, RoleChange, Snapshot};
+use berth_coordinator::{Caller, Settings, Source};
 use berth_types::{Code, Name, PUBLIC, RelationKind, Result, TEMPORARY, Table};
 use berth_writer::TableSpec;
 
@@ -73,6 +73,18 @@ impl Session {
         })
     }
 
+    /// Nor may it learn them from a mistake in `source`, whose planning has this outcome.
+    pub(super) async fn concealing<T>(
+        &self,
+        outcome: Result<T>,
+        source: Source,
+        settings: &Settings,
+        version: Option<&Pinned>,
+    ) -> Result<T> {
+        let (caller, planned) = (self.caller(), (&source, settings));
+        self.frontend.coordinator.concealing(outcome, caller.as_ref(), planned, (self.edits(), version)).await
+    }
+
     /// Before anything is loaded into it.
     pub(super) fn check_create(&self, spec: &TableSpec, snapshot: &Snapshot) -> Result<()> {
         self.check(snapshot, |rights| {
@@ -80,11 +92,21 @@ impl Session {
             if !schema.starts_with(TEMPORARY) {
                 rights.check_schema(schema, Privileges::CREATE)?;
             }
-            let plain =
-                spec.plain_view.iter().flat_map(|view| &view.sources).map(|source| &source.binding.key);
-            let keys =
-                plain.chain(spec.view.iter().flat_map(|view| &view.sources).map(|source| &source.table.name));
-            let mut sources = keys.filter_map(|key| snapshot.tables.get(key));
+            Ok(())
+        })?;
+        let plain = spec.plain_view.iter().flat_map(|view| &view.sources).map(|source| &source.binding.key);
+        let materialized = spec.view.iter().flat_map(|view| &view.sources).map(|source| &source.table.name);
+        self.check_sources(plain.chain(materialized), snapshot)
+    }
+
+    /// Those of a view, by key.
+    pub(super) fn check_sources<'a>(
+        &self,
+        keys: impl IntoIterator<Item = &'a String>,
+        snapshot: &Snapshot,
+    ) -> Result<()> {
+        let mut sources = keys.into_iter().filter_map(|key| snapshot.tables.get(key));
+        self.check(snapshot, |rights| {
             sources.try_for_each(|source| rights.check_table(&source.table, Privileges::SELECT))
         })
     }

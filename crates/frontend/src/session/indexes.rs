@@ -42,14 +42,14 @@ impl Session {
         table: &Name,
         columns: &[String],
     ) -> Result<()> {
-        let before = self.table_to_write(table).await?;
+        let (before, snapshot) = (self.table_to_write(table).await?, self.newest().await?);
+        self.check(&snapshot, |rights| rights.check_owner(&before))?;
         let position = |column: &String| {
             before
                 .position(column)
                 .ok_or_else(|| Code::UndefinedColumn.error(format!("column \"{column}\" does not exist")))
         };
         let positions = columns.iter().map(position).collect::<Result<_>>()?;
-        let snapshot = self.newest().await?;
         let is_taken = |name: &str| {
             snapshot.tables.contains_key(&Name::key(before.schema_name(), name))
                 || table_with_index(&snapshot, before.schema_name(), name).is_some()

@@ -303,10 +303,16 @@ impl Session {
         let description = match reads {
             Reads::Tables | Reads::TablesAndSession => {
                 let (settings, version) = (self.settings_for(sql, reads).await?, self.pinned_version());
-                coordinator.describe(&self.login.name, sql, &settings, self.edits(), version.as_deref()).await
+                let version = version.as_deref();
+                let outcome =
+                    coordinator.describe(&self.login.name, sql, &settings, self.edits(), version).await;
+                self.concealing(outcome, Source::sql(sql), &settings, version).await
             }
             Reads::SystemTables => self.frontend.introspection.describe(sql, self.asker()).await,
-            Reads::Plan => coordinator.describe_plan(&self.login.name, sql, self.edits()).await,
+            Reads::Plan => {
+                let outcome = coordinator.describe_plan(&self.login.name, sql, self.edits()).await;
+                self.concealing(outcome, Source::Plan(sql.into()), &Default::default(), None).await
+            }
         }?;
         self.check_seen(&description.named).map(|()| description)
     }

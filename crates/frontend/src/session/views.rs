@@ -3,8 +3,8 @@
 
 use std::sync::Arc;
 
-use berth_catalog::Snapshot;
-use berth_coordinator::DefinedView;
+use berth_catalog::{Object, Snapshot};
+use berth_coordinator::{DefinedView, Source};
 use berth_sql::suffix::check_name;
 use berth_types::{Code, Column, Name, RelationKind, Result, TEMPORARY, Table};
 use berth_writer::TableSpec;
@@ -15,6 +15,7 @@ use crate::sql::ViewStatement;
 
 /// Each is tried for every query of its table that is planned, and is built by every replica.
 const VIEWS_OF_A_TABLE_MAX: usize = 64;
+const VIEWS_OF_A_READER_MAX: usize = 16;
 /// Every worker is sent every definition.
 const DEFINITION_BYTES_MAX: usize = 64 << 10;
 
@@ -42,8 +43,12 @@ impl Session {
             }
             ViewStatement::Create { name, columns, if_not_exists, sql } => {
                 let (coordinator, settings) = (self.frontend.coordinator.clone(), &self.settings.query);
-                let defined = coordinator.define_view(&self.login.name, sql, settings, self.edits()).await?;
-                let spec = view_spec(name, columns, &defined, &snapshot)?;
+                let defined = coordinator.define_view(&self.login.name, sql, settings, self.edits()).await;
+                let defined = self.concealing(defined, Source::sql(sql), settings, None).await?;
+                self.check_sources(&defined.description.named, &snapshot)?;
+                let spec = view_spec(name, columns, &defined)?;
+                let creator = self.login.principal.as_ref().map(|principal| &*principal.name);
+                check_room(&defined.view.fact_table().name, creator, &snapshot)?;
                 if let Some(table) = self.create_table(&spec, *if_not_exists).await? {
                     coordinator.note_view(table.id, defined);
                 }
@@ -72,10 +77,10 @@ impl Session {
         sql: &str,
         snapshot: &Snapshot,
     ) -> Result<()> {
-        let coordinator = &self.frontend.coordinator;
-        let (view, description) = coordinator
-            .define_plain_view(&self.login.name, sql, &self.settings.query, &snapshot.tables)
-            .await?;
+        let (coordinator, settings) = (&self.frontend.coordinator, &self.settings.query);
+        let defined = coordinator.define_plain_view(&self.login.name, sql, settings, &snapshot.tables).await;
+        let (view, description) = self.concealing(defined, Source::sql(sql), settings, None).await?;
+        self.check_sources(&description.named, snapshot)?;
         names.iter().try_for_each(|name| check_name(name))?;
         let columns = named_columns(&description.schema, names.iter())?;
         // As in PostgreSQL, a view of a temporary table is temporary.
@@ -122,16 +127,10 @@ impl Session {
     }
 }
 
-fn view_spec(name: &Name, names: &[String], defined: &DefinedView, snapshot: &Snapshot) -> Result<TableSpec> {
+fn view_spec(name: &Name, names: &[String], defined: &DefinedView) -> Result<TableSpec> {
     let DefinedView { view, description, .. } = defined;
     if view.sources.iter().any(|source| source.table.is_temporary()) {
         return Err(Code::Unsupported.error("materialized views must not use temporary tables or views"));
-    }
-    let fact = &view.fact_table().name;
-    if snapshot.views_of(fact).len() >= VIEWS_OF_A_TABLE_MAX {
-        return Err(Code::TooComplex.error(format!(
-            "table \"{fact}\" has {VIEWS_OF_A_TABLE_MAX} materialized views: drop one first"
-        )));
     }
     Ok(TableSpec {
         name: name.table.clone(),
@@ -141,4 +140,25 @@ fn view_spec(name: &Name, names: &[String], defined: &DefinedView, snapshot: &Sn
         view: Some(view.clone()),
         ..TableSpec::default()
     })
+}
+
+/// Those who own the table have their places, and those who only read it have theirs. None stands for the admins.
+fn check_room(fact: &str, creator: Option<&str>, snapshot: &Snapshot) -> Result<()> {
+    let Some(table) = snapshot.tables.get(fact).map(|state| Object::Table(state.table.id)) else {
+        return Ok(());
+    };
+    let owns = |role: Option<&str>| role.is_none_or(|role| snapshot.access.rights_of(role).owns(&table));
+    let owners = snapshot.views_of(fact).iter().map(|&view| snapshot.access.table(view).owner.as_deref());
+    let alike = Vec::from_iter(owners.filter(|&owner| owns(owner) == owns(creator)));
+    let (most, whose) = match creator {
+        _ if owns(creator) && alike.len() >= VIEWS_OF_A_TABLE_MAX => (VIEWS_OF_A_TABLE_MAX, "its owner"),
+        _ if owns(creator) => return Ok(()),
+        Some(role) if alike.iter().filter(|&&owner| owner == creator).count() >= VIEWS_OF_A_READER_MAX => {
+            (VIEWS_OF_A_READER_MAX, role)
+        }
+        _ if alike.len() >= VIEWS_OF_A_TABLE_MAX => (VIEWS_OF_A_TABLE_MAX, "its readers"),
+        _ => return Ok(()),
+    };
+    Err(Code::TooComplex
+        .error(format!("table \"{fact}\" has {most} materialized views of {whose}: drop one first")))
 }

@@ -143,6 +143,12 @@ pub fn describe(statement: Statement, provider: Provider) -> Result<Description>
     Ok(Description { parameters, schema, named })
 }
 
+/// The keys of the tables and views that a statement names itself, up to the first name that is wrong.
+pub fn named(statement: Statement, provider: Provider) -> Vec<String> {
+    _ = resolve(statement, &[], &provider);
+    provider.bindings.take().into_iter().map(|binding| binding.key).collect()
+}
+
 fn resolve(
     statement: Statement,
     parameters: &[ScalarValue],
