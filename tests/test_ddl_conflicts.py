@@ -10,7 +10,6 @@ import pytest
 from psycopg import errors
 
 from cluster import Cluster
-from known_bugs import expect, known_bug
 
 NUMBERS = itertools.count()
 
@@ -257,11 +256,11 @@ def test_undrop_and_purge_see_the_drops_of_their_transaction(scene):
     assert scene.error("B UNDROP TABLE t") == "42P01"
 
 
-@known_bug("of two namesakes that one transaction dropped, UNDROP brings back the one that was made last")
 def test_undrop_brings_back_the_namesake_that_a_transaction_dropped_last(scene):
     scene.run("A CREATE TABLE u AS SELECT 2 AS id", "A DROP TABLE u; ALTER TABLE t RENAME TO u; DROP TABLE u")
-    found = scene.run("A UNDROP TABLE u", "A SELECT id FROM u")
-    expect(found == [(1,)], found)
+    assert scene.run("A UNDROP TABLE u", "A SELECT id FROM u") == [(1,)]
+    scene.run("A BEGIN; CREATE TABLE w AS SELECT 3 AS id; DROP TABLE w; ALTER TABLE u RENAME TO w; DROP TABLE w")
+    assert scene.run("A UNDROP TABLE w; COMMIT", "A SELECT id FROM w") == [(1,)]
 
 
 @pytest.mark.parametrize("has_others", [False, True])

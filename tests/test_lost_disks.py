@@ -146,8 +146,7 @@ def test_of_two_coordinators_on_copies_of_one_catalog_only_one_confirms_commits(
         first.resume()
 
 
-@pytest.mark.parametrize("coordinators", ["run on", "restart"])
-def test_a_cluster_serves_again_once_an_operator_gives_up_what_etcd_has_lost(start_cluster, coordinators):
+def test_a_cluster_serves_again_once_an_operator_gives_up_what_etcd_has_lost(start_cluster):
     cluster = start_cluster(workers=3, coordinators=2)
     *lost, left = cluster.catalogs
     cluster.sql("CREATE TABLE kept (x BIGINT) WITH (buckets = 1); CREATE TABLE emptied (x BIGINT) WITH (buckets = 1)")
@@ -169,10 +168,10 @@ def test_a_cluster_serves_again_once_an_operator_gives_up_what_etcd_has_lost(sta
         cluster.sql(f"INSERT INTO emptied VALUES ({x})")
     wait_until(everywhere("berth_links", lambda links: links == 4), "compaction")
 
-    for node in lost + (cluster.coordinators if coordinators == "restart" else []):
+    for node in lost + cluster.coordinators:
         node.kill()
-    for member in lost:
-        member.wipe()
+    for node in lost + cluster.coordinators:
+        node.wipe()
     berth(*lost[0].argv[1:], "--vouch", "present")
     cluster.up()
     for coordinator in range(2):
@@ -194,20 +193,73 @@ def test_a_cluster_serves_again_once_an_operator_gives_up_what_etcd_has_lost(sta
         assert {table: cluster.sql(f"SELECT count(*), sum(x) FROM {table}")[0] for table in expected} == expected
 
 
-@known_bug("after `--vouch present`, a table whose lost commits the workers have merged never reads again")
-def test_a_table_keeps_its_earlier_rows_when_an_operator_gives_up_its_later_commits(start_cluster):
-    cluster = start_cluster(workers=1, coordinators=2)
+def lose_a_merged_commit(cluster, coordinators):
     (*lost, left), worker = cluster.catalogs, cluster.workers[0]
     cluster.sql("CREATE TABLE t WITH (buckets = 1) AS SELECT 1 AS x")
     left.wait_healthy()
     left.kill()
-    cluster.sql("INSERT INTO t VALUES (2)")
-    wait_until(lambda: worker.metric("berth_links") == 1, "compaction")
-    for member in lost:
-        member.kill()
-        member.wipe()
+    cluster.sql("INSERT INTO t VALUES (2); CREATE TABLE u WITH (buckets = 1) AS SELECT 2 AS x")
+    wait_until(lambda: worker.metric("berth_links") == 2, "compaction")
+    for node in lost + (cluster.coordinators if coordinators != "run on" else []):
+        node.kill()
+    for node in lost + (cluster.coordinators if coordinators == "lose their disks" else []):
+        node.wipe()
+    if coordinators == "run on":
+        for coordinator in cluster.coordinators:
+            (coordinator.data_dir / "spare-catalog").write_bytes(b"damaged")
     berth(*lost[0].argv[1:], "--vouch", "present")
     cluster.up()
     wait_until(lambda: answer(cluster, "CREATE TABLE IF NOT EXISTS other (x INT)") is None, "a commit")
+
+
+@pytest.mark.parametrize("coordinators", ["run on", "restart"])
+def test_coordinators_bring_back_the_commits_that_etcd_has_lost(start_cluster, coordinators):
+    cluster = start_cluster(workers=1, coordinators=2)
+    lose_a_merged_commit(cluster, coordinators)
+    cluster.sql("INSERT INTO t VALUES (3)")
+    rows = "SELECT x FROM t UNION ALL SELECT x FROM u ORDER BY x"
+    for coordinator in range(2):
+        wait_until(lambda: answer(cluster, rows, coordinator) == [(1,), (2,), (2,), (3,)], "every row", 30)
+
+
+@known_bug(
+    "after `--vouch present` with no coordinator's disk left, a table whose lost commits were merged never reads"
+)
+def test_a_table_keeps_its_earlier_rows_when_an_operator_gives_up_its_later_commits(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=2)
+    lose_a_merged_commit(cluster, "lose their disks")
     with cluster.connect(options="-c statement_timeout=5s") as db:
         expect(ask(db, "SELECT x FROM t WHERE x = 1") == [(1,)])
+
+
+def test_the_only_replica_outlives_a_learner_that_loses_its_disk_before_its_promotion(start_cluster):
+    cluster = start_cluster(workers=3)
+    source, learner, slow = cluster.workers
+    # So that the learner has no bucket but those that move to it.
+    for worker in learner, slow:
+        cluster.sql(f"DRAIN WORKER '{worker.name}'")
+    removed = "SELECT count(*) FROM system.workers WHERE state = 'removed'"
+    wait_until(lambda: cluster.sql(removed) == [(2,)], "the others to leave")
+    cluster.sql("CREATE TABLE t WITH (buckets = 12, replicas = 1) AS SELECT x FROM generate_series(1, 1000) AS s(x)")
+    for worker in learner, slow:
+        worker.kill()
+        worker.wipe()
+    learner.start(wait=False)
+    slow.start()
+    # Moves are planned two or three seconds after a join. Their promotion waits until this one has been silent for two.
+    time.sleep(1.8)
+    slow.pause()
+    try:
+        wait_until(lambda: learner.is_healthy() and learner.metric("berth_links"), "the learner to catch up")
+        time.sleep(0.1)
+        learner.kill()
+        time.sleep(0.3)
+        # On a busy host it may be the voter already, and then only has less to go wrong with.
+        if "moved buckets" not in cluster.coordinators[0].log.read_text():
+            learner.wipe()
+        # Long enough for the promotion, and for the watermark to pass it.
+        time.sleep(12)
+    finally:
+        slow.resume()
+    learner.start()
+    wait_until(lambda: answer(cluster, "SELECT count(DISTINCT x) FROM t") == [(1000,)], "the rows", 30)

@@ -10,7 +10,7 @@ table ids and writer ids are past all that a worker can have seen. Workers take 
 log. Workers also had to stop trusting heights and generations alone. A compacted link of the lost changes is higher than the true head, and would have
 superseded every new commit; a lost seal has the generation that the next one gets.
 
-**Test.** `test_lost_disks.py`, with coordinators that run on and that restart. It writes to tables whose lost commits were compacted and sealed.
+**Test.** `test_lost_disks.py`. It writes to tables whose lost commits were compacted and sealed.
 
 **Cost.** The override aborts open transactions and drops temporary tables, even if nothing was lost. A table whose earlier head the workers have merged
-away stays `lagging`, and must be restored: the workers' own heads are of no one version.
+away stays `lagging`, and must be restored: the workers' own heads are of no one version. [Coordinators' spares](merged_commits_that_etcd_lost.md) have since made that rare.

@@ -18,7 +18,7 @@ feed. `tests/test_ddl_model.py` interleaves three sessions against a model.
 
 **Cost.** A block, or a request of several statements, that drops or truncates fails with `40001` while the table is being written
 to. So does a `COPY` that has values for a column that is dropped under it, or whose table is renamed. Coordinators of the earlier
-build do not check their own commits.
+build [do not check their own commits](t1_during_an_upgrade.md).
 
 **What failed.** At first rows were refused after a rename only if another table had taken the name. But a rename is also how
 writers are shut out before a copy, and a row that was committed between that copy and the drop was lost.

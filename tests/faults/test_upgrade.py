@@ -2,13 +2,20 @@
 
 To the nodes these are two builds. `scripts/faults upgrade` takes one that really differs."""
 
+import contextlib
+import os
+import time
+from pathlib import Path
+from unittest import mock
+
 import psycopg
 import pytest
 
 import check
+import cluster as clusters
 import run
 import upgrade
-from cluster import BERTH, build_of, comes_true, fill, total, wait_until
+from cluster import BERTH, ask, build_of, fill, total, wait_until
 from known_bugs import expect, known_bug
 
 
@@ -57,7 +64,6 @@ def test_a_coordinator_that_is_upgraded_before_its_workers_sends_clients_to_anot
         cluster.workers[0].kill()
 
 
-@known_bug("t16: during a rolling upgrade, one dead worker fails all queries of a new coordinator")
 def test_a_coordinator_whose_builds_worker_has_died_sends_clients_to_another(start_cluster, renamed, uncached):
     cluster = start_cluster(workers=3, coordinators=2)
     expected, worker, new = fill(cluster), cluster.workers[0], cluster.coordinators[1]
@@ -67,7 +73,59 @@ def test_a_coordinator_whose_builds_worker_has_died_sends_clients_to_another(sta
         assert total(cluster, 0) == total(cluster, 1) == expected
         worker.kill()
         assert total(cluster, 0) == expected
-        expect(comes_true(lambda: not new.is_healthy(), 15))
+        wait_until(lambda: not new.is_healthy(), "the coordinator to stand aside", 15)
+        worker.start()
+        new.wait_healthy()
+        assert total(cluster, 1) == expected
     finally:
         new.kill()
         worker.kill()
+
+
+@pytest.fixture
+def half_upgraded(tmp_path):
+    """Connections to a coordinator of fcc8f3c and to one of this build. `BERTH_FCC8F3C` names the former's binary."""
+    if "BERTH_FCC8F3C" not in os.environ:
+        pytest.skip("it needs a build of fcc8f3c")
+    with contextlib.ExitStack() as stack:
+        with mock.patch.object(clusters, "BERTH", Path(os.environ["BERTH_FCC8F3C"])):
+            cluster = stack.enter_context(clusters.Cluster(tmp_path, workers=3, coordinators=2))
+        cluster.sql("CREATE TABLE t AS SELECT 1 AS k, 1 AS v")
+        for node in cluster.workers[0], cluster.coordinators[1]:
+            upgrade.replace(cluster, node, BERTH)
+            stack.callback(node.kill)
+        yield cluster, stack.enter_context(cluster.connect(0)), stack.enter_context(cluster.connect(1))
+
+
+SWAP = "CREATE TABLE u AS TABLE t; ALTER TABLE t RENAME TO earlier; ALTER TABLE u RENAME TO t"
+MIGRATIONS = [SWAP, "ALTER TABLE t ADD w BIGINT; UPDATE t SET w = v; ALTER TABLE t DROP v; ALTER TABLE t RENAME w TO v"]
+
+
+def test_no_migration_strands_the_open_rows_of_a_coordinator_without_premises(half_upgraded):
+    cluster, old, new = half_upgraded
+    old.execute("BEGIN; INSERT INTO t VALUES (2, 2)")
+    assert [ask(new, migration) for migration in MIGRATIONS] == ["58000"] * 2
+    cluster.coordinators[0].pause()
+    try:
+        # Until its session has expired.
+        time.sleep(20)
+        assert ask(new, SWAP) == "58000"
+    finally:
+        cluster.coordinators[0].resume()
+    old.execute("COMMIT")
+    upgrade.replace(cluster, cluster.coordinators[0], BERTH)
+    try:
+        assert [ask(new, migration) for migration in MIGRATIONS] == [None] * 2
+        assert ask(new, "SELECT k, v FROM t ORDER BY k") == [(1, 1), (2, 2)]
+    finally:
+        cluster.coordinators[0].kill()
+
+
+@known_bug("t1: a migration that a coordinator of fcc8f3c runs loses the rows that are committed meanwhile")
+def test_a_migration_through_a_coordinator_without_premises_loses_nothing(half_upgraded):
+    _, old, new = half_upgraded
+    old.execute("CREATE TABLE u (k INT, v INT)")
+    old.execute("BEGIN; INSERT INTO u SELECT * FROM t")
+    new.execute("INSERT INTO t VALUES (2, 2)")
+    outcome = ask(old, "DROP TABLE t; ALTER TABLE u RENAME TO t; COMMIT")
+    expect(outcome == "40001" or ask(new, "SELECT count(*) FROM t") == [(2,)])

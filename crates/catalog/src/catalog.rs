@@ -16,6 +16,7 @@ use crate::format::{self, decode, encode};
 use crate::log::{CasOutcome, Log};
 use crate::pins::Pins;
 use crate::sessions::{self, ObservedSession, RENEW_EVERY, Session};
+use crate::spare::Spare;
 use crate::store::{self, Embedded, Etcd, Reply, Store, Transaction, Write};
 use crate::{
     Change, EtcdConfig, Presence, Reach, SessionId, SessionList, Snapshot, VersionGuard, is_of_later_era,
@@ -27,6 +28,8 @@ const READ_WAIT_MAX: Duration = Duration::from_secs(5);
 const SLOW_READ_WAIT_MAX: Duration = Duration::from_secs(15);
 const CONFIRMATION_WAIT_MAX: Duration = Duration::from_secs(12);
 const RECENT_FOR: Duration = Duration::from_secs(1);
+/// Less than a coordinator takes from opening its session to its first client's rows.
+const SESSIONS_FRESH_FOR: Duration = Duration::from_millis(50);
 const CHANGE_TRIES: u32 = 100;
 /// A coordinator that starts replays this many at most, and the store keeps twice as many.
 const ENTRIES_BETWEEN_CHECKPOINTS: u64 = 1000;
@@ -75,14 +78,19 @@ pub enum Trust {
 
 impl Catalog {
     pub async fn embedded(dir: &Path) -> Result<Catalog> {
-        Catalog::open(Box::new(Embedded::new(dir))).await
+        Catalog::open(Box::new(Embedded::new(dir)), None).await
     }
 
     pub async fn etcd(config: EtcdConfig) -> Result<Catalog> {
-        Catalog::open(Box::new(Etcd::new(&config).await?)).await
+        Catalog::open(Box::new(Etcd::new(&config).await?), None).await
     }
 
-    pub(crate) async fn open(store: Box<dyn Store>) -> Result<Catalog> {
+    /// Keeps a [spare](crate::spare) in `file`.
+    pub async fn etcd_with_spare(config: EtcdConfig, file: &Path) -> Result<Catalog> {
+        Catalog::open(Box::new(Etcd::new(&config).await?), Some(Spare(file.into()))).await
+    }
+
+    async fn open(store: Box<dyn Store>, spare: Option<Spare>) -> Result<Catalog> {
         let id = SessionId(rand::random());
         let session = Session {
             id,
@@ -92,10 +100,11 @@ impl Catalog {
             presence: None,
             unpinned: Vec::new(),
             reach: Reach::Unknown,
+            unchecked: Some(Vec::new()),
         };
         // Nothing is written until all has been found to be in a known format.
         read_sessions(&*store).await?;
-        let log = Log::open(store).await?;
+        let log = Log::open(store, spare).await?;
         let mut epochs = Epochs::default();
         if log.store.is_exclusive() {
             // Whoever had the file open before is gone.
@@ -121,6 +130,8 @@ impl Catalog {
         let mut tasks = JoinSet::new();
         tasks.spawn(shared.clone().serve_readers(queue));
         tasks.spawn(shared.clone().keep_renewing());
+        let saver = shared.clone();
+        tasks.spawn(async move { saver.log.keep_saving_spare().await });
         Ok(Catalog { shared, readers, _tasks: Arc::new(tasks) })
     }
 
@@ -192,6 +203,13 @@ impl Catalog {
     /// later one. After any error but [`Code::OutcomeUnknown`] it was not appended, and never will be.
     pub async fn append(&self, version: Version, change: &Change) -> Result<CasOutcome> {
         self.confirmed().await?;
+        let base = self.cached();
+        if base.admits_unchecked() && base.strands_open_rows(change) {
+            if self.shared.last_renewal_began.lock().elapsed() > SESSIONS_FRESH_FOR {
+                self.shared.renew_lease().await?;
+            }
+            self.sessions().require_all_checked()?;
+        }
         let (shared, change) = (self.shared.clone(), change.clone());
         // It runs to its end even if the caller leaves, or the cached snapshot could miss what was written.
         let append = tokio::spawn(async move { shared.log.append(version, &change).await });
@@ -364,6 +382,8 @@ impl Shared {
         session.oldest_pin = self.pins.oldest(&self.log);
         session.unpinned = self.pins.gaps(&self.log);
         session.oldest_load = self.loads.oldest(&self.log);
+        let unchecked = self.log.cached().admits_unchecked().then(|| self.sessions.load().unchecked.clone());
+        session.unchecked = Some(unchecked.unwrap_or_default());
         let writes = vec![Write::Put(self.id.key(), encode(&*session))];
         let renewal = Transaction { guard: None, writes, reads: vec![sessions::read_all()] };
         let (version, reply) = self.log.sync_with(renewal).await?;
@@ -401,7 +421,7 @@ impl Deref for Pinned {
 
 /// Gives up whatever changes etcd has lost: see `eras`. After an error, try again.
 pub async fn begin_era(config: EtcdConfig) -> Result<()> {
-    let log = Log::open(Box::new(Etcd::new(&config).await?)).await?;
+    let log = Log::open(Box::new(Etcd::new(&config).await?), None).await?;
     let before = log.cached().version;
     while !is_of_later_era(log.cached().version, before) {
         log.begin_era().await?;

@@ -281,6 +281,7 @@ impl Snapshot {
             seals: Arc::default(),
             dropped: None,
             recycled_unix_s: None,
+            recycled_nth: 0,
             creator: None,
         };
         self.retained.insert(table.id, retained);

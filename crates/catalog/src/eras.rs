@@ -3,6 +3,10 @@
 //! Workers remember those changes: their versions, their tables and their commits. So the log skips to the next *era*,
 //! whose versions and ids are all later than any of the one before. To a worker it is as if it had missed many changes,
 //! which dropped the tables and aborted the commits that only it knows.
+//!
+//! The workers may have merged away the version that etcd is left with. So a coordinator that knows a later one, from its
+//! memory or its [spare](crate::spare), begins one more era from that. It may until the era has a change of its own. No
+//! worker has acted on it by then, since each must first join again.
 
 use std::sync::Arc;
 
@@ -19,14 +23,31 @@ pub fn is_of_later_era(version: Version, than: Version) -> bool {
 }
 
 impl Snapshot {
-    /// The checkpoint that the next era begins with, and its first change.
-    pub(crate) fn next_era(&self) -> (Snapshot, Change) {
-        let mut first = self.clone();
-        first.version.0 = (self.version.0 / VERSIONS_PER_ERA + 1) * VERSIONS_PER_ERA;
-        first.next_table.0 += TABLE_IDS_SKIPPED;
-        first.next_writer = self.next_writer.first_of_next_era();
+    /// The checkpoint and the first change of an era that goes on from this version, and is later than that of `tip`.
+    pub(crate) fn next_era(&self, tip: &Snapshot) -> (Snapshot, Change) {
+        let mut first = Snapshot { era_follows: Some(self.reached()), ..self.clone() };
+        first.version.0 = (self.version.max(tip.version).0 / VERSIONS_PER_ERA + 1) * VERSIONS_PER_ERA;
+        first.next_table.0 = self.next_table.max(tip.next_table).0 + TABLE_IDS_SKIPPED;
+        first.next_writer = self.next_writer.max(tip.next_writer).first_of_next_era();
         // The lost changes may have let workers delete what they had acknowledged.
         Arc::make_mut(&mut first.workers).iter_mut().for_each(|member| member.start = None);
         (first, Change::RetireWriters(self.writers.keys().copied().collect()))
+    }
+
+    /// Whether nothing has followed the first change of its era.
+    pub(crate) fn begins_era(&self) -> bool {
+        self.era_follows.is_some() && self.version.0 % VERSIONS_PER_ERA == 1
+    }
+
+    /// Whether this has changes that the era of `tip` has given up.
+    pub(crate) fn is_lost_to(&self, tip: &Snapshot) -> bool {
+        self.cluster == tip.cluster
+            && is_of_later_era(tip.version, self.version)
+            && tip.era_follows.is_some_and(|kept| kept < self.reached())
+    }
+
+    /// Its version, unless that has only skipped ahead.
+    pub(crate) fn reached(&self) -> Version {
+        self.era_follows.filter(|_| self.version.0 % VERSIONS_PER_ERA <= 1).unwrap_or(self.version)
     }
 }

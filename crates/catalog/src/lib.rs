@@ -12,9 +12,10 @@
 //! | `apply`, `ddl`, `schemas`, `views` | the state machine: what each change does, and when it is refused |
 //! | `access`, `grants`, `rights` | roles, owners and grants: what they are, how they change, and what they allow |
 //! | `premises`, `features` | what a commit asks of the version that it follows |
+//! | `unchecked` | what must wait while coordinators without premises may commit |
 //! | `recycle_bin` | dropped tables that can be brought back |
 //! | `zones` | what a quorum is, and which buckets cannot do without a zone |
-//! | `eras` | going on after etcd has lost the end of the log |
+//! | `eras`, `spare` | going on after etcd has lost the end of the log |
 //! | `room` | how much of the catalog a definition, a role and the cluster may fill |
 //! | `seals` | how far each bucket is sealed |
 //! | `pins`, `sessions`, `history` | MVCC: which versions are in use, and the GC watermark below them |
@@ -45,8 +46,10 @@ mod schemas;
 mod seals;
 mod sessions;
 mod snapshot;
+mod spare;
 mod store;
 mod summary;
+mod unchecked;
 mod views;
 mod zones;
 

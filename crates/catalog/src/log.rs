@@ -26,11 +26,12 @@
 
 use std::sync::Arc;
 
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, ArcSwapOption};
 use berth_types::{ClusterId, Code, Epochs, Error, Incarnation, Result, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::format::{self, Stored, decode, encode};
+use crate::spare::Spare;
 use crate::store::{Read, Reply, Store, Transaction, Write};
 use crate::{Change, Snapshot, is_of_later_era};
 
@@ -87,12 +88,15 @@ struct Applied {
 pub(crate) struct Log {
     pub store: Box<dyn Store>,
     newest: ArcSwap<Applied>,
+    /// The last that it read before the present era.
+    of_last_era: ArcSwapOption<Snapshot>,
+    spare: Option<Spare>,
 }
 
 impl Log {
     /// Starts a new cluster if the store is empty.
-    pub async fn open(store: Box<dyn Store>) -> Result<Log> {
-        let log = Log { store, newest: ArcSwap::default() };
+    pub async fn open(store: Box<dyn Store>, spare: Option<Spare>) -> Result<Log> {
+        let log = Log { store, newest: ArcSwap::default(), of_last_era: ArcSwapOption::empty(), spare };
         let found =
             log.store.transact(Transaction::reading(vec![Read::one(TIP), Read::one(CHECKPOINT)])).await?;
         match (found[0].first(), found[1].first()) {
@@ -146,7 +150,12 @@ impl Log {
     /// a gap, and starts again from the checkpoint.
     pub async fn begin_era(&self) -> Result<()> {
         let base = self.newest.load_full();
-        let (snapshot, change) = base.snapshot.next_era();
+        self.sync_with(self.era_after(&base, &base.snapshot).await?).await.map(drop)
+    }
+
+    /// It goes on from `kept`, if `base` is still the tip.
+    async fn era_after(&self, base: &Applied, kept: &Snapshot) -> Result<Transaction> {
+        let (snapshot, change) = kept.next_era(&base.snapshot);
         let first = Position { version: snapshot.version, nonce: rand::random() };
         let tip = Position { version: snapshot.then(&change)?.version, nonce: rand::random() };
         let record = async |position, bytes| {
@@ -161,7 +170,20 @@ impl Log {
             Write::Delete(chunks_key(Version(0))..chunks_key(first.version)),
         ];
         let guard = Some((TIP.into(), Some(encode(&base.position))));
-        self.sync_with(Transaction { guard, writes, reads: Vec::new() }).await.map(drop)
+        Ok(Transaction { guard, writes, reads: Vec::new() })
+    }
+
+    /// The newest version known here, if `tip` begins an era without it.
+    async fn lost_to(&self, tip: &Snapshot) -> Option<Arc<Snapshot>> {
+        let spare = self.spare.as_ref().filter(|_| tip.begins_era())?;
+        let known = [spare.load().await, self.of_last_era.load_full(), Some(self.cached())];
+        known.into_iter().flatten().filter(|it| it.is_lost_to(tip)).max_by_key(|it| it.reached())
+    }
+
+    pub async fn keep_saving_spare(&self) {
+        if let Some(spare) = &self.spare {
+            spare.keep_saving(|| self.cached()).await
+        }
     }
 
     /// Lets a store that has gone back be read again, if it has begun a new era since.
@@ -255,7 +277,7 @@ impl Log {
     }
 
     async fn catch_up(&self, mut applied: Arc<Applied>, mut tail: Tail) -> Result<()> {
-        let tip = tail.tip;
+        let mut tip = tail.tip;
         loop {
             let next = Version(applied.position.version.0 + 1);
             applied = match tail.records.first() {
@@ -266,6 +288,15 @@ impl Log {
             };
             if applied.snapshot.cluster != self.cached().cluster {
                 return Err(rewritten());
+            }
+            if let Some(kept) = self.lost_to(&applied.snapshot).await.filter(|_| applied.position == tail.tip)
+            {
+                tracing::warn!(version = %kept.version, "going on from a version that etcd had lost");
+                let reads = tail_after(applied.position.version).into();
+                let era = Transaction { reads, ..self.era_after(&applied, &kept).await? };
+                tail = Tail::take_from(&mut self.store.transact(era).await?)?;
+                tip = tail.tip;
+                continue;
             }
             self.publish(&applied);
             if applied.position.version >= tip.version {
@@ -289,6 +320,10 @@ impl Log {
     }
 
     fn publish(&self, applied: &Arc<Applied>) {
+        let last = self.cached();
+        if last.is_lost_to(&applied.snapshot) {
+            self.of_last_era.store(Some(last));
+        }
         let is_newer = |newest: &Applied| applied.position.version > newest.position.version;
         self.newest.rcu(|newest| if is_newer(newest) { applied.clone() } else { newest.clone() });
     }

@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use berth_types::{Code, Result, Table, TableId, TableState};
+use berth_types::{Code, Result, Table, TableId, TableState, Version};
 
 use crate::Snapshot;
 
@@ -24,6 +24,8 @@ const OF_ONE_OWNER_MAX: usize = 1000;
 const TABLES_MAX: usize = 4 * OF_ONE_OWNER_MAX;
 /// Before it, all tables counted as one owner's.
 const BY_OWNER_SINCE_FEATURE_VERSION: u32 = 3;
+/// Before it, the tables that one commit dropped were in the order of their ids.
+const IN_ORDER_SINCE_FEATURE_VERSION: u32 = 4;
 
 impl Snapshot {
     /// Each with when it was dropped, in seconds since 1970. The one that was dropped last comes first.
@@ -31,7 +33,8 @@ impl Snapshot {
         let all = self.retained.values();
         let mut all =
             Vec::from_iter(all.filter_map(|table| table.dropped.as_ref().zip(table.recycled_unix_s)));
-        all.sort_by_key(|((version, state), _)| std::cmp::Reverse((*version, state.table.id)));
+        let place = |version: Version, id: TableId| (version, self.retained[&id].recycled_nth, id);
+        all.sort_by_cached_key(|((version, state), _)| std::cmp::Reverse(place(*version, state.table.id)));
         all.into_iter().map(|((_, state), unix_s)| (state, unix_s)).collect()
     }
 
@@ -43,7 +46,12 @@ impl Snapshot {
     pub(crate) fn recycle(&mut self, id: TableId, unix_s: u64) {
         let Some(state) = self.visible_table(id) else { return };
         self.pushed_out_by(&state.table).into_iter().for_each(|table| self.purge(table));
-        self.retained.get_mut(&id).expect("a live table is retained").recycled_unix_s = Some(unix_s);
+        let last = self.retained.values().map(|table| table.recycled_nth).max().unwrap_or(0);
+        let retained = self.retained.get_mut(&id).expect("a live table is retained");
+        retained.recycled_unix_s = Some(unix_s);
+        if self.feature_version >= IN_ORDER_SINCE_FEATURE_VERSION {
+            retained.recycled_nth = last + 1;
+        }
     }
 
     fn pushed_out_by(&self, new: &Table) -> Vec<TableId> {

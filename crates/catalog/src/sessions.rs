@@ -13,6 +13,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use berth_types::{Incarnation, Version, WorkerId};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::store::Read;
@@ -57,8 +58,10 @@ pub(crate) struct Session {
     pub presence: Option<Presence>,
     /// Versions after `oldest_pin` that it has not pinned, and never will.
     pub unpinned: Vec<Range<Version>>,
-    /// Last, where earlier builds pass it over.
+    /// This and the next come last, where earlier builds pass them over.
     pub reach: Reach,
+    /// The [unchecked](crate::unchecked) coordinators that it knows of. None if it is one itself.
+    pub unchecked: Option<Vec<Presence>>,
 }
 
 /// A session as it was read.
@@ -75,6 +78,8 @@ pub(crate) struct ObservedSession {
 pub struct SessionList {
     pub version: Version,
     sessions: BTreeMap<SessionId, ObservedSession>,
+    /// Those whose sessions have expired too.
+    pub(crate) unchecked: Vec<Presence>,
 }
 
 impl SessionId {
@@ -95,7 +100,20 @@ impl SessionList {
             let missed_renewals = unchanged.map_or(0, |last| last.missed_renewals + 1);
             (session.id, ObservedSession { session, record, missed_renewals })
         };
-        SessionList { version, sessions: records.into_iter().map(observe).collect() }
+        let unchecked = self.next_unchecked(records.iter().map(|(session, _)| session));
+        SessionList { version, sessions: records.into_iter().map(observe).collect(), unchecked }
+    }
+
+    fn next_unchecked<'a>(&self, sessions: impl Iterator<Item = &'a Session> + Clone) -> Vec<Presence> {
+        let present = |is_checked: bool| {
+            let alike = sessions.clone().filter(move |it| it.unchecked.is_some() == is_checked);
+            alike.filter_map(|it| it.presence.as_ref())
+        };
+        let told = sessions.clone().flat_map(|it| it.unchecked.iter().flatten());
+        let mut all = Vec::from_iter(told.cloned().chain(self.unchecked.clone()));
+        all.retain(|old| !present(true).any(|new| new.name == old.name || new.address == old.address));
+        all.extend(present(false).cloned());
+        all.into_iter().unique_by(|it| (it.name.clone(), it.address)).collect()
     }
 
     pub fn contains(&self, session: SessionId) -> bool {
@@ -159,10 +177,11 @@ mod tests {
             presence: None,
             unpinned: vec![Version(5)..Version(6), Version(7)..Version(8)],
             reach,
+            unchecked: None,
         };
         let (mut earlier, later) =
             (encode(&session(Reach::Unsaid)), session(Reach::AllBut(vec![WorkerId(7)])));
-        earlier.pop();
+        earlier.truncate(earlier.len() - 2);
         assert_eq!(decode::<Session>(&earlier).unwrap(), session(Reach::Unsaid));
         assert!(encode(&later).starts_with(&earlier));
         assert_eq!(decode::<Session>(&encode(&later)).unwrap(), later);

@@ -51,6 +51,9 @@ pub struct Snapshot {
     pub schemas: Arc<BTreeMap<String, Schema>>,
     #[serde(default)]
     pub(crate) next_schema: u32,
+    /// The version that its [era](crate::eras) goes on from.
+    #[serde(default)]
+    pub(crate) era_follows: Option<Version>,
 }
 
 /// A table that a transaction has created and not committed.
@@ -87,6 +90,9 @@ pub(crate) struct Retained {
     /// While it is in the recycle bin.
     #[serde(default)]
     pub recycled_unix_s: Option<u64>,
+    /// Orders the tables that one commit has put there.
+    #[serde(default)]
+    pub recycled_nth: u64,
     /// See [`Snapshot::charged_for`].
     #[serde(default)]
     pub creator: Option<String>,

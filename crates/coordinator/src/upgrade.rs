@@ -12,20 +12,26 @@
 //! 5  zone c               new      new      new      new, new     then FINISH UPGRADE, or the same steps back
 //! ```
 //!
-//! A coordinator whose build lacks some bucket, while another coordinator's has them all, *stands aside*: it sends its
-//! clients there, as if it were stopping.
+//! A coordinator whose build lacks some bucket on the workers that are up, while another coordinator's has them all,
+//! *stands aside*: it sends its clients there, as if it were stopping.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use berth_catalog::{Change, Group, MemberState, Snapshot};
 use berth_protocol::coordinators::DescribeBuild;
+use berth_protocol::data::{Addressee, CatchUp};
+use berth_scheduler::placement::Health;
 use berth_types::{Code, FEATURE_VERSION, Result, WorkerId};
+use futures::future::join_all;
+use tokio::time::timeout;
 
 use crate::Coordinator;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Coordinator {
     /// Raises the cluster's feature version to this build's, after which no earlier one can come back. False if it was
@@ -58,25 +64,59 @@ impl Coordinator {
 
     pub(crate) async fn watch_builds(self: Arc<Self>) {
         loop {
-            let snapshot = self.catalog.cached();
-            let stands_aside = !has_every_bucket(&snapshot, self.network.build())
-                && self
-                    .ask_others(&DescribeBuild)
-                    .await
-                    .any(|(build, _)| has_every_bucket(&snapshot, &build));
+            let stands_aside = self.should_stand_aside(&self.catalog.cached()).await;
             if self.stands_aside.swap(stands_aside, Relaxed) != stands_aside {
                 tracing::warn!(stands_aside, "whether this build's workers have every bucket has changed");
             }
-            drop(snapshot);
             tokio::time::sleep(LOOK_EVERY).await;
         }
     }
+
+    async fn should_stand_aside(&self, snapshot: &Snapshot) -> bool {
+        let own = self.network.build();
+        let of_build = |build: &str| {
+            HashSet::<_>::from_iter(
+                snapshot.members().filter(|(_, it)| it.build == build).map(|(worker, _)| worker),
+            )
+        };
+        if snapshot.members().all(|(_, member)| member.build == own || member.state == MemberState::Removed) {
+            return false;
+        }
+        let mut usable = of_build(own);
+        for (worker, view) in (0..).map(WorkerId).zip(self.fleet.tracker().views()) {
+            if view.health == Health::Down {
+                usable.remove(&worker);
+            }
+        }
+        if have_every_bucket(snapshot, &usable) {
+            return false;
+        }
+        let builds = HashSet::<_>::from_iter(self.ask_others(&DescribeBuild).await.map(|(build, _)| build));
+        for workers in builds.iter().filter(|build| *build != own).map(|build| of_build(build)) {
+            if have_every_bucket(snapshot, &workers)
+                && have_every_bucket(snapshot, &self.answering(snapshot, workers).await)
+            {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// For workers of another build, which all count as down for placement.
+    async fn answering(&self, snapshot: &Snapshot, workers: HashSet<WorkerId>) -> HashSet<WorkerId> {
+        let probes = workers.into_iter().map(|worker| {
+            let probe = CatchUp { to: Addressee { cluster: snapshot.cluster, worker }, heads: Vec::new() };
+            let reply =
+                self.network.peer(snapshot.workers[worker.index()].address).call(&probe, PROBE_TIMEOUT);
+            async move { matches!(timeout(2 * PROBE_TIMEOUT, reply).await, Ok(Ok(Ok(_)))).then_some(worker) }
+        });
+        join_all(probes).await.into_iter().flatten().collect()
+    }
 }
 
-fn has_every_bucket(snapshot: &Snapshot, build: &str) -> bool {
-    let runs_it = |worker: &WorkerId| snapshot.workers[worker.index()].build == build;
-    let is_covered =
-        |group: &Arc<Group>| (0..group.map.buckets()).all(|at| group.map.voters(at).iter().any(runs_it));
-    snapshot.members().all(|(worker, member)| runs_it(&worker) || member.state == MemberState::Removed)
-        || snapshot.groups.values().all(is_covered)
+fn have_every_bucket(snapshot: &Snapshot, workers: &HashSet<WorkerId>) -> bool {
+    let is_covered = |group: &Arc<Group>| {
+        (0..group.map.buckets()).all(|at| group.map.voters(at).iter().any(|voter| workers.contains(voter)))
+    };
+    snapshot.groups.values().all(is_covered)
 }

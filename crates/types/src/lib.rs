@@ -62,4 +62,5 @@ pub use text::{fingerprint, same_bytes, text_hash, text_hashes};
 /// | 1 | messages that pass between builds |
 /// | 2 | roles and grants |
 /// | 3 | what the fixes after fcc8f3c store and send |
-pub const FEATURE_VERSION: u32 = 3;
+/// | 4 | what the fixes after 33dacdf store and send |
+pub const FEATURE_VERSION: u32 = 4;

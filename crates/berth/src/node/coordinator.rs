@@ -115,7 +115,7 @@ async fn open_catalog(args: &Args) -> Result<Catalog> {
     let endpoints = etcd.endpoints.join(", ");
     let began = Instant::now();
     loop {
-        match Catalog::etcd(etcd.clone()).await {
+        match Catalog::etcd_with_spare(etcd.clone(), &args.node.data_dir.join("spare-catalog")).await {
             Err(error)
                 if error.code == Code::DiskFull
                     || error.code == Code::Unavailable && began.elapsed() < ETCD_WAIT_MAX =>

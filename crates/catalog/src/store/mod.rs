@@ -78,12 +78,12 @@ pub(crate) fn only(key: &str) -> Range<String> {
 }
 
 /// Neither etcd nor redb checks a value when it is read, so each is stored with a checksum of ours.
-fn seal(value: &[u8]) -> Vec<u8> {
+pub(crate) fn seal(value: &[u8]) -> Vec<u8> {
     [value, &crc32fast::hash(value).to_le_bytes()].concat()
 }
 
 /// None if a value is damaged.
-fn unseal(mut reply: Reply) -> Option<Reply> {
+pub(crate) fn unseal(mut reply: Reply) -> Option<Reply> {
     for sealed in reply.iter_mut().flatten() {
         let (value, checksum) = sealed.split_last_chunk()?;
         let length = (crc32fast::hash(value) == u32::from_le_bytes(*checksum)).then_some(value.len())?;

@@ -1,0 +1,66 @@
+//! A coordinator's *spare*: a recent snapshot on its own disk, for when etcd has lost the end of the log.
+//!
+//! Workers merge away every version below the watermark, which trails the newest by three seconds or more. So a version
+//! that etcd is left with may be unreadable, while the spare's is not. Nothing else reads it, and it may be lost.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
+
+use crate::Snapshot;
+use crate::format::{decode, encode};
+use crate::store::{seal, unseal};
+
+const SAVE_EVERY: Duration = Duration::from_secs(1);
+/// It rests this many times as long as a save has taken, if that is longer.
+const REST: u32 = 5;
+
+#[derive(Clone)]
+pub(crate) struct Spare(pub PathBuf);
+
+impl Spare {
+    /// None if it is missing or damaged.
+    pub async fn load(&self) -> Option<Arc<Snapshot>> {
+        let path = self.0.clone();
+        let load = move || decode(&unseal(vec![vec![fs::read(path).ok()?]])?[0][0]).ok();
+        spawn_blocking(load).await.ok()?.map(Arc::new)
+    }
+
+    /// It never goes back, as a coordinator does that starts on what etcd has left.
+    pub async fn keep_saving(&self, newest: impl Fn() -> Arc<Snapshot>) {
+        let mut saved = self.load().await.map(|it| (it.cluster, it.reached()));
+        let mut has_failed = false;
+        loop {
+            let (began, snapshot) = (Instant::now(), newest());
+            let (this, next) = (self.clone(), (snapshot.cluster, snapshot.reached()));
+            if saved.is_none_or(|(cluster, version)| cluster != next.0 || version < next.1) {
+                let outcome = spawn_blocking(move || this.save(&snapshot)).await;
+                match outcome.unwrap_or_else(|cause| Err(cause.into())) {
+                    Ok(()) => (saved, has_failed) = (Some(next), false),
+                    Err(_) if has_failed => {}
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot save a spare copy of the catalog, and will keep trying");
+                        has_failed = true;
+                    }
+                }
+            }
+            sleep(SAVE_EVERY.max(began.elapsed() * REST)).await;
+        }
+    }
+
+    fn save(&self, snapshot: &Snapshot) -> io::Result<()> {
+        let (next, folder) = (self.0.with_extension("next"), self.0.parent().expect("it is a file"));
+        // It has the roles' verifiers.
+        let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&next)?;
+        file.write_all(&seal(&encode(snapshot)))?;
+        file.sync_all()?;
+        fs::rename(next, &self.0)?;
+        File::open(folder)?.sync_all()
+    }
+}
