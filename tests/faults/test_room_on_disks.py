@@ -38,7 +38,6 @@ def on_small_disks(folder, size, small, **options):
 
 
 @pytest.mark.root
-@known_bug("s3: full disks never recover, even after DROP TABLE ... PURGE", race=True)
 def test_dropping_a_table_frees_full_disks(tmp_path):
     dice = random.Random(1)
     with on_small_disks(tmp_path / "cluster", "48m", 3, workers=3) as cluster, cluster.connect() as db:
@@ -50,39 +49,88 @@ def test_dropping_a_table_frees_full_disks(tmp_path):
                         load(db, "large", 3 * rows, dice)
                         load(db, "small", rows, dice)
         db.execute("DROP TABLE large PURGE")
-        expect(comes_true(lambda: min(map(free_mib, cluster.workers)) >= 24, FREED_WITHIN_S))
+        assert comes_true(lambda: min(map(free_mib, cluster.workers)) >= 24, FREED_WITHIN_S)
         load(db, "small", 2000, dice)
 
 
 @pytest.mark.root
-@known_bug("s10: a worker that a load filled, and that then fell behind, stays full after the rollback")
-def test_a_full_worker_that_lags_frees_a_load_that_was_rolled_back(tmp_path):
+@pytest.mark.parametrize("buckets", [1, 2])
+def test_deleting_rows_frees_disks_that_a_load_has_filled(tmp_path, buckets):
+    dice, rows = random.Random(1), 0
+    with on_small_disks(tmp_path / "cluster", "48m", 3, workers=3) as cluster, cluster.connect() as db:
+        db.execute(f"CREATE TABLE t (id int PRIMARY KEY, body text) WITH (buckets = {buckets})")
+
+        def add(count):
+            with db.cursor().copy("COPY t FROM STDIN") as copy:
+                for id in range(rows, rows + count):
+                    copy.write_row((id, dice.randbytes(500).hex()))
+            return count
+
+        with pytest.raises(psycopg.errors.DiskFull):
+            while True:
+                rows += add(500)
+        assert ask(db, "SELECT count(*) FROM t") == [(rows,)]
+        # Seals that found no room rest for up to 30 s before each try.
+        db.execute("SET statement_timeout = '180s'")
+        # A seal that is under way may have the room for now.
+        assert comes_true(lambda: ask(db, "DELETE FROM t WHERE id % 3 <> 0") != "53100", 180)
+        kept = len(range(0, rows, 3))
+        db.execute("VACUUM t")
+        assert comes_true(lambda: min(map(free_mib, cluster.workers)) >= 28, FREED_WITHIN_S)
+        kept += add(2000)
+        assert ask(db, "SELECT count(*) FROM t") == [(kept,)]
+
+
+@pytest.mark.root
+@known_bug("seals of many buckets can take the room that full disks keep for deletes", race=True)
+def test_a_delete_finds_room_beside_seals(tmp_path):
+    dice = random.Random(1)
+    with on_small_disks(tmp_path / "cluster", "48m", 3, workers=3) as cluster, cluster.connect() as db:
+        db.execute("CREATE TABLE t (id int PRIMARY KEY, body text) WITH (buckets = 64)")
+        with pytest.raises(psycopg.errors.DiskFull):
+            for first in range(0, 1_000_000, 500):
+                with db.cursor().copy("COPY t FROM STDIN") as copy:
+                    for id in range(first, first + 500):
+                        copy.write_row((id, dice.randbytes(500).hex()))
+        expect(ask(db, "DELETE FROM t WHERE id % 3 <> 0") != "53100")
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("reads_its_rows", [False, True])
+def test_a_full_worker_that_lags_frees_a_load_that_was_rolled_back(tmp_path, reads_its_rows):
     dice, flags = random.Random(1), settings(coordinator="load-memory=12MiB")
     with on_small_disks(tmp_path / "cluster", "32m", 1, workers=3, flags=flags) as cluster:
         with cluster.connect() as db, cluster.connect() as loader:
             db.execute("CREATE TABLE t (id int, body text) WITH (buckets = 4)")
             load(db, "t", 100, dice)
             with loader.transaction(force_rollback=True):
-                load(loader, "t", 100_000, dice)
+                for _ in range(10):
+                    load(loader, "t", 10_000, dice)
+                    if reads_its_rows:
+                        loader.execute("SELECT count(*) FROM t")
                 for _ in range(30):
                     load(db, "t", 500, dice)
         full = cluster.workers[0]
-        expect(comes_true(lambda: free_mib(full) >= 8 and not full.metric("berth_replicas_lagging"), FREED_WITHIN_S))
+        assert comes_true(lambda: free_mib(full) >= 8 and not full.metric("berth_replicas_lagging"), FREED_WITHIN_S)
 
 
-@known_bug("s6: one open transaction keeps all that its coordinator commits later on the disks")
 def test_an_open_transaction_keeps_only_what_it_can_read(start_cluster):
     cluster, dice = start_cluster(workers=1), random.Random(1)
     with cluster.connect() as db, cluster.connect() as idle:
         db.execute("CREATE TABLE t (id int PRIMARY KEY, body text) WITH (buckets = 1); CREATE TABLE other (id int)")
+        db.execute("CREATE TABLE other_loads (id int, body text)")
         idle.execute("BEGIN; INSERT INTO other VALUES (1); SELECT count(*) FROM other")
         for _ in range(20):
             load(db, "t", 4000, dice, "(MODE upsert)")
             db.execute("VACUUM t")
-        expect(comes_true(lambda: cluster.workers[0].metric("berth_disk_bytes") < 8 << 20, FREED_WITHIN_S))
+        with db.transaction(force_rollback=True):
+            load(db, "other_loads", 20_000, dice)
+            db.execute("SELECT count(*) FROM other_loads")
+        assert comes_true(lambda: cluster.workers[0].metric("berth_disk_bytes") < 8 << 20, FREED_WITHIN_S)
+        idle.execute("COMMIT")
+        assert ask(db, "SELECT count(*) FROM other") == [(1,)]
 
 
-@known_bug("s4: deleted rows stay on the disks after VACUUM, if a transaction was open or the bucket has moved")
 def test_deleted_rows_leave_every_disk_after_a_vacuum(start_cluster):
     letters = [*map(chr, range(48, 92))] * 60 + [*map(chr, range(0x100, 0x800))]
     secret = "".join(random.Random(1).choices(letters, k=24))
@@ -123,15 +171,14 @@ def test_deleted_rows_leave_every_disk_after_a_vacuum(start_cluster):
         return comes_true(lambda: not holders(cluster), FREED_WITHIN_S + 2)
 
     flags = settings("threads=1", "replace-after=3s")
-    for cases in {"an open writer": 3, "an old reader": 5}, {"a moved bucket": 5}:
-        clusters = [start_cluster(workers=workers, flags=flags) for workers in cases.values()]
-        with ThreadPoolExecutor() as pool:
-            erased = dict(zip(cases, pool.map(is_erased, cases, clusters)))
-        expect(all(erased.values()), erased)
+    cases = {"an open writer": 3, "an old reader": 5, "a moved bucket": 5}
+    clusters = [start_cluster(workers=workers, flags=flags) for workers in cases.values()]
+    with ThreadPoolExecutor() as pool:
+        erased = dict(zip(cases, pool.map(is_erased, cases, clusters)))
+    assert all(erased.values()), erased
 
 
 @pytest.mark.root
-@known_bug("r13: the rows that a join shuffles can fill a worker's whole disk")
 def test_a_shuffle_leaves_room_on_the_disk(tmp_path):
     disk_mib, flags = 2200, settings(worker="memory=256MiB cache=64MiB threads=2")
     with on_small_disks(tmp_path / "cluster", f"{disk_mib}m", 1, workers=1, flags=flags) as cluster:
@@ -144,4 +191,19 @@ def test_a_shuffle_leaves_room_on_the_disk(tmp_path):
                 time.sleep(0.005)
             db.cancel_safe()
             reader.join()
-        expect(has_room)
+        assert has_room
+
+
+@pytest.mark.root
+def test_a_shuffle_that_does_not_fit_fails_alone(tmp_path):
+    flags = settings(worker="memory=128MiB cache=32MiB threads=2")
+    with on_small_disks(tmp_path / "cluster", "200m", 1, workers=1, flags=flags) as cluster:
+        cluster.sql("CREATE TABLE t WITH (buckets = 8) AS SELECT i, md5(i::text) s FROM generate_series(1, 100000) i")
+        cluster.sql("CREATE TABLE feed (id int)")
+        join = """SELECT count(*) FROM (SELECT s, repeat(s, 300) r FROM t) a
+            JOIN (SELECT md5(i::text) s, repeat(s, 300) r FROM t) b ON a.s = b.s AND a.r <= b.r"""
+        with cluster.connect() as db, cluster.connect() as reader, ThreadPoolExecutor() as pool:
+            answer = pool.submit(ask, reader, join)
+            while not answer.done():
+                db.execute("INSERT INTO feed SELECT generate_series(1, 20000)")
+            assert answer.result() == "53100"

@@ -1,14 +1,13 @@
 //! Fills a buffer: gathers batches into runs, sorts each run by partition, and keeps or spills its blocks.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::path::Path;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use berth_types::{Partition, Result, batch_bytes};
 
 use crate::buffer::{Block, Location};
-use crate::spill::SpillFile;
+use crate::spill::{SpillDisk, SpillFile};
 use crate::{Budget, Buffer, rows};
 
 /// A longer run gives each reader fewer and larger slices, but is memory that no budget has granted yet.
@@ -32,7 +31,7 @@ const HEAVY_PARTITIONS_MAX: usize = 32;
 /// Where a buffer may keep its rows.
 pub struct Storage {
     pub budget: Box<dyn Budget>,
-    pub spill_directory: Arc<Path>,
+    pub disk: Arc<SpillDisk>,
 }
 
 /// Rows are routed if their last column says which partition each goes to.
@@ -190,11 +189,10 @@ impl Builder {
     fn write(&mut self, rows: &RecordBatch) -> Result<()> {
         for start in (0..rows.num_rows()).step_by(BLOCK_ROWS) {
             let batch = rows.slice(start, BLOCK_ROWS.min(rows.num_rows() - start));
-            let directory =
-                &self.storage.as_ref().expect("only a buffer with storage spills").spill_directory;
+            let disk = &self.storage.as_ref().expect("only a buffer with storage spills").disk;
             let file = match &mut self.buffer.spill {
                 Some(file) => file,
-                none => none.insert(SpillFile::create(directory)?),
+                none => none.insert(SpillFile::create(disk.clone())?),
             };
             let location = Location::Disk(file.append(&batch)?);
             self.add_block(&batch, location);

@@ -29,5 +29,5 @@ pub use builder::{Builder, Storage};
 pub use router::Router;
 pub use rows::without_partitions;
 pub use select::{Selection, keep_skew_split};
-pub use spill::{Extent, SpillFile};
+pub use spill::{Extent, SpillDisk, SpillFile};
 pub use wire::{decode, encode};

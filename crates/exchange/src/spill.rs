@@ -1,8 +1,10 @@
 //! Blocks that did not fit in memory.
 
+use std::fmt;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use arrow::array::RecordBatch;
@@ -12,9 +14,21 @@ use crate::wire;
 
 const FILE_BYTES_MAX: u64 = 256 << 30;
 
+/// The disk is asked how much it can spare once for each so many bytes.
+const CHECKED_EVERY_BYTES: u64 = 256 << 10;
+
+/// The room that all of a node's spill files share.
+pub struct SpillDisk {
+    directory: PathBuf,
+    limit_bytes: u64,
+    spare_bytes: Box<dyn Fn() -> u64 + Send + Sync>,
+    used_bytes: AtomicU64,
+}
+
 /// The file has no name, so a crash leaves nothing behind.
 pub struct SpillFile {
     file: File,
+    disk: Arc<SpillDisk>,
     length: u64,
     read_bytes: AtomicU64,
 }
@@ -32,10 +46,51 @@ impl Extent {
     }
 }
 
+impl SpillDisk {
+    /// Spills take at most `limit_bytes`, and no more than is still spare, so commits have as much as they do.
+    pub fn new(
+        directory: PathBuf,
+        limit_bytes: u64,
+        spare_bytes: impl Fn() -> u64 + Send + Sync + 'static,
+    ) -> Arc<SpillDisk> {
+        Arc::new(SpillDisk {
+            directory,
+            limit_bytes,
+            spare_bytes: Box::new(spare_bytes),
+            used_bytes: 0.into(),
+        })
+    }
+
+    fn take(&self, bytes: u64) -> Result<()> {
+        let before = self.used_bytes.fetch_add(bytes, Relaxed);
+        let after = before + bytes;
+        let is_checked = before / CHECKED_EVERY_BYTES != after / CHECKED_EVERY_BYTES;
+        if after <= self.limit_bytes && !(is_checked && after + bytes > (self.spare_bytes)()) {
+            return Ok(());
+        }
+        self.give_back(bytes);
+        Err(Code::DiskFull.error(format!(
+            "queries have spilled all the {} MiB that a node's disk has for them: filter earlier, or try again later",
+            before >> 20
+        )))
+    }
+
+    fn give_back(&self, bytes: u64) {
+        self.used_bytes.fetch_sub(bytes, Relaxed);
+    }
+}
+
+impl fmt::Debug for SpillDisk {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.directory.fmt(f)
+    }
+}
+
 impl SpillFile {
-    pub fn create(directory: &Path) -> Result<SpillFile> {
+    pub fn create(disk: Arc<SpillDisk>) -> Result<SpillFile> {
+        let directory = &disk.directory;
         let file = std::fs::create_dir_all(directory).and_then(|()| tempfile::tempfile_in(directory));
-        Ok(SpillFile { file: file.map_err(cannot_spill)?, length: 0, read_bytes: AtomicU64::new(0) })
+        Ok(SpillFile { file: file.map_err(cannot_spill)?, disk, length: 0, read_bytes: AtomicU64::new(0) })
     }
 
     pub fn append(&mut self, batch: &RecordBatch) -> Result<Extent> {
@@ -44,7 +99,9 @@ impl SpillFile {
         }
         let bytes = wire::encode(batch)?;
         let extent = Extent { offset: self.length, length: bytes.len(), checksum: crc32fast::hash(&bytes) };
-        self.file.write_all_at(&bytes, extent.offset).map_err(cannot_spill)?;
+        self.disk.take(extent.bytes())?;
+        let written = self.file.write_all_at(&bytes, extent.offset);
+        written.inspect_err(|_| self.disk.give_back(extent.bytes())).map_err(cannot_spill)?;
         self.length += bytes.len() as u64;
         Ok(extent)
     }
@@ -64,6 +121,14 @@ impl SpillFile {
     }
 }
 
+impl Drop for SpillFile {
+    fn drop(&mut self) {
+        self.disk.give_back(self.length);
+    }
+}
+
 fn cannot_spill(error: std::io::Error) -> berth_types::Error {
-    Code::DiskFull.error(format!("cannot spill rows to disk: {error}"))
+    let code =
+        if error.kind() == std::io::ErrorKind::StorageFull { Code::DiskFull } else { Code::Unavailable };
+    code.error(format!("cannot spill rows to disk: {error}"))
 }

@@ -22,8 +22,10 @@ fn route(batch: &RecordBatch, output: &Output) -> Result<RecordBatch> {
 
 /// Row `id` has the key `id % keys`.
 fn fill(rows: i64, keys: i64, output: &Output, memory_bytes: usize) -> Arc<Buffer> {
-    let storage =
-        Storage { budget: Box::new(Bytes(memory_bytes)), spill_directory: std::env::temp_dir().into() };
+    let storage = Storage {
+        budget: Box::new(Bytes(memory_bytes)),
+        disk: berth_exchange::SpillDisk::new(std::env::temp_dir(), u64::MAX, || u64::MAX),
+    };
     let mut builder = Builder::new(output.partitions().is_some(), Some(storage));
     for start in (0..rows).step_by(5000) {
         let ids = start..rows.min(start + 5000);
@@ -74,7 +76,10 @@ fn a_result_keeps_its_order_through_a_spill() {
 #[test]
 fn a_spilled_shuffle_is_read_back_about_once_even_a_partition_at_a_time() {
     let sender = fill(2_400_000, 1000, &Output::Hash { by: vec![0] }, 8 << 20);
-    let storage = Storage { budget: Box::new(Bytes(16 << 20)), spill_directory: std::env::temp_dir().into() };
+    let storage = Storage {
+        budget: Box::new(Bytes(16 << 20)),
+        disk: berth_exchange::SpillDisk::new(std::env::temp_dir(), u64::MAX, || u64::MAX),
+    };
     let (mut reader, part) =
         (Builder::new(true, Some(storage)), |range| Selection::new(&Assignment::of(range), &SplitBy::Repeat));
     for quarter in 0..4 {

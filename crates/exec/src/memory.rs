@@ -4,11 +4,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
+use berth_exchange::SpillDisk;
 use berth_sql::error::wrap;
 use berth_types::{Code, Error, Result};
 
 use crate::profile::Line;
-use crate::spill::Disk;
+use crate::spill;
 
 /// An operator that holds less has nothing worth spilling.
 const SHARE_BYTES_MIN: usize = 1 << 20;
@@ -19,7 +20,7 @@ const SMALL_QUERY_PARTS: usize = 32;
 #[derive(Debug, Clone)]
 pub struct Memory {
     budget: Arc<Budget>,
-    disk: Option<Arc<Disk>>,
+    disk: Option<Arc<SpillDisk>>,
     is_overgrown: fn() -> bool,
 }
 
@@ -52,7 +53,7 @@ struct Budget {
 struct Pool {
     query: Budget,
     worker: Arc<Budget>,
-    disk: Option<Arc<Disk>>,
+    disk: Option<Arc<SpillDisk>>,
     is_overgrown: fn() -> bool,
     shares: AtomicUsize,
     /// The last refusal came from the node's limit, while the query was within its own.
@@ -61,7 +62,21 @@ struct Pool {
 
 impl Memory {
     pub fn new(worker_limit_bytes: usize, spill_dir: PathBuf) -> Result<Memory> {
-        Ok(Memory { disk: Some(Arc::new(Disk::new(spill_dir)?)), ..Memory::without_disk(worker_limit_bytes) })
+        Memory::keeping_free(worker_limit_bytes, spill_dir, || 0)
+    }
+
+    /// Spills leave alone as much of the disk as `kept_bytes` says.
+    pub fn keeping_free(
+        limit_bytes: usize,
+        spill_dir: PathBuf,
+        kept_bytes: impl Fn() -> u64 + Send + Sync + 'static,
+    ) -> Result<Memory> {
+        Ok(Memory { disk: Some(spill::disk(spill_dir, kept_bytes)?), ..Memory::without_disk(limit_bytes) })
+    }
+
+    /// For exchange buffers, which share it with the operators.
+    pub fn disk(&self) -> Option<Arc<SpillDisk>> {
+        self.disk.clone()
     }
 
     /// For a process that has nowhere to spill.
@@ -115,7 +130,7 @@ impl QueryMemory {
     }
 
     /// Without one, an operator that would spill is out of memory.
-    pub(crate) fn disk(&self) -> Result<Arc<Disk>> {
+    pub(crate) fn disk(&self) -> Result<Arc<SpillDisk>> {
         self.pool.disk.clone().ok_or_else(|| Code::OutOfMemory.error(self.pool.over_limit()))
     }
 }

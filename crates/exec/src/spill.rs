@@ -2,13 +2,12 @@
 //!
 //! An operator's [`SpillFile`] has no name, and is gone with the last [`Spilled`] that has a block in it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;
-use berth_exchange::Extent;
+use berth_exchange::{Extent, SpillDisk};
 use berth_sql::error::wrap;
 use berth_types::{Code, batch_bytes};
 use datafusion::error::Result;
@@ -19,21 +18,12 @@ use parking_lot::Mutex;
 use crate::profile::Line;
 use crate::quantum::pause;
 
-/// Operators may spill into half of the disk that is free at the start, and at least this much.
+/// The limit on spills is half of the disk that is free at the start, and at least this much.
 const DISK_BYTES_MIN: u64 = 1 << 30;
-
-#[derive(Debug)]
-pub(crate) struct Disk {
-    directory: PathBuf,
-    limit_bytes: u64,
-    used_bytes: AtomicU64,
-}
 
 pub(crate) struct SpillFile {
     file: Mutex<berth_exchange::SpillFile>,
-    bytes: AtomicU64,
     schema: SchemaRef,
-    disk: Arc<Disk>,
     line: Option<Line>,
 }
 
@@ -47,38 +37,36 @@ pub(crate) struct Spilled {
     pub largest_block_bytes: usize,
 }
 
-impl Disk {
-    pub fn new(directory: PathBuf) -> berth_types::Result<Disk> {
-        let free = std::fs::create_dir_all(&directory).and_then(|()| Ok(rustix::fs::statvfs(&directory)?));
-        let free = free.map_err(|cause| {
-            Code::Unavailable.error(format!("cannot spill to {}: {cause}", directory.display()))
-        })?;
-        let limit_bytes = (free.f_bavail * free.f_frsize / 2).max(DISK_BYTES_MIN);
-        Ok(Disk { directory, limit_bytes, used_bytes: AtomicU64::new(0) })
-    }
+/// `kept_bytes` says how much of the disk must stay free.
+pub(crate) fn disk(
+    directory: PathBuf,
+    kept_bytes: impl Fn() -> u64 + Send + Sync + 'static,
+) -> berth_types::Result<Arc<SpillDisk>> {
+    let free = |directory: &Path| rustix::fs::statvfs(directory).map(|disk| disk.f_bavail * disk.f_frsize);
+    let at_start = std::fs::create_dir_all(&directory).and_then(|()| Ok(free(&directory)?));
+    let at_start = at_start.map_err(|cause| {
+        Code::Unavailable.error(format!("cannot spill to {}: {cause}", directory.display()))
+    })?;
+    // A disk that does not say fails the write, if anything.
+    Ok(SpillDisk::new(directory.clone(), (at_start / 2).max(DISK_BYTES_MIN), move || {
+        free(&directory).map_or(u64::MAX, |free| free.saturating_sub(kept_bytes()))
+    }))
 }
 
 impl SpillFile {
     pub fn create(
-        disk: berth_types::Result<Arc<Disk>>,
+        disk: berth_types::Result<Arc<SpillDisk>>,
         schema: SchemaRef,
         line: Option<Line>,
     ) -> Result<Arc<SpillFile>> {
         let disk = disk.map_err(wrap)?;
-        let file = Mutex::new(berth_exchange::SpillFile::create(&disk.directory).map_err(wrap)?);
-        Ok(Arc::new(SpillFile { file, bytes: AtomicU64::new(0), schema, disk, line }))
+        let file = Mutex::new(berth_exchange::SpillFile::create(disk).map_err(wrap)?);
+        Ok(Arc::new(SpillFile { file, schema, line }))
     }
 
     fn append(&self, rows: &RecordBatch) -> Result<Extent> {
         let extent = self.file.lock().append(rows).map_err(wrap)?;
         self.line.iter().for_each(|line| line.count(|counts| counts.stats.spilled_bytes += extent.bytes()));
-        self.bytes.fetch_add(extent.bytes(), Relaxed);
-        if self.disk.used_bytes.fetch_add(extent.bytes(), Relaxed) > self.disk.limit_bytes {
-            return Err(wrap(Code::DiskFull.error(format!(
-                "queries have spilled all the {} MiB that a node's disk has for them: filter earlier, or try again later",
-                self.disk.limit_bytes >> 20
-            ))));
-        }
         Ok(extent)
     }
 
@@ -87,12 +75,6 @@ impl SpillFile {
         let (_, columns, rows) = self.file.lock().read(extent).map_err(wrap)?.into_parts();
         let options = RecordBatchOptions::new().with_row_count(Some(rows));
         Ok(RecordBatch::try_new_with_options(self.schema.clone(), columns, &options)?)
-    }
-}
-
-impl Drop for SpillFile {
-    fn drop(&mut self) {
-        self.disk.used_bytes.fetch_sub(*self.bytes.get_mut(), Relaxed);
     }
 }
 

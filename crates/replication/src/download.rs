@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use berth_protocol::seals::FetchRange;
-use berth_storage::Download;
+use berth_storage::{Download, Purpose};
 use berth_types::{ClusterId, CommitId, ReplicaKey, Result, SealedFile};
 use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
@@ -87,11 +87,12 @@ impl Replicas {
         &self,
         sources: &Sources,
         mut files: Vec<(ReplicaKey, CommitId, SealedFile)>,
+        purpose: Purpose,
     ) -> Result<FxHashSet<ReplicaKey>> {
         // By hash, which mixes the buckets, and so their peers.
         files.sort_unstable_by_key(|(_, _, file)| file.id);
         let download = |(key, commit, file)| async move {
-            Ok((!self.download_file(sources, key, commit, file).await?).then_some(key))
+            Ok((!self.download_file(sources, key, commit, file, purpose).await?).then_some(key))
         };
         let failed = stream::iter(files).map(download).buffer_unordered(FILES_IN_FLIGHT);
         failed.try_filter_map(|key| std::future::ready(Ok(key))).try_collect().await
@@ -103,9 +104,10 @@ impl Replicas {
         key: ReplicaKey,
         commit: CommitId,
         file: SealedFile,
+        purpose: Purpose,
     ) -> Result<bool> {
         let (id, peers) = (file.id, sources.of(key));
-        let begun = self.on_disk(move |store| store.begin_download(key, commit, file)).await??;
+        let begun = self.on_disk(move |store| store.begin_download(key, commit, file, purpose)).await??;
         let Some((download, mut wanted)) = begun.map(|(download, wanted)| (Arc::new(download), wanted))
         else {
             return Ok(true);

@@ -26,6 +26,7 @@ mod folder;
 mod gaps;
 mod heartbeat;
 mod identity;
+mod leftovers;
 mod maintenance;
 mod mend;
 mod metrics;

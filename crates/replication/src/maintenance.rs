@@ -49,7 +49,7 @@ impl Replicas {
         }
     }
 
-    /// Says whether there may be more to merge.
+    /// Says whether there may be more to merge or to sweep.
     async fn compact_and_collect(&self, current: Current) -> Result<bool> {
         let votes: Vec<_> = current.votes().filter(|(_, vote)| vote.head != Head::EMPTY).collect();
         let merged = self.in_jobs(&votes, Store::compact).await;
@@ -58,8 +58,8 @@ impl Replicas {
         let reclaimed = self.on_disk(move |store| {
             store.collect(&current, current.confirmed_at);
             store.release_set_aside(current.votes(), current.confirmed_at);
-            sweeper.lock().sweep(store, &current);
-            store.reclaim()
+            let is_sweeping = sweeper.lock().sweep(store, &current);
+            store.reclaim().map(|()| is_sweeping)
         });
         let reclaimed = reclaimed.await?;
         self.in_jobs(&votes, |store, votes| {
@@ -67,7 +67,7 @@ impl Replicas {
             Ok(())
         })
         .await?;
-        reclaimed.and(merged).map(|merged| merged.contains(&true))
+        Ok(reclaimed? | merged?.contains(&true))
     }
 
     async fn in_jobs<T: Send + 'static>(

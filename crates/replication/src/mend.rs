@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use berth_protocol::data::{Describe, FetchSegments};
-use berth_storage::{Arrival, Shortfall, segment};
+use berth_storage::{Arrival, Purpose, Shortfall, segment};
 use berth_types::{ClusterId, Code, CommitId, Depth, Head, Link, ReplicaKey, Result, SegmentId};
 use futures::future::join_all;
 use rustc_hash::FxHashMap;
@@ -86,7 +86,7 @@ impl Replicas {
             files.extend(shortfall.files.into_iter().map(|(commit, file)| (key, commit, file)));
             missing.extend(shortfall.segments.into_iter().map(|(commit, id)| (key, commit, id)));
         }
-        self.download(sources, files).await?;
+        self.download(sources, files, Purpose::Growth).await?;
         for (&peer, keys) in peers {
             let wanted = missing.iter().filter(|(key, ..)| keys.contains(key));
             let alone = |&(key, commit, id): &_| {

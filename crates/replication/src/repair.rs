@@ -63,7 +63,8 @@ impl Replicas {
 
     /// Says whether every desired head is here now.
     async fn repair(self: &Arc<Self>, current: Current) -> Result<bool> {
-        let mut lacking = self.on_disk(move |store| store.lacking(current.heads())).await?;
+        let heads = current.clone();
+        let mut lacking = self.on_disk(move |store| store.lacking(heads.heads())).await?;
         if !lacking.is_empty() {
             self.set_lagging(&lacking);
             tokio::time::sleep(IN_FLIGHT_GRACE).await;
@@ -72,6 +73,11 @@ impl Replicas {
         self.set_lagging(&lacking);
         if lacking.is_empty() {
             return Ok(true);
+        }
+        if self.on_disk(Store::is_nearly_full).await?
+            && let Err(error) = self.collect_lagging(&current, &lacking).await
+        {
+            tracing::debug!(%error, "cannot ask the peers what is garbage");
         }
         let before = lacking.len();
         let pulled_bytes = self.counters.pulled_bytes.load(Relaxed);

@@ -5,7 +5,7 @@
 //! Invariant: a seal is reported as held only if it was whole before a sync that has since succeeded.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use berth_protocol::seals::{DescribeSeals, PrepareSeals, SealOrder, SealProgress};
 use berth_rpc::Router;
@@ -32,6 +32,8 @@ const FRAME_BYTES: u64 = 4 << 20;
 const BUILDERS_MAX: usize = 4;
 /// A builder gets a quarter of a core that it shares with a query, so a saturated worker still seals.
 const NICENESS: i32 = 5;
+/// The seals that it has just built will free room. A seal that fails instead rests for longer each time.
+const ROOM_WAIT: Duration = Duration::from_secs(8);
 const COPIES_MAX: usize = 2;
 /// Time enough to install files that are here already. A query that waits in vain has to start a stage again.
 const INSTALL_WAIT: Duration = Duration::from_millis(150);
@@ -241,6 +243,10 @@ impl Replicas {
                 continue;
             }
             let mut shortfalls = self.write(0, |store| store.propose(offers)).await?;
+            for (key, shortfall) in &mut shortfalls {
+                // One that is behind keeps its tail until it has caught up, and needs the room for that.
+                shortfall.frees_room = !self.lagging.lock().contains(key);
+            }
             // A seal of many files goes by itself: only a whole one is of use, and frees any room.
             let large = Vec::from_iter(shortfalls.extract_if(.., |(_, shortfall)| shortfall.files.len() > 1));
             for shortfalls in [shortfalls].into_iter().chain(large.into_iter().map(|large| vec![large])) {
@@ -306,14 +312,32 @@ fn build(
     is_wanted: &impl Fn(&SealOrder) -> bool,
 ) -> Result<()> {
     let (mut done, mut outcome) = (Vec::<Built>::new(), Ok(()));
+    // Then each is recorded at once, or it would not count against the room for the next.
+    let is_nearly_full = store.is_nearly_full();
+    let mut built_at = None::<Instant>;
     for order @ SealOrder { key, seals, purges, .. } in orders {
         let Some(table) = tables.iter().find(|table| table.id == key.table) else { continue };
-        match store.build_seal_while(table, key.bucket, seals, *purges, limits, &|| is_wanted(order)) {
-            Ok(built) => done.push(built),
+        let built = loop {
+            match store.build_seal_while(table, key.bucket, seals, *purges, limits, &|| is_wanted(order)) {
+                Err(error)
+                    if error.code == Code::DiskFull
+                        && built_at.is_some_and(|at| at.elapsed() < ROOM_WAIT) =>
+                {
+                    store.keep_built(std::mem::take(&mut done))?;
+                    std::thread::sleep(ROOM_WAIT / 16)
+                }
+                built => break built,
+            }
+        };
+        match built {
+            Ok(built) => {
+                done.push(built);
+                built_at = Some(Instant::now());
+            }
             Err(error) if error.code == Code::Cancelled => {}
             Err(error) => outcome = Err(error),
         }
-        if done.iter().map(Built::bytes).sum::<u64>() >= FRAME_BYTES {
+        if done.iter().map(Built::bytes).sum::<u64>() >= FRAME_BYTES || is_nearly_full {
             store.keep_built(std::mem::take(&mut done))?;
         }
     }

@@ -1,58 +1,116 @@
 //! After a purge, gets the bytes of a table's deleted rows off this disk.
 //!
 //! The purge has left them out of the sealed files. They may still be in the files and packs that older versions are
-//! read from, among the garbage of packs that are not worth rewriting, and in read replicas, which are never sealed.
+//! read from, in what open commits have staged, among the garbage of packs that are not worth rewriting, and in read
+//! replicas, which are never sealed. So every worker sweeps, and again whenever one of those has let go. It does not
+//! wait for the last, which may be a transaction that began after the purge.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use berth_storage::{Intent, Store};
-use berth_types::{ReplicaKey, TableId};
-use rustc_hash::FxHashMap;
+use berth_types::{CommitId, ReplicaKey, TableId, Version};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::desired_state::{Current, READ_REPLICA_LIFETIME};
+
+/// Before each sweep of a table. It lets the watermark pass, and fetches that were under way end.
+const PAUSE: Duration = Duration::from_secs(8);
 
 /// It is not stored, so a worker that starts sweeps once more.
 #[derive(Default)]
 pub(crate) struct Sweeper {
     /// By table, how many of its purges it has heard of.
     purges: FxHashMap<TableId, u32>,
-    /// The replicas that may still stand on a seal from before this generation.
-    awaited: FxHashMap<ReplicaKey, u32>,
-    /// Whose read replicas are yet to be dropped.
-    tables: Vec<TableId>,
+    /// One outlives its table, whose garbage may too.
+    pending: FxHashMap<TableId, Purge>,
     /// When it was last asked to catch up, and so to become a voter of what may look like a read replica.
     pub caught_up_at: Option<Instant>,
 }
 
+struct Purge {
+    /// It had ended by then.
+    version: Version,
+    /// The replicas that may still stand on a seal from before this generation.
+    awaited: FxHashMap<ReplicaKey, u32>,
+    /// The commits that were open when the watermark last moved, up to `version`.
+    open: FxHashSet<CommitId>,
+    /// At the last sweep.
+    swept: Option<Holds>,
+    not_before: Instant,
+}
+
+/// What may keep deleted rows here.
+#[derive(Clone, Copy, PartialEq)]
+struct Holds {
+    watermark: Version,
+    replicas: usize,
+    commits: usize,
+    keeps_read_replicas: bool,
+}
+
 impl Sweeper {
-    /// Call it between collecting and reclaiming. Never waits for the disk.
-    pub fn sweep(&mut self, store: &Store, current: &Current) {
+    /// Call it between collecting and reclaiming. Says whether it must be called again, even if nothing changes.
+    pub fn sweep(&mut self, store: &Store, current: &Current) -> bool {
+        self.hear_of_purges(current);
+        let keeps_read_replicas =
+            self.caught_up_at.is_some_and(|at| current.confirmed_at <= at + READ_REPLICA_LIFETIME);
+        self.pending.retain(|table, purge| !purge.advance(store, current, *table, keeps_read_replicas));
+        self.pending.values().any(|purge| current.confirmed_at < purge.not_before)
+    }
+
+    fn hear_of_purges(&mut self, current: &Current) {
         self.purges.retain(|table, _| !current.is_dropped(*table));
         for desired in current.desired_state.tables.iter().filter(|desired| desired.purges > 0) {
             let table = desired.table.id;
-            if self.purges.insert(table, desired.purges).is_none_or(|known| known < desired.purges) {
-                let replicas = desired.replicas.iter();
-                self.awaited.extend(
-                    replicas.map(|it| (ReplicaKey { table, bucket: it.bucket }, it.seals.generation)),
-                );
-                self.tables.push(table);
+            if self.purges.insert(table, desired.purges).is_some_and(|known| known >= desired.purges) {
+                continue;
             }
+            let replicas = desired.replicas.iter();
+            let awaited = replicas.map(|it| (ReplicaKey { table, bucket: it.bucket }, it.seals.generation));
+            // One purge after another must not put the sweeps off.
+            let not_before =
+                self.pending.get(&table).map_or(current.confirmed_at + PAUSE, |it| it.not_before);
+            let (version, open) = (current.desired_state.version, FxHashSet::default());
+            self.pending
+                .insert(table, Purge { version, awaited: awaited.collect(), open, swept: None, not_before });
         }
-        let mut has_garbage = false;
-        if self.caught_up_at.is_none_or(|at| current.confirmed_at > at + READ_REPLICA_LIFETIME) {
-            for table in self.tables.drain(..) {
-                has_garbage |= store.drop_read_replicas(table, current);
-            }
+    }
+}
+
+impl Purge {
+    /// Says whether that was the last sweep: nothing held any rows at the one before.
+    fn advance(
+        &mut self,
+        store: &Store,
+        current: &Current,
+        table: TableId,
+        keeps_read_replicas: bool,
+    ) -> bool {
+        if current.confirmed_at < self.not_before {
+            return false;
         }
-        // All at once, since a sweep rewrites every pack.
-        if !self.awaited.is_empty() {
-            let is_old =
-                |key, generation| store.oldest_generation(key).is_some_and(|oldest| oldest < generation);
-            self.awaited.retain(|key, generation| is_old(*key, *generation));
-            has_garbage |= self.awaited.is_empty();
+        let watermark = current.desired_state.watermark.min(self.version);
+        if self.swept.is_none_or(|swept| swept.watermark != watermark) {
+            self.open = store.open_commits(table, current);
         }
-        if has_garbage {
-            store.sweep();
+        self.open.retain(|commit| current.may_still_win(*commit));
+        self.awaited.retain(|key, generation| {
+            current.vote(*key).is_some()
+                && store.oldest_generation(*key).is_some_and(|oldest| oldest < *generation)
+        });
+        let holds =
+            Holds { watermark, replicas: self.awaited.len(), commits: self.open.len(), keeps_read_replicas };
+        let is_unchanged = self.swept.replace(holds) == Some(holds);
+        let is_free =
+            holds == Holds { watermark: self.version, replicas: 0, commits: 0, keeps_read_replicas: false };
+        if is_unchanged && !is_free {
+            return false;
         }
+        if !keeps_read_replicas {
+            store.drop_read_replicas(table, current);
+        }
+        store.sweep(table);
+        self.not_before = current.confirmed_at + PAUSE;
+        is_unchanged
     }
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use berth_protocol::data::FetchSegments;
 use berth_protocol::seals::FetchRange;
 use berth_rpc::Router;
-use berth_storage::{Arrival, Shortfall};
+use berth_storage::{Arrival, Purpose, Shortfall};
 use berth_types::{Code, Link, ReplicaKey, Result};
 use bytes::Bytes;
 
@@ -75,17 +75,36 @@ impl Replicas {
 impl Transfer<'_> {
     /// Adopts each replica's links if the peer gives all that they lack. What arrives is readable, but not yet synced.
     pub async fn copy(&self, shortfalls: Vec<(ReplicaKey, Shortfall)>) -> Result<()> {
+        let mut freeing = Vec::from_iter(shortfalls.iter().filter(|(_, it)| it.frees_room).cloned());
+        let count = shortfalls.len();
+        match self.copy_for(Purpose::Growth, shortfalls).await {
+            // One by one, since the reserve is for no more, and only a whole seal frees anything.
+            Err(full) if full.code == Code::DiskFull => {
+                let outcome = if freeing.len() == count { Ok(()) } else { Err(full) };
+                freeing.sort_by_key(|(_, it)| {
+                    it.files.iter().map(|(_, file)| u64::from(file.length)).sum::<u64>()
+                });
+                for shortfall in freeing {
+                    self.copy_for(Purpose::Replace, vec![shortfall]).await?;
+                }
+                outcome
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn copy_for(&self, purpose: Purpose, shortfalls: Vec<(ReplicaKey, Shortfall)>) -> Result<()> {
         let (mut links, mut missing, mut files) = (Vec::new(), Vec::new(), Vec::new());
         for (key, shortfall) in shortfalls {
             files.extend(shortfall.files.into_iter().map(|(commit, file)| (key, commit, file)));
             links.extend(shortfall.links.into_iter().map(|link| (key, link)));
             missing.extend(shortfall.segments.into_iter().map(|(commit, id)| (key, commit, id)));
         }
-        let mut spoiled = self.replicas.download(self.sources, files).await?;
+        let mut spoiled = self.replicas.download(self.sources, files, purpose).await?;
         let (mut rest, mut arrivals) = (&missing[..], Vec::new());
         while !rest.is_empty() {
             if !arrivals.is_empty() {
-                self.adopt(std::mem::take(&mut arrivals), Vec::new()).await?;
+                self.adopt(purpose, std::mem::take(&mut arrivals), Vec::new()).await?;
             }
             let segments = rest.iter().take(SEGMENTS_PER_PAGE_MAX).map(|&(key, _, id)| (key, id)).collect();
             let page = self
@@ -109,13 +128,18 @@ impl Transfer<'_> {
         }
         links.retain(|(key, _)| !spoiled.contains(key));
         self.replicas.counters.pulled_links.fetch_add(links.len() as u64, Relaxed);
-        self.adopt(arrivals, links).await
+        self.adopt(purpose, arrivals, links).await
     }
 
-    async fn adopt(&self, segments: Vec<Arrival>, links: Vec<(ReplicaKey, Link)>) -> Result<()> {
+    async fn adopt(
+        &self,
+        purpose: Purpose,
+        segments: Vec<Arrival>,
+        links: Vec<(ReplicaKey, Link)>,
+    ) -> Result<()> {
         let bytes: usize = segments.iter().map(|segment| segment.bytes.len()).sum();
         let keys = Vec::from_iter(segments.iter().map(|segment| segment.key));
-        self.replicas.write(bytes, |store| store.adopt(segments, links)).await?;
+        self.replicas.write(bytes, move |store| store.adopt_for(purpose, segments, links)).await?;
         self.replicas.stalls.lock().note_progress(keys);
         self.replicas.counters.pulled_bytes.fetch_add(bytes as u64, Relaxed);
         Ok(())

@@ -249,6 +249,8 @@ pub(crate) mod recovery {
     pub const RETRY_PAUSE: Duration = Duration::from_millis(400);
     /// A few rounds over three replicas.
     pub const TRIES_MAX: usize = 12;
+    /// Of those, how many may end for want of room to spill: one for each replica.
+    pub const FULL_DISKS_MAX: usize = 3;
     /// Each lost output starts stages again, so a query that keeps losing them would never end.
     pub const LOSSES_MAX: u32 = 16;
     /// The other bounds multiply. This one ends a query whose attempts have kept failing for so long, with no gap

@@ -7,6 +7,7 @@ use berth_types::{CommitId, Head, Link, ReplicaKey, Seals, TableId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Store;
+use crate::log::frame::Label;
 use crate::replica::Replica;
 use crate::store::CHANGES_PER_LOCK;
 
@@ -51,6 +52,52 @@ impl Store {
         self.forget_shapes(|table| intent.is_dropped(table));
         self.cache.forget_dropped();
         self.doom_files(intent);
+    }
+
+    /// Collects what a replica that lacks its head has of commits that are over. Each of `proofs` is a peer's
+    /// [`Store::chain`] to the head that `intent` names, which has all of those that won.
+    pub fn collect_lagging(&self, key: ReplicaKey, proofs: &[Vec<Link>], intent: &impl Intent) {
+        // What it has acknowledged is listed by a link of its own, unless that link can no longer be read.
+        let is_all_read = self.set_aside_bytes() == 0;
+        let Some(vote) = intent.vote(key).filter(|_| proofs.len() > usize::from(!is_all_read)) else {
+            return;
+        };
+        let mut won = FxHashMap::default();
+        for proof in proofs {
+            let mut next = vote.head;
+            for link in proof {
+                if link.head == next {
+                    won.insert(link.height, link.head);
+                    next = link.parent;
+                }
+            }
+            if next != Head::EMPTY {
+                return;
+            }
+        }
+        let offered = FxHashSet::from_iter(proofs.iter().flatten().flat_map(|link| &link.segments).copied());
+        let _tail = self.log.tail();
+        let mut replicas = self.replicas.write();
+        let Some(replica) = replicas.get_mut(&key).filter(|replica| !replica.holds(vote.head)) else {
+            return;
+        };
+        let private = FxHashSet::from_iter(replica.private_heads());
+        // One that a shortcut passes over may have won.
+        let has_lost = |link: &Link| {
+            private.contains(&link.head) || won.get(&link.height).is_some_and(|won| *won != link.head)
+        };
+        replica.entries.retain(|entry| !has_lost(&entry.link) || intent.may_still_win(entry.link.commit));
+        // They keep deleted packs open, until a watermark that it does not have. Without them it abstains from checks.
+        replica.entries.iter_mut().for_each(|entry| entry.written = None);
+        replica.prove();
+        replica.drop_lost_candidates(&vote.seals);
+        replica
+            .drop_unlisted(|segment| offered.contains(&segment.id) || intent.may_still_win(segment.commit));
+        drop(replicas);
+        let unclaimed = self.log.files.unclaimed().into_iter();
+        self.log
+            .files
+            .doom(unclaimed.filter(|(own, id)| is_all_read && *own == key && !offered.contains(id)));
     }
 
     /// A file that nothing lists may be the last copy of what an unreadable link lists.
@@ -155,7 +202,24 @@ impl Replica {
         {
             return;
         }
+        self.drop_unlisted(|segment| intent.may_still_win(segment.commit));
+    }
+
+    fn drop_unlisted(&mut self, must_stay: impl Fn(&Label) -> bool) {
         let listed: FxHashSet<_> = self.links().flat_map(|link| &link.segments).copied().collect();
-        self.segments.retain(|id, segment| listed.contains(id) || intent.may_still_win(segment.label.commit));
+        self.segments.retain(|id, segment| listed.contains(id) || must_stay(&segment.label));
+    }
+
+    /// Those that a transaction has read its own changes from. No catalog names one.
+    fn private_heads(&self) -> impl Iterator<Item = Head> {
+        // Each with the committed head below, and how many segments it adds to that.
+        let mut private = FxHashMap::<Head, (Head, usize)>::default();
+        for link in self.entries.iter().map(|entry| &entry.link) {
+            let (base, below) = private.get(&link.parent).copied().unwrap_or((link.parent, 0));
+            if base.then_privately(link.commit, below + link.segments.len()) == link.head {
+                private.insert(link.head, (base, below + link.segments.len()));
+            }
+        }
+        private.into_keys()
     }
 }

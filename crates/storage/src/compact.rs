@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::compute::concat_batches;
-use berth_types::{Error, Link, ReplicaKey, Result, SegmentId};
+use berth_types::{Code, Error, Link, ReplicaKey, Result, SegmentId};
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 
@@ -19,7 +19,7 @@ use crate::merging::{FanIn, Lots};
 use crate::proof::{Entry, Proof};
 use crate::segment::Summary;
 use crate::stored::Segment;
-use crate::{Arrival, Part, Store, Vote};
+use crate::{Arrival, Part, Purpose, Store, Vote};
 
 /// For one replica at a time.
 const MERGES_MAX: usize = 4;
@@ -48,7 +48,17 @@ impl Store {
     pub fn compact(&self, votes: &[(ReplicaKey, Vote)]) -> Result<bool> {
         self.derive(self.underived(votes.iter().map(|(key, _)| *key)));
         // The head first, while its links still tell which commit each segment came with.
-        let merged_any = self.fold_all(votes, Reach::Head)? | self.fold_all(votes, Reach::Watermark)?;
+        let fold = |merges| {
+            Ok::<_, Error>(
+                self.fold_all(votes, Reach::Head, merges)?
+                    | self.fold_all(votes, Reach::Watermark, merges)?,
+            )
+        };
+        // A full disk needs the links all the more, since they let old versions go.
+        let merged_any = match fold(!self.is_nearly_full()) {
+            Err(error) if error.code == Code::DiskFull => fold(false),
+            outcome => outcome,
+        }?;
         for &(key, vote) in votes {
             if let Some(memtables) = self.next_memtables(key, vote) {
                 self.replicas.write().entry(key).and_modify(|replica| replica.set_memtables(memtables));
@@ -104,10 +114,10 @@ impl Store {
         Ok(segment)
     }
 
-    fn fold_all(&self, votes: &[(ReplicaKey, Vote)], reach: Reach) -> Result<bool> {
+    fn fold_all(&self, votes: &[(ReplicaKey, Vote)], reach: Reach, merges: bool) -> Result<bool> {
         let (mut folds, mut bytes, mut merged_any) = (Vec::new(), 0, false);
         for &(key, vote) in votes {
-            let Some(fold) = self.fold(key, vote, reach) else { continue };
+            let Some(fold) = self.fold(key, vote, reach, merges) else { continue };
             merged_any |= !fold.merged.is_empty();
             bytes += fold.merged.iter().map(|merged| merged.bytes.len()).sum::<usize>();
             folds.push(fold);
@@ -120,7 +130,7 @@ impl Store {
         Ok(merged_any)
     }
 
-    fn fold(&self, key: ReplicaKey, vote: Vote, reach: Reach) -> Option<Fold> {
+    fn fold(&self, key: ReplicaKey, vote: Vote, reach: Reach, merges: bool) -> Option<Fold> {
         let replicas = self.replicas.read();
         let replica = replicas.get(&key)?;
         let head = if reach == Reach::Watermark { vote.watermark } else { vote.head };
@@ -151,7 +161,7 @@ impl Store {
         let segments = || tail.iter().flat_map(|below| &below.link.segments).map(|id| &replica.segments[id]);
         if segments().any(|segment| segment.deletes_rows()) {
             let segments = Vec::from_iter(segments().cloned());
-            let start = if head == vote.head {
+            let start = if merges && head == vote.head {
                 MergedTail::run_start(&segments, fan_in.tier())
             } else {
                 segments.len()
@@ -167,7 +177,7 @@ impl Store {
         for below in tail {
             lots.add(below.link.segments.iter().map(|id| replica.segments[id].clone()));
             // Merging at a watermark that the head has left would be for nobody.
-            if head == vote.head {
+            if merges && head == vote.head {
                 lots.join_smallest(fan_in);
             }
         }
@@ -233,7 +243,11 @@ impl Store {
             assert!(merged.iter().all(|new| link.segments.contains(&new.id)), "a fold lists what it merged");
         }
         let segments = folds.iter().flat_map(|fold| fold.merged.clone()).collect();
-        self.add(segments, folds.iter().map(|fold| (fold.key, fold.link.clone())).collect())?;
+        self.add(
+            Purpose::Growth,
+            segments,
+            folds.iter().map(|fold| (fold.key, fold.link.clone())).collect(),
+        )?;
         for Fold { key, link, changes, .. } in &mut folds {
             if let Some(tail) = changes.take() {
                 self.settle_merged(*key, link.head, tail);

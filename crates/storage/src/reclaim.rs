@@ -13,7 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::Store;
 use crate::log::files::pieces_hash_to;
 use crate::log::frame::{self, Listing};
-use crate::log::{Pack, Place, disk_error};
+use crate::log::{Pack, Place, REWRITTEN_FRAME_BYTES, disk_error};
 use crate::replica::Replica;
 use crate::stored::Segment;
 
@@ -28,7 +28,9 @@ const SEAL_WAIT: Duration = Duration::from_secs(60);
 /// load has some of every bucket, so otherwise half of them would have to be sealed before any room came back.
 const SHORT_OF_ROOM_PACKS: u64 = 4;
 const SHORT_DIVISOR: u64 = 8;
-const FRAME_BYTES: u64 = 4 << 20;
+/// The same while it refuses rows, so that dropping even a small table helps.
+const FULL_DIVISOR: u64 = 32;
+const SMALL_PACK_BYTES: u64 = SHORT_DIVISOR * GARBAGE_BYTES_MIN;
 /// Upper bounds on what a listing spends on a segment or a link, so that a rewritten pack counts as live.
 const RECORD_BYTES: u64 = 64;
 /// The least that a disk reads.
@@ -82,7 +84,10 @@ impl Store {
         packs.iter().filter(|pack| pack.is_unlinked()).for_each(|pack| pack.tainted.store(true, SeqCst));
         let allowed = (self.log.files.usage().1 / FILE_BYTES_PER_GARBAGE_BYTE).min(ALLOWED_GARBAGE_BYTES_MAX);
         let mut excess = packs.iter().map(|pack| garbage(pack)).sum::<u64>().saturating_sub(allowed);
-        let is_short = !self.log.has_room_for_packs(SHORT_OF_ROOM_PACKS);
+        self.measure_seal_room(&[]);
+        let is_short = self.log.free_bytes() < SHORT_OF_ROOM_PACKS * self.log.largest_pack_bytes(0);
+        let divisor =
+            if self.is_nearly_full() { Some(FULL_DIVISOR) } else { is_short.then_some(SHORT_DIVISOR) };
         packs.sort_by_key(|pack| live(pack));
         // Some pack must say whose the data is. Those of earlier builds do not, so the smallest is written again.
         let needed = Vec::from_iter(packs.iter().filter(|pack| live(pack) > 0));
@@ -91,11 +96,12 @@ impl Store {
         let to_name = needed.first().filter(|_| is_ownerless).map(|pack| pack.number);
         packs.retain(|pack| {
             let is_worthwhile = garbage(pack) > live(pack) && garbage(pack) >= GARBAGE_BYTES_MIN;
-            let is_needed = is_short && garbage(pack) >= GARBAGE_BYTES_MIN.max(live(pack) / SHORT_DIVISOR);
+            let is_needed =
+                divisor.is_some_and(|divisor| garbage(pack) >= live(pack).max(SMALL_PACK_BYTES) / divisor);
             let is_due = pack.is_tainted()
                 || is_needed
                 || to_name == Some(pack.number)
-                || pack.number < self.swept_packs_end.load(SeqCst)
+                || pack.is_swept.load(SeqCst)
                 || live(pack) == 0
                 || excess > 0 && is_worthwhile && !is_passing(pack);
             let is_taken = pack.awaits_draining()
@@ -166,7 +172,7 @@ impl Store {
             let mut bytes = 0;
             let has_room = |segment: &&Arc<Segment>| {
                 bytes += u64::from(segment.label.length);
-                bytes <= FRAME_BYTES
+                bytes <= REWRITTEN_FRAME_BYTES
             };
             let (frame, rest) = segments.split_at(segments.iter().take_while(has_room).count().max(1));
             self.move_segments(frame)?;

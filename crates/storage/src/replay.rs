@@ -29,6 +29,7 @@ impl Store {
             );
         }
         store.log.packs().iter().for_each(|pack| pack.stop_reading_ahead());
+        store.measure_seal_room(&[]);
         Ok(Arc::new(store))
     }
 
@@ -44,6 +45,7 @@ impl Store {
             pack.gaps.get_or_init(|| reading.gaps);
             let synced_bytes = reading.frames.last().map_or(0, |frame| frame.listing.synced_bytes);
             for frame in reading.frames {
+                pack.count_records(&frame.listing);
                 let labels = &frame.listing.segments;
                 let placed = labels.iter().zip(Place::each(&pack, frame.payload_offset, labels));
                 for (&label, place) in placed.filter(|(label, _)| is_wanted(&label.key)) {

@@ -105,6 +105,20 @@ impl Replica {
         files.filter(|file| !installed.contains(&file.id)).map(|file| u64::from(file.length)).sum()
     }
 
+    /// Whether a peer's links bring a later seal, whose new files are smaller than all here that they do not list.
+    pub fn shrinks_with(&self, chain: &[Link]) -> bool {
+        let later =
+            chain.iter().flat_map(|link| &link.manifest).filter(|it| it.generation > self.generation());
+        let mut later = later.peekable();
+        if later.peek().is_none() {
+            return false;
+        }
+        let new = later.flat_map(|manifest| &manifest.files).filter(|file| self.segment(file.id).is_none());
+        let listed = FxHashSet::from_iter(chain.iter().flat_map(|link| &link.segments));
+        let unlisted = self.segments.values().filter(|segment| !listed.contains(&segment.label.id));
+        new.map(|file| u64::from(file.length)).sum::<u64>() < unlisted.map(|segment| segment.length()).sum()
+    }
+
     pub fn has_candidate(&self, link: &Link) -> bool {
         self.candidates.iter().any(|(own, _)| own.manifest == link.manifest)
     }

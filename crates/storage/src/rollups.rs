@@ -162,6 +162,7 @@ impl Rollups {
     /// `rows` have the columns of `table`.
     pub fn write(&self, key: &RollupKey, table: &Table, rows: &RecordBatch) -> Result<()> {
         let (bytes, path) = (segment::encode(table, rows)?, self.directory.join(key.file_name()));
+        self.store.check_room(crate::Purpose::Growth, bytes.len() as u64)?;
         let write = || {
             let _writing = self.writing.read();
             fs::create_dir_all(&self.directory)?;

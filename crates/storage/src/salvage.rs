@@ -63,7 +63,7 @@ impl Store {
 
     fn copy_from(&self, disk: &Store, key: ReplicaKey, head: Head) -> Result<()> {
         let Some(chain) = disk.chain(key, head, Depth::Watermark) else { return Ok(()) };
-        let Shortfall { links, segments, files } = self.shortfall(key, chain, Depth::Watermark);
+        let Shortfall { links, segments, files, .. } = self.shortfall(key, chain, Depth::Watermark);
         for (commit, file) in files {
             self.recover_file(key, commit, &file);
         }

@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use berth_types::{
-    Bucket, Code, CommitId, Depth, Error, Head, Link, ReplicaKey, Result, SealedFile, SegmentId, TableId,
+    Bucket, Code, CommitId, Depth, Error, Head, Link, Operation, ReplicaKey, Result, SealedFile, SegmentId,
+    TableId,
 };
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -21,6 +22,7 @@ use crate::log::{Log, Place, Tail, disk_error};
 use crate::prefetch::prefetch;
 use crate::proof::Entry;
 use crate::replica::Replica;
+use crate::reserve::{Purpose, SealRoom};
 use crate::segment::{Outline, Shape, Summary};
 use crate::stored::Segment;
 use crate::stored::cache::Cache;
@@ -43,8 +45,7 @@ pub struct Store {
     pub(crate) cache: Arc<Cache>,
     pub(crate) key_cache: KeyCache,
     pub(crate) indexes: Indexes,
-    /// The packs below this number are to be rewritten.
-    pub(crate) swept_packs_end: AtomicU64,
+    pub(crate) seal_room: SealRoom,
     pub(crate) merges: AtomicU64,
     pub(crate) seals_installed: AtomicU64,
     /// When a pack was last set aside, or else when the store was opened.
@@ -68,13 +69,15 @@ pub struct Arrival {
 }
 
 /// What a replica lacks of a peer's links. Each segment and file is named with the commit of its link.
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub struct Shortfall {
     /// Oldest first.
     pub links: Vec<Link>,
     pub segments: Vec<(CommitId, SegmentId)>,
     /// Files of their own, which are fetched by range.
     pub files: Vec<(CommitId, SealedFile)>,
+    /// It brings a seal, after which the replica gives up about as much as it has fetched, or more.
+    pub frees_room: bool,
 }
 
 impl Shortfall {
@@ -87,7 +90,7 @@ impl Shortfall {
             );
             segments.extend(link.segments.iter().filter(|id| is_missing(**id)).map(|&id| (link.commit, id)));
         }
-        Shortfall { links, segments, files }
+        Shortfall { links, segments, files, frees_room: false }
     }
 }
 
@@ -121,7 +124,7 @@ impl Store {
             replicas: RwLock::default(),
             cache: Arc::new(Cache::new(cache_bytes)),
             key_cache: KeyCache::new(cache_bytes / LOOKUPS_SHARE),
-            swept_packs_end: AtomicU64::new(0),
+            seal_room: SealRoom::default(),
             merges: AtomicU64::new(0),
             seals_installed: AtomicU64::new(0),
             set_aside_at: Mutex::new(Instant::now()),
@@ -160,7 +163,8 @@ impl Store {
             let own = replicas.iter().filter(|(key, _)| key.table == table);
             own.flat_map(|(_, replica)| replica.segments.values().cloned()).collect()
         };
-        self.indexes.update(wanted, segments_of, |segment, error| self.quarantine(segment, error))
+        let check_room = |bytes| self.check_room(Purpose::Growth, bytes);
+        self.indexes.update(wanted, segments_of, check_room, |segment, error| self.quarantine(segment, error))
     }
 
     /// The packs that it begins from now on say so. Only the first call counts.
@@ -212,7 +216,7 @@ impl Store {
 
     /// Keeps segments where no reader sees them.
     pub fn stage(&self, segments: Vec<Arrival>) -> Result<()> {
-        self.add(segments, Vec::new())
+        self.add(Purpose::Growth, segments, Vec::new())
     }
 
     /// Stages `segments`, and makes `parent.then(commit)` readable for each `(key, parent, segment count)`
@@ -249,7 +253,7 @@ impl Store {
             }
         }
         drop(replicas);
-        self.append(&mut tail, segments, made)?;
+        self.append(&mut tail, Purpose::Growth, segments, made)?;
         Ok(refused)
     }
 
@@ -266,21 +270,36 @@ impl Store {
 
     /// Adds what was fetched from a peer. A link's segments come with it or before it, and so does its parent.
     pub fn adopt(&self, segments: Vec<Arrival>, links: Vec<(ReplicaKey, Link)>) -> Result<()> {
+        self.adopt_for(Purpose::Growth, segments, links)
+    }
+
+    pub fn adopt_for(
+        &self,
+        purpose: Purpose,
+        segments: Vec<Arrival>,
+        links: Vec<(ReplicaKey, Link)>,
+    ) -> Result<()> {
         let (mut replicas, now) = (self.replicas.write(), Instant::now());
         segments.iter().for_each(|new| replicas.entry(new.key).or_default().pulled_at = Some(now));
         links.iter().for_each(|(key, _)| replicas.entry(*key).or_default().pulled_at = None);
         drop(replicas);
-        self.add(segments, links)
+        self.add(purpose, segments, links)
     }
 
-    pub(crate) fn add(&self, segments: Vec<Arrival>, links: Vec<(ReplicaKey, Link)>) -> Result<()> {
+    pub(crate) fn add(
+        &self,
+        purpose: Purpose,
+        segments: Vec<Arrival>,
+        links: Vec<(ReplicaKey, Link)>,
+    ) -> Result<()> {
         let segments = verify(segments)?;
-        self.append(&mut self.log.tail(), segments, links)
+        self.append(&mut self.log.tail(), purpose, segments, links)
     }
 
     fn append(
         &self,
         tail: &mut Tail,
+        purpose: Purpose,
         mut segments: Vec<Verified>,
         links: Vec<(ReplicaKey, Link)>,
     ) -> Result<()> {
@@ -288,9 +307,24 @@ impl Store {
         segments.retain(|(new, _)| {
             replicas.get(&new.key).is_none_or(|replica| replica.segment(new.id).is_none())
         });
+        let own_purpose = |(new, summary): &Verified| match summary.effect.as_ref().map(|it| it.operation) {
+            _ if replicas.get(&new.key).is_some_and(|it| it.segments.contains_key(&new.id)) => {
+                Purpose::Replace
+            }
+            Some(Operation::Delete | Operation::Expire) => Purpose::Delete,
+            _ => Purpose::Growth,
+        };
+        let least = segments.iter().map(own_purpose).min();
         drop(replicas);
-        if segments.is_empty() && links.is_empty() {
-            return Ok(());
+        match least {
+            Some(least) => {
+                let lengths =
+                    Vec::from_iter(segments.iter().map(|(new, _)| (new.key, new.bytes.len() as u64)));
+                self.check_room_in_packs(purpose.max(least), &lengths)?
+            }
+            None if links.is_empty() => return Ok(()),
+            // Links alone are small, and only they let anything go.
+            None => {}
         }
         let label = |new: &Arrival| Label {
             key: new.key,
@@ -371,6 +405,7 @@ impl Store {
     pub fn shortfall(&self, key: ReplicaKey, mut chain: Vec<Link>, depth: Depth) -> Shortfall {
         let (replicas, absent) = (self.replicas.read(), Replica::default());
         let replica = replicas.get(&key).unwrap_or(&absent);
+        let frees_room = replica.shrinks_with(&chain);
         if depth == Depth::Watermark {
             chain.retain(|link| !replica.holds(link.head));
         } else if let Some(shared) = chain.iter().position(|link| replica.holds(link.head))
@@ -379,7 +414,7 @@ impl Store {
             chain.truncate(shared);
         }
         chain.reverse();
-        Shortfall::of(replica, chain)
+        Shortfall { frees_room, ..Shortfall::of(replica, chain) }
     }
 
     /// A segment's bytes for a peer, if they are here and sound.

@@ -1,9 +1,11 @@
 //! What a worker does so that the bytes of purged rows leave its disk.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::SeqCst;
 
-use berth_types::{ReplicaKey, TableId};
+use berth_types::{CommitId, ReplicaKey, TableId};
+use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::log::Place;
 use crate::{Intent, Store};
 
 impl Store {
@@ -12,18 +14,44 @@ impl Store {
         Some(self.replicas.read().get(&key)?.entries.first()?.link.generation())
     }
 
-    /// A query that needs one fetches it again. Says whether there were any.
-    pub fn drop_read_replicas(&self, table: TableId, intent: &impl Intent) -> bool {
-        let _tail = self.log.tail();
-        let mut replicas = self.replicas.write();
-        let before = replicas.len();
-        replicas.retain(|key, _| key.table != table || intent.vote(*key).is_some());
-        replicas.len() < before
+    /// Those that may still win, and that it keeps segments of the table for.
+    pub fn open_commits(&self, table: TableId, intent: &impl Intent) -> FxHashSet<CommitId> {
+        let replicas = self.replicas.read();
+        let segments = replicas.iter().filter(|(key, _)| key.table == table).flat_map(|(_, it)| &it.segments);
+        let mut commits = FxHashSet::from_iter(segments.map(|(_, segment)| segment.label.commit));
+        commits.retain(|commit| intent.may_still_win(*commit));
+        commits
     }
 
-    /// Has [`Store::reclaim`] rewrite every pack that there is now, however little garbage it has.
-    pub fn sweep(&self) {
-        let end = self.log.packs().iter().map(|pack| pack.number + 1).max();
-        self.swept_packs_end.fetch_max(end.unwrap_or(0), Relaxed);
+    /// A query that needs one fetches it again.
+    pub fn drop_read_replicas(&self, table: TableId, intent: &impl Intent) {
+        let _tail = self.log.tail();
+        self.replicas.write().retain(|key, replica| {
+            // It may have become a voter of an empty bucket since, which takes no catching up.
+            let is_new = || replica.segments.values().all(|it| intent.may_still_win(it.label.commit));
+            key.table != table || intent.vote(*key).is_some() || is_new()
+        });
+    }
+
+    /// Has [`Store::reclaim`] rewrite every pack that has any garbage of the table, however little.
+    pub fn sweep(&self, table: TableId) {
+        let _tail = self.log.tail();
+        let mut live = FxHashMap::<u64, u64>::default();
+        for (_, replica) in self.replicas.read().iter().filter(|(key, _)| key.table == table) {
+            let segments = replica.segments.values().filter_map(|segment| match &*segment.place.lock() {
+                Place::Pack { pack, .. } => Some(pack.number),
+                Place::File(_) | Place::Memory(_) => None,
+            });
+            let links = replica.entries.iter().map(|entry| entry.pack);
+            for pack in segments.chain(links).chain(replica.candidates.iter().map(|(_, pack)| *pack)) {
+                *live.entry(pack).or_default() += 1;
+            }
+        }
+        for pack in self.log.packs() {
+            let has_gaps = pack.gaps.get().is_some_and(|gaps| !gaps.is_empty());
+            if has_gaps || pack.records_of(table) > live.get(&pack.number).copied().unwrap_or(0) {
+                pack.is_swept.store(true, SeqCst);
+            }
+        }
     }
 }

@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, StringViewArray};
 use arrow::datatypes::Int64Type;
 use berth_storage::{
-    Arrival, Contents, Intent, ScrubCursor, SealLimits, Shortfall, Store, Verdict, Vote, segment,
+    Arrival, Contents, Intent, Purpose::Growth, ScrubCursor, SealLimits, Shortfall, Store, Verdict, Vote,
+    segment,
 };
 use berth_types::*;
 use proptest::prelude::*;
@@ -134,9 +135,9 @@ fn batch(rows: &[Row]) -> RecordBatch {
 }
 
 /// As much of it as the peer can give.
-fn copy(peer: &Store, store: &Store, Shortfall { links, segments, files }: Shortfall) -> Option<()> {
+fn copy(peer: &Store, store: &Store, Shortfall { links, segments, files, .. }: Shortfall) -> Option<()> {
     for (commit, file) in files {
-        if let Some((download, _)) = store.begin_download(KEY, commit, file.clone()).unwrap() {
+        if let Some((download, _)) = store.begin_download(KEY, commit, file.clone(), Growth).unwrap() {
             download.write_at(0, &peer.export_range(KEY, file.id, 0, file.length)?).unwrap();
             store.finish_download(&download).unwrap().is_empty().then_some(())?;
         }

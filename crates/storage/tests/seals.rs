@@ -292,7 +292,10 @@ fn files_that_no_readable_link_lists_stay_while_the_replica_is_incomplete() {
     bucket.tidy();
     let shortfall = bucket.store.shortfall(KEY, chain, Depth::Head);
     for (commit, file) in shortfall.files {
-        assert!(bucket.store.begin_download(KEY, commit, file).unwrap().is_none(), "it is still here");
+        assert!(
+            bucket.store.begin_download(KEY, commit, file, berth_storage::Purpose::Growth).unwrap().is_none(),
+            "it is still here"
+        );
     }
     bucket.store.adopt(Vec::new(), shortfall.links.into_iter().map(|link| (KEY, link)).collect()).unwrap();
     bucket.check();

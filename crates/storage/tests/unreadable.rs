@@ -287,3 +287,41 @@ fn copies_of_a_segment_that_are_damaged_in_different_bytes_make_a_sound_one() {
         }
     }
 }
+
+#[test]
+fn a_replica_that_is_behind_gives_up_only_what_a_peer_shows_to_have_lost() {
+    /// Commits from this sequence number on may still win.
+    struct Fenced(Decided, u64);
+    impl Intent for Fenced {
+        fn is_dropped(&self, _: TableId) -> bool {
+            false
+        }
+        fn vote(&self, key: ReplicaKey) -> Option<Vote> {
+            self.0.vote(key)
+        }
+        fn may_still_win(&self, commit: CommitId) -> bool {
+            commit.sequence >= self.1
+        }
+        fn read_replica_lifetime(&self, _: TableId) -> Option<Duration> {
+            None
+        }
+    }
+    let (peer, disk) = (Disk::with_commits(4), Disk::with_commits(2));
+    let commits = [0, 1, 3, 10, 11, 20, 21].map(|sequence| CommitId { writer: WriterId(1), sequence });
+    let [_, _, won, aborted, outrun, open, open_and_linked] = commits;
+    disk.store.stage([won, aborted, open].map(|commit| arrival(KEY, commit, 100)).into()).unwrap();
+    for commit in [outrun, open_and_linked] {
+        disk.store.link(commit, vec![arrival(KEY, commit, 100)], &[(KEY, disk.head, 1)]).unwrap();
+    }
+    let gone_after = |proofs: &[Vec<Link>]| {
+        disk.store.collect_lagging(KEY, proofs, &Fenced(Decided(peer.head), 20));
+        Vec::from_iter(
+            commits.into_iter().filter(|it| !disk.store.has_segment(KEY, SegmentId::staged(*it, 0))),
+        )
+    };
+    let proof = |head| peer.store.chain(KEY, head, Depth::Watermark).unwrap();
+    assert_eq!(gone_after(&[]), []);
+    assert_eq!(gone_after(&[proof(disk.head)]), []);
+    assert_eq!(gone_after(&[proof(peer.head)]), [aborted, outrun]);
+    assert!(disk.is_whole());
+}

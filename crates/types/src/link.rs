@@ -46,4 +46,9 @@ impl Head {
     pub fn then(self, commit: CommitId) -> Head {
         Head(mix(mix(mix(self.0) ^ commit.writer.0) ^ commit.sequence).max(1))
     }
+
+    /// The private head at which a transaction reads so many of its own segments on top of this one.
+    pub fn then_privately(self, commit: CommitId, segments: usize) -> Head {
+        self.then(commit).then(CommitId { sequence: segments as u64, ..commit })
+    }
 }

@@ -1,6 +1,5 @@
 //! What the attempts on one worker all use.
 
-use std::path::Path;
 use std::sync::Arc;
 
 use berth_replication::Replicas;
@@ -18,7 +17,7 @@ pub struct Resources {
     pub cpu: Arc<Cpu>,
     pub plan_cache: PlanCache,
     pub partials: Arc<berth_partials::Cache>,
-    pub spill_directory: Arc<Path>,
+    pub spill_disk: Arc<berth_exchange::SpillDisk>,
     pub metrics: Metrics,
     /// Drivers that wait for other queries to give memory back queue on this.
     pub memory_queue: tokio::sync::Mutex<()>,

@@ -118,7 +118,9 @@ impl Worker {
         )?;
         // Whatever an earlier process spilled belongs to queries that have ended.
         let _ = std::fs::remove_dir_all(&spill_directory);
-        let memory = Arc::new(Memory::new(memory_bytes, spill_directory.clone())?.full_while(is_overgrown));
+        let store = replicas.store().clone();
+        let memory = Memory::keeping_free(memory_bytes, spill_directory, move || store.reserve_bytes())?;
+        let memory = Arc::new(memory.full_while(is_overgrown));
         let (listing, cpu, metrics) = (Arc::<Listing>::default(), Cpu::new(threads), Metrics::default());
 
         let partials_bytes = memory_bytes / MEMORY_OVER_PARTIALS;
@@ -142,7 +144,7 @@ impl Worker {
         });
         gauge(&mut registry, "berth_slowdown", "Busy time over CPU time", move || meter.slowdown().into());
 
-        let (plan_cache, spill_directory) = (PlanCache::new(), spill_directory.into());
+        let (plan_cache, spill_disk) = (PlanCache::new(), memory.disk().expect("it was given one"));
         let views = Arc::new(Views::new(replicas.clone(), memory.clone(), memory_bytes, threads));
         let resources = Resources {
             name,
@@ -151,7 +153,7 @@ impl Worker {
             cpu,
             plan_cache,
             partials,
-            spill_directory,
+            spill_disk,
             metrics,
             memory_queue: Default::default(),
             is_overgrown,

@@ -2,12 +2,15 @@
 //!
 //! A coordinator registers in the catalog as a *writer*, and numbers its commits in sequence. A commit is *open* until
 //! it has won or been given up. The writer's *fence* is a sequence number in the catalog, below which the catalog
-//! refuses its commits. When a coordinator's lease expires, its writer is retired, which fences off all of them.
+//! refuses its commits. When a coordinator's lease expires, its writers are retired, which fences off all of them.
 //!
 //! ```text
 //! sequence   7     8         9      10    11
 //!            won   aborted   open   won   open      the fence may rise to 9; then workers may delete what 8 staged
 //! ```
+//!
+//! An open commit makes workers keep all the later ones of its writer. So a transaction that stages rows or has drafts
+//! takes a writer for itself alone, which the next one uses again.
 //!
 //! Invariant: a writer never raises its fence past one of its open commits. And a commit below the fence has either won
 //! already or never will, even if its compare-and-swap is still on its way.
@@ -21,11 +24,25 @@ use berth_types::{Code, CommitId, Result, WriterId};
 use parking_lot::Mutex;
 
 const FENCE_EVERY: Duration = Duration::from_secs(2);
+/// Every desired state lists them all. Further transactions share them.
+const LASTING_WRITERS_MAX: usize = 256;
 
 pub(crate) struct Ids {
     catalog: Catalog,
-    /// Locked while it is being registered.
-    writer: tokio::sync::Mutex<Option<WriterId>>,
+    /// The one for commits that end by themselves.
+    brief: Writers,
+    lasting: Writers,
+}
+
+struct Writers {
+    count_max: usize,
+    /// Held while one is chosen, and registered if need be.
+    choosing: tokio::sync::Mutex<()>,
+    all: Mutex<Vec<Arc<Writer>>>,
+}
+
+struct Writer {
+    id: WriterId,
     sequences: Mutex<Sequences>,
 }
 
@@ -34,62 +51,92 @@ struct Sequences {
     open: BTreeSet<u64>,
 }
 
-/// Holds the fence back until it is dropped.
+/// Holds its writer's fence back until it is dropped.
 pub(crate) struct OpenCommit {
     pub id: CommitId,
-    ids: Arc<Ids>,
+    writer: Arc<Writer>,
 }
 
 impl Ids {
     pub fn new(catalog: Catalog) -> Arc<Ids> {
-        // Not from zero: a catalog that went back gives out a writer's id again, and a worker would take the rows
-        // of that writer's unfinished commit for those of the new one.
-        let sequences = Sequences { next: rand::random::<u32>().into(), open: BTreeSet::new() };
-        Arc::new(Ids { catalog, writer: tokio::sync::Mutex::default(), sequences: Mutex::new(sequences) })
+        let writers = |count_max| Writers { count_max, choosing: Default::default(), all: Mutex::default() };
+        Arc::new(Ids { catalog, brief: writers(1), lasting: writers(LASTING_WRITERS_MAX) })
     }
 
-    /// Registers a writer the first time, and again if that one was retired while this process was away.
-    pub async fn open(self: &Arc<Self>) -> Result<OpenCommit> {
-        let mut registered = self.writer.lock().await;
-        let writer = match registered.filter(|writer| self.catalog.cached().writers.contains_key(writer)) {
+    /// For a commit that is made at once.
+    pub async fn open(&self) -> Result<OpenCommit> {
+        self.open_among(&self.brief).await
+    }
+
+    /// For one that stays open for as long as a client likes.
+    pub async fn open_lasting(&self) -> Result<OpenCommit> {
+        self.open_among(&self.lasting).await
+    }
+
+    async fn open_among(&self, writers: &Writers) -> Result<OpenCommit> {
+        let _choosing = writers.choosing.lock().await;
+        let writer = match writers.choose(&self.catalog.cached()) {
             Some(writer) => writer,
-            None => *registered.insert(self.register().await?),
+            None => {
+                let writer = self.register().await?;
+                writers.all.lock().push_mut(writer).clone()
+            }
         };
-        let mut sequences = self.sequences.lock();
+        let mut sequences = writer.sequences.lock();
         let sequence = sequences.next;
         sequences.next += 1;
         sequences.open.insert(sequence);
-        Ok(OpenCommit { id: CommitId { writer, sequence }, ids: self.clone() })
+        drop(sequences);
+        Ok(OpenCommit { id: CommitId { writer: writer.id, sequence }, writer })
     }
 
-    async fn register(&self) -> Result<WriterId> {
-        let mut writer = WriterId::default();
+    async fn register(&self) -> Result<Arc<Writer>> {
+        let mut id = WriterId::default();
         let registered = self.catalog.change(|snapshot| {
-            writer = snapshot.next_writer;
+            id = snapshot.next_writer;
             Ok(Some(Change::RegisterWriter(self.catalog.session())))
         });
         registered.await.map_err(nothing_committed)?;
-        Ok(writer)
+        // Not from zero: a catalog that went back gives out a writer's id again, and a worker would take the rows
+        // of that writer's unfinished commit for those of the new one.
+        let sequences = Sequences { next: rand::random::<u32>().into(), open: BTreeSet::new() };
+        Ok(Arc::new(Writer { id, sequences: Mutex::new(sequences) }))
     }
 
-    /// Raises the fence past aborted commits. Commits that win raise it themselves.
+    /// Raises the fences past aborted commits. Commits that win raise theirs themselves.
     pub async fn keep_fencing(self: Arc<Self>) {
         loop {
             tokio::time::sleep(FENCE_EVERY).await;
-            let Some(writer) = *self.writer.lock().await else { continue };
-            let lowest_open = self.lowest_open(None);
-            let fence = |snapshot: &Snapshot| {
-                let is_behind = snapshot.writers.get(&writer).is_some_and(|it| it.lowest_open < lowest_open);
-                is_behind.then_some(Change::Fence { writer, lowest_open })
-            };
-            if fence(&self.catalog.cached()).is_some()
-                && let Err(error) = self.catalog.change(|snapshot| Ok(fence(snapshot))).await
-            {
-                tracing::debug!(%error, "cannot move the fence yet");
+            for writer in [&self.brief, &self.lasting].map(|writers| writers.all.lock().clone()).concat() {
+                let (writer, lowest_open) = (writer.id, writer.lowest_open(None));
+                let fence = |snapshot: &Snapshot| {
+                    let is_behind =
+                        snapshot.writers.get(&writer).is_some_and(|it| it.lowest_open < lowest_open);
+                    is_behind.then_some(Change::Fence { writer, lowest_open })
+                };
+                if fence(&self.catalog.cached()).is_some()
+                    && let Err(error) = self.catalog.change(|snapshot| Ok(fence(snapshot))).await
+                {
+                    tracing::debug!(%error, "cannot move the fence yet");
+                    break;
+                }
             }
         }
     }
+}
 
+impl Writers {
+    /// None if another should be registered. Forgets those that were retired while this process was away.
+    fn choose(&self, snapshot: &Snapshot) -> Option<Arc<Writer>> {
+        let mut all = self.all.lock();
+        all.retain(|writer| snapshot.writers.contains_key(&writer.id));
+        let counted = all.iter().map(|writer| (writer.sequences.lock().open.len(), writer));
+        let (open, writer) = counted.min_by_key(|(open, _)| *open)?;
+        (open == 0 || all.len() >= self.count_max).then(|| writer.clone())
+    }
+}
+
+impl Writer {
     fn lowest_open(&self, except: Option<u64>) -> u64 {
         let sequences = self.sequences.lock();
         sequences.open.iter().copied().find(|&sequence| Some(sequence) != except).unwrap_or(sequences.next)
@@ -99,13 +146,13 @@ impl Ids {
 impl OpenCommit {
     /// Where the fence can stand once this commit has won.
     pub fn fence_after(&self) -> u64 {
-        self.ids.lowest_open(Some(self.id.sequence))
+        self.writer.lowest_open(Some(self.id.sequence))
     }
 }
 
 impl Drop for OpenCommit {
     fn drop(&mut self) {
-        let was_open = self.ids.sequences.lock().open.remove(&self.id.sequence);
+        let was_open = self.writer.sequences.lock().open.remove(&self.id.sequence);
         debug_assert!(was_open, "a commit id is closed once");
     }
 }

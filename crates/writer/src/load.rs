@@ -160,7 +160,7 @@ impl BulkLoad {
     async fn take_open(&mut self) -> Result<(Arc<OpenCommit>, VersionGuard)> {
         match self.open.take() {
             Some(open) => Ok(open),
-            None => Ok((Arc::new(self.context.ids.open().await?), self.context.catalog.begin_load())),
+            None => Ok((Arc::new(self.context.ids.open_lasting().await?), self.context.catalog.begin_load())),
         }
     }
 

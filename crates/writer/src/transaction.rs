@@ -199,7 +199,7 @@ impl Transaction {
         let context = &self.writer.context;
         let owner = match &self.owner {
             Some(owner) => owner.id,
-            None => self.owner.insert(context.ids.open().await?).id,
+            None => self.owner.insert(context.ids.open_lasting().await?).id,
         };
         let mut created = None;
         let draft = context.catalog.change(|snapshot| {

@@ -57,7 +57,7 @@ impl PrivateHeads {
         let advance = |mut write: BucketWrite| {
             let base = base.table(write.key.table)?.buckets[write.key.bucket as usize].head;
             let segments = write.segments.len();
-            let head = base.then(commit).then(CommitId { sequence: segments as u64, ..commit });
+            let head = base.then_privately(commit, segments);
             let before = self.0.insert(write.key, PrivateHead { head, base, segments });
             // A statement's segments come after those of the statements before it.
             let before = before.filter(|before| before.base == base);

@@ -19,7 +19,7 @@ use roaring::RoaringBitmap;
 use super::apply::Derivation;
 use crate::replica::Replica;
 use crate::stored::Segment;
-use crate::{Contents, Store};
+use crate::{Contents, Purpose, Store};
 
 pub enum Verdict {
     /// The head is readable already.
@@ -98,7 +98,11 @@ impl Store {
 
     /// Makes their heads readable. Returns the keys of those that have lost their parent or a segment since the check.
     pub fn link_checked(&self, links: Vec<CheckedLink>) -> Result<Vec<ReplicaKey>> {
-        self.add(Vec::new(), links.iter().map(|checked| (checked.key, checked.link.clone())).collect())?;
+        self.add(
+            Purpose::Growth,
+            Vec::new(),
+            links.iter().map(|checked| (checked.key, checked.link.clone())).collect(),
+        )?;
         let heads = Vec::from_iter(links.iter().map(|checked| (checked.key, checked.link.head)));
         for CheckedLink { key, link, basis, contents } in links {
             self.settle(key, link.head, basis, contents);

@@ -82,6 +82,7 @@ impl Indexes {
         &self,
         wanted: &[IndexKey],
         segments_of: impl Fn(TableId) -> Vec<Arc<Segment>>,
+        check_room: impl Fn(u64) -> Result<()>,
         failed: impl Fn(&Segment, &berth_types::Error),
     ) -> Result<IndexProgress> {
         let mut next_number = self.next_number.lock();
@@ -92,7 +93,7 @@ impl Indexes {
         for &key @ (table, column) in wanted {
             let mut segments = segments_of(table);
             segments.retain(|segment| is_worth_indexing(segment, column));
-            outcome = outcome.and(self.extend(key, &segments, next_number, &failed));
+            outcome = outcome.and(self.extend(key, &segments, next_number, &check_room, &failed));
             let index = self.get(key).unwrap_or_default();
             for segment in segments {
                 match index.covering(&segment) {
@@ -109,6 +110,7 @@ impl Indexes {
         key: IndexKey,
         segments: &[Arc<Segment>],
         next_number: &mut u64,
+        check_room: impl Fn(u64) -> Result<()>,
         failed: impl Fn(&Segment, &berth_types::Error),
     ) -> Result<()> {
         let index = self.get(key).unwrap_or_default();
@@ -128,6 +130,8 @@ impl Indexes {
                 new.add(segment);
             }
         }
+        let still_of_use = runs.iter().filter(|((_, run), live)| 2 * live.rows >= run.header.rows);
+        let still_of_use = Vec::from_iter(still_of_use.map(|(run, _)| (*run).clone()));
         // A row is indexed again only with half as many others, or when half of its run is gone: O(log n) times.
         runs.sort_by_key(|(_, live)| live.rows);
         runs.retain(|((_, run), live)| {
@@ -138,6 +142,8 @@ impl Indexes {
         });
         let mut runs = Vec::from_iter(runs.into_iter().map(|(run, _)| run.clone()));
         if new.rows > 0 {
+            // Runs that are mostly dead must not wait for room. Scans read the rows that no run covers.
+            check_room(Run::bytes_for(new.rows)).inspect_err(|_| self.replace(key, still_of_use))?;
             let (number, path) = (*next_number, self.path(key, *next_number));
             *next_number += 1;
             fs::create_dir(&self.directory).ok();

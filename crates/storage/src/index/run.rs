@@ -80,6 +80,10 @@ impl SegmentName {
 }
 
 impl Run {
+    pub fn bytes_for(rows: u64) -> u64 {
+        rows.div_ceil(PAGE_KEYS) * PAGE_BYTES
+    }
+
     /// `failed` is told of a segment that cannot be read.
     pub fn build(
         path: PathBuf,

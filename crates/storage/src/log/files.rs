@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use berth_types::{Link, ReplicaKey, Result, SealedFile, SegmentId, TableId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, fadvise, fstatvfs};
 
 use super::disk_error;
 
@@ -56,6 +56,8 @@ pub struct Temporary {
     file: File,
     path: PathBuf,
     unsynced_bytes: AtomicU64,
+    /// Of the disk.
+    kept_bytes: u64,
 }
 
 /// Those of a link's segments that are files of their own.
@@ -118,10 +120,10 @@ impl Files {
         Ok(())
     }
 
-    pub fn create(&self) -> io::Result<Temporary> {
+    pub fn create(&self, kept_bytes: u64) -> io::Result<Temporary> {
         let path = self.directory.join(format!("{}.tmp", self.next_temporary.fetch_add(1, Relaxed)));
         let file = File::options().read(true).write(true).create(true).truncate(true).open(&path)?;
-        Ok(Temporary { file, path, unsynced_bytes: AtomicU64::new(0) })
+        Ok(Temporary { file, path, unsynced_bytes: AtomicU64::new(0), kept_bytes })
     }
 
     /// Gives a file its name, durably. One that had the name is replaced: it is the same, or damaged.
@@ -191,6 +193,7 @@ impl Known {
 impl Temporary {
     /// Ranges may come in any order, and from several threads.
     pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.check_room(bytes.len()).map_err(disk_error)?;
         self.file.write_all_at(bytes, offset).and_then(|()| self.sync_if_due(bytes.len())).map_err(disk_error)
     }
 
@@ -201,6 +204,11 @@ impl Temporary {
 
     pub(crate) fn hashes_to(&self, id: SegmentId) -> io::Result<bool> {
         hashes_to(&self.file, id)
+    }
+
+    fn check_room(&self, bytes: usize) -> io::Result<()> {
+        let has_room = free_bytes(&self.file) >= self.kept_bytes + bytes as u64;
+        if has_room { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
     }
 
     fn sync_if_due(&self, written: usize) -> io::Result<()> {
@@ -214,6 +222,7 @@ impl Temporary {
 
 impl Write for Temporary {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.check_room(bytes.len())?;
         let written = self.file.write(bytes)?;
         self.sync_if_due(written).map(|()| written)
     }
@@ -228,6 +237,11 @@ impl Drop for Temporary {
         // If this fails, the next start deletes it.
         let _ = fs::remove_file(&self.path);
     }
+}
+
+/// Of the disk that has `file`. One that does not say is taken to have plenty.
+pub(super) fn free_bytes(file: &File) -> u64 {
+    fstatvfs(file).map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
 /// `read` gives a range of a file of `length` bytes.

@@ -14,10 +14,11 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
-use berth_types::{Code, Error};
+use berth_types::{Code, Error, TableId};
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use rustix::fs::{Advice, fadvise, fstatvfs};
+use rustc_hash::FxHashMap;
+use rustix::fs::{Advice, fadvise};
 
 use self::files::{Files, OwnFile, Temporary};
 use self::frame::{FORMAT_VERSION, Label, Listing};
@@ -26,6 +27,8 @@ use self::owner::{Owner, first_frames};
 /// A pack ends at a sixteenth of the store, within these bounds: few open files, and little to rewrite at once.
 const PACK_BYTES_MIN: u64 = 4 << 20;
 const PACK_BYTES_MAX: u64 = 2 << 30;
+/// Small, so that rewriting packs hardly raises the room that it takes to rewrite one.
+pub(crate) const REWRITTEN_FRAME_BYTES: u64 = 512 << 10;
 
 /// One file of the log: a sequence of frames.
 pub(crate) struct Pack {
@@ -47,6 +50,10 @@ pub(crate) struct Pack {
     /// A listing that was intact is so no longer. Only the index still has what it said.
     pub has_rotted: AtomicBool,
     pub names_owner: AtomicBool,
+    /// Its garbage may have purged rows.
+    pub is_swept: AtomicBool,
+    /// How many segments and links of each table its frames list.
+    records: Mutex<FxHashMap<TableId, u64>>,
 }
 
 /// Where a segment's bytes begin.
@@ -97,7 +104,7 @@ pub(crate) fn disk_error(error: io::Error) -> Error {
 impl Pack {
     fn new(number: u64, version: u8, file: File, length: u64) -> Arc<Pack> {
         let (length, synced_bytes) = (AtomicU64::new(length), AtomicU64::new(length));
-        let [tainted, drained, set_aside, has_rotted, names_owner] = Default::default();
+        let [tainted, drained, set_aside, has_rotted, names_owner, is_swept] = Default::default();
         let gaps = OnceLock::new();
         Arc::new(Pack {
             number,
@@ -111,7 +118,21 @@ impl Pack {
             gaps,
             has_rotted,
             names_owner,
+            is_swept,
+            records: Mutex::default(),
         })
+    }
+
+    pub fn count_records(&self, listing: &Listing) {
+        let links = listing.links.iter().chain(&listing.candidates).map(|(key, _)| key);
+        let mut records = self.records.lock();
+        for key in listing.segments.iter().map(|label| &label.key).chain(links) {
+            *records.entry(key.table).or_default() += 1;
+        }
+    }
+
+    pub fn records_of(&self, table: TableId) -> u64 {
+        self.records.lock().get(&table).copied().unwrap_or(0)
     }
 
     pub fn length(&self) -> u64 {
@@ -276,26 +297,28 @@ impl Log {
         Ok(())
     }
 
-    pub fn create_temporary(&self) -> io::Result<Temporary> {
+    /// It never takes the last `kept_bytes` of the disk.
+    pub fn create_temporary(&self, kept_bytes: u64) -> io::Result<Temporary> {
         self.check_directory()?;
-        self.check_room_for_files()?;
-        self.files.create()
+        self.files.create(kept_bytes)
     }
 
-    /// Sealed files leave the room to rewrite one pack, or the garbage that they make could never be freed.
-    pub fn check_room_for_files(&self) -> io::Result<()> {
-        if self.has_room_for_packs(1) { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
+    /// A pack ends with the frame that reaches this.
+    pub fn full_pack_bytes(&self) -> u64 {
+        (self.bytes() / 16).clamp(PACK_BYTES_MIN, PACK_BYTES_MAX)
     }
 
-    /// For so many of the largest.
-    pub fn has_room_for_packs(&self, count: u64) -> bool {
-        let largest = self.packs.lock().iter().map(|pack| pack.length()).max().unwrap_or(0);
-        self.free_bytes() >= count * largest
+    /// At most, once a frame of that size is appended, and after packs have been rewritten.
+    pub fn largest_pack_bytes(&self, frame_bytes: u64) -> u64 {
+        let (full_bytes, packs) = (self.full_pack_bytes(), self.packs.lock());
+        let active = packs.last().map(|pack| pack.length()).filter(|length| *length < full_bytes);
+        let lengths = packs.iter().map(|pack| pack.length());
+        let rewritten = lengths.clone().sum::<u64>().min(full_bytes + REWRITTEN_FRAME_BYTES);
+        lengths.fold(rewritten.max(active.unwrap_or(0) + frame_bytes), u64::max)
     }
 
-    /// A disk that does not say is taken to have plenty.
     pub fn free_bytes(&self) -> u64 {
-        fstatvfs(&self.opened).map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+        files::free_bytes(&self.opened)
     }
 
     /// Oldest first.
@@ -318,7 +341,7 @@ impl Log {
         listing: &mut Listing,
         segments: &[Bytes],
     ) -> io::Result<(Arc<Pack>, u64)> {
-        let full_bytes = (self.bytes() / 16).clamp(PACK_BYTES_MIN, PACK_BYTES_MAX);
+        let full_bytes = self.full_pack_bytes();
         if let Some(pack) =
             tail.active.clone().filter(|pack| pack.length() >= full_bytes || pack.is_tainted())
         {
@@ -336,6 +359,7 @@ impl Log {
             pack.names_owner.store(self.owner.get().is_some(), SeqCst);
         }
         let (offset, end) = pack.write(listing, segments)?;
+        pack.count_records(listing);
         self.written_bytes.fetch_add(end - pack.length.swap(end, SeqCst), SeqCst);
         Ok((pack, offset))
     }

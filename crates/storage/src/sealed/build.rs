@@ -27,7 +27,7 @@ use crate::proof::Proof;
 use crate::replica::Replica;
 use crate::segment::{Writer, arrow_bytes};
 use crate::stored::Segment;
-use crate::{Arrival, Contents, Part, Store};
+use crate::{Arrival, Contents, Part, Purpose, Store};
 
 /// A file is rewritten once one row in so many is deleted, so a deleted row costs the writing of four others at most.
 const PURGE_ONE_DELETED_IN: u64 = 5;
@@ -131,7 +131,7 @@ impl Store {
 
     /// A candidate frees nothing until it is copied. If every voter filled its disk with its own, none could be.
     fn check_room_to_build(&self) -> Result<()> {
-        let allowed = self.log.free_bytes() / FREE_BYTES_PER_CANDIDATE_BYTE;
+        let allowed = self.log.free_bytes().saturating_sub(self.pack_room(0)) / FREE_BYTES_PER_CANDIDATE_BYTE;
         let candidates = || self.replicas.read().values().map(Replica::candidate_bytes).sum::<u64>();
         // They come from the tails, which are quicker to count.
         if self.log.bytes() > allowed && candidates() > allowed {
@@ -152,12 +152,14 @@ impl Store {
 
     /// Records them as candidates, unsynced.
     pub fn keep_built(&self, built: Vec<Built>) -> Result<()> {
-        if built.iter().any(|built| !built.small.is_empty()) {
-            self.log.check_room_for_files().map_err(disk_error)?;
+        let small = built.iter().flat_map(|built| &built.small);
+        let lengths = Vec::from_iter(small.map(|file| (file.key, file.bytes.len() as u64)));
+        if !lengths.is_empty() {
+            self.check_room_in_packs(Purpose::Replace, &lengths)?;
         }
         let links = built.iter().map(|built| (built.key, built.link.clone())).collect();
         self.add_candidates(links, built.iter().flat_map(|built| built.large.clone()).collect())?;
-        self.stage(built.into_iter().flat_map(|built| built.small).collect())
+        self.add(Purpose::Replace, built.into_iter().flat_map(|built| built.small).collect(), Vec::new())
     }
 }
 
@@ -283,7 +285,7 @@ impl<'a> Builder<'a> {
             Body::Large(segment) => segment,
             // Of an earlier chunk. No manifest will list it, so it goes with the next collection.
             Body::Small(bytes) => {
-                let mut temporary = self.store.log.create_temporary().map_err(disk_error)?;
+                let mut temporary = self.store.create_temporary(Purpose::Replace).map_err(disk_error)?;
                 temporary.write_all(&bytes).map_err(disk_error)?;
                 self.store.keep_file(self.key, self.base.commit, &described, &temporary)?
             }
@@ -307,7 +309,7 @@ impl<'a> Builder<'a> {
         let mut runs: Vec<Run> = old.into_iter().map(|file| self.open(file)).collect::<Result<_>>()?;
         runs.extend(new.map(|(run, _)| run));
 
-        let mut writer = Writer::new(shape, expected_rows, Output::new(&self.store.log));
+        let mut writer = Writer::new(shape, expected_rows, Output::new(self.store));
         let mut times = Times::NONE;
         merge(runs, schema, order, |batch| {
             self.check_wanted()?;

@@ -7,10 +7,10 @@ use std::os::unix::fs::FileExt;
 use berth_types::{Code, CommitId, ReplicaKey, Result, SealedFile, SegmentId};
 use bytes::Bytes;
 
-use crate::Store;
 use crate::log::disk_error;
 use crate::log::files::{OwnFile, Temporary};
 use crate::segment::damaged_ranges;
+use crate::{Purpose, Store};
 
 /// A damaged file is copied in pieces of this size, so that a bad sector spoils only one.
 const COPIED_AT_ONCE_BYTES: u32 = 256 << 10;
@@ -76,13 +76,17 @@ impl Store {
         key: ReplicaKey,
         commit: CommitId,
         file: SealedFile,
+        purpose: Purpose,
     ) -> Result<Option<(Download, Vec<Range<u32>>)>> {
         if self.recover_file(key, commit, &file) {
             return Ok(None);
         }
-        let download =
-            Download { key, commit, file, bytes: self.log.create_temporary().map_err(disk_error)? };
-        let wanted = match self.log.files.claim((key, download.file.id), download.file.length) {
+        let damaged = self.log.files.claim((key, file.id), file.length);
+        let purpose = if damaged.is_some() { Purpose::Replace } else { purpose };
+        self.check_room(purpose, file.length.into())?;
+        let bytes = self.create_temporary(purpose).map_err(disk_error)?;
+        let download = Download { key, commit, file, bytes };
+        let wanted = match damaged {
             Some(damaged) => download.copy_from(&damaged).map(|()| download.suspect_ranges())?,
             None => download.everything(),
         };

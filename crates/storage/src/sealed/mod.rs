@@ -34,7 +34,7 @@ use crate::proof::Proof;
 use crate::replica::Replica;
 use crate::store::Shortfall;
 use crate::stored::Segment;
-use crate::{Contents, Store, Vote};
+use crate::{Contents, Purpose, Store, Vote};
 
 pub use self::build::Built;
 pub use self::download::Download;
@@ -88,6 +88,7 @@ impl Store {
                 key,
                 Shortfall {
                     links: Vec::new(),
+                    frees_room: true,
                     ..Shortfall::of(replicas.get(&key).unwrap_or(&absent), vec![link])
                 },
             )
@@ -133,7 +134,7 @@ impl Store {
         }
         let installed = links.len() as u64;
         let keys = Vec::from_iter(links.iter().map(|(key, _)| *key));
-        self.add(Vec::new(), links)?;
+        self.add(Purpose::Replace, Vec::new(), links)?;
         self.derive(keys);
         self.seals_installed.fetch_add(installed, Relaxed);
         Ok(missing)

@@ -5,11 +5,11 @@ use std::io::{self, Write};
 use berth_types::SegmentId;
 use bytes::Bytes;
 
-use crate::log::Log;
 use crate::log::files::{OWN_FILE_BYTES_MIN, Temporary, id_of};
+use crate::{Purpose, Store};
 
 pub(super) struct Output<'a> {
-    log: &'a Log,
+    store: &'a Store,
     hasher: blake3::Hasher,
     buffer: Vec<u8>,
     file: Option<Temporary>,
@@ -21,8 +21,8 @@ pub(super) enum Written {
 }
 
 impl Output<'_> {
-    pub fn new(log: &Log) -> Output<'_> {
-        Output { log, hasher: blake3::Hasher::new(), buffer: Vec::new(), file: None }
+    pub fn new(store: &Store) -> Output<'_> {
+        Output { store, hasher: blake3::Hasher::new(), buffer: Vec::new(), file: None }
     }
 
     /// With its name and its length.
@@ -40,7 +40,7 @@ impl Write for Output<'_> {
         self.buffer.extend(bytes);
         if self.buffer.len() >= OWN_FILE_BYTES_MIN as usize {
             if self.file.is_none() {
-                self.file = Some(self.log.create_temporary()?);
+                self.file = Some(self.store.create_temporary(Purpose::Replace)?);
             }
             self.flush()?;
         }

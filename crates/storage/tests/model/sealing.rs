@@ -12,7 +12,11 @@ const LIMITS: SealLimits =
 pub fn fetch(to: &Store, from: &Store, key: ReplicaKey, shortfall: Shortfall) -> bool {
     for (commit, file) in shortfall.files {
         let id = file.id;
-        let Some((download, wanted)) = to.begin_download(key, commit, file).unwrap() else { continue };
+        let Some((download, wanted)) =
+            to.begin_download(key, commit, file, berth_storage::Purpose::Growth).unwrap()
+        else {
+            continue;
+        };
         for range in wanted {
             let Some(bytes) = from.export_range(key, id, range.start, range.end - range.start) else {
                 return false;

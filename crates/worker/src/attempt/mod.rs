@@ -246,10 +246,7 @@ impl Attempt {
             reservation: self.memory.reserve(),
             bytes_left: self.memory_bytes_max as usize / 8,
         });
-        Builder::new(
-            is_routed,
-            Some(Storage { budget, spill_directory: self.worker.spill_directory.clone() }),
-        )
+        Builder::new(is_routed, Some(Storage { budget, disk: self.worker.spill_disk.clone() }))
     }
 
     fn drivers_at_once(&self) -> usize {

@@ -13,7 +13,7 @@
 //!
 //! Invariants: an assignment that is not covered has a running attempt or is listed in `RecoveryState::unplaced`, so
 //! none is forgotten. Every wait and every chain of retries has a bound in `tuning::recovery`, after which the query
-//! fails with 58000.
+//! fails with 58000, or with 53100 if it is for want of room to spill.
 
 use std::time::Duration;
 
@@ -28,7 +28,8 @@ use crate::supervisor::{
 };
 use crate::tuning::hedging::HEDGES_OF_ONE_ATTEMPT_MAX;
 use crate::tuning::recovery::{
-    ATTEMPTS_MAX, FAILING_FOR_MAX, FAILURE_FREE_MIN, RETRY_PAUSE, TRIES_MAX, WAIT_FOR_WORKERS_MAX,
+    ATTEMPTS_MAX, FAILING_FOR_MAX, FAILURE_FREE_MIN, FULL_DISKS_MAX, RETRY_PAUSE, TRIES_MAX,
+    WAIT_FOR_WORKERS_MAX,
 };
 
 /// What has gone wrong in this query so far.
@@ -46,6 +47,8 @@ pub(super) struct RecoveryState {
     pub complaints: Vec<(AttemptId, WorkerId)>,
     /// The outputs of the present delivery that the coordinator has failed to read once.
     pub unread: Vec<AttemptId>,
+    /// The attempts that found no room to spill.
+    out_of_room: Vec<AttemptId>,
     pub losses: u32,
     pub has_met_another_seal: bool,
     pub death: Option<Death>,
@@ -92,9 +95,13 @@ impl Supervisor {
         self.recovery.failing.take_if(|failing| self.now - failing.last_seen > FAILURE_FREE_MIN);
         let failing = self.recovery.failing.get_or_insert(Streak { since: self.now, last_seen: self.now });
         failing.last_seen = self.now;
+        let failing_for = self.now - failing.since;
         match failure {
             Failure::Query(error) => Err(error),
-            _ if self.now - failing.since > FAILING_FOR_MAX => {
+            Failure::Worker(error) if error.code == Code::DiskFull && self.keeps_filling_disks(id) => {
+                Err(error)
+            }
+            _ if failing_for > FAILING_FOR_MAX => {
                 Err(self.give_up(self.attempts[id].task.fragment, "its attempts keep failing"))
             }
             Failure::Worker(error) => {
@@ -108,6 +115,13 @@ impl Supervisor {
             Failure::OtherSeal if self.hedges_a_sound_attempt(id, cluster) => self.replace(id, cluster),
             Failure::OtherSeal => self.split_by_values(self.attempts[id].task.stage, cluster),
         }
+    }
+
+    /// One disk may be full through no fault of the query's.
+    fn keeps_filling_disks(&mut self, id: AttemptId) -> bool {
+        self.recovery.out_of_room.push(id);
+        let lineage = std::iter::successors(Some(id), |id| self.attempts[*id].parent);
+        lineage.filter(|id| self.recovery.out_of_room.contains(id)).count() >= FULL_DISKS_MAX
     }
 
     /// Splits by position and by values would not add up, so none of the stage's attempts is kept. Nothing reads a

@@ -1,0 +1,26 @@
+//! Who may take the last of the disk. Freeing room takes room, so each step of it leaves enough for the next.
+//!
+//! ```text
+//! │ used │ rows, pulls, spills, indexes │ deletes │ seals │ rewriting a pack, and links │
+//! ```
+
+use std::sync::atomic::AtomicU64;
+
+/// What a write is for. A later one may go further into the reserve.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Purpose {
+    /// Whatever only makes the store larger.
+    Growth,
+    /// Tombstones and expiries.
+    Delete,
+    /// What takes the place of something here: a seal, or a good copy of a damaged segment.
+    Replace,
+}
+
+/// The room that seals need, as last measured.
+#[derive(Default)]
+pub(crate) struct SealRoom {
+    pub bytes: AtomicU64,
+    /// [`Log::written_bytes`](crate::log::Log::written_bytes) at that time.
+    pub written_bytes: AtomicU64,
+}

@@ -1,0 +1,115 @@
+//! Measures the [reserve](crate::reserve), and refuses the writes that would take too much of it.
+
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+
+use berth_types::{ReplicaKey, Result};
+use rustc_hash::FxHashMap;
+
+use crate::Store;
+use crate::log::files::Temporary;
+use crate::log::{Place, disk_error};
+use crate::reserve::{Purpose, SealRoom};
+
+/// These two are fractions of a full pack.
+const LINKS_DIVISOR: u64 = 8;
+const DELETES_DIVISOR: u64 = 2;
+/// No more of the disk than this fraction is kept for rewriting files that are sealed already.
+const PURGES_DIVISOR: u64 = 3;
+/// Each pack has a little of every bucket, so this fraction of them all is sealed before one is worth rewriting.
+const PACKS_DIVISOR: u64 = 16;
+
+impl Store {
+    /// What [`Purpose::Growth`] leaves free, as of the last [`Store::reclaim`]. Never waits for the disk.
+    pub fn reserve_bytes(&self) -> u64 {
+        self.reserve_against(Purpose::Growth, 0, self.seal_room.bytes.load(Relaxed))
+    }
+
+    /// Whether rows are refused, or will be within a pack.
+    pub fn is_nearly_full(&self) -> bool {
+        self.check_room(Purpose::Growth, self.log.full_pack_bytes()).is_err()
+    }
+
+    pub(crate) fn create_temporary(&self, purpose: Purpose) -> io::Result<Temporary> {
+        self.log.create_temporary(self.reserve_against(purpose, 0, self.seal_room.bytes.load(Relaxed)))
+    }
+
+    /// For a file beside the packs.
+    pub(crate) fn check_room(&self, purpose: Purpose, bytes: u64) -> Result<()> {
+        self.check_room_for(purpose, bytes, &[])
+    }
+
+    /// For a frame with segments of these lengths.
+    pub(crate) fn check_room_in_packs(&self, purpose: Purpose, segments: &[(ReplicaKey, u64)]) -> Result<()> {
+        self.check_room_for(purpose, 0, segments)
+    }
+
+    fn check_room_for(
+        &self,
+        purpose: Purpose,
+        file_bytes: u64,
+        segments: &[(ReplicaKey, u64)],
+    ) -> Result<()> {
+        let frame_bytes: u64 = segments.iter().map(|(_, bytes)| bytes).sum();
+        let free = self.log.free_bytes();
+        let fits = |seal_bytes| {
+            free >= file_bytes + frame_bytes + self.reserve_against(purpose, frame_bytes, seal_bytes)
+        };
+        // Measuring visits every segment. Far from the limit, it is enough that seals need no more than was added.
+        let (SealRoom { bytes, written_bytes }, written) =
+            (&self.seal_room, self.log.written_bytes.load(Relaxed));
+        let at_most = written.saturating_sub(written_bytes.load(Relaxed)) + bytes.load(Relaxed) + frame_bytes;
+        let growth = if purpose == Purpose::Growth { segments } else { &[] };
+        if fits(at_most) || fits(0) && fits(self.measure_seal_room(growth)) {
+            return Ok(());
+        }
+        Err(disk_error(io::ErrorKind::StorageFull.into()))
+    }
+
+    fn reserve_against(&self, purpose: Purpose, frame_bytes: u64, seal_bytes: u64) -> u64 {
+        let for_packs = self.pack_room(frame_bytes);
+        match purpose {
+            Purpose::Growth => for_packs + seal_bytes + self.log.full_pack_bytes() / DELETES_DIVISOR,
+            Purpose::Delete => for_packs + seal_bytes,
+            Purpose::Replace => for_packs,
+        }
+    }
+
+    /// Enough to rewrite any pack, after a frame of that size.
+    pub(crate) fn pack_room(&self, frame_bytes: u64) -> u64 {
+        self.log.largest_pack_bytes(frame_bytes) + self.log.full_pack_bytes() / LINKS_DIVISOR
+    }
+
+    /// Enough for the two largest replicas, with `arriving`: a worker may hold a seal that it has built, which frees
+    /// nothing until it is copied, while it copies a peer's.
+    pub(crate) fn measure_seal_room(&self, arriving: &[(ReplicaKey, u64)]) -> u64 {
+        let written_bytes = self.log.written_bytes.load(Relaxed);
+        // Of each replica, what is in packs and what it has in all.
+        let mut sizes = FxHashMap::<ReplicaKey, [u64; 2]>::default();
+        for (key, replica) in self.replicas.read().iter() {
+            let [packed, all] = sizes.entry(*key).or_default();
+            for segment in replica.segments.values().filter(|segment| segment.adds_rows()) {
+                let is_packed = matches!(*segment.place.lock(), Place::Pack { .. });
+                *packed += if is_packed { segment.length() } else { 0 };
+                *all += segment.length();
+            }
+        }
+        let disk_bytes = self.log.free_bytes().saturating_add(self.log.bytes() + self.log.files.usage().1);
+        let room = |sizes: &FxHashMap<_, [u64; 2]>| {
+            let [tails, all] = [0, 1].map(|which| two_largest(sizes.values().map(|size| size[which])));
+            tails.max(all.min(disk_bytes / PURGES_DIVISOR)).max(self.log.bytes() / PACKS_DIVISOR)
+        };
+        self.seal_room.bytes.store(room(&sizes), Relaxed);
+        self.seal_room.written_bytes.store(written_bytes, Relaxed);
+        for (key, bytes) in arriving {
+            sizes.entry(*key).or_default().iter_mut().for_each(|size| *size += bytes);
+        }
+        room(&sizes)
+    }
+}
+
+fn two_largest(sizes: impl Iterator<Item = u64>) -> u64 {
+    let (first, second) =
+        sizes.fold((0, 0), |(first, second), size| (size.max(first), size.min(first).max(second)));
+    first + second
+}

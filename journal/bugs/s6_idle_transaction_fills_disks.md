@@ -1,0 +1,15 @@
+# One open transaction kept all later garbage on the disks
+
+**How it showed.** Beside a transaction that had written one row and read it, a table of 2 MiB that was overwritten 20 times took 78.
+
+**Cause.** Workers keep all segments of commits above their writer's fence, and a coordinator had one writer, whose fence was its oldest open commit.
+
+**Fix.** A transaction that stages rows or has drafts takes a writer for itself (`writer/src/ids.rs`). Writers are used again, so a coordinator registers only as many as it
+has had such transactions at once. This also frees loads that were rolled back meanwhile, which marking the committed segments would not.
+
+**Why nothing needed goes.** Neither the workers' rule nor the fence's has changed: no fence passes an open commit of its writer. Readers are kept by the watermark.
+
+**Test.** `faults/test_room_on_disks.py`, where the idle transaction commits in the end.
+
+**Cost.** A change of the catalog for each new writer, and an entry in every desired state. Past 256 at once on one coordinator, transactions share writers, and keep
+each other's garbage. No format has changed. A `REPEATABLE READ` transaction still keeps every version from its own on, as in PostgreSQL.
