@@ -27,33 +27,6 @@ def compare(cluster, request):
     return compare
 
 
-@known_bug("d6: a float or an integer stands where PostgreSQL has a numeric")
-def test_numbers_are_of_the_right_kind(compare):
-    tables = [
-        "CREATE TABLE call (id INT, at TIMESTAMP, tags INT[])",
-        "INSERT INTO call SELECT g, '2025-05-05 10:30:01.001', '{10,20,30}' FROM generate_series(1, 200) g",
-    ]
-    cases = {
-        "SELECT round(avg((id <= 57)::int) * 100)::int FROM call": [(29,)],
-        "SELECT floor(avg((id <= 58)::int) * 100)::int FROM call": [(29,)],
-        "SELECT count(*) FROM call HAVING avg((id <= 14)::int) * 100 <= 7": [(200,)],
-        "SELECT avg(id * 0 + 9007199254740993)::bigint FROM call": [(9007199254740993,)],
-        "SELECT floor(log(id * 5.0))::int FROM call WHERE id = 200": [(3,)],
-        "SELECT power(id / 10.0, 2) = 1.21 FROM call WHERE id = 11": [(True,)],
-        "SELECT trunc(extract(second FROM at) * 1000)::int FROM call WHERE id = 1": [(1001,)],
-        "SELECT round(date_part('minute', at) / 12)::int FROM call WHERE id = 1": [(2,)],
-        "SELECT tags[array_length(tags, 1) / 2 + 1] FROM call WHERE id = 1": [(20,)],
-        "SELECT (7 / nullif(cardinality(tags), 0))::float8 = 2 FROM call WHERE id = 1": [(True,)],
-        "CREATE TABLE part AS SELECT extract(minute FROM at) AS m FROM call; SELECT min(m / 60)::float8 FROM part": [
-            (0.5,)
-        ],
-        "CREATE MATERIALIZED VIEW by_minute AS SELECT extract(minute FROM at) AS m, count(*) FROM call GROUP BY"
-        " 1; SELECT (m / 60)::float8 FROM by_minute": [(0.5,)],
-        "CREATE TABLE mean AS SELECT avg(id) AS a FROM call; SELECT round(a)::int FROM mean": [(101,)],
-    }
-    compare(tables, cases)
-
-
 @known_bug("d8: times in views and defaults are read in the reader's zone")
 def test_times_keep_their_zone(compare):
     tables = [
@@ -121,3 +94,14 @@ def test_a_difference_of_timestamps_is_an_interval(compare):
         "SELECT (time '24:00' - time '01:00')::text": [("23:00:00",)],
     }
     compare(tables, cases)
+
+
+@known_bug("a whole part of a time in an array or in VALUES, and a factorial, are divided as integers")
+def test_whole_numerics_keep_their_kind(compare):
+    minute = "extract(minute FROM TIME '1:30')"
+    cases = {
+        f"SELECT ((ARRAY[{minute}])[1] / 60)::float8": [(0.5,)],
+        f"SELECT (max(m) / 60)::float8 FROM (VALUES ({minute}), (2)) v(m)": [(0.5,)],
+        "SELECT (factorial(3) / 4)::float8": [(1.5,)],
+    }
+    compare([], cases)

@@ -78,9 +78,52 @@ def test_the_text_of_nested_arrays_does_not_double_with_each_level(db, form, len
     assert len(db.pgconn.exec_params(nested.encode(), [], result_format=form).get_value(0, 0)) == length
 
 
-@known_bug("a plain NUMERIC column rounds past the 18th place, so 1e-20 is stored as 0")
-def test_a_plain_numeric_keeps_a_tiny_value_or_refuses_it(db):
-    db.execute("CREATE TEMP TABLE tiny (v NUMERIC)")
-    ask(db, "INSERT INTO tiny VALUES (1e-20)")
-    found = ask(db, "SELECT v FROM tiny")
-    expect(found in ([], [(Decimal("1e-20"),)]), found)
+def test_a_plain_numeric_drops_no_digit_that_was_written(db):
+    db.execute("CREATE TEMP TABLE tiny (k INTEGER, v NUMERIC, many NUMERIC[], declared NUMERIC(38, 18))")
+    db.execute("INSERT INTO tiny (k, v) VALUES (0, 1)")
+    for value in ["1e-20", "-1e-20", "1.000000000000000001"]:
+        for sql in [
+            f"INSERT INTO tiny (v) VALUES ({value})",
+            f"INSERT INTO tiny (k, v) VALUES (1 + 1, 2), (3, {value})",
+            f"INSERT INTO tiny (v) VALUES ('{value}')",
+            f"INSERT INTO tiny (many) VALUES ('{{{value}}}')",
+            f"UPDATE tiny SET v = {value}",
+            f"ALTER TABLE tiny ADD more NUMERIC DEFAULT {value}",
+        ]:
+            assert ask(db, sql) == "22003", sql
+        for sql in ["INSERT INTO tiny (v) VALUES (%b)", "UPDATE tiny SET v = %t"]:
+            with pytest.raises(psycopg.errors.NumericValueOutOfRange):
+                db.execute(sql, [Decimal(value)])
+        for form in ["text", "binary"]:
+            with pytest.raises(psycopg.errors.NumericValueOutOfRange):
+                with db.cursor().copy(f"COPY tiny (v) FROM STDIN (FORMAT {form})") as rows:
+                    rows.set_types(["numeric"])
+                    rows.write_row([Decimal(value)])
+    db.execute("UPDATE tiny SET v = 1e20, declared = 1e-20")
+    assert ask(db, "SELECT v, declared FROM tiny") == [(Decimal("1e20"), 0)]
+
+
+def test_nothing_becomes_zero_as_a_plain_numeric(db):
+    db.execute("CREATE TEMP TABLE small AS SELECT 1e-20 AS exact, 1e-20::float8 AS f, '1e-20'::text AS t")
+    db.execute("CREATE TEMP TABLE kept (v NUMERIC, many NUMERIC[])")
+    for sql in [
+        *(f"INSERT INTO kept (v) SELECT {value} FROM small" for value in ["exact", "f", "exact * 2"]),
+        *(f"INSERT INTO kept (many) SELECT ARRAY[0, {value}] FROM small" for value in ["exact", "f"]),
+        *(f"SELECT {value}::numeric FROM small" for value in ["f", "t", "t::jsonb"]),
+    ]:
+        assert ask(db, sql) == "22003", sql
+    db.execute("INSERT INTO kept (v) SELECT f * 0 FROM small UNION ALL SELECT f * 1e8 FROM small")
+    db.execute("INSERT INTO kept (v) VALUES (1.5), (1 / 3.0 * 0.01)")
+    texts = ["0.0000000000", "0.000000000001", "0.00333333333333333", "1.5000000000"]
+    assert ask(db, "SELECT v::text FROM kept ORDER BY kept.v") == [(text,) for text in texts]
+    assert [str(v) for (v,) in ask(db, "SELECT v FROM kept WHERE v > 1")] == texts[-1:]
+
+
+@known_bug("a plain NUMERIC column has 21 digits before its point and 17 after it")
+def test_a_plain_numeric_holds_any_number(db):
+    db.execute("CREATE TEMP TABLE wide (v NUMERIC)")
+    values = ["1.000000000000000001", "1e25"]
+    for value in values:
+        ask(db, f"INSERT INTO wide SELECT {value}")
+    found = ask(db, "SELECT v FROM wide ORDER BY v")
+    expect(found == [(Decimal(value),) for value in values], found)

@@ -10,7 +10,7 @@ use arrow::datatypes::{
 };
 use arrow::error::ArrowError;
 use arrow::util::display::array_value_to_string;
-use berth_sql::literals::{Zone, decimal, excerpt};
+use berth_sql::literals::{PLAIN_NUMERIC, Zone, excerpt, rounded_decimal};
 use berth_sql::values::{pg_type, sql_name, stored_text};
 use berth_types::{Code, Column, ColumnType, Error};
 
@@ -77,6 +77,10 @@ fn to_type(values: &ArrayRef, kind: ColumnType, zone: &Zone) -> Result<ArrayRef,
         }
         (Timestamp(..) | Date32 | Date64, Timestamp(..)) => in_microseconds(values, to),
         (Timestamp(..) | Date64, Date32) => cast_exactly(values, &to),
+        // Through its digits, none of which may be dropped.
+        (Decimal128(_, places), Decimal128(_, fewer)) if kind == PLAIN_NUMERIC && fewer < places => {
+            to_type(&strictly(&Utf8View)?, kind, zone)
+        }
         (Decimal128(..), Decimal128(precision, _)) => {
             // Nothing has checked that the sender's values keep to the precision it declared.
             let converted = cast_rounding(values, &to)?;
@@ -87,7 +91,8 @@ fn to_type(values: &ArrayRef, kind: ColumnType, zone: &Zone) -> Result<ArrayRef,
         (Float32 | Float64, &Decimal128(precision, scale)) => {
             // By the digits that it prints as, and not by the binary fraction that is nearest to them.
             let texts = strictly(&Utf8View)?;
-            let decimals = texts.as_string_view().iter().map(|text| decimal(text?, precision, scale).ok());
+            let decimals =
+                texts.as_string_view().iter().map(|text| rounded_decimal(text?, precision, scale).ok());
             let converted: ArrayRef = Arc::new(Decimal128Array::from_iter(decimals).with_data_type(to));
             refuse_new_nulls(values, &converted).map(|()| converted)
         }

@@ -1,5 +1,6 @@
 //! CREATE TABLE.
 
+use berth_sql::literals::PLAIN_NUMERIC;
 use berth_types::{Code, Column, ColumnType, Name, Result, TEMPORARY, Textual};
 use berth_writer::TableSpec;
 use datafusion::sql::sqlparser::ast::{ArrayElemTypeDef, DataType, ExactNumberInfo, TimezoneInfo};
@@ -8,10 +9,6 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use super::Statement;
 use super::query::{query, split_data_clause};
 use super::reader::{Reader, boolean, unsupported};
-
-/// What DECIMAL means without a precision. PostgreSQL's own keeps any number of digits.
-const PLAIN_DECIMAL: ColumnType =
-    ColumnType::Decimal { precision: 38, scale: berth_sql::functions::PLAIN_SCALE };
 
 /// From after `CREATE [TEMPORARY] TABLE`.
 pub fn table(reader: &mut Reader, is_temporary: bool) -> Result<Statement> {
@@ -170,7 +167,7 @@ fn column_type(declared: &DataType) -> Result<ColumnType> {
         T::DoublePrecision | T::Float8 | T::Double(ExactNumberInfo::None) => ColumnType::Double,
         T::Float(ExactNumberInfo::None | ExactNumberInfo::Precision(25..=53)) => ColumnType::Double,
         T::Decimal(digits) | T::Numeric(digits) | T::Dec(digits) => match *digits {
-            ExactNumberInfo::None => PLAIN_DECIMAL,
+            ExactNumberInfo::None => PLAIN_NUMERIC,
             ExactNumberInfo::Precision(precision) => decimal(precision, 0)?,
             ExactNumberInfo::PrecisionAndScale(precision, scale) => decimal(precision, scale)?,
         },

@@ -145,7 +145,7 @@ impl Distributor<'_> {
 
     /// Whether it may be computed for rows that are in no pair. Sums fail only at the very ends of their types.
     fn is_safe_early(&self, value: &Expr) -> bool {
-        const SAFE: [&str; 5] = ["+", "-", "date_pli", "date_part", "date_trunc"];
+        const SAFE: [&str; 6] = ["+", "-", "date_pli", "date_part", "exact_date_part", "date_trunc"];
         match value {
             Expr::Column(_) | Expr::Literal(..) => true,
             Expr::Cast(cast) => {

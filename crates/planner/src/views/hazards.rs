@@ -13,14 +13,15 @@ use crate::tree::{Col, ColSet, Columns};
 /// They fail only by an overflow, and give equal results for 0 and -0.
 const ARITHMETIC: &str =
     "+ - * negate abs signum ceil floor round round_as_numeric round_to_even trunc cast_number
-    coalesce nullif greatest least isnan";
+    try_cast_number to_plain_numeric coalesce nullif greatest least isnan";
 /// These fail only by an overflow too.
 const TOTAL: &str = "|| concat concat_ws as_text lower upper initcap character_length octet_length left right reverse btrim ltrim
     rtrim replace strpos starts_with ends_with md5 age date_pli duration_in_days canonical order_key interval_span interval_mul round_timestamp";
 /// Whether these fail depends on their other arguments than the one at this position.
-const WITH_CONSTANTS: [(&str, usize); 10] = [
+const WITH_CONSTANTS: [(&str, usize); 11] = [
     ("date_trunc", 1),
     ("date_part", 1),
+    ("exact_date_part", 1),
     ("timezone", 1),
     ("to_char", 0),
     ("substr", 0),

@@ -136,8 +136,20 @@ impl Region {
 
 /// Whether it is NULL wherever all the columns that it uses are. It may say no where it could say yes.
 pub fn is_strict(expr: &Expr) -> bool {
-    const STRICT: [&str; 11] =
-        ["+", "-", "*", "/", "%", "negate", "date_trunc", "date_part", "timezone", "lower", "upper"];
+    const STRICT: [&str; 12] = [
+        "+",
+        "-",
+        "*",
+        "/",
+        "%",
+        "negate",
+        "date_trunc",
+        "date_part",
+        "exact_date_part",
+        "timezone",
+        "lower",
+        "upper",
+    ];
     match expr {
         Expr::Column(_) => true,
         Expr::Cast(Cast { expr, .. }) | Expr::Not(expr) => is_strict(expr),

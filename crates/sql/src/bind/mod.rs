@@ -65,6 +65,14 @@ pub fn with_view<T>(
     view: &View,
     work: impl FnOnce(Bound) -> berth_types::Result<T>,
 ) -> berth_types::Result<T> {
+    over_sources(view, |statement, provider| bind(statement, &[], provider), work)
+}
+
+fn over_sources<Found, T>(
+    view: &View,
+    find: impl FnOnce(Statement, Provider) -> Result<Found>,
+    work: impl FnOnce(Found) -> berth_types::Result<T>,
+) -> berth_types::Result<T> {
     let as_it_was = |source: &ViewSource| {
         let mut table = source.table.clone();
         table.columns.iter_mut().for_each(|column| column.nullable = true);
@@ -72,10 +80,8 @@ pub fn with_view<T>(
     };
     let (tables, zone) = (view.sources.iter().map(as_it_was).collect(), Zone::of_session(&view.time_zone)?);
     crate::parse::with_statement(&view.sql, |statement| {
-        work(
-            bind(statement, &[], Provider::new(&tables).in_zone(&zone).with_bindings(view.bindings()))
-                .map_err(crate::planning_error)?,
-        )
+        let provider = Provider::new(&tables).in_zone(&zone).with_bindings(view.bindings());
+        work(find(statement, provider).map_err(crate::planning_error)?)
     })
 }
 
@@ -184,7 +190,7 @@ fn complete(plan: LogicalPlan, parameters: &[ScalarValue]) -> Result<LogicalPlan
         plan = parameters::fill_in(plan, parameters)?;
     }
     let plan = set_operations::widen(sort_inputs::pass_on(plan)?, set_operations::other_kind)?;
-    set_operations::widen(crate::typing::follow_numbers(plan)?, set_operations::wider_integer)
+    set_operations::widen(crate::typing::follow_numbers_to_result(plan)?, set_operations::wider_integer)
 }
 
 /// Whether planning will compute a value that the next run must compute again.

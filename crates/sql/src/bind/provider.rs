@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::SessionValues;
 use arrow::datatypes::{DataType, SchemaRef};
-use berth_types::{Binding, Name, SearchPath, Table, TableState};
+use berth_types::{Binding, ColumnType, Name, SearchPath, Table, TableState};
 use datafusion::catalog::TableFunctionArgs;
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::tree_node::TreeNode;
@@ -161,6 +161,23 @@ impl<'a> Provider<'a> {
     }
 }
 
+/// A materialized view keeps the types that the build which created it gave its query, such as a float for an average.
+fn with_present_types(state: &Arc<TableState>) -> Arc<TableState> {
+    let is_cheaper = |kind| matches!(kind, ColumnType::Integer | ColumnType::BigInt | ColumnType::Double);
+    let view = state.table.view.as_ref().filter(|_| state.table.columns.iter().any(|it| is_cheaper(it.kind)));
+    // Whatever is wrong with the view is reported when it is read.
+    let Some(Ok(now)) = view.map(|view| super::over_sources(view, super::describe, Ok)) else {
+        return state.clone();
+    };
+    let mut table = Table::clone(&state.table);
+    for (column, field) in table.columns.iter_mut().zip(now.schema.fields()) {
+        if is_cheaper(column.kind) && field.data_type().is_numeric() {
+            column.kind = ColumnType::from_arrow(field.data_type()).unwrap_or(column.kind);
+        }
+    }
+    Arc::new(TableState { table: Arc::new(table), ..TableState::clone(state) })
+}
+
 impl ContextProvider for Provider<'_> {
     fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
         if let (Some(fragments), Some("fragment")) = (self.fragments, name.schema()) {
@@ -170,7 +187,7 @@ impl ContextProvider for Provider<'_> {
             return Err(DataFusionError::External(missing_table(&name).into()));
         };
         self.used.borrow_mut().push(state.table.clone());
-        Ok(Arc::new(Source(state.clone())))
+        Ok(Arc::new(Source(with_present_types(state))))
     }
 
     fn get_table_function_source(&self, name: &str, args: Vec<Expr>) -> Result<Arc<dyn TableSource>> {

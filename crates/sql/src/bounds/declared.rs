@@ -13,6 +13,7 @@ const SCALARS: &[(CostBound, &str)] = &[
         CostBound::Fixed,
         "+ - * / % negate abs ceil floor round round_as_numeric round_to_even float_to_numeric trunc signum div gcd lcm
          factorial power sqrt cbrt exp ln log log2 log10 pi random degrees radians isnan iszero nanvl
+         numeric_ln numeric_log numeric_power numeric_sqrt
          sin cos tan cot asin acos atan atan2 sinh cosh tanh asinh acosh atanh
          now current_date current_time round_timestamp
          age date_pli duration_in_days interval_div interval_mul interval_span interval_larger interval_smaller",
@@ -28,7 +29,8 @@ const SCALARS: &[(CostBound, &str)] = &[
          empty array_min array_max array_sum array_avg array_product array_add array_subtract array_scale
          array_normalize array_distance cosine_distance inner_product map_keys map_values map_entries
          array_elements canonical shift_left shift_right exclusive_or bytea_length text_to_bytea
-         cast_number as_numeric as_numerics",
+         exact_date_part cast_number try_cast_number as_numeric try_as_numeric as_numerics
+         to_plain_numeric read_plain_numeric",
     ),
     (CostBound::Expands, "as_text items_as_text to_char parse_timestamp similar_to_escape string_to_array quote_ident
          quote_literal quote_nullable format_literal

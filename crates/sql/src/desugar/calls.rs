@@ -8,9 +8,9 @@ use crate::functions::keys::SORTED_SET;
 use crate::functions::text::to_number::to_number;
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, CaseWhen, DataType, DuplicateTreatment, ExactNumberInfo, Expr, Function, FunctionArg,
-    FunctionArgExpr, FunctionArgumentClause, FunctionArguments, Ident, ObjectNamePart, OrderByExpr,
-    OrderByOptions, TimezoneInfo, Value,
+    ArrayElemTypeDef, BinaryOperator, CaseWhen, DataType, DuplicateTreatment, ExactNumberInfo, Expr,
+    Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments, Ident, ObjectNamePart,
+    OrderByExpr, OrderByOptions, TimezoneInfo, Value,
 };
 
 use super::{literals, refusals};
@@ -77,7 +77,19 @@ pub(crate) fn calls_made_for(call: &Function, test: impl Fn(&Function) -> bool) 
     test(&bare) || has_part(&desugared_call(bare), |part| matches!(part, Expr::Function(made) if test(made)))
 }
 
-pub(super) fn desugared_call(mut function: Function) -> Expr {
+pub(super) fn desugared_call(function: Function) -> Expr {
+    let integer = || DataType::Integer(None);
+    // DataFusion's results are unsigned, and beside a bigint those become decimals.
+    let signed = match function.name.0.last().and_then(|part| part.as_ident()).map(folded).as_deref() {
+        Some("array_length" | "array_ndims" | "array_position" | "cardinality") => integer(),
+        Some("array_positions") => DataType::Array(ArrayElemTypeDef::SquareBracket(integer().into(), None)),
+        Some("approx_distinct" | "regr_count") => DataType::BigInt(None),
+        _ => return in_other_terms(function),
+    };
+    cast(in_other_terms(function), signed)
+}
+
+fn in_other_terms(mut function: Function) -> Expr {
     let [ObjectNamePart::Identifier(name)] = &function.name.0[..] else { return Expr::Function(function) };
     let name = folded(name);
     if let Some((_, known)) = SYNONYMS.iter().find(|(synonym, _)| *synonym == name) {

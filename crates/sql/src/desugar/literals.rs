@@ -10,7 +10,9 @@ use datafusion::sql::sqlparser::ast::{
 
 use super::refusals::refusal;
 use crate::ast::{call, cast, nested, plain_arguments, quoted, text};
-use crate::functions::number::casts::{AS_NUMERIC, AS_NUMERICS, PLAIN_SCALE, PLAIN_SCALE_MIN};
+use crate::functions::number::casts::{
+    AS_NUMERIC, AS_NUMERIC_OR_NULL, AS_NUMERICS, CAST_SCALE, PLAIN_SCALE_MIN,
+};
 use crate::functions::text::reading::WIDE_NUMBER;
 use crate::functions::text::{array_text, print};
 use crate::literals::{Decimal, Interval, Qualifier, Unit, exact_decimal, float as float_of, interval};
@@ -39,8 +41,16 @@ pub(super) fn desugared(expr: Expr) -> Expr {
         {
             desugared(cast(Expr::Value(typed.value), typed.data_type))
         }
-        Expr::Cast { expr: ref value, ref data_type, .. }
-            if let Some(read) = constant_cast(value, data_type) =>
+        Expr::Cast { kind: CastKind::TryCast | CastKind::SafeCast, expr: value, data_type, .. }
+            if is_plain_numeric(&data_type) =>
+        {
+            let number = quoted(&value).map(str::trim).filter(|number| exact_decimal(number).is_ok());
+            let number = number.map(|number| Expr::value(Value::Number(number.into(), false)));
+            call(AS_NUMERIC_OR_NULL.name, [number.map_or(*value, desugared)])
+        }
+        Expr::Cast { ref kind, expr: ref value, ref data_type, .. }
+            if (*kind != CastKind::TryCast || wide_number(value).is_none())
+                && let Some(read) = constant_cast(value, data_type) =>
         {
             read
         }
@@ -232,7 +242,7 @@ fn sure_digits(float: &Expr) -> Option<String> {
     let sure: f64 = format!("{value:.*e}", digits as usize - 1).parse().ok()?;
     let digits = format!("{sure:e}");
     let Decimal { precision, scale, .. } = exact_decimal(&digits).ok()?;
-    (scale > PLAIN_SCALE || precision as i8 - scale > 38 - PLAIN_SCALE).then_some(digits)
+    (scale > CAST_SCALE || precision as i8 - scale > 38 - CAST_SCALE).then_some(digits)
 }
 
 fn qualifier(first: &str, last: &str, digits: Option<u64>) -> Option<Qualifier> {

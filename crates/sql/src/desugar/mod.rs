@@ -22,6 +22,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use crate::ast::{binary, call, cast, has_part, is_name, quoted, text, whole};
+use crate::functions::datetime::extract;
 use crate::functions::datetime::time::ROUND;
 use crate::functions::subscripts::IN_CHAIN;
 use crate::functions::text::regex::{SUBSTRING, TO_REGEX};
@@ -94,7 +95,7 @@ fn drop_sizes(mut kind: &mut DataType) {
 fn desugared(expr: Expr) -> Expr {
     match expr {
         Expr::AtTimeZone { timestamp, time_zone } => call("timezone", [*time_zone, *timestamp]),
-        Expr::Extract { field, expr, .. } => call("date_part", [text(field.to_string()), *expr]),
+        Expr::Extract { field, expr, .. } => call(extract::EXACT, [text(field.to_string()), *expr]),
         Expr::SimilarTo { negated, expr, pattern, escape_char } => {
             let regex = call(TO_REGEX.name, [*pattern, escape_char.map_or(text("\\"), Expr::Value)]);
             let op = if negated { BinaryOperator::PGRegexNotMatch } else { BinaryOperator::PGRegexMatch };

@@ -16,6 +16,7 @@ pub(crate) mod json;
 pub(crate) mod keys;
 pub(crate) mod number;
 mod only_row;
+pub(crate) mod plain_numeric;
 pub(crate) mod scalar;
 pub(crate) mod subscripts;
 pub mod text;
@@ -31,14 +32,13 @@ use datafusion::logical_expr::{AggregateUDF, Expr, ScalarUDF, WindowUDF, cast};
 use crate::bounds;
 use aggregate::distributions;
 use datetime::{extract, interval_order, intervals, time, truncate, zone};
-use number::{arithmetic, bits, casts, digits, quotient};
+use number::{arithmetic, bits, casts, digits, powers, quotient};
 use text::{bytea, concatenation, patterns, print, quoting, reading, regex, templates};
 
 pub use datetime::extract::period_of_part;
 pub use datetime::time::period_around;
 pub use keys::canonical;
 pub use number::arithmetic::decimal::{QUOTIENT_SCALE, add_small};
-pub use number::casts::PLAIN_SCALE;
 pub use number::floats::with_one_nan;
 pub use only_row::only_row;
 
@@ -54,8 +54,10 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     arrays::REMOVE,
     arrays::REPLACE,
     casts::AS_NUMERIC,
+    casts::AS_NUMERIC_OR_NULL,
     casts::AS_NUMERICS,
     casts::CAST,
+    casts::CAST_OR_NULL,
     digits::ROUND_AS_NUMERIC,
     digits::TO_DECIMAL,
     distributions::INTERPOLATE,
@@ -76,6 +78,12 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     keys::ORDER_KEY,
     keys::SORTED_SET,
     patterns::LIKE_ESCAPE,
+    plain_numeric::READ_PLAIN,
+    plain_numeric::TO_PLAIN,
+    powers::LN,
+    powers::LOG,
+    powers::POWER,
+    powers::SQRT,
     print::AS_TEXT,
     print::ITEMS_AS_TEXT,
     quotient::DIV,
@@ -104,6 +112,7 @@ pub(crate) fn scalar_functions() -> Vec<Arc<ScalarUDF>> {
         concatenation::CONCATENATE.clone(),
         coalesce::function(),
         extract::function(),
+        extract::exact_function(),
         truncate::function(),
     ]);
     let families = [

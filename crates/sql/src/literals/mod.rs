@@ -21,7 +21,7 @@ use berth_types::{Code, Error};
 
 pub use datetime::{date, time, timestamp, timestamptz};
 pub use interval::{Interval, Qualifier, interval};
-pub use number::{Decimal, boolean, decimal, exact_decimal, float, integer};
+pub use number::{Decimal, PLAIN_NUMERIC, boolean, decimal, exact_decimal, float, integer, rounded_decimal};
 pub use unit::Unit;
 pub use zone::Zone;
 

@@ -3,11 +3,15 @@
 use std::num::{IntErrorKind, ParseIntError};
 use std::str::FromStr;
 
-use berth_types::{Code, Error, Result};
+use berth_types::{Code, ColumnType, Error, Result};
 
 use super::{excerpt, invalid};
 
 const DIGITS_MAX: u8 = 38;
+
+/// The type of a column that is declared `NUMERIC` with no precision. PostgreSQL's keeps any digits, so this one refuses
+/// those that it has no place for. It is known by a scale that is rarely declared, and so dumps and copies stay plain.
+pub const PLAIN_NUMERIC: ColumnType = ColumnType::Decimal { precision: DIGITS_MAX, scale: 17 };
 
 fn out_of_range(kind: &str, text: &str) -> Error {
     Code::OutOfRange.error(format!("value \"{}\" is out of range for type {kind}", excerpt(text)))
@@ -71,8 +75,17 @@ fn written(text: &str) -> Result<Written<'_>> {
     }
 }
 
-/// In units of its last place. Rounds half away from zero.
+/// In units of its last place. Rounds half away from zero, but a [`PLAIN_NUMERIC`] drops no digit.
 pub fn decimal(text: &str, precision: u8, scale: i8) -> Result<i128> {
+    to_scale(text, precision, scale, |_| false)
+}
+
+/// For the digits of a float, which nobody wrote. A [`PLAIN_NUMERIC`] rounds them too, though never to zero.
+pub fn rounded_decimal(text: &str, precision: u8, scale: i8) -> Result<i128> {
+    to_scale(text, precision, scale, |units| units != 0)
+}
+
+fn to_scale(text: &str, precision: u8, scale: i8, plain_may_round_to: fn(i128) -> bool) -> Result<i128> {
     let Written { negative, whole, fraction, scale: written_scale } = written(text)?;
     let kept = (whole.len() + fraction.len()) as i64 + i64::from(scale) - written_scale;
     let mut digits =
@@ -80,11 +93,20 @@ pub fn decimal(text: &str, precision: u8, scale: i8) -> Result<i128> {
     let push = |sum: i128, digit: u8| sum.checked_mul(10)?.checked_add(digit.into());
     let truncated = digits.by_ref().take(kept.max(0) as usize).try_fold(0, push);
     let rounds_up = kept >= 0 && digits.next() >= Some(5);
-    truncated
+    let units = truncated
         .and_then(|value| value.checked_add(rounds_up.into()))
         .filter(|value| *value < 10i128.pow(precision.into()))
         .map(|value| if negative { -value } else { value })
-        .ok_or_else(|| out_of_range(&format!("numeric({precision},{scale})"), text))
+        .ok_or_else(|| out_of_range(&format!("numeric({precision},{scale})"), text))?;
+    let mut dropped = whole.bytes().chain(fraction.bytes()).skip(kept.max(0) as usize);
+    let is_plain = ColumnType::Decimal { precision, scale } == PLAIN_NUMERIC;
+    if is_plain && dropped.any(|digit| digit != b'0') && !plain_may_round_to(units) {
+        return Err(Code::OutOfRange.error(format!(
+            "value \"{}\" has more than the {scale} places of a plain numeric: round it, or name a precision and a scale",
+            excerpt(text)
+        )));
+    }
+    Ok(units)
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -6,26 +6,92 @@
 use crate::functions::json;
 use crate::functions::scalar::{is_tagged, is_untyped};
 use crate::values::{pg_type, sql_name};
-use arrow::datatypes::{DataType, FieldRef};
+use arrow::datatypes::{DataType, Field, FieldRef};
 use berth_types::{JSON, JSONB};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::error::Result;
 use datafusion::functions::math::expr_fn::round;
 use datafusion::functions::string::expr_fn::rtrim;
-use datafusion::logical_expr::{Cast, Expr, ExprSchemable, cast, lit};
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, TryCast, cast, lit};
 use datafusion::scalar::ScalarValue;
 
 use crate::functions::datetime::intervals::{DURATION, IN_DAYS};
 use crate::functions::number::arithmetic::Arithmetic;
-use crate::functions::number::casts::{AS_NUMERIC, CAST, is_needed};
+use crate::functions::number::casts::{AS_NUMERIC, CAST, CAST_OR_NULL, is_between_numbers, is_needed};
 use crate::functions::number::digits::TO_DECIMAL;
+use crate::functions::plain_numeric::{READ_PLAIN, TO_PLAIN, item};
 use crate::functions::text::bytea;
-use crate::functions::text::print::{AS_TEXT, ITEMS_AS_TEXT};
+use crate::functions::text::print::{AS_TEXT, ITEMS_AS_TEXT, printed};
 use crate::functions::text::reading::{self, WIDE_NUMBER};
-use crate::literals::Zone;
+use crate::literals::{PLAIN_NUMERIC, Zone};
 
 pub(crate) fn checked(value: Expr, field: FieldRef, schema: &DFSchema) -> Result<Expr> {
+    match *item(field.data_type()) == PLAIN_NUMERIC.arrow() {
+        true => to_plain(value, field.data_type().clone(), schema),
+        false => rounding(value, field, schema),
+    }
+}
+
+/// A cast to a plain `numeric` or an array of them, which is of the type `to`.
+pub(super) fn to_plain(value: Expr, to: DataType, schema: &DFSchema) -> Result<Expr> {
+    let (from, null) = (value.get_type(schema)?, lit(ScalarValue::try_from(&to)?));
+    let may_round = is_between_numbers(&from, &to)
+        && match (item(&from), item(&to)) {
+            (DataType::Decimal128(_, places), DataType::Decimal128(_, fewer)) => fewer < places,
+            (own, _) => own.is_floating(),
+        };
+    match written(&value) {
+        // Its digits are read, so that none is dropped.
+        Some(constant) if may_round && item(&from).is_decimal() && item(&to) == &PLAIN_NUMERIC.arrow() => {
+            let text = ScalarValue::try_from_array(&printed(&[constant.to_array()?])?, 0)?;
+            rounding(lit(text), Field::new("", to, true).into(), schema)
+        }
+        _ if may_round => Ok(TO_PLAIN.call(vec![value, null])),
+        None if from.is_string() && !to.is_list() => {
+            Ok(READ_PLAIN.call(vec![value.cast_to(&DataType::Utf8View, schema)?, null]))
+        }
+        _ if from == JSONB && !to.is_list() => {
+            to_plain(json::SCALAR.call(vec![value, lit("number")]), to, schema)
+        }
+        _ => rounding(value, Field::new("", to, true).into(), schema),
+    }
+}
+
+/// The value of a constant, perhaps negated or already cast to a plain `numeric`.
+fn written(value: &Expr) -> Option<ScalarValue> {
+    match value {
+        Expr::Literal(constant, _) => Some(constant.clone()),
+        Expr::Negative(operand) => written(operand)?.arithmetic_negate().ok(),
+        Expr::ScalarFunction(call) if call.name() == "labelled" => written(&call.args[0]),
+        Expr::Cast(Cast { expr, field }) => {
+            let constant = written(expr).filter(|constant| constant.data_type().is_decimal())?;
+            constant.cast_to(field.data_type()).ok().filter(|cast| cast.data_type().is_decimal())
+        }
+        _ => None,
+    }
+}
+
+/// `TRY_CAST`, which gives NULL where [`checked`] would fail on a value.
+pub(super) fn tried(mut value: Expr, field: FieldRef, schema: &DFSchema) -> Result<Expr> {
+    let (from, to) = (value.get_type(schema)?, field.data_type());
+    if from == JSONB && to.is_numeric() {
+        let exact = if to.is_integer() { &DataType::Decimal128(38, 18) } else { to };
+        let text = AS_TEXT.call(vec![value]);
+        return tried(reading::read_or_null(text, exact, None, schema)?, field, schema);
+    }
+    let wide = match &mut value {
+        Expr::ScalarFunction(call) if call.name() == WIDE_NUMBER.name && to.is_numeric() => call.args.pop(),
+        _ => None,
+    };
+    if wide.is_none() && is_between_numbers(&from, to) {
+        return Ok(CAST_OR_NULL.call(vec![value, lit(ScalarValue::try_from(to)?)]));
+    }
+    let value = reading::read_or_null(wide.unwrap_or(value), to, None, schema)?;
+    Ok(Expr::TryCast(TryCast { expr: Box::new(prepared(value, to, None, schema)?), field }))
+}
+
+fn rounding(value: Expr, field: FieldRef, schema: &DFSchema) -> Result<Expr> {
     let to = field.data_type();
     if matches!(to, DataType::Decimal128(..)) && value.get_type(schema)?.is_floating() {
         return Ok(TO_DECIMAL.call(vec![value, lit(ScalarValue::try_from(to)?)]));

@@ -29,10 +29,10 @@ use crate::functions::aggregate::{SQL_SUM, SUM};
 use crate::functions::datetime::interval_order::{LONGEST, SHORTEST, has_fields};
 use crate::functions::keys::{GREATEST, LEAST, has_parts, is_told_apart, shows_spellings};
 use crate::functions::number::arithmetic::{Arithmetic, decimal};
-use crate::functions::number::casts::{AS_NUMERIC, AS_NUMERICS};
+use crate::functions::number::casts::{AS_NUMERIC, AS_NUMERIC_OR_NULL, AS_NUMERICS};
 use crate::functions::text::concatenation::CONCATENATE;
 use crate::functions::text::print::ITEMS_AS_TEXT;
-use crate::functions::text::{reading, regex};
+use crate::functions::text::regex;
 use crate::functions::windows;
 use crate::search::{any_expression, rewrite_node};
 
@@ -102,13 +102,7 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             _ => Expr::Negative(operand),
         },
         Expr::Cast(Cast { expr, field }) => casts::checked(*expr, field, schema)?,
-        Expr::TryCast(TryCast { expr, field }) => {
-            let value = reading::read_or_null(*expr, field.data_type(), None, schema)?;
-            Expr::TryCast(TryCast {
-                expr: Box::new(casts::prepared(value, field.data_type(), None, schema)?),
-                field,
-            })
-        }
+        Expr::TryCast(TryCast { expr, field }) => casts::tried(*expr, field, schema)?,
         Expr::InList(mut list) => {
             for_equality(list.list.iter_mut().chain([list.expr.as_mut()]), schema)?;
             without_case_items(list)
@@ -138,7 +132,11 @@ fn scalar(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
         }
         name if [AS_NUMERIC.name, AS_NUMERICS.name].contains(&name) => {
             let kind = call.func.return_type(&[call.args[0].get_type(schema)?])?;
-            return casts::checked(call.args.swap_remove(0), Field::new("", kind, true).into(), schema);
+            return casts::to_plain(call.args.swap_remove(0), kind, schema);
+        }
+        name if name == AS_NUMERIC_OR_NULL.name => {
+            let kind = call.func.return_type(&[call.args[0].get_type(schema)?])?;
+            return casts::tried(call.args.swap_remove(0), Field::new("", kind, true).into(), schema);
         }
         "signum" => {
             let sign = Expr::ScalarFunction(call);

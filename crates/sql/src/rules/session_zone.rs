@@ -23,7 +23,7 @@ use datafusion::scalar::ScalarValue;
 
 use super::casts;
 use crate::error::wrap;
-use crate::functions::datetime::extract::Part;
+use crate::functions::datetime::extract::{EXACT, Part};
 use crate::functions::datetime::intervals::{INTERVAL, is_interval};
 use crate::functions::datetime::zone::{self, ADD, AT_ZONE, is_instant};
 use crate::functions::scalar::Scalar;
@@ -167,7 +167,7 @@ impl Rewriter<'_> {
             |at: usize| call.args[at].get_type(self.schema).is_ok_and(|kind| has_instants(&kind));
         let word = call.args.first().and_then(Expr::as_literal).and_then(ScalarValue::try_as_str).flatten();
         match (call.name(), call.args.len()) {
-            ("date_part", 2) if is_instant_at(1) => match word.and_then(Part::named) {
+            ("date_part" | EXACT, 2) if is_instant_at(1) => match word.and_then(Part::named) {
                 Some(Part::Epoch) => {}
                 Some(Part::Offset(_)) => call.args.push(zone::argument(self.zone)),
                 _ => call.args[1] = self.other_side(std::mem::take(&mut call.args[1]))?,

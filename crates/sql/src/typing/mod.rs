@@ -20,3 +20,4 @@ pub(crate) mod tagged;
 
 pub use names::type_planner;
 pub use numbers::follow_numbers;
+pub(crate) use numbers::follow_numbers_to_result;

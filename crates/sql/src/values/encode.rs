@@ -14,10 +14,10 @@ use super::types::{canonical, pg_type};
 use super::{DAY_US, EPOCH_DAYS, EPOCH_US, Form, JSONB_VERSION, numeric};
 use crate::functions::text::array_text;
 use crate::functions::text::print::{
-    clock, date, decimal, decimal128, double, duration, integer, interval, printed, real, show, timestamp,
-    timestamptz,
+    clock, date, decimal, decimal128, double, duration, integer, interval, plain_numeric, printed, real,
+    show, timestamp, timestamptz,
 };
-use crate::literals::Zone;
+use crate::literals::{PLAIN_NUMERIC, Zone};
 
 type WriteValue = Box<dyn Fn(usize, &mut Vec<u8>) + Send + Sync>;
 
@@ -85,6 +85,9 @@ fn text_form(column: &ArrayRef, zone: &Zone) -> Result<WriteValue> {
         DataType::Int64 => each::<Int64Type>(column, integer),
         DataType::Float32 => each::<Float32Type>(column, real),
         DataType::Float64 => each::<Float64Type>(column, double),
+        DataType::Decimal128(_, scale) if *column.data_type() == PLAIN_NUMERIC.arrow() => {
+            each::<Decimal128Type>(column, move |value, out| plain_numeric(value, scale, out))
+        }
         DataType::Decimal128(_, scale) => {
             each::<Decimal128Type>(column, move |value, out| decimal128(value, scale, out))
         }

@@ -28,7 +28,7 @@ use datafusion_functions_aggregate_common::aggregate::groups_accumulator::prim_o
 
 use super::datetime::interval_order::Extreme;
 use super::datetime::intervals::INTERVAL;
-use super::number::arithmetic::decimal::QUOTIENT_SCALE;
+use super::number::arithmetic::decimal::{QUOTIENT_SCALE, holding};
 use finishing::Finished;
 use frames::{FloatTotal, Recomputed};
 use sum::{DistinctSum, GroupSums, Sum};
@@ -123,10 +123,21 @@ impl AggregateUDFImpl for Aggregate {
     }
 
     fn signature(&self) -> &Signature {
-        if self.kind == Kind::SqlSum { &OWN_COERCION } else { self.builtin.signature() }
+        if matches!(self.kind, Kind::SqlSum | Kind::Avg) { &OWN_COERCION } else { self.builtin.signature() }
     }
 
     fn coerce_types(&self, kinds: &[DataType]) -> Result<Vec<DataType>> {
+        if self.kind == Kind::Avg {
+            return Ok(vec![match kinds {
+                [kind] if kind.is_floating() || kind.is_null() => DataType::Float64,
+                [kind] if kind.is_integer() => holding(kind).expect("a decimal holds any integer"),
+                [kind] if kind.is_decimal() || matches!(kind, DataType::Duration(_)) => kind.clone(),
+                _ => {
+                    let kinds: Vec<String> = kinds.iter().map(DataType::to_string).collect();
+                    return plan_err!("No function matches avg({})", kinds.join(", "));
+                }
+            }]);
+        }
         if self.kind != Kind::SqlSum {
             return self.builtin.coerce_types(kinds);
         }

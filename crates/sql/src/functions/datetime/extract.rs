@@ -1,4 +1,4 @@
-//! `extract` and `date_part`.
+//! `extract` and `date_part`. A part with a fraction is a decimal for the first, and a float for the second.
 //!
 //! Upstream difference: it has a year 0, drops the fraction of a second, and gives a whole duration in the unit that
 //! is asked for, where PostgreSQL gives that one field.
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, PrimitiveArray};
 use arrow::compute::cast;
 use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Date32Type, Field, FieldRef, Float64Type, Int32Type,
+    ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Field, FieldRef, Int32Type,
     IntervalMonthDayNanoType, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
 };
 use berth_types::{Code, ColumnType};
@@ -28,19 +28,38 @@ use datafusion::scalar::ScalarValue;
 use super::intervals::{DAYS_IN_MONTH, DURATION, IN_DAYS, INTERVAL};
 use super::zone;
 use crate::error::wrap;
+use crate::functions::number::casts::convert;
 use crate::functions::scalar::is_untyped;
 use crate::literals::calendar::{
     DAY_US, Date, EPOCH_JULIAN_DAY, HOUR_US, MINUTE_US, days_since_monday, iso_week,
 };
 use crate::literals::{Interval, Unit, excerpt};
 
+/// The name of `extract`, which is a keyword.
+pub(crate) const EXACT: &str = "exact_date_part";
+
 pub(crate) fn function() -> Arc<ScalarUDF> {
-    Arc::new(DatePart(date_part(), Signature::user_defined(Volatility::Immutable)).into())
+    DatePart::function(false)
+}
+
+pub(crate) fn exact_function() -> Arc<ScalarUDF> {
+    DatePart::function(true)
 }
 
 /// Wraps DataFusion's `date_part`, which can turn a comparison of years into a range.
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct DatePart(Arc<ScalarUDF>, Signature);
+struct DatePart {
+    builtin: Arc<ScalarUDF>,
+    signature: Signature,
+    is_exact: bool,
+}
+
+impl DatePart {
+    fn function(is_exact: bool) -> Arc<ScalarUDF> {
+        let signature = Signature::user_defined(Volatility::Immutable);
+        Arc::new(DatePart { builtin: date_part(), signature, is_exact }.into())
+    }
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Part {
@@ -95,14 +114,25 @@ impl Part {
         matches!(self, Part::Of(Unit::Millisecond | Unit::Second) | Part::JulianDay | Part::Epoch)
     }
 
+    /// The precision and scale that hold it, for a `time` of this type. It is computed in units of that scale.
+    fn digits(self, time: &DataType) -> (u8, i8) {
+        match (self, time) {
+            (Part::Epoch | Part::JulianDay, DataType::Date32) => (15, 0),
+            (Part::Epoch, DataType::Interval(_) | DataType::Duration(_)) => (22, 6),
+            (Part::Epoch, _) => (19, 6),
+            (Part::JulianDay, _) => (29, 20),
+            (Part::Of(Unit::Second), _) => (8, 6),
+            (Part::Of(Unit::Millisecond), _) => (8, 3),
+            _ => (10, 0),
+        }
+    }
+
     /// For a part that hours, minutes and seconds decide.
-    fn of_clock(self) -> Option<fn(i64) -> f64> {
+    fn of_clock(self) -> Option<fn(i64) -> i64> {
         Some(match self {
-            Part::Of(Unit::Microsecond) => |us| (us % MINUTE_US) as f64,
-            Part::Of(Unit::Millisecond) => |us| (us % MINUTE_US) as f64 / 1e3,
-            Part::Of(Unit::Second) => |us| (us % MINUTE_US) as f64 / 1e6,
-            Part::Of(Unit::Minute) => |us| (us / MINUTE_US % 60) as f64,
-            Part::Of(Unit::Hour) => |us| (us / HOUR_US) as f64,
+            Part::Of(Unit::Microsecond | Unit::Millisecond | Unit::Second) => |us| us % MINUTE_US,
+            Part::Of(Unit::Minute) => |us| us / MINUTE_US % 60,
+            Part::Of(Unit::Hour) => |us| us / HOUR_US,
             _ => return None,
         })
     }
@@ -130,7 +160,7 @@ impl Part {
         })
     }
 
-    fn of_interval(self) -> Option<fn(Interval) -> f64> {
+    fn of_interval(self) -> Option<fn(Interval) -> i128> {
         Some(match self {
             Part::Of(Unit::Day) => |interval| interval.days.into(),
             Part::Of(Unit::Month) => |interval| (interval.months % 12).into(),
@@ -140,9 +170,10 @@ impl Part {
             Part::Of(Unit::Century) => |interval| (interval.months / 1200).into(),
             Part::Of(Unit::Millennium) => |interval| (interval.months / 12_000).into(),
             Part::Epoch => |Interval { months, days, us }| {
-                let (years, months) = (f64::from(months / 12), i64::from(months % 12));
-                let days = years * 365.25 + (months * DAYS_IN_MONTH) as f64 + f64::from(days);
-                (days * DAY_US as f64 + us as f64) / 1e6
+                // A year has 365.25 days.
+                let quarter_days = i64::from(months / 12) * 1461
+                    + (i64::from(months % 12) * DAYS_IN_MONTH + i64::from(days)) * 4;
+                i128::from(quarter_days) * i128::from(DAY_US / 4) + i128::from(us)
             },
             _ => return None,
         })
@@ -152,53 +183,59 @@ impl Part {
     fn of_column(self, values: &ArrayRef, zone: &crate::literals::Zone) -> Option<ArrayRef> {
         type Instant = TimestampMicrosecondType;
         Some(match (values.data_type(), self, self.of_clock(), self.of_day()) {
-            (DataType::Date32, _, _, Some(of)) => {
-                self.each::<Date32Type>(values, |day| of(day.into()) as f64)
-            }
-            (DataType::Date32, _, Some(_), _) => self.each::<Date32Type>(values, |_| 0.0),
+            (DataType::Date32, _, _, Some(of)) => self.each::<Date32Type, _>(values, |day| of(day.into())),
+            (DataType::Date32, _, Some(_), _) => self.each::<Date32Type, _>(values, |_| 0),
             (DataType::Date32, Part::Epoch, ..) => {
-                self.each::<Date32Type>(values, |day| f64::from(day) * 86_400.0)
+                self.each::<Date32Type, _>(values, |day| i64::from(day) * 86_400)
             }
             (DataType::Date32, Part::JulianDay, ..) => {
-                self.each::<Date32Type>(values, |day| (i64::from(day) + EPOCH_JULIAN_DAY) as f64)
+                self.each::<Date32Type, _>(values, |day| i64::from(day) + EPOCH_JULIAN_DAY)
             }
             (DataType::Timestamp(..), _, _, Some(of)) => {
-                self.each::<Instant>(values, |us| of(us.div_euclid(DAY_US)) as f64)
+                self.each::<Instant, _>(values, |us| of(us.div_euclid(DAY_US)))
             }
             (DataType::Timestamp(..), _, Some(of), _) => {
-                self.each::<Instant>(values, |us| of(us.rem_euclid(DAY_US)))
+                self.each::<Instant, _>(values, |us| of(us.rem_euclid(DAY_US)))
             }
-            (DataType::Timestamp(..), Part::Epoch, ..) => self.each::<Instant>(values, |us| us as f64 / 1e6),
-            (DataType::Timestamp(..), Part::JulianDay, ..) => {
-                self.each::<Instant>(values, |us| us as f64 / DAY_US as f64 + EPOCH_JULIAN_DAY as f64)
-            }
+            (DataType::Timestamp(..), Part::Epoch, ..) => self.each::<Instant, _>(values, |us| us),
+            (DataType::Timestamp(..), Part::JulianDay, ..) => self.each::<Instant, _>(values, |us| {
+                let (one, day) = (10i128.pow(20), i128::from(DAY_US));
+                let fraction = (i128::from(us.rem_euclid(DAY_US)) * one + day / 2) / day;
+                i128::from(us.div_euclid(DAY_US) + EPOCH_JULIAN_DAY) * one + fraction
+            }),
             (DataType::Timestamp(_, Some(_)), Part::Offset(unit), ..) => {
-                self.each::<Instant>(values, |us| match unit {
+                self.each::<Instant, _>(values, |us| match unit {
                     Unit::Hour => zone.east_s(us) / 3600,
                     Unit::Minute => zone.east_s(us) / 60 % 60,
                     _ => zone.east_s(us),
-                } as f64)
+                })
             }
-            (DataType::Time64(_), _, Some(of), _) => self.each::<Time64MicrosecondType>(values, of),
-            (DataType::Time64(_), Part::Epoch, ..) => {
-                self.each::<Time64MicrosecondType>(values, |us| us as f64 / 1e6)
-            }
+            (DataType::Time64(_), _, Some(of), _) => self.each::<Time64MicrosecondType, _>(values, of),
+            (DataType::Time64(_), Part::Epoch, ..) => self.each::<Time64MicrosecondType, _>(values, |us| us),
             (DataType::Interval(_), _, Some(of), _) => {
-                self.each::<IntervalMonthDayNanoType>(values, |interval| of(interval.nanoseconds / 1000))
+                self.each::<IntervalMonthDayNanoType, _>(values, |interval| of(interval.nanoseconds / 1000))
             }
             (DataType::Interval(_), ..) => {
                 let of = self.of_interval()?;
-                self.each::<IntervalMonthDayNanoType>(values, |interval| of(zone::interval(interval)))
+                self.each::<IntervalMonthDayNanoType, _>(values, |interval| of(zone::interval(interval)))
             }
             _ => return None,
         })
     }
 
-    fn each<T: ArrowPrimitiveType>(self, values: &ArrayRef, of: impl Fn(T::Native) -> f64) -> ArrayRef {
-        let values: &PrimitiveArray<T> = values.as_primitive();
+    fn each<T: ArrowPrimitiveType, Units: Into<i128>>(
+        self,
+        values: &ArrayRef,
+        of: impl Fn(T::Native) -> Units,
+    ) -> ArrayRef {
+        let (precision, scale) = self.digits(values.data_type());
+        let (values, kind): (&PrimitiveArray<T>, _) =
+            (values.as_primitive(), DataType::Decimal128(precision, scale));
         match self.has_fraction() {
-            true => Arc::new(values.unary::<_, Float64Type>(of)),
-            false => Arc::new(values.unary::<_, Int32Type>(|value| of(value) as i32)),
+            true => {
+                Arc::new(values.unary::<_, Decimal128Type>(|value| of(value).into()).with_data_type(kind))
+            }
+            false => Arc::new(values.unary::<_, Int32Type>(|value| of(value).into() as i32)),
         }
     }
 }
@@ -209,15 +246,15 @@ pub(crate) fn has_fraction(part: &ScalarValue) -> bool {
 
 impl ScalarUDFImpl for DatePart {
     fn name(&self) -> &str {
-        self.0.name()
+        if self.is_exact { EXACT } else { self.builtin.name() }
     }
 
     fn aliases(&self) -> &[String] {
-        self.0.aliases()
+        if self.is_exact { &[] } else { self.builtin.aliases() }
     }
 
     fn signature(&self) -> &Signature {
-        &self.1
+        &self.signature
     }
 
     fn coerce_types(&self, kinds: &[DataType]) -> Result<Vec<DataType>> {
@@ -245,7 +282,13 @@ impl ScalarUDFImpl for DatePart {
         let [Some(part), ..] = call.scalar_arguments else {
             return not_impl_err!("date_part with a part that is not a constant");
         };
-        let kind = if Part::of(part)?.has_fraction() { DataType::Float64 } else { DataType::Int32 };
+        let part = Part::of(part)?;
+        let (precision, scale) = part.digits(call.arg_fields[1].data_type());
+        let kind = match (part.has_fraction(), self.is_exact) {
+            (false, _) => DataType::Int32,
+            (true, false) => DataType::Float64,
+            (true, true) => DataType::Decimal128(precision, scale),
+        };
         Ok(Arc::new(Field::new(self.name(), kind, true)))
     }
 
@@ -259,7 +302,7 @@ impl ScalarUDFImpl for DatePart {
             ([Expr::Literal(part, _), time], Expr::Literal(ScalarValue::Int32(Some(1..)), _))
                 if Part::of(part)? == Part::Of(Unit::Year) =>
             {
-                self.0.preimage(&[lit("year"), time.clone()], value, context)
+                self.builtin.preimage(&[lit("year"), time.clone()], value, context)
             }
             _ => Ok(PreimageResult::None),
         }
@@ -275,7 +318,7 @@ impl ScalarUDFImpl for DatePart {
         }
         let zone = zone::constant(call.args.get(2).map(|name| name.to_array(1)).transpose()?.as_ref())?;
         match Part::of(name)?.of_column(&values, &zone) {
-            Some(parts) => Ok(ColumnarValue::Array(parts)),
+            Some(parts) => convert(&parts, call.return_type()).map(ColumnarValue::Array),
             None => not_impl_err!("the part \"{name}\" of a value of this type"),
         }
     }

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, ListArray, new_null_array};
-use arrow::compute::{CastOptions, cast_with_options};
+use arrow::compute::{CastOptions, cast_with_options, concat};
 use arrow::datatypes::{
     ArrowPrimitiveType, DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, Float32Type, Float64Type,
 };
@@ -28,12 +28,27 @@ pub(crate) const CAST: Scalar = Scalar {
     compute: |arguments| convert(&arguments[0], arguments[1].data_type()),
 };
 
+/// For `TRY_CAST` of a number or an array of them: NULL where the cast fails.
+pub(crate) const CAST_OR_NULL: Scalar = Scalar {
+    name: "try_cast_number",
+    takes: |kinds| matches!(kinds, [from, to] if is_between_numbers(from, to)).then(|| kinds.to_vec()),
+    compute: |arguments| convert_or_null(&arguments[0], arguments[1].data_type()),
+    ..CAST
+};
+
 /// A cast to a plain `numeric`, whose scale depends on its operand. The analyser makes it a cast once that is known.
 pub(crate) const AS_NUMERIC: Scalar = Scalar {
     name: "as_numeric",
     takes: |kinds| (kinds.len() == 1).then(|| kinds.to_vec()),
     gives: |kinds| plain_numeric(&kinds[0]),
     compute: |arguments| convert(&arguments[0], &plain_numeric(arguments[0].data_type())),
+};
+
+/// The same for `TRY_CAST`.
+pub(crate) const AS_NUMERIC_OR_NULL: Scalar = Scalar {
+    name: "try_as_numeric",
+    compute: |arguments| convert_or_null(&arguments[0], &plain_numeric(arguments[0].data_type())),
+    ..AS_NUMERIC
 };
 
 /// The same for `numeric[]`.
@@ -49,14 +64,14 @@ pub(crate) const AS_NUMERICS: Scalar = Scalar {
 
 /// A plain `numeric` has at least these places, as room for the later rows of a recursive query or a new table.
 pub(crate) const PLAIN_SCALE_MIN: i8 = 10;
-/// Those of a plain `numeric` whose values may have any, as a column's do. They leave room for a bigint.
-pub const PLAIN_SCALE: i8 = 18;
+/// Those of a cast to a plain `numeric` whose operand may have any. They leave room for a bigint.
+pub(crate) const CAST_SCALE: i8 = 18;
 
 fn plain_numeric(from: &DataType) -> DataType {
     let scale = match from {
         DataType::Decimal128(_, scale) => PLAIN_SCALE_MIN.max(*scale),
         _ if from.is_integer() || from.is_null() => PLAIN_SCALE_MIN,
-        _ => PLAIN_SCALE,
+        _ => CAST_SCALE,
     };
     DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale)
 }
@@ -74,13 +89,35 @@ pub(crate) fn is_needed(from: &DataType, to: &DataType) -> bool {
     }
 }
 
-fn convert(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+pub(crate) fn is_between_numbers(from: &DataType, to: &DataType) -> bool {
+    match (from, to) {
+        (DataType::List(from), DataType::List(to)) => is_between_numbers(from.data_type(), to.data_type()),
+        _ => from.is_numeric() && to.is_numeric(),
+    }
+}
+
+/// Finds the rows that fail by halving.
+fn convert_or_null(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    let (rows, half) = (values.len(), values.len() / 2);
+    match convert(values, to) {
+        Ok(converted) => Ok(converted),
+        Err(_) if half == 0 => Ok(new_null_array(to, rows)),
+        Err(_) => {
+            let [first, second] = [values.slice(0, half), values.slice(half, rows - half)];
+            Ok(concat(&[&convert_or_null(&first, to)?, &convert_or_null(&second, to)?])?)
+        }
+    }
+}
+
+pub(crate) fn convert(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     use DataType::*;
     let strictly = |values: &ArrayRef, to: &DataType| {
         Ok(cast_with_options(values, to, &CastOptions { safe: false, ..CastOptions::default() })?)
     };
     match (values.data_type(), to) {
-        (from, _) if !is_needed(from, to) => strictly(values, to),
+        (from, _) if !(is_needed(from, to) || from.is_list() && is_between_numbers(from, to)) => {
+            strictly(values, to)
+        }
         (_, List(item)) => {
             let Items { values: items, offsets } = Items::of(values);
             let items = convert(&items, item.data_type())?;

@@ -39,7 +39,7 @@ pub(crate) const TO_DECIMAL: Scalar = Scalar {
     },
 };
 
-/// `round(value, places)` of a float that stands for a numeric, as an average of integers does.
+/// `round(value, places)` of a float that stands for a numeric, as `exp` of one does.
 pub(crate) const ROUND_AS_NUMERIC: Scalar = Scalar {
     name: "round_as_numeric",
     takes: |kinds| (kinds.len() == 2).then(|| vec![DataType::Float64, DataType::Int32]),

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, StringViewArray, StringViewBuilder};
 use arrow::compute::cast;
 use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Date32Type, DurationMicrosecondType, Float32Type, Float64Type,
-    IntervalMonthDayNano, IntervalMonthDayNanoType, Time64MicrosecondType, TimeUnit,
+    ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, DurationMicrosecondType, Float32Type,
+    Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, Time64MicrosecondType, TimeUnit,
     TimestampMicrosecondType,
 };
 use arrow::temporal_conversions::MICROSECONDS_IN_DAY as DAY_US;
@@ -22,8 +22,9 @@ use super::{array_text, bytea};
 use crate::functions::datetime::intervals::{DURATION, INTERVAL};
 use crate::functions::datetime::zone;
 use crate::functions::items::{Items, lists};
+use crate::functions::number::casts::PLAIN_SCALE_MIN;
 use crate::functions::scalar::Scalar;
-use crate::literals::Zone;
+use crate::literals::{PLAIN_NUMERIC, Zone};
 
 /// It takes the types that Arrow's cast would print otherwise, and perhaps a zone.
 pub(crate) const AS_TEXT: Scalar = Scalar {
@@ -32,6 +33,7 @@ pub(crate) const AS_TEXT: Scalar = Scalar {
         let (kinds, zone) = zone::optional(kinds, 1)?;
         let own = match kinds {
             [kind @ (DataType::Float32 | DataType::Float64 | DataType::Date32)] => kind.clone(),
+            [kind] if *kind == PLAIN_NUMERIC.arrow() => kind.clone(),
             [DataType::Time64(_)] => DataType::Time64(TimeUnit::Microsecond),
             [DataType::Timestamp(_, None)] => ColumnType::Timestamp.arrow(),
             [DataType::Timestamp(..)] => ColumnType::TimestampTz.arrow(),
@@ -50,6 +52,9 @@ pub(crate) const AS_TEXT: Scalar = Scalar {
         Ok(match column.data_type() {
             DataType::Float32 => texts::<Float32Type>(column, real),
             DataType::Float64 => texts::<Float64Type>(column, double),
+            &DataType::Decimal128(_, scale) => {
+                texts::<Decimal128Type>(column, |units, out| plain_numeric(units, scale, out))
+            }
             DataType::Date32 => texts::<Date32Type>(column, date),
             DataType::Time64(_) => {
                 texts::<Time64MicrosecondType>(column, |us, out| clock(us.unsigned_abs(), out))
@@ -178,6 +183,13 @@ pub fn decimal128(unscaled: i128, scale: i8, out: &mut Vec<u8>) {
         Err(_) => integer(unscaled, out),
     }
     place_point(start, scale, out);
+}
+
+/// A [`PLAIN_NUMERIC`] shows the places that every plain `numeric` has, and further ones only as far as it uses them.
+pub fn plain_numeric(unscaled: i128, scale: i8, out: &mut Vec<u8>) {
+    decimal128(unscaled, scale, out);
+    let zeros = out.iter().rev().take((scale - PLAIN_SCALE_MIN) as usize).take_while(|digit| **digit == b'0');
+    out.truncate(out.len() - zeros.count());
 }
 
 /// Among the digits from `start` on.

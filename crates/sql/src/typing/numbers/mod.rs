@@ -1,13 +1,14 @@
 //! Infers which kind of number PostgreSQL has for each value: an integer of some width, a numeric or a float.
 //!
-//! Berth computes some values in a cheaper type. `extract` gives an integer and the average of integers a float,
-//! where PostgreSQL has numerics. A small constant is a bigint, and until coercion a CASE or a UNION has the type of
+//! Berth computes some values in a cheaper type. The year of a date is an integer, where PostgreSQL has a numeric or
+//! a float. A small constant is a bigint, and until coercion a CASE or a UNION has the type of
 //! its first arm. So PostgreSQL's kind is tracked through the bound plan, and the few operations whose answer depends
 //! on it are changed: `extract(year FROM d) / 10` must keep its fraction, which a division of integers would drop.
 //!
 //! Upstream difference: every integer constant is a bigint, so `to_hex(-1)` has 16 digits.
 
 mod early_types;
+mod exact;
 mod places;
 
 use std::cell::RefCell;
@@ -18,15 +19,16 @@ use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, FieldRef};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, NullEquality};
 use datafusion::error::Result;
-use datafusion::functions::math::round;
+use datafusion::functions::math::{log10, round};
 use datafusion::logical_expr::{
-    BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Subquery,
-    WindowFunctionDefinition, cast, lit,
+    BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Projection,
+    Subquery, WindowFunctionDefinition, cast, lit,
 };
 use datafusion::scalar::ScalarValue;
 
 use super::quoted;
 use crate::functions::aggregate::{SQL_SUM, SUM};
+use crate::functions::datetime::extract;
 use crate::functions::number::arithmetic::Arithmetic;
 use crate::functions::number::bits;
 use crate::functions::number::digits::ROUND_AS_NUMERIC;
@@ -41,8 +43,10 @@ enum Number {
     Bigint,
     /// A numeric that is always whole, and for which we may have an integer.
     Whole,
-    /// We have a decimal or a float.
+    /// We have a decimal, or a float for what `exp` gives.
     Numeric,
+    /// A double for which we may have an exact number.
+    Double,
     Float,
 }
 
@@ -51,6 +55,62 @@ type Scope = HashMap<Column, Number>;
 /// Call this once on a plan that was bound from SQL, when its parameters have been filled in.
 pub fn follow_numbers(plan: LogicalPlan) -> Result<LogicalPlan> {
     Ok(Follower::default().plan(plan)?.0.data)
+}
+
+/// The same, and the result's columns get the types of their kinds: a client or a new table knows of nothing else.
+pub(crate) fn follow_numbers_to_result(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let (Transformed { data: plan, .. }, numbers) = Follower::default().plan(plan)?;
+    let typed = |(column, number): (Column, Number)| {
+        let mut value = Expr::Column(column.clone());
+        match take_own_type(&mut value, number, plan.schema()) {
+            true => value.alias_qualified(column.relation, column.name),
+            false => value,
+        }
+    };
+    let values: Vec<Expr> = plan.schema().columns().into_iter().zip(numbers).map(typed).collect();
+    if values.iter().all(|value| matches!(value, Expr::Column(_))) {
+        return Ok(plan);
+    }
+    Projection::try_new(values, Arc::new(plan)).map(LogicalPlan::Projection)
+}
+
+/// Casts a value that has a cheaper type than its kind, and tells whether it did.
+fn take_own_type(value: &mut Expr, number: Number, schema: &DFSchema) -> bool {
+    let has_type = |test: fn(&DataType) -> bool| value.get_type(schema).is_ok_and(|kind| test(&kind));
+    let kind = match number {
+        Number::Whole if has_type(DataType::is_integer) => DataType::Decimal128(20, 0),
+        Number::Double if !has_type(DataType::is_floating) => DataType::Float64,
+        _ => return false,
+    };
+    *value = cast(std::mem::take(value), kind);
+    true
+}
+
+/// For an operation that would compute something else in the cheaper type.
+fn type_operands(expr: &mut Expr, parts: &mut [Number], schema: &DFSchema) -> bool {
+    const OF_WHOLES: [&str; 4] = ["ceil", "floor", "signum", "trunc"];
+    const OF_DOUBLES: [&str; 9] = ["*", "/", "round", "sum", "avg", "stddev", "stddev_pop", "var", "var_pop"];
+    let (name, operands): (&str, Vec<&mut Expr>) = match expr {
+        Expr::BinaryExpr(BinaryExpr { left, op, right })
+            if Arithmetic::of(*op).is_some() && !parts.contains(&Number::Other) =>
+        {
+            ("*", vec![left, right])
+        }
+        Expr::ScalarFunction(call) => (call.func.name(), call.args.iter_mut().collect()),
+        Expr::AggregateFunction(call) => (call.func.name(), call.params.args.iter_mut().collect()),
+        Expr::WindowFunction(call) => (call.fun.name(), call.params.args.iter_mut().collect()),
+        _ => return false,
+    };
+    // The second argument of `round` and `trunc` counts places.
+    let count = if ["*", "/"].contains(&name) { 2 } else { 1 };
+    let mut changed = false;
+    for (operand, number) in operands.into_iter().zip(parts).take(count) {
+        if OF_WHOLES.contains(&name) || *number == Number::Double && OF_DOUBLES.contains(&name) {
+            changed |= take_own_type(operand, *number, schema);
+            *number = if *number == Number::Double { Number::Float } else { *number };
+        }
+    }
+    changed
 }
 
 #[derive(Default)]
@@ -126,7 +186,9 @@ impl Follower {
                 }
                 let scope = self.scope();
                 let known = |(column, field): (Column, &FieldRef)| {
-                    scope.get(&column).copied().unwrap_or_else(|| of_type(field.data_type()))
+                    // `unnest` keeps the name of its array.
+                    let number = scope.get(&column).copied().filter(|number| *number != Number::Other);
+                    number.unwrap_or_else(|| of_type(field.data_type()))
                 };
                 plan.schema().columns().into_iter().zip(plan.schema().fields()).map(known).collect()
             }
@@ -140,7 +202,7 @@ impl Follower {
             count += 1;
             Ok(TreeNodeRecursion::Continue)
         })?;
-        let parts = self.pending.split_off(self.pending.len() - count);
+        let mut parts = self.pending.split_off(self.pending.len() - count);
         if let Some(subquery) = subquery_of(&mut expr) {
             let (plan, numbers) = self.plan(subquery.subquery.as_ref().clone())?;
             subquery.subquery = Arc::new(plan.data);
@@ -149,6 +211,7 @@ impl Follower {
             let was_quoted = quoted::before_subquery(&mut expr)?;
             return Ok(Transformed::new_transformed(expr, plan.transformed || was_quoted));
         }
+        let was_typed = type_operands(&mut expr, &mut parts, schema);
         let number = match &expr {
             Expr::Column(column) => self.scope().get(column).copied(),
             Expr::OuterReferenceColumn(_, column) => {
@@ -172,7 +235,7 @@ impl Follower {
             }
             number => number,
         });
-        rewrite(expr, &parts, schema)
+        Transformed::new_transformed(expr, was_typed).transform_data(|expr| rewrite(expr, &parts, schema))
     }
 }
 
@@ -231,14 +294,13 @@ fn arithmetic(divides: bool, operands: &[Number]) -> Option<Number> {
 }
 
 fn of_call(name: &str, arguments: &[Expr], parts: &[Number]) -> Option<Number> {
-    use Number::{Bigint, Float, Integer, Numeric, Other, Whole};
+    use Number::{Bigint, Double, Float, Integer, Numeric, Other, Whole};
     let parts = parts.get(..arguments.len())?;
     let (first, widest) = (*parts.first()?, *parts.iter().max()?);
     Some(match name {
-        "date_part" => {
-            let part = arguments[0].as_literal()?;
-            if crate::functions::datetime::extract::has_fraction(part) { Numeric } else { Whole }
-        }
+        "date_part" => Double,
+        extract::EXACT if extract::has_fraction(arguments[0].as_literal()?) => Numeric,
+        extract::EXACT => Whole,
         "*" | "/" => arithmetic(name == "/", parts)?,
         "nullif" if widest == Bigint => first.max(Integer),
         "coalesce" | "nullif" | "greatest" | "least" | "exclusive_or" => widest,
@@ -252,12 +314,9 @@ fn of_call(name: &str, arguments: &[Expr], parts: &[Number]) -> Option<Number> {
         "round" => first.max(Whole),
         "trunc" if parts.len() == 2 => first.max(Whole),
         "avg" | "stddev" | "stddev_pop" | "var" | "var_pop" => first.max(Numeric),
-        "ceil" | "floor" | "trunc" | "signum" | "sqrt" | "exp" | "ln" | "log" | "power" => {
-            if widest < Whole {
-                Float
-            } else {
-                widest.max(Numeric)
-            }
+        "log" if parts.len() == 2 && widest <= Numeric => Numeric,
+        "ceil" | "floor" | "trunc" | "signum" | "sqrt" | "exp" | "ln" | "log" | "log10" | "power" => {
+            if matches!(widest, Whole | Numeric) { Numeric } else { Float }
         }
         _ => return None,
     })
@@ -267,6 +326,23 @@ fn rewrite(mut expr: Expr, parts: &[Number], schema: &DFSchema) -> Result<Transf
     let has_type =
         |value: &Expr, test: fn(&DataType) -> bool| value.get_type(schema).is_ok_and(|kind| test(&kind));
     match (&mut expr, parts) {
+        // The planner knows whole parts by this name.
+        (Expr::ScalarFunction(call), _)
+            if call.name() == extract::EXACT
+                && of_call(call.name(), &call.args, parts) == Some(Number::Whole) =>
+        {
+            call.func = extract::function()
+        }
+        (Expr::ScalarFunction(call), _)
+            if of_call(call.name(), &call.args, parts) == Some(Number::Numeric)
+                && let Some(exact) = exact::of_numerics(call, schema) =>
+        {
+            expr = exact;
+        }
+        // DataFusion divides two logarithms, so that of 1000 is less than 3.
+        (Expr::ScalarFunction(call), [_]) if call.name() == "log" => {
+            call.func = crate::functions::checked::checked(log10())
+        }
         (
             Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::Divide | Operator::Multiply), right }),
             _,

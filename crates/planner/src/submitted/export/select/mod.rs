@@ -288,8 +288,8 @@ fn is_misread(expr: &Expr, kind: &DataType) -> bool {
         Expr::WindowFunction(call) => call.fun.name(),
         _ => return false,
     };
-    // These are numerics.
-    ["sum", "avg", "date_part"].contains(&name) && (kind.is_integer() || kind.is_floating())
+    // These are numerics, or floats.
+    ["sum", "date_part"].contains(&name) && (kind.is_integer() || kind.is_floating())
 }
 
 impl Select {

@@ -9,7 +9,7 @@ mod sums;
 use std::hash::{Hash, Hasher};
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BooleanArray, Float64Array};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BooleanArray};
 use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::{internal_datafusion_err, not_impl_err, plan_err};
 use datafusion::error::Result;
@@ -21,14 +21,12 @@ use datafusion::logical_expr::{
 };
 use datafusion::scalar::ScalarValue;
 
+use crate::functions::number::arithmetic::decimal::holding;
 use crate::functions::scalar::is_untyped;
-use sums::{Exact, Moments, Sums};
-
-/// It is given at least one row.
-type Formula = fn(Moments) -> Option<f64>;
+use sums::{Exact, Formula, Moments, OfMoments, Sums, exact_type};
 
 /// DataFusion's name, the number of arguments, and the result.
-const STATISTICS: [(&str, usize, Formula); 15] = [
+const STATISTICS: [(&str, usize, OfMoments); 15] = [
     ("var_pop", 1, |of| Some(of.xx / of.count)),
     ("var", 1, |of| quotient(of.xx, of.count - 1.0)),
     ("stddev_pop", 1, |of| Some((of.xx / of.count).sqrt())),
@@ -52,7 +50,9 @@ fn quotient(dividend: f64, divisor: f64) -> Option<f64> {
 
 /// Ours, if `builtin` is one of the statistics.
 pub(crate) fn in_place_of(builtin: &AggregateUDF) -> Option<Arc<AggregateUDF>> {
-    let (name, arity, formula) = STATISTICS.into_iter().find(|(name, ..)| *name == builtin.name())?;
+    let (name, arity, of_moments) = STATISTICS.into_iter().find(|(name, ..)| *name == builtin.name())?;
+    let formula =
+        Formula { of_moments, is_of_sample: !name.ends_with("_pop"), is_root: name.starts_with("stddev") };
     Some(Arc::new(Statistic { name, aliases: builtin.aliases().to_vec(), arity, formula }.into()))
 }
 
@@ -98,13 +98,13 @@ impl AggregateUDFImpl for Statistic {
         }
         Ok(match kinds {
             [decimal @ DataType::Decimal128(..)] => vec![decimal.clone()],
-            [kind] if kind.is_integer() => vec![DataType::Decimal128(20, 0)],
+            [kind] if kind.is_integer() => Vec::from_iter(holding(kind)),
             _ => vec![DataType::Float64; self.arity],
         })
     }
 
-    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
-        Ok(DataType::Float64)
+    fn return_type(&self, kinds: &[DataType]) -> Result<DataType> {
+        Ok(exact_type(self.formula, &kinds[0]).unwrap_or(DataType::Float64))
     }
 
     fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
@@ -156,10 +156,6 @@ impl<S: Sums> Groups<S> {
     fn new(formula: Formula, kind: DataType, group_count: usize) -> Groups<S> {
         Groups { sums: vec![S::default(); group_count], formula, kind }
     }
-
-    fn result(&self, sums: S) -> Result<Option<f64>> {
-        Ok(Some(sums.moments(&self.kind)?).filter(|moments| moments.count > 0.0).and_then(self.formula))
-    }
 }
 
 fn filtered<S: Sums>(columns: &[ArrayRef], filter: Option<&BooleanArray>) -> impl Iterator<Item = Option<S>> {
@@ -206,8 +202,7 @@ impl<S: Sums> GroupsAccumulator for Groups<S> {
     }
 
     fn evaluate(&mut self, emit: EmitTo) -> Result<ArrayRef> {
-        let results = emit.take_needed(&mut self.sums).into_iter().map(|sums| self.result(sums));
-        Ok(Arc::new(results.collect::<Result<Float64Array>>()?))
+        S::results(&emit.take_needed(&mut self.sums), self.formula, &self.kind).map_err(Into::into)
     }
 
     fn size(&self) -> usize {
@@ -229,7 +224,7 @@ impl<S: Sums> Accumulator for Groups<S> {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        self.result(self.sums[0]).map(ScalarValue::Float64)
+        ScalarValue::try_from_array(&S::results(&self.sums, self.formula, &self.kind)?, 0)
     }
 
     fn size(&self) -> usize {

@@ -1,12 +1,36 @@
 //! What a statistic remembers of its rows.
 
-use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::datatypes::{DataType, Decimal128Type, Float64Type, i256};
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Float64Array};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION as DIGITS_MAX, DataType, Decimal128Type, Float64Type, i256};
 use arrow::error::ArrowError;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::functions::number::arithmetic::decimal::{QUOTIENT_SCALE, too_large};
+use crate::functions::number::double_double::DoubleDouble;
+
 type Result<T> = std::result::Result<T, ArrowError>;
+
+/// It is given at least one row.
+pub(super) type OfMoments = fn(Moments) -> Option<f64>;
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Formula {
+    pub of_moments: OfMoments,
+    /// These two tell apart the statistics of one argument, which alone may be [`Exact`].
+    pub is_of_sample: bool,
+    pub is_root: bool,
+}
+
+/// The result's type, if the argument's is a decimal. It has a quotient's places, or the squares' if there is room.
+pub(super) fn exact_type(formula: Formula, argument: &DataType) -> Option<DataType> {
+    let &DataType::Decimal128(precision, scale) = argument else { return None };
+    let room = DIGITS_MAX as i8 - 2 * (precision as i8 - scale);
+    let of_squares = if formula.is_root { 0 } else { room.min(2 * scale) };
+    Some(DataType::Decimal128(DIGITS_MAX, QUOTIENT_SCALE.max(scale).max(of_squares)))
+}
 
 pub(super) trait Sums:
     Copy + Default + Serialize + DeserializeOwned + std::fmt::Debug + Send + Sync + 'static
@@ -15,7 +39,7 @@ pub(super) trait Sums:
     fn of_rows(columns: &[ArrayRef]) -> impl Iterator<Item = Option<Self>>;
     fn add(&mut self, other: Self) -> Result<()>;
     /// `kind` is the arguments' type.
-    fn moments(self, kind: &DataType) -> Result<Moments>;
+    fn results(groups: &[Self], formula: Formula, kind: &DataType) -> Result<ArrayRef>;
 }
 
 /// Youngs and Cramer's sums, as PostgreSQL keeps them. `xy` is the sum of `(x - mean x) * (y - mean y)`.
@@ -77,8 +101,10 @@ impl Sums for Moments {
         if was_finite && !(self.xx + self.yy).is_finite() { Err(overflow()) } else { Ok(()) }
     }
 
-    fn moments(self, _: &DataType) -> Result<Moments> {
-        Ok(self)
+    fn results(groups: &[Moments], formula: Formula, _: &DataType) -> Result<ArrayRef> {
+        let result =
+            |sums: &Moments| Some(*sums).filter(|sums| sums.count > 0.0).and_then(formula.of_moments);
+        Ok(Arc::new(groups.iter().map(result).collect::<Float64Array>()))
     }
 }
 
@@ -99,28 +125,35 @@ impl Sums for Exact {
         Ok(())
     }
 
-    fn moments(self, kind: &DataType) -> Result<Moments> {
-        let (DataType::Decimal128(_, scale), 1..) = (kind, self.count) else { return Ok(Moments::default()) };
+    fn results(groups: &[Exact], formula: Formula, kind: &DataType) -> Result<ArrayRef> {
+        let (&DataType::Decimal128(_, scale), Some(DataType::Decimal128(digits, places))) =
+            (kind, exact_type(formula, kind))
+        else {
+            unreachable!("{kind} is no decimal")
+        };
+        let unit = DoubleDouble::of_decimal(1, scale);
+        let result = |sums: &Exact| {
+            let freedom = sums.count.checked_sub(formula.is_of_sample.into()).filter(|count| *count > 0)?;
+            let variance = sums.deviations() / i128::from(freedom).into() * unit * unit;
+            Some(if formula.is_root { variance.sqrt() } else { variance })
+        };
+        let fitted = |value: DoubleDouble| value.to_decimal(places).ok_or_else(too_large);
+        let results = groups.iter().map(|sums| result(sums).map(fitted).transpose());
+        Ok(Arc::new(results.collect::<Result<Decimal128Array>>()?.with_precision_and_scale(digits, places)?))
+    }
+}
+
+impl Exact {
+    /// The sum of the squared distances from the mean, of at least one row.
+    fn deviations(&self) -> DoubleDouble {
         let (count, sum) = (i256::from_i128(self.count.into()), wide(self.sum));
         // sum² / count = mean * (sum + rest) + rest² / count, and neither term is above `squares`.
         let (mean, rest) = (sum / count, sum % count);
-        let whole = wide(self.squares) - mean * (sum + rest);
-        let (taken, fraction) = (rest * rest / count, rest * rest % count);
-        let deviations = match (whole - taken).checked_mul(count) {
-            Some(times_count) => float(times_count - fraction) / self.count as f64,
-            None => float(whole - taken),
-        };
-        let xx = deviations / 100f64.powi((*scale).into());
-        Ok(Moments { count: self.count as f64, xx, ..Moments::default() })
+        let whole = wide(self.squares) - mean * (sum + rest) - rest * rest / count;
+        DoubleDouble::from(whole) - DoubleDouble::from(rest * rest % count) / count.into()
     }
 }
 
 fn wide((low, high): Wide) -> i256 {
     i256::from_parts(low, high)
-}
-
-/// Of a number that is not negative.
-fn float(value: i256) -> f64 {
-    let (low, high) = value.to_parts();
-    high as f64 * 2f64.powi(128) + low as f64
 }

@@ -173,7 +173,7 @@ pub fn power_of_ten(exponent: i8) -> Result<i256, ArrowError> {
     i256::from_i128(10).checked_pow(exponent as u32).ok_or_else(too_large)
 }
 
-fn too_large() -> ArrowError {
+pub fn too_large() -> ArrowError {
     ArrowError::ArithmeticOverflow("a decimal needs more than 38 digits; cast it to double precision".into())
 }
 
