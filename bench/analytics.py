@@ -20,7 +20,7 @@ import lab
 import programs
 import setups
 import tpc
-from comparison import difference
+from comparison import difference_but_for_ties
 
 WIDE = Path(__file__).with_name("wide")
 VIEWS_AT_SCALE_1 = 1_500_000
@@ -52,7 +52,7 @@ def measure(sql: str, cluster, db, rounds: int) -> dict:
     with cluster.connect() as connection:
         try:
             berth_s, berth_cpu_s, got = lab.timed(lambda: connection.execute(sql).fetchall(), rounds, cluster.cpu_s)
-            problem = difference(expected, got)
+            problem = difference_but_for_ties(db, sql, expected, got)
         except psycopg.Error as error:
             berth_s, berth_cpu_s, problem = math.nan, math.nan, f"{error.sqlstate} {error}"
     times = {"Berth, ms": 1e3 * berth_s, "DuckDB, ms": 1e3 * duckdb_s, "ratio": berth_s / duckdb_s}

@@ -20,7 +20,7 @@ import lab
 import programs
 import setups
 import tpc
-from comparison import difference
+from comparison import difference_but_for_ties
 
 REPLICAS = 3
 SEAL_TIMEOUT_S = 300
@@ -66,7 +66,7 @@ def read_cold(sql: str, cluster, database: Path, config: dict) -> tuple[int, int
     got, berth_bytes = cluster.sql(sql), disk_bytes(pids) - before
     with duckdb.connect(database, config=config) as db:
         db.execute("SET integer_division = true")
-        if problem := difference(db.execute(sql).fetchall(), got):
+        if problem := difference_but_for_ties(db, sql, db.execute(sql).fetchall(), got):
             sys.exit(f"{sql}: {problem}")
     return berth_bytes, disk_bytes(["self"]) - own_before
 

@@ -78,8 +78,9 @@ Berth's time over DuckDB's, as a geometric mean, with everything cached (`bench/
 
 With caches of a tenth of what is stored, and DuckDB at 1 GiB, TPC-H was at 0.71, and its worst query at 2.3.
 
-In that run the rows of TPC-DS 65 and 71 differed from DuckDB's. The ORDER BY of both allows ties, and the benchmark compares row by row, which is the likely cause.
-**That was not confirmed.** Both agree at scales 0.1 and 2.
+In that run the rows of TPC-DS 65 and 71 differed from DuckDB's. The ORDER BY of both allows ties, and the benchmark compared row by row.
+That was the whole cause: at scales 3 and 10 the sort keys agree row for row, and without the LIMIT the rows are the same (181,701 and 9,655 at scale 10).
+The benchmark now lets rows that tie come in any order.
 
 ### Many workers on one host
 
