@@ -2,7 +2,10 @@
 
 -- A `tableoid` is the id of the catalog that a row is in, by which pg_dump tells objects apart.
 CREATE VIEW pg_catalog.pg_namespace AS
-SELECT oid, name AS nspname, owner AS nspowner, NULL::text[] AS nspacl, 2615::int AS tableoid FROM facts.schemas;
+SELECT oid, name AS nspname, owner AS nspowner,
+  CASE WHEN is_open THEN string_to_array(replace('@=UC/@,=U/@', '@', quote_ident(pg_get_userbyid(owner))), ',') END::text[] AS nspacl,
+  2615::int AS tableoid
+FROM facts.schemas;
 
 CREATE VIEW pg_catalog.pg_class AS
 SELECT r.oid, r.name AS relname, s.oid AS relnamespace, 0::int AS reltype, 0::int AS reloftype,
@@ -80,13 +83,25 @@ SELECT oid, '_RETURN' AS rulename, oid AS ev_class, '1' AS ev_type, 'O' AS ev_en
   2618::int AS tableoid
 FROM facts.relations WHERE definition IS NOT NULL;
 
+-- The schema `system` and its tables belong to a built-in extension, which is how pg_dump knows to leave them out.
+CREATE VIEW pg_catalog.pg_extension AS
+SELECT 14999::int AS oid, 'berth' AS extname, 10::int AS extowner, 11::int AS extnamespace, false AS extrelocatable,
+  '1.0' AS extversion, NULL::int[] AS extconfig, NULL::text[] AS extcondition, 3079::int AS tableoid;
+
 CREATE VIEW pg_catalog.pg_depend AS
 SELECT 2618::int AS classid, view AS objid, 0::int AS objsubid, 1259::int AS refclassid, source AS refobjid,
   0::int AS refobjsubid, deptype
 FROM (
   SELECT view, source, 'n' AS deptype FROM facts.dependencies
   UNION ALL SELECT oid AS view, oid AS source, 'i' AS deptype FROM facts.relations WHERE definition IS NOT NULL
-) d;
+) d
+UNION ALL
+SELECT classid, oid AS objid, 0::int AS objsubid, 3079::int AS refclassid, 14999::int AS refobjid, 0::int AS refobjsubid,
+  'e' AS deptype
+FROM (
+  SELECT 1259::int AS classid, oid FROM facts.relations WHERE schema_name = 'system'
+  UNION ALL SELECT 2615::int AS classid, oid FROM facts.schemas WHERE name = 'system'
+) m;
 
 CREATE VIEW pg_catalog.pg_transform AS
 SELECT 0::int AS oid, 0::int AS trftype, 0::int AS trflang, 0::int AS trffromsql, 0::int AS trftosql WHERE false;

@@ -8,11 +8,11 @@ use arrow::array::{
     TimestampMicrosecondArray,
 };
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use berth_catalog::Snapshot;
+use berth_catalog::{EVERYONE, Privileges, Snapshot};
 use berth_coordinator::system_schema;
 use berth_protocol::coordinators::{Activity, SessionState, SignalSession};
 use berth_sql::values::{pg_type, type_modifier, type_size};
-use berth_types::{Column, Layout, PUBLIC, RelationKind, TEMPORARY, Table, UTC};
+use berth_types::{Binding, Column, Layout, Name, PUBLIC, RelationKind, TEMPORARY, Table, UTC};
 use datafusion_pg_catalog::pg_catalog::PgCatalogStaticTables;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -94,10 +94,14 @@ pub struct Relation {
     pub indexes: Vec<Index>,
     /// The tables and views that it reads.
     pub sources: Vec<i32>,
+    /// Which of those its `definition` means by each name.
+    pub bindings: Vec<(Name, i32)>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Namespace {
+    /// Whether every role may use it.
+    pub is_open: bool,
     pub oid: i32,
     pub name: String,
     pub owner: Option<String>,
@@ -108,8 +112,18 @@ pub struct Namespace {
 pub fn schemas(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Namespace> {
     let fixed = SYSTEM_SCHEMAS.into_iter().chain([(PUBLIC_OID, PUBLIC)]);
     let owner = |name: &str| snapshot.access.schema(name).owner.clone();
-    let fixed =
-        fixed.map(|(oid, name)| Namespace { oid, name: name.to_owned(), owner: owner(name), comment: None });
+    let is_open = |name: &str| {
+        snapshot.access.schema(name).grants.get(EVERYONE).is_some_and(|held| held.contains(Privileges::USAGE))
+    };
+    // pg_dump would restore any other comment on it.
+    let comment = |name| (name == PUBLIC).then(|| "standard public schema".to_owned());
+    let fixed = fixed.map(|(oid, name)| Namespace {
+        oid,
+        name: name.to_owned(),
+        owner: owner(name),
+        comment: comment(name),
+        is_open: is_open(name),
+    });
     let made = snapshot
         .schemas
         .iter()
@@ -119,6 +133,7 @@ pub fn schemas(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Namespace> {
         name: name.clone(),
         owner: owner(name),
         comment: schema.comment.clone(),
+        is_open: is_open(name),
     });
     fixed.chain(made).collect()
 }
@@ -140,6 +155,9 @@ pub fn relations(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Relation> 
         let table = &*state.table;
         let sources: BTreeSet<_> =
             table.sources().filter_map(|key| Some(oid(&snapshot.tables.get(key)?.table))).collect();
+        let plain =
+            table.plain_view.iter().flat_map(|view| &view.sources).map(|source| source.binding.clone());
+        let bindings = plain.chain(table.view.iter().flat_map(|view| view.bindings()));
         Relation {
             oid: oid(table),
             schema: table.schema_name().to_owned(),
@@ -162,6 +180,11 @@ pub fn relations(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Relation> 
             comment: table.comment.clone(),
             indexes: Index::all_of(table),
             sources: sources.into_iter().collect(),
+            bindings: bindings
+                .filter_map(|Binding { written, key }| {
+                    Some((written, oid(&snapshot.tables.get(&key)?.table)))
+                })
+                .collect(),
         }
     });
     let system = (15_001..).zip(SYSTEM_TABLES.iter().copied()).filter_map(|(oid, name)| {
@@ -180,6 +203,7 @@ pub fn relations(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Relation> 
             comment: None,
             indexes: Vec::new(),
             sources: Vec::new(),
+            bindings: Vec::new(),
         })
     });
     users.chain(system).collect()
@@ -239,6 +263,7 @@ impl Facts {
                 vec![
                     ("oid", integers(rows, |row| row.oid)),
                     ("name", texts(rows, |row| row.name.clone())),
+                    ("is_open", booleans(rows, |row| row.is_open)),
                     ("owner", integers(rows, |row| self.oid_of(row.owner.as_deref()))),
                     (
                         "comment",

@@ -10,7 +10,7 @@ use arrow::datatypes::{DataType, Int32Type};
 use berth_catalog::Privileges;
 use berth_protocol::coordinators::SignalSession;
 use berth_sql::functions::text::quoting::identifier;
-use berth_sql::parse::skim;
+use berth_sql::parse::{skim, with_tables_renamed};
 use berth_sql::values::type_name;
 use berth_types::{Code, DATABASE, Name, Result};
 use datafusion::error::DataFusionError;
@@ -137,7 +137,7 @@ const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
         Ok(relation(facts, arguments[0]).map(|found| found.bytes.to_string()))
     }),
     ("pg_get_viewdef", TEXT, 1, |facts, arguments| {
-        Ok(relation(facts, arguments[0]).and_then(|found| Some(format!("{};", found.definition.as_ref()?))))
+        relation(facts, arguments[0]).and_then(|found| definition(facts, found)).transpose()
     }),
     ("pg_size_pretty", TEXT, 1, |_, arguments| Ok(arguments[0].parse().ok().map(pretty_size))),
     (ALWAYS_NULL, TEXT, 1, |_, _| Ok(None)),
@@ -281,6 +281,17 @@ fn index<'a>(facts: &'a Facts, id: &str) -> Option<&'a Index> {
 fn relation_named<'a>(facts: &'a Facts, name: &Name) -> Option<&'a Relation> {
     let mut schemas = facts.settings.query.search_path().schemas_for(name);
     schemas.find_map(|schema| facts.relations.iter().find(|it| it.name == name.table && it.schema == schema))
+}
+
+/// A view's query, with a schema before each name that would now mean another table. pg_dump has no search path.
+fn definition(facts: &Facts, view: &Relation) -> Option<Result<String>> {
+    let renamed = |written: &Name| {
+        let (_, oid) = view.bindings.iter().find(|(name, _)| name == written)?;
+        let meant = facts.relations.iter().find(|relation| relation.oid == *oid)?;
+        let is_found = relation_named(facts, written).is_some_and(|found| found.oid == *oid);
+        (!is_found).then(|| Name { schema: Some(meant.schema.clone()), table: meant.name.clone() })
+    };
+    Some(with_tables_renamed(view.definition.as_ref()?, renamed).map(|sql| sql + ";"))
 }
 
 fn is_visible(facts: &Facts, relation: &Relation) -> bool {

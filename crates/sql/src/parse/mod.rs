@@ -7,6 +7,7 @@
 mod dialect;
 mod grammar;
 mod nesting;
+mod relations;
 mod screen;
 pub mod skim;
 mod tokens;
@@ -15,4 +16,5 @@ pub use dialect::Postgres;
 pub use grammar::unless_valid;
 pub(crate) use nesting::with_expression;
 pub use nesting::{check_size, with_statement};
+pub use relations::with_tables_renamed;
 pub(crate) use tokens::{DEFAULT_VALUES, DO_NOTHING};
