@@ -75,8 +75,15 @@ def test_one_bad_file_is_named_and_nothing_is_committed(cluster, table, good, tm
     (tmp_path / name).write_bytes(BAD_FILES[name](good.read_bytes()))
     failed = cluster.load(table, good, tmp_path / name, check=False)
     assert failed.returncode == 1 and "Nothing was loaded" in failed.stderr and "XX000" not in failed.stderr
-    assert name in failed.stderr
+    assert failed.stderr.count(name) == 1
     assert cluster.sql("SELECT count(*) FROM t") == [(0,)]
+
+
+def test_a_parquet_file_with_a_bad_time_is_named_once(cluster, db, tmp_path):
+    db.execute("CREATE TABLE departures (id INTEGER PRIMARY KEY, at TIME)")
+    (tmp_path / "late.parquet").write_bytes(parquet_of(id=[1], at=pa.array([10**12], pa.time64("us"))))
+    failed = cluster.load("departures", tmp_path / "late.parquet", check=False)
+    assert "22008" in failed.stderr and failed.stderr.count("late.parquet") == 1
 
 
 def test_load_says_what_is_missing(cluster, table, good, tmp_path):
@@ -123,3 +130,12 @@ def test_submit_says_what_is_wrong_with_a_plan(cluster):
     assert broken.returncode == 1 and "line 1" in broken.stderr
     orphan = cluster.submit({"fragments": PLAN["fragments"][1:]}, check=False)
     assert orphan.returncode == 1 and "answer" in orphan.stderr and not orphan.stdout
+
+
+def test_an_interval_goes_back_in_as_it_came_out_in_arrow(db):
+    db.execute("CREATE TABLE spans (k INT, span INTERVAL); INSERT INTO spans VALUES (1, '1 mon -2 days 3 hours')")
+    with db.cursor().copy("COPY spans TO STDOUT (FORMAT arrow)") as copy:
+        stream = b"".join(map(bytes, copy))
+    with db.cursor().copy("COPY spans FROM STDIN (FORMAT arrow)") as copy:
+        copy.write(stream)
+    assert db.execute("SELECT span::text FROM spans").fetchall() == [("1 mon -2 days +03:00:00",)] * 2

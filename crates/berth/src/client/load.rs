@@ -1,6 +1,5 @@
 //! `berth load`: every file in one transaction.
 
-use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -121,15 +120,18 @@ async fn stage(
             parts = csv::Parts::default();
         }
         let waits = file.format == Format::Parquet && !file.is_a_copy() && !keeps_order;
-        waiting.extend(waits.then(|| Path::new(&input.name)));
+        waiting.extend(waits.then(|| (input.name.as_str(), file.path.clone())));
         if !waits || waiting.len() == parquet::FILES_AT_ONCE || position + 1 == inputs.len() {
             rows += parquet::copy(session, destination, &std::mem::take(&mut waiting), progress).await?;
         }
         progress.inc_length(file.path.metadata()?.len().saturating_sub(input.bytes));
+        if file.format == Format::Parquet && !waits {
+            rows +=
+                parquet::copy(session, destination, &[(&input.name, file.path.clone())], progress).await?;
+        }
         let copied = async {
             match file.format {
-                _ if waits => Ok(0),
-                Format::Parquet => parquet::copy(session, destination, &[&file.path], progress).await,
+                Format::Parquet => Ok(0),
                 Format::Csv => {
                     let columns = column_names(session, destination).await?;
                     let header = csv::Header::of(&file.path, &args.csv, &columns)?;

@@ -21,6 +21,8 @@ pub const FILES_AT_ONCE: usize = 256;
 
 #[derive(Clone)]
 struct Source {
+    /// As the user knows it, where `path` may be that of a copy.
+    name: String,
     path: PathBuf,
     footer: ArrowReaderMetadata,
 }
@@ -29,13 +31,13 @@ struct Source {
 pub async fn copy(
     session: &Session,
     destination: Destination<'_>,
-    paths: &[&Path],
+    files: &[(&str, PathBuf)],
     progress: &ProgressBar,
 ) -> Result<u64> {
-    let open = |path: &&Path| {
-        Source::open(path).with_context(|| format!("{} is truncated, or is no Parquet file", path.display()))
+    let open = |(name, path): &(&str, PathBuf)| {
+        Source::open(name, path).with_context(|| format!("{name} is truncated, or is no Parquet file"))
     };
-    let sources = paths.iter().map(open).collect::<Result<Vec<_>>>()?;
+    let sources = files.iter().map(open).collect::<Result<Vec<_>>>()?;
     let mut rows = 0;
     for alike in sources.chunk_by(|one, other| one.footer.schema().fields() == other.footer.schema().fields())
     {
@@ -45,15 +47,13 @@ pub async fn copy(
         let (count, progress) = (parts.len(), progress.clone());
         let read = move |part: usize, emit: Emit| {
             let (source, group) = &parts[part];
-            source
-                .read(*group, emit, &progress)
-                .with_context(|| format!("{} is damaged", source.path.display()))
+            source.read(*group, emit, &progress).with_context(|| format!("{} is damaged", source.name))
         };
         let others =
             if alike.len() > 1 { format!(" and {} more like it", alike.len() - 1) } else { String::new() };
         rows += arrow::copy(session, destination, alike[0].footer.schema().clone(), count, read)
             .await
-            .with_context(|| format!("cannot load {}{others}", alike[0].path.display()))?;
+            .with_context(|| format!("cannot load {}{others}", alike[0].name))?;
     }
     Ok(rows)
 }
@@ -87,8 +87,8 @@ fn in_microseconds(field: &FieldRef) -> FieldRef {
 }
 
 impl Source {
-    fn open(path: &Path) -> Result<Source> {
-        Ok(Source { path: path.into(), footer: footer(path)? })
+    fn open(name: &str, path: &Path) -> Result<Source> {
+        Ok(Source { name: name.into(), path: path.into(), footer: footer(path)? })
     }
 
     fn read(&self, group: usize, emit: Emit, progress: &ProgressBar) -> Result<()> {

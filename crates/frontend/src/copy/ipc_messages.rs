@@ -115,6 +115,7 @@ fn plain(field: &ipc::Field) -> Option<()> {
         T::Date => field.type_as_date()?.unit().variant_name().is_some(),
         T::Timestamp => field.type_as_timestamp()?.unit().variant_name().is_some(),
         T::Duration => field.type_as_duration()?.unit().variant_name().is_some(),
+        T::Interval => field.type_as_interval()?.unit() == ipc::IntervalUnit::MONTH_DAY_NANO,
         T::FixedSizeBinary => field.type_as_fixed_size_binary()?.byteWidth() == 16,
         T::Time => {
             let time = field.type_as_time()?;
