@@ -31,7 +31,9 @@ def test_a_whole_database_is_dumped_and_restored(run, tmp_path):
     with Cluster(tmp_path / "source") as source:
         source.sql(DEFINITIONS)
         source.sql("CREATE TABLE ports (name TEXT); INSERT INTO ports VALUES ('RTM'), ('Tromsø')")
-        source.sql("CREATE VIEW far AS WITH ports AS (SELECT 'ø' AS ø, name\nFROM ports WHERE name > 'S') SELECT name FROM ports")
+        source.sql(
+            "CREATE VIEW far AS WITH ports AS (SELECT 'ø' AS ø, name\nFROM ports WHERE name > 'S') SELECT name FROM ports"
+        )
         source.sql("ALTER TABLE ports RENAME TO harbours")
         run("pg_dump", source.url, "--file", tmp_path / "dump.sql")
     dump = (tmp_path / "dump.sql").read_text()

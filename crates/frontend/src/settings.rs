@@ -25,6 +25,8 @@ enum Accepts {
     Anything,
     /// Only these ways to spell its one value, in lower case and without punctuation.
     Only(&'static [&'static str]),
+    /// Any of these words, apart by commas. Each names a part of its one value.
+    ListOf(&'static [&'static str]),
     Boolean,
     Isolation,
     IdleTimeout,
@@ -58,7 +60,7 @@ const DEFINITIONS: &[Definition] = &[
     reported(
         "DateStyle",
         "ISO, MDY",
-        Accepts::Only(&["iso", "mdy", "us", "isomdy", "mdyiso", "isous", "usiso"]),
+        Accepts::ListOf(&["iso", "mdy", "us", "noneuro", "noneuropean", "default"]),
     ),
     setting("default_table_access_method", "heap", Accepts::Only(&["heap"])),
     setting(ISOLATION, "read committed", Accepts::Isolation),
@@ -198,9 +200,10 @@ impl Settings {
             _ if value.len() > VALUE_BYTES_MAX => return Err(invalid("cannot be that long")),
             Accepts::Nothing => return Err(invalid("cannot be changed")),
             Accepts::Anything => value.to_owned(),
-            Accepts::Only(spellings) => {
-                let plain = value.to_lowercase().replace(|c: char| !c.is_alphanumeric(), "");
-                if value == known.default || spellings.contains(&plain.as_str()) {
+            Accepts::Only(spellings) | Accepts::ListOf(spellings) => {
+                let plain = |word: &str| word.to_lowercase().replace(|c: char| !c.is_alphanumeric(), "");
+                let mut words = value.split(|c| c == ',' && matches!(known.accepts, Accepts::ListOf(_)));
+                if value == known.default || words.all(|word| spellings.contains(&plain(word).as_str())) {
                     return Ok(());
                 }
                 let Definition { name, default, .. } = known;
