@@ -13,6 +13,4 @@ two readings of a FULL JOIN's side, share one tree.
 **Test.** `tests/sql/test_evaluated_once.py`.
 
 **Cost.** `random() > ALL (subquery)` compares every pair. A correlated FULL JOIN on a volatile condition is refused with `0A000`.
-
-**Left.** In an outer join's `ON` and in a recursive query a draw is no column, so a boolean `CASE` still draws twice there. A volatile VALUES
-in a correlated subquery is drawn once for all rows. Both are known issues.
+So is a draw that is needed twice where it cannot be a column, as `random() > ALL (ARRAY[...])` in an outer join's `ON` or a recursive query.

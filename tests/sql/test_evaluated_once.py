@@ -5,7 +5,6 @@ import threading
 import pytest
 
 from cluster import ask
-from known_bugs import expect, known_bug
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -178,7 +177,17 @@ DRAWS = {
     " SELECT count(*) FROM w a JOIN w b USING (r)": {9},
     "SELECT count(DISTINCT r) FROM (VALUES (random())) v(r),"
     " (SELECT id FROM n UNION ALL SELECT id FROM sales UNION ALL SELECT 1) u": {1},
-    # What is written twice is drawn twice.
+    # Where a draw stays in its expression.
+    "SELECT count(b.id) FROM n a LEFT JOIN n b"
+    " ON a.id = b.id AND CASE WHEN random() < 0.5 THEN a.id > 0 ELSE b.depot < 2 END": {1000},
+    "SELECT count(b.id) FROM n a LEFT JOIN n b ON a.id = b.id AND random() BETWEEN 0 AND 1": {1000},
+    "WITH RECURSIVE w (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM w"
+    " WHERE CASE WHEN random() < 0.5 THEN i < 100 ELSE i <= 99 END) SELECT count(*) FROM w": {100},
+    "SELECT count(DISTINCT (SELECT o.depot + r FROM (VALUES (random())) v(r))) FROM n o": {1000},
+    "SELECT count(DISTINCT (SELECT o.depot + max(r) FROM (VALUES (random()), (0)) v(r))) FROM n o": {1000},
+    f"SELECT sum(c) FROM (SELECT count(*) c FROM n GROUP BY GROUPING SETS (({COIN}), ({COIN}, depot))) q": {2000},
+    # What is written twice is drawn twice, and so is the left side of BETWEEN.
+    "SELECT count(*) FROM sales WHERE random() BETWEEN 0.5 AND 0.5": range(4500, 5500),
     "SELECT count(*) FROM n WHERE random() = random() OR (SELECT random()) = (SELECT random())": {0},
 }
 
@@ -219,17 +228,10 @@ def test_distinct_on_and_unnest_keep_their_order_and_draws(db):
     assert {sql: count(db, sql) for sql in answers} == answers
 
 
-@known_bug("a draw that cannot be a column is made for each copy of it, and one in VALUES once for all outer rows")
-@pytest.mark.parametrize(
-    "sql",
-    [
-        "SELECT count(b.id) FROM n a LEFT JOIN n b"
-        " ON a.id = b.id AND CASE WHEN random() < 0.5 THEN a.id > 0 ELSE b.depot < 2 END",
-        "WITH RECURSIVE w (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM w"
-        " WHERE CASE WHEN random() < 0.5 THEN i < 1000 ELSE i <= 999 END) SELECT count(*) FROM w",
-        "SELECT count(DISTINCT (SELECT o.depot + r FROM (VALUES (random())) v(r))) FROM n o",
-    ],
-    ids=["outer_join", "recursion", "values"],
-)
-def test_draws_in_rare_places(db, sql):
-    expect(count(db, sql) == 1000)
+def test_copies_that_cannot_share_a_column_are_refused(db):
+    both = "random() > ALL (ARRAY[0.1, 0.2])"
+    assert ask(db, f"SELECT count(*) FROM n a LEFT JOIN n b ON a.id = b.id AND {both}") == "0A000"
+    assert (
+        ask(db, f"WITH RECURSIVE w (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM w WHERE {both}) SELECT * FROM w")
+        == "0A000"
+    )

@@ -151,6 +151,7 @@ impl Importer<'_> {
                 let op = Op::Unnest { plan: unnest.clone(), from, to: to.clone() };
                 Ok(Relation { tree: Node::new(op, vec![input]), columns: to })
             }
+            LogicalPlan::Values(_) if let Some(relation) = self.values_for_each_row(plan)? => Ok(relation),
             LogicalPlan::Values(_) | LogicalPlan::EmptyRelation(_) | LogicalPlan::RecursiveQuery(_) => {
                 self.opaque(plan)
             }
@@ -431,7 +432,7 @@ impl Importer<'_> {
             Ok(Transformed::new(leaf, true, TreeNodeRecursion::Jump))
         })?;
         let columns = self.number(plan.schema());
-        let op = Op::Opaque { plan: cut.data, columns: columns.clone() };
+        let op = Op::Opaque { plan: self.without_draws(cut.data)?, columns: columns.clone() };
         Ok(Relation { tree: Node::new(op, inputs), columns })
     }
 }

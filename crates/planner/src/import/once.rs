@@ -6,12 +6,15 @@
 use std::collections::HashSet;
 
 use berth_sql::bind::Bound;
-use berth_sql::rewrite::{CorrelatedWith, SharedRef, SubqueryCall};
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, internal_err};
+use berth_sql::rewrite::{CorrelatedWith, Draw, SharedRef, SubqueryCall};
+use berth_sql::search::any_expression;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Result, internal_err, not_impl_err};
 use datafusion::functions::string::expr_fn::uuid;
-use datafusion::logical_expr::{Expr, LogicalPlan, ScalarUDFImpl, when};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, ScalarUDFImpl, when};
 
+use super::domain::Outer;
 use super::{Importer, Relation, Scope};
 use crate::tree::{Col, Node, Op, Side};
 
@@ -54,6 +57,55 @@ impl Importer<'_> {
         Ok(())
     }
 
+    /// For a draw that stays in its expression, where copies could not agree.
+    fn note_in_place(&mut self, name: &str) -> Result<()> {
+        self.note_evaluated(name).or_else(|_| {
+            not_impl_err!(
+                "a volatile value that is needed twice, in an outer join's ON, VALUES or a recursive query; \
+                 make it a column of a subquery"
+            )
+        })
+    }
+
+    /// For a plan that runs as it stands.
+    pub(super) fn without_draws(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let plain = plan.transform_up_with_subqueries(|operator| {
+            if !any_expression(&operator, Expr::is_volatile_node)? {
+                return Ok(Transformed::no(operator));
+            }
+            let (names, has_sets) = (NamePreserver::new(&operator), any_expression(&operator, is_sets)?);
+            operator.map_expressions(|expr| {
+                let name = names.save(&expr);
+                let plain = expr.transform_up(|part| match Draw::of(&part) {
+                    // Each set has a copy of its keys, and those are computed once.
+                    Some((_, value)) if has_sets => Ok(Transformed::yes(value.clone())),
+                    Some((draw, value)) => self.note_in_place(draw).map(|()| Transformed::yes(value.clone())),
+                    None => Ok(Transformed::no(part)),
+                })?;
+                Ok(plain.update_data(|expr| name.restore(expr)))
+            })
+        });
+        plain.data()
+    }
+
+    /// Volatile VALUES in a correlated subquery, as a union whose arms can depend on the outer row.
+    pub(super) fn values_for_each_row(&mut self, plan: &LogicalPlan) -> Result<Option<Relation>> {
+        let (LogicalPlan::Values(values), Some(Outer { row: Some(_), .. })) = (plan, self.outer.last())
+        else {
+            return Ok(None);
+        };
+        if !any_expression(plan, Expr::is_volatile_node)? {
+            return Ok(None);
+        }
+        let columns = self.number(plan.schema());
+        let arm = |row: &Vec<Expr>| {
+            let cells = row.iter().enumerate().map(|(at, cell)| cell.clone().alias(at.to_string()));
+            self.renamed(&LogicalPlanBuilder::empty(true).project(cells)?.build()?, &columns)
+        };
+        let arms = values.values.iter().map(arm).collect::<Result<_>>()?;
+        Ok(Some(Relation { tree: Node::new(Op::Union, arms), columns }))
+    }
+
     /// What stands for every copy of a draw in one operator.
     pub(super) fn draw(&mut self, name: &str, value: &Expr, scope: &mut Scope) -> Result<Expr> {
         if let Some(column) = scope.draws.get(name) {
@@ -62,6 +114,7 @@ impl Importer<'_> {
         let of_sides =
             Col::used_by([value]).into_iter().filter(|used| scope.columns.contains(used)).collect();
         if scope.is_for_pairs || !scope.tree.has(&of_sides) {
+            self.note_in_place(name)?;
             return self.for_each_outer_row(value.clone());
         }
         self.note_evaluated(name)?;
@@ -112,6 +165,10 @@ impl Importer<'_> {
         self.outer.extend(further_in);
         Ok(relation)
     }
+}
+
+fn is_sets(expr: &Expr) -> bool {
+    matches!(expr, Expr::GroupingSet(_))
 }
 
 /// Their positions, from zero.

@@ -12,7 +12,8 @@
 //! | a volatile call, or the left side of IN, ANY or ALL | a [`Draw`] | once for each row |
 //!
 //! Invariant: all copies of a draw or of such a call stay in one operator, where the planner gives them one column.
-//! `rules::volatile` sees to that, and the planner fails a plan that breaks it.
+//! `rules::volatile` sees to that, and the planner fails a plan that breaks it. Where a draw cannot be a column, as in
+//! an outer join's condition or a recursive query, a second copy is refused.
 //!
 //! Upstream bug: filters are moved and copied, and expressions are written out twice, whether or not they are volatile.
 
@@ -24,13 +25,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, FieldRef};
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Result, internal_err};
-use datafusion::logical_expr::expr::{InSubquery, SetComparison};
+use datafusion::logical_expr::expr::{Between, InSubquery, SetComparison};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
     ColumnarValue, Distinct, Expr, LogicalPlan, LogicalPlanBuilder, Projection, ReturnFieldArgs,
-    ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+    ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
 };
 
 use crate::search::{any_expression, any_operator, ignores_order};
@@ -81,10 +82,6 @@ pub struct Draws(Cell<usize>);
 impl Draws {
     pub(crate) fn number(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
         let numbered = plan.transform_down_with_subqueries(|plan| match plan {
-            // These run as they stand.
-            LogicalPlan::RecursiveQuery(_) | LogicalPlan::Values(_) => {
-                Ok(Transformed::new(plan, false, TreeNodeRecursion::Jump))
-            }
             _ if !any_expression(&plan, may_hold_draw)? => Ok(Transformed::no(plan)),
             _ => {
                 let (mut keys, names) = (HashMap::new(), NamePreserver::new(&plan));
@@ -97,17 +94,22 @@ impl Draws {
         numbered.data()
     }
 
-    /// `keys` has what the operator's labelled copies have become, and the keys of its windows. As in PostgreSQL,
+    /// `keys` has what the operator's labelled copies have become, and the keys of its windows or sets. As in PostgreSQL,
     /// equal keys are one.
     fn in_expression(&self, expr: Expr, keys: &mut HashMap<Expr, Expr>) -> Result<Transformed<Expr>> {
         match expr {
-            // The planner computes each of its keys once, and finds them by equality.
-            Expr::GroupingSet(_) => return Ok(Transformed::no(expr)),
+            Expr::GroupingSet(_) => {
+                return expr.map_children(|key| self.key(key, keys).map(Transformed::yes));
+            }
+            // PostgreSQL draws for each bound.
+            Expr::Between(Between { expr, negated, low, high }) if expr.is_volatile() => {
+                let inside = expr.as_ref().clone().gt_eq(*low).and(expr.lt_eq(*high));
+                return self.in_expression(if negated { !inside } else { inside }, keys);
+            }
             Expr::WindowFunction(mut call) => {
                 let order = call.params.order_by.iter_mut().map(|key| &mut key.expr);
                 for key in call.params.partition_by.iter_mut().chain(order) {
-                    let drawn = self.in_expression(key.clone(), keys)?.data;
-                    *key = keys.entry(key.clone()).or_insert(drawn).clone();
+                    *key = self.key(std::mem::take(key), keys)?;
                 }
                 return Expr::WindowFunction(call)
                     .map_children(|part| self.in_expression(part, keys))
@@ -131,7 +133,18 @@ impl Draws {
         {
             **left = self.draw(std::mem::take(left));
         }
+        // The simplifier would write the conditions of a boolean CASE out twice, but leaves this form alone.
+        if let Expr::Case(case) = &mut expr
+            && case.when_then_expr.iter().any(|(when, _)| when.is_volatile())
+        {
+            case.expr.get_or_insert_with(|| lit(true).into());
+        }
         Ok(Transformed::yes(if expr.is_volatile_node() { self.draw(expr) } else { expr }))
+    }
+
+    fn key(&self, key: Expr, keys: &mut HashMap<Expr, Expr>) -> Result<Expr> {
+        let drawn = self.in_expression(key.clone(), keys)?.data;
+        Ok(keys.entry(key).or_insert(drawn).clone())
     }
 
     fn draw(&self, value: Expr) -> Expr {
