@@ -12,7 +12,6 @@ import pytest
 
 import machines
 from cluster import Cluster, ask, comes_true, settings, wait_until
-from known_bugs import expect, known_bug
 
 FREED_WITHIN_S = 60
 
@@ -54,7 +53,7 @@ def test_dropping_a_table_frees_full_disks(tmp_path):
 
 
 @pytest.mark.root
-@pytest.mark.parametrize("buckets", [1, 2])
+@pytest.mark.parametrize("buckets", [1, 2, 64])
 def test_deleting_rows_frees_disks_that_a_load_has_filled(tmp_path, buckets):
     dice, rows = random.Random(1), 0
     with on_small_disks(tmp_path / "cluster", "48m", 3, workers=3) as cluster, cluster.connect() as db:
@@ -72,27 +71,11 @@ def test_deleting_rows_frees_disks_that_a_load_has_filled(tmp_path, buckets):
         assert ask(db, "SELECT count(*) FROM t") == [(rows,)]
         # Seals that found no room rest for up to 30 s before each try.
         db.execute("SET statement_timeout = '180s'")
-        # A seal that is under way may have the room for now.
-        assert comes_true(lambda: ask(db, "DELETE FROM t WHERE id % 3 <> 0") != "53100", 180)
-        kept = len(range(0, rows, 3))
+        kept = rows - db.execute("DELETE FROM t WHERE id % 3 <> 0").rowcount
         db.execute("VACUUM t")
         assert comes_true(lambda: min(map(free_mib, cluster.workers)) >= 28, FREED_WITHIN_S)
         kept += add(2000)
         assert ask(db, "SELECT count(*) FROM t") == [(kept,)]
-
-
-@pytest.mark.root
-@known_bug("seals of many buckets can take the room that full disks keep for deletes", race=True)
-def test_a_delete_finds_room_beside_seals(tmp_path):
-    dice = random.Random(1)
-    with on_small_disks(tmp_path / "cluster", "48m", 3, workers=3) as cluster, cluster.connect() as db:
-        db.execute("CREATE TABLE t (id int PRIMARY KEY, body text) WITH (buckets = 64)")
-        with pytest.raises(psycopg.errors.DiskFull):
-            for first in range(0, 1_000_000, 500):
-                with db.cursor().copy("COPY t FROM STDIN") as copy:
-                    for id in range(first, first + 500):
-                        copy.write_row((id, dice.randbytes(500).hex()))
-        expect(ask(db, "DELETE FROM t WHERE id % 3 <> 0") != "53100")
 
 
 @pytest.mark.root

@@ -1,7 +1,7 @@
 //! Who may take the last of the disk. Freeing room takes room, so each step of it leaves enough for the next.
 //!
 //! ```text
-//! │ used │ rows, pulls, spills, indexes │ deletes │ seals │ rewriting a pack, and links │
+//! │ used │ rows, pulls, spills, indexes │ deletes │ seals │ a few deletes │ rewriting a pack, and links │
 //! ```
 
 use std::sync::atomic::AtomicU64;

@@ -11,9 +11,10 @@ use crate::log::files::Temporary;
 use crate::log::{Place, disk_error};
 use crate::reserve::{Purpose, SealRoom};
 
-/// These two are fractions of a full pack.
+/// These three are fractions of a full pack.
 const LINKS_DIVISOR: u64 = 8;
 const DELETES_DIVISOR: u64 = 2;
+const TOMBSTONES_DIVISOR: u64 = 4;
 /// No more of the disk than this fraction is kept for rewriting files that are sealed already.
 const PURGES_DIVISOR: u64 = 3;
 /// Each pack has a little of every bucket, so this fraction of them all is sealed before one is worth rewriting.
@@ -60,19 +61,39 @@ impl Store {
             (&self.seal_room, self.log.written_bytes.load(Relaxed));
         let at_most = written.saturating_sub(written_bytes.load(Relaxed)) + bytes.load(Relaxed) + frame_bytes;
         let growth = if purpose == Purpose::Growth { segments } else { &[] };
-        if fits(at_most) || fits(0) && fits(self.measure_seal_room(growth)) {
+        let fits_own_room = || {
+            free >= frame_bytes + self.pack_room(frame_bytes)
+                && frame_bytes + self.tombstone_bytes() <= self.tombstone_room()
+        };
+        if fits(at_most)
+            || purpose == Purpose::Delete && fits_own_room()
+            || fits(0) && fits(self.measure_seal_room(growth))
+        {
             return Ok(());
         }
         Err(disk_error(io::ErrorKind::StorageFull.into()))
     }
 
     fn reserve_against(&self, purpose: Purpose, frame_bytes: u64, seal_bytes: u64) -> u64 {
-        let for_packs = self.pack_room(frame_bytes);
+        let for_packs = self.pack_room(frame_bytes) + self.tombstone_room();
         match purpose {
             Purpose::Growth => for_packs + seal_bytes + self.log.full_pack_bytes() / DELETES_DIVISOR,
             Purpose::Delete => for_packs + seal_bytes,
             Purpose::Replace => for_packs,
         }
+    }
+
+    /// For deletes alone, since seals that are under way may have taken all the rest.
+    fn tombstone_room(&self) -> u64 {
+        self.log.full_pack_bytes() / TOMBSTONES_DIVISOR
+    }
+
+    fn tombstone_bytes(&self) -> u64 {
+        let replicas = self.replicas.read();
+        let segments = replicas.values().flat_map(|replica| replica.segments.values());
+        let tombstones = segments.filter(|segment| !segment.adds_rows());
+        // Those that a seal has kept free nothing more.
+        tombstones.filter(|it| matches!(*it.place.lock(), Place::Pack { .. })).map(|it| it.length()).sum()
     }
 
     /// Enough to rewrite any pack, after a frame of that size.
