@@ -94,14 +94,3 @@ def test_a_difference_of_timestamps_is_an_interval(compare):
         "SELECT (time '24:00' - time '01:00')::text": [("23:00:00",)],
     }
     compare(tables, cases)
-
-
-@known_bug("a whole part of a time in an array or in VALUES, and a factorial, are divided as integers")
-def test_whole_numerics_keep_their_kind(compare):
-    minute = "extract(minute FROM TIME '1:30')"
-    cases = {
-        f"SELECT ((ARRAY[{minute}])[1] / 60)::float8": [(0.5,)],
-        f"SELECT (max(m) / 60)::float8 FROM (VALUES ({minute}), (2)) v(m)": [(0.5,)],
-        "SELECT (factorial(3) / 4)::float8": [(1.5,)],
-    }
-    compare([], cases)

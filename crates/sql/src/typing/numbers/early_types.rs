@@ -4,15 +4,16 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, TimeUnit};
 use berth_types::{Code, ColumnType};
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::error::Result;
 use datafusion::logical_expr::expr_rewriter::coerce_plan_expr_for_schema;
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, RecursiveQuery, cast,
+    BinaryExpr, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, RecursiveQuery, Values, cast,
 };
 
 use crate::error::wrap;
+use crate::functions::datetime::extract;
 use crate::functions::datetime::zone::is_instant;
 use crate::functions::number::casts::PLAIN_SCALE_MIN;
 use crate::values::{pg_type, sql_name};
@@ -20,19 +21,25 @@ use crate::values::{pg_type, sql_name};
 /// The binder has cast each cell of VALUES to what it took for its column's type. That is done again.
 pub(super) fn without_early_casts(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let LogicalPlan::Values(rows) = &mut plan else { return Ok(Transformed::no(plan)) };
+    let is_small_quotient = |value: &Expr| {
+        matches!(value, Expr::BinaryExpr(BinaryExpr { op: Operator::Divide, .. }))
+            && value.get_type(&DFSchema::empty()).is_ok_and(|kind| kind == DataType::Int32)
+    };
+    // A cast of these that a client wrote has a label round it.
+    let retyped = [extract::EXACT, "date_part", "ln", "log", "log10", "power", "sqrt"];
+    let is_retyped =
+        |part: &Expr| Ok(matches!(part, Expr::ScalarFunction(call) if retyped.contains(&call.name())));
     let mut changed = false;
     for cell in rows.values.iter_mut().flatten() {
         if let Expr::Cast(to) = cell
-            && *to.field.data_type() == DataType::Int64
-            && matches!(*to.expr, Expr::BinaryExpr(BinaryExpr { op: Operator::Divide, .. }))
-            && to.expr.get_type(&DFSchema::empty()).is_ok_and(|kind| kind == DataType::Int32)
+            && to.field.data_type().is_numeric()
+            && (*to.field.data_type() == DataType::Int64 && is_small_quotient(&to.expr)
+                || to.expr.exists(is_retyped)?)
         {
             (*cell, changed) = (std::mem::take(to.expr.as_mut()), true);
         }
     }
-    for column in 0..rows.schema.fields().len() {
-        changed |= keep_floats(rows.values.iter_mut().map(|row| &mut row[column]).collect());
-    }
+    changed |= keep_all_floats(rows);
     // Beside a date, a timestamp was cast to nanoseconds without a zone, a type that no statement can name.
     for (column, field) in rows.schema.fields().iter().enumerate() {
         if !matches!(field.data_type(), DataType::Timestamp(TimeUnit::Nanosecond, _)) {
@@ -55,6 +62,24 @@ pub(super) fn without_early_casts(mut plan: LogicalPlan) -> Result<Transformed<L
         changed = true;
     }
     Ok(Transformed::new_transformed(plan, changed))
+}
+
+/// VALUES, with the types that its cells have come to have.
+pub(super) fn with_types_found(rows: Values) -> Result<LogicalPlan> {
+    let mut plan = LogicalPlanBuilder::values(rows.values)?.build()?;
+    let LogicalPlan::Values(rows) = &mut plan else { return Ok(plan) };
+    match keep_all_floats(rows) {
+        true => LogicalPlanBuilder::values(std::mem::take(&mut rows.values))?.build(),
+        false => Ok(plan),
+    }
+}
+
+fn keep_all_floats(rows: &mut Values) -> bool {
+    let mut changed = false;
+    for column in 0..rows.schema.fields().len() {
+        changed |= keep_floats(rows.values.iter_mut().map(|row| &mut row[column]).collect());
+    }
+    changed
 }
 
 /// Beside a decimal, a float was cast to one. Such a cast that was written has a label round it.

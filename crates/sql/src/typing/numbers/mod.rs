@@ -21,8 +21,8 @@ use datafusion::common::{Column, DFSchema, NullEquality};
 use datafusion::error::Result;
 use datafusion::functions::math::{log10, round};
 use datafusion::logical_expr::{
-    BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Projection,
-    Subquery, WindowFunctionDefinition, cast, lit,
+    BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Subquery,
+    WindowFunctionDefinition, cast, lit,
 };
 use datafusion::scalar::ScalarValue;
 
@@ -33,7 +33,7 @@ use crate::functions::number::arithmetic::Arithmetic;
 use crate::functions::number::bits;
 use crate::functions::number::digits::ROUND_AS_NUMERIC;
 use crate::search::rewrite_node;
-use early_types::{check_digits_kept, with_types_kept, without_early_casts};
+use early_types::{check_digits_kept, with_types_found, with_types_kept, without_early_casts};
 
 /// Of two that meet, the later wins.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -89,6 +89,8 @@ fn take_own_type(value: &mut Expr, number: Number, schema: &DFSchema) -> bool {
 /// For an operation that would compute something else in the cheaper type.
 fn type_operands(expr: &mut Expr, parts: &mut [Number], schema: &DFSchema) -> bool {
     const OF_WHOLES: [&str; 4] = ["ceil", "floor", "signum", "trunc"];
+    // The kinds of an array's items are not followed.
+    const INTO_ARRAYS: [&str; 4] = ["make_array", "array_agg", "array_append", "array_prepend"];
     const OF_DOUBLES: [&str; 9] = ["*", "/", "round", "sum", "avg", "stddev", "stddev_pop", "var", "var_pop"];
     let (name, operands): (&str, Vec<&mut Expr>) = match expr {
         Expr::BinaryExpr(BinaryExpr { left, op, right })
@@ -102,10 +104,11 @@ fn type_operands(expr: &mut Expr, parts: &mut [Number], schema: &DFSchema) -> bo
         _ => return false,
     };
     // The second argument of `round` and `trunc` counts places.
-    let count = if ["*", "/"].contains(&name) { 2 } else { 1 };
+    let count = if ["round", "trunc"].contains(&name) { 1 } else { operands.len() };
+    let of_any = OF_WHOLES.contains(&name) || INTO_ARRAYS.contains(&name);
     let mut changed = false;
     for (operand, number) in operands.into_iter().zip(parts).take(count) {
-        if OF_WHOLES.contains(&name) || *number == Number::Double && OF_DOUBLES.contains(&name) {
+        if of_any || *number == Number::Double && OF_DOUBLES.contains(&name) {
             changed |= take_own_type(operand, *number, schema);
             *number = if *number == Number::Double { Number::Float } else { *number };
         }
@@ -138,7 +141,7 @@ impl Follower {
             .transform_data(|node| rewrite_node(node, |expr, schema| this.borrow_mut().expr(expr, schema)))?;
         if plan.transformed {
             plan = plan.map_data(|node| match node {
-                LogicalPlan::Values(rows) => LogicalPlanBuilder::values(rows.values)?.build(),
+                LogicalPlan::Values(rows) => with_types_found(rows),
                 LogicalPlan::RecursiveQuery(query) => with_types_kept(query),
                 other => other.recompute_schema(),
             })?;
@@ -298,6 +301,7 @@ fn of_call(name: &str, arguments: &[Expr], parts: &[Number]) -> Option<Number> {
     let parts = parts.get(..arguments.len())?;
     let (first, widest) = (*parts.first()?, *parts.iter().max()?);
     Some(match name {
+        "factorial" => Whole,
         "date_part" => Double,
         extract::EXACT if extract::has_fraction(arguments[0].as_literal()?) => Numeric,
         extract::EXACT => Whole,
