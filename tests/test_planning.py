@@ -14,7 +14,6 @@ import pytest
 import substrait.dataframe as sub
 
 from cluster import Cluster, ask, is_running, wait_until
-from known_bugs import expect, known_bug
 
 FREED_WITHIN_S = 10
 MEMORY_MIB = 1024
@@ -148,22 +147,26 @@ def test_fifty_subqueries_are_answered(cluster, db, kind):
     db.execute(f"EXPLAIN {statement}")
     planning_s = cpu_s(cluster.coordinators[0]) - before
     assert db.execute(f"{statement} ORDER BY 1").fetchall() == rows
-    if kind == "in_as_values" and 1 <= planning_s < 2:
-        pytest.xfail(f"a known miss, in docs/guarantees.md: {planning_s:.2f} s")
     assert planning_s < 1
 
 
-@known_bug("r15: a sum of subqueries plans in cubic time")
 def test_a_sum_of_subqueries_plans_about_as_fast_as_a_list_of_them(cluster, db):
     def planning_s(between):
         terms = (f"coalesce((k + {n} IN (SELECT unnest(string_to_array(a, ',')::int[])))::int, 0)" for n in range(100))
         before = cpu_s(cluster.coordinators[0])
         outcome = ask(db, f"EXPLAIN SELECT k, {between.join(terms)} FROM n u0")
-        expect(outcome != "54001")
         assert not isinstance(outcome, str)
         return cpu_s(cluster.coordinators[0]) - before
 
-    expect(planning_s(" + ") < 4 * planning_s(", "))
+    assert planning_s(" + ") < 4 * planning_s(", ")
+
+
+def test_a_long_sum_is_computed_from_left_to_right(db):
+    terms = " + k - 1" * 20
+    assert db.execute(f"SELECT k{terms}, sum(k{terms}) FROM b GROUP BY 1, k ORDER BY k{terms}").fetchall() == [(1, 1), (22, 22)]
+    assert db.execute(f"SELECT k * 0.5{terms}{terms}, 1{' + 1' * 20} FROM b WHERE k{terms} > 1").fetchall() == [(41, 21)]
+    assert ask(db, f"SELECT k{terms} + 9223372036854775807 - 9223372036854775807 FROM b") == "22003"
+    assert db.execute(f"SELECT k::float8{terms} + 1e17 - 1e17 FROM b").fetchall() == [(0,), (16,)]
 
 
 def test_a_chain_of_full_joins_is_answered(db):

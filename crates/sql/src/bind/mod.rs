@@ -26,6 +26,7 @@ use datafusion::sql::sqlparser::ast::{self, visit_expressions};
 
 use crate::Description;
 use crate::change::Change;
+use crate::functions::number::arithmetic::chain;
 use crate::literals::Zone;
 use crate::once::Draws;
 use crate::repair::{frame_bounds, labels, repair};
@@ -92,7 +93,7 @@ pub fn optimise(plan: LogicalPlan, change: Option<Change>, provider: Provider) -
         .with_query_execution_start_time(provider.times.transaction());
     let finish = |plan| {
         let plan = fence::add(analyse(plan, &provider.analysis)?)?;
-        SESSION.optimizer().optimize(plan, &context, |_, _| {})
+        chain::as_calls(SESSION.optimizer().optimize(plan, &context, |_, _| {})?)
     };
     let (hider, draws) = (Hider::new(&finish), Draws::default());
     let optimise = |plan| finish(hider.hide(prepare(plan, &draws)?)?.data);

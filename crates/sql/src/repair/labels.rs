@@ -11,7 +11,6 @@
 //! Upstream bug: `sum((w + 1) * 2)` and `sum(w + 1 * 2)` have one name, and so cannot be in one SELECT.
 
 use std::collections::HashMap;
-use std::fmt::{self, Write};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::mem::{discriminant, replace, take};
 use std::ops::ControlFlow;
@@ -26,9 +25,6 @@ use datafusion::logical_expr::{
 use datafusion::sql::sqlparser::ast::{self, Query, Select, SetExpr, Value, VisitMut, VisitorMut};
 
 use crate::ast::{call, has_part, text};
-
-/// Enough for most names.
-const NAME_BYTES: usize = 96;
 
 pub static LABELLED: LazyLock<Arc<ScalarUDF>> =
     LazyLock::new(|| Arc::new(Labelled(Signature::any(2, Volatility::Immutable)).into()));
@@ -244,29 +240,6 @@ fn unwrap(expr: &mut ast::Expr) {
     }
 }
 
-/// Into one string, and with little formatting: DataFusion names each term of a long sum thousands of times.
-fn write_name(name: &mut String, args: &[Expr]) -> fmt::Result {
-    let [value, label] = args else { return name.write_str("labelled") };
-    let (value, cast) = match value {
-        Expr::Cast(cast) => (&*cast.expr, Some(cast)),
-        value => (value, None),
-    };
-    name.push_str("labelled(");
-    match value {
-        Expr::ScalarFunction(call) if call.name() == "labelled" => write_name(name, &call.args)?,
-        value => write!(name, "{}", value.schema_name())?,
-    }
-    if let Some(cast) = cast {
-        write!(name, ", {}", cast.field.data_type())?;
-    }
-    name.push_str(", ");
-    match label.as_literal().and_then(|label| label.try_as_str().flatten()) {
-        Some(digest) => name.push_str(digest),
-        None => write!(name, "{label}")?,
-    }
-    name.write_char(')')
-}
-
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Labelled(Signature);
 
@@ -281,9 +254,13 @@ impl ScalarUDFImpl for Labelled {
 
     /// With a cast's type as it was bound, so that `::int` and `::integer` are one group.
     fn schema_name(&self, args: &[Expr]) -> Result<String> {
-        let mut name = String::with_capacity(NAME_BYTES);
-        write_name(&mut name, args)?;
-        Ok(name)
+        Ok(match args {
+            [Expr::Cast(cast), label] => {
+                format!("labelled({}, {}, {label})", cast.expr.schema_name(), cast.field.data_type())
+            }
+            [value, label] => format!("labelled({}, {label})", value.schema_name()),
+            _ => self.name().to_owned(),
+        })
     }
 
     fn return_type(&self, _: &[DataType]) -> Result<DataType> {

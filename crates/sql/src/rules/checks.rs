@@ -12,12 +12,13 @@ use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
 use datafusion::functions::math::expr_fn::nanvl;
+use datafusion::logical_expr::binary::BinaryTypeCoercer;
 use datafusion::logical_expr::expr::{
     AggregateFunction, AggregateFunctionParams, InList, ScalarFunction, WindowFunction, WindowFunctionParams,
 };
 use datafusion::logical_expr::{
-    BinaryExpr, Cast, Expr, ExprSchemable, GroupingSet, LogicalPlan, Operator, SortExpr, TryCast,
-    WindowFrame, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, lit, when,
+    BinaryExpr, Cast, Expr, ExprSchemable, GroupingSet, LogicalPlan, Operator, ScalarUDFImpl, SortExpr,
+    TryCast, WindowFrame, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, lit, when,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::scalar::ScalarValue;
@@ -28,7 +29,7 @@ use super::{casts, large_constants, short_circuit};
 use crate::functions::aggregate::{SQL_SUM, SUM};
 use crate::functions::datetime::interval_order::{LONGEST, SHORTEST, has_fields};
 use crate::functions::keys::{GREATEST, LEAST, has_parts, is_told_apart, shows_spellings};
-use crate::functions::number::arithmetic::{Arithmetic, decimal};
+use crate::functions::number::arithmetic::{Arithmetic, chain, decimal};
 use crate::functions::number::casts::{AS_NUMERIC, AS_NUMERIC_OR_NULL, AS_NUMERICS};
 use crate::functions::text::concatenation::CONCATENATE;
 use crate::functions::text::print::ITEMS_AS_TEXT;
@@ -96,7 +97,9 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             for_order([&mut test.expr, &mut test.low, &mut test.high].map(Box::as_mut), schema)?;
             Expr::Between(test)
         }
-        Expr::BinaryExpr(binary) => checked(binary, schema)?,
+        Expr::BinaryExpr(binary) if let Some(operation) = Arithmetic::of(binary.op) => {
+            checked(binary, operation, schema)?
+        }
         Expr::Negative(operand) => match operand.get_type(schema)? {
             kind if kind.is_signed_integer() || kind.is_floating() => Arithmetic::Negate.call(vec![*operand]),
             _ => Expr::Negative(operand),
@@ -241,10 +244,10 @@ fn widen_range(window: &mut WindowFunctionParams, schema: &DFSchema) -> Result<(
     Ok(())
 }
 
-fn checked(binary: BinaryExpr, schema: &DFSchema) -> Result<Expr> {
-    let Some(operation) = Arithmetic::of(binary.op) else { return Ok(Expr::BinaryExpr(binary)) };
+/// Asks once for each operand's type, which in a long sum is to go over all the terms so far.
+fn checked(binary: BinaryExpr, operation: Arithmetic, schema: &DFSchema) -> Result<Expr> {
     let operands = [binary.left.get_type(schema)?, binary.right.get_type(schema)?];
-    let kind = Expr::BinaryExpr(binary.clone()).get_type(schema)?;
+    let kind = BinaryTypeCoercer::new(&operands[0], &binary.op, &operands[1]).get_result_type()?;
     let is_decimal = |kind: &DataType| decimal::holding(kind).as_ref() == Some(kind);
     let unchecked = match kind {
         DataType::Decimal128(DECIMAL128_MAX_PRECISION, _) => operands.iter().all(is_decimal),
@@ -255,7 +258,8 @@ fn checked(binary: BinaryExpr, schema: &DFSchema) -> Result<Expr> {
     if !unchecked {
         return Ok(Expr::BinaryExpr(binary));
     }
-    operation.call(vec![*binary.left, *binary.right]).cast_to(&kind, schema)
+    let call = chain::extended(*binary.left, operation, *binary.right);
+    Ok(if operation.return_type(&operands)? == kind { call } else { cast(call, kind) })
 }
 
 /// With groups, an argument is computed even for the rows that FILTER leaves out, as `n / 0` must not be.

@@ -2,6 +2,7 @@
 //!
 //! Upstream bug: integers wrap around, and floats become infinite.
 
+pub(crate) mod chain;
 pub(crate) mod decimal;
 
 use std::sync::{Arc, LazyLock};
@@ -73,6 +74,27 @@ impl Arithmetic {
         }
     }
 
+    fn compute(self, operands: &[ColumnarValue], kind: &DataType) -> Result<ColumnarValue> {
+        let datum = |value: &ColumnarValue| -> Result<Box<dyn Datum>> {
+            Ok(match value {
+                ColumnarValue::Array(array) => Box::new(array.clone()),
+                ColumnarValue::Scalar(scalar) => Box::new(Scalar::new(scalar.to_array()?)),
+            })
+        };
+        let (left, right) = (datum(&operands[0])?, datum(&operands[operands.len() - 1])?);
+        let result = match kind {
+            DataType::Decimal128(..) => decimal::compute(self, left.as_ref(), right.as_ref(), kind)?,
+            _ => {
+                let divides = matches!(self, Arithmetic::Divide | Arithmetic::Remainder);
+                floats::check(self.kernel(left.as_ref(), right.as_ref())?, operands, self.name(), divides)?
+            }
+        };
+        if operands.iter().all(|value| matches!(value, ColumnarValue::Scalar(_))) {
+            return Ok(ColumnarValue::Scalar(ScalarValue::try_from_array(&result, 0)?));
+        }
+        Ok(ColumnarValue::Array(result))
+    }
+
     fn arity(self) -> usize {
         if matches!(self, Arithmetic::Negate | Arithmetic::RoundToEven) { 1 } else { 2 }
     }
@@ -126,23 +148,6 @@ impl ScalarUDFImpl for Arithmetic {
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let datum = |value: &ColumnarValue| -> Result<Box<dyn Datum>> {
-            Ok(match value {
-                ColumnarValue::Array(array) => Box::new(array.clone()),
-                ColumnarValue::Scalar(scalar) => Box::new(Scalar::new(scalar.to_array()?)),
-            })
-        };
-        let (left, right) = (datum(&call.args[0])?, datum(&call.args[call.args.len() - 1])?);
-        let result = match call.return_type() {
-            kind @ DataType::Decimal128(..) => decimal::compute(*self, left.as_ref(), right.as_ref(), kind)?,
-            _ => {
-                let divides = matches!(self, Arithmetic::Divide | Arithmetic::Remainder);
-                floats::check(self.kernel(left.as_ref(), right.as_ref())?, &call.args, self.name(), divides)?
-            }
-        };
-        if call.args.iter().all(|value| matches!(value, ColumnarValue::Scalar(_))) {
-            return Ok(ColumnarValue::Scalar(ScalarValue::try_from_array(&result, 0)?));
-        }
-        Ok(ColumnarValue::Array(result))
+        self.compute(&call.args, call.return_type())
     }
 }
