@@ -163,8 +163,13 @@ def test_a_sum_of_subqueries_plans_about_as_fast_as_a_list_of_them(cluster, db):
 
 def test_a_long_sum_is_computed_from_left_to_right(db):
     terms = " + k - 1" * 20
-    assert db.execute(f"SELECT k{terms}, sum(k{terms}) FROM b GROUP BY 1, k ORDER BY k{terms}").fetchall() == [(1, 1), (22, 22)]
-    assert db.execute(f"SELECT k * 0.5{terms}{terms}, 1{' + 1' * 20} FROM b WHERE k{terms} > 1").fetchall() == [(41, 21)]
+    assert db.execute(f"SELECT k{terms}, sum(k{terms}) FROM b GROUP BY 1, k ORDER BY k{terms}").fetchall() == [
+        (1, 1),
+        (22, 22),
+    ]
+    assert db.execute(f"SELECT k * 0.5{terms}{terms}, 1{' + 1' * 20} FROM b WHERE k{terms} > 1").fetchall() == [
+        (41, 21)
+    ]
     assert ask(db, f"SELECT k{terms} + 9223372036854775807 - 9223372036854775807 FROM b") == "22003"
     assert db.execute(f"SELECT k::float8{terms} + 1e17 - 1e17 FROM b").fetchall() == [(0,), (16,)]
 

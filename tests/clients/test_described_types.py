@@ -12,6 +12,7 @@ import pytest
 from known_bugs import expect, known_bug
 
 INTEGER_OIDS = (20, 21, 23)
+TEXT_OID = 25
 
 
 def message(kind, body=b""):
@@ -80,10 +81,9 @@ def test_a_setting_at_login_is_obeyed_or_refused(cluster, monkeypatch):
         month("ISO, DMY")
     monkeypatch.setenv("PGGEQO", "off")
     monkeypatch.setenv("PGCLIENTENCODING", "LATIN1")
-    assert [month(style) for style in ("ISO", "MDY", "ISO, US")] == ["Jan"] * 3
+    assert [month(style) for style in ("ISO", "MDY", "ISO, US", "NonEuropean", "NonEuro,iso")] == ["Jan"] * 5
 
 
-@known_bug("n9: a parameter takes too narrow a type, and loses its fraction, time of day or offset")
 def test_a_parameter_takes_the_final_type_of_its_neighbour(db):
     db.execute("CREATE TABLE t (is_free BOOLEAN, price DECIMAL(10,2), day DATE, at TIMESTAMP, instant TIMESTAMPTZ)")
     db.execute("INSERT INTO t VALUES (false, 100, NULL, '2024-01-02 10:00', '2024-01-02 10:00+00')")
@@ -110,4 +110,49 @@ def test_a_parameter_takes_the_final_type_of_its_neighbour(db):
         return Decimal(str(db.execute(sql.replace("$1", "%s"), [value]).fetchone()[0]))
 
     wrong = [sql for sql, value, wanted in cases if answer(sql, value) != wanted]
-    expect(not wrong, wrong)
+    assert not wrong
+
+
+DESCRIBED = {
+    "SELECT extract(hour FROM ts) / $1, extract(hour FROM ts) = ANY($2), round(l) > $3 FROM m": "numeric _float8 numeric",
+    "SELECT power(d, $1), power(i, $2), log(2, $3), width_bucket(i, $4, 9, $5) FROM m": "numeric float8 numeric float8 int4",
+    "SELECT age(dt, $1), age(ts, $2), $3 AT TIME ZONE 'UTC' FROM m": "timestamptz timestamp timestamptz",
+    "SELECT CASE WHEN $1 THEN dt ELSE tz END - $2, lag(i, 1, 0.5) OVER () * $3 FROM m": "bool timestamptz numeric",
+    "SELECT i IN (1, 2.5, $1), i BETWEEN $2 AND 2.5, array_append(ARRAY[d], $3) FROM m": "numeric int4 numeric",
+    "SELECT $1 IN (SELECT coalesce(dt, tz) FROM m)": "timestamptz",
+    "SELECT dt FROM m UNION SELECT tz FROM m UNION SELECT $1": "timestamptz",
+    "SELECT d FROM m INTERSECT SELECT $1": "numeric",
+    "SELECT * FROM (SELECT i FROM m INTERSECT SELECT d FROM m) q WHERE i > $1": "numeric",
+    "SELECT d > ANY($1), tz <= ALL($2) FROM m": "_numeric _timestamptz",
+    "SELECT (SELECT count(*) FROM m WHERE x < $1) FROM (SELECT dt FROM m UNION ALL SELECT tz FROM m) o (x)": "timestamptz",
+    "SELECT i * $1 FROM (SELECT * FROM m WHERE d = $1) q": "numeric",
+    "UPDATE m SET d = CASE WHEN i > 0 THEN 0 ELSE d END * $1 WHERE coalesce(dt, tz) < $2": "numeric timestamptz",
+}
+
+
+def test_parameters_are_described_with_final_types(db):
+    db.execute("CREATE TABLE m (i INT, l BIGINT, d DECIMAL(10,2), dt DATE, ts TIMESTAMP, tz TIMESTAMPTZ)")
+    names = dict(db.execute("SELECT oid, typname FROM pg_type"))
+
+    def types(sql):
+        db.pgconn.prepare(b"", sql.encode())
+        described = db.pgconn.describe_prepared(b"")
+        return " ".join(names[described.param_type(at)] for at in range(described.nparams))
+
+    assert {sql: types(sql) for sql in DESCRIBED} == DESCRIBED
+
+
+@pytest.mark.parametrize(
+    "rows", ["SELECT CASE WHEN n = 1 THEN $1 ELSE 10 END FROM (VALUES (1), (2)) v (n)", "SELECT $1 UNION SELECT 10"]
+)
+def test_a_parameter_that_is_declared_as_text_makes_no_text_of_numbers(db, rows):
+    sql = f"SELECT max(x) FROM ({rows}) q (x)".encode()
+    assert db.pgconn.exec_params(sql, [b"9"]).get_value(0, 0) == b"10"
+    assert db.pgconn.exec_params(sql, [b"9"], [TEXT_OID]).error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"42804"
+
+
+@known_bug("a number is not looked for in an array of wider decimals")
+def test_a_decimal_is_looked_for_in_a_parameter(db):
+    db.execute("CREATE TABLE prices (d DECIMAL(10,2))")
+    db.pgconn.prepare(b"", b"SELECT d = ANY($1) FROM prices")
+    expect(db.pgconn.describe_prepared(b"").nparams == 1)

@@ -13,6 +13,8 @@ use datafusion::logical_expr::{
     Distinct, Expr, ExprFunctionExt, Join, LogicalPlan, LogicalPlanBuilder, Projection, cast,
 };
 
+use crate::typing::common_type::final_schema;
+
 /// The type that one side's column must take, given its own and the other side's.
 type Wider = fn(&DataType, &DataType) -> Option<DataType>;
 
@@ -77,7 +79,8 @@ fn in_common_types(side: &LogicalPlan, other: &LogicalPlan, wider: Wider) -> Opt
         Some(kind) => cast(column.clone().into(), kind).alias_qualified(column.relation, column.name),
         None => column.into(),
     };
-    let [own, other] = [side, other].map(|side| side.schema().fields().iter().map(|field| field.data_type()));
+    let schemas = [side, other].map(final_schema);
+    let [own, other] = schemas.each_ref().map(|schema| schema.fields().iter().map(|field| field.data_type()));
     let values: Vec<Expr> = side.schema().columns().into_iter().zip(own).zip(other).map(value).collect();
     values.iter().any(|value| matches!(value, Expr::Alias(_))).then_some(values)
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{DFSchema, not_impl_err};
+use datafusion::common::{DFSchema, DFSchemaRef, not_impl_err};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
 use datafusion::logical_expr::simplify::SimplifyContext;
@@ -21,14 +21,14 @@ use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::scalar::ScalarValue;
 
-use super::{array_operators, quoted, rows, tagged};
+use super::{array_operators, final_types, operators, quoted, rows, tagged};
 use crate::functions::datetime::interval_order::has_range_of_intervals;
 use crate::functions::datetime::intervals::SPAN;
 use crate::functions::datetime::zone::is_instant;
 use crate::functions::text::bytea;
 use crate::functions::text::reading::is_huge;
 use crate::rules::compares;
-use crate::search::{any_expression, rewrite_node};
+use crate::search::{any_expression, any_operator, rewrite_node};
 
 /// Runs before DataFusion's own coercion, which then has nothing to do.
 #[derive(Debug)]
@@ -48,7 +48,7 @@ impl AnalyzerRule for CommonType {
                 let typed = |part, schema: &DFSchema| rows::field_by_field(part, typed_and_rewritten, schema);
                 node = rewrite_node(node, typed)?.data;
             }
-            let node = rewrite_node(node, typed_and_rewritten)?.transform_data(unify_arms)?;
+            let node = rewrite_node(node, typed_and_rewritten)?.transform_data(with_final_arms)?;
             changed |= node.transformed;
             if changed { node.map_data(LogicalPlan::recompute_schema) } else { Ok(node) }
         })
@@ -56,9 +56,33 @@ impl AnalyzerRule for CommonType {
     }
 }
 
-fn typed_and_rewritten(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
-    let had_quoted = quoted::in_expression(&mut expr, schema)? | tagged::in_expression(&mut expr, schema)?;
-    Transformed::new_transformed(expr, had_quoted).transform_data(|expr| rewrite(expr, schema))
+/// For those who must know before the analyser has run. What that would refuse is left for it to report.
+pub(crate) fn final_schema(plan: &LogicalPlan) -> DFSchemaRef {
+    let is_choice = |part: &Expr| match part {
+        Expr::ScalarFunction(call) => ["coalesce", "greatest", "least", "nullif"].contains(&call.name()),
+        other => matches!(other, Expr::Case(_) | Expr::WindowFunction(_)),
+    };
+    let may_change = any_operator(plan, |part| {
+        Ok(matches!(part, LogicalPlan::Union(union) if final_types::is_mixed(union))
+            || any_expression(part, is_choice)?)
+    });
+    let analysed =
+        may_change.is_ok_and(|may| may).then(|| CommonType.analyze(plan.clone(), &ConfigOptions::new()));
+    analysed.and_then(Result::ok).as_ref().unwrap_or(plan).schema().clone()
+}
+
+/// If its parts have their final types, then so has the result.
+pub(super) fn typed_and_rewritten(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let changed = operators::guess_again(&mut expr, schema)?
+        | quoted::in_expression(&mut expr, schema)?
+        | tagged::in_expression(&mut expr, schema)?;
+    Transformed::new_transformed(expr, changed)
+        .transform_data(|expr| rewrite(expr, schema))?
+        .transform_data(|expr| final_types::of_case(expr, schema))
+}
+
+pub(super) fn with_final_arms(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    quoted::in_final_union(plan)?.transform_data(unify_arms)?.transform_data(final_types::of_union)
 }
 
 fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {

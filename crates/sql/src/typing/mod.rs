@@ -6,13 +6,16 @@
 //! |---|---|---|
 //! | while binding | `names`, `operators`, `merged` | `rank()` is a bigint, and not unsigned |
 //! | on the bound plan | `numbers`, which must see where a value came from | `extract(...) / 2` divides numerics |
-//! | before DataFusion's coercion | `common_type`, `quoted`, `rows` | a float beside a decimal is compared as a float |
+//! | before DataFusion's coercion | `common_type`, `final_types`, `quoted`, `rows` | a float beside a decimal is compared as a float |
+//! | when a statement is described | `open_parameters` | `$1` beside a `CASE` of a date and a timestamp is a timestamp |
 
 pub(crate) mod array_operators;
 pub(crate) mod common_type;
+mod final_types;
 pub(crate) mod merged;
 mod names;
 mod numbers;
+mod open_parameters;
 pub(crate) mod operators;
 mod quoted;
 mod rows;
@@ -21,3 +24,4 @@ pub(crate) mod tagged;
 pub use names::type_planner;
 pub use numbers::follow_numbers;
 pub(crate) use numbers::follow_numbers_to_result;
+pub(crate) use open_parameters::with_typed_parameters;

@@ -2,7 +2,7 @@
 //!
 //! Upstream difference: ranks, for example, are unsigned, and cannot be negated.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Field};
 use berth_types::ColumnType;
 use datafusion::common::DFSchema;
 use datafusion::error::Result;
@@ -10,7 +10,7 @@ use datafusion::logical_expr::expr::{WindowFunction, WindowFunctionParams};
 use datafusion::logical_expr::planner::{
     ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, RawWindowExpr,
 };
-use datafusion::logical_expr::{Expr, ExprSchemable, WindowFunctionDefinition, cast, lit};
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, WindowFunctionDefinition, cast, lit};
 use datafusion::scalar::ScalarValue;
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
@@ -21,6 +21,9 @@ use crate::functions::number::arithmetic::Arithmetic;
 use crate::functions::number::bits;
 use crate::functions::scalar::Scalar;
 use crate::functions::text::reading::WIDE_NUMBER;
+
+/// Names the field of a cast that the statement did not write.
+const GUESSED: &str = "guessed";
 
 #[derive(Debug)]
 pub(crate) struct Operators;
@@ -183,5 +186,40 @@ fn operand(expr: Expr, kind: DataType, other: &DataType, operation: Arithmetic) 
         | (_, DataType::Timestamp(_, None), DataType::Timestamp(_, Some(_))) => other.clone(),
         _ => return (expr, kind),
     };
-    (cast(expr, to.clone()), to)
+    (Expr::Cast(Cast::new_from_field(expr.into(), Field::new(GUESSED, to.clone(), true).into())), to)
+}
+
+/// The binder chose each [`operand`]'s type when a CASE or a UNION still claimed that of its first arm. Says whether
+/// `expr` had such a guess.
+pub(super) fn guess_again(expr: &mut Expr, schema: &DFSchema) -> Result<bool> {
+    let (operation, operands) = match expr {
+        Expr::BinaryExpr(sum) if let Some(operation) = Arithmetic::of(sum.op) => {
+            (operation, [sum.left.as_mut(), sum.right.as_mut()])
+        }
+        Expr::ScalarFunction(call) => match (call.func.inner().downcast_ref(), &mut call.args[..]) {
+            (Some(operation), [left, right]) => (*operation, [left, right]),
+            _ => return Ok(false),
+        },
+        _ => return Ok(false),
+    };
+    let mut has_guess = false;
+    let [left, right] = operands.map(|operand| {
+        if let Expr::Cast(guess) = operand
+            && guess.field.name() == GUESSED
+        {
+            (*operand, has_guess) = (std::mem::take(guess.expr.as_mut()), true);
+        }
+        operand
+    });
+    if has_guess {
+        let (mut left_type, right_type) = (left.get_type(schema)?, right.get_type(schema)?);
+        (*left, left_type) = operand(std::mem::take(left), left_type, &right_type, operation);
+        *right = operand(std::mem::take(right), right_type, &left_type, operation).0;
+        for operand in [left, right] {
+            if let Expr::Cast(guess) = operand {
+                *guess = Cast::new(std::mem::take(&mut guess.expr), guess.field.data_type().clone());
+            }
+        }
+    }
+    Ok(has_guess)
 }

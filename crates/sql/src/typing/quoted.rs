@@ -3,25 +3,28 @@
 //! Upstream difference: it is text. That makes a CASE or a UNION text too, and beside a decimal it is cast to that
 //! one's precision and scale, so that `price > '19.985'` compares with 19.99.
 
-use crate::functions::scalar::is_tagged;
+use std::cell::LazyCell;
+
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use berth_types::ColumnType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, NullEquality};
+use datafusion::common::{DFSchema, DFSchemaRef, NullEquality};
 use datafusion::error::Result;
 use datafusion::logical_expr::expr::WindowFunctionParams;
 use datafusion::logical_expr::{
-    Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Projection, SubqueryAlias, Union, WindowFrameBound,
-    WindowFrameUnits, cast, lit,
+    Distinct, Expr, ExprSchemable, Limit, LogicalPlan, Operator, Projection, Sort, SubqueryAlias, Union,
+    WindowFrameBound, WindowFrameUnits, cast, lit,
 };
 use datafusion::scalar::ScalarValue;
 
 use crate::error::wrap;
 use crate::functions::datetime::intervals::INTERVAL;
+use crate::functions::scalar::is_tagged;
 use crate::functions::text::array_text;
 use crate::literals::{Decimal, Interval, Qualifier, exact_decimal, interval};
 
 /// All their arguments have one type, or are arrays of it.
-const WITH_PEERS: [&str; 10] = [
+pub(super) const WITH_PEERS: [&str; 10] = [
     "array_concat",
     "array_has",
     "array_remove",
@@ -63,12 +66,12 @@ pub(super) fn numerics(text: &str) -> Result<Option<Expr>> {
     Ok(Some(cast(lit(text), DataType::new_list(item, true))))
 }
 
-fn item_type(kind: &DataType) -> &DataType {
+pub(super) fn item_type(kind: &DataType) -> &DataType {
     if let DataType::List(item) = kind { item.data_type() } else { kind }
 }
 
 /// The type that quoted constants take beside values of these types. There is none if one of those is text.
-fn taken<'a>(kinds: impl Iterator<Item = &'a DataType>) -> Option<DataType> {
+pub(super) fn taken<'a>(kinds: impl Iterator<Item = &'a DataType>) -> Option<DataType> {
     let kinds: Vec<_> = kinds.map(item_type).filter(|kind| !kind.is_null()).collect();
     let all = |test: fn(&DataType) -> bool| kinds.iter().all(|kind| test(kind));
     let rank = |kind: &DataType| {
@@ -83,6 +86,18 @@ fn taken<'a>(kinds: impl Iterator<Item = &'a DataType>) -> Option<DataType> {
         DataType::Duration(_) => Some(INTERVAL),
         &widest => Some(widest.clone()),
     }
+}
+
+/// What `age` and `date_bin` take an open argument for, beside arguments of these types.
+pub(super) fn time_beside(kinds: Vec<DataType>) -> DataType {
+    let timestamp = kinds.into_iter().find(|kind| matches!(kind, DataType::Timestamp(..)));
+    timestamp.unwrap_or(ColumnType::TimestampTz.arrow())
+}
+
+/// Whether it gives an integer, where PostgreSQL has a numeric or a float.
+pub(super) fn stands_for_numeric(value: &Expr, schema: &DFSchema) -> bool {
+    matches!(value, Expr::ScalarFunction(call) if ["date_part", "exact_date_part", "round", "trunc", "div"].contains(&call.name()))
+        && value.get_type(schema).is_ok_and(|kind| kind.is_integer())
 }
 
 fn typed(text: &str, kind: &DataType) -> Result<Expr> {
@@ -112,6 +127,14 @@ pub(crate) fn in_expression(expr: &mut Expr, schema: &DFSchema) -> Result<bool> 
             let has_arrays = call.name().starts_with("array_");
             self::among(call.args.iter_mut().collect(), false, has_arrays, schema)
         }
+        Expr::ScalarFunction(call) if ["age", "date_bin"].contains(&call.name()) => {
+            let stride = usize::from(call.name() == "date_bin");
+            let times = call.args.iter_mut().skip(stride);
+            let (open, others): (Vec<_>, Vec<_>) = times.partition(|time| quoted(time, false).is_some());
+            let kinds: Vec<_> = others.iter().filter_map(|time| time.get_type(schema).ok()).collect();
+            let kind = time_beside(kinds);
+            Ok(open.into_iter().map(|time| *time = cast(std::mem::take(time), kind.clone())).count() > 0)
+        }
         Expr::WindowFunction(call) if ["lag", "lead"].contains(&call.fun.name()) => {
             among(call.params.args.iter_mut().step_by(2).collect(), false)
         }
@@ -132,6 +155,7 @@ fn among(
     let others = peers.iter().filter(|peer| quoted(peer, is_compared).is_none());
     let kinds: Vec<_> = others.map(|peer| peer.get_type(schema).unwrap_or(DataType::Null)).collect();
     let Some(kind) = taken(kinds.iter()) else { return Ok(false) };
+    let takes_fractions = kind.is_integer() && peers.iter().any(|peer| stands_for_numeric(peer, schema));
     let may_be_array = takes_arrays || kinds.iter().any(DataType::is_list);
     for peer in &mut peers {
         let Some(text) = quoted(peer, is_compared) else { continue };
@@ -142,6 +166,7 @@ fn among(
                 array
             }
             true => cast(lit(text), DataType::new_list(kind.clone(), true)),
+            false if takes_fractions && text.trim().parse::<i32>().is_err() => lit(numeric(text)?),
             false => typed(text, &kind)?,
         };
     }
@@ -182,22 +207,52 @@ fn in_frame(window: &mut WindowFunctionParams, schema: &DFSchema) -> Result<bool
 }
 
 /// For `'1.5' IN (SELECT ...)` and its kin, before the planner takes them apart.
-pub(crate) fn before_subquery(test: &mut Expr) -> Result<bool> {
+pub(crate) fn before_subquery(
+    test: &mut Expr,
+    final_schema: fn(&LogicalPlan) -> DFSchemaRef,
+) -> Result<bool> {
     let (value, rows) = match test {
         Expr::InSubquery(test) => (test.expr.as_mut(), &test.subquery.subquery),
         Expr::SetComparison(test) => (test.expr.as_mut(), &test.subquery.subquery),
         _ => return Ok(false),
     };
-    let kind = taken(rows.schema().fields().iter().map(|field| field.data_type()));
-    let Some((text, kind)) = quoted(value, true).zip(kind) else { return Ok(false) };
+    let Some(text) = quoted(value, true) else { return Ok(false) };
+    let Some(kind) = taken(final_schema(rows).fields().iter().map(|field| field.data_type())) else {
+        return Ok(false);
+    };
     *value = typed(text, &kind)?;
     Ok(true)
 }
 
-/// DataFusion plans INTERSECT and EXCEPT as joins in which NULLs match.
-pub(crate) fn in_set_operation(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+/// Again for a UNION whose arms have their final types: one that claimed to be text may have been a CASE of numbers.
+pub(super) fn in_final_union(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    match plan {
+        LogicalPlan::Union(_) => in_set_operation(plan, |arm| arm.schema().clone()),
+        other => Ok(Transformed::no(other)),
+    }
+}
+
+pub(crate) fn in_set_operation(
+    plan: LogicalPlan,
+    final_schema: fn(&LogicalPlan) -> DFSchemaRef,
+) -> Result<Transformed<LogicalPlan>> {
+    let typed = |value: &Expr, kinds: &[&DataType]| {
+        let kind = taken(kinds.iter().copied()).filter(|_| !kinds.iter().any(|kind| kind.is_list()));
+        quoted(value, false).zip(kind).map(|(text, kind)| typed(text, &kind)).transpose()
+    };
+    in_arms(plan, final_schema, |value| quoted(value, false).is_some(), typed)
+}
+
+/// Replaces each open value in the arms of a set operation, given the final types of the others in its column.
+pub(super) fn in_arms(
+    plan: LogicalPlan,
+    final_schema: fn(&LogicalPlan) -> DFSchemaRef,
+    is_open: impl Fn(&Expr) -> bool,
+    typed: impl Fn(&Expr, &[&DataType]) -> Result<Option<Expr>>,
+) -> Result<Transformed<LogicalPlan>> {
     match &plan {
         LogicalPlan::Union(_) => {}
+        // DataFusion plans INTERSECT and EXCEPT as joins in which NULLs match.
         LogicalPlan::Join(join)
             if join.null_equality == NullEquality::NullEqualsNull
                 && join.on.len() == join.right.schema().fields().len()
@@ -205,19 +260,19 @@ pub(crate) fn in_set_operation(plan: LogicalPlan) -> Result<Transformed<LogicalP
         _ => return Ok(Transformed::no(plan)),
     }
     let arms = plan.inputs();
+    let schemas: Vec<_> = arms.iter().map(|arm| LazyCell::new(|| final_schema(arm))).collect();
     let mut constants = vec![Vec::new(); arms.len()];
     for column in 0..arms[0].schema().fields().len() {
-        let text_of = |arm| quoted(&select_list(arm)?.expr[column], false);
-        let kinds = arms
-            .iter()
-            .filter(|arm| text_of(arm).is_none())
-            .map(|arm| arm.schema().field(column).data_type());
-        let Some(kind) = taken(kinds.clone()).filter(|_| !kinds.clone().any(DataType::is_list)) else {
-            continue;
-        };
-        for (own, text) in constants.iter_mut().zip(&arms).filter_map(|(own, arm)| Some((own, text_of(arm)?)))
-        {
-            own.push((column, typed(text, &kind)?));
+        let open = |arm| Some(&select_list(arm)?.expr[column]).filter(|value| is_open(value));
+        for (own, value) in constants.iter_mut().zip(&arms).filter_map(|(own, arm)| Some((own, open(arm)?))) {
+            let others = arms.iter().zip(&schemas).filter(|(arm, _)| open(arm).is_none());
+            // Text stays text, and most such constants are labels.
+            let kinds = others.map(|(arm, schema)| match arm.schema().field(column).data_type() {
+                text if text.is_string() => text,
+                _ => schema.field(column).data_type(),
+            });
+            let kinds: Vec<_> = kinds.collect();
+            own.extend(typed(value, &kinds)?.map(|value| (column, value)));
         }
     }
     if constants.iter().all(Vec::is_empty) {
@@ -238,6 +293,8 @@ fn select_list(arm: &LogicalPlan) -> Option<&Projection> {
     match arm {
         LogicalPlan::Projection(list) => Some(list),
         LogicalPlan::Distinct(Distinct::All(rows))
+        | LogicalPlan::Limit(Limit { input: rows, .. })
+        | LogicalPlan::Sort(Sort { input: rows, .. })
         | LogicalPlan::SubqueryAlias(SubqueryAlias { input: rows, .. }) => select_list(rows),
         _ => None,
     }

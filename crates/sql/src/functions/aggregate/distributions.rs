@@ -70,7 +70,7 @@ pub(crate) const WIDTH_BUCKET: Scalar = Scalar {
         };
         (bounds.len() == 3
             && bounds.iter().all(|kind| kind.is_numeric() || kind.is_null())
-            && count.is_integer())
+            && (count.is_integer() || count.is_null()))
         .then(|| vec![kind.clone(), kind.clone(), kind, DataType::Int32])
     },
     gives: |_| DataType::Int32,

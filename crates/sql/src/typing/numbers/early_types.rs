@@ -16,6 +16,7 @@ use crate::error::wrap;
 use crate::functions::datetime::extract;
 use crate::functions::datetime::zone::is_instant;
 use crate::functions::number::casts::PLAIN_SCALE_MIN;
+use crate::typing::common_type::typed_and_rewritten;
 use crate::values::{pg_type, sql_name};
 
 /// The binder has cast each cell of VALUES to what it took for its column's type. That is done again.
@@ -31,6 +32,15 @@ pub(super) fn without_early_casts(mut plan: LogicalPlan) -> Result<Transformed<L
         |part: &Expr| Ok(matches!(part, Expr::ScalarFunction(call) if retyped.contains(&call.name())));
     let mut changed = false;
     for cell in rows.values.iter_mut().flatten() {
+        // A cast that the statement has written is inside a label.
+        let uncast = if let Expr::Cast(to) = &*cell { to.expr.as_ref() } else { &*cell };
+        if matches!(uncast, Expr::Case(_))
+            && let Ok(typed) =
+                uncast.clone().transform_up(|part| typed_and_rewritten(part, &DFSchema::empty()))
+            && typed.transformed
+        {
+            (*cell, changed) = (typed.data, true);
+        }
         if let Expr::Cast(to) = cell
             && to.field.data_type().is_numeric()
             && (*to.field.data_type() == DataType::Int64 && is_small_quotient(&to.expr)

@@ -26,6 +26,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::scalar::ScalarValue;
 
+use super::common_type::final_schema;
 use super::quoted;
 use crate::functions::aggregate::{SQL_SUM, SUM};
 use crate::functions::datetime::extract;
@@ -135,7 +136,9 @@ impl Follower {
             inputs.push(numbers);
             Ok(input)
         })?;
-        let plan = plan.transform_data(without_early_casts)?.transform_data(quoted::in_set_operation)?;
+        let plan = plan
+            .transform_data(without_early_casts)?
+            .transform_data(|plan| quoted::in_set_operation(plan, final_schema))?;
         let this = RefCell::new(&mut *self);
         let mut plan = plan
             .transform_data(|node| rewrite_node(node, |expr, schema| this.borrow_mut().expr(expr, schema)))?;
@@ -211,7 +214,7 @@ impl Follower {
             subquery.subquery = Arc::new(plan.data);
             let is_value = matches!(expr, Expr::ScalarSubquery(_));
             self.pending.push(numbers.first().copied().filter(|_| is_value).unwrap_or(Number::Other));
-            let was_quoted = quoted::before_subquery(&mut expr)?;
+            let was_quoted = quoted::before_subquery(&mut expr, final_schema)?;
             return Ok(Transformed::new_transformed(expr, plan.transformed || was_quoted));
         }
         let was_typed = type_operands(&mut expr, &mut parts, schema);
