@@ -24,6 +24,9 @@ def test_a_body_is_read_back_with_the_same_meaning(db):
     db.execute("CREATE TABLE events (day DATE, name TEXT); INSERT INTO events VALUES ('2026-03-04', 'ab')")
     values = r"regexp_replace(name, '(a)', '\1\1'), sum(extract(month FROM day)::int) OVER () / 2"
     assert db.execute(exported(db, f"SELECT {values} FROM events")).fetchall() == [("aab", 1)]
+    took = "(day + interval '18 hours' - day)"
+    query = f"SELECT sum({took} * 2)::text FROM events"
+    assert db.execute(exported(db, query)).fetchall() == [("36:00:00",)]
 
 
 @pytest.mark.parametrize("seed", range(8))

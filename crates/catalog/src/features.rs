@@ -2,7 +2,7 @@
 //! build before its own could not read. It is asked before an append and never in a replay, since a log that was
 //! accepted must stay so.
 
-use berth_types::{Code, Result, Table};
+use berth_types::{Code, Modifier, Result, Table};
 
 use crate::{Change, Edit, Snapshot};
 
@@ -41,6 +41,9 @@ fn needed_by_edit(edit: &Edit) -> u32 {
 }
 
 fn needed_by_table(table: &Table) -> u32 {
+    if table.columns.iter().any(|column| column.modifier.is_some()) {
+        return Modifier::SINCE_FEATURE_VERSION;
+    }
     let is_of_second = table.schema.is_some()
         || table.plain_view.is_some()
         || table.comment.is_some()

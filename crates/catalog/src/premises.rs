@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use berth_types::{Code, Column, Error, Result, Table, TableId, Version};
+use berth_types::{Code, Column, Error, Modifier, Result, Table, TableId, Version};
 
 use crate::{AccessEdit, Acl, Edit, Object, Principal, Privileges, SchemaEdit, Snapshot};
 
@@ -108,6 +108,9 @@ impl Premise {
                     Some(position) => position == at,
                     None => !filled.contains(&at) || at >= state.table.columns.len(),
                 };
+                let mut columns = table.columns.iter().zip(&state.table.columns);
+                let is_narrowed = columns.any(|(then, now)| Modifier::narrows(then.modifier, now.modifier));
+                require(!is_narrowed, format_args!("limited the values of a column of \"{}\"", table.name))?;
                 require(
                     table.visible_columns().all(is_kept),
                     format_args!("dropped, renamed or replaced a column of \"{}\"", table.name),

@@ -176,6 +176,21 @@ impl Coordinator {
         Ok((self.planners.run(user, &define, tables).await?.decode()?, description))
     }
 
+    /// A query with the offsets of the session's zone in its constants of type `timestamptz`.
+    pub async fn with_offsets(
+        &self,
+        user: &str,
+        sql: &str,
+        settings: &Settings,
+        tables: &Tables,
+    ) -> Result<String> {
+        if !sql.contains(['\'', '$']) {
+            return Ok(sql.to_owned());
+        }
+        let job = Job::WriteOffsets { sql: sql.into(), options: settings.planner.clone() };
+        self.planners.run(user, &job, tables).await?.decode()
+    }
+
     /// Fails unless each of `texts` is an expression that may stand in `place`. Says which are volatile.
     pub async fn check_standalone(&self, user: &str, texts: Vec<String>, place: &str) -> Result<Vec<bool>> {
         if texts.is_empty() {

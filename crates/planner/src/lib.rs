@@ -86,6 +86,11 @@ pub fn plain_view(sql: &str, tables: &Tables, options: &Options) -> Result<Plain
     })
 }
 
+/// The query `sql` as a view or a default keeps it, so that its constants mean the same in every time zone.
+pub fn with_offsets(sql: &str, tables: &Tables, options: &Options) -> Result<String> {
+    bind::with_offsets(sql, &options.time_zone, || options.provider(tables))
+}
+
 /// A statement with its exchanges, before it is cut at them.
 struct Distributed {
     bound: Bound,

@@ -11,6 +11,7 @@
 //!
 //! Invariant: a later definition of a table [`holds`](Column::holds) every value of an earlier one.
 
+pub(crate) mod modifier;
 pub(crate) mod textual;
 
 use std::iter::repeat_n;
@@ -24,6 +25,7 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type, TimeUnit};
 use serde::{Deserialize, Serialize};
 
+use self::modifier::Modifier;
 use self::textual::Textual;
 use crate::{Error, Result};
 
@@ -47,6 +49,8 @@ pub struct Column {
     /// The type that statements see, if that is not `kind`, which is then text.
     #[serde(default)]
     pub textual: Option<Textual>,
+    #[serde(default)]
+    pub modifier: Option<Modifier>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +92,7 @@ impl Column {
             missing: None,
             is_dropped: false,
             textual: None,
+            modifier: None,
         }
     }
 

@@ -27,6 +27,7 @@ mod text;
 pub use assignment::{Assignment, Partition, SkewSplit};
 pub use batch::batch_bytes;
 pub use bucket_map::{BucketMap, is_quorum};
+pub use column::modifier::Modifier;
 pub use column::textual::{JSON, JSONB, Textual, UUID};
 pub use column::{Column, ColumnType, Constant, UTC};
 pub use effect::{Effect, Key, KeyColumn, Operation, Step, Unseen, Violation};

@@ -120,10 +120,11 @@ impl Table {
         self.visible_columns().find(|(_, column)| column.name == name).map(|(position, _)| position)
     }
 
-    /// For [`Scan::definitions`](crate::Scan::definitions): without names and defaults, which do not affect a read.
+    /// For [`Scan::definitions`](crate::Scan::definitions): without names, defaults and modifiers, which do not affect a read.
     pub fn definitions(&self, positions: impl IntoIterator<Item = usize>) -> BTreeMap<usize, Column> {
-        let stored =
-            |at: usize| (at, Column { name: String::new(), default: None, ..self.columns[at].clone() });
+        let stored = |at: usize| {
+            (at, Column { name: String::new(), default: None, modifier: None, ..self.columns[at].clone() })
+        };
         positions.into_iter().map(stored).collect()
     }
 

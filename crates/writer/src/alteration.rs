@@ -22,7 +22,7 @@ pub enum Alteration {
         from: String,
         to: String,
     },
-    /// The column of this name, to this type.
+    /// The column of this name, to this type. The caller makes sure that its values fit the new modifier.
     Widen(Column),
     SetDefault {
         name: String,
@@ -147,6 +147,7 @@ fn widen(table: &mut Table, position: usize, to: &Column) -> Result<()> {
         return Err(needs_a_copy(format!("changing the type of \"{name}\", which is in {role},")));
     }
     table.columns[position].kind = wider;
+    table.columns[position].modifier = to.modifier;
     Ok(())
 }
 

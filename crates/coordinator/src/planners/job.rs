@@ -40,6 +40,8 @@ pub enum Job {
     Named { sql: Arc<str>, options: Options },
     /// Gives a [`berth_types::PlainView`].
     DefinePlainView { sql: Arc<str>, options: Options },
+    /// Gives what [`berth_planner::with_offsets`] does.
+    WriteOffsets { sql: Arc<str>, options: Options },
     /// Gives, for each, what [`berth_sql::check_standalone`] does.
     CheckStandalone { texts: Vec<String>, place: String },
     /// Gives the bytes of [`Introspector::query`].
@@ -96,6 +98,7 @@ impl Job {
             | Job::DefineView { sql, .. }
             | Job::CompileView { sql, .. }
             | Job::Named { sql, .. }
+            | Job::WriteOffsets { sql, .. }
             | Job::DefinePlainView { sql, .. } => sql,
             Job::Describe { sql, .. }
             | Job::Introspect { sql, .. }
@@ -136,6 +139,7 @@ impl Job {
             | Job::DefineView { options, .. }
             | Job::Describe { options, .. }
             | Job::Named { options, .. }
+            | Job::WriteOffsets { options, .. }
             | Job::DefinePlainView { options, .. } => {
                 options.search_path.schemas_for(&bare).any(|schema| schema == table.schema_name())
                     || !table.is_temporary() && is_written(table.schema_name())
@@ -201,6 +205,9 @@ impl Job {
                 message(&berth_planner::plain_view(&sql, tables, &options))
             }
             Job::Named { sql, options } => message(&berth_planner::named(&sql, tables, &options)),
+            Job::WriteOffsets { sql, options } => {
+                message(&berth_planner::with_offsets(&sql, tables, &options))
+            }
             Job::CheckStandalone { texts, place } => message(
                 &texts
                     .iter()

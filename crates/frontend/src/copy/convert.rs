@@ -11,7 +11,7 @@ use arrow::datatypes::{
 use arrow::error::ArrowError;
 use arrow::util::display::array_value_to_string;
 use berth_sql::literals::{PLAIN_NUMERIC, Zone, excerpt, rounded_decimal};
-use berth_sql::values::{pg_type, sql_name, stored_text};
+use berth_sql::values::{fitted, pg_type, sql_name, stored_text};
 use berth_types::{Code, Column, ColumnType, Error};
 
 use super::null_refused;
@@ -34,6 +34,10 @@ pub fn convert(values: &ArrayRef, column: &Column, zone: &Zone) -> Result<ArrayR
             Misfit { row: row.unwrap_or(0), error }
         })?,
     };
+    let converted = fitted(converted.clone(), column).map_err(|error| {
+        let row = (0..converted.len()).position(|row| fitted(converted.slice(row, 1), column).is_err());
+        Misfit { row: row.unwrap_or(0), error }
+    })?;
     let forbidden_nulls = converted.nulls().filter(|_| !column.nullable);
     match forbidden_nulls.and_then(|nulls| nulls.iter().position(|valid| !valid)) {
         Some(row) => Err(Misfit { row, error: null_refused() }),

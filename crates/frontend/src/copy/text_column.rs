@@ -5,9 +5,10 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::array::{AsArray, StringArray};
 use arrow::datatypes::*;
+use berth_sql::functions::fitted_text;
 use berth_sql::literals::{self, Zone};
-use berth_sql::values::stored_text;
-use berth_types::{Column, ColumnType, Result, Textual};
+use berth_sql::values::{fitted, stored_text};
+use berth_types::{Column, ColumnType, Modifier, Result, Textual};
 
 pub trait TextColumn: Send {
     fn push(&mut self, value: Option<&str>) -> Result<()>;
@@ -17,9 +18,17 @@ pub trait TextColumn: Send {
 pub fn text_column(column: &Column, zone: &Zone) -> Box<dyn TextColumn> {
     let kind = column.kind;
     match kind {
-        _ if let Some(textual) = column.textual => {
-            Box::new(Respelt { values: StringViewBuilder::new(), textual, zone: zone.clone() })
-        }
+        _ if let Some(textual) = column.textual => Box::new(Respelt {
+            values: StringViewBuilder::new(),
+            column: column.clone(),
+            textual,
+            zone: zone.clone(),
+        }),
+        _ if let Some(modifier) = column.modifier => Box::new(Fitted {
+            values: text_column(&Column::new("", kind), zone),
+            column: column.clone(),
+            modifier,
+        }),
         ColumnType::Boolean => Box::new(BooleanBuilder::new()),
         ColumnType::Text => Box::new(StringViewBuilder::new()),
         ColumnType::SmallInt => parsed::<Int16Type>(kind, |value| literals::integer("smallint", value)),
@@ -65,6 +74,7 @@ impl<T: ArrowPrimitiveType, F: Fn(&str) -> Result<T::Native> + Send> TextColumn 
 /// For a type that is stored as text, in one spelling.
 struct Respelt {
     values: StringViewBuilder,
+    column: Column,
     textual: Textual,
     zone: Zone,
 }
@@ -73,12 +83,29 @@ impl TextColumn for Respelt {
     fn push(&mut self, value: Option<&str>) -> Result<()> {
         let stored =
             stored_text(&(Arc::new(StringArray::from(vec![value])) as ArrayRef), self.textual, &self.zone)?;
-        self.values.extend(stored.as_string_view());
+        self.values.extend(fitted(stored, &self.column)?.as_string_view());
         Ok(())
     }
 
     fn finish(&mut self) -> ArrayRef {
         ArrayBuilder::finish(&mut self.values)
+    }
+}
+
+struct Fitted {
+    values: Box<dyn TextColumn>,
+    column: Column,
+    modifier: Modifier,
+}
+
+impl TextColumn for Fitted {
+    /// A length is checked here, so that its error names the line.
+    fn push(&mut self, value: Option<&str>) -> Result<()> {
+        self.values.push(value.map(|text| fitted_text(text, self.modifier, false)).transpose()?)
+    }
+
+    fn finish(&mut self) -> ArrayRef {
+        fitted(self.values.finish(), &self.column).expect("only a length can be refused")
     }
 }
 

@@ -11,7 +11,7 @@ use arrow::datatypes::{Field, Schema, SchemaRef};
 use berth_catalog::{EVERYONE, Privileges, Snapshot};
 use berth_coordinator::system_schema;
 use berth_protocol::coordinators::{Activity, SessionState, SignalSession};
-use berth_sql::values::{pg_type, type_modifier, type_size};
+use berth_sql::values::{declared_type, pg_type, type_modifier, type_size};
 use berth_types::{Binding, Column, Layout, Name, PUBLIC, RelationKind, TEMPORARY, Table, UTC};
 use datafusion_pg_catalog::pg_catalog::PgCatalogStaticTables;
 use parking_lot::Mutex;
@@ -24,6 +24,9 @@ use crate::users::Login;
 
 pub static POSTGRES: LazyLock<Arc<PgCatalogStaticTables>> =
     LazyLock::new(|| Arc::new(PgCatalogStaticTables::try_new().expect("they are compiled in")));
+
+const TYPE_OID: &str = "type_oid";
+const MODIFIER: &str = "modifier";
 
 const SYSTEM_TABLES: &[&str] = &[
     "instances",
@@ -209,14 +212,17 @@ pub fn relations(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Relation> 
     users.chain(system).collect()
 }
 
-/// Each field has its column's default and comment as metadata.
+/// Each field has its column's default, comment and declared type as metadata.
 fn visible_schema(table: &Table) -> SchemaRef {
     let field = |(position, column): (usize, &Column)| {
         let default = column.default.iter().map(|default| (DEFAULT.to_owned(), default.clone()));
         let comment =
             table.column_comments.get(&position).map(|comment| (COMMENT.to_owned(), comment.clone()));
+        let (pg, modifier) = declared_type(column);
+        let declared =
+            [(TYPE_OID.to_owned(), pg.oid().to_string()), (MODIFIER.to_owned(), modifier.to_string())];
         Field::new(&column.name, column.data_type(), column.nullable)
-            .with_metadata(default.chain(comment).collect())
+            .with_metadata(default.chain(comment).chain(declared).collect())
     };
     Arc::new(Schema::new(Vec::from_iter(table.visible_columns().map(field))))
 }
@@ -394,13 +400,22 @@ impl Facts {
         });
         let rows: Vec<_> = columns.collect();
         let fields: Vec<_> = rows.iter().map(|(_, _, field)| field).collect();
+        let noted = |field: &Field, key: &str| field.metadata().get(key)?.parse().ok();
         vec![
             ("relation", integers(&rows, |(relation, _, _)| *relation)),
             ("number", integers(&rows, |(_, number, _)| *number)),
             ("name", texts(&fields, |field| field.name().clone())),
-            ("type_oid", integers(&fields, |field| pg_type(field.data_type()).oid() as i32)),
+            (
+                "type_oid",
+                integers(&fields, |field| {
+                    noted(field, TYPE_OID).unwrap_or(pg_type(field.data_type()).oid() as i32)
+                }),
+            ),
             ("type_size", integers(&fields, |field| type_size(&pg_type(field.data_type())).into())),
-            ("modifier", integers(&fields, |field| type_modifier(field.data_type()))),
+            (
+                "modifier",
+                integers(&fields, |field| noted(field, MODIFIER).unwrap_or(type_modifier(field.data_type()))),
+            ),
             (
                 "default_sql",
                 Arc::new(StringArray::from_iter(fields.iter().map(|field| field.metadata().get(DEFAULT)))),

@@ -1,14 +1,19 @@
-//! ALTER TABLE, TRUNCATE and LOCK, none of which touches a row.
+//! ALTER TABLE, TRUNCATE and LOCK, none of which changes a row.
 
 use std::sync::Arc;
 
-use berth_catalog::{Privileges, check_definition_size};
+use berth_catalog::{Privileges, Snapshot, check_definition_size};
+use berth_coordinator::Mode;
+use berth_sql::functions::fitting;
 use berth_sql::suffix::check_name;
-use berth_types::{Code, Column, Name, RelationKind, Result, TEMPORARY, Table};
+use berth_sql::values::fitted;
+use berth_types::{Code, Column, Error, Modifier, Name, RelationKind, Result, TEMPORARY, Table};
 use berth_writer::Alteration;
+use datafusion::sql::sqlparser::ast::{Expr, Ident};
 use tokio_util::sync::CancellationToken;
 
 use super::{Block, Outcome, Session, done};
+use crate::sql::{Query, Reads};
 
 impl Session {
     pub(super) async fn alter_table(
@@ -43,11 +48,16 @@ impl Session {
         for mut alteration in alterations.iter().cloned() {
             match &mut alteration {
                 Alteration::AddColumn { column, .. } => {
+                    self.keep_to_features(column, &snapshot);
                     column.missing = self.default_of_old_rows(column, cancel).await?;
+                    self.write_offsets(column).await?;
                 }
+                Alteration::Widen(column) => self.keep_to_features(column, &snapshot),
                 Alteration::SetDefault { name, default } if let Some(position) = after.position(name) => {
-                    let column = Column { default: default.clone(), ..after.columns[position].clone() };
+                    let mut column = Column { default: default.clone(), ..after.columns[position].clone() };
                     self.defaults(&[&column], cancel).await?;
+                    self.write_offsets(&mut column).await?;
+                    *default = column.default;
                 }
                 Alteration::SetSchema(schema) if before.is_temporary() || schema == TEMPORARY => {
                     return Err(
@@ -74,12 +84,50 @@ impl Session {
         if is_renamed && snapshot.tables.contains_key(&after.name) {
             return Err(Code::DuplicateTable.error(format!("table \"{}\" already exists", after.name)));
         }
+        self.check_fit(&before, &after, &snapshot, cancel).await?;
         if after != *before {
             self.writes().alter_table(before, Arc::new(after));
             // So that it is this statement that fails, if a view needs what it has taken away.
             self.snapshot().await?;
         }
         Ok(done(tag))
+    }
+
+    /// Reads the columns that `after` gives a narrower modifier. A write that comes in between fails one of the commits.
+    async fn check_fit(
+        &mut self,
+        before: &Table,
+        after: &Table,
+        snapshot: &Snapshot,
+        cancel: &CancellationToken,
+    ) -> Result<()> {
+        let quoted = |name: &str| Ident::with_quote('"', name);
+        for (position, column) in after.visible_columns() {
+            let Some(modifier) = column.modifier else { continue };
+            let Some(earlier) = before.columns.get(position) else {
+                let added = column.conform(None, 1)?;
+                if *fitted(added.clone(), column)? != *added {
+                    return Err(needs_a_rewrite(column));
+                }
+                continue;
+            };
+            if !Modifier::narrows(earlier.modifier, column.modifier) {
+                continue;
+            }
+            let value = quoted(&earlier.name);
+            let fitted = fitting(Expr::Identifier(value.clone()), modifier, column.textual.is_some(), false);
+            let table = format!("{}.{}", quoted(before.schema_name()), quoted(before.local_name()));
+            let text = format!("SELECT 1 FROM {table} WHERE {value} <> {fitted} LIMIT 1");
+            self.writes().lock_table(before.id, snapshot.version);
+            let mut changed =
+                self.rows(&Query { text, reads: Reads::Tables, mode: Mode::Run }, &[], cancel).await?;
+            while let Some(rows) = changed.next(u64::MAX).await? {
+                if rows.num_rows() > 0 {
+                    return Err(needs_a_rewrite(column));
+                }
+            }
+        }
+        Ok(())
     }
 
     pub(super) async fn truncate(&mut self, names: &[Name]) -> Result<Outcome> {
@@ -106,4 +154,11 @@ impl Session {
         }
         Ok(done("LOCK TABLE"))
     }
+}
+
+fn needs_a_rewrite(column: &Column) -> Error {
+    Code::Unsupported.error(format!(
+        "this change to the type of \"{}\" is not supported, as it would trim or round its values: UPDATE them first",
+        column.name
+    ))
 }

@@ -1,6 +1,7 @@
 //! The values of columns' defaults, for statements that have no plan of their own to compute them in.
 
 use berth_coordinator::Mode;
+use berth_sql::Tables;
 use berth_sql::ast::sql_type;
 use berth_types::{Code, Column, Constant, Error, Result};
 use tokio_util::sync::CancellationToken;
@@ -44,6 +45,17 @@ impl Session {
             Ok(Computed { value, is_volatile })
         };
         row.columns().iter().zip(columns).zip(volatile).map(computed).collect()
+    }
+
+    /// Gives a new default, once it is [checked](Session::defaults), the offsets that the session's zone has.
+    pub(super) async fn write_offsets(&self, column: &mut Column) -> Result<()> {
+        let (before, after) = ("SELECT CAST((", format!(") AS {})", sql_type(column)));
+        let Some(default) = &mut column.default else { return Ok(()) };
+        let (sql, coordinator) = (format!("{before}{default}{after}"), &self.frontend.coordinator);
+        let sql =
+            coordinator.with_offsets(&self.login.name, &sql, &self.settings.query, &Tables::new()).await?;
+        *default = sql[before.len()..sql.len() - after.len()].to_owned();
+        Ok(())
     }
 
     /// `count` rows of them, once they are [checked](Session::defaults).

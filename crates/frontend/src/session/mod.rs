@@ -191,8 +191,7 @@ impl Session {
             }
             Statement::Change(change) => self.change(change, parameters, cancel).await?,
             Statement::CreateTable { spec, if_not_exists, rows_from: None } => {
-                self.defaults(&Vec::from_iter(&spec.columns), cancel).await?;
-                self.create_table(spec, *if_not_exists).await.map(|_| done("CREATE TABLE"))?
+                self.create_declared(*spec.clone(), *if_not_exists, cancel).await?
             }
             Statement::CreateTable { spec, if_not_exists, rows_from: Some(query) } => {
                 let rows = self.rows(query, parameters, cancel).await?;

@@ -7,8 +7,9 @@ use arrow::datatypes::{FieldRef, Schema};
 use berth_catalog::Snapshot;
 use berth_sql::suffix::check_name;
 use berth_sql::values::column_for;
-use berth_types::{Code, Column, Name, RelationKind, Result, Table};
+use berth_types::{Code, Column, Modifier, Name, RelationKind, Result, Table};
 use berth_writer::TableSpec;
+use tokio_util::sync::CancellationToken;
 
 use super::{Block, Outcome, Session, done};
 use crate::rows::Rows;
@@ -82,6 +83,35 @@ impl Session {
         }
         drop(snapshot);
         self.frontend.coordinator.controller().vacuum(&tables).await.map(|()| done("VACUUM"))
+    }
+
+    /// CREATE TABLE with a list of columns.
+    pub(super) async fn create_declared(
+        &mut self,
+        mut spec: TableSpec,
+        if_not_exists: bool,
+        cancel: &CancellationToken,
+    ) -> Result<Outcome> {
+        let snapshot = self.newest().await?;
+        spec.columns.iter_mut().for_each(|column| self.keep_to_features(column, &snapshot));
+        drop(snapshot);
+        self.defaults(&Vec::from_iter(&spec.columns), cancel).await?;
+        for column in &mut spec.columns {
+            self.write_offsets(column).await?;
+        }
+        self.create_table(&spec, if_not_exists).await.map(|_| done("CREATE TABLE"))
+    }
+
+    /// While the cluster may go back to a build that knows no modifiers, a column is made as that would make it.
+    pub(super) fn keep_to_features(&mut self, column: &mut Column, snapshot: &Snapshot) {
+        if (1..Modifier::SINCE_FEATURE_VERSION).contains(&snapshot.feature_version)
+            && column.modifier.take().is_some()
+        {
+            self.notices.push(format!(
+                "column \"{}\" is made without its length or precision, since FINISH UPGRADE has not been run",
+                column.name
+            ));
+        }
     }
 
     /// None if it was there already.

@@ -43,6 +43,8 @@ impl Session {
             }
             ViewStatement::Create { name, columns, if_not_exists, sql } => {
                 let (coordinator, settings) = (self.frontend.coordinator.clone(), &self.settings.query);
+                let fixed = coordinator.with_offsets(&self.login.name, sql, settings, &snapshot.tables).await;
+                let sql = &self.concealing(fixed, Source::sql(sql), settings, None).await?;
                 let defined = coordinator.define_view(&self.login.name, sql, settings, self.edits()).await;
                 let defined = self.concealing(defined, Source::sql(sql), settings, None).await?;
                 self.check_sources(&defined.description.named, &snapshot)?;
@@ -78,6 +80,8 @@ impl Session {
         snapshot: &Snapshot,
     ) -> Result<()> {
         let (coordinator, settings) = (&self.frontend.coordinator, &self.settings.query);
+        let fixed = coordinator.with_offsets(&self.login.name, sql, settings, &snapshot.tables).await;
+        let sql = &self.concealing(fixed, Source::sql(sql), settings, None).await?;
         let defined = coordinator.define_plain_view(&self.login.name, sql, settings, &snapshot.tables).await;
         let (view, description) = self.concealing(defined, Source::sql(sql), settings, None).await?;
         self.check_sources(&description.named, snapshot)?;

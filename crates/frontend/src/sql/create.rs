@@ -142,7 +142,9 @@ fn refuse_constraint(reader: &Reader) -> Result<()> {
 
 /// Reads the column's type.
 pub fn typed_column(name: String, reader: &mut Reader) -> Result<Column> {
-    let textual = match reader.data_type()? {
+    let declared = reader.data_type()?;
+    let modifier = berth_sql::functions::modifier_of(&declared)?;
+    let textual = match declared {
         DataType::Time(None | Some(6), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Textual::Time,
         DataType::Interval { fields: None, precision: None | Some(6) } => Textual::Interval,
         DataType::Bytea => Textual::Bytea,
@@ -151,9 +153,9 @@ pub fn typed_column(name: String, reader: &mut Reader) -> Result<Column> {
         DataType::JSONB => Textual::Jsonb,
         DataType::Array(ArrayElemTypeDef::SquareBracket(item, _)) => Textual::Array(column_type(&item)?),
         item if reader.eat("array") => Textual::Array(column_type(&item)?),
-        other => return Ok(Column::new(name, column_type(&other)?)),
+        other => return Ok(Column { modifier, ..Column::new(name, column_type(&other)?) }),
     };
-    Ok(Column { textual: Some(textual), ..Column::new(name, ColumnType::Text) })
+    Ok(Column { textual: Some(textual), modifier, ..Column::new(name, ColumnType::Text) })
 }
 
 fn column_type(declared: &DataType) -> Result<ColumnType> {

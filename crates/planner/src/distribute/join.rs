@@ -145,7 +145,8 @@ impl Distributor<'_> {
 
     /// Whether it may be computed for rows that are in no pair. Sums fail only at the very ends of their types.
     fn is_safe_early(&self, value: &Expr) -> bool {
-        const SAFE: [&str; 6] = ["+", "-", "date_pli", "date_part", "exact_date_part", "date_trunc"];
+        const SAFE: [&str; 7] =
+            ["+", "-", "date_pli", "date_part", "exact_date_part", "date_trunc", "duration_in_days"];
         match value {
             Expr::Column(_) | Expr::Literal(..) => true,
             Expr::Cast(cast) => {

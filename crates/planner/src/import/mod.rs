@@ -13,9 +13,10 @@ use self::repeated::Repeated;
 use arrow::compute::SortOptions;
 use berth_sql::Tables;
 use berth_sql::bind::{self, Bound, Source};
+use berth_sql::literals::Zone;
 use berth_sql::rewrite::{CorrelatedWith, Fence, Lateral, SharedRef, SubqueryCall, has_call};
 use berth_sql::search::{nulled_in_each_set, recurses, takes_rows_in_order};
-use berth_types::View;
+use berth_types::{ColumnType, View};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{
     DFSchema, DataFusionError, JoinType, NullEquality, Result, TableReference, internal_err, not_impl_err,
@@ -260,8 +261,16 @@ impl Importer<'_> {
             bind::with_view(view, |bound| Ok(import(&bound, self.columns, self.other_leaf, Some(tables))));
         let Relation { tree, columns } =
             imported.map_err(|error| DataFusionError::External(error.into()))??;
+        let zone =
+            Zone::of_session(&view.time_zone).map_err(|error| DataFusionError::External(error.into()))?;
         let value = |&(column, position): &(Col, usize)| {
             let (mut value, kind) = (columns[position].expr(), self.columns.kind(column));
+            // Earlier builds took `date_trunc` of a date for a local time, and their views keep that type.
+            if (self.columns.kind(columns[position]), kind)
+                == (&ColumnType::TimestampTz.arrow(), &ColumnType::Timestamp.arrow())
+            {
+                value = berth_sql::functions::local_time(value, &zone);
+            }
             if kind.is_string() {
                 value = berth_sql::functions::as_stored_text(value, self.columns.kind(columns[position]));
             }

@@ -18,7 +18,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Case, Expr, lit, when};
 
 use super::hazards::tells_zeros_apart;
-use super::period::Period;
+use super::period::{Period, truncated_date};
 use super::region::is_strict;
 use super::rollup::{Call, Function, Key, Measure, Rollup, sum_kind};
 use crate::tree::{Col, ColSet, Columns};
@@ -82,9 +82,11 @@ impl Matcher<'_> {
 
     /// If `expr` is a key, or a function of a period.
     fn of_key(&self, expr: &Expr) -> Option<Expr> {
-        let needed = Period::needed_by(expr, self.columns);
+        let (needed, local) = (Period::needed_by(expr, self.columns), truncated_date(expr, self.columns));
         self.rollup.keys.iter().zip(self.stored).find_map(|(key, stored)| match (key, &needed) {
-            (Key::Value(value), _) if self.stands_for(value, expr) => {
+            (Key::Value(value), _)
+                if self.stands_for(value, expr) || local.iter().any(|it| self.stands_for(value, it)) =>
+            {
                 Some(self.columns.cast(stored.expr(), &self.columns.kind_of(expr)?))
             }
             (Key::Period(period), Some((needed, clock))) if period.refines(needed) => {

@@ -149,6 +149,34 @@ impl Period {
     }
 }
 
+/// For `date_trunc` of a date, which gives an instant: the same of its local midnight, which no zone changes.
+pub fn truncated_date(expr: &Expr, columns: &Columns) -> Option<Expr> {
+    let Expr::ScalarFunction(call) = expr else { return None };
+    match (call.name(), &call.args[..]) {
+        ("date_trunc", [unit, Expr::Cast(midnight)])
+            if columns.kind_of(&midnight.expr)? == DataType::Date32 =>
+        {
+            Some(
+                call.func
+                    .call(vec![unit.clone(), cast(*midnight.expr.clone(), ColumnType::Timestamp.arrow())]),
+            )
+        }
+        _ => None,
+    }
+}
+
+/// The same for a key, which outside UTC has its zone around it.
+pub fn without_zone(key: &Expr, columns: &Columns) -> Option<Expr> {
+    match key {
+        Expr::ScalarFunction(call)
+            if let ("timezone", [Expr::Literal(..), local]) = (call.name(), &call.args[..]) =>
+        {
+            truncated_date(local, columns)
+        }
+        _ => truncated_date(key, columns),
+    }
+}
+
 /// A constant of a date or timestamp type.
 pub fn time_literal(us: i64, kind: &DataType) -> Option<Expr> {
     Some(lit(match kind {

@@ -136,7 +136,7 @@ impl Region {
 
 /// Whether it is NULL wherever all the columns that it uses are. It may say no where it could say yes.
 pub fn is_strict(expr: &Expr) -> bool {
-    const STRICT: [&str; 12] = [
+    const STRICT: [&str; 13] = [
         "+",
         "-",
         "*",
@@ -149,6 +149,7 @@ pub fn is_strict(expr: &Expr) -> bool {
         "timezone",
         "lower",
         "upper",
+        "duration_in_days",
     ];
     match expr {
         Expr::Column(_) => true,

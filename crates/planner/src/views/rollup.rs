@@ -10,7 +10,7 @@ use datafusion::logical_expr::{Expr, lit, when};
 use serde::{Deserialize, Serialize};
 
 use super::hazards::may_fail;
-use super::period::Period;
+use super::period::{Period, without_zone};
 use super::region::{Region, children, is_strict};
 use crate::tree::{Col, ColSet, Columns, substitute};
 
@@ -253,7 +253,8 @@ impl Builder<'_> {
 
     /// Adds keys from which `expr` follows: itself, if it can be one and is more than a function of periods.
     fn add_keys(&mut self, expr: &Expr) {
-        let value = Key::Value(self.columns.unwidened(expr).clone());
+        let value = self.columns.unwidened(expr);
+        let value = Key::Value(without_zone(value, self.columns).unwrap_or_else(|| value.clone()));
         let parts = self.columns_and_periods(expr);
         let has_column = parts.iter().any(|part| matches!(part, Key::Value(_)));
         match has_column && self.is_own(expr) && value.kind(self.columns).is_some() {

@@ -4,6 +4,7 @@
 //! DataFusion's `SqlToRel`. A plan is *reusable* if planning computed nothing that the next run must compute again:
 //! `WHERE day = DATE '2024-01-01'` is, and `WHERE day = current_date` is not.
 
+mod instants;
 mod parameters;
 mod provider;
 
@@ -134,14 +135,42 @@ fn not_a_query() -> berth_types::Error {
     Code::Unsupported.error("a view must be a query that changes and locks no rows")
 }
 
-pub fn describe(statement: Statement, provider: Provider) -> Result<Description> {
-    let (plan, change) = resolve(statement, &[], &provider)?;
+/// The query `sql` as the catalog is to keep it: with the offsets of `zone` in its constants of type `timestamptz`.
+pub fn with_offsets<'a>(
+    sql: &str,
+    zone: &Zone,
+    provider: impl Fn() -> Provider<'a>,
+) -> berth_types::Result<String> {
+    let instants_in = |statement| {
+        let provider = provider().in_utc();
+        analysed(statement, &provider).map(|_| provider.instants.take())
+    };
+    instants::with_offsets(sql, zone, |sql| {
+        crate::parse::with_statement(sql, |statement| instants_in(statement).map_err(crate::planning_error))
+    })
+}
+
+/// With NULLs for its parameters, whose types it also gives.
+fn analysed(
+    statement: Statement,
+    provider: &Provider,
+) -> Result<(LogicalPlan, Option<Change>, Vec<Option<DataType>>)> {
+    let (plan, change) = resolve(statement, &[], provider)?;
     let parameters = parameter_types(&plan)?;
     let null = |kind: &Option<DataType>| ScalarValue::try_from(kind.as_ref().unwrap_or(&DataType::Null));
     let plan = complete(plan, &parameters.iter().map(null).collect::<Result<Vec<_>>>()?)?;
     let plan = prepare(plan, &Draws::default())?;
-    let analyse = |plan| analyse(plan, SESSION.config_options());
-    let plan = analyse(Hider::new(&analyse).hide(plan)?.data)?;
+    let analyse = |plan| {
+        let plan = analyse(plan, SESSION.config_options())?;
+        let note = |expr: &Expr| instants::note_instants(expr, &mut provider.instants.borrow_mut());
+        plan.apply_with_subqueries(|node| node.apply_expressions(note))?;
+        Ok(plan)
+    };
+    Ok((analyse(Hider::new(&analyse).hide(plan)?.data)?, change, parameters))
+}
+
+pub fn describe(statement: Statement, provider: Provider) -> Result<Description> {
+    let (plan, change, parameters) = analysed(statement, &provider)?;
     let fields = plan.schema().fields().iter();
     let fields = fields.map(|field| Field::new(column_name(field.name()), field.data_type().clone(), true));
     let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
@@ -190,6 +219,7 @@ fn complete(plan: LogicalPlan, parameters: &[ScalarValue]) -> Result<LogicalPlan
     if !parameters.is_empty() || !plan.get_parameter_names()?.is_empty() {
         plan = parameters::fill_in(plan, parameters)?;
     }
+    let plan = crate::typing::trim_constants(plan)?;
     let plan = set_operations::widen(sort_inputs::pass_on(plan)?, set_operations::other_kind)?;
     set_operations::widen(crate::typing::follow_numbers_to_result(plan)?, set_operations::wider_integer)
 }

@@ -1,6 +1,7 @@
 //! What DataFusion's binder looks up: the catalog's tables, and the session's functions.
 
 use std::cell::{Cell, RefCell};
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use crate::SessionValues;
@@ -19,6 +20,7 @@ use datafusion::logical_expr::{AggregateUDF, Expr, HigherOrderUDF, ScalarUDF, Ta
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::sql::sqlparser::ast::Statement;
 
+use super::instants::note_instants;
 use super::is_stable;
 use crate::Tables;
 use crate::change::Change;
@@ -48,6 +50,8 @@ pub struct Provider<'a> {
     pub(super) bindings: RefCell<Vec<Binding>>,
     used: RefCell<Vec<Arc<Table>>>,
     folded_time: Cell<bool>,
+    /// Those that have been read from constants, where [`analysed`](super::analysed) or a table function has seen them.
+    pub(super) instants: RefCell<HashSet<i64>>,
     /// For the analyser, with the session's time zone.
     pub(super) analysis: Arc<ConfigOptions>,
 }
@@ -65,6 +69,7 @@ impl<'a> Provider<'a> {
             bindings: RefCell::default(),
             used: RefCell::default(),
             folded_time: Cell::new(false),
+            instants: RefCell::default(),
             analysis: SESSION.config_options().clone(),
         }
     }
@@ -74,6 +79,10 @@ impl<'a> Provider<'a> {
             crate::rules::set_time_zone(Arc::make_mut(&mut self.analysis), zone);
         }
         self
+    }
+
+    pub(super) fn in_utc(self) -> Provider<'a> {
+        Provider { analysis: SESSION.config_options().clone(), ..self }
     }
 
     pub fn in_session(self, search_path: &SearchPath, session: &SessionValues) -> Provider<'a> {
@@ -144,7 +153,10 @@ impl<'a> Provider<'a> {
         );
         series::analysed(function, arguments, &self.analysis)?
             .into_iter()
-            .map(|each| simplifier.simplify(each))
+            .map(|each| {
+                note_instants(&each, &mut self.instants.borrow_mut())?;
+                simplifier.simplify(each)
+            })
             .collect()
     }
 

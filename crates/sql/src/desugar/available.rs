@@ -8,7 +8,8 @@ use std::ops::ControlFlow;
 use berth_types::{Code, Error, Result};
 use datafusion::execution::SessionState;
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, Function, FunctionArguments, Spanned, Statement, TableFactor, Value, Visit, Visitor,
+    BinaryOperator, DuplicateTreatment, Expr, Function, FunctionArgumentClause, FunctionArguments, Spanned,
+    Statement, TableFactor, Value, Visit, Visitor,
 };
 use datafusion::sql::sqlparser::tokenizer::Span;
 
@@ -95,7 +96,16 @@ impl Available<'_> {
             _ if is_aggregate && call.over.is_none() && reads_only_outer_columns(call) => {
                 unsupported("an aggregate of only an outer query's columns; compute it in that query")
             }
-            _ if is_aggregate => return None,
+            _ if is_aggregate && (!is_window || call.over.is_none()) => return None,
+            // The binder would pass over these clauses.
+            _ if (is_scalar || is_window && call.over.is_some()) && has_clause_of_aggregate(call) => {
+                Code::WrongObjectType.error(format!(
+                    "DISTINCT, ORDER BY or WITHIN GROUP specified, but {name} is not an aggregate"
+                ))
+            }
+            _ if is_window && call.over.is_some() && call.filter.is_some() => {
+                unsupported("FILTER for a window function that is not an aggregate")
+            }
             _ if is_window && call.over.is_some() => return None,
             _ if is_window && !call.within_group.is_empty() => {
                 unsupported(&format!("{name}(...) WITHIN GROUP"))
@@ -110,6 +120,13 @@ impl Available<'_> {
             _ => missing_call(&name),
         })
     }
+}
+
+fn has_clause_of_aggregate(call: &Function) -> bool {
+    let FunctionArguments::List(list) = &call.args else { return false };
+    list.duplicate_treatment == Some(DuplicateTreatment::Distinct)
+        || list.clauses.iter().any(|clause| matches!(clause, FunctionArgumentClause::OrderBy(_)))
+        || !call.within_group.is_empty()
 }
 
 /// A resolved name starts with a bare suffix if it is an outer query's.

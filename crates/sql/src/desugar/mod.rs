@@ -16,14 +16,14 @@ mod rows;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    AccessExpr, ArrayElemTypeDef, BinaryOperator, CharacterLength, DataType, Expr, Function,
-    NamedWindowDefinition, NamedWindowExpr, Query, Select, SetExpr, Statement, Subscript, TableFactor,
-    TypedString, UnaryOperator, Value, ValueWithSpan, VisitMut, VisitorMut, WindowType,
+    AccessExpr, ArrayElemTypeDef, BinaryOperator, DataType, Expr, Function, NamedWindowDefinition,
+    NamedWindowExpr, Query, Select, SetExpr, Statement, Subscript, TableFactor, TypedString, UnaryOperator,
+    Value, ValueWithSpan, VisitMut, VisitorMut, WindowType,
 };
 
 use crate::ast::{binary, call, cast, has_part, is_name, quoted, text, whole};
 use crate::functions::datetime::extract;
-use crate::functions::datetime::time::ROUND;
+use crate::functions::modifiers::{fitting, modifier_of};
 use crate::functions::subscripts::IN_CHAIN;
 use crate::functions::text::regex::{SUBSTRING, TO_REGEX};
 
@@ -171,15 +171,10 @@ fn mark_subscripts(chain: &mut [AccessExpr]) {
 
 fn desugared_cast(expr: Expr) -> Expr {
     let Expr::Cast { data_type, .. } = &expr else { return expr };
-    match *data_type {
-        DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))
-        | DataType::CharacterVarying(Some(CharacterLength::IntegerLength { length, .. }))
-        | DataType::Char(Some(CharacterLength::IntegerLength { length, .. }))
-        | DataType::Character(Some(CharacterLength::IntegerLength { length, .. })) => {
-            call("left", [expr, whole(length)])
-        }
-        DataType::Timestamp(Some(digits @ ..6), _) => call(ROUND.name, [expr, whole(digits)]),
-        DataType::Char(None) | DataType::Character(None) => call("left", [expr, whole(1)]),
-        _ => expr,
+    let is_array = matches!(data_type, DataType::Array(_));
+    match modifier_of(data_type) {
+        Ok(Some(modifier)) => fitting(expr, modifier, is_array, true),
+        Ok(None) => expr,
+        Err(_) => refusals::refusal(&format!("the type {data_type}")),
     }
 }

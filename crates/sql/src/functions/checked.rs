@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, FieldRef, Int32Type, Int64Type, TimeUnit};
-use berth_types::Code;
+use berth_types::{Code, UTC};
 use datafusion::common::{not_impl_err, plan_datafusion_err, plan_err};
 use datafusion::error::{DataFusionError, Result};
 use datafusion::logical_expr::{
@@ -15,6 +15,7 @@ use datafusion::logical_expr::{
 use datafusion::scalar::ScalarValue;
 
 use super::datetime::intervals::INTERVAL;
+use super::datetime::zone::{is_instant, timestamp_for};
 use super::number::floats;
 use super::scalar::is_untyped;
 use crate::error::wrap;
@@ -132,15 +133,13 @@ fn with_year_zero(years: &ArrayRef) -> Result<ArrayRef> {
     Ok(Arc::new(counted?))
 }
 
-/// Those that DataFusion's `generate_series` takes. A series of dates is one of timestamps, as in PostgreSQL.
+/// Those that DataFusion's `generate_series` takes. A series of dates is one of instants, as in PostgreSQL.
 pub fn series_types(kinds: &[DataType]) -> Option<Vec<DataType>> {
     if kinds.len() != 3 || !kinds.iter().any(DataType::is_temporal) {
         let are_whole = kinds.iter().all(|kind| kind.is_integer() || is_untyped(kind));
         return (are_whole && (1..=3).contains(&kinds.len())).then(|| vec![DataType::Int64; kinds.len()]);
     }
-    let zone = kinds
-        .iter()
-        .find_map(|kind| if let DataType::Timestamp(_, zone) = kind { zone.clone() } else { None });
+    let zone = is_instant(&timestamp_for(kinds)).then(|| UTC.into());
     let instant = DataType::Timestamp(TimeUnit::Nanosecond, zone);
     (!kinds.iter().any(DataType::is_numeric)).then(|| vec![instant.clone(), instant, INTERVAL])
 }

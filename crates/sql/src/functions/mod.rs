@@ -14,6 +14,7 @@ pub(crate) mod datetime;
 pub(crate) mod items;
 pub(crate) mod json;
 pub(crate) mod keys;
+pub(crate) mod modifiers;
 pub(crate) mod number;
 mod only_row;
 pub(crate) mod plain_numeric;
@@ -38,6 +39,7 @@ use text::{bytea, concatenation, patterns, print, quoting, reading, regex, templ
 pub use datetime::extract::period_of_part;
 pub use datetime::time::period_around;
 pub use keys::canonical;
+pub use modifiers::{fitted_text, fitting, modifier_of};
 pub use number::arithmetic::decimal::{QUOTIENT_SCALE, add_small};
 pub use number::floats::with_one_nan;
 pub use only_row::only_row;
@@ -70,6 +72,7 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     intervals::IN_DAYS,
     intervals::MULTIPLY,
     intervals::SPAN,
+    intervals::TIME_BETWEEN,
     interval_order::LONGEST,
     interval_order::SHORTEST,
     keys::CANONICAL,
@@ -100,6 +103,7 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     time::ROUND,
     zone::ADD,
     zone::AT_ZONE,
+    zone::IN_ORDER,
 ];
 
 pub(crate) fn scalar_functions() -> Vec<Arc<ScalarUDF>> {
@@ -111,6 +115,7 @@ pub(crate) fn scalar_functions() -> Vec<Arc<ScalarUDF>> {
     let scalars = scalars.chain([
         concatenation::CONCATENATE.clone(),
         coalesce::function(),
+        datetime::bins::function(),
         extract::function(),
         extract::exact_function(),
         truncate::function(),
@@ -119,6 +124,7 @@ pub(crate) fn scalar_functions() -> Vec<Arc<ScalarUDF>> {
         OWN_SCALARS,
         &bits::FUNCTIONS,
         &bytea::FUNCTIONS,
+        &modifiers::FUNCTIONS,
         &quoting::FUNCTIONS,
         &regex::FUNCTIONS,
         &json::FUNCTIONS,
@@ -134,6 +140,14 @@ pub fn as_stored_text(value: Expr, kind: &DataType) -> Expr {
             print::AS_TEXT.call(vec![if taken[0] == *kind { value } else { cast(value, taken[0].clone()) }])
         }
         None => value,
+    }
+}
+
+/// `instant AT TIME ZONE` that of a session.
+pub fn local_time(instant: Expr, session: &crate::literals::Zone) -> Expr {
+    match session.is_utc() {
+        true => cast(instant, berth_types::ColumnType::Timestamp.arrow()),
+        false => zone::AT_ZONE.call(vec![zone::argument(session), instant]),
     }
 }
 

@@ -16,13 +16,15 @@ use std::ops::ControlFlow;
 
 use datafusion::common::{Result, not_impl_err};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Join,
-    JoinOperator, LimitClause, Query, Select, Statement, TableFactor, TableWithJoins, UnaryOperator, Value,
-    VisitMut, VisitorMut,
+    BinaryOperator, DataType, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr,
+    FunctionArguments, Join, JoinOperator, LimitClause, OrderBy, Query, Select, SetExpr, Statement,
+    TableFactor, TableWithJoins, UnaryOperator, Value, VisitMut, VisitorMut,
 };
 
 use crate::ast::{cast, folded, has_part, plain_arguments};
 use crate::desugar::desugar;
+
+const ROWS_OF_ONE_SIDE: &str = "count(t.*) with an outer join; count a column of t that is never NULL";
 
 pub fn repair(statement: &mut Statement) -> Result<()> {
     if let ControlFlow::Break(feature) = statement.visit(&mut Repairs { labels: 0 }) {
@@ -41,6 +43,11 @@ impl VisitorMut for Repairs {
     type Break = &'static str;
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
+        if let SetExpr::Select(select) = &*query.body
+            && counts_rows_of_one_side(select, &query.order_by)
+        {
+            return ControlFlow::Break(ROWS_OF_ONE_SIDE);
+        }
         fetch_as_limit(query);
         series::values_as_union(query);
         ControlFlow::Continue(())
@@ -52,10 +59,8 @@ impl VisitorMut for Repairs {
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
-        if counts_rows_of_one_side(select) {
-            return ControlFlow::Break(
-                "count(t.*) with an outer join; count a column of t that is never NULL",
-            );
+        if counts_rows_of_one_side(select, &None) {
+            return ControlFlow::Break(ROWS_OF_ONE_SIDE);
         }
         if grouping::has_twin_keys(select) {
             return ControlFlow::Break("grouping sets over two outputs that have one value");
@@ -97,6 +102,14 @@ impl VisitorMut for Repairs {
                 [left, right].into_iter().for_each(|operand| as_condition(operand));
             }
             Expr::UnaryOp { op: UnaryOperator::Not, expr } => as_condition(expr),
+            // `count(DISTINCT t.*)`, as `resolve` has left it.
+            Expr::Function(Function { args: FunctionArguments::List(list), .. })
+                if list.duplicate_treatment == Some(DuplicateTreatment::Distinct)
+                    && let [FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(_)), _] =
+                        &list.args[..] =>
+            {
+                list.args.remove(0);
+            }
             _ => series::in_expression(expr),
         }
         flatten_coalesce(expr);
@@ -136,7 +149,7 @@ fn as_condition(expr: &mut Expr) {
 }
 
 /// DataFusion takes `count(t.*)` for `count(*)`.
-fn counts_rows_of_one_side(select: &Select) -> bool {
+fn counts_rows_of_one_side(select: &Select, order: &Option<OrderBy>) -> bool {
     fn has_outer_join(from: &TableWithJoins) -> bool {
         let is_outer = |join: &Join| {
             !matches!(
@@ -155,7 +168,11 @@ fn counts_rows_of_one_side(select: &Select) -> bool {
     };
     let takes_row = |part: &Expr| matches!(part, Expr::Function(Function { args: FunctionArguments::List(list), .. }) if list.args.iter().any(is_row));
     select.from.iter().any(has_outer_join)
-        && (has_part(&select.projection, takes_row) || has_part(&select.having, takes_row))
+        && (has_part(&select.projection, takes_row)
+            || has_part(&select.having, takes_row)
+            || has_part(&select.named_window, takes_row)
+            || has_part(&select.distinct, takes_row)
+            || has_part(order, takes_row))
 }
 
 /// DataFusion refuses `FETCH FIRST`, as it still will `WITH TIES`.

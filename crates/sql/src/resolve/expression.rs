@@ -4,14 +4,15 @@ use std::ops::ControlFlow;
 
 use berth_types::{Code, Error, Name, Result, TEMPORARY};
 use datafusion::sql::sqlparser::ast::{
-    AccessExpr, ArrayElemTypeDef, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
-    ObjectName, ObjectNamePart, Query, TypedString, Value, VisitMut, VisitorMut, visit_expressions_mut,
+    AccessExpr, ArrayElemTypeDef, DataType, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr,
+    FunctionArguments, Ident, ObjectName, ObjectNamePart, Query, TypedString, Value, VisitMut, VisitorMut,
+    visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
 use super::scope::{Column, Origin, Relation, Resolver, exact, only, unsupported};
-use crate::ast::{cast, folded, text};
+use crate::ast::{call, cast, folded, plain_arguments, text};
 use crate::reference::has_type;
 use crate::suffix::NAME_SUFFIX;
 
@@ -204,7 +205,12 @@ impl VisitorMut for Names<'_, '_> {
             }
             // Only a cast is later made to cut its text.
             Expr::TypedString(TypedString {
-                data_type: kind @ (DataType::Varchar(Some(_)) | DataType::Char(Some(_))),
+                data_type:
+                    kind @ (DataType::Varchar(Some(_))
+                    | DataType::Char(Some(_))
+                    | DataType::Character(Some(_))
+                    | DataType::CharVarying(Some(_))
+                    | DataType::CharacterVarying(Some(_))),
                 value,
                 ..
             }) => Ok(cast(Expr::Value(value.clone()), kind.clone())),
@@ -219,9 +225,18 @@ impl VisitorMut for Names<'_, '_> {
 }
 
 impl Names<'_, '_> {
-    /// The `t` of `count(t.*)`.
+    /// The `t` of `count(t.*)`. After DISTINCT the row follows as a value, and `repair` then leaves only that.
     fn whole_rows(&self, arguments: &mut FunctionArguments) -> Result<()> {
         let FunctionArguments::List(list) = arguments else { return Ok(()) };
+        if let (
+            Some(DuplicateTreatment::Distinct),
+            [FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(name))],
+        ) = (list.duplicate_treatment, &list.args[..])
+        {
+            let row =
+                call("struct", self.resolver.all_of(name)?.into_iter().map(|column| as_field(column.value)));
+            list.args.push(FunctionArg::Unnamed(row.into()));
+        }
         for argument in &mut list.args {
             if let FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(name)) = argument
                 && let Some(Expr::CompoundIdentifier(first)) =
@@ -232,6 +247,17 @@ impl Names<'_, '_> {
         }
         Ok(())
     }
+}
+
+/// A struct cannot hold a `uuid`, but it can hold the text that a column stores one as.
+fn as_field(value: Expr) -> Expr {
+    if let Expr::Function(Function { args: FunctionArguments::List(list), .. }) = &value
+        && let Some([text, Expr::Cast { data_type: DataType::Uuid, .. }]) =
+            plain_arguments(&list.args).as_deref()
+    {
+        return text.clone();
+    }
+    value
 }
 
 fn drop_catalog(name: &mut ObjectName) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use berth_types::{Code, Error, Name, PlainView, Result, Table};
+use berth_types::{Code, ColumnType, Error, Name, PlainView, Result, Table};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{self, ObjectName, Query};
 
@@ -46,6 +46,19 @@ impl Resolver<'_> {
             Ok((query, outputs?))
         })
     }
+}
+
+/// Earlier builds took some functions of a date for local times, and their views keep that type. Gives the indexes,
+/// among `columns`, of those that must be cast to it.
+pub(super) fn may_have_gained_zones(
+    table: &Table,
+    view: &PlainView,
+    columns: &[(usize, String)],
+) -> Vec<usize> {
+    let sql = view.sql.to_ascii_lowercase();
+    let calls_one = ["date_trunc", "date_bin", "generate_series"].iter().any(|name| sql.contains(name));
+    let is_local = |index: &usize| table.columns[columns[*index].0].kind == ColumnType::Timestamp;
+    (0..columns.len()).filter(|_| calls_one).filter(is_local).collect()
 }
 
 fn not_a_query() -> Error {

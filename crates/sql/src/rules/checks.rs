@@ -28,6 +28,7 @@ use super::keys::{self, for_equality, for_order, regroup};
 use super::{casts, large_constants, short_circuit};
 use crate::functions::aggregate::{SQL_SUM, SUM};
 use crate::functions::datetime::interval_order::{LONGEST, SHORTEST, has_fields};
+use crate::functions::datetime::intervals::{SPAN, difference};
 use crate::functions::keys::{GREATEST, LEAST, has_parts, is_told_apart, shows_spellings};
 use crate::functions::number::arithmetic::{Arithmetic, chain, decimal};
 use crate::functions::number::casts::{AS_NUMERIC, AS_NUMERIC_OR_NULL, AS_NUMERICS};
@@ -140,6 +141,11 @@ fn scalar(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
         name if name == AS_NUMERIC_OR_NULL.name => {
             let kind = call.func.return_type(&[call.args[0].get_type(schema)?])?;
             return casts::tried(call.args.swap_remove(0), Field::new("", kind, true).into(), schema);
+        }
+        name if name == SPAN.name
+            && let Some(duration) = difference(&call.args[0]) =>
+        {
+            return Ok(duration.clone());
         }
         "signum" => {
             let sign = Expr::ScalarFunction(call);
@@ -317,6 +323,7 @@ fn compared_arguments(
         _ if !is_distinct => Ok(()),
         // DataFusion would pass over the word.
         ("regr_count", _) => not_impl_err!("regr_count(DISTINCT ...); use SELECT DISTINCT in a subquery"),
+        _ if difference(&arguments[0]).is_some() => Ok(()),
         _ if function != "count" && shows_spellings(&kind) => {
             not_impl_err!(
                 "{function}(DISTINCT ...) of intervals or of JSON; use SELECT DISTINCT in a subquery"

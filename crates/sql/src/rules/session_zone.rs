@@ -8,7 +8,7 @@
 //!
 //! It runs after coercion, when every cast is written out. A session in UTC has its plan left as it is.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, IntervalMonthDayNano};
 use berth_types::{ColumnType, UTC};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, not_impl_err};
@@ -25,7 +25,7 @@ use super::casts;
 use crate::error::wrap;
 use crate::functions::datetime::extract::{EXACT, Part};
 use crate::functions::datetime::intervals::{INTERVAL, is_interval};
-use crate::functions::datetime::zone::{self, ADD, AT_ZONE, is_instant};
+use crate::functions::datetime::zone::{self, ADD, AT_ZONE, IN_ORDER, is_instant};
 use crate::functions::scalar::Scalar;
 use crate::functions::text::print::{AS_TEXT, ITEMS_AS_TEXT};
 use crate::functions::text::reading;
@@ -80,6 +80,14 @@ fn is_local(kind: &DataType) -> bool {
     }
 }
 
+fn offset(bound: &WindowFrameBound) -> Option<IntervalMonthDayNano> {
+    match bound {
+        WindowFrameBound::Preceding(ScalarValue::IntervalMonthDayNano(offset))
+        | WindowFrameBound::Following(ScalarValue::IntervalMonthDayNano(offset)) => *offset,
+        _ => None,
+    }
+}
+
 impl Rewriter<'_> {
     fn expr(&self, expr: Expr) -> Result<Expr> {
         match expr {
@@ -99,9 +107,19 @@ impl Rewriter<'_> {
             }
             Expr::BinaryExpr(sum @ BinaryExpr { op: Operator::Plus | Operator::Minus, .. }) => self.sum(sum),
             Expr::ScalarFunction(call) => self.call(call),
-            Expr::WindowFunction(call) if self.has_calendar_range(&call.params)? => not_impl_err!(
-                "RANGE by days or months over a timestamptz outside UTC; give hours, or order by a timestamp"
-            ),
+            Expr::WindowFunction(mut call) if self.has_calendar_range(&call.params)? => {
+                let frame = &call.params.window_frame;
+                if [&frame.start_bound, &frame.end_bound]
+                    .into_iter()
+                    .filter_map(offset)
+                    .any(|it| it.nanoseconds != 0)
+                {
+                    return not_impl_err!("RANGE by both days and hours over a timestamptz outside UTC");
+                }
+                let key = &mut call.params.order_by[0].expr;
+                *key = self.zoned(IN_ORDER, vec![std::mem::take(key)])?;
+                Ok(Expr::WindowFunction(call))
+            }
             other => Ok(other),
         }
     }
@@ -116,6 +134,8 @@ impl Rewriter<'_> {
         let crosses = has_instants(&from) && is_local(to) || is_local(&from) && has_instants(to);
         if crosses && to.is_list() {
             not_impl_err!("a cast between arrays of timestamptz and of dates or timestamps outside UTC")
+        } else if crosses && *to == DataType::Date32 {
+            self.local_day(value)
         } else if crosses {
             self.other_side(value)
         } else if has_instants(&from) && to.is_string() {
@@ -137,6 +157,28 @@ impl Rewriter<'_> {
             ColumnType::Timestamp
         };
         Ok(AT_ZONE.call(vec![zone::argument(self.zone), time.cast_to(&kind.arrow(), self.schema)?]))
+    }
+
+    /// A local time on an instant's day. For a date's midnight that needs no zone, and so still matches scans and views.
+    fn local_day(&self, instant: Expr) -> Result<Expr> {
+        let is_midnight = |local: &Expr| match local {
+            Expr::Cast(cast) => cast.expr.get_type(self.schema).is_ok_and(|kind| kind == DataType::Date32),
+            Expr::ScalarFunction(call) => {
+                let word = call.args.first().and_then(Expr::as_literal).and_then(ScalarValue::try_as_str);
+                call.name() == "date_trunc" && word.flatten().and_then(Unit::named) >= Some(Unit::Day)
+            }
+            _ => false,
+        };
+        match &instant {
+            Expr::ScalarFunction(call)
+                if call.name() == AT_ZONE.name
+                    && call.args[0] == zone::argument(self.zone)
+                    && is_midnight(&call.args[1]) =>
+            {
+                Ok(call.args[1].clone())
+            }
+            _ => self.other_side(instant),
+        }
     }
 
     /// A call with the zone as its last argument.
@@ -174,7 +216,7 @@ impl Rewriter<'_> {
             },
             // In this form, a comparison of it can become a range of the column.
             ("date_trunc", 2) if is_instant_at(1) && word.and_then(Unit::named) >= Some(Unit::Day) => {
-                call.args[1] = self.other_side(std::mem::take(&mut call.args[1]))?;
+                call.args[1] = self.local_day(std::mem::take(&mut call.args[1]))?;
                 return self.other_side(Expr::ScalarFunction(call));
             }
             ("date_trunc", 2) | ("generate_series", 3) if is_instant_at(1) => {
@@ -191,12 +233,10 @@ impl Rewriter<'_> {
 
     /// DataFusion finds a frame's ends by the calendar of UTC.
     fn has_calendar_range(&self, window: &WindowFunctionParams) -> Result<bool> {
-        let differs = |bound: &WindowFrameBound| match bound {
-            WindowFrameBound::Preceding(ScalarValue::IntervalMonthDayNano(Some(offset)))
-            | WindowFrameBound::Following(ScalarValue::IntervalMonthDayNano(Some(offset))) => {
+        let differs = |bound| {
+            offset(bound).is_some_and(|offset| {
                 offset.months != 0 && !self.zone.is_utc() || offset.days != 0 && !self.zone.is_fixed()
-            }
-            _ => false,
+            })
         };
         let [key] = &window.order_by[..] else { return Ok(false) };
         let frame = &window.window_frame;

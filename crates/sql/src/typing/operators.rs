@@ -16,7 +16,9 @@ use datafusion::sql::sqlparser::ast::BinaryOperator;
 
 use super::quoted;
 use crate::functions::aggregate::{SQL_SUM, SUM};
-use crate::functions::datetime::intervals::{ADD_DAYS, DIVIDE, INTERVAL, MULTIPLY, is_interval};
+use crate::functions::datetime::intervals::{
+    ADD_DAYS, DIVIDE, IN_DAYS, INTERVAL, MULTIPLY, TIME_BETWEEN, is_interval,
+};
 use crate::functions::number::arithmetic::Arithmetic;
 use crate::functions::number::bits;
 use crate::functions::scalar::Scalar;
@@ -60,6 +62,11 @@ impl ExprPlanner for Operators {
         }
         let (left, left_type) = operand(raw.left, left_type, &right_type, operation);
         let (right, right_type) = operand(raw.right, right_type, &left_type, operation);
+        if let (Arithmetic::Subtract, DataType::Timestamp(..), DataType::Timestamp(..)) =
+            (operation, &left_type, &right_type)
+        {
+            return Ok(PlannerResult::Planned(IN_DAYS.call(vec![left - right])));
+        }
         let exact = |kind: &DataType| kind.is_integer() || matches!(kind, DataType::Decimal128(..));
         let on_decimals =
             exact(&left_type) && exact(&right_type) && (left_type.is_decimal() || right_type.is_decimal());
@@ -124,8 +131,14 @@ fn beside_bytes(mut raw: RawBinaryExpr, schema: &DFSchema) -> RawBinaryExpr {
     raw
 }
 
-/// An interval and a number, or a date and a number of days.
+/// An interval and a number, a date and a number of days, or two times of day.
 fn on_time(operation: Arithmetic, operands: [&Expr; 2], kinds: [&DataType; 2]) -> Option<Expr> {
+    if operation == Arithmetic::Subtract
+        && matches!(kinds[0], DataType::Time32(_) | DataType::Time64(_))
+        && matches!(kinds[1], DataType::Time32(_) | DataType::Time64(_) | DataType::Utf8)
+    {
+        return Some(TIME_BETWEEN.call(operands.map(Expr::clone).into()));
+    }
     let commutes = matches!(operation, Arithmetic::Add | Arithmetic::Multiply);
     let is_time = |side: &usize| is_interval(kinds[*side]) || *kinds[*side] == DataType::Date32;
     let side = (0..=usize::from(commutes)).find(is_time)?;

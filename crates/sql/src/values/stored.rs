@@ -4,16 +4,29 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::DataType::{self, Duration, List, Null, Utf8View};
 use arrow::datatypes::Time64MicrosecondType;
-use berth_types::{Code, Result, Textual};
+use berth_types::{Code, Column, Result, Textual};
 
 use super::{DAY_US, pg_type, sql_name};
 use crate::error;
+use crate::functions::modifiers;
 use crate::functions::text::print::printed;
 use crate::functions::text::reading;
 use crate::literals::Zone;
 
 /// A query could not read much more, within the bounds of a function's call.
 const BYTES_MAX: u32 = 100 << 20;
+
+/// Values in the form that `column` stores, fitted to its modifier.
+pub fn fitted(stored: ArrayRef, column: &Column) -> Result<ArrayRef> {
+    let Some(modifier) = column.modifier else { return Ok(stored) };
+    let fit = |values: &ArrayRef| modifiers::fitted(values, modifier, false);
+    match column.textual {
+        None => fit(&stored),
+        Some(kind) => reading::column(&stored, &kind.arrow(), &Zone::default(), false)
+            .and_then(|arrays| printed(&[fit(&arrays)?])),
+    }
+    .map_err(error)
+}
 
 /// Text is read as a literal of the type would be, in `zone`. A value whose text would not read back is refused.
 pub fn stored_text(values: &ArrayRef, kind: Textual, zone: &Zone) -> Result<ArrayRef> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, IntervalUnit, TimeUnit};
-use berth_types::{Column, ColumnType, JSON, JSONB, Textual, UUID};
+use berth_types::{Column, ColumnType, JSON, JSONB, Modifier, Textual, UUID};
 use postgres_types::Type;
 
 use crate::functions::arrays::dimensions;
@@ -167,6 +167,17 @@ pub fn type_size(pg: &Type) -> i16 {
         Type::INT8 | Type::FLOAT8 | Type::TIME | Type::TIMESTAMP | Type::TIMESTAMPTZ => 8,
         Type::INTERVAL | Type::UUID => 16,
         _ => -1,
+    }
+}
+
+/// A column's type and `typmod` in `pg_attribute`.
+pub fn declared_type(column: &Column) -> (Type, i32) {
+    let either = |item, array| if column.textual.is_some() { array } else { item };
+    match column.modifier {
+        Some(Modifier::Varchar(length)) => (either(Type::VARCHAR, Type::VARCHAR_ARRAY), length as i32 + 4),
+        Some(Modifier::Char(length)) => (either(Type::BPCHAR, Type::BPCHAR_ARRAY), length as i32 + 4),
+        Some(Modifier::Places(places)) => (pg_type(&column.data_type()), places as i32),
+        None => (pg_type(&column.data_type()), type_modifier(&column.data_type())),
     }
 }
 

@@ -65,6 +65,8 @@ impl Printer<'_> {
                 (operator @ ("+" | "-" | "*" | "/" | "%" | "||"), [left, right]) => {
                     format!("({} {operator} {})", self.sql(left)?, self.sql(right)?)
                 }
+                // A difference is an interval already when it is read again.
+                ("duration_in_days", [duration]) => format!("CAST({} AS INTERVAL)", self.sql(duration)?),
                 (name, arguments) => format!("{name}({})", self.list(arguments)?),
             },
             _ => self.call_over_rows(expr)?,

@@ -5,15 +5,21 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Float64Array, Int32Array, new_empty_array, new_null_array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, Float64Array, Int32Array, IntervalMonthDayNanoArray, new_empty_array,
+    new_null_array,
+};
 use arrow::compute::{SortOptions, cast, concat, partition, sort_to_indices, take};
-use arrow::datatypes::{DataType, Decimal128Type, DurationMicrosecondType, Float64Type, Int32Type, i256};
+use arrow::datatypes::{
+    ArrowNativeTypeOp, DataType, Decimal128Type, DurationMicrosecondType, Float64Type, Int32Type,
+    IntervalMonthDayNanoType, i256,
+};
 use berth_types::Code;
 use datafusion::common::not_impl_err;
 use datafusion::error::Result;
 
 use crate::error::wrap;
-use crate::functions::datetime::intervals::DURATION;
+use crate::functions::datetime::intervals::{DURATION, IN_DAYS, INTERVAL, SPAN, is_interval, parts, scaled};
 use crate::functions::keys::sortable;
 use crate::functions::scalar::Scalar;
 
@@ -34,14 +40,14 @@ pub(crate) const PERCENTILE: Scalar = Scalar {
     },
 };
 
-/// Takes what [`PERCENTILE`] does, of numbers or durations.
+/// Takes what [`PERCENTILE`] does, of numbers or intervals.
 pub(crate) const INTERPOLATE: Scalar = Scalar {
     name: "array_percentile_cont",
     takes: |kinds| {
         let taken = (PERCENTILE.takes)(kinds)?;
-        Some(item_type(&taken)).filter(|item| item.is_numeric() || *item == DURATION).and(Some(taken))
+        Some(item_type(&taken)).filter(|item| item.is_numeric() || is_interval(item)).and(Some(taken))
     },
-    gives: |kinds| if item_type(kinds) == DURATION { DURATION } else { DataType::Float64 },
+    gives: |kinds| if is_interval(&item_type(kinds)) { INTERVAL } else { DataType::Float64 },
     compute: interpolate,
 };
 
@@ -97,11 +103,12 @@ fn fraction(arguments: &[ArrayRef], row: usize) -> Result<f64> {
 
 fn interpolate(arguments: &[ArrayRef]) -> Result<ArrayRef> {
     let lists = arguments[0].as_list::<i32>();
-    let is_duration = lists.value_type() == DURATION;
+    if is_interval(&lists.value_type()) {
+        return interpolate_intervals(arguments);
+    }
     let each = |(row, list): (usize, Option<ArrayRef>)| {
         let Some(list) = list.filter(|list| list.logical_null_count() < list.len()) else { return Ok(None) };
-        let numbers =
-            cast(&if is_duration { cast(&list, &DataType::Int64)? } else { list }, &DataType::Float64)?;
+        let numbers = cast(&list, &DataType::Float64)?;
         let mut numbers: Vec<f64> = numbers.as_primitive::<Float64Type>().iter().flatten().collect();
         let is_descending = arguments[1].as_boolean().value(row);
         let order = |a: &f64, b: &f64| if is_descending { b.total_cmp(a) } else { a.total_cmp(b) };
@@ -110,11 +117,31 @@ fn interpolate(arguments: &[ArrayRef]) -> Result<ArrayRef> {
         let after = rest.iter().copied().min_by(order).filter(|_| place.fract() > 0.0);
         Ok(Some(after.map_or(before, |after| before + (after - before) * place.fract())))
     };
-    let found: Float64Array = lists.iter().enumerate().map(each).collect::<Result<_>>()?;
-    Ok(match is_duration {
-        true => Arc::new(found.unary::<_, DurationMicrosecondType>(|us| us.round_ties_even() as i64)),
-        false => Arc::new(found),
-    })
+    Ok(Arc::new(lists.iter().enumerate().map(each).collect::<Result<Float64Array>>()?))
+}
+
+fn interpolate_intervals(arguments: &[ArrayRef]) -> Result<ArrayRef> {
+    let each = |(row, list): (usize, Option<ArrayRef>)| {
+        let Some(list) = list.filter(|list| list.logical_null_count() < list.len()) else { return Ok(None) };
+        let list = match list.data_type() {
+            DataType::Duration(_) => (IN_DAYS.compute)(&[cast(&list, &DURATION)?])?,
+            _ => cast(&list, &INTERVAL)?,
+        };
+        let lengths = (SPAN.compute)(std::slice::from_ref(&list))?;
+        let lengths = lengths.as_primitive::<DurationMicrosecondType>().iter().flatten();
+        let mut sorted =
+            Vec::from_iter(lengths.zip(list.as_primitive::<IntervalMonthDayNanoType>().iter().flatten()));
+        sorted.sort_unstable();
+        if arguments[1].as_boolean().value(row) {
+            sorted.reverse();
+        }
+        let place = fraction(arguments, row)? * (sorted.len() - 1) as f64;
+        let [before, after] = [place.floor(), place.ceil()].map(|at| sorted[at as usize].1);
+        let step = scaled(parts(after.sub_checked(before)?).map(|part| part * place.fract()))?;
+        Ok(Some(before.add_checked(step)?))
+    };
+    let lists = arguments[0].as_list::<i32>();
+    Ok(Arc::new(lists.iter().enumerate().map(each).collect::<Result<IntervalMonthDayNanoArray>>()?))
 }
 
 fn width_bucket(arguments: &[ArrayRef], row: usize) -> Option<i32> {

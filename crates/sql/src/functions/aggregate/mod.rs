@@ -5,6 +5,7 @@
 pub(crate) mod distributions;
 mod finishing;
 mod frames;
+mod interval_totals;
 mod statistics;
 mod sum;
 
@@ -31,6 +32,7 @@ use super::datetime::intervals::INTERVAL;
 use super::number::arithmetic::decimal::{QUOTIENT_SCALE, holding};
 use finishing::Finished;
 use frames::{FloatTotal, Recomputed};
+use interval_totals::{IntervalTotal, IntervalTotals};
 use sum::{DistinctSum, GroupSums, Sum};
 
 /// The sum of bigints is a bigint, so that optimisers may put one sum on top of another.
@@ -108,6 +110,10 @@ impl Aggregate {
         }
     }
 
+    fn adds_intervals(&self, result: &FieldRef) -> bool {
+        matches!(self.kind, Kind::Sum | Kind::SqlSum | Kind::Avg) && *result.data_type() == INTERVAL
+    }
+
     fn compares_intervals(&self, call: &AccumulatorArgs) -> bool {
         matches!(self.kind, Kind::Min | Kind::Max) && *call.return_field.data_type() == INTERVAL
     }
@@ -131,6 +137,7 @@ impl AggregateUDFImpl for Aggregate {
             return Ok(vec![match kinds {
                 [kind] if kind.is_floating() || kind.is_null() => DataType::Float64,
                 [kind] if kind.is_integer() => holding(kind).expect("a decimal holds any integer"),
+                [DataType::Interval(_)] => INTERVAL,
                 [kind] if kind.is_decimal() || matches!(kind, DataType::Duration(_)) => kind.clone(),
                 _ => {
                     let kinds: Vec<String> = kinds.iter().map(DataType::to_string).collect();
@@ -157,16 +164,23 @@ impl AggregateUDFImpl for Aggregate {
             (Kind::Avg, [DataType::Decimal128(_, scale)]) => {
                 Ok(DataType::Decimal128(DECIMAL128_MAX_PRECISION, QUOTIENT_SCALE.max(*scale)))
             }
+            (Kind::Avg, [INTERVAL]) => Ok(INTERVAL),
             (Kind::SqlSum, [kind]) if kind.is_integer() => Ok(DataType::Int64),
             _ => self.builtin.return_type(kinds),
         }
     }
 
     fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        if self.adds_intervals(&call.return_field) {
+            return Ok(interval_totals::state_fields(&call));
+        }
         self.builtin.state_fields(call)
     }
 
     fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        if self.adds_intervals(&call.return_field) {
+            return Ok(Box::new(IntervalTotal::new(self.kind == Kind::Avg, call.is_distinct)));
+        }
         if self.compares_intervals(&call) {
             return Ok(Box::new(Extreme::new(self.kind == Kind::Max, false)));
         }
@@ -182,6 +196,9 @@ impl AggregateUDFImpl for Aggregate {
     }
 
     fn create_sliding_accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        if self.adds_intervals(&call.return_field) {
+            return self.accumulator(call);
+        }
         if self.compares_intervals(&call) {
             return Ok(Box::new(Extreme::new(self.kind == Kind::Max, true)));
         }
@@ -203,12 +220,18 @@ impl AggregateUDFImpl for Aggregate {
     }
 
     fn groups_accumulator_supported(&self, call: AccumulatorArgs) -> bool {
+        if self.adds_intervals(&call.return_field) {
+            return !call.is_distinct;
+        }
         // DataFusion's `bit_xor` for groups passes over DISTINCT.
         let counts_repeats = call.is_distinct && self.name() == "bit_xor";
         !counts_repeats && !self.compares_intervals(&call) && self.builtin.groups_accumulator_supported(call)
     }
 
     fn create_groups_accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
+        if self.adds_intervals(&call.return_field) {
+            return Ok(Box::new(IntervalTotals::new(self.kind == Kind::Avg)));
+        }
         return_if_checked!(self, call, GroupSums());
         if let Some(kind) = self.to_finish(&call) {
             return Ok(Box::new(Finished { sums: self.builtin.create_groups_accumulator(call)?, kind }));

@@ -1,5 +1,6 @@
 //! Intervals. One that is written out is Arrow's months, days and nanoseconds, which Arrow compares field by
-//! field. The difference of two timestamps is a duration, which can be sorted and averaged as a number.
+//! field. Its difference of two times is a duration, which SQL makes an interval at once. So durations are only the
+//! lengths by which intervals are compared, and what a submitted plan may have.
 //!
 //! Upstream gap: arithmetic such as an interval times a fraction.
 
@@ -11,13 +12,15 @@ use arrow::array::{
 use arrow::compute::try_binary;
 use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Date32Type, DurationMicrosecondType, Float64Type, Int64Type,
-    IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit, TimestampMicrosecondType,
+    IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, Time64MicrosecondType, TimeUnit,
+    TimestampMicrosecondType,
 };
 use arrow::error::ArrowError;
 use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, timestamp_us_to_datetime};
-use berth_types::ColumnType;
+use berth_types::{ColumnType, Textual};
 use chrono::{Datelike, NaiveDateTime};
 use datafusion::error::Result;
+use datafusion::logical_expr::Expr;
 
 use crate::functions::scalar::{Scalar, is_untyped};
 
@@ -57,6 +60,34 @@ pub(crate) const IN_DAYS: Scalar = Scalar {
         };
         let durations = arguments[0].as_primitive::<DurationMicrosecondType>();
         Ok(Arc::new(durations.unary::<_, IntervalMonthDayNanoType>(in_days)))
+    },
+};
+
+/// The duration, if `value` is a difference of timestamps. Two of those are equal if their fields are.
+pub(crate) fn difference(value: &Expr) -> Option<&Expr> {
+    match value {
+        Expr::Alias(alias) => difference(&alias.expr),
+        Expr::ScalarFunction(call) if call.name() == "labelled" => difference(&call.args[0]),
+        Expr::ScalarFunction(call) if call.name() == IN_DAYS.name => call.args.first(),
+        _ => None,
+    }
+}
+
+/// `time - time`, which has no days.
+pub(crate) const TIME_BETWEEN: Scalar = Scalar {
+    name: "time_mi_time",
+    takes: |kinds| {
+        let is_time = |kind| matches!(kind, &DataType::Time32(_) | &DataType::Time64(_)) || is_untyped(kind);
+        (kinds.len() == 2 && kinds.iter().all(is_time)).then(|| vec![Textual::Time.arrow(); 2])
+    },
+    gives: |_| INTERVAL,
+    compute: |arguments| {
+        type Time = Time64MicrosecondType;
+        let lengths: IntervalMonthDayNanoArray = pairwise::<Time, Time, _>(arguments, |to, from| {
+            let ns = to.checked_sub(from).and_then(|us| us.checked_mul(1000));
+            Ok(IntervalMonthDayNano::new(0, 0, ns.ok_or_else(out_of_range)?))
+        })?;
+        Ok(Arc::new(lengths))
     },
 };
 
@@ -113,7 +144,7 @@ pub(crate) const AGE: Scalar = Scalar {
     },
 };
 
-fn out_of_range() -> ArrowError {
+pub(crate) fn out_of_range() -> ArrowError {
     ArrowError::ArithmeticOverflow("interval".into())
 }
 
@@ -131,9 +162,28 @@ fn interval_and_number(kinds: &[DataType]) -> Option<Vec<DataType>> {
         .then(|| vec![kind, DataType::Float64])
 }
 
-/// What is left of a month becomes days, and what is left of a day becomes time.
+fn within(value: f64, most: f64) -> Result<f64, ArrowError> {
+    (value.abs() < most).then_some(value).ok_or_else(out_of_range)
+}
+
+/// Of months, days and microseconds. What is left of a month becomes days, and what is left of a day becomes time.
+pub(crate) fn scaled([months, days, us]: [f64; 3]) -> Result<IntervalMonthDayNano, ArrowError> {
+    let months = within(months, i32::MAX.into())?;
+    // To six places, so that a third of a month is ten whole days.
+    let from_months = (months.fract() * DAYS_IN_MONTH as f64 * 1e6).round() / 1e6;
+    let part_days = days.fract() + from_months.fract();
+    let days = within(days.trunc() + from_months.trunc() + part_days.trunc(), i32::MAX.into())?;
+    let us = us + (part_days.fract() * MICROSECONDS_IN_DAY as f64).round_ties_even();
+    let us = within(us, (i64::MAX / 1000 - 1) as f64)?.round_ties_even();
+    Ok(IntervalMonthDayNano::new(months as i32, days as i32, us as i64 * 1000))
+}
+
+/// Its months, days and microseconds.
+pub(crate) fn parts(interval: IntervalMonthDayNano) -> [f64; 3] {
+    [interval.months.into(), interval.days.into(), (interval.nanoseconds / 1000) as f64]
+}
+
 fn scale(arguments: &[ArrayRef], by: fn(f64, f64) -> Result<f64, ArrowError>) -> Result<ArrayRef> {
-    let within = |value: f64, most: f64| (value.abs() < most).then_some(value).ok_or_else(out_of_range);
     if *arguments[0].data_type() == DURATION {
         let each = |us, number| Ok(within(by(us as f64, number)?, i64::MAX as f64)?.round_ties_even() as i64);
         let scaled: DurationMicrosecondArray =
@@ -141,16 +191,8 @@ fn scale(arguments: &[ArrayRef], by: fn(f64, f64) -> Result<f64, ArrowError>) ->
         return Ok(Arc::new(scaled));
     }
     let each = |interval: IntervalMonthDayNano, number| {
-        let months = within(by(interval.months.into(), number)?, i32::MAX.into())?;
-        // To six places, so that a third of a month is ten whole days.
-        let from_months = (months.fract() * DAYS_IN_MONTH as f64 * 1e6).round() / 1e6;
-        let days = by(interval.days.into(), number)?;
-        let part_days = days.fract() + from_months.fract();
-        let days = within(days.trunc() + from_months.trunc() + part_days.trunc(), i32::MAX.into())?;
-        let us = by((interval.nanoseconds / 1000) as f64, number)?
-            + part_days.fract() * MICROSECONDS_IN_DAY as f64;
-        let us = within(us, (i64::MAX / 1000 - 1) as f64)?.round_ties_even();
-        Ok(IntervalMonthDayNano::new(months as i32, days as i32, us as i64 * 1000))
+        let [months, days, us] = parts(interval).map(|part| by(part, number));
+        scaled([months?, days?, us?])
     };
     let scaled: IntervalMonthDayNanoArray =
         pairwise::<IntervalMonthDayNanoType, Float64Type, _>(arguments, each)?;

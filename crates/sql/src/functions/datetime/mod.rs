@@ -1,5 +1,6 @@
 //! Dates, times, intervals and time zones.
 
+pub(crate) mod bins;
 pub(crate) mod extract;
 pub(crate) mod interval_order;
 pub(crate) mod intervals;

@@ -66,7 +66,7 @@ impl ScalarUDFImpl for DateTrunc {
                 return Ok(vec![DataType::Utf8, ColumnType::TimestampTz.arrow(), DataType::Utf8View]);
             }
             [_, time @ (DataType::Time32(_) | DataType::Time64(_))] => time.clone(),
-            [_, DataType::Timestamp(_, Some(_))] => ColumnType::TimestampTz.arrow(),
+            [_, DataType::Timestamp(_, Some(_)) | DataType::Date32] => ColumnType::TimestampTz.arrow(),
             [_, time] if is_dated(time) => ColumnType::Timestamp.arrow(),
             [_, DataType::Interval(_) | DataType::Duration(_)] => {
                 return not_impl_err!("date_trunc of an interval");

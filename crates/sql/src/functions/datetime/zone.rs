@@ -11,7 +11,7 @@ use arrow::array::{Array, ArrayRef, AsArray, TimestampMicrosecondArray};
 use arrow::compute::try_binary;
 use arrow::datatypes::{DataType, IntervalMonthDayNano, IntervalMonthDayNanoType, TimestampMicrosecondType};
 use arrow::error::ArrowError;
-use berth_types::ColumnType;
+use berth_types::{Code, ColumnType};
 use datafusion::error::Result;
 use datafusion::logical_expr::{Expr, lit};
 use datafusion::scalar::ScalarValue;
@@ -64,6 +64,33 @@ pub(crate) const ADD: Scalar = Scalar {
         Ok(Arc::new(sums.with_data_type(arguments[0].data_type().clone())))
     },
 };
+
+/// As [`AT_ZONE`] of an instant, for the key of a frame that goes by days. Local times are in the order of their instants,
+/// but for those beside a change of the clocks.
+pub(crate) const IN_ORDER: Scalar = Scalar {
+    name: "local_in_order",
+    takes: |kinds| (kinds.len() == 2).then(|| vec![ColumnType::TimestampTz.arrow(), DataType::Utf8View]),
+    gives: |_| ColumnType::Timestamp.arrow(),
+    compute: |arguments| {
+        let local = |zone: &Zone, us| {
+            match zone.keeps_order_at(us) {
+            true => zone.local(us),
+            false => Err(Code::Unsupported.error(
+                "not supported: RANGE by days or months over a timestamptz beside a change of the clocks; give hours, \
+                 or order by a timestamp",
+            )),
+        }
+        };
+        Ok(Arc::new(in_zones(&arguments[0], &arguments[1], local)?))
+    },
+};
+
+/// What a function of either kind of timestamp takes these for. A date alone is an instant.
+pub(crate) fn timestamp_for(kinds: &[DataType]) -> DataType {
+    let is_local = kinds.iter().any(|kind| matches!(kind, DataType::Timestamp(_, None)))
+        && !kinds.iter().any(is_instant);
+    if is_local { ColumnType::Timestamp } else { ColumnType::TimestampTz }.arrow()
+}
 
 pub(crate) fn is_instant(kind: &DataType) -> bool {
     matches!(kind, DataType::Timestamp(_, Some(_)))

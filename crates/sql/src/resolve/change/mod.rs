@@ -23,7 +23,7 @@ mod update;
 use std::mem::replace;
 use std::sync::Arc;
 
-use berth_types::{Code, Layout, Result, Table};
+use berth_types::{Code, Column, Layout, Result, Table};
 use datafusion::sql::planner::object_name_to_table_reference;
 use datafusion::sql::sqlparser::ast::{
     DataType, Expr, Function, FunctionArguments, ObjectName, Query, SelectItem, SetExpr, Statement,
@@ -36,6 +36,7 @@ use super::scope::{Origin, Resolver, exact, unsupported};
 use crate::ast::{call, cast, plain_arguments, query, whole};
 use crate::change::{Action, Change, Kind, Needs};
 use crate::error;
+use crate::functions::modifiers::fitting;
 use crate::source::{BY_KEY, Source};
 
 struct Lowering<'a, 'b> {
@@ -187,10 +188,16 @@ impl<'a, 'b> Lowering<'a, 'b> {
         }
     }
 
-    /// Adds a value for each of the table's columns.
+    /// Adds a value for each of the table's columns. Keys are compared, and rows returned, as they will be stored.
     fn add_row(&mut self, rows: &mut Rows, values: Vec<Expr>) -> Vec<Slot> {
         let columns = self.table.columns.iter().zip(values);
-        columns.map(|(column, value)| rows.add(self.fields.named(&column.name), value)).collect()
+        let fitted = |column: &Column, value| match column.modifier {
+            Some(modifier) => fitting(value, modifier, column.textual.is_some(), false),
+            None => value,
+        };
+        columns
+            .map(|(column, value)| rows.add(self.fields.named(&column.name), fitted(column, value)))
+            .collect()
     }
 
     /// The table must be the first relation in the scope of `lowered.rows`.

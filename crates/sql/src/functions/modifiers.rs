@@ -1,0 +1,138 @@
+//! Fits values, or the items of arrays, to the [`Modifier`] of a column or of a cast's type.
+//!
+//! Upstream difference: the lengths of `char` and `varchar` and the precision of a timestamp are passed over.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array, StringViewArray};
+use arrow::datatypes::{DataType, Int64Type};
+use berth_types::{Code, Modifier};
+use datafusion::common::not_impl_err;
+use datafusion::error::Result;
+use datafusion::sql::sqlparser::ast::{self, ArrayElemTypeDef, CharacterLength};
+
+use super::datetime::time::ROUND;
+use super::items::{Items, lists};
+use super::scalar::{Scalar, is_untyped};
+use crate::ast::{call, whole};
+use crate::error::wrap;
+
+/// PostgreSQL's.
+const LENGTH_MAX: u64 = 10 << 20;
+
+/// Each takes a value and the modifier's number. A cast cuts what is too long, where a column refuses it.
+pub(crate) const FUNCTIONS: [Scalar; 5] = [FIT_VARCHAR, FIT_CHAR, CUT_VARCHAR, CUT_CHAR, FIT_PLACES];
+
+const FIT_VARCHAR: Scalar = Scalar {
+    name: "fit_varchar",
+    takes: |kinds| match kinds {
+        [DataType::List(item), _] if is_untyped(item.data_type()) => {
+            Some(vec![DataType::new_list(DataType::Utf8View, true), DataType::Int64])
+        }
+        [text, _] if is_untyped(text) => Some(vec![DataType::Utf8View, DataType::Int64]),
+        _ => None,
+    },
+    gives: |kinds| kinds[0].clone(),
+    compute: |arguments| by_number(arguments, Modifier::Varchar, false),
+};
+const FIT_CHAR: Scalar = Scalar {
+    name: "fit_char",
+    compute: |arguments| by_number(arguments, Modifier::Char, false),
+    ..FIT_VARCHAR
+};
+const CUT_VARCHAR: Scalar = Scalar {
+    name: "cut_varchar",
+    compute: |arguments| by_number(arguments, Modifier::Varchar, true),
+    ..FIT_VARCHAR
+};
+pub(crate) const CUT_CHAR: Scalar = Scalar {
+    name: "cut_char",
+    compute: |arguments| by_number(arguments, Modifier::Char, true),
+    ..FIT_VARCHAR
+};
+const FIT_PLACES: Scalar = Scalar {
+    name: "round_timestamps",
+    takes: |kinds| {
+        let [DataType::List(item), places] = kinds else { return None };
+        let [item, places] = (ROUND.takes)(&[item.data_type().clone(), places.clone()])?.try_into().ok()?;
+        Some(vec![DataType::new_list(item, true), places])
+    },
+    compute: |arguments| by_number(arguments, Modifier::Places, false),
+    ..FIT_VARCHAR
+};
+
+/// That of a type, or of its items.
+pub fn modifier_of(kind: &ast::DataType) -> berth_types::Result<Option<Modifier>> {
+    use ast::DataType as T;
+    let checked = |length: &CharacterLength| match *length {
+        CharacterLength::IntegerLength { length: length @ 1..=LENGTH_MAX, unit: None } => Ok(length as u32),
+        _ => Err(Code::InvalidSetting.error(format!("the length of {kind} must be 1 to {LENGTH_MAX}"))),
+    };
+    Ok(match kind {
+        T::Varchar(Some(length)) | T::CharacterVarying(Some(length)) | T::CharVarying(Some(length)) => {
+            Some(Modifier::Varchar(checked(length)?))
+        }
+        T::Char(length) | T::Character(length) => {
+            Some(Modifier::Char(length.as_ref().map_or(Ok(1), checked)?))
+        }
+        T::Timestamp(Some(places @ ..6), _) => Some(Modifier::Places(*places as u32)),
+        T::Array(ArrayElemTypeDef::SquareBracket(item, _)) => modifier_of(item)?,
+        _ => None,
+    })
+}
+
+/// `value` as a column takes it, or else as a cast does.
+pub fn fitting(value: ast::Expr, modifier: Modifier, is_array: bool, is_cast: bool) -> ast::Expr {
+    let (function, number) = match modifier {
+        Modifier::Varchar(length) => (if is_cast { CUT_VARCHAR } else { FIT_VARCHAR }, length),
+        Modifier::Char(length) => (if is_cast { CUT_CHAR } else { FIT_CHAR }, length),
+        Modifier::Places(places) => (if is_array { FIT_PLACES } else { ROUND }, places),
+    };
+    call(function.name, [value, whole(number.into())])
+}
+
+fn by_number(arguments: &[ArrayRef], modifier: fn(u32) -> Modifier, cuts: bool) -> Result<ArrayRef> {
+    let mut numbers = arguments[1].as_primitive::<Int64Type>().iter();
+    let Some(first) = numbers.next() else { return Ok(arguments[0].clone()) };
+    match first.and_then(|number| u32::try_from(number).ok()).filter(|_| numbers.all(|other| other == first))
+    {
+        Some(number) => fitted(&arguments[0], modifier(number), cuts),
+        None => not_impl_err!("a type's modifier that is not a constant"),
+    }
+}
+
+pub(crate) fn fitted(values: &ArrayRef, modifier: Modifier, cuts: bool) -> Result<ArrayRef> {
+    if values.data_type().is_list() {
+        let items = Items::of(values);
+        return Ok(lists(items.offsets, fitted(&items.values, modifier, cuts)?, values));
+    }
+    match modifier {
+        Modifier::Places(places) => {
+            (ROUND.compute)(&[values.clone(), Arc::new(Int64Array::from_value(places.into(), values.len()))])
+        }
+        Modifier::Varchar(length) if values.as_string_view().lengths().all(|bytes| bytes <= length) => {
+            Ok(values.clone())
+        }
+        _ => {
+            let each = |text: Option<_>| text.map(|text| fitted_text(text, modifier, cuts)).transpose();
+            let texts: berth_types::Result<StringViewArray> =
+                values.as_string_view().iter().map(each).collect();
+            Ok(Arc::new(texts.map_err(wrap)?))
+        }
+    }
+}
+
+/// Spaces past the length are always cut.
+pub fn fitted_text(text: &str, modifier: Modifier, cuts: bool) -> berth_types::Result<&str> {
+    let (length, name) = match modifier {
+        Modifier::Varchar(length) => (length, "character varying"),
+        Modifier::Char(length) => (length, "character"),
+        Modifier::Places(_) => return Ok(text),
+    };
+    let (kept, rest) =
+        text.split_at(text.char_indices().nth(length as usize).map_or(text.len(), |(at, _)| at));
+    if !cuts && rest.bytes().any(|byte| byte != b' ') {
+        return Err(Code::TextTooLong.error(format!("value too long for type {name}({length})")));
+    }
+    Ok(if matches!(modifier, Modifier::Char(_)) { kept.trim_end_matches(' ') } else { kept })
+}

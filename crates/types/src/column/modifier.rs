@@ -1,0 +1,34 @@
+//! What a type's declaration says of the values that are written to a column. In an array it is about the items.
+//!
+//! Invariant: every stored value has been fitted to its column's modifier, so fitting it again changes nothing.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Modifier {
+    /// At most so many characters.
+    Varchar(u32),
+    /// The same, and spaces at the end mean nothing. They are not stored.
+    Char(u32),
+    /// A timestamp is rounded to so many places of a second, which are fewer than six.
+    Places(u32),
+}
+
+impl Modifier {
+    /// Builds of an earlier feature version would pass over it.
+    pub const SINCE_FEATURE_VERSION: u32 = 4;
+
+    /// Whether some value that fits `earlier` would be refused or changed by `later`.
+    pub fn narrows(earlier: Option<Modifier>, later: Option<Modifier>) -> bool {
+        later.is_some_and(|later| !earlier.is_some_and(|earlier| later.holds(earlier)))
+    }
+
+    fn holds(self, earlier: Modifier) -> bool {
+        use Modifier::{Char, Places, Varchar};
+        match (earlier, self) {
+            (Varchar(less) | Char(less), Varchar(more)) | (Char(less), Char(more)) => less <= more,
+            (Places(less), Places(more)) => less <= more,
+            _ => false,
+        }
+    }
+}

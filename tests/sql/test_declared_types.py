@@ -1,0 +1,88 @@
+"""What a definition says of its values holds on every way in, and after a restore. `tests/slt` has the statements."""
+
+from datetime import UTC, datetime
+from zoneinfo import ZoneInfo
+
+import psycopg
+import pyarrow
+import pytest
+from adbc_driver_flightsql import dbapi as flight
+
+from cluster import ask
+
+COLUMNS = "code CHAR(5) PRIMARY KEY, name VARCHAR(4), at TIMESTAMP(0)"
+WRITTEN = ("OSL  ", "Oslo  ", datetime(2024, 1, 1, 10, 0, 0, 600_000))
+STORED = ("OSL", "Oslo", datetime(2024, 1, 1, 10, 0, 1))
+
+
+def copy(db, table, row, options):
+    with db.cursor().copy(f"COPY {table} FROM STDIN ({options})") as rows:
+        rows.set_types(["text", "text", "timestamp"])
+        rows.write_row(row)
+
+
+@pytest.mark.parametrize("way", ["values", "text", "binary", "feed", "flight", "load"])
+def test_every_way_in_fits_its_values(cluster, db, tmp_path, way):
+    table = f"by_{way}"
+
+    def write(row):
+        if way == "values":
+            db.execute(f"INSERT INTO {table} VALUES (%s, %s, %s)", row)
+        elif way == "flight":
+            login = {"username": db.info.user, "password": db.info.password}
+            address = cluster.coordinators[0].http.replace("http", "grpc")
+            with flight.connect(address, db_kwargs=login, autocommit=True) as link, link.cursor() as cursor:
+                cursor.adbc_ingest(table, pyarrow.table([[it] for it in row], ["code", "name", "at"]), mode="append")
+        elif way == "load":
+            (tmp_path / "rows.csv").write_text("code,name,at\n" + ",".join(map(str, row)) + "\n")
+            if (done := cluster.load(table, tmp_path / "rows.csv", check=False)).returncode:
+                raise psycopg.DataError(done.stderr)
+        else:
+            copy(db, table, row, "MODE upsert" if way == "feed" else f"FORMAT {way}")
+
+    db.execute(f"CREATE TABLE {table} ({COLUMNS})")
+    write(WRITTEN)
+    with pytest.raises((psycopg.DataError, flight.Error), match="too long"):
+        write(("BGO", "Bergen", WRITTEN[2]))
+    assert ask(db, f"SELECT * FROM {table} WHERE code = %s", [WRITTEN[0]]) == [STORED]
+
+
+def test_a_restored_definition_means_the_same(cluster, db, tmp_path):
+    db.execute("SET TIME ZONE 'Asia/Tokyo'")
+    db.execute(f"CREATE TABLE saved ({COLUMNS}, since TIMESTAMPTZ DEFAULT '2024-01-01 09:00')")
+    db.execute(f"SET TIME ZONE 'UTC'; BACKUP TO '{tmp_path}'")
+    db.execute(f"RESTORE TABLE saved AS restored FROM '{tmp_path}'")
+    copy(db, "restored (code, name, at)", WRITTEN, "FORMAT text")
+    assert ask(db, "SELECT * FROM restored") == [(*STORED, datetime(2024, 1, 1, tzinfo=UTC))]
+    assert ask(db, "UPDATE restored SET name = 'Bergen'") == "22001"
+
+
+@pytest.mark.parametrize("last", ["write", "alter"])
+def test_a_narrower_length_conflicts_with_a_write_beside_it(cluster, last):
+    cluster.sql(f"CREATE TABLE last_{last} (name TEXT)")
+    with cluster.connect() as write, cluster.connect() as alter:
+        write.execute(f"BEGIN; INSERT INTO last_{last} VALUES ('Bergen')")
+        alter.execute(f"BEGIN; ALTER TABLE last_{last} ALTER name TYPE VARCHAR(4)")
+        winner, loser = (alter, write) if last == "write" else (write, alter)
+        winner.execute("COMMIT")
+        assert ask(loser, "COMMIT") == "40001"
+
+
+@pytest.mark.parametrize("zone", ["UTC", "America/New_York"])
+def test_a_view_of_the_months_of_a_date_serves_any_zone(cluster, db, zone):
+    table = f"due_{len(zone)}"
+    db.execute(f"CREATE TABLE {table} AS SELECT date '2024-01-01' + g::int AS day FROM generate_series(0, 90) g")
+    db.execute(
+        f"CREATE MATERIALIZED VIEW {table}_v AS SELECT date_trunc('month', day), count(*) FROM {table} GROUP BY 1"
+    )
+    db.execute(f"SET TIME ZONE '{zone}'")
+    for key in ["date_trunc('month', day)", "date_trunc('year', day)::date", "to_char(date_trunc('month', day), 'MM')"]:
+        sql = f"SELECT {key}, count(*) FROM {table} WHERE date_trunc('month', day) >= '2024-02-01' GROUP BY 1"
+        assert f"View {table}_v: used" in str(ask(db, f"EXPLAIN {sql}"))
+        assert sum(count for _, count in ask(db, sql)) == 60
+    db.execute(f"CREATE MATERIALIZED VIEW {table}_d AS SELECT date_trunc('day', day), count(*) FROM {table} GROUP BY 1")
+    for other in ["UTC", "Asia/Tokyo"]:
+        db.execute(f"SET TIME ZONE '{other}'")
+        sql = f"SELECT date_trunc('day', day), count(*) FROM {table} GROUP BY 1 ORDER BY 1"
+        assert f"View {table}_d: used" in str(ask(db, f"EXPLAIN {sql}"))
+        assert ask(db, sql)[0] == (datetime(2024, 1, 1, tzinfo=ZoneInfo(other)), 1)
