@@ -13,5 +13,3 @@ Subscripts are marked as parts of a chain, and a wrong number of them gives NULL
 
 **Cost.** As in PostgreSQL, `tags || 'x'` is now `22P02`, `(array_agg(tags))[1]` is NULL, and a result cannot hold an array of arrays of different
 lengths (`0A000`).
-
-**What is left.** `||` of an array of decimals and one of floats, and a bare float parameter beside a decimal in `VALUES`, still round the float.

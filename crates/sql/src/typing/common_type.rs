@@ -22,6 +22,7 @@ use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::scalar::ScalarValue;
 
 use super::{array_operators, final_types, operators, quoted, rows, tagged};
+use crate::functions::arrays::dimensions;
 use crate::functions::datetime::interval_order::has_range_of_intervals;
 use crate::functions::datetime::intervals::SPAN;
 use crate::functions::datetime::zone::is_instant;
@@ -160,7 +161,7 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             let changed = unify_all(tested.map(Box::as_mut).collect(), schema);
             Transformed::new_transformed(expr, changed).transform_data(|expr| with_common_type(expr, schema))
         }
-        Expr::ScalarFunction(call) if call.name() == "make_array" => {
+        Expr::ScalarFunction(call) if ["make_array", "array_concat"].contains(&call.name()) => {
             let changed = unify_all(call.args.iter_mut().collect(), schema);
             Ok(Transformed::new_transformed(expr, changed))
         }
@@ -302,13 +303,16 @@ fn unify_all(peers: Vec<&mut Expr>, schema: &DFSchema) -> bool {
 }
 
 fn unify(peers: Vec<&mut Expr>, kinds: &[DataType]) -> bool {
-    let has_float = kinds.iter().any(DataType::is_floating);
+    let has_float = kinds.iter().any(|kind| dimensions(kind).1.is_floating());
     let timestamp = common_timestamp(kinds.iter());
     let mut changed = false;
     for (peer, kind) in peers.into_iter().zip(kinds) {
         let to = match timestamp {
             Some(timestamp) if *kind == DataType::Date32 || kind.is_string() => timestamp.clone(),
             _ if has_float && kind.is_decimal() => DataType::Float64,
+            _ if has_float && let (count @ 1.., DataType::Decimal128(..)) = dimensions(kind) => {
+                (0..count).fold(DataType::Float64, |item, _| DataType::new_list(item, true))
+            }
             _ => continue,
         };
         *peer = cast(std::mem::take(peer), to);

@@ -97,12 +97,16 @@ fn keep_floats(cells: Vec<&mut Expr>) -> bool {
     let has_type = |value: &Expr, test: fn(&DataType) -> bool| {
         value.get_type(&DFSchema::empty()).is_ok_and(|kind| test(&kind))
     };
-    let is_cast = |cell: &Expr, from| matches!(cell, Expr::Cast(to) if to.field.data_type().is_decimal() && has_type(&to.expr, from));
-    if !cells.iter().any(|cell| is_cast(cell, DataType::is_floating)) {
+    // Filling in a parameter leaves its name round the cell.
+    let is_float_cast = |cell: &Expr| {
+        let cell = if let Expr::Alias(alias) = cell { &alias.expr } else { cell };
+        matches!(cell, Expr::Cast(to) if to.field.data_type().is_decimal() && has_type(&to.expr, DataType::is_floating))
+    };
+    if !cells.iter().any(|cell| is_float_cast(cell)) {
         return false;
     }
     for cell in cells {
-        let value = match std::mem::take(cell) {
+        let value = match std::mem::take(cell).unalias() {
             Expr::Cast(to) if has_type(&to.expr, DataType::is_floating) => *to.expr,
             other => other,
         };
