@@ -127,3 +127,10 @@ def test_a_plain_numeric_holds_any_number(db):
         ask(db, f"INSERT INTO wide SELECT {value}")
     found = ask(db, "SELECT v FROM wide ORDER BY v")
     expect(found == [(Decimal(value),) for value in values], found)
+
+
+def test_a_materialized_view_groups_equal_jsonb_values(db):
+    db.execute("CREATE TABLE document (id INTEGER, j JSONB)")
+    db.execute("INSERT INTO document VALUES (1, '1'), (2, '1.0'), (3, '2.50')")
+    db.execute("CREATE MATERIALIZED VIEW by_document AS SELECT j, count(*) AS n FROM document GROUP BY j")
+    assert db.execute("SELECT j::text, n FROM by_document ORDER BY n").fetchall() == [("2.50", 1), ("1", 2)]

@@ -92,8 +92,11 @@ fn elements(array: &Expr) -> Option<Vec<Expr>> {
                 return None;
             };
             let typed = |element| match **item {
-                DataType::Text | DataType::Varchar(None) => element,
-                _ => cast(element, item.as_ref().clone()),
+                // The catalog's types, such as `name` and `oid`, have no casts.
+                DataType::Text | DataType::Varchar(None) | DataType::Custom(..) | DataType::Regclass => {
+                    element
+                }
+                _ => super::desugared_cast(cast(element, item.as_ref().clone())),
             };
             Some(elements(expr)?.into_iter().map(typed).collect())
         }

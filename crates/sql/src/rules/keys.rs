@@ -5,6 +5,8 @@
 use std::mem::take;
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
+use berth_types::JSONB;
 use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::Result;
@@ -20,6 +22,8 @@ use crate::functions::keys::{
     CANONICAL, ORDER_KEY, has_parts, has_spellings, is_told_apart, shows_spellings,
 };
 use crate::functions::number::arithmetic::Arithmetic;
+use crate::functions::text::print::AS_TEXT;
+use crate::functions::text::reading::STORED;
 
 /// For a test of equality. Each keeps its type.
 pub(super) fn for_equality<'a>(
@@ -93,10 +97,9 @@ pub(super) fn regroup(plan: LogicalPlan) -> Result<LogicalPlan> {
         replaced.push((key.clone(), CANONICAL.call(vec![value.clone()]).alias(&same)));
         // A volatile key cannot be computed a second time.
         let output = if shows_spellings(field.data_type()) && !value.is_volatile() {
-            let is_flat = !has_parts(field.data_type());
-            calls
-                .push(if is_flat { MIN.call(vec![value]) } else { first_value(value, vec![]) }.alias(&shown));
-            if has_sets { when(ident(same).is_not_null(), ident(shown)).end()? } else { ident(shown) }
+            let (call, shown) = one_of_group(value, field.data_type(), &shown);
+            calls.push(call);
+            if has_sets { when(ident(same).is_not_null(), shown).end()? } else { shown }
         } else {
             ident(same)
         };
@@ -115,4 +118,17 @@ pub(super) fn regroup(plan: LogicalPlan) -> Result<LogicalPlan> {
     }
     let grouped = LogicalPlan::Aggregate(Aggregate::try_new(input.clone(), keys, calls)?);
     Ok(LogicalPlan::Projection(Projection::try_new(outputs, Arc::new(grouped))?))
+}
+
+/// An aggregate of this `name` that picks a value, and what reads it.
+fn one_of_group(value: Expr, kind: &DataType, name: &str) -> (Expr, Expr) {
+    match kind {
+        // A materialized view can keep the least of texts.
+        &JSONB => {
+            let read = STORED.call(vec![ident(name), lit(ScalarValue::LargeBinary(None))]);
+            (MIN.call(vec![AS_TEXT.call(vec![value])]).alias(name), read)
+        }
+        _ if has_parts(kind) => (first_value(value, vec![]).alias(name), ident(name)),
+        _ => (MIN.call(vec![value]).alias(name), ident(name)),
+    }
 }
