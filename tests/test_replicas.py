@@ -186,7 +186,7 @@ def test_a_query_outlives_the_disks_of_all_holders_lost_in_turn(trickle):
         for worker, before in [(worker, merges(worker)) for worker in cluster.workers]:
             wait_until(lambda: merges(worker) > before + BUCKETS, "compaction")
         for worker in cluster.workers:
-            # Only one process may be seen to die under the query, since a second death fails it by design.
+            # One dies as a process, and the others as machines do.
             if worker is cluster.workers[0]:
                 worker.kill()
             else:

@@ -242,7 +242,7 @@ def under_single_faults(record, kind):
 def availability(record):
     """One in a thousand may fail, of those that met a failed worker."""
     for kind in [*DOCUMENTED, "login"]:
-        events = [(e, roles) for e, roles in under_single_faults(record, kind) if not met_two_deaths(record, e)]
+        events = [(e, roles) for e, roles in under_single_faults(record, kind) if not looked_like_a_killer(record, e)]
         allowed = sum("worker" in roles for _, roles in events) / 1000
         failures = [(e, roles) for e, roles in events if failed(e) and (e["error"], roles) != ("40003", {"catalog"})]
         for event, roles in failures:
@@ -254,28 +254,28 @@ def old_versions_stay_readable(record):
     """Slow queries are too few to count among the thousands, so none may fail under single faults."""
     for kind in ["query", "look"]:
         for event, _ in under_single_faults(record, kind):
-            if "timeout_s" in event and failed(event) and not (lost_its_rest(event) or met_two_deaths(record, event)):
+            if "timeout_s" in event and failed(event) and not looked_like_a_killer(record, event):
                 yield f"{kind} {event['id']}: {event['error']} {event['message']}"
 
 
-def met_two_deaths(record, event):
-    """Such a query is given up, in case it is what kills them. The record must show both deaths."""
-    if event.get("error") != "58000" or "two workers died" not in event["message"]:
+def looked_like_a_killer(record, event):
+    """Such a query is given up. The record must show a death while another worker was dead, or four in turn."""
+    if event.get("error") != "58000":
         return False
-    met = during(record, event)
-    return sum(fault["nodes"][0][0] == "worker" and fault["how"] in DEATHS for fault in met) >= 2
-
-
-def lost_its_rest(event):
-    """A result that is partly sent ends with the worker that holds the rest."""
-    return event.get("fetched") and event.get("error") == "58000" and "the rest of the result" in event["message"]
+    deaths = [fault for fault in during(record, event) if fault["nodes"][0][0] == "worker" and fault["how"] in DEATHS]
+    if "two workers died" in event["message"]:
+        return any(
+            first["how"] == "lost for good" or second["began"] < first.get("ended", float("inf"))
+            for first, second in itertools.combinations(sorted(deaths, key=lambda fault: fault["began"]), 2)
+        )
+    return "workers died in turn" in event["message"] and len(deaths) >= 4
 
 
 def planned_changes(record):
     """They fail nothing, but that a stopping coordinator turns away what has not begun, and ends what outlasts it."""
     for kind in DOCUMENTED:
         for event, met in faults_met(record, kind):
-            if met and failed(event) and all(fault["how"] in PLANNED for fault in met) and not lost_its_rest(event):
+            if met and failed(event) and all(fault["how"] in PLANNED for fault in met):
                 stopping = any(["coordinator", event["host"]] in fault["nodes"] for fault in met)
                 turned_away = event["error"] == "57P01" and not event.get("in_transaction")
                 outlasted = "timeout_s" in event and event["ended"] > met[-1]["began"] + COORDINATOR_DRAIN_S

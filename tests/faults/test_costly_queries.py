@@ -254,6 +254,29 @@ def test_a_query_that_meets_two_deaths_is_not_sent_to_a_third_worker(everywhere)
     assert code == "58000" and "two workers died" in message
 
 
+def test_work_that_keeps_meeting_deaths_is_given_up_though_the_workers_come_back(start_cluster):
+    cluster = start_cluster(workers=3, flags=["--worker-set", "threads=1"])
+    cluster.sql(f"CREATE TABLE t WITH (buckets = 1) AS SELECT id FROM {SERIES}")
+
+    def runner():
+        return next(
+            (node for node in cluster.workers if any(it["kind"] == "instance" for it in node.instances())), None
+        )
+
+    with cluster.connect() as db, ThreadPoolExecutor(1) as pool:
+        db.execute("SET berth.skew_splitting = off; SET berth.hedging = off")
+        outcome = pool.submit(sqlstate, db, ENDLESS["scan"])
+        try:
+            for _ in range(4):
+                wait_until(lambda: outcome.done() or runner(), "it to run")
+                assert not outcome.done(), outcome.result()
+                runner().restart()
+            code, message = outcome.result(FREED_WITHIN_S)
+        finally:
+            db.cancel()
+    assert code == "58000" and "4 workers died in turn" in message
+
+
 def test_a_zone_that_goes_down_is_one_death(everywhere):
     cluster, outcome = everywhere
     zone = cluster.workers[::3]

@@ -23,7 +23,6 @@ TOLD_WITHIN_S = 25
 
 
 @pytest.mark.root
-@known_bug("c4: a large load fails on a busy link, with every node well")
 def test_a_load_goes_through_a_slow_link(tmp_path):
     flags = settings("threads=1", "load-memory=1GiB")
     with machines.own_network(), Cluster(tmp_path / "cluster", workers=9, flags=flags) as cluster:
@@ -36,14 +35,11 @@ def test_a_load_goes_through_a_slow_link(tmp_path):
                     copy.write_row((x, os.urandom(1000)))
 
         load(2000)
-        try:
-            load(40_000)
-        except psycopg.errors.SystemError as error:
-            expect(False, error)
+        load(40_000)
+        assert cluster.sql("SELECT count(*) FROM t") == [(42_000,)]
 
 
 @pytest.mark.root
-@known_bug("c9: workers that cannot reach each other cannot read a replicated table")
 def test_a_replicated_table_goes_through_the_coordinator(start_cluster):
     cluster = start_cluster(workers=9, flags=LIGHT)
     with cluster.connect() as db:
@@ -58,7 +54,7 @@ def test_a_replicated_table_goes_through_the_coordinator(start_cluster):
         assert joins("copied")
         with machines.cut(cluster.workers, cluster.workers):
             assert joins("plain")
-            expect(joins("copied"))
+            assert joins("copied")
 
 
 @pytest.mark.root
@@ -91,7 +87,6 @@ def test_a_coordinator_that_is_starting_holds_no_client(start_cluster):
             starting.kill()
 
 
-@known_bug("p1: a query is blamed for two workers that were killed in turn")
 def test_two_restarts_in_turn_do_not_fail_a_query(start_cluster):
     cluster, rows = start_cluster(workers=3, flags=LIGHT), 3000
     cluster.sql(f"CREATE TABLE t WITH (buckets = 24) AS SELECT generate_series(1, {rows}) AS x")
@@ -107,19 +102,18 @@ def test_two_restarts_in_turn_do_not_fail_a_query(start_cluster):
             time.sleep(1)
             wait_until(worker.instances, f"{worker.name} to have work of the query")
             worker.restart()
-        expect(answer.result() == [(sum(len(str(x)) for x in range(1, rows + 1)),)], answer.result())
+        assert answer.result() == [(sum(len(str(x)) for x in range(1, rows + 1)),)]
 
 
 def rows_despite_a_kill(cluster, sql, meanwhile=lambda: time.sleep(1.5)):
     with cluster.connect() as db:
-        db.execute(f"BEGIN; DECLARE c CURSOR FOR {sql}; MOVE 1000 IN c")
+        db.execute(f"BEGIN; DECLARE c CURSOR FOR {sql}")
+        first = db.execute("FETCH 1000 FROM c").fetchall()
         meanwhile()
         victim = max(cluster.workers, key=lambda worker: len(worker.instances()))
         victim.kill()
         try:
-            return 1000 + db.execute("MOVE ALL IN c").rowcount
-        except psycopg.errors.SystemError as error:
-            return str(error)
+            return first + db.execute("FETCH ALL FROM c").fetchall()
         finally:
             victim.start()
             wait_until(lambda: cluster.sql("SELECT bool_and(state = 'up') FROM system.workers")[0][0], "all to be up")
@@ -137,18 +131,22 @@ def notes(tmp_path_factory):
     assert not cluster.panics()
 
 
-@known_bug("x8: a large sorted or ranked result fails when one worker dies", race=True)
 def test_a_result_with_one_possible_order_is_made_again(notes):
-    for sql, rows in {
-        "SELECT id, note, rank() OVER (ORDER BY id) FROM s": 1_500_000,
-        "SELECT id, note, name FROM s JOIN c USING (customer) ORDER BY customer, id": 1_500_000,
-        "SELECT note, count(*), max(id) FROM s GROUP BY note ORDER BY 3": 1_500_000,
-        "SELECT id, note FROM s ORDER BY id LIMIT 1400000": 1_400_000,
+    ids = list(range(1, 1_500_001))
+    ranked = rows_despite_a_kill(notes, "SELECT id, note, rank() OVER (ORDER BY id) FROM s")
+    assert sorted(id for id, _, rank in ranked if id == rank) == ids and len(ranked) == len(ids)
+    for sql, (column, expected) in {
+        "SELECT id, note, name FROM s JOIN c USING (customer) ORDER BY customer, id": (
+            0,
+            sorted(ids, key=lambda id: id * 7919 % 600000),
+        ),
+        "SELECT note, count(*), max(id) FROM s GROUP BY note ORDER BY 3": (2, ids),
+        "SELECT id, note FROM s ORDER BY id LIMIT 1400000": (0, ids[:1_400_000]),
     }.items():
-        expect(rows_despite_a_kill(notes, sql) == rows, sql)
+        is_right = [row[column] for row in rows_despite_a_kill(notes, sql)] == expected
+        assert is_right, sql
 
 
-@known_bug("p2: one kill fails a large result that has avg or a sum of floats, or whose reader paused", race=True)
 def test_everyday_large_results_are_made_again(notes):
     def change_rows():
         for second in range(30):
@@ -156,8 +154,10 @@ def test_everyday_large_results_are_made_again(notes):
             time.sleep(1)
 
     for aggregate in "avg(customer)", "sum(f)":
-        expect(rows_despite_a_kill(notes, f"SELECT note, {aggregate} FROM s GROUP BY 1") == 1_500_000, aggregate)
-    expect(rows_despite_a_kill(notes, "SELECT * FROM s WHERE id <= 500000", change_rows) == 500_000)
+        rows = rows_despite_a_kill(notes, f"SELECT note, {aggregate} FROM s GROUP BY 1")
+        assert len(rows) == len({note for note, _ in rows}) == 1_500_000, aggregate
+    rows = rows_despite_a_kill(notes, "SELECT * FROM s WHERE id <= 500000", change_rows)
+    assert sorted((id, f) for id, _, f, _ in rows) == [(id, id * 0.25) for id in range(1, 500_001)]
 
 
 @known_bug("n6: a graceful stop cuts replies over HTTP and Flight SQL")

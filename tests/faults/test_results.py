@@ -123,6 +123,70 @@ def test_rows_that_would_come_out_otherwise_are_not_mixed_with_those_that_were_s
     assert failure.value.sqlstate == "58000"
 
 
+def read_through_a_lost_input(cluster, db, sql, rows, kills=1):
+    """Adds to `rows` all that arrives, also before an error. The victims hold inputs of the waves that are yet to run."""
+
+    def inputs_on(node):
+        return sum(entry["kind"] == "buffer" and entry["fragment"] < last for entry in node.instances())
+
+    db.execute("SET berth.always_split = on; SET berth.inline_bytes = '1MB'")
+    with db.transaction():
+        db.execute(f"DECLARE c CURSOR FOR {sql}")
+        for _ in range(kills):
+            rows += db.execute("FETCH 20001 FROM c").fetchall()
+            time.sleep(0.7)
+            last = max(entry["fragment"] for node in cluster.workers for entry in node.instances())
+            max(cluster.workers, key=inputs_on).restart()
+            wait_until(lambda: cluster.sql("SELECT bool_and(state = 'up') FROM system.workers")[0][0], "all to be up")
+            rows += db.execute("FETCH 50000 FROM c").fetchall()
+        while more := db.execute("FETCH 1000 FROM c").fetchall():
+            rows += more
+
+
+NUMBERS = list(range(ROWS))
+# Inputs that the planner cannot vouch for, and which yet come out the same. Each has the first column of its answer.
+REPLAYED = {
+    "SELECT row_number() OVER (ORDER BY n) - 1 AS r, body FROM notes ORDER BY r": NUMBERS,
+    "SELECT n, body FROM notes ORDER BY n DESC OFFSET 10 LIMIT 230000": NUMBERS[::-1][10:230_010],
+    "SELECT DISTINCT ON (n) n, body FROM (SELECT n + 0 AS n, body FROM notes) t ORDER BY n, body": NUMBERS,
+}
+
+
+@pytest.mark.parametrize("sql", REPLAYED)
+def test_an_input_that_may_differ_is_made_again_and_checked(cluster, db, sql):
+    read_through_a_lost_input(cluster, db, sql, rows := [], kills=2)
+    assert [row[0] for row in rows] == REPLAYED[sql]
+
+
+def test_groups_are_known_by_their_keys_whatever_their_floats_add_up_to(cluster, db):
+    sql = """SELECT n / 4, repeat(min(body), 4), sum(sqrt(n::FLOAT8)), string_agg((n % 4)::TEXT, '')
+        FROM notes GROUP BY 1"""
+    read_through_a_lost_input(cluster, db, sql, rows := [], kills=1)
+    assert sorted(row[0] for row in rows) == list(range(ROWS // 4))
+    for key, _, total, digits in rows:
+        assert sorted(digits) == list("0123") and abs(total - sum((4 * key + n) ** 0.5 for n in range(4))) < 1e-6
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT n, body FROM notes ORDER BY random() LIMIT 230000",
+        "SELECT n, body FROM notes WHERE random() < 0.9 ORDER BY n",
+        "SELECT n, body, row_number() OVER (ORDER BY n % 2, random()) FROM notes",
+    ],
+)
+def test_an_input_that_does_differ_adds_no_row(cluster, db, sql):
+    with pytest.raises(psycopg.OperationalError, match="the rest of the result"):
+        read_through_a_lost_input(cluster, db, sql, rows := [])
+    assert len({row[0] for row in rows}) == len(rows)
+
+
+def test_a_limit_does_not_end_a_result_that_came_out_otherwise(cluster, db):
+    db.execute(WHOLE_BUCKETS)
+    with pytest.raises(psycopg.OperationalError, match="the rest of the result"):
+        read_through_a_loss(cluster, db, "SELECT n, body, random() FROM bulky LIMIT 110000", signal.SIGKILL)
+
+
 def test_the_workers_wait_for_a_client_that_does_not_read(cluster, db):
     before = scanned_rows(cluster)
     with db.transaction():

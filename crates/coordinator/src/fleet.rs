@@ -133,6 +133,14 @@ impl Fleet {
         self.state.lock().peers[worker.index()].clone()
     }
 
+    /// A worker may have taken over the address of one that is gone.
+    pub fn worker_at(&self, address: std::net::SocketAddr) -> Option<WorkerId> {
+        let State { members, tracker, .. } = &*self.state.lock();
+        let there = (0..).map(WorkerId).zip(members.iter()).filter(|(_, member)| member.address == address);
+        let there = there.filter(|(_, member)| member.state != MemberState::Removed);
+        there.map(|(worker, _)| worker).min_by_key(|worker| tracker.is_suspected(*worker))
+    }
+
     pub fn count(&self, health: Health) -> usize {
         self.tracker().views().iter().filter(|view| view.health == health).count()
     }

@@ -37,7 +37,7 @@ const PROFILED_COST_US_MIN: u64 = 500_000;
 /// How long a client may leave a large result unread while a worker holds the rest of it.
 const UNREAD_MAX: Duration = Duration::from_secs(60);
 
-/// How long it may do so before a result that is wholly made stops holding back its version.
+/// How long it may do so before a result that is wholly made is spooled, so that it stops holding back its version.
 const UNREAD_WHILE_PINNED_MAX: Duration = Duration::from_secs(10);
 
 /// What ends a query from outside.
@@ -50,7 +50,7 @@ struct Bounds {
 /// An admitted query, and what it holds until its last row has been read.
 struct Admitted {
     execution: QueryExecution,
-    /// Lets lost rows be made again. A cursor that sits idle on a finished result gives it up.
+    /// Lets lost rows be made again. It is given up once the last row has left the workers.
     pinned: Option<Pin>,
 }
 
@@ -110,7 +110,7 @@ impl Coordinator {
             live.record().totals.rows = first.iter().map(|batch| batch.num_rows() as u64).sum();
             while request.mode == Mode::Analyze && !admitted.execution.outbox.is_finished() {
                 admitted.execution.step().await?;
-                while let Some(batch) = admitted.execution.outbox.pop() {
+                while let Some(batch) = admitted.execution.outbox.pop()? {
                     live.record().totals.rows += batch.num_rows() as u64;
                 }
             }
@@ -431,18 +431,22 @@ impl Admitted {
         let execution = &mut self.execution;
         let mut unread_since = Instant::now();
         let mut has_read = pin!(client.notified());
+        let mut disk = execution.workers.coordinator.memory.disk();
         while execution.outbox.has_rows() || !execution.outbox.is_finished() {
             let (has_rows, is_finished) = (execution.outbox.has_rows(), execution.outbox.is_finished());
             if !has_rows {
                 unread_since = Instant::now();
             }
-            if is_finished || unread_since.elapsed() > UNREAD_WHILE_PINNED_MAX && execution.is_result_made() {
+            if is_finished {
                 self.pinned = None;
+            } else if unread_since.elapsed() > UNREAD_WHILE_PINNED_MAX && execution.is_result_made() {
+                // Without room on the disk, the rest stays on the workers.
+                disk.take_if(|disk| execution.outbox.spool(disk).is_err());
             }
             tokio::select! {
                 biased;
                 Ok(room) = batches.reserve(), if has_rows => {
-                    let batch = execution.outbox.pop().expect("it has rows");
+                    let batch = execution.outbox.pop()?.expect("it has rows");
                     execution.live.record().totals.rows += batch.num_rows() as u64;
                     room.send(batch);
                     unread_since = Instant::now();

@@ -58,9 +58,9 @@ pub fn plan_with_views(
     options: &Options,
 ) -> Result<Plan> {
     berth_sql::parse::with_statement(sql, |statement| {
-        let Distributed { bound, columns, root, assembly, result, notes } =
+        let Distributed { bound, columns, root, assembly, result, inexact, notes } =
             distributed(statement, parameters, (tables, views), options)?;
-        let graph = fragment::graph(&root, assembly, &result, &columns, options)?;
+        let graph = Graph { inexact, ..fragment::graph(&root, assembly, &result, &columns, options)? };
         let named = bound.bindings.iter().map(|binding| binding.key.clone()).collect();
         let Bound { tables, passed_over, change, reusable, .. } = bound;
         Ok(Plan { graph, tables, named, passed_over, change, reusable, notes })
@@ -99,6 +99,7 @@ struct Distributed {
     assembly: Assembly,
     /// The answer's columns, with their names.
     result: Vec<(Col, String)>,
+    inexact: Vec<usize>,
     notes: Vec<Note>,
 }
 
@@ -120,8 +121,17 @@ fn distributed(
     let sources: Vec<_> =
         sources.filter_map(|source| Some(tables.get(&source.table.name)?.table.clone())).collect();
     bound.tables.extend(sources);
+    let inexact = tree.inexact_columns(&result, &columns);
     let (root, assembly) = distribute::distribute(&tree, &result, &mut columns, options);
     let names =
         bound.plan.schema().fields().iter().map(|field| berth_sql::column_name(field.name()).to_owned());
-    Ok(Distributed { result: result.into_iter().zip(names).collect(), bound, columns, root, assembly, notes })
+    Ok(Distributed {
+        result: result.into_iter().zip(names).collect(),
+        bound,
+        columns,
+        root,
+        assembly,
+        inexact,
+        notes,
+    })
 }

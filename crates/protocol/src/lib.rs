@@ -9,6 +9,7 @@ pub mod backups;
 pub mod coordinators;
 pub mod data;
 pub mod members;
+pub mod proxied;
 pub mod query;
 pub mod rollups;
 pub mod seals;
@@ -19,6 +20,10 @@ use berth_rpc::{Call, Parties};
 const fn parties(number: u16) -> Parties {
     match number {
         query::ProxyFetch::NUMBER
+        | proxied::Proxied::<data::Describe>::NUMBER
+        | proxied::Proxied::<data::FetchSegments>::NUMBER
+        | proxied::Proxied::<seals::DescribeSeals>::NUMBER
+        | proxied::Proxied::<seals::FetchRange>::NUMBER
         | members::Heartbeat::NUMBER
         | members::Locate::NUMBER
         | rollups::ListRollups::NUMBER

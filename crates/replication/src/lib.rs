@@ -10,7 +10,7 @@
 //! | `repair`, `pull`, `stalls` | anti-entropy: fetches the heads that it lacks from its peers |
 //! | `mend` | pieces together a head that no one peer can prove |
 //! | `sealing` | builds, copies and installs sealed files |
-//! | `transfer` | moves segments and files between workers |
+//! | `transfer`, `peers` | moves segments and files between workers, through a coordinator if need be |
 //! | `maintenance`, `sweeping`, `disk` | compaction, garbage collection, scrubbing, and the disk's health |
 //! | `views` | which rows it keeps materialized views' rollups of |
 //!
@@ -30,6 +30,7 @@ mod leftovers;
 mod maintenance;
 mod mend;
 mod metrics;
+mod peers;
 mod pull;
 mod repair;
 mod sealing;
@@ -59,6 +60,7 @@ use crate::disk::Fault;
 use crate::heartbeat::Contact;
 use crate::identity::Identity;
 use crate::metrics::Counters;
+use crate::peers::Detours;
 use crate::pull::{KEYS_PER_PULL, Pulls};
 use crate::sealing::Sealer;
 use crate::stalls::Stalls;
@@ -95,6 +97,7 @@ pub struct Replicas {
     log_writer: LogWriter,
     checks: Checks,
     pulls: Pulls,
+    detours: Detours,
     stalls: Mutex<Stalls>,
     mend_rests: Mutex<mend::Rests>,
     sweeper: Arc<Mutex<Sweeper>>,
@@ -134,6 +137,7 @@ impl Replicas {
             identity,
             log_writer: LogWriter::start()?,
             pulls: Pulls::default(),
+            detours: Detours::default(),
             stalls: Mutex::default(),
             mend_rests: Mutex::default(),
             sweeper: Arc::default(),

@@ -2,11 +2,11 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use berth_protocol::data::{Describe, ListStalls, Stall};
 use berth_protocol::members::Locate;
-use berth_rpc::{Call, Router};
+use berth_rpc::Router;
 use berth_storage::Intent;
 use berth_types::{Code, Depth, Head, ReplicaKey, Result};
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -18,14 +18,12 @@ use tokio::sync::{Notify, Semaphore};
 use crate::Replicas;
 use crate::desired_state::Current;
 use crate::download::{Peers, Sources};
+use crate::peers::{CALL_DEADLINE, TIMEOUT};
 
 pub(crate) const KEYS_PER_PULL: usize = 256;
 /// A peer may compact, or find its own copy damaged, between describing a head and sending it. And the voters of a
 /// replicated table may be slow to answer all the workers that want it at once.
 const ROUNDS: usize = 3;
-const TIMEOUT: Duration = Duration::from_secs(3);
-/// For a peer that answers probes while its disk hangs.
-const CALL_DEADLINE: Duration = Duration::from_secs(30);
 const AWAITED_PULLS_MAX: usize = 4;
 
 #[derive(Clone, Copy)]
@@ -83,16 +81,13 @@ impl Replicas {
     pub(crate) async fn locate(&self, coordinator: SocketAddr, keys: Vec<ReplicaKey>) -> Result<Peers> {
         let locate = Locate { keys };
         let mut peers = Peers::new();
-        for (&key, voters) in locate.keys.iter().zip(self.call(coordinator, &locate).await?) {
+        let located = self.call_within(coordinator, &locate, TIMEOUT, CALL_DEADLINE).await?;
+        for (&key, voters) in locate.keys.iter().zip(located) {
             for voter in voters.into_iter().filter(|voter| *voter != self.config.address) {
                 peers.entry(voter).or_default().push(key);
             }
         }
         Ok(peers)
-    }
-
-    pub(crate) async fn call<T, C: Call<Reply = Result<T>>>(&self, to: SocketAddr, call: &C) -> Result<T> {
-        self.call_within(to, call, TIMEOUT, CALL_DEADLINE).await
     }
 
     /// Claims only what it is fetching right now, so that a query or a commit can get a replica ahead of the rest.

@@ -24,7 +24,7 @@ pub enum Kind {
     /// A call whose reply nobody waits for.
     Notice = 1,
     Reply = 2,
-    /// The peer sends it straight back.
+    /// The answering end sends it straight back, and also sends one unasked while it is slow to receive.
     Probe = 3,
     /// In place of a reply: the call was not run, and the body is a text that says why.
     Refusal = 4,
@@ -105,6 +105,11 @@ impl<R: AsyncRead + Unpin> Reader<R> {
             }
             heard();
         }
+    }
+
+    /// Whether no part of another frame has been read.
+    pub fn is_drained(&self) -> bool {
+        self.buffer.is_empty()
     }
 
     fn take(&mut self, length: usize) -> io::Result<Frame> {

@@ -5,7 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -21,6 +21,8 @@ use crate::{Call, Parties, Pending, Security, Unauthenticated};
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 /// Callers probe while they wait and hang up when idle, so a connection this quiet has lost its caller.
 const QUIET_MAX: Duration = Duration::from_secs(720);
+/// On a slow link a caller's probe waits behind its calls. So it is answered unasked while those keep arriving.
+const PROBE_WHILE_READING_EVERY: Duration = Duration::from_millis(100);
 
 type Handler = Box<dyn Fn(&Frame) -> Result<BoxFuture<'static, Vec<u8>>, String> + Send + Sync>;
 
@@ -161,7 +163,15 @@ async fn answer(
     heard: &AtomicBool,
 ) -> io::Result<()> {
     let mut running = JoinSet::new();
+    let mut reading_since = None;
     loop {
+        let hear = || {
+            heard.store(true, Relaxed);
+            if reading_since.get_or_insert_with(Instant::now).elapsed() >= PROBE_WHILE_READING_EVERY {
+                reading_since = Some(Instant::now());
+                let _ = replies.send(frame::probe());
+            }
+        };
         let call = tokio::select! {
             biased;
             Some(ended) = running.join_next() => {
@@ -169,8 +179,11 @@ async fn answer(
                 ended.map_err(io::Error::other)?;
                 continue;
             }
-            call = reader.next(|| heard.store(true, Relaxed)) => call?,
+            call = reader.next(hear) => call?,
         };
+        if reader.is_drained() {
+            reading_since = None;
+        }
         if call.kind == Kind::Probe {
             let _ = replies.send(frame::probe());
             continue;

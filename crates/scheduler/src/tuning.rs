@@ -259,6 +259,10 @@ pub(crate) mod recovery {
     pub const FAILURE_FREE_MIN: Duration = Duration::from_secs(10);
     /// Deaths in one zone that come this close together have one cause, such as its power.
     pub const DEATHS_TOGETHER: Duration = Duration::from_secs(1);
+    /// Each of three replicas may be restarted in turn under a long query.
+    pub const DEATHS_OF_ONE_PARTITION_MAX: usize = 4;
+    /// A worker that is back has answered a renewal by then.
+    pub const RETURN_NOTICED_WITHIN: Duration = Duration::from_secs(1);
     /// Bounds one query's memory. It is hundreds of stages on 600 workers.
     pub const ATTEMPTS_MAX: usize = 200_000;
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use berth_scheduler::supervisor::Options;
 use berth_types::{Code, Error, FragmentId};
 
 use crate::queries::Query;
@@ -81,9 +80,7 @@ pub fn ending(
         Outcome::Error(Error { code: Code::Internal, message }) => {
             return Err(Violation::InternalError(index, message.clone()));
         }
-        Outcome::Error(Error { code: Code::Unavailable, message })
-            if fault_mode != FaultMode::Storm && !is_unrepeatable(query, fault_mode, message) =>
-        {
+        Outcome::Error(Error { code: Code::Unavailable, message }) if fault_mode != FaultMode::Storm => {
             return Err(Violation::NeedlessError(index, message.clone()));
         }
         _ => {}
@@ -96,17 +93,6 @@ pub fn ending(
         return Err(Violation::Storm { query: index, attempts: ending.attempts, needed });
     }
     Ok(())
-}
-
-/// The one error that a single fault may cause: part of a result has gone out, and the rest could differ from it.
-fn is_unrepeatable(query: &Query, fault_mode: FaultMode, message: &str) -> bool {
-    let (_, inputs) = query.graph.fragments.split_last().expect("a graph has a result");
-    // Only with tiny waves is a simulated result too large to hold back.
-    let is_large = query.options.wave_bytes < Options::default().wave_bytes;
-    fault_mode == FaultMode::OneFault
-        && message.contains("the rest of the result")
-        && is_large
-        && !inputs.iter().all(|input| input.is_repeatable)
 }
 
 /// What happened, so that a run in which nothing did cannot pass for a hard one.

@@ -25,6 +25,8 @@ pub struct Client {
     sum: Number,
     reading: Option<Reading>,
     pub deliveries: u64,
+    /// How often the result was begun anew.
+    pub making: u32,
 }
 
 struct Reading {
@@ -52,7 +54,15 @@ impl Client {
             sum: Wrapping(0),
             reading: None,
             deliveries: 0,
+            making: 0,
         }
+    }
+
+    /// A real coordinator goes on only if the replay gives what the client has. So the new making alone must be right.
+    pub fn rewind(&mut self, network: &mut Network) {
+        (self.sum, self.last_partition, self.reading) = (Wrapping(0), None, None);
+        self.making += 1;
+        network.counts.note("replays");
     }
 
     pub fn note(&mut self, order: &Order) {
@@ -129,7 +139,7 @@ impl Client {
         network.counts.note("deliveries before the last");
         // Mostly at once, and now and then so slowly that the workers have to wait.
         let pause_ms = if network.random.random_bool(0.01) { 300 } else { 1 };
-        network.after(Duration::from_millis(pause_ms), self.node, Message::Read(self.query));
+        network.after(Duration::from_millis(pause_ms), self.node, Message::Read(self.query, self.making));
         Progress::Reading
     }
 }

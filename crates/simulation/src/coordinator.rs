@@ -124,7 +124,11 @@ impl Coordinator {
                     (Progress::Tell(event), id) => self.supervise(id, event, network),
                 }
             }
-            Message::Read(id) => self.supervise(id, Event::Delivered, network),
+            Message::Read(id, making) => {
+                if self.queries.get(&id).is_some_and(|query| query.client.making == making) {
+                    self.supervise(id, Event::Delivered, network);
+                }
+            }
             Message::FaultKind(FaultKind::Kill | FaultKind::PowerLoss) => {
                 for query in
                     std::mem::replace(self, Coordinator::new(self.node, network)).queries.into_values()
@@ -246,6 +250,7 @@ impl Coordinator {
                         outcome = Some(ended);
                     }
                 }
+                Action::Rewind => query.client.rewind(network),
                 Action::Fail(error) => outcome = Some(Outcome::Error(error)),
             }
         }

@@ -55,7 +55,7 @@ pub enum Message {
     Arrive(usize),
     Cancel(QueryId),
     /// The client has taken a delivery's rows.
-    Read(QueryId),
+    Read(QueryId, u32),
     Computed {
         query: QueryId,
         attempt: AttemptId,

@@ -100,7 +100,7 @@ impl Worker {
             | Message::Renewed(..)
             | Message::InFlight(_)
             | Message::Arrive(_)
-            | Message::Read(_)
+            | Message::Read(..)
             | Message::Cancel(_) => {
                 unreachable!("for coordinators")
             }

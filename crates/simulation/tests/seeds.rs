@@ -22,6 +22,7 @@ fn the_promises_hold() {
         "deliveries before the last",
         "deliveries lost",
         "previews",
+        "replays",
         "instances on demand",
         "instances with skew splits",
         "replicas on another seal",

@@ -23,6 +23,9 @@ pub struct Graph {
     /// Each after all that it reads. The last, and no other, has [`Output::Result`].
     pub fragments: Vec<Fragment>,
     pub assembly: Assembly,
+    /// The result's columns, such as sums of floats, in which two runs may differ and both be right. A row is known by
+    /// the others.
+    pub inexact: Vec<usize>,
 }
 
 /// How the outputs of the result fragment's partitions make up the result.
@@ -295,6 +298,24 @@ impl Graph {
 
     pub fn fragment(&self, id: FragmentId) -> &Fragment {
         &self.fragments[id.index()]
+    }
+
+    /// For each fragment, whether its rows only go to set the bounds of ranges. Any bounds are right.
+    pub fn samplers(&self) -> Vec<bool> {
+        let mut only_samples: Vec<Option<bool>> = vec![None; self.fragments.len()];
+        for (index, planned) in self.fragments.iter().enumerate().rev() {
+            let variants = planned.variants.iter().map(|variant| &variant.fragment);
+            for Program { inputs, output, .. } in variants.chain([planned]).map(|fragment| &*fragment.program)
+            {
+                for (position, input) in inputs.iter().enumerate() {
+                    let Input::Exchange { from, .. } = input else { continue };
+                    let is_sample = matches!(output, Output::Ranges { .. }) && position + 1 == inputs.len();
+                    let is_sampled = is_sample || only_samples[index] == Some(true);
+                    *only_samples[from.index()].get_or_insert(true) &= is_sampled;
+                }
+            }
+        }
+        only_samples.into_iter().map(|only_samples| only_samples == Some(true)).collect()
     }
 
     pub fn result(&self) -> &Fragment {

@@ -55,6 +55,8 @@ struct Flush<'a> {
     commit: CommitId,
     /// The last error of each worker that is being tried again.
     failures: Mutex<FxHashMap<WorkerId, Error>>,
+    /// When a message was last synced, or else when the flush began.
+    progressed: Mutex<Instant>,
 }
 
 impl Staging {
@@ -70,7 +72,8 @@ impl Staging {
         let mut waiting: FxHashSet<WorkerId> = by_worker.keys().copied().collect();
         let mut withheld: BTreeMap<_, _> =
             by_worker.extract_if(.., |worker, _| self.behind.contains(worker)).collect();
-        let flush = Flush { context, commit, failures: Mutex::default() };
+        let flush =
+            Flush { context, commit, failures: Mutex::default(), progressed: Mutex::new(Instant::now()) };
         let mut deliveries: FuturesUnordered<_> =
             by_worker.into_iter().map(|(worker, segments)| flush.deliver(worker, segments)).collect();
         let began = Instant::now();
@@ -102,7 +105,7 @@ impl Staging {
                 }
                 let needed = std::mem::take(&mut withheld).into_iter();
                 deliveries.extend(needed.map(|(worker, segments)| flush.deliver(worker, segments)));
-            } else if began.elapsed() >= DURATION_MAX {
+            } else if flush.progressed.lock().elapsed() >= DURATION_MAX {
                 return Err(too_slow());
             } else {
                 stuck_since = None;
@@ -175,7 +178,10 @@ impl Flush<'_> {
         loop {
             let reply = self.peer(worker).call(&message, TIMEOUT).await;
             match reply.map_err(Error::from).flatten() {
-                Ok(()) => return drop(self.failures.lock().remove(&worker)),
+                Ok(()) => {
+                    *self.progressed.lock() = Instant::now();
+                    return drop(self.failures.lock().remove(&worker));
+                }
                 Err(error) => drop(self.failures.lock().insert(worker, error)),
             }
             sleep(SEND_AGAIN_AFTER).await;

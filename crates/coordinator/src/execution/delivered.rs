@@ -87,9 +87,9 @@ impl Delivered {
         filter_record_batch(&rows, &BooleanArray::from(is_new)).map_err(Error::internal)
     }
 
-    /// Notes rows that are going out. Without their digests, or room for those, the delivery cannot be made again.
-    pub fn add(&mut self, more: Option<Vec<Digest>>) {
-        self.digests = self.digests.take().zip(more).and_then(|(mut digests, more)| {
+    /// Notes rows that are going out. Without room for their digests, the delivery cannot be made again.
+    pub fn add(&mut self, more: Vec<Digest>) {
+        self.digests = self.digests.take().and_then(|mut digests| {
             digests.extend(more);
             let fits = digests.len() <= ROWS_MAX && self.charge.grow_to(size_of_val(&digests[..])).is_ok();
             fits.then_some(digests)
@@ -97,14 +97,30 @@ impl Delivered {
     }
 }
 
-/// Rows have the same digest only if they are the same to the bit.
-pub fn digests(rows: &RecordBatch) -> Result<Vec<Digest>> {
-    if rows.num_columns() == 0 {
+/// Some rows in any order, however many: their count, and the sum of their digests.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Tally {
+    pub rows: u64,
+    sum: Digest,
+}
+
+impl Tally {
+    pub fn add(&mut self, digests: &[Digest]) {
+        self.rows += digests.len() as u64;
+        self.sum = digests.iter().fold(self.sum, |sum, digest| sum.wrapping_add(*digest));
+    }
+}
+
+/// Rows have the same digest only if they are the same to the bit, but for the `inexact` columns.
+pub fn digests(rows: &RecordBatch, inexact: &[usize]) -> Result<Vec<Digest>> {
+    let exact = (0..rows.num_columns()).filter(|column| !inexact.contains(column));
+    let columns: Vec<_> = exact.map(|column| rows.column(column).clone()).collect();
+    if columns.is_empty() {
         return Ok(vec![0; rows.num_rows()]);
     }
-    let fields = rows.columns().iter().map(|column| SortField::new(column.data_type().clone()));
+    let fields = columns.iter().map(|column| SortField::new(column.data_type().clone()));
     let encoded =
-        RowConverter::new(fields.collect()).and_then(|converter| converter.convert_columns(rows.columns()));
+        RowConverter::new(fields.collect()).and_then(|converter| converter.convert_columns(&columns));
     Ok(encoded.map_err(Error::internal)?.iter().map(|row| xxh3_128(row.data())).collect())
 }
 
@@ -123,9 +139,9 @@ mod tests {
         delivered.rewind().unwrap();
         let column: ArrayRef = Arc::new(StringArray::from_iter_values(letters.chars().map(String::from)));
         let rows = RecordBatch::try_from_iter([("letter", column)]).unwrap();
-        let mut digests = digests(&rows).unwrap();
+        let mut digests = digests(&rows, &[]).unwrap();
         let rows = delivered.without_repeats(rows, &mut digests).unwrap();
-        delivered.add(Some(digests));
+        delivered.add(digests);
         rows.column(0).as_string::<i32>().iter().flatten().collect()
     }
 

@@ -3,18 +3,23 @@
 //! A delivery is *held back* until all of it has been read, so that losing its worker leaves no trace. One that is too
 //! large for that is passed on as it is read, and `delivered` remembers its rows in case it must be made again.
 //!
+//! Rows that may come out otherwise are made again all the same, and checked: none is added until the new making has
+//! given all that the client has. So the client ends up with exactly the rows of that making, or with an error.
+//!
 //! Invariant: every row of the result becomes ready exactly once, and in order, or the query fails.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;
+use berth_exchange::{Extent, SpillDisk, SpillFile};
 use berth_scheduler::supervisor::{Delivery, Event, Outputs, Sequel};
-use berth_types::{Assembly, Code, Error, Result, batch_bytes};
+use berth_types::{Assembly, Code, Error, Graph, Result, batch_bytes};
 use futures::StreamExt;
 
 use super::QueryExecution;
-use super::delivered::Delivered;
+use super::delivered::{Delivered, Digest, Tally};
 use super::pages::{Page, Pages, Unread};
 use crate::{Charge, Quota};
 
@@ -29,10 +34,21 @@ pub struct Outbox {
     assembly: Assembly,
     reading: Option<Reading>,
     delivered: Delivered,
+    /// Every making of the result gives the same rows, so none needs to be checked.
+    is_repeatable: bool,
+    /// Of the finished deliveries. None if no replay is provided for.
+    tally: Option<Tally>,
+    /// During a replay, what its finished deliveries have given.
+    replayed: Option<Tally>,
     held: Vec<RecordBatch>,
+    held_digests: Vec<Digest>,
     held_bytes: usize,
+    spool: Option<SpillFile>,
+    /// These rows come before those in `ready`.
+    spooled: VecDeque<Extent>,
     ready: VecDeque<RecordBatch>,
     ready_bytes: usize,
+    has_finished_a_delivery: bool,
     is_finished: bool,
     charge: Charge,
 }
@@ -42,19 +58,34 @@ struct Reading {
     outputs: Outputs,
     /// None for a merge, whose rows nobody has counted.
     rows_left: Option<u64>,
+    /// With the deliveries before it.
+    tally: Tally,
 }
 
 impl Outbox {
-    pub fn new(schema: SchemaRef, assembly: Assembly, quota: &Quota) -> Outbox {
+    pub fn new(schema: SchemaRef, graph: &Graph, quota: &Quota) -> Outbox {
+        let (result, inputs) = graph.fragments.split_last().expect("a graph has a result fragment");
+        // After a new sample, a replay would have other rows in its partitions.
+        let may_replay = inputs
+            .iter()
+            .zip(graph.samplers())
+            .any(|(input, is_sampler)| !input.is_repeatable && !is_sampler);
         Outbox {
             schema,
-            assembly,
+            assembly: graph.assembly,
+            is_repeatable: result.is_repeatable,
+            tally: may_replay.then(Tally::default),
+            replayed: None,
+            held_digests: Vec::new(),
+            spool: None,
+            spooled: VecDeque::new(),
             reading: None,
             delivered: Delivered::new(quota.empty_charge()),
             held: Vec::new(),
             held_bytes: 0,
             ready: VecDeque::new(),
             ready_bytes: 0,
+            has_finished_a_delivery: false,
             is_finished: false,
             charge: quota.empty_charge(),
         }
@@ -70,11 +101,54 @@ impl Outbox {
     }
 
     pub fn has_rows(&self) -> bool {
-        !self.ready.is_empty()
+        !self.ready.is_empty() || !self.spooled.is_empty()
     }
 
-    pub fn pop(&mut self) -> Option<RecordBatch> {
-        self.ready.pop_front().inspect(|rows| self.ready_bytes -= size_bytes(rows))
+    pub fn pop(&mut self) -> Result<Option<RecordBatch>> {
+        match self.spool.as_ref().zip(self.spooled.pop_front()) {
+            Some((spool, extent)) => named(&spool.read(extent)?, &self.schema).map(Some),
+            None => Ok(self.ready.pop_front().inspect(|rows| self.ready_bytes -= size_bytes(rows))),
+        }
+    }
+
+    /// Moves the ready rows to disk, which makes room to read more. Those that it cannot stay ready.
+    pub fn spool(&mut self, disk: &Arc<SpillDisk>) -> Result<()> {
+        let spool = match &mut self.spool {
+            Some(spool) => spool,
+            none => none.insert(SpillFile::create(disk.clone())?),
+        };
+        while let Some(rows) = self.ready.front() {
+            self.spooled.push_back(spool.append(rows)?);
+            self.ready_bytes -= size_bytes(rows);
+            self.ready.pop_front();
+        }
+        Ok(())
+    }
+
+    /// The result is being made anew, from its first row.
+    pub(super) fn rewind(&mut self) -> Result<()> {
+        self.abandon_reading()?;
+        // With no delivery finished there is nothing to replay.
+        self.replayed = Some(Tally::default()).filter(|_| self.has_finished_a_delivery);
+        self.is_repeatable = false;
+        if self.replayed.is_some() && self.tally.is_none() { Err(came_out_otherwise()) } else { Ok(()) }
+    }
+
+    fn abandon_reading(&mut self) -> Result<()> {
+        (self.reading, self.held, self.held_digests, self.held_bytes) = (None, Vec::new(), Vec::new(), 0);
+        match self.delivered.is_known() {
+            true => Ok(()),
+            false => Err(Code::Unavailable
+                .error("the worker that held the rest of the result was lost: run the query again")),
+        }
+    }
+
+    /// Replays end with the first delivery that is none.
+    fn end_replay(&mut self) -> Result<()> {
+        match self.replayed.take() {
+            Some(replayed) if Some(replayed) != self.tally => Err(came_out_otherwise()),
+            _ => Ok(()),
+        }
     }
 
     /// All the rows that are ready, with the charge for them.
@@ -97,11 +171,16 @@ impl Outbox {
     }
 
     fn receive(&mut self, Page { mut rows, mut digests }: Page) -> Result<()> {
-        let Reading { outputs, rows_left, .. } = self.reading.as_mut().expect("a page is of a delivery");
+        let Reading { outputs, rows_left, tally, .. } =
+            self.reading.as_mut().expect("a page is of a delivery");
         if let Some(left) = rows_left {
             *left = left
                 .checked_sub(rows.num_rows() as u64)
                 .ok_or_else(|| Error::internal("a result has too many rows"))?;
+        }
+        tally.add(digests.as_deref().unwrap_or_default());
+        if outputs.is_replay {
+            return Ok(());
         }
         if let Some(digests) = &mut digests {
             rows = self.delivered.without_repeats(rows, digests)?;
@@ -112,8 +191,39 @@ impl Outbox {
         if !is_passed_on(outputs) {
             return Ok(());
         }
-        self.delivered.add(digests);
+        self.held_digests.extend(digests.expect("what is passed on has digests"));
+        if !self.is_repeatable && !self.delivered.has_caught_up() {
+            return Ok(());
+        }
+        self.delivered.add(std::mem::take(&mut self.held_digests));
         self.release()
+    }
+
+    /// All of a delivery has been read.
+    fn finish(&mut self, sequel: Sequel, tally: Tally) -> Result<()> {
+        if !self.is_repeatable && !self.delivered.has_caught_up() {
+            return Err(came_out_otherwise());
+        }
+        self.release()?;
+        match sequel {
+            _ if self.is_finished => {}
+            Sequel::Superset if self.delivered.is_known() => {}
+            Sequel::Superset => return Err(Code::Busy.error("unread results fill this coordinator's memory")),
+            _ if !self.delivered.has_caught_up() => return Err(came_out_otherwise()),
+            Sequel::Nothing => self.is_finished = true,
+            Sequel::OtherRows => {
+                self.delivered.clear();
+                (self.tally, self.has_finished_a_delivery) = (self.tally.map(|_| tally), true);
+            }
+        }
+        Ok(())
+    }
+
+    fn finish_replay(&mut self, sequel: Sequel, tally: Tally) -> Result<()> {
+        self.replayed = Some(tally);
+        // The waves that were delivered before did not end the result.
+        let is_too_long = self.tally.is_none_or(|sent| tally.rows > sent.rows);
+        if sequel == Sequel::Nothing || is_too_long { Err(came_out_otherwise()) } else { Ok(()) }
     }
 
     /// Makes the held rows ready, but for those outside the OFFSET and the LIMIT.
@@ -138,25 +248,29 @@ impl Outbox {
 
 impl QueryExecution {
     pub(super) fn deliver(&mut self, delivery: Delivery) -> Result<()> {
-        self.outbox.delivered.rewind()?;
+        let is_replay = matches!(&delivery, Delivery::Read(outputs) if outputs.is_replay);
+        if !is_replay {
+            self.outbox.end_replay()?;
+            self.outbox.delivered.rewind()?;
+        }
+        let outbox = &self.outbox;
+        let tally = outbox.replayed.or(outbox.tally).unwrap_or_default();
         self.outbox.reading = Some(match delivery {
             Delivery::Merge(input_sources) => Reading {
                 pages: self.merge(&input_sources),
-                outputs: Outputs { outputs: Vec::new(), is_large: false, sequel: Sequel::Nothing },
+                outputs: Outputs { outputs: Vec::new(), is_large: false, sequel: Sequel::Nothing, is_replay },
                 rows_left: None,
+                tally,
             },
             Delivery::Read(outputs) => {
-                let is_repeatable = self.planned.graph.result().is_repeatable;
-                let with_digests =
-                    is_repeatable && (is_passed_on(&outputs) || !self.outbox.delivered.is_empty());
+                let is_tallied = outbox.tally.is_some() && (is_replay || outputs.sequel != Sequel::Nothing);
+                let with_digests = is_tallied || is_passed_on(&outputs) || !outbox.delivered.is_empty();
+                let is_irreplaceable = is_passed_on(&outputs) && !outbox.is_repeatable;
                 Reading {
-                    pages: self.fetch(
-                        &outputs.outputs,
-                        with_digests,
-                        is_passed_on(&outputs) && !is_repeatable,
-                    ),
+                    pages: self.fetch(&outputs.outputs, with_digests, is_irreplaceable),
                     rows_left: Some(outputs.outputs.iter().map(|output| output.rows).sum()),
                     outputs,
+                    tally,
                 }
             }
         });
@@ -166,34 +280,22 @@ impl QueryExecution {
     /// Takes what [`Outbox::next_page`] gave, and says what the supervisor should hear of it.
     pub(super) fn read(&mut self, page: Option<Result<Page, Unread>>) -> Result<Option<Event>> {
         let outbox = &mut self.outbox;
-        let lost = || {
-            Code::Unavailable
-                .error("the worker that held the rest of the result was lost: run the query again")
-        };
         match page {
             Some(Ok(page)) => outbox.receive(page).map(|()| None),
             Some(Err(Unread::Failed(error))) => Err(error),
-            Some(Err(Unread::Lost(_))) if !outbox.delivered.is_known() => Err(lost()),
             Some(Err(Unread::Lost(attempt))) => {
-                (outbox.reading, outbox.held, outbox.held_bytes) = (None, Vec::new(), 0);
+                outbox.abandon_reading()?;
                 Ok(Some(Event::Undelivered { attempt, is_partly_read: !outbox.delivered.is_empty() }))
             }
             None => {
-                let Reading { outputs, rows_left, .. } =
+                let Reading { outputs, rows_left, tally, .. } =
                     outbox.reading.take().expect("an end is of a delivery");
-                outbox.release()?;
-                match outputs.sequel {
-                    _ if rows_left.is_some_and(|rows| rows > 0) => {
-                        return Err(Error::internal("a result ended early"));
-                    }
-                    _ if outbox.is_finished => {}
-                    Sequel::Superset if outbox.delivered.is_known() => {}
-                    Sequel::Superset => {
-                        return Err(Code::Busy.error("unread results fill this coordinator's memory"));
-                    }
-                    _ if !outbox.delivered.has_caught_up() => return Err(lost()),
-                    Sequel::Nothing => outbox.is_finished = true,
-                    Sequel::OtherRows => outbox.delivered.clear(),
+                if rows_left.is_some_and(|rows| rows > 0) {
+                    return Err(Error::internal("a result ended early"));
+                }
+                match outputs.is_replay {
+                    true => outbox.finish_replay(outputs.sequel, tally)?,
+                    false => outbox.finish(outputs.sequel, tally)?,
                 }
                 for output in outputs.outputs {
                     self.forwarder.forget(output.attempt);
@@ -203,6 +305,13 @@ impl QueryExecution {
             }
         }
     }
+}
+
+fn came_out_otherwise() -> Error {
+    Code::Unavailable.error(
+        "a worker was lost with the rest of the result, and the rows that were sent do not come out the same a \
+         second time: run the query again",
+    )
 }
 
 fn is_passed_on(outputs: &Outputs) -> bool {

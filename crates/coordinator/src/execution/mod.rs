@@ -109,7 +109,7 @@ impl QueryExecution {
         let mut ticks = tokio::time::interval_at(tokio::time::Instant::now() + TICK, TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         QueryExecution {
-            outbox: Outbox::new(planned.schema.clone(), planned.graph.assembly, &quota),
+            outbox: Outbox::new(planned.schema.clone(), &planned.graph, &quota),
             cursors: FxHashMap::default(),
             ticks,
             supervisor: Supervisor::new(planned.graph.clone(), sizes.clone(), workers.settings.supervisor),
@@ -178,6 +178,7 @@ impl QueryExecution {
                 Action::Free { attempt, worker } => self.free(attempt, worker),
                 Action::Fail(error) => return Err(error),
                 Action::Deliver(delivery) => self.deliver(delivery)?,
+                Action::Rewind => self.outbox.rewind()?,
             }
         }
         Ok(())

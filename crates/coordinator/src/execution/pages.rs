@@ -89,21 +89,23 @@ impl QueryExecution {
     ) -> Pages {
         let coordinator = &self.workers.coordinator;
         let timeout = if is_irreplaceable { TIMEOUT_MAX } else { self.fetch_timeout() };
+        let inexact: Option<Arc<[usize]>> = with_digests.then(|| self.planned.graph.inexact[..].into());
         let mut pages: Vec<BoxFuture<Result<Page, Unread>>> = Vec::new();
         for &ResultOutput { attempt, holder, .. } in outputs {
             let Some(holder) = holder else {
-                let encoded = self.forwarder.output(attempt);
-                pages.push(async move { Ok(decode(encoded, with_digests)?) }.boxed());
+                let (encoded, inexact) = (self.forwarder.output(attempt), inexact.clone());
+                pages.push(async move { Ok(decode(encoded, inexact.as_deref())?) }.boxed());
                 continue;
             };
             for &cursor in &self.cursors[&attempt] {
                 let (holder, compute) = (coordinator.fleet.peer(holder), coordinator.compute.clone());
                 let fetch = Fetch { query: self.live.id, attempt, part: None, cursor };
+                let inexact = inexact.clone();
                 let fetching = async move {
                     let page =
                         holder.call(&fetch, timeout).await.ok().flatten().ok_or(Unread::Lost(attempt))?;
                     let encoded = page.rows.ok_or_else(|| Error::internal("a page of a result is empty"))?;
-                    Ok(decode(encoded, with_digests)?)
+                    Ok(decode(encoded, inexact.as_deref())?)
                 };
                 pages.push(async move { AbortOnDropHandle::new(compute.spawn(fetching)).await.map_err(Error::internal)? }.boxed());
             }
@@ -112,7 +114,8 @@ impl QueryExecution {
     }
 }
 
-fn decode(encoded: Bytes, with_digests: bool) -> Result<Page> {
+/// Takes digests if it is told which columns to leave out of them.
+fn decode(encoded: Bytes, inexact: Option<&[usize]>) -> Result<Page> {
     let rows = berth_exchange::decode(encoded)?;
-    Ok(Page { digests: with_digests.then(|| digests(&rows)).transpose()?, rows })
+    Ok(Page { digests: inexact.map(|inexact| digests(&rows, inexact)).transpose()?, rows })
 }

@@ -8,6 +8,7 @@ mod columns;
 pub mod conditions;
 pub mod distribution;
 pub mod estimate;
+mod inexact;
 mod input_node;
 mod order;
 

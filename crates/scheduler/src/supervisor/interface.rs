@@ -91,6 +91,9 @@ pub enum Action {
         worker: WorkerId,
     },
     Deliver(Delivery),
+    /// The result is being made anew, and may come out otherwise. The delivery that is being read is off. The next ones
+    /// are [replays](Outputs::is_replay) of the partitions that have been read, and then comes that one again.
+    Rewind,
     /// The last action.
     Fail(Error),
 }
@@ -165,6 +168,8 @@ pub struct Outputs {
     /// They are too large to be held back until all have been read.
     pub is_large: bool,
     pub sequel: Sequel,
+    /// The client has had these partitions from an earlier making. The query can go on only if their rows are the same.
+    pub is_replay: bool,
 }
 
 #[derive(Debug, Clone, Copy)]

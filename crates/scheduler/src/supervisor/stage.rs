@@ -28,6 +28,8 @@ pub(crate) struct Stage {
     /// Input by input, and within a grid column by column.
     pub relays: Vec<AttemptId>,
     pub has_lost_a_relay: bool,
+    /// It is complete, and an input has been made again since. So none of its attempts can be repeated as it was.
+    pub is_stale: bool,
     pub roots: Vec<AttemptId>,
     pub progress: Progress,
     pub summary: Summary,
@@ -37,8 +39,6 @@ pub(crate) struct Stage {
 #[derive(Clone, Copy)]
 pub(crate) struct Wave {
     pub is_preview: bool,
-    /// An input has been made again since it read it, so none of its attempts can be repeated as it was.
-    pub is_stale: bool,
 }
 
 #[derive(Default)]

@@ -64,7 +64,11 @@ impl Query {
         let is_endless = random.random_bool(0.05);
         let is_cancelled = is_endless || random.random_bool(0.1);
         let mut query = Query {
-            graph: Arc::new(Graph { fragments, assembly: Assembly { is_sorted, ..Assembly::default() } }),
+            graph: Arc::new(Graph {
+                fragments,
+                assembly: Assembly { is_sorted, ..Assembly::default() },
+                inexact: Vec::new(),
+            }),
             roles,
             unpruned,
             options: Options {

@@ -12,7 +12,7 @@
 //!
 //! Invariant: no query mixes rows that derive from a lost output with rows that derive from its replacement. A second
 //! run may give other rows, as with `LIMIT` or partial aggregates, so every stage downstream starts again.
-//! Waves that the client already has cannot, and `result` says what then.
+//! Waves that the client already has cannot, and `result` says what then. Nor need a complete sample of ranges.
 
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ use berth_protocol::query::OutputStats;
 use berth_types::{AttemptId, Fragment, FragmentId, Result, WorkerId};
 
 use crate::supervisor::attempts::{Attempt, State};
-use crate::supervisor::stage::{Phase, Stage, Wave};
+use crate::supervisor::stage::{Phase, Stage};
 use crate::supervisor::{Cluster, Role, Supervisor};
 use crate::tuning::recovery::LOSSES_MAX;
 
@@ -104,7 +104,8 @@ impl Supervisor {
         let mut lost = Some(id);
         while let Some(id) = lost {
             let stage = self.attempts[id].task.stage;
-            if self.stages[stage].wave.is_some_and(|wave| wave.is_stale) {
+            if self.stages[stage].is_stale {
+                self.reset_readers(self.attempts[id].task.fragment)?;
                 self.reset(stage);
             } else {
                 self.invalidate_readers(id)?;
@@ -164,9 +165,13 @@ impl Supervisor {
 
     fn reset_readers(&mut self, of: FragmentId) -> Result<()> {
         let mut stale = vec![of];
-        let graph = self.graph.clone();
+        let (graph, samplers) = (self.graph.clone(), self.graph.samplers());
         for (id, fragment) in (0..).map(FragmentId).zip(&graph.fragments) {
             if !fragment.sources().any(|source| stale.contains(&source)) {
+                continue;
+            }
+            if samplers[id.index()] && self.is_complete(id.index()) {
+                self.stages[id.index()].is_stale = true;
                 continue;
             }
             match id == self.result_fragment() {
@@ -182,7 +187,7 @@ impl Supervisor {
     pub(super) fn reset(&mut self, stage: usize) {
         let stage = &mut self.stages[stage];
         let Stage { relays, roots, former_workers, work, wave, .. } = std::mem::take(stage);
-        (stage.work, stage.wave) = (work, wave.map(|wave| Wave { is_stale: false, ..wave }));
+        (stage.work, stage.wave) = (work, wave);
         stage.former_workers = match roots.is_empty() {
             true => former_workers,
             false => roots.iter().map(|root| self.attempts[*root].worker).collect(),

@@ -324,6 +324,7 @@ impl Supervisor {
         output_stats: OutputStats,
         cluster: &mut dyn Cluster,
     ) -> Result<()> {
+        self.recovery.deaths.note_success(&self.attempts[attempt].task);
         let index = self.attempts[attempt].task.stage;
         let stage = &mut self.stages[index];
         let replaces_a_relay = stage.has_lost_a_relay && self.attempts[attempt].task.role != Role::Fragment;

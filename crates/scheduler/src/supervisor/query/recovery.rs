@@ -20,7 +20,7 @@ use std::time::Duration;
 use berth_protocol::query::Failure;
 use berth_types::{AttemptId, Code, Error, FragmentId, Result, WorkerId};
 
-use super::deaths::Death;
+use super::deaths::Deaths;
 use crate::placement::{Instance, Unplaceable};
 use crate::supervisor::attempts::{Attempt, State};
 use crate::supervisor::{
@@ -51,7 +51,7 @@ pub(super) struct RecoveryState {
     out_of_room: Vec<AttemptId>,
     pub losses: u32,
     pub has_met_another_seal: bool,
-    pub death: Option<Death>,
+    pub deaths: Deaths,
     last_error: Option<Error>,
 }
 
@@ -64,6 +64,9 @@ struct Streak {
 
 impl Supervisor {
     pub(super) fn tick(&mut self, cluster: &mut dyn Cluster) -> Result<()> {
+        if !self.judge_deaths(cluster)? {
+            return Ok(());
+        }
         for (id, retry_at) in std::mem::take(&mut self.recovery.unplaced) {
             if self.attempts[id].state != State::Superseded {
                 continue;

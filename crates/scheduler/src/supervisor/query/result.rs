@@ -12,9 +12,10 @@
 //! A LIMIT ends the query as soon as the waves so far have enough rows. If the first partition alone is large, a
 //! *preview* wave makes just a few of its rows, and the coordinator leaves those out of the next delivery.
 //!
-//! Invariant: each partition's rows are delivered once, and all of them come from inputs that no reader could tell
-//! apart. So an input that is lost after rows have gone out is made again only if it is *repeatable*. If some input is
-//! not, nothing is offered until the result is whole, or too large to hold back.
+//! Invariant: each partition's rows reach the client once, and all of them come from inputs that no reader could tell
+//! apart. An input that is *repeatable* is simply made again. After any other, the delivered waves are *replayed*: they
+//! are made again too, and the coordinator goes on only if they give the rows that the client has. Since that may fail,
+//! nothing of such a result is offered until it is whole, or too large to hold back.
 
 use std::ops::Range;
 
@@ -37,6 +38,8 @@ pub(super) struct Waves {
     next: usize,
     /// How many waves from `next` on are in the delivery that was offered last, until it has been read.
     offered: usize,
+    /// During a replay, the waves that were `offered` when it began. Those before them are replayed.
+    resumed: Option<Range<usize>>,
     is_being_read: bool,
     has_reached_client: bool,
     delivered_rows: u64,
@@ -63,7 +66,8 @@ impl Supervisor {
             for _ in 0..STARTED_AT_ONCE_MAX {
                 self.open_wave();
             }
-            for stage in self.undelivered() {
+            let ahead = if self.waves.resumed.is_some() { AHEAD_WAVES as usize } else { usize::MAX };
+            for stage in self.undelivered().take(ahead) {
                 if matches!(self.stages[stage].phase, Phase::Waiting) {
                     self.start_stage(stage, input_sources.clone(), cluster)?;
                 }
@@ -82,11 +86,13 @@ impl Supervisor {
                 let received = self.received(stage);
                 self.waves.received.iter_mut().flatten().zip(received).for_each(|(all, rows)| *all += rows);
             }
-            let Stage { relays, roots, .. } = std::mem::take(&mut self.stages[stage]);
+            let Stage { relays, roots, work, wave, .. } = std::mem::take(&mut self.stages[stage]);
+            (self.stages[stage].work, self.stages[stage].wave) = (work, wave);
             relays.into_iter().chain(roots).for_each(|root| self.attempts.free_tree(root, &mut self.actions));
             self.waves.next += 1;
         }
         self.waves.has_reached_client = true;
+        self.waves.resume();
         self.recovery.unread.clear();
         self.advance_result(cluster)
     }
@@ -114,14 +120,11 @@ impl Supervisor {
     pub(super) fn reset_result(&mut self, is_repeatable: bool) -> Result<()> {
         let has_begun = self.waves.has_reached_client || self.waves.is_being_read;
         if has_begun && !is_repeatable {
-            return Err(Code::Unavailable.error(
-                "a worker was lost with rows for the rest of the result, which might not come out the same a \
-                 second time: run the query again",
-            ));
+            return self.replay();
         }
         for stage in self.undelivered() {
             match has_begun && self.is_complete(stage) {
-                true => self.stages[stage].wave.iter_mut().for_each(|wave| wave.is_stale = true),
+                true => self.stages[stage].is_stale = true,
                 false => self.reset(stage),
             }
         }
@@ -129,6 +132,27 @@ impl Supervisor {
             true => self.waves.received = None,
             false => self.waves = Waves::starting_at(self.stages.len()),
         }
+        Ok(())
+    }
+
+    fn replay(&mut self) -> Result<()> {
+        if self.waves.sizes.is_none() || self.is_preview(self.waves.first) {
+            return Err(Code::Unavailable
+                .error("a worker was lost with rows for the rest of the result: run the query again"));
+        }
+        self.undelivered().for_each(|stage| self.reset(stage));
+        let Waves { first, next, offered, .. } = self.waves;
+        self.waves = Waves {
+            sizes: self.waves.sizes.take(),
+            resumed: Some(self.waves.resumed.take().unwrap_or(next..next + offered)),
+            has_reached_client: true,
+            received: Some(vec![0; self.graph.result().program.inputs.len()]),
+            summary: std::mem::take(&mut self.waves.summary),
+            ..Waves::starting_at(first)
+        };
+        self.waves.resume();
+        self.recovery.unread.clear();
+        self.actions.push(Action::Rewind);
         Ok(())
     }
 
@@ -191,17 +215,14 @@ impl Supervisor {
     }
 
     fn add_wave(&mut self, work: Vec<Work>, is_preview: bool) {
-        self.stages.push(Stage {
-            work,
-            wave: Some(Wave { is_preview, is_stale: false }),
-            ..Stage::default()
-        });
+        self.stages.push(Stage { work, wave: Some(Wave { is_preview }), ..Stage::default() });
     }
 
     /// Adds a wave, if the first has shown what they give, and the client is not too far behind.
     fn open_wave(&mut self) {
         let Some(sizes) = self.waves.sizes.as_ref().filter(|sizes| !sizes.is_exhausted()) else { return };
-        if self.waves.next == self.waves.first && !self.is_complete(self.waves.first) {
+        let is_first_awaited = self.waves.next == self.waves.first && !self.is_complete(self.waves.first);
+        if is_first_awaited || self.waves.resumed.is_some() {
             return;
         }
         let wave_bytes = f64::from(self.options.wave_bytes);
@@ -221,7 +242,8 @@ impl Supervisor {
     }
 
     fn offer(&mut self) -> Result<()> {
-        let complete = self.undelivered().take_while(|stage| self.is_complete(*stage)).count();
+        let end = self.waves.resumed.as_ref().map_or(self.stages.len(), |resumed| resumed.start);
+        let complete = (self.waves.next..end).take_while(|stage| self.is_complete(*stage)).count();
         if self.waves.is_being_read || complete < self.waves.offered.max(1) {
             return Ok(());
         }
@@ -255,7 +277,8 @@ impl Supervisor {
             holder: stats.is_materialized.then(|| self.attempts[attempt].worker),
             rows: stats.rows,
         });
-        let outputs = Outputs { outputs: outputs.collect(), is_large, sequel };
+        let outputs =
+            Outputs { outputs: outputs.collect(), is_large, sequel, is_replay: self.waves.resumed.is_some() };
         (self.waves.offered, self.waves.is_being_read) = (count, true);
         self.actions.push(Action::Deliver(Delivery::Read(outputs)));
         Ok(())
@@ -286,7 +309,7 @@ impl Supervisor {
         self.waves.next..self.stages.len()
     }
 
-    fn is_complete(&self, stage: usize) -> bool {
+    pub(super) fn is_complete(&self, stage: usize) -> bool {
         matches!(self.stages[stage].phase, Phase::Complete(_))
     }
 
@@ -306,6 +329,13 @@ impl Supervisor {
 impl Waves {
     pub fn starting_at(stage: usize) -> Waves {
         Waves { first: stage, next: stage, ..Waves::default() }
+    }
+
+    /// Ends a replay that has come far enough. The client may have part of the next delivery, so that is made as before.
+    fn resume(&mut self) {
+        if let Some(resumed) = self.resumed.take_if(|resumed| resumed.start == self.next) {
+            self.offered = resumed.len();
+        }
     }
 
     pub fn is_first(&self, stage: usize) -> bool {
