@@ -11,7 +11,7 @@ Grouping sets take the same path, and so no longer refuse intervals. The bucket 
 
 **Test.** `tests/slt/distributed/equal_keys.slt`, under every override.
 
-**Cost.** One more pass over each such key, and a `min` for each group. `min` and `max` of arrays of intervals or of JSON, and an order of arrays
+**Cost.** One more pass over each such key, and a `min` for each group. In a window, `min` and `max` of arrays of intervals or of JSON, and an order of arrays
 of JSON, went by the spelling and are now `0A000`.
 
 **What was not done.** The executor's tables still go by the spelling. A correlated subquery runs once for each distinct outer value, and there

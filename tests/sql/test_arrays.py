@@ -2,8 +2,6 @@
 
 from decimal import Decimal
 
-from known_bugs import expect, known_bug
-
 
 def test_an_open_parameter_beside_an_array_is_an_array(db):
     sql = "SELECT ARRAY['a'] || %s, %s || ARRAY[1]"
@@ -26,8 +24,15 @@ def test_an_array_is_sent_with_its_dimensions(db):
         assert db.execute(sql, binary=binary).fetchall() == [([[n, None], [3, 4]], []) for n in (1, 2)]
 
 
-@known_bug("a correlated subquery runs once for both zeros")
 def test_a_subquery_sees_the_sign_of_an_outer_zero(db):
     db.execute("CREATE TABLE zero (id INTEGER, f DOUBLE PRECISION); INSERT INTO zero VALUES (1, 0), (2, '-0')")
     sql = "SELECT (SELECT o.f::text FROM zero WHERE id <= o.id LIMIT 1) FROM zero o ORDER BY id"
-    expect((shown := db.execute(sql).fetchall()) == [("0",), ("-0",)], shown)
+    assert db.execute(sql).fetchall() == [("0",), ("-0",)]
+
+
+def test_distinct_arrays_are_counted_in_little_memory(db):
+    db.execute(
+        "CREATE TABLE tagged AS SELECT n, ARRAY['tag' || n % 60000, 'x'] AS tags FROM generate_series(1, 90000) n"
+    )
+    db.execute("SET berth.query_memory = '64MB'")
+    assert db.execute("SELECT count(DISTINCT tags) FROM tagged").fetchone() == (60000,)

@@ -16,7 +16,7 @@ const ARITHMETIC: &str =
     try_cast_number to_plain_numeric coalesce nullif greatest least isnan";
 /// These fail only by an overflow too.
 const TOTAL: &str = "|| concat concat_ws as_text lower upper initcap character_length octet_length left right reverse btrim ltrim
-    rtrim replace strpos starts_with ends_with md5 age date_pli duration_in_days canonical order_key interval_span interval_mul round_timestamp
+    rtrim replace strpos starts_with ends_with md5 age date_pli duration_in_days canonical nullif_by_key order_key interval_span interval_mul round_timestamp
     time_mi_time cut_varchar cut_char";
 /// Whether these fail depends on their other arguments than the one at this position.
 const WITH_CONSTANTS: [(&str, usize); 11] = [

@@ -142,7 +142,7 @@ fn desugared(expr: Expr) -> Expr {
     }
 }
 
-/// Several subscripts are one operation. If one is a slice they all are, and `[n]` is `[1:n]`.
+/// Several subscripts are one operation. If one is a slice they all are, and `[n]` is `[1:n]`. The binder wants both bounds.
 fn mark_subscripts(chain: &mut [AccessExpr]) {
     let subscripts = chain.iter_mut().filter_map(|step| match step {
         AccessExpr::Subscript(Subscript::Index { index }) if quoted(index).is_some() => None,
@@ -159,6 +159,10 @@ fn mark_subscripts(chain: &mut [AccessExpr]) {
                 upper_bound: Some(index.clone()),
                 stride: None,
             };
+        }
+        if let Subscript::Slice { lower_bound, upper_bound, .. } = subscript {
+            lower_bound.get_or_insert_with(|| whole(1));
+            upper_bound.get_or_insert_with(|| whole(i32::MAX as u64));
         }
         let marked = match subscript {
             Subscript::Index { index } if position + 1 < count => index,

@@ -5,12 +5,14 @@
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, AsArray};
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, FieldRef, Int32Type, Int64Type, TimeUnit};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Int32Type, Int64Type, TimeUnit};
 use berth_types::{Code, UTC};
 use datafusion::common::{not_impl_err, plan_datafusion_err, plan_err};
 use datafusion::error::{DataFusionError, Result};
+use datafusion::logical_expr::type_coercion::functions::fields_with_udf;
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    TypeSignature, Volatility,
 };
 use datafusion::scalar::ScalarValue;
 
@@ -34,6 +36,8 @@ enum Check {
     Dates,
     /// It reports as an internal error some arguments that its signature lets through, such as nested arrays.
     Lax,
+    /// Its arguments have one type, which a quoted constant takes from an array or an interval beside it.
+    Peers,
 }
 
 /// Leaves out the function's own simplifications, such as `log(x, 1) = 0`, which ignore its domain.
@@ -51,6 +55,7 @@ pub(crate) fn checked(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
             Check::Lax
         }
         "array_subtract" | "array_sum" | "cosine_distance" | "inner_product" => Check::Lax,
+        "array_concat" | "greatest" | "least" | "nullif" => Check::Peers,
         _ => return function,
     };
     Arc::new(Checked(function, check).into())
@@ -71,7 +76,11 @@ impl ScalarUDFImpl for Checked {
 
     fn signature(&self) -> &Signature {
         static OWN: LazyLock<Signature> = LazyLock::new(|| Signature::user_defined(Volatility::Immutable));
-        if matches!(self.1, Check::Carries | Check::Counts) { &OWN } else { self.0.signature() }
+        if matches!(self.1, Check::Carries | Check::Counts | Check::Peers) {
+            &OWN
+        } else {
+            self.0.signature()
+        }
     }
 
     fn coerce_types(&self, kinds: &[DataType]) -> Result<Vec<DataType>> {
@@ -79,6 +88,7 @@ impl ScalarUDFImpl for Checked {
             _ if self.1 == Check::Counts => series_types(kinds).ok_or_else(|| {
                 plan_datafusion_err!("{} takes integers, or two instants and an interval", self.name())
             }),
+            _ if self.1 == Check::Peers => peer_types(&self.0, kinds),
             _ if self.1 != Check::Carries => self.0.coerce_types(kinds),
             [DataType::Decimal128(_, scale)] => {
                 Ok(vec![DataType::Decimal128(DECIMAL128_MAX_PRECISION, *scale)])
@@ -122,6 +132,16 @@ impl ScalarUDFImpl for Checked {
             outcome => outcome,
         }
     }
+}
+
+fn peer_types(function: &ScalarUDF, kinds: &[DataType]) -> Result<Vec<DataType>> {
+    let typed = kinds.iter().find(|kind| kind.is_list() || **kind == INTERVAL);
+    let kinds = kinds.iter().map(|kind| typed.filter(|_| kind.is_string()).unwrap_or(kind).clone());
+    if function.signature().type_signature == TypeSignature::UserDefined {
+        return function.coerce_types(&Vec::from_iter(kinds));
+    }
+    let fields = Vec::from_iter(kinds.map(|kind| Arc::new(Field::new("", kind, true))));
+    Ok(fields_with_udf(&fields, function)?.iter().map(|field| field.data_type().clone()).collect())
 }
 
 /// DataFusion counts years as astronomers do.

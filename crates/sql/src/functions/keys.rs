@@ -5,21 +5,23 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, LargeBinaryArray, ListArray, StringViewBuilder, StructArray, UInt32Array,
-    make_comparator,
+    Array, ArrayRef, AsArray, BooleanArray, LargeBinaryArray, ListArray, StringViewBuilder, StructArray,
+    UInt32Array, make_comparator,
 };
 use arrow::buffer::OffsetBuffer;
-use arrow::compute::{SortOptions, interleave, take};
+use arrow::compute::{SortOptions, interleave, nullif, take};
 use arrow::datatypes::{DataType, Float32Type, Float64Type, IntervalMonthDayNanoType};
 use arrow::row::{RowConverter, SortField};
 use berth_types::JSONB;
+use datafusion::common::exec_err;
 use datafusion::error::Result;
 
 use super::datetime::interval_order::justified;
 use super::datetime::intervals::INTERVAL;
 use super::items::{Items, lists};
 use super::scalar::Scalar;
-use crate::literals::json::without_final_zeros;
+use crate::error::wrap;
+use crate::literals::json::{sort_key, without_final_zeros};
 
 /// How SQL orders the parts of a value.
 const ASCENDING: SortOptions = SortOptions { descending: false, nulls_first: false };
@@ -62,6 +64,18 @@ pub(crate) const GREATEST: Scalar = Scalar {
 
 pub(crate) const LEAST: Scalar =
     Scalar { name: "least_by_key", compute: |arguments| first_in_order(arguments, false), ..GREATEST };
+
+/// `nullif`, of values that have been given one type.
+pub(crate) const NULLIF: Scalar = Scalar {
+    name: "nullif_by_key",
+    compute: |arguments| {
+        let [value, other] = arguments else { return exec_err!("nullif takes two values") };
+        let order = make_comparator(&canonical(value)?, &canonical(other)?, ASCENDING)?;
+        let is_equal = BooleanArray::from_iter((0..value.len()).map(|row| Some(order(row, row).is_eq())));
+        Ok(nullif(value, &is_equal)?)
+    },
+    ..GREATEST
+};
 
 pub(crate) fn has_parts(kind: &DataType) -> bool {
     matches!(kind, DataType::List(_) | DataType::Struct(_))
@@ -125,7 +139,17 @@ pub fn canonical(values: &ArrayRef) -> Result<ArrayRef> {
 
 /// Values that are in the same order under any [`SortOptions`], which Arrow would apply to their parts too.
 pub(crate) fn sortable(values: &ArrayRef) -> Result<ArrayRef> {
-    if has_parts(values.data_type()) { order_key(values) } else { canonical(values) }
+    if has_parts(values.data_type()) { order_key(values) } else { in_order(values) }
+}
+
+/// Values that Arrow sorts as SQL sorts these, given [`ASCENDING`].
+fn in_order(values: &ArrayRef) -> Result<ArrayRef> {
+    if *values.data_type() != JSONB {
+        return canonical(values);
+    }
+    let key = |text: &[u8]| sort_key(&String::from_utf8_lossy(text)).map_err(wrap);
+    let keys = values.as_binary::<i64>().iter().map(|text| text.map(key).transpose());
+    Ok(Arc::new(keys.collect::<Result<LargeBinaryArray>>()?))
 }
 
 /// Arrow's row format of each part, end to end, as hexadecimal digits. No such row is the start of another.
@@ -136,7 +160,7 @@ fn order_key(values: &ArrayRef) -> Result<ArrayRef> {
     };
     let converter =
         RowConverter::new(vec![SortField::new_with_options(parts.data_type().clone(), ASCENDING)])?;
-    let parts = converter.convert_columns(&[canonical(&parts)?])?;
+    let parts = converter.convert_columns(&[in_order(&parts)?])?;
     let (mut keys, mut key) = (StringViewBuilder::with_capacity(values.len()), String::new());
     for (row, ends) in ends.windows(2).enumerate() {
         key.clear();

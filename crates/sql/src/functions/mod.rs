@@ -78,6 +78,7 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     keys::CANONICAL,
     keys::GREATEST,
     keys::LEAST,
+    keys::NULLIF,
     keys::ORDER_KEY,
     keys::SORTED_SET,
     patterns::LIKE_ESCAPE,

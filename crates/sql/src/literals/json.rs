@@ -94,6 +94,49 @@ pub fn without_final_zeros(text: &[u8]) -> Vec<u8> {
     out
 }
 
+/// Bytes that are in the order of `jsonb`. Takes a text that is [`normalised`].
+pub fn sort_key(text: &str) -> Result<Vec<u8>> {
+    let mut key = Vec::new();
+    // Only at the top does an empty array come before a scalar.
+    if text != "[]" {
+        write_key(text, &mut key)?;
+    }
+    Ok(key)
+}
+
+/// By kind first, and arrays and objects then by size. No key is the start of another.
+fn write_key(text: &str, key: &mut Vec<u8>) -> Result<()> {
+    let string = |text: &str, key: &mut Vec<u8>| key.extend([&[1], text.as_bytes(), &[0]].concat());
+    let sized = |kind: u8, size: usize| [kind].into_iter().chain((size as u32).to_be_bytes());
+    match parts(text)? {
+        Parts::Scalar("null") => key.push(0),
+        Parts::Scalar(text) if text.starts_with('"') => string(&unquoted(text)?.unwrap_or_default(), key),
+        Parts::Scalar("false") => key.push(4),
+        Parts::Scalar("true") => key.push(5),
+        Parts::Scalar(number) => {
+            let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
+            let digits = whole.bytes().chain(fraction.trim_end_matches('0').bytes()).chain([0]);
+            let size = sized(3, whole.len()).chain(digits);
+            match number.starts_with('-') {
+                true => key.extend([2].into_iter().chain(size.map(|byte| !byte))),
+                false => key.extend(size),
+            }
+        }
+        Parts::Array(items) => {
+            key.extend(sized(6, items.len()));
+            items.into_iter().try_for_each(|item| write_key(item, key))?;
+        }
+        Parts::Object(members) => {
+            key.extend(sized(7, members.len()));
+            for (name, value) in members {
+                string(&name, key);
+                write_key(value, key)?;
+            }
+        }
+    }
+    Ok(())
+}
+
 pub fn joined(parts: Parts) -> Result<String> {
     let mut out = String::new();
     write(parts, false, 0, &mut out).map(|()| out)

@@ -17,6 +17,7 @@ pub(crate) mod fence;
 mod inner_order;
 mod lateral;
 mod membership;
+mod outer_zeros;
 pub(crate) mod set_operations;
 pub(crate) mod shared;
 pub(crate) mod sort_inputs;

@@ -26,6 +26,7 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use super::lateral::Lateral;
+use super::outer_zeros;
 use crate::functions::keys::{has_parts, is_told_apart};
 use crate::once::SubqueryCall;
 use crate::once::{Draw, is_volatile, may_differ};
@@ -220,7 +221,8 @@ fn with_placeholders(plan: LogicalPlan, outer: &DFSchema, arguments: &mut Vec<Ex
         let names = NamePreserver::new(&part);
         part.map_expressions(|expr| {
             let name = names.save(&expr);
-            let expr = expr.transform_down(|part| match Draw::of_outer(&part) {
+            let expr = outer_zeros::with_signs(expr, outer)?;
+            let expr = expr.transform_down(|part| match Draw::of_outer(&part).or(outer_zeros::as_test(&part)) {
                 Some(value) => placeholder(from_outside(value, outer)?, outer, arguments).map(Transformed::yes),
                 None => Ok(Transformed::no(part)),
             })?;

@@ -6,12 +6,13 @@
 //! Upstream difference: a RANGE frame's offset is added in the key's own type, so a date drops its hours.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field};
-use berth_types::ColumnType;
+use berth_types::{ColumnType, JSONB};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
 use datafusion::functions::math::expr_fn::nanvl;
+use datafusion::functions_aggregate::first_last::first_value_udaf;
 use datafusion::logical_expr::binary::BinaryTypeCoercer;
 use datafusion::logical_expr::expr::{
     AggregateFunction, AggregateFunctionParams, InList, ScalarFunction, WindowFunction, WindowFunctionParams,
@@ -28,8 +29,8 @@ use super::keys::{self, for_equality, for_order, regroup};
 use super::{casts, large_constants, short_circuit};
 use crate::functions::aggregate::{SQL_SUM, SUM};
 use crate::functions::datetime::interval_order::{LONGEST, SHORTEST, has_fields};
-use crate::functions::datetime::intervals::{SPAN, difference};
-use crate::functions::keys::{GREATEST, LEAST, has_parts, is_told_apart, shows_spellings};
+use crate::functions::datetime::intervals::{INTERVAL, SPAN, difference};
+use crate::functions::keys::{GREATEST, LEAST, NULLIF, has_parts, is_told_apart, shows_spellings};
 use crate::functions::number::arithmetic::{Arithmetic, chain, decimal};
 use crate::functions::number::casts::{AS_NUMERIC, AS_NUMERIC_OR_NULL, AS_NUMERICS};
 use crate::functions::text::concatenation::CONCATENATE;
@@ -160,11 +161,7 @@ fn scalar(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
         "least" if has_fields(&call.args[0], schema) => call.func = SHORTEST.function(),
         "greatest" if has_parts(&call.args[0].get_type(schema)?) => call.func = GREATEST.function(),
         "least" if has_parts(&call.args[0].get_type(schema)?) => call.func = LEAST.function(),
-        "nullif" if is_told_apart(&call.args[0].get_type(schema)?) => {
-            let [mut value, mut other] = [0, 1].map(|at| call.args[at].clone());
-            for_equality([&mut value, &mut other], schema)?;
-            return when(value.eq(other).is_not_true(), call.args[0].clone()).end();
-        }
+        "nullif" if is_told_apart(&call.args[0].get_type(schema)?) => call.func = NULLIF.function(),
         name if COMPARING.split_whitespace().any(|own| own == name) => for_equality(&mut call.args, schema)?,
         _ => {}
     }
@@ -194,6 +191,15 @@ fn aggregate(mut call: AggregateFunction, schema: &DFSchema) -> Result<Expr> {
     // DataFusion would pass the keys as further arguments, which the rest do not expect.
     if !ORDERED_AGGREGATES.contains(&call.func.name()) && !call.func.supports_within_group_clause() {
         call.params.order_by.clear();
+    }
+    // DataFusion would go by how their items are written.
+    if let (name @ ("min" | "max"), [value]) = (call.func.name(), &call.params.args[..])
+        && let DataType::List(item) = value.get_type(schema)?
+        && [INTERVAL, JSONB].contains(item.data_type())
+    {
+        (call.params.order_by, call.params.distinct) =
+            (vec![value.clone().sort(name == "min", false)], false);
+        call.func = first_value_udaf();
     }
     let AggregateFunctionParams { args, distinct, order_by, .. } = &mut call.params;
     // `array_sorted_set` drops the equal items that this leaves.
@@ -317,10 +323,12 @@ fn compared_arguments(
         ("min" | "max", DataType::Map(..)) => not_impl_err!("{function} of maps"),
         ("min" | "max", _) if !has_parts(&kind) => Ok(()),
         ("min" | "max", _) if shows_spellings(&kind) => {
-            not_impl_err!("{function} of arrays of intervals or of JSON; use ORDER BY and LIMIT")
+            not_impl_err!("{function} of arrays of intervals or of JSON in this place; use first_value")
         }
         ("min" | "max" | "approx_distinct", _) if is_told_apart(&kind) => for_equality(arguments, schema),
         _ if !is_distinct => Ok(()),
+        // DataFusion would count each array as large as the batch that it came in.
+        ("count", DataType::List(_)) => for_order(arguments, schema),
         // DataFusion would pass over the word.
         ("regr_count", _) => not_impl_err!("regr_count(DISTINCT ...); use SELECT DISTINCT in a subquery"),
         _ if difference(&arguments[0]).is_some() => Ok(()),

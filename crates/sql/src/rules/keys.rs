@@ -86,17 +86,20 @@ pub(super) fn regroup(plan: LogicalPlan) -> Result<LogicalPlan> {
     };
     let has_sets = matches!(keys[..], [Expr::GroupingSet(_)]);
     let mut outputs: Vec<Expr> = plan.schema().columns().into_iter().map(Expr::Column).collect();
-    let mut replaced = Vec::new();
+    let (mut replaced, mut drawn) = (Vec::new(), Vec::new());
     for (position, key) in grouping_set_to_exprlist(&keys)?.into_iter().enumerate() {
         let (table, field) = plan.schema().qualified_field(position);
         if !is_told_apart(field.data_type()) {
             continue;
         }
-        let [same, shown] = ["key", "shown"].map(|role| format!("__{role}_{position}"));
-        let value = key.clone().unalias();
-        replaced.push((key.clone(), CANONICAL.call(vec![value.clone()]).alias(&same)));
+        let [same, shown, once] = ["key", "shown", "once"].map(|role| format!("__{role}_{position}"));
+        let mut value = key.clone().unalias();
         // A volatile key cannot be computed a second time.
-        let output = if shows_spellings(field.data_type()) && !value.is_volatile() {
+        if value.is_volatile() {
+            drawn.push(std::mem::replace(&mut value, ident(&once)).alias(once));
+        }
+        replaced.push((key.clone(), CANONICAL.call(vec![value.clone()]).alias(&same)));
+        let output = if shows_spellings(field.data_type()) {
             let (call, shown) = one_of_group(value, field.data_type(), &shown);
             calls.push(call);
             if has_sets { when(ident(same).is_not_null(), shown).end()? } else { shown }
@@ -116,7 +119,12 @@ pub(super) fn regroup(plan: LogicalPlan) -> Result<LogicalPlan> {
             other => replace(other),
         };
     }
-    let grouped = LogicalPlan::Aggregate(Aggregate::try_new(input.clone(), keys, calls)?);
+    let mut input = input.clone();
+    if !drawn.is_empty() {
+        let values = input.schema().columns().into_iter().map(Expr::Column).chain(drawn).collect();
+        input = Arc::new(LogicalPlan::Projection(Projection::try_new(values, input)?));
+    }
+    let grouped = LogicalPlan::Aggregate(Aggregate::try_new(input, keys, calls)?);
     Ok(LogicalPlan::Projection(Projection::try_new(outputs, Arc::new(grouped))?))
 }
 

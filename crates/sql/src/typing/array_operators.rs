@@ -4,24 +4,26 @@ use arrow::datatypes::{DataType, Field};
 use datafusion::common::DFSchema;
 use datafusion::error::Result;
 use datafusion::functions_nested::expr_fn::make_array;
+use datafusion::functions_nested::planner::NestedFunctionPlanner;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
-use datafusion::logical_expr::{Cast, Expr, ExprSchemable, cast};
+use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, Operator, cast};
 use datafusion::scalar::ScalarValue;
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
-use super::quoted::numerics;
+use super::quoted::typed;
 use crate::functions::arrays::{CONTAINS, ELEMENTS, OVERLAPS};
 use crate::functions::scalar::is_untyped;
 
 /// Names the cast of a parameter beside `||` that has no type, or is text. The binder is not told which.
 const OPEN_OPERAND: &str = "item or array";
 
-/// `@>`, `<@`, `&&`, and `||` with a bare NULL or a quoted constant, which is an array where DataFusion takes it for an item.
+/// `@>`, `<@`, `&&`, and a comparison or `||` with a bare NULL or a quoted constant, which is an array where DataFusion takes it for an item.
 #[derive(Debug)]
 pub(crate) struct ArrayOperators;
 
 impl ExprPlanner for ArrayOperators {
     fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
         let is_null = |operand: &Expr| matches!(operand, Expr::Literal(ScalarValue::Null, _));
         let is_array = |operand: &Expr| operand.get_type(schema).is_ok_and(|kind| kind.is_list());
         let (test, whole, part) = match raw.op {
@@ -32,6 +34,7 @@ impl ExprPlanner for ArrayOperators {
                 return Ok(PlannerResult::Planned(raw.right));
             }
             BinaryOperator::StringConcat => return joined(raw, schema),
+            Eq | NotEq | Lt | LtEq | Gt | GtEq => return compared(raw, schema),
             BinaryOperator::AtArrow => (CONTAINS, &raw.left, &raw.right),
             BinaryOperator::ArrowAt => (CONTAINS, &raw.right, &raw.left),
             BinaryOperator::PGOverlap => (OVERLAPS, &raw.left, &raw.right),
@@ -42,11 +45,24 @@ impl ExprPlanner for ArrayOperators {
             return Ok(PlannerResult::Original(raw));
         };
         let elements = |operand: &Expr, kind| {
-            let typed = if is_untyped(kind) { as_array(operand, array)? } else { operand.clone() };
-            Result::<_>::Ok(ELEMENTS.call(vec![typed]))
+            let operand = if is_untyped(kind) { as_array(operand, array)? } else { operand.clone() };
+            Result::<_>::Ok(ELEMENTS.call(vec![operand]))
         };
         Ok(PlannerResult::Planned(test.call(vec![elements(whole, &kinds[0])?, elements(part, &kinds[1])?])))
     }
+}
+
+/// The binder would refuse a quoted constant beside an array.
+fn compared(mut raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+    for (array, constant) in [(0, 1), (1, 0)] {
+        let operands = [&mut raw.left, &mut raw.right];
+        if matches!(operands[constant], Expr::Literal(ScalarValue::Utf8(_), _))
+            && let Ok(kind @ DataType::List(_)) = operands[array].get_type(schema)
+        {
+            *operands[constant] = as_array(operands[constant], &kind)?;
+        }
+    }
+    Ok(PlannerResult::Original(raw))
 }
 
 fn joined(
@@ -69,6 +85,22 @@ fn joined(
     Ok(PlannerResult::Original(RawBinaryExpr { op, left, right }))
 }
 
+/// For a `||` that was bound as one of texts: a CASE or a UNION that begins with a quoted array claims to be text.
+pub(super) fn joined_again(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let Expr::BinaryExpr(BinaryExpr { left, op: Operator::StringConcat, right }) = expr else {
+        return Ok(None);
+    };
+    if ![left, right].iter().any(|operand| operand.get_type(schema).is_ok_and(|kind| kind.is_list())) {
+        return Ok(None);
+    }
+    let raw = RawBinaryExpr { op: BinaryOperator::StringConcat, left: *left.clone(), right: *right.clone() };
+    let planned = match ArrayOperators.plan_binary_op(raw, schema)? {
+        PlannerResult::Original(raw) => NestedFunctionPlanner.plan_binary_op(raw, schema)?,
+        planned => planned,
+    };
+    Ok(if let PlannerResult::Planned(call) = planned { Some(call) } else { None })
+}
+
 /// Once parameters have their values: one beside `||` that was declared as text is an item after all.
 pub(super) fn in_expression(expr: &mut Expr) -> bool {
     let Expr::Cast(Cast { expr: operand, field }) = expr else { return false };
@@ -83,7 +115,8 @@ pub(super) fn in_expression(expr: &mut Expr) -> bool {
 
 /// A text or a NULL as an array like `kind`. A constant keeps all the digits of its numerics.
 fn as_array(untyped: &Expr, kind: &DataType) -> Result<Expr> {
-    let is_numeric = matches!(kind, DataType::List(item) if item.data_type().is_decimal());
-    let text = untyped.as_literal().and_then(ScalarValue::try_as_str).flatten().filter(|_| is_numeric);
-    Ok(text.map(numerics).transpose()?.flatten().unwrap_or_else(|| cast(untyped.clone(), kind.clone())))
+    match untyped.as_literal().and_then(ScalarValue::try_as_str).flatten() {
+        Some(text) => typed(text, kind),
+        None => Ok(cast(untyped.clone(), kind.clone())),
+    }
 }

@@ -12,11 +12,13 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, DFSchemaRef, not_impl_err};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
+use datafusion::logical_expr::expr::WindowFunctionParams;
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::type_coercion::binary::binary_numeric_coercion;
 use datafusion::logical_expr::{
     BinaryExpr, Expr, ExprSchemable, LogicalPlan, Projection, Union, case, cast, lit, when,
 };
+use datafusion::logical_expr::{WindowFrameBound, WindowFrameUnits};
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::scalar::ScalarValue;
@@ -90,9 +92,15 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     if array_operators::in_expression(&mut expr) {
         return Ok(Transformed::yes(expr));
     }
-    if let Expr::ScalarFunction(call) = &mut expr
-        && bytea::type_arguments(call, schema)?
-    {
+    if let Some(call) = array_operators::joined_again(&expr, schema)? {
+        return rewrite(call, schema).map(|rest| Transformed::yes(rest.data));
+    }
+    let is_prepared = match &mut expr {
+        Expr::ScalarFunction(call) => bytea::type_arguments(call, schema)?,
+        Expr::WindowFunction(call) => count_in_groups(&mut call.params, schema),
+        _ => false,
+    };
+    if is_prepared {
         return rewrite(expr, schema).map(|rest| Transformed::yes(rest.data));
     }
     match &mut expr {
@@ -167,6 +175,23 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
         }
         _ => with_common_type(expr, schema),
     }
+}
+
+/// DataFusion has no RANGE over some types, even one that only takes in a row's peers. GROUPS does the same.
+fn count_in_groups(window: &mut WindowFunctionParams, schema: &DFSchema) -> bool {
+    use DataType::{Binary, Duration, Interval, Struct, Time64};
+    let (frame, key) = (&mut window.window_frame, window.order_by.first());
+    let is_free = |end: &WindowFrameBound| end.is_unbounded() || *end == WindowFrameBound::CurrentRow;
+    let lacks_range = frame.units == WindowFrameUnits::Range
+        && [&frame.start_bound, &frame.end_bound].into_iter().all(is_free)
+        && matches!(
+            key.map(|key| key.expr.get_type(schema)),
+            Some(Ok(Binary | Duration(_) | Interval(_) | Struct(_) | Time64(_)))
+        );
+    if lacks_range {
+        frame.units = WindowFrameUnits::Groups;
+    }
+    lacks_range
 }
 
 /// What a value of its `own` type becomes beside one of the `other`, where DataFusion would choose another type.

@@ -100,8 +100,26 @@ pub(super) fn stands_for_numeric(value: &Expr, schema: &DFSchema) -> bool {
         && value.get_type(schema).is_ok_and(|kind| kind.is_integer())
 }
 
-fn typed(text: &str, kind: &DataType) -> Result<Expr> {
-    Ok(if kind.is_decimal() { lit(numeric(text)?) } else { cast(lit(text), kind.clone()) })
+pub(super) fn typed(text: &str, kind: &DataType) -> Result<Expr> {
+    Ok(match kind {
+        _ if kind.is_decimal() => lit(numeric(text)?),
+        DataType::List(item)
+            if item.data_type().is_decimal()
+                && let Some(array) = numerics(text)? =>
+        {
+            array
+        }
+        _ => cast(lit(text), kind.clone()),
+    })
+}
+
+/// The same as [`taken`], where a constant stands for a whole value and never for an item of an array.
+fn taken_whole(kinds: &[&DataType]) -> Option<DataType> {
+    let item = taken(kinds.iter().copied());
+    match kinds.iter().find(|kind| kind.is_list()) {
+        Some(&array) => Some(item.map_or_else(|| array.clone(), |item| DataType::new_list(item, true))),
+        None => item,
+    }
 }
 
 /// Types the quoted constants among the operands of `expr`, and says whether there were any.
@@ -154,18 +172,13 @@ fn among(
     }
     let others = peers.iter().filter(|peer| quoted(peer, is_compared).is_none());
     let kinds: Vec<_> = others.map(|peer| peer.get_type(schema).unwrap_or(DataType::Null)).collect();
-    let Some(kind) = taken(kinds.iter()) else { return Ok(false) };
+    let kind = if takes_arrays { taken(kinds.iter()) } else { taken_whole(&Vec::from_iter(&kinds)) };
+    let Some(kind) = kind else { return Ok(false) };
     let takes_fractions = kind.is_integer() && peers.iter().any(|peer| stands_for_numeric(peer, schema));
-    let may_be_array = takes_arrays || kinds.iter().any(DataType::is_list);
     for peer in &mut peers {
         let Some(text) = quoted(peer, is_compared) else { continue };
-        **peer = match may_be_array && text.trim_start().starts_with('{') {
-            true if kind.is_decimal()
-                && let Some(array) = numerics(text)? =>
-            {
-                array
-            }
-            true => cast(lit(text), DataType::new_list(kind.clone(), true)),
+        **peer = match takes_arrays && text.trim_start().starts_with('{') {
+            true => typed(text, &DataType::new_list(kind.clone(), true))?,
             false if takes_fractions && text.trim().parse::<i32>().is_err() => lit(numeric(text)?),
             false => typed(text, &kind)?,
         };
@@ -217,7 +230,9 @@ pub(crate) fn before_subquery(
         _ => return Ok(false),
     };
     let Some(text) = quoted(value, true) else { return Ok(false) };
-    let Some(kind) = taken(final_schema(rows).fields().iter().map(|field| field.data_type())) else {
+    let schema = final_schema(rows);
+    let Some(kind) = taken_whole(&Vec::from_iter(schema.fields().iter().map(|field| field.data_type())))
+    else {
         return Ok(false);
     };
     *value = typed(text, &kind)?;
@@ -237,8 +252,7 @@ pub(crate) fn in_set_operation(
     final_schema: fn(&LogicalPlan) -> DFSchemaRef,
 ) -> Result<Transformed<LogicalPlan>> {
     let typed = |value: &Expr, kinds: &[&DataType]| {
-        let kind = taken(kinds.iter().copied()).filter(|_| !kinds.iter().any(|kind| kind.is_list()));
-        quoted(value, false).zip(kind).map(|(text, kind)| typed(text, &kind)).transpose()
+        quoted(value, false).zip(taken_whole(kinds)).map(|(text, kind)| typed(text, &kind)).transpose()
     };
     in_arms(plan, final_schema, |value| quoted(value, false).is_some(), typed)
 }
