@@ -8,6 +8,7 @@ import psycopg
 import pytest
 
 from cluster import Cluster, wait_until
+from known_bugs import expect, known_bug
 
 ROWS = 240_000
 BODY = "repeat(md5((n / 2)::TEXT), 10)"
@@ -179,6 +180,17 @@ def test_an_input_that_does_differ_adds_no_row(cluster, db, sql):
     with pytest.raises(psycopg.OperationalError, match="the rest of the result"):
         read_through_a_lost_input(cluster, db, sql, rows := [])
     assert len({row[0] for row in rows}) == len(rows)
+
+
+@known_bug("one kill fails a large result that is sorted by a sum of floats, or by long keys", race=True)
+@pytest.mark.parametrize("order", ["sum(sqrt(n::FLOAT8))", "min(body)"])
+def test_any_sorted_groups_are_made_again(cluster, db, order):
+    sql = f"SELECT n % 60000, repeat(min(body), 4), {order} FROM notes GROUP BY 1 ORDER BY 3"
+    try:
+        read_through_a_lost_input(cluster, db, sql, rows := [])
+    except psycopg.errors.SystemError as error:
+        expect(False, error)
+    assert sorted(row[0] for row in rows) == list(range(60000))
 
 
 def test_a_limit_does_not_end_a_result_that_came_out_otherwise(cluster, db):
