@@ -14,10 +14,9 @@ A materialized view is read with the types that its query has now, whichever bui
 **Test.** `tests/slt/number_kinds.slt`, and `crates/sql/tests/stored_views.rs`.
 
 **Cost.** Over 2 million rows on a busy host, `avg` took no longer, a sum of `extract(epoch ...) / 60` 0.45 s for 0.02, and one of
-`ln` of a numeric 7.9 s for 1.5. Clients get a numeric for these, and a float for `date_part`. A variance or a power of 1e22 or more is `22003`, where a
-float held it, and so is a product of two averages of 1e18 or more. A query that names a materialized view binds that view once
-more. Tables that were made by `CREATE TABLE AS` keep their types, and the catalog lists older views with theirs: such a view
-must be dropped before `CREATE OR REPLACE` can give it the new ones. A subquery cannot refer to a power or a logarithm of numerics two levels out.
+`ln` of a numeric 7.9 s for 1.5. Clients get a numeric for these, and a float for `date_part`. A power of 1e22 or more is `22003`, where a
+float held it, though [large statistics](large_statistics_overflow.md) are not. A query that names a materialized view binds that view once
+more. Tables that were made by `CREATE TABLE AS` keep their types, and the catalog lists older views with theirs.
 
 **What failed.** Rounding floats to 15 digits after each step would mend the examples, but not an average of large bigints, nor
 a column's type. `exp` stays a float: no fixed scale suits its range, and its only short result is 1.

@@ -5,16 +5,16 @@ was also printed with 18 places, where it had had 10.
 
 **Cause.** Nothing told a plain column from one that was declared `DECIMAL(38,18)`, which must round.
 
-**Fix.** A plain column is `DECIMAL(38,17)`, a type that is hardly ever declared, and that type is strict. A constant, a parameter or
+**Fix.** A plain column is `DECIMAL(37,18)` ([at first 38,17](plain_numeric_refuses_doubles.md)), a type that is hardly ever declared, and that type is strict. A constant, a parameter or
 a loaded value with more places is `22003`. A computed value is rounded, but never to zero, and the same holds for a cast of a float or
 a text to `NUMERIC`. The type prints 10 places, as a plain column first did, and more where the value has them. No format changes,
 and a dump or a copy of a column stays strict.
 
 **Test.** `tests/sql/test_stored_values.py`.
 
-**Cost.** A write with over 17 places fails, as that of a driver which sends all the digits of a small float may. A declared
-`DECIMAL(38,17)` is as strict. Existing columns keep their type, and go on rounding.
+**Cost.** A write with over 18 places fails, unless it is a double's. A declared
+`DECIMAL(37,18)` is as strict. Existing columns keep their type, and go on rounding.
 
 **What failed.** 38 digits cannot hold both the 28 that a plain column once had before its point and a quotient's 16 after it; it now
-has 21. A wider type, or a scale for each value, would change every segment, key and hash, so that is still a known issue.
+has 19. A wider type, or a scale for each value, would change every segment, key and hash, so that is still a known issue.
 Refusing computed digits too would stop `SET price = price * 1.05` at its ninth run.

@@ -1,7 +1,7 @@
 """A value that is stored reads back as itself, and its row can be deleted. Any other is refused."""
 
 import struct
-from decimal import Decimal
+from decimal import ROUND_HALF_UP, Decimal
 
 import psycopg
 import pytest
@@ -81,8 +81,9 @@ def test_the_text_of_nested_arrays_does_not_double_with_each_level(db, form, len
 def test_a_plain_numeric_drops_no_digit_that_was_written(db):
     db.execute("CREATE TEMP TABLE tiny (k INTEGER, v NUMERIC, many NUMERIC[], declared NUMERIC(38, 18))")
     db.execute("INSERT INTO tiny (k, v) VALUES (0, 1)")
-    for value in ["1e-20", "-1e-20", "1.000000000000000001"]:
+    for value in ["1e-20", "-1e-20", "1.0000000000000000001", "1.234567890123e-7"]:
         for sql in [
+            f"INSERT INTO tiny (v) SELECT {value}",
             f"INSERT INTO tiny (v) VALUES ({value})",
             f"INSERT INTO tiny (k, v) VALUES (1 + 1, 2), (3, {value})",
             f"INSERT INTO tiny (v) VALUES ('{value}')",
@@ -99,8 +100,21 @@ def test_a_plain_numeric_drops_no_digit_that_was_written(db):
                 with db.cursor().copy(f"COPY tiny (v) FROM STDIN (FORMAT {form})") as rows:
                     rows.set_types(["numeric"])
                     rows.write_row([Decimal(value)])
-    db.execute("UPDATE tiny SET v = 1e20, declared = 1e-20")
-    assert ask(db, "SELECT v, declared FROM tiny") == [(Decimal("1e20"), 0)]
+    db.execute("UPDATE tiny SET v = 1e18, declared = 1e-20")
+    assert ask(db, "SELECT v, declared FROM tiny") == [(Decimal("1e18"), 0)]
+
+
+def test_a_plain_numeric_takes_18_places_and_the_doubles_that_drivers_write(db):
+    db.execute("CREATE TEMP TABLE rate (v NUMERIC, declared DECIMAL(38, 17), wei DECIMAL(38, 18))")
+    doubles = [1 / 300, 1 / 7e4, -1 / 3e5]
+    db.execute("INSERT INTO rate (v) VALUES " + ", ".join(f"({double!r})" for double in doubles))
+    with db.cursor().copy("COPY rate (v) FROM STDIN") as rows:
+        rows.write("".join(f"{double!r}\n" for double in doubles))
+    rounded = sorted(Decimal(repr(double)).quantize(Decimal("1e-18"), ROUND_HALF_UP) for double in doubles)
+    assert ask(db, "SELECT v, count(*) FROM rate GROUP BY v ORDER BY v") == [(value, 2) for value in rounded]
+    db.execute("INSERT INTO rate (declared, wei) VALUES (1e-20, 1.000000000000000001)")
+    db.execute("UPDATE rate SET v = wei")
+    assert ask(db, "SELECT v, declared FROM rate WHERE wei > 0") == [(Decimal("1.000000000000000001"), 0)]
 
 
 def test_nothing_becomes_zero_as_a_plain_numeric(db):
@@ -114,15 +128,15 @@ def test_nothing_becomes_zero_as_a_plain_numeric(db):
         assert ask(db, sql) == "22003", sql
     db.execute("INSERT INTO kept (v) SELECT f * 0 FROM small UNION ALL SELECT f * 1e8 FROM small")
     db.execute("INSERT INTO kept (v) VALUES (1.5), (1 / 3.0 * 0.01)")
-    texts = ["0.0000000000", "0.000000000001", "0.00333333333333333", "1.5000000000"]
+    texts = ["0.0000000000", "0.000000000001", "0.003333333333333333", "1.5000000000"]
     assert ask(db, "SELECT v::text FROM kept ORDER BY kept.v") == [(text,) for text in texts]
     assert [str(v) for (v,) in ask(db, "SELECT v FROM kept WHERE v > 1")] == texts[-1:]
 
 
-@known_bug("a plain NUMERIC column has 21 digits before its point and 17 after it")
+@known_bug("a plain NUMERIC column has 19 digits before its point and 18 after it")
 def test_a_plain_numeric_holds_any_number(db):
     db.execute("CREATE TEMP TABLE wide (v NUMERIC)")
-    values = ["1.000000000000000001", "1e25"]
+    values = ["1.0000000000000000001", "1e25"]
     for value in values:
         ask(db, f"INSERT INTO wide SELECT {value}")
     found = ask(db, "SELECT v FROM wide ORDER BY v")
@@ -134,3 +148,11 @@ def test_a_materialized_view_groups_equal_jsonb_values(db):
     db.execute("INSERT INTO document VALUES (1, '1'), (2, '1.0'), (3, '2.50')")
     db.execute("CREATE MATERIALIZED VIEW by_document AS SELECT j, count(*) AS n FROM document GROUP BY j")
     assert db.execute("SELECT j::text, n FROM by_document ORDER BY n").fetchall() == [("2.50", 1), ("1", 2)]
+
+
+@known_bug("a numeric power or a multiple of an average ends at 1e22, and a quotient has 16 places")
+def test_a_computed_numeric_has_any_size(db):
+    db.execute("CREATE TEMP TABLE sizes AS SELECT 100 AS n, 9e18::bigint AS big")
+    values = {"power(2.0, max(n))": 2.0**100, "avg(big) * 100000": 9e23, "avg(n) / max(big)": 100 / 9e18}
+    found = [ask(db, f"SELECT ({value})::float8 FROM sizes") for value in values]
+    expect(found == [[(pytest.approx(value, abs=0),)] for value in values.values()], found)

@@ -8,6 +8,7 @@ use berth_coordinator::{DefinedView, Source};
 use berth_sql::suffix::check_name;
 use berth_types::{Code, Column, Name, RelationKind, Result, TEMPORARY, Table};
 use berth_writer::TableSpec;
+use datafusion::sql::sqlparser::ast::Ident;
 
 use super::tables::named_columns;
 use super::{Outcome, Session, done};
@@ -110,14 +111,12 @@ impl Session {
             Ok(before) if or_replace => {
                 self.check_create(&spec, snapshot)?;
                 spec.check_columns()?;
-                let TableSpec { columns, plain_view, .. } = spec;
-                let is_kept = |(old, new): (&Column, &Column)| {
-                    (&old.name, old.data_type()) == (&new.name, new.data_type())
-                };
-                if columns.len() < before.columns.len() || !before.columns.iter().zip(&columns).all(is_kept) {
+                let TableSpec { mut columns, plain_view, .. } = spec;
+                if !self.keeps_columns(&before, &columns, snapshot).await {
                     return Err(Code::InvalidDefinition
                         .error("cannot drop, rename or change the columns of a view by replacing it"));
                 }
+                columns[..before.columns.len()].clone_from_slice(&before.columns);
                 let after = Table { columns, plain_view: plain_view.map(Box::new), ..Table::clone(&before) };
                 self.writes().alter_table(before, Arc::new(after));
                 Ok(())
@@ -128,6 +127,23 @@ impl Session {
                 self.create_table(&spec, false).await.map(drop)
             }
         }
+    }
+
+    /// The catalog lists the types that a view's query had in the build which created it. Readers get those it has now.
+    async fn keeps_columns(&self, view: &Table, columns: &[Column], snapshot: &Snapshot) -> bool {
+        let keeps = |earlier: &[Column]| {
+            let is_kept =
+                |(old, new): (&Column, &Column)| (&old.name, old.data_type()) == (&new.name, new.data_type());
+            columns.len() >= earlier.len() && earlier.iter().zip(columns).all(is_kept)
+        };
+        if keeps(&view.columns) {
+            return true;
+        }
+        let quoted = |name: &str| Ident::with_quote('"', name);
+        let sql = format!("SELECT * FROM {}.{}", quoted(view.schema_name()), quoted(view.local_name()));
+        let (coordinator, settings) = (&self.frontend.coordinator, &self.settings.query);
+        let read = coordinator.define_plain_view(&self.login.name, &sql, settings, &snapshot.tables).await;
+        read.and_then(|(_, now)| named_columns(&now.schema, [].iter())).is_ok_and(|now| keeps(&now))
     }
 }
 

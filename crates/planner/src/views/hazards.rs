@@ -13,7 +13,7 @@ use crate::tree::{Col, ColSet, Columns};
 /// They fail only by an overflow, and give equal results for 0 and -0.
 const ARITHMETIC: &str =
     "+ - * negate abs signum ceil floor round round_as_numeric round_to_even trunc cast_number
-    try_cast_number to_plain_numeric coalesce nullif greatest least isnan";
+    short_numeric try_cast_number to_plain_numeric coalesce nullif greatest least isnan";
 /// These fail only by an overflow too.
 const TOTAL: &str = "|| concat concat_ws as_text lower upper initcap character_length octet_length left right reverse btrim ltrim
     rtrim replace strpos starts_with ends_with md5 age date_pli duration_in_days canonical nullif_by_key order_key interval_span interval_mul round_timestamp

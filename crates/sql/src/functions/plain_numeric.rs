@@ -2,7 +2,7 @@
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, Float64Type};
 use berth_types::Code;
 use datafusion::error::Result;
 
@@ -24,7 +24,12 @@ pub(crate) const TO_PLAIN: Scalar = Scalar {
     },
     gives: |kinds| kinds[1].clone(),
     compute: |arguments| {
-        let decimals = convert(&arguments[0], arguments[1].data_type())?;
+        let (from, to) = (arguments[0].data_type(), arguments[1].data_type());
+        // With under 38 digits it has never been rounded, so it is as good as written.
+        if matches!(item(from), DataType::Decimal128(..DECIMAL128_MAX_PRECISION, _)) {
+            return reading::column(&printed(&arguments[..1])?, to, &Zone::default(), false);
+        }
+        let decimals = convert(&arguments[0], to)?;
         check_not_zeroed(&arguments[0], &decimals).map(|()| decimals)
     },
 };

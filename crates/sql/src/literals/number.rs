@@ -10,8 +10,12 @@ use super::{excerpt, invalid};
 const DIGITS_MAX: u8 = 38;
 
 /// The type of a column that is declared `NUMERIC` with no precision. PostgreSQL's keeps any digits, so this one refuses
-/// those that it has no place for. It is known by a scale that is rarely declared, and so dumps and copies stay plain.
-pub const PLAIN_NUMERIC: ColumnType = ColumnType::Decimal { precision: DIGITS_MAX, scale: 17 };
+/// those that it has no place for. It is known by a precision that is hardly ever declared or computed, so dumps and copies stay plain.
+pub const PLAIN_NUMERIC: ColumnType = ColumnType::Decimal { precision: DIGITS_MAX - 1, scale: 18 };
+/// Drivers write a double with up to these many digits, of which the last two are noise.
+const DOUBLE_DIGITS_MAX: usize = 17;
+/// What may be such a double is rounded to a [`PLAIN_NUMERIC`] if it then has at least these units, which is 12 digits.
+const DOUBLE_UNITS_MIN: i128 = 10i128.pow(11);
 
 fn out_of_range(kind: &str, text: &str) -> Error {
     Code::OutOfRange.error(format!("value \"{}\" is out of range for type {kind}", excerpt(text)))
@@ -75,17 +79,20 @@ fn written(text: &str) -> Result<Written<'_>> {
     }
 }
 
-/// In units of its last place. Rounds half away from zero, but a [`PLAIN_NUMERIC`] drops no digit.
+/// In units of its last place. Rounds half away from zero, but a [`PLAIN_NUMERIC`] drops no digit but a double's last few.
 pub fn decimal(text: &str, precision: u8, scale: i8) -> Result<i128> {
-    to_scale(text, precision, scale, |_| false)
+    to_scale(text, precision, scale, |units, digits| {
+        digits <= DOUBLE_DIGITS_MAX && units.abs() >= DOUBLE_UNITS_MIN
+    })
 }
 
 /// For the digits of a float, which nobody wrote. A [`PLAIN_NUMERIC`] rounds them too, though never to zero.
 pub fn rounded_decimal(text: &str, precision: u8, scale: i8) -> Result<i128> {
-    to_scale(text, precision, scale, |units| units != 0)
+    to_scale(text, precision, scale, |units, _| units != 0)
 }
 
-fn to_scale(text: &str, precision: u8, scale: i8, plain_may_round_to: fn(i128) -> bool) -> Result<i128> {
+/// `plain_may_round` is given the rounded units, and the number of significant digits that were written.
+fn to_scale(text: &str, precision: u8, scale: i8, plain_may_round: fn(i128, usize) -> bool) -> Result<i128> {
     let Written { negative, whole, fraction, scale: written_scale } = written(text)?;
     let kept = (whole.len() + fraction.len()) as i64 + i64::from(scale) - written_scale;
     let mut digits =
@@ -100,7 +107,10 @@ fn to_scale(text: &str, precision: u8, scale: i8, plain_may_round_to: fn(i128) -
         .ok_or_else(|| out_of_range(&format!("numeric({precision},{scale})"), text))?;
     let mut dropped = whole.bytes().chain(fraction.bytes()).skip(kept.max(0) as usize);
     let is_plain = ColumnType::Decimal { precision, scale } == PLAIN_NUMERIC;
-    if is_plain && dropped.any(|digit| digit != b'0') && !plain_may_round_to(units) {
+    if is_plain
+        && dropped.any(|digit| digit != b'0')
+        && !plain_may_round(units, [whole, fraction].concat().trim_matches('0').len())
+    {
         return Err(Code::OutOfRange.error(format!(
             "value \"{}\" has more than the {scale} places of a plain numeric: round it, or name a precision and a scale",
             excerpt(text)

@@ -166,11 +166,11 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
         }
         Expr::Case(case) if case.expr.is_some() => {
             let tested = case.when_then_expr.iter_mut().map(|(when, _)| when).chain(&mut case.expr);
-            let changed = unify_all(tested.map(Box::as_mut).collect(), schema);
+            let changed = unify_all(tested.map(Box::as_mut).collect(), false, schema);
             Transformed::new_transformed(expr, changed).transform_data(|expr| with_common_type(expr, schema))
         }
         Expr::ScalarFunction(call) if ["make_array", "array_concat"].contains(&call.name()) => {
-            let changed = unify_all(call.args.iter_mut().collect(), schema);
+            let changed = unify_all(call.args.iter_mut().collect(), true, schema);
             Ok(Transformed::new_transformed(expr, changed))
         }
         _ => with_common_type(expr, schema),
@@ -206,6 +206,12 @@ fn wider(own: &DataType, other: &DataType) -> Option<DataType> {
 fn with_common_type(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     let is_comparison = matches!(expr, Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_));
     let is_choice = matches!(&expr, Expr::ScalarFunction(call) if call.name() != "coalesce");
+    // An operator compares a real with a numeric as doubles. A list of constants is an array of their common type.
+    let has_one_type = match &expr {
+        Expr::InList(list) => list.list.len() > 1 && !list.list.iter().any(Expr::any_column_refs),
+        Expr::ScalarFunction(call) => call.name() != "nullif",
+        _ => !is_comparison,
+    };
     let peers: Vec<&mut Expr> = match &mut expr {
         Expr::BinaryExpr(binary) if compares(binary.op) => vec![&mut binary.left, &mut binary.right],
         Expr::Between(between) => vec![&mut between.expr, &mut between.low, &mut between.high],
@@ -226,7 +232,8 @@ fn with_common_type(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Exp
         DataType::Interval(_) => is_comparison,
         _ => false,
     };
-    let changed = if kinds.iter().any(is_span) { as_spans(peers, &kinds) } else { unify(peers, &kinds) };
+    let changed =
+        if kinds.iter().any(is_span) { as_spans(peers, &kinds) } else { unify(peers, &kinds, has_one_type) };
     Ok(Transformed::new_transformed(expr, changed))
 }
 
@@ -322,18 +329,20 @@ fn common_timestamp<'a>(kinds: impl Iterator<Item = &'a DataType>) -> Option<&'a
         .max_by_key(|kind| is_instant(kind))
 }
 
-fn unify_all(peers: Vec<&mut Expr>, schema: &DFSchema) -> bool {
+fn unify_all(peers: Vec<&mut Expr>, has_one_type: bool, schema: &DFSchema) -> bool {
     let kinds: Vec<_> = peers.iter().map(|peer| peer.get_type(schema).unwrap_or(DataType::Null)).collect();
-    unify(peers, &kinds)
+    unify(peers, &kinds, has_one_type)
 }
 
-fn unify(peers: Vec<&mut Expr>, kinds: &[DataType]) -> bool {
+fn unify(peers: Vec<&mut Expr>, kinds: &[DataType], has_one_type: bool) -> bool {
     let has_float = kinds.iter().any(|kind| dimensions(kind).1.is_floating());
+    let is_real = has_one_type && !kinds.contains(&DataType::Float64);
     let timestamp = common_timestamp(kinds.iter());
     let mut changed = false;
     for (peer, kind) in peers.into_iter().zip(kinds) {
         let to = match timestamp {
             Some(timestamp) if *kind == DataType::Date32 || kind.is_string() => timestamp.clone(),
+            _ if has_float && kind.is_decimal() && is_real => DataType::Float32,
             _ if has_float && kind.is_decimal() => DataType::Float64,
             _ if has_float && let (count @ 1.., DataType::Decimal128(..)) = dimensions(kind) => {
                 (0..count).fold(DataType::Float64, |item, _| DataType::new_list(item, true))

@@ -170,10 +170,14 @@ fn within(value: f64, most: f64) -> Result<f64, ArrowError> {
 pub(crate) fn scaled([months, days, us]: [f64; 3]) -> Result<IntervalMonthDayNano, ArrowError> {
     let months = within(months, i32::MAX.into())?;
     // To six places, so that a third of a month is ten whole days.
-    let from_months = (months.fract() * DAYS_IN_MONTH as f64 * 1e6).round() / 1e6;
-    let part_days = days.fract() + from_months.fract();
-    let days = within(days.trunc() + from_months.trunc() + part_days.trunc(), i32::MAX.into())?;
-    let us = us + (part_days.fract() * MICROSECONDS_IN_DAY as f64).round_ties_even();
+    let rounded = |value: f64| (value * 1e6).round_ties_even() / 1e6;
+    let from_months = rounded(months.fract() * DAYS_IN_MONTH as f64);
+    // The order of these steps decides the last microsecond.
+    let seconds_in_day = MICROSECONDS_IN_DAY as f64 / 1e6;
+    let seconds = rounded((days.fract() + from_months - from_months.trunc()) * seconds_in_day);
+    let carried = (seconds / seconds_in_day).trunc();
+    let days = within(days.trunc() + from_months.trunc() + carried, i32::MAX.into())?;
+    let us = us + (seconds - carried * seconds_in_day) * 1e6;
     let us = within(us, (i64::MAX / 1000 - 1) as f64)?.round_ties_even();
     Ok(IntervalMonthDayNano::new(months as i32, days as i32, us as i64 * 1000))
 }

@@ -58,6 +58,28 @@ pub(crate) const ROUND_AS_NUMERIC: Scalar = Scalar {
     },
 };
 
+/// The sum of one or two floats that stand for numerics. If only a float's error parts it from a decimal of 12 digits,
+/// it is the float nearest to that, so that 0.285 * 100 is 28.5. The digits count from the first of the larger term.
+pub(crate) const SHORT: Scalar = Scalar {
+    name: "short_numeric",
+    takes: |kinds| matches!(kinds.len(), 1 | 2).then(|| vec![DataType::Float64; kinds.len()]),
+    gives: |_| DataType::Float64,
+    compute: |arguments| {
+        let short = |a: f64, b: f64| {
+            let (sum, size) = (a + b, a.abs().max(b.abs()));
+            let places = (11.0 - size.log10().floor()).clamp(-22.0, 22.0) as i32;
+            let short = shifted(shifted(sum, places).round(), -places) + 0.0;
+            if (short - sum).abs() <= size * 2.0 * f64::EPSILON { short } else { sum }
+        };
+        let first = arguments[0].as_primitive::<Float64Type>();
+        let sums: Float64Array = match arguments.get(1) {
+            Some(second) => binary(first, second.as_primitive::<Float64Type>(), short)?,
+            None => first.unary(|value| short(value, 0.0)),
+        };
+        Ok(Arc::new(sums))
+    },
+};
+
 /// Ten to this power is still finite.
 const PLACES_MAX: i32 = 300;
 

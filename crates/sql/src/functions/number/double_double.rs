@@ -81,6 +81,12 @@ impl From<f64> for DoubleDouble {
     }
 }
 
+impl From<DoubleDouble> for f64 {
+    fn from(value: DoubleDouble) -> f64 {
+        value.high
+    }
+}
+
 impl From<i128> for DoubleDouble {
     fn from(value: i128) -> DoubleDouble {
         let high = value as f64;

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, Decimal128Array};
+use arrow::array::{ArrayRef, AsArray, Decimal128Array, new_null_array};
 use arrow::compute::try_binary;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION as DIGITS_MAX, DataType, Decimal128Type, i256};
 use arrow::error::ArrowError;
@@ -55,6 +55,31 @@ pub(crate) const POWER: Scalar = Scalar {
     gives: rounded,
     compute: |arguments| each(arguments, power),
 };
+
+/// If it may be large, it has only the places that it needs.
+pub(crate) const SQUARE: Scalar = Scalar {
+    name: "numeric_square",
+    gives: squared,
+    compute: |arguments| {
+        let (base, rows) = (&arguments[0], arguments[0].len());
+        let two = Decimal128Array::from_value(2, rows).with_precision_and_scale(1, 0)?;
+        let wanted = new_null_array(&squared(&[base.data_type().clone()]), rows);
+        each(&[base.clone(), Arc::new(two), wanted], power)
+    },
+    ..SQRT
+};
+
+fn squared(kinds: &[DataType]) -> DataType {
+    match kinds[0] {
+        DataType::Decimal128(precision, scale)
+            if 2 * scale < QUOTIENT_SCALE
+                && 2 * (precision as i8 - scale) > DIGITS_MAX as i8 - QUOTIENT_SCALE =>
+        {
+            DataType::Decimal128(DIGITS_MAX, 2 * scale)
+        }
+        _ => rounded(kinds),
+    }
+}
 
 fn decimals(kinds: &[DataType]) -> Option<Vec<DataType>> {
     let of_float = DataType::Decimal128(DIGITS_MAX, CAST_SCALE);

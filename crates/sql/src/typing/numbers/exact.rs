@@ -9,7 +9,8 @@ use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::scalar::ScalarValue;
 
-use crate::functions::number::powers::{LN, LOG, POWER, SQRT};
+use crate::functions::number::powers::{LN, LOG, POWER, SQRT, SQUARE};
+use crate::rules::casts::under_plain_cast;
 
 /// The version for numerics, unless an argument is a float that only stands for one.
 pub(super) fn of_numerics(call: &ScalarFunction, schema: &DFSchema) -> Option<Expr> {
@@ -35,11 +36,15 @@ pub(super) fn of_numerics(call: &ScalarFunction, schema: &DFSchema) -> Option<Ex
     {
         (room >= 0.0).then_some(())?;
         arguments.push(lit(ScalarValue::Decimal128(None, DIGITS_MAX, room as i8)));
+    } else if function == POWER && constant(&arguments[1]) == Some(2.0) {
+        // Without the places that a cast has only added.
+        let base = under_plain_cast(&arguments[0]).filter(|value| is_exact(value));
+        return Some(SQUARE.call(vec![base.unwrap_or(&arguments[0]).clone()]));
     }
     Some(function.call(arguments))
 }
 
-fn constant(value: &Expr) -> Option<f64> {
+pub(super) fn constant(value: &Expr) -> Option<f64> {
     let varies = |part: &Expr| {
         Ok(matches!(part, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_)))
     };

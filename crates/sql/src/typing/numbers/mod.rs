@@ -10,6 +10,7 @@
 mod early_types;
 mod exact;
 mod places;
+mod range;
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -17,7 +18,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, FieldRef};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, NullEquality};
+use datafusion::common::{Column, DFSchema, DFSchemaRef, NullEquality};
 use datafusion::error::Result;
 use datafusion::functions::math::{log10, round};
 use datafusion::logical_expr::{
@@ -44,11 +45,22 @@ enum Number {
     Bigint,
     /// A numeric that is always whole, and for which we may have an integer.
     Whole,
-    /// We have a decimal, or a float for what `exp` gives.
+    /// We have a decimal, or a float for what no fixed scale has the [`range`] for.
     Numeric,
+    /// A numeric that comes from an average, and so has been rounded.
+    Mean,
+    /// The same, but as large as a bigint may be. Seconds since 1970 count as one.
+    WideMean,
     /// A double for which we may have an exact number.
     Double,
     Float,
+}
+
+impl Number {
+    /// As PostgreSQL knows it.
+    fn general(self) -> Number {
+        if matches!(self, Number::Mean | Number::WideMean) { Number::Numeric } else { self }
+    }
 }
 
 type Scope = HashMap<Column, Number>;
@@ -94,6 +106,16 @@ fn type_operands(expr: &mut Expr, parts: &mut [Number], schema: &DFSchema) -> bo
     const INTO_ARRAYS: [&str; 4] = ["make_array", "array_agg", "array_append", "array_prepend"];
     const OF_DOUBLES: [&str; 9] = ["*", "/", "round", "sum", "avg", "stddev", "stddev_pop", "var", "var_pop"];
     let (name, operands): (&str, Vec<&mut Expr>) = match expr {
+        // Integers add up as floats do.
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Plus | Operator::Minus, right })
+            if parts.contains(&Number::Integer)
+                && [&left, &right].iter().any(|side| side.as_literal().is_some())
+                && [&left, &right]
+                    .iter()
+                    .all(|side| side.get_type(schema).is_ok_and(|kind| kind.is_integer())) =>
+        {
+            return false;
+        }
         Expr::BinaryExpr(BinaryExpr { left, op, right })
             if Arithmetic::of(*op).is_some() && !parts.contains(&Number::Other) =>
         {
@@ -121,6 +143,8 @@ fn type_operands(expr: &mut Expr, parts: &mut [Number], schema: &DFSchema) -> bo
 struct Follower {
     /// The input columns of each operator from the root down, as far as they are known.
     scopes: Vec<Scope>,
+    /// Their schemas, with the types that they have come to have.
+    schemas: Vec<DFSchemaRef>,
     /// Of the expressions that have been visited, and whose parents have not.
     pending: Vec<Number>,
 }
@@ -129,10 +153,12 @@ impl Follower {
     /// Also gives the kind of each column.
     fn plan(&mut self, plan: LogicalPlan) -> Result<(Transformed<LogicalPlan>, Vec<Number>)> {
         let (mut inputs, first) = (Vec::new(), self.pending.len());
+        let outer_schemas = self.schemas.len();
         self.scopes.push(Scope::new());
         let plan = plan.map_children(|input| {
             let (input, numbers) = self.plan(input)?;
             self.scope().extend(input.data.schema().columns().into_iter().zip(numbers.iter().copied()));
+            self.schemas.push(input.data.schema().clone());
             inputs.push(numbers);
             Ok(input)
         })?;
@@ -155,6 +181,7 @@ impl Follower {
         let own = self.pending.split_off(first);
         let numbers = self.outputs(&plan.data, own, inputs);
         self.scopes.pop();
+        self.schemas.truncate(outer_schemas);
         Ok((plan, numbers))
     }
 
@@ -217,7 +244,9 @@ impl Follower {
             let was_quoted = quoted::before_subquery(&mut expr, final_schema)?;
             return Ok(Transformed::new_transformed(expr, plan.transformed || was_quoted));
         }
-        let was_typed = type_operands(&mut expr, &mut parts, schema);
+        let was_typed = self.type_outer_column(&mut expr, schema)
+            | type_operands(&mut expr, &mut parts, schema)
+            | range::make_room(&mut expr, &parts, schema);
         let number = match &expr {
             Expr::Column(column) => self.scope().get(column).copied(),
             Expr::OuterReferenceColumn(_, column) => {
@@ -241,7 +270,30 @@ impl Follower {
             }
             number => number,
         });
-        Transformed::new_transformed(expr, was_typed).transform_data(|expr| rewrite(expr, &parts, schema))
+        let is_numeric = number.map(Number::general) == Some(Number::Numeric);
+        let general = Vec::from_iter(parts.iter().map(|part| part.general()));
+        let expr =
+            Transformed::new_transformed(expr, was_typed).transform_data(
+                |expr| match range::is_float_power(&expr, &parts) {
+                    true => Ok(Transformed::no(expr)),
+                    false => rewrite(expr, &general, schema),
+                },
+            )?;
+        if is_numeric { expr.transform_data(|expr| Ok(range::kept_short(expr, schema))) } else { Ok(expr) }
+    }
+
+    /// A subquery is planned before the query around it, so it must know what type a number there has come to have.
+    fn type_outer_column(&self, expr: &mut Expr, own: &DFSchema) -> bool {
+        let Expr::OuterReferenceColumn(field, column) = expr else { return false };
+        let now =
+            self.schemas.iter().rev().find_map(|schema| schema.qualified_field_from_column(column).ok());
+        match now.map(|(_, now)| now.data_type()) {
+            Some(kind) if kind.is_numeric() && kind != field.data_type() && !own.has_column(column) => {
+                *field = Arc::new(field.as_ref().clone().with_data_type(kind.clone()));
+                true
+            }
+            _ => false,
+        }
     }
 }
 
@@ -300,12 +352,13 @@ fn arithmetic(divides: bool, operands: &[Number]) -> Option<Number> {
 }
 
 fn of_call(name: &str, arguments: &[Expr], parts: &[Number]) -> Option<Number> {
-    use Number::{Bigint, Double, Float, Integer, Numeric, Other, Whole};
+    use Number::{Bigint, Double, Float, Integer, Mean, Numeric, Other, Whole, WideMean};
     let parts = parts.get(..arguments.len())?;
     let (first, widest) = (*parts.first()?, *parts.iter().max()?);
     Some(match name {
         "factorial" => Whole,
         "date_part" => Double,
+        extract::EXACT if extract::is_epoch(arguments[0].as_literal()?) => WideMean,
         extract::EXACT if extract::has_fraction(arguments[0].as_literal()?) => Numeric,
         extract::EXACT => Whole,
         "*" | "/" => arithmetic(name == "/", parts)?,
@@ -318,12 +371,13 @@ fn of_call(name: &str, arguments: &[Expr], parts: &[Number]) -> Option<Number> {
         "sum" if first == Integer => Bigint,
         "sum" if first == Bigint => Numeric,
         "sum" => first,
-        "round" => first.max(Whole),
-        "trunc" if parts.len() == 2 => first.max(Whole),
-        "avg" | "stddev" | "stddev_pop" | "var" | "var_pop" => first.max(Numeric),
-        "log" if parts.len() == 2 && widest <= Numeric => Numeric,
+        "round" => first.general().max(Whole),
+        "trunc" if parts.len() == 2 => first.general().max(Whole),
+        "avg" if first != Bigint => first.max(Mean),
+        "avg" | "stddev" | "stddev_pop" | "var" | "var_pop" => first.max(WideMean),
+        "log" if parts.len() == 2 && widest.general() <= Numeric => Numeric,
         "ceil" | "floor" | "trunc" | "signum" | "sqrt" | "exp" | "ln" | "log" | "log10" | "power" => {
-            if matches!(widest, Whole | Numeric) { Numeric } else { Float }
+            if matches!(widest.general(), Whole | Numeric) { Numeric } else { Float }
         }
         _ => return None,
     })

@@ -25,11 +25,13 @@ pub(super) struct Formula {
 }
 
 /// The result's type, if the argument's is a decimal. It has a quotient's places, or the squares' if there is room.
+/// `None` for a variance that may not fit with those: that is the nearest float.
 pub(super) fn exact_type(formula: Formula, argument: &DataType) -> Option<DataType> {
     let &DataType::Decimal128(precision, scale) = argument else { return None };
     let room = DIGITS_MAX as i8 - 2 * (precision as i8 - scale);
     let of_squares = if formula.is_root { 0 } else { room.min(2 * scale) };
-    Some(DataType::Decimal128(DIGITS_MAX, QUOTIENT_SCALE.max(scale).max(of_squares)))
+    let places = QUOTIENT_SCALE.max(scale).max(of_squares);
+    (formula.is_root || places <= room).then_some(DataType::Decimal128(DIGITS_MAX, places))
 }
 
 pub(super) trait Sums:
@@ -126,16 +128,17 @@ impl Sums for Exact {
     }
 
     fn results(groups: &[Exact], formula: Formula, kind: &DataType) -> Result<ArrayRef> {
-        let (&DataType::Decimal128(_, scale), Some(DataType::Decimal128(digits, places))) =
-            (kind, exact_type(formula, kind))
-        else {
-            unreachable!("{kind} is no decimal")
-        };
+        let &DataType::Decimal128(_, scale) = kind else { unreachable!("{kind} is no decimal") };
         let unit = DoubleDouble::of_decimal(1, scale);
         let result = |sums: &Exact| {
             let freedom = sums.count.checked_sub(formula.is_of_sample.into()).filter(|count| *count > 0)?;
             let variance = sums.deviations() / i128::from(freedom).into() * unit * unit;
             Some(if formula.is_root { variance.sqrt() } else { variance })
+        };
+        let Some(DataType::Decimal128(digits, places)) = exact_type(formula, kind) else {
+            return Ok(Arc::new(Float64Array::from_iter(
+                groups.iter().map(|sums| result(sums).map(f64::from)),
+            )));
         };
         let fitted = |value: DoubleDouble| value.to_decimal(places).ok_or_else(too_large);
         let results = groups.iter().map(|sums| result(sums).map(fitted).transpose());

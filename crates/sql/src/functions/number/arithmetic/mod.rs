@@ -121,8 +121,10 @@ impl ScalarUDFImpl for Arithmetic {
         if kinds.len() != self.arity() || !kinds.iter().all(|kind| kind.is_numeric() || kind.is_null()) {
             return plan_err!("{} takes {} numbers", self.name(), self.arity());
         }
-        if *self == Arithmetic::RoundToEven {
-            return Ok(vec![DataType::Float64]);
+        let is_real_and_integer =
+            kinds.contains(&DataType::Float32) && kinds.iter().any(DataType::is_integer);
+        if *self == Arithmetic::RoundToEven || is_real_and_integer {
+            return Ok(vec![DataType::Float64; kinds.len()]);
         }
         if kinds.iter().any(DataType::is_decimal) {
             let decimals: Option<Vec<_>> = kinds.iter().map(decimal::holding).collect();
