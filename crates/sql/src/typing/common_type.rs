@@ -198,6 +198,7 @@ fn count_in_groups(window: &mut WindowFunctionParams, schema: &DFSchema) -> bool
 fn wider(own: &DataType, other: &DataType) -> Option<DataType> {
     match (own, other) {
         (DataType::Date32, DataType::Timestamp(..)) => Some(other.clone()),
+        (DataType::Int32 | DataType::Int64, DataType::Float32) => Some(DataType::Float64),
         _ => (own.is_decimal() && other.is_floating()).then_some(DataType::Float64),
     }
 }
@@ -334,6 +335,13 @@ fn unify_all(peers: Vec<&mut Expr>, has_one_type: bool, schema: &DFSchema) -> bo
     unify(peers, &kinds, has_one_type)
 }
 
+/// Whether it is an integer that may have more bits than a real.
+fn may_pass_a_real(value: &Expr, kind: &DataType) -> bool {
+    let is_small = |whole: &i64| whole.unsigned_abs() <= 1 << f32::MANTISSA_DIGITS;
+    matches!(kind, DataType::Int32 | DataType::Int64)
+        && !matches!(value, Expr::Literal(ScalarValue::Int64(Some(whole)), _) if is_small(whole))
+}
+
 fn unify(peers: Vec<&mut Expr>, kinds: &[DataType], has_one_type: bool) -> bool {
     let has_float = kinds.iter().any(|kind| dimensions(kind).1.is_floating());
     let is_real = has_one_type && !kinds.contains(&DataType::Float64);
@@ -344,6 +352,9 @@ fn unify(peers: Vec<&mut Expr>, kinds: &[DataType], has_one_type: bool) -> bool 
             Some(timestamp) if *kind == DataType::Date32 || kind.is_string() => timestamp.clone(),
             _ if has_float && kind.is_decimal() && is_real => DataType::Float32,
             _ if has_float && kind.is_decimal() => DataType::Float64,
+            _ if !has_one_type && kinds.contains(&DataType::Float32) && may_pass_a_real(peer, kind) => {
+                DataType::Float64
+            }
             _ if has_float && let (count @ 1.., DataType::Decimal128(..)) = dimensions(kind) => {
                 (0..count).fold(DataType::Float64, |item, _| DataType::new_list(item, true))
             }

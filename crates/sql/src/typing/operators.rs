@@ -149,6 +149,10 @@ fn on_time(operation: Arithmetic, operands: [&Expr; 2], kinds: [&DataType; 2]) -
     Some(match operation {
         Arithmetic::Multiply if !is_date => MULTIPLY.call(vec![time, factor(number)]),
         Arithmetic::Divide if !is_date => DIVIDE.call(vec![time, factor(number)]),
+        // DataFusion would take 24:00 for a day.
+        Arithmetic::Subtract if !is_date && matches!(kinds[1], DataType::Time32(_) | DataType::Time64(_)) => {
+            time - TIME_BETWEEN.call(vec![number, lit(ScalarValue::Time64Microsecond(Some(0)))])
+        }
         Arithmetic::Add if is_date && is_whole => ADD_DAYS.call(vec![time, number]),
         Arithmetic::Subtract if is_date && is_whole => {
             ADD_DAYS.call(vec![time, Expr::Negative(Box::new(cast(number, DataType::Int64)))])
