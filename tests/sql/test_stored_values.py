@@ -81,7 +81,7 @@ def test_the_text_of_nested_arrays_does_not_double_with_each_level(db, form, len
 def test_a_plain_numeric_drops_no_digit_that_was_written(db):
     db.execute("CREATE TEMP TABLE tiny (k INTEGER, v NUMERIC, many NUMERIC[], declared NUMERIC(38, 18))")
     db.execute("INSERT INTO tiny (k, v) VALUES (0, 1)")
-    for value in ["1e-20", "-1e-20", "1.0000000000000000001", "1.234567890123e-7"]:
+    for value in ["1e-20", "-1e-20", "1.0000000000000000001", "1.234567890123e-8"]:
         for sql in [
             f"INSERT INTO tiny (v) SELECT {value}",
             f"INSERT INTO tiny (v) VALUES ({value})",
