@@ -1,6 +1,6 @@
 //! A parameter whose type the client has left open takes the final type of what it stands beside.
 //!
-//! Upstream difference: few parameters get a type, and that is the one that their neighbour claims while it is bound.
+//! In DataFusion few parameters get a type, and that is the one that their neighbour claims while it is bound.
 
 use std::sync::Arc;
 

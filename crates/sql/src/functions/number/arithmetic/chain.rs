@@ -1,6 +1,6 @@
 //! The later terms of a long sum or product, as one call for as long as it is optimised.
 //!
-//! Upstream difference: to find a call's type is to print its name at every level, and rules ask for the type at every
+//! In DataFusion, to find a call's type is to print its name at every level, and rules ask for the type at every
 //! level too. So calls that are nested a hundred deep take cubic time.
 
 use std::sync::Arc;
