@@ -11,5 +11,5 @@ has had such transactions at once. This also frees loads that were rolled back m
 
 **Test.** `faults/test_room_on_disks.py`, where the idle transaction commits in the end.
 
-**Cost.** A change of the catalog for each new writer, and an entry in every desired state. Past 256 at once on one coordinator, transactions share writers, and keep
-each other's garbage. No format has changed. A `REPEATABLE READ` transaction still keeps every version from its own on, as in PostgreSQL.
+**Cost.** A change of the catalog for each new writer, and an entry in every desired state.
+No format has changed. A `REPEATABLE READ` transaction still keeps every version from its own on, which is a known issue.

@@ -12,6 +12,7 @@ import pytest
 
 import machines
 from cluster import Cluster, ask, comes_true, settings, wait_until
+from known_bugs import expect, known_bug
 
 FREED_WITHIN_S = 60
 
@@ -71,11 +72,48 @@ def test_deleting_rows_frees_disks_that_a_load_has_filled(tmp_path, buckets):
         assert ask(db, "SELECT count(*) FROM t") == [(rows,)]
         # Seals that found no room rest for up to 30 s before each try.
         db.execute("SET statement_timeout = '180s'")
-        kept = rows - db.execute("DELETE FROM t WHERE id % 3 <> 0").rowcount
+        kept = len(range(0, rows, 3))
+        assert db.execute("DELETE FROM t WHERE id % 3 <> 0").rowcount == rows - kept
         db.execute("VACUUM t")
         assert comes_true(lambda: min(map(free_mib, cluster.workers)) >= 28, FREED_WITHIN_S)
         kept += add(2000)
         assert ask(db, "SELECT count(*) FROM t") == [(kept,)]
+
+
+@pytest.mark.root
+def test_full_workers_answer_a_join_with_a_replicated_table(tmp_path):
+    dice, flags = random.Random(1), settings("threads=1")
+    with on_small_disks(tmp_path / "cluster", "32m", 9, workers=9, flags=flags) as cluster, cluster.connect() as db:
+        db.execute("CREATE TABLE t WITH (buckets = 36) AS SELECT generate_series(0, 199999)::int AS id")
+        db.execute("CREATE TABLE ports (id int, body text) WITH (replicated = true)")
+        load(db, "ports", 1000, dice)
+        for worker in cluster.workers:
+            # Less than the reserve, and more than the table.
+            (worker.data_dir / "ballast").write_bytes(bytes(shutil.disk_usage(worker.data_dir).free - (7 << 19)))
+        with pytest.raises(psycopg.errors.DiskFull):
+            load(db, "ports", 1000, dice)
+        assert ask(db, "SELECT count(*), min(length(body)) FROM t JOIN ports USING (id)") == [(1000, 1000)]
+
+
+@pytest.mark.root
+def test_one_bucket_leaves_room_to_purge_it(tmp_path):
+    dice, flags = random.Random(1), settings(coordinator="seal-bytes=2MiB")
+    with on_small_disks(tmp_path / "cluster", "96m", 1, workers=1, flags=flags) as cluster, cluster.connect() as db:
+        db.execute("CREATE TABLE t (id int, body text) WITH (buckets = 1)")
+
+        def finds_room():
+            with contextlib.suppress(psycopg.errors.DiskFull):
+                load(db, "t", 8000, dice)
+                return True
+
+        # A seal that is under way may have the room for now.
+        while comes_true(finds_room, 10):
+            pass
+        [(rows,)] = ask(db, "SELECT count(*) FROM t")
+        db.execute("SET statement_timeout = '180s'")
+        db.execute("DELETE FROM t WHERE id = 0")
+        db.execute("VACUUM t")
+        assert ask(db, "SELECT count(*) FROM t") == [(rows - rows // 8000,)]
 
 
 @pytest.mark.root
@@ -112,6 +150,40 @@ def test_an_open_transaction_keeps_only_what_it_can_read(start_cluster):
         assert comes_true(lambda: cluster.workers[0].metric("berth_disk_bytes") < 8 << 20, FREED_WITHIN_S)
         idle.execute("COMMIT")
         assert ask(db, "SELECT count(*) FROM other") == [(1,)]
+
+
+def test_hundreds_of_open_transactions_keep_no_garbage_of_others(start_cluster):
+    cluster, dice = start_cluster(workers=1), random.Random(1)
+    with cluster.connect() as db, contextlib.ExitStack() as stack:
+        db.execute("CREATE TABLE t (id int, body text) WITH (buckets = 1); CREATE TEMP TABLE own AS SELECT 1 AS id")
+        db.execute("CREATE TABLE other (id int) WITH (buckets = 1)")
+        idle = [stack.enter_context(cluster.connect()) for _ in range(270)]
+        for each in idle:
+            each.execute("BEGIN; INSERT INTO other VALUES (1); SELECT count(*) FROM other")
+        with db.transaction(force_rollback=True):
+            load(db, "t", 30_000, dice)
+            db.execute("SELECT count(*) FROM t")
+        assert comes_true(lambda: cluster.workers[0].metric("berth_disk_bytes") < 8 << 20, FREED_WITHIN_S)
+        for each in idle[:-1]:
+            each.execute("COMMIT")
+        # Surplus writers are retired meanwhile, but not that of the last.
+        time.sleep(5)
+        idle[-1].execute("COMMIT")
+        assert ask(db, "SELECT count(*) FROM other, own") == [(len(idle),)]
+
+
+@known_bug("a REPEATABLE READ transaction keeps all later versions on the disks, which nobody can read")
+def test_a_snapshot_keeps_only_its_own_version(start_cluster):
+    cluster, dice = start_cluster(workers=1), random.Random(1)
+    with cluster.connect() as db, cluster.connect() as reader:
+        db.execute("CREATE TABLE t (id int PRIMARY KEY, body text) WITH (buckets = 1)")
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t")
+        for _ in range(5):
+            load(db, "t", 4000, dice, "(MODE upsert)")
+            db.execute("VACUUM t")
+        is_freed = comes_true(lambda: cluster.workers[0].metric("berth_disk_bytes") < 8 << 20, 30)
+        assert ask(reader, "SELECT count(*) FROM t") == [(0,)]
+        expect(is_freed)
 
 
 def test_deleted_rows_leave_every_disk_after_a_vacuum(start_cluster):

@@ -38,7 +38,7 @@ impl Controller {
             sleep_until(next_at).await;
             next_at = Instant::now() + probes.every;
             let probed = self.catalog.cached();
-            probes.note(self.probe_workers(&probed, probes.every).await);
+            probes.note(&probed, self.probe_workers(&probed, probes.every).await);
             *self.away.lock() = probes.away();
             self.catalog.set_reach(if self.check().is_ok() { probes.reach() } else { Reach::Unknown });
             if !self.is_leader() {
@@ -103,7 +103,15 @@ impl Probes {
     }
 
     /// Takes the workers that have failed this round's.
-    pub fn note(&mut self, failed: Vec<WorkerId>) {
+    pub fn note(&mut self, snapshot: &Snapshot, failed: Vec<WorkerId>) {
+        let half = self.lost_after / 2;
+        let active = || snapshot.active_members().map(|(worker, _)| worker);
+        let long_away =
+            Vec::from_iter(active().filter(|it| self.missed.get(it).is_some_and(|it| *it >= half)));
+        // An outage of a zone or of the catalog is ending. Workers come back one by one, and the last are not lost.
+        if is_outage(long_away.len(), active().count()) && long_away.iter().any(|it| !failed.contains(it)) {
+            self.missed.values_mut().for_each(|missed| *missed = half.min(*missed));
+        }
         let count = |worker| (worker, self.missed.get(&worker).unwrap_or(&0).saturating_add(1));
         self.missed = failed.into_iter().map(count).collect();
         self.rounds = self.rounds.saturating_add(1);
@@ -134,7 +142,7 @@ impl Probes {
         });
         let zones =
             |workers: &[WorkerId]| FxHashSet::from_iter(workers.iter().map(|it| snapshot.zone(*it))).len();
-        if away.len() > (active.len() / 4).max(1) || zones(&present) < zones(&active).min(2) {
+        if is_outage(away.len(), active.len()) || zones(&present) < zones(&active).min(2) {
             return Vec::new();
         }
         let can_be_spared = |worker: &WorkerId| {
@@ -144,6 +152,10 @@ impl Probes {
         };
         away.into_iter().filter(is_overdue).filter(can_be_spared).collect()
     }
+}
+
+fn is_outage(away: usize, active: usize) -> bool {
+    away > (active / 4).max(1)
 }
 
 /// The fewest workers that can hold every replica that there is.
@@ -171,8 +183,20 @@ mod tests {
     #[test]
     fn a_worker_that_another_coordinator_reaches_is_not_given_up_and_keeps_no_other_from_it() {
         let mut probes = Probes::new(Duration::from_secs(60));
-        (0..MISSED_PROBES_LOST).for_each(|_| probes.note(vec![WorkerId(0), WorkerId(1)]));
+        (0..MISSED_PROBES_LOST).for_each(|_| probes.note(&cluster(6), vec![WorkerId(0), WorkerId(1)]));
         assert_eq!(probes.lost(&cluster(6), &[vec![WorkerId(1), WorkerId(2)]]), [WorkerId(1)]);
+    }
+
+    #[test]
+    fn the_last_workers_to_come_back_from_an_outage_are_given_time() {
+        let (snapshot, mut probes) = (cluster(12), Probes::new(Duration::from_secs(60)));
+        let mut lost_after = |rounds, away| {
+            (0..rounds).for_each(|_| probes.note(&snapshot, (0..away).map(WorkerId).collect()));
+            probes.lost(&snapshot, &[])
+        };
+        assert_eq!(lost_after(2 * MISSED_PROBES_LOST, 12), []);
+        assert_eq!(lost_after(2, 2), []);
+        assert_eq!(lost_after(MISSED_PROBES_LOST / 2, 1), [WorkerId(0)]);
     }
 
     fn lost_of(workers: u16, away: u32, missed_calls: u32) -> usize {

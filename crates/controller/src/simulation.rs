@@ -100,7 +100,7 @@ impl World {
     }
 
     fn lead(&mut self, probes: &mut Probes, setbacks: &mut Setbacks) {
-        probes.note(self.faults.dead.iter().copied().collect());
+        probes.note(&self.snapshot, self.faults.dead.iter().copied().collect());
         self.apply(&Change::Drain { workers: probes.lost(&self.snapshot, &[]), dismissed: false });
         setbacks.tick(probes.away(), self.now);
         let incoming = moves::wanted(&self.snapshot, GROUP, &self.config, setbacks);

@@ -17,6 +17,8 @@ pub(crate) struct Current {
     pub desired_state: Arc<DesiredState>,
     /// When the heartbeat was sent that last found it current.
     pub confirmed_at: Instant,
+    /// Then idle copies of replicated tables go too, since they may have taken the reserve.
+    pub is_short_of_room: bool,
 }
 
 impl Current {
@@ -32,7 +34,7 @@ impl Current {
                     last[at.expect("a definition is left out only once it was sent")].table.clone();
             }
         }
-        Current { desired_state: Arc::new(desired_state), confirmed_at }
+        Current { desired_state: Arc::new(desired_state), confirmed_at, is_short_of_room: false }
     }
 
     pub fn heads(&self) -> Vec<(ReplicaKey, Head)> {
@@ -50,6 +52,10 @@ impl Current {
 
     pub fn is_sealing(&self, key: ReplicaKey) -> bool {
         self.vote(key).is_some_and(|vote| vote.seals.next_base.is_some())
+    }
+
+    pub fn is_replicated(&self, table: TableId) -> bool {
+        self.table(table).is_some_and(|desired| desired.table.layout == Layout::Replicated)
     }
 
     pub fn indexes(&self) -> Vec<IndexKey> {
@@ -84,6 +90,7 @@ impl Intent for Current {
     }
 
     fn read_replica_lifetime(&self, table: TableId) -> Option<Duration> {
-        (self.table(table)?.table.layout != Layout::Replicated).then_some(READ_REPLICA_LIFETIME)
+        (self.table(table)?.table.layout != Layout::Replicated || self.is_short_of_room)
+            .then_some(READ_REPLICA_LIFETIME)
     }
 }

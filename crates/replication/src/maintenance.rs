@@ -56,6 +56,7 @@ impl Replicas {
         // Even if compaction failed: on a full disk, this is what makes room.
         let sweeper = self.sweeper.clone();
         let reclaimed = self.on_disk(move |store| {
+            let current = Current { is_short_of_room: store.is_nearly_full(), ..current };
             store.collect(&current, current.confirmed_at);
             store.release_set_aside(current.votes(), current.confirmed_at);
             let is_sweeping = sweeper.lock().sweep(store, &current);

@@ -216,8 +216,17 @@ impl Pull {
                 continue;
             }
             may_get_more = true;
-            let shortfalls =
-                offers.into_iter().map(|(key, chain)| (key, store.shortfall(key, chain, depth))).collect();
+            let current = self.replicas.current.borrow().clone();
+            let shortfall = |(key, chain)| {
+                let mut shortfall = store.shortfall(key, chain, depth);
+                // A full worker could not answer a join without it.
+                shortfall.may_take_reserve |= matches!(self.urgency, Urgency::Awaited)
+                    && current
+                        .as_ref()
+                        .is_some_and(|it| it.is_replicated(key.table) && it.vote(key).is_none());
+                (key, shortfall)
+            };
+            let shortfalls = offers.into_iter().map(shortfall).collect();
             match self.replicas.transfer(&sources, peer).copy(shortfalls).await {
                 Err(error) if error.code == Code::DiskFull => return Err(error),
                 Err(error) => tracing::debug!(%error, %peer, "cannot fetch from a peer"),

@@ -245,7 +245,7 @@ impl Replicas {
             let mut shortfalls = self.write(0, |store| store.propose(offers)).await?;
             for (key, shortfall) in &mut shortfalls {
                 // One that is behind keeps its tail until it has caught up, and needs the room for that.
-                shortfall.frees_room = !self.lagging.lock().contains(key);
+                shortfall.may_take_reserve = !self.lagging.lock().contains(key);
             }
             // A seal of many files goes by itself: only a whole one is of use, and frees any room.
             let large = Vec::from_iter(shortfalls.extract_if(.., |(_, shortfall)| shortfall.files.len() > 1));

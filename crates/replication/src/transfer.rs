@@ -75,16 +75,16 @@ impl Replicas {
 impl Transfer<'_> {
     /// Adopts each replica's links if the peer gives all that they lack. What arrives is readable, but not yet synced.
     pub async fn copy(&self, shortfalls: Vec<(ReplicaKey, Shortfall)>) -> Result<()> {
-        let mut freeing = Vec::from_iter(shortfalls.iter().filter(|(_, it)| it.frees_room).cloned());
+        let mut entitled = Vec::from_iter(shortfalls.iter().filter(|(_, it)| it.may_take_reserve).cloned());
         let count = shortfalls.len();
         match self.copy_for(Purpose::Growth, shortfalls).await {
             // One by one, since the reserve is for no more, and only a whole seal frees anything.
             Err(full) if full.code == Code::DiskFull => {
-                let outcome = if freeing.len() == count { Ok(()) } else { Err(full) };
-                freeing.sort_by_key(|(_, it)| {
+                let outcome = if entitled.len() == count { Ok(()) } else { Err(full) };
+                entitled.sort_by_key(|(_, it)| {
                     it.files.iter().map(|(_, file)| u64::from(file.length)).sum::<u64>()
                 });
-                for shortfall in freeing {
+                for shortfall in entitled {
                     self.copy_for(Purpose::Replace, vec![shortfall]).await?;
                 }
                 outcome

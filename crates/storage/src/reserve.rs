@@ -13,7 +13,8 @@ pub enum Purpose {
     Growth,
     /// Tombstones and expiries.
     Delete,
-    /// What takes the place of something here: a seal, or a good copy of a damaged segment.
+    /// What takes the place of something here: a seal, or a good copy of a damaged segment. Also a copy of a
+    /// replicated table that a query needs, which goes again.
     Replace,
 }
 

@@ -15,7 +15,7 @@ use crate::reserve::{Purpose, SealRoom};
 const LINKS_DIVISOR: u64 = 8;
 const DELETES_DIVISOR: u64 = 2;
 const TOMBSTONES_DIVISOR: u64 = 4;
-/// No more of the disk than this fraction is kept for rewriting files that are sealed already.
+/// No more of the disk than this fraction is kept for purging two buckets at once.
 const PURGES_DIVISOR: u64 = 3;
 /// Each pack has a little of every bucket, so this fraction of them all is sealed before one is worth rewriting.
 const PACKS_DIVISOR: u64 = 16;
@@ -102,23 +102,28 @@ impl Store {
     }
 
     /// Enough for the two largest replicas, with `arriving`: a worker may hold a seal that it has built, which frees
-    /// nothing until it is copied, while it copies a peer's.
+    /// nothing until it is copied, while it copies a peer's. A purge frees nothing until it has rewritten a whole replica.
     pub(crate) fn measure_seal_room(&self, arriving: &[(ReplicaKey, u64)]) -> u64 {
         let written_bytes = self.log.written_bytes.load(Relaxed);
-        // Of each replica, what is in packs and what it has in all.
-        let mut sizes = FxHashMap::<ReplicaKey, [u64; 2]>::default();
+        // Of each replica, what is in packs, what it has in all, and that without the files of older seals.
+        let mut sizes = FxHashMap::<ReplicaKey, [u64; 3]>::default();
         for (key, replica) in self.replicas.read().iter() {
-            let [packed, all] = sizes.entry(*key).or_default();
+            let [packed, all, current] = sizes.entry(*key).or_default();
             for segment in replica.segments.values().filter(|segment| segment.adds_rows()) {
                 let is_packed = matches!(*segment.place.lock(), Place::Pack { .. });
                 *packed += if is_packed { segment.length() } else { 0 };
                 *all += segment.length();
             }
+            let newest = replica.entries.iter().rev().find_map(|entry| entry.contents.as_ref());
+            let segments = newest.into_iter().flat_map(|it| it.parts()).map(|part| &part.segment);
+            let files = segments.filter(|it| matches!(*it.place.lock(), Place::File(_)));
+            *current = *packed + files.map(|it| it.length()).sum::<u64>();
         }
         let disk_bytes = self.log.free_bytes().saturating_add(self.log.bytes() + self.log.files.usage().1);
-        let room = |sizes: &FxHashMap<_, [u64; 2]>| {
+        let room = |sizes: &FxHashMap<_, [u64; 3]>| {
             let [tails, all] = [0, 1].map(|which| two_largest(sizes.values().map(|size| size[which])));
-            tails.max(all.min(disk_bytes / PURGES_DIVISOR)).max(self.log.bytes() / PACKS_DIVISOR)
+            let largest = sizes.values().map(|size| size[2]).max().unwrap_or(0);
+            tails.max(largest).max(all.min(disk_bytes / PURGES_DIVISOR)).max(self.log.bytes() / PACKS_DIVISOR)
         };
         self.seal_room.bytes.store(room(&sizes), Relaxed);
         self.seal_room.written_bytes.store(written_bytes, Relaxed);

@@ -76,8 +76,8 @@ pub struct Shortfall {
     pub segments: Vec<(CommitId, SegmentId)>,
     /// Files of their own, which are fetched by range.
     pub files: Vec<(CommitId, SealedFile)>,
-    /// It brings a seal, after which the replica gives up about as much as it has fetched, or more.
-    pub frees_room: bool,
+    /// As when it brings a seal, after which the replica gives up about as much as it has fetched, or more.
+    pub may_take_reserve: bool,
 }
 
 impl Shortfall {
@@ -90,7 +90,7 @@ impl Shortfall {
             );
             segments.extend(link.segments.iter().filter(|id| is_missing(**id)).map(|&id| (link.commit, id)));
         }
-        Shortfall { links, segments, files, frees_room: false }
+        Shortfall { links, segments, files, may_take_reserve: false }
     }
 }
 
@@ -405,7 +405,7 @@ impl Store {
     pub fn shortfall(&self, key: ReplicaKey, mut chain: Vec<Link>, depth: Depth) -> Shortfall {
         let (replicas, absent) = (self.replicas.read(), Replica::default());
         let replica = replicas.get(&key).unwrap_or(&absent);
-        let frees_room = replica.shrinks_with(&chain);
+        let may_take_reserve = replica.shrinks_with(&chain);
         if depth == Depth::Watermark {
             chain.retain(|link| !replica.holds(link.head));
         } else if let Some(shared) = chain.iter().position(|link| replica.holds(link.head))
@@ -414,7 +414,7 @@ impl Store {
             chain.truncate(shared);
         }
         chain.reverse();
-        Shortfall { frees_room, ..Shortfall::of(replica, chain) }
+        Shortfall { may_take_reserve, ..Shortfall::of(replica, chain) }
     }
 
     /// A segment's bytes for a peer, if they are here and sound.

@@ -24,8 +24,9 @@ use berth_types::{Code, CommitId, Result, WriterId};
 use parking_lot::Mutex;
 
 const FENCE_EVERY: Duration = Duration::from_secs(2);
-/// Every desired state lists them all. Further transactions share them.
-const LASTING_WRITERS_MAX: usize = 256;
+/// Every desired state lists all writers, so further ones are retired once they are idle. Some must stay, since
+/// temporary tables go with their coordinator's last.
+const LASTING_WRITERS_KEPT: usize = 256;
 
 pub(crate) struct Ids {
     catalog: Catalog,
@@ -35,7 +36,7 @@ pub(crate) struct Ids {
 }
 
 struct Writers {
-    count_max: usize,
+    is_shared: bool,
     /// Held while one is chosen, and registered if need be.
     choosing: tokio::sync::Mutex<()>,
     all: Mutex<Vec<Arc<Writer>>>,
@@ -59,8 +60,8 @@ pub(crate) struct OpenCommit {
 
 impl Ids {
     pub fn new(catalog: Catalog) -> Arc<Ids> {
-        let writers = |count_max| Writers { count_max, choosing: Default::default(), all: Mutex::default() };
-        Arc::new(Ids { catalog, brief: writers(1), lasting: writers(LASTING_WRITERS_MAX) })
+        let writers = |is_shared| Writers { is_shared, choosing: Default::default(), all: Mutex::default() };
+        Arc::new(Ids { catalog, brief: writers(true), lasting: writers(false) })
     }
 
     /// For a commit that is made at once.
@@ -105,8 +106,14 @@ impl Ids {
 
     /// Raises the fences past aborted commits. Commits that win raise theirs themselves.
     pub async fn keep_fencing(self: Arc<Self>) {
+        let mut surplus = Vec::new();
         loop {
             tokio::time::sleep(FENCE_EVERY).await;
+            surplus.extend(self.lasting.take_surplus().await);
+            let retire = |_: &Snapshot| Ok(Some(Change::RetireWriters(surplus.clone())));
+            if !surplus.is_empty() && self.catalog.change(retire).await.is_ok() {
+                surplus.clear();
+            }
             for writer in [&self.brief, &self.lasting].map(|writers| writers.all.lock().clone()).concat() {
                 let (writer, lowest_open) = (writer.id, writer.lowest_open(None));
                 let fence = |snapshot: &Snapshot| {
@@ -130,13 +137,23 @@ impl Writers {
     fn choose(&self, snapshot: &Snapshot) -> Option<Arc<Writer>> {
         let mut all = self.all.lock();
         all.retain(|writer| snapshot.writers.contains_key(&writer.id));
-        let counted = all.iter().map(|writer| (writer.sequences.lock().open.len(), writer));
-        let (open, writer) = counted.min_by_key(|(open, _)| *open)?;
-        (open == 0 || all.len() >= self.count_max).then(|| writer.clone())
+        all.iter().find(|writer| self.is_shared || writer.is_idle()).cloned()
+    }
+
+    /// They have no open commit, and get none again.
+    async fn take_surplus(&self) -> Vec<WriterId> {
+        let _choosing = self.choosing.lock().await;
+        let mut all = self.all.lock();
+        let kept = all.len().min(LASTING_WRITERS_KEPT);
+        all.extract_if(kept.., |writer| writer.is_idle()).map(|writer| writer.id).collect()
     }
 }
 
 impl Writer {
+    fn is_idle(&self) -> bool {
+        self.sequences.lock().open.is_empty()
+    }
+
     fn lowest_open(&self, except: Option<u64>) -> u64 {
         let sequences = self.sequences.lock();
         sequences.open.iter().copied().find(|&sequence| Some(sequence) != except).unwrap_or(sequences.next)

@@ -88,7 +88,7 @@ impl Store {
                 key,
                 Shortfall {
                     links: Vec::new(),
-                    frees_room: true,
+                    may_take_reserve: true,
                     ..Shortfall::of(replicas.get(&key).unwrap_or(&absent), vec![link])
                 },
             )
