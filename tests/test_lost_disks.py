@@ -208,6 +208,12 @@ def lose_a_merged_commit(cluster, coordinators):
         for coordinator in cluster.coordinators:
             (coordinator.data_dir / "spare-catalog").write_bytes(b"damaged")
     berth(*lost[0].argv[1:], "--vouch", "present")
+    if coordinators == "follow one without a spare":
+        cluster.coordinators[0].wipe()
+        for member in cluster.catalogs:
+            member.start(wait=False)
+        cluster.coordinators[0].start()
+        wait_until(lambda: answer(cluster, "CREATE TABLE IF NOT EXISTS other (x INT)") is None, "a commit")
     cluster.up()
     wait_until(lambda: answer(cluster, "CREATE TABLE IF NOT EXISTS other (x INT)") is None, "a commit")
 
@@ -222,17 +228,17 @@ def test_coordinators_bring_back_the_commits_that_etcd_has_lost(start_cluster, c
         wait_until(lambda: answer(cluster, rows, coordinator) == [(1,), (2,), (2,), (3,)], "every row", 30)
 
 
-@known_bug(
-    "after `--vouch present` with no coordinator's disk left, a table whose lost commits were merged never reads"
-)
-def test_a_table_keeps_its_earlier_rows_when_an_operator_gives_up_its_later_commits(start_cluster):
+@known_bug("after `--vouch present` without a spare at hand, a table whose lost commits were merged never reads")
+@pytest.mark.parametrize("coordinators", ["lose their disks", "follow one without a spare"])
+def test_a_table_keeps_its_earlier_rows_when_an_operator_gives_up_its_later_commits(start_cluster, coordinators):
     cluster = start_cluster(workers=1, coordinators=2)
-    lose_a_merged_commit(cluster, "lose their disks")
+    lose_a_merged_commit(cluster, coordinators)
     with cluster.connect(options="-c statement_timeout=5s") as db:
         expect(ask(db, "SELECT x FROM t WHERE x = 1") == [(1,)])
 
 
-def test_the_only_replica_outlives_a_learner_that_loses_its_disk_before_its_promotion(start_cluster):
+@pytest.mark.parametrize("leader", ["runs on", "restarts"])
+def test_the_only_replica_outlives_a_learner_that_loses_its_disk_before_its_promotion(start_cluster, leader):
     cluster = start_cluster(workers=3)
     source, learner, slow = cluster.workers
     # So that the learner has no bucket but those that move to it.
@@ -261,5 +267,8 @@ def test_the_only_replica_outlives_a_learner_that_loses_its_disk_before_its_prom
         time.sleep(12)
     finally:
         slow.resume()
+    if leader == "restarts":
+        cluster.coordinators[0].restart()
+        time.sleep(12)
     learner.start()
     wait_until(lambda: answer(cluster, "SELECT count(DISTINCT x) FROM t") == [(1000,)], "the rows", 30)

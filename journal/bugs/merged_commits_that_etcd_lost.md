@@ -15,4 +15,4 @@ to save may be too old. A checkpoint has one more field. Restoring etcd from a c
 
 **What failed.** Taking each bucket's newest head from its workers. They merge and forget bucket by bucket, and a link does not name its commit's other buckets, so that would show halves of transactions.
 
-**Left.** If the coordinators have lost their disks too, or a new one serves first, nobody knows a whole version that the workers hold.
+**Left.** If the coordinators have lost their disks too, or one with an old spare or none serves first, nobody knows a whole version that the workers hold.

@@ -21,3 +21,6 @@ Its links may find a quorum of old workers. Asking its coordinator to end it doe
 build drops by id whatever has been written, so nothing that another coordinator commits can fail it. Refusing all writes meanwhile would only send them to the old
 coordinators, which lose them alike. With `LOCK`, it is safe against writers on upgraded ones. Also, an old coordinator that starts, and takes rows, between a
 migration's look at the sessions and its compare-and-swap is not seen.
+
+Nor is one that is paused or cut off from before the first coordinator is upgraded until after the migration: the earlier build has deleted its session and its writer, so nothing names it.
+Only refusing every rename until `FINISH UPGRADE` would cover it, in every cluster that keeps its way back open.

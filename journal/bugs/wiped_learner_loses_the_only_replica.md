@@ -4,8 +4,10 @@
 
 **Cause.** A promotion counts an answer for as long as the catalog knows of no new start. A former voter is kept only until the watermark passes the move.
 
-**Fix.** The leader pins a version from before such a promotion, until the bucket's voter has confirmed its heads once more (`controller/src/handover.rs`).
+**Fix.** The watermark passes such a promotion only once the bucket's voter has confirmed its heads again (`controller/src/handover.rs`).
 
-**Test.** `test_the_only_replica_outlives_a_learner_that_loses_its_disk_before_its_promotion`.
+**Test.** `test_the_only_replica_outlives_a_learner_that_loses_its_disk_before_its_promotion`, with a leader that runs on and one that restarts.
 
-**Cost.** If the learner stays away, the watermark waits as for a long query: until it is replaced, and ten minutes more at most. The pin ends with the leader, so losing both still loses the bucket.
+**Cost.** If the learner stays away, the watermark waits as for a long query: until it is replaced, and ten minutes more at most.
+
+**What failed.** At first the leader that made the promotion pinned the version before it. The pin ended with that leader, so a restart of it still lost the bucket.

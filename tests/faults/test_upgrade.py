@@ -83,18 +83,30 @@ def test_a_coordinator_whose_builds_worker_has_died_sends_clients_to_another(sta
 
 
 @pytest.fixture
-def half_upgraded(tmp_path):
-    """Connections to a coordinator of fcc8f3c and to one of this build. `BERTH_FCC8F3C` names the former's binary."""
+def earlier(tmp_path):
+    """A cluster of fcc8f3c, whose binary `BERTH_FCC8F3C` names, and what upgrades a worker and its second coordinator."""
     if "BERTH_FCC8F3C" not in os.environ:
         pytest.skip("it needs a build of fcc8f3c")
     with contextlib.ExitStack() as stack:
         with mock.patch.object(clusters, "BERTH", Path(os.environ["BERTH_FCC8F3C"])):
             cluster = stack.enter_context(clusters.Cluster(tmp_path, workers=3, coordinators=2))
         cluster.sql("CREATE TABLE t AS SELECT 1 AS k, 1 AS v")
-        for node in cluster.workers[0], cluster.coordinators[1]:
-            upgrade.replace(cluster, node, BERTH)
-            stack.callback(node.kill)
-        yield cluster, stack.enter_context(cluster.connect(0)), stack.enter_context(cluster.connect(1))
+
+        def upgrade_half():
+            for node in cluster.workers[0], cluster.coordinators[1]:
+                upgrade.replace(cluster, node, BERTH)
+                stack.callback(node.kill)
+
+        yield cluster, upgrade_half
+
+
+@pytest.fixture
+def half_upgraded(earlier):
+    """Connections to a coordinator of fcc8f3c and to one of this build."""
+    cluster, upgrade_half = earlier
+    upgrade_half()
+    with cluster.connect(0) as old, cluster.connect(1) as new:
+        yield cluster, old, new
 
 
 SWAP = "CREATE TABLE u AS TABLE t; ALTER TABLE t RENAME TO earlier; ALTER TABLE u RENAME TO t"
@@ -129,3 +141,22 @@ def test_a_migration_through_a_coordinator_without_premises_loses_nothing(half_u
     new.execute("INSERT INTO t VALUES (2, 2)")
     outcome = ask(old, "DROP TABLE t; ALTER TABLE u RENAME TO t; COMMIT")
     expect(outcome == "40001" or ask(new, "SELECT count(*) FROM t") == [(2,)])
+
+
+@known_bug("t1: a migration loses the open rows of a coordinator of fcc8f3c that has been away since before the upgrade")
+def test_no_migration_strands_the_open_rows_of_a_coordinator_that_no_later_build_has_seen(earlier):
+    cluster, upgrade_half = earlier
+    with cluster.connect(0) as old:
+        old.execute("BEGIN; INSERT INTO t VALUES (2, 2)")
+        cluster.coordinators[0].pause()
+        try:
+            # Until its session has expired.
+            time.sleep(20)
+            with mock.patch.object(clusters.Cluster, "coordinators", cluster.coordinators[1:] * 2):
+                upgrade_half()
+            with cluster.connect(1) as new:
+                ask(new, SWAP)
+        finally:
+            cluster.coordinators[0].resume()
+        outcome = ask(old, "COMMIT")
+    expect(outcome is not None or cluster.sql("SELECT count(*) FROM t", coordinator=1) == [(2,)])

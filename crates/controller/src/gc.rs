@@ -16,6 +16,7 @@ use berth_types::{Result, TableId, WorkerId, WriterId};
 use rustc_hash::FxHashSet;
 
 use crate::Controller;
+use crate::handover::Handovers;
 
 const EVERY: Duration = Duration::from_secs(1);
 /// The watermark trails the pins by this many rounds, for messages that outlive the query that sent them.
@@ -28,14 +29,15 @@ const RECLAIM_EVERY_ROUNDS: u64 = 5;
 
 impl Controller {
     pub(crate) async fn collect_garbage(&self) {
-        let mut session_lists = VecDeque::new();
+        let (mut session_lists, mut handovers) = (VecDeque::new(), Handovers::default());
         for round in 0.. {
             tokio::time::sleep(EVERY).await;
             session_lists.push_back(self.catalog.sessions());
             session_lists.drain(..session_lists.len().saturating_sub(WATERMARK_SLACK_ROUNDS + 1));
             if session_lists.len() > WATERMARK_SLACK_ROUNDS
                 && self.is_leader()
-                && let Err(error) = self.collect_once(round, session_lists.make_contiguous()).await
+                && let Err(error) =
+                    self.collect_once(round, session_lists.make_contiguous(), &mut handovers).await
             {
                 tracing::debug!(%error, "garbage collection must wait");
             }
@@ -43,13 +45,19 @@ impl Controller {
     }
 
     /// `session_lists` are those of the last rounds, oldest first.
-    async fn collect_once(&self, round: u64, session_lists: &[Arc<SessionList>]) -> Result<()> {
+    async fn collect_once(
+        &self,
+        round: u64,
+        session_lists: &[Arc<SessionList>],
+        handovers: &mut Handovers,
+    ) -> Result<()> {
         let sessions = session_lists.last().expect("this round has one");
         let watermark = session_lists.iter().map(|sessions| sessions.oldest_pin()).min().unwrap_or_default();
         self.change_if_due(|snapshot| retirement(snapshot, sessions)).await?;
         self.change_if_due(|snapshot| purging(snapshot, self.clock.earliest()?, self.config.keep_dropped))
             .await?;
         if round.is_multiple_of(WATERMARK_EVERY_ROUNDS) {
+            let watermark = handovers.allow(self, watermark).await;
             self.change_if_due(|snapshot| {
                 snapshot.retains_up_to(watermark).then_some(Change::Watermark(watermark))
             })

@@ -12,9 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use berth_catalog::{
-    CasOutcome, Change, LockWaiter, MemberState, PendingMove, Pinned, Snapshot, Start, WaiterId,
-};
+use berth_catalog::{CasOutcome, Change, LockWaiter, MemberState, PendingMove, Snapshot, Start, WaiterId};
 use berth_protocol::data::{Addressee, CatchUp, ListStalls, Stall};
 use berth_types::{Bucket, GroupId, Head, ReplicaKey, Result, WorkerId};
 use futures::future::join_all;
@@ -39,8 +37,6 @@ pub(crate) struct Promotion<'a> {
     /// The moves that it is still trying to finish.
     moves: Vec<PendingMove>,
     held: Held,
-    /// If the group has one replica: see [`handover`](crate::handover).
-    pinned: Option<Arc<Pinned>>,
     pub failures: Failures,
     pub has_moved: bool,
 }
@@ -108,7 +104,6 @@ impl Promotion<'_> {
             waiter_id: WaiterId(rand::random()),
             snapshot,
             held: Held::default(),
-            pinned: None,
             failures: Failures::default(),
             has_moved: false,
         }
@@ -116,9 +111,6 @@ impl Promotion<'_> {
 
     /// Leaves the moves whose learners are still fetching for another time.
     pub async fn run(&mut self) -> Result<()> {
-        if !self.moves.is_empty() && self.snapshot.groups[&self.group].map.replicas() == 1 {
-            self.pinned = Some(Arc::new(self.controller.catalog.pin().await?));
-        }
         let mut round = Duration::ZERO;
         for _ in 0..TRIES_BEFORE_QUEUEING {
             let began = Instant::now();
@@ -164,11 +156,9 @@ impl Promotion<'_> {
         );
         let buckets = ready.iter().map(|incoming| incoming.bucket).collect();
         let finish = Change::FinishMoves { group: self.group, buckets, waiter_id: self.waiter_id };
-        let outcome = self.controller.catalog.append(self.snapshot.version, &finish).await;
-        if let Some(pinned) = self.pinned.clone().filter(|_| outcome != Ok(CasOutcome::Lost)) {
-            self.controller.watch_handover(pinned, self.group, ready.iter().map(|it| it.bucket).collect());
-        }
-        if let CasOutcome::Won(version) = outcome? {
+        if let CasOutcome::Won(version) =
+            self.controller.catalog.append(self.snapshot.version, &finish).await?
+        {
             tracing::info!(group = self.group.0, buckets = ready.len(), %version, "moved buckets");
             self.has_moved |= !ready.is_empty();
         }
