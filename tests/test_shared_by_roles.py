@@ -172,6 +172,20 @@ def test_a_role_is_told_of_its_other_mistakes(db, ann):
     assert ask(ann, submit("SELECT absent")) == ask(db, submit("SELECT absent"))
 
 
+def test_a_readers_transactions_share_its_places_for_views(cluster, db, ann):
+    db.execute("CREATE TABLE crowded AS SELECT 1 AS n; GRANT SELECT ON crowded TO ann")
+    view = "CREATE MATERIALIZED VIEW ann.crowd{} AS SELECT n, count(*) FROM crowded GROUP BY n"
+    try:
+        with log_in(cluster, "ann") as other:
+            for session, numbers in (ann, range(9)), (other, range(9, 17)):
+                session.execute(";".join(["BEGIN", *map(view.format, numbers)]))
+            assert [ask(session, "COMMIT") for session in (ann, other)] == [None, "40001"]
+            assert ask(other, ";".join(map(view.format, range(9, 17)))) == "54001"
+            assert ask(other, ";".join(map(view.format, range(9, 16)))) is None
+    finally:
+        db.execute("DROP TABLE crowded CASCADE")
+
+
 def test_a_reader_leaves_others_room_for_views(db, ann, etl):
     db.execute("CREATE TABLE viewed AS SELECT 1 AS n; GRANT SELECT ON viewed TO ann, etl")
     view = "CREATE MATERIALIZED VIEW {} AS SELECT n, count(*) FROM viewed GROUP BY n"

@@ -39,6 +39,11 @@ pub enum Premise {
         table: TableId,
         at: Version,
     },
+    /// The table with this key has at most so many materialized views.
+    Views {
+        table: String,
+        most: usize,
+    },
     Role {
         name: String,
         id: u32,
@@ -148,6 +153,10 @@ impl Premise {
             Premise::Dropped { table, at } => require(
                 !now.retained.contains_key(table) || now.dropped_at(*table) == Some(*at),
                 format_args!("brought back table \"{}\"", name_of(table)),
+            ),
+            Premise::Views { table, most } => require(
+                now.views_of(table).len() <= *most,
+                format_args!("made materialized views of table \"{table}\""),
             ),
             Premise::Role { name, id } => require(
                 now.access.roles.get(name).is_some_and(|role| role.id == *id),

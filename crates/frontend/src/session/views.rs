@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use berth_catalog::{Object, Snapshot};
+use berth_catalog::{Object, Premise, Snapshot};
 use berth_coordinator::{DefinedView, Source};
 use berth_sql::suffix::check_name;
 use berth_types::{Code, Column, Name, RelationKind, Result, TEMPORARY, Table};
@@ -50,9 +50,9 @@ impl Session {
                 let defined = self.concealing(defined, Source::sql(sql), settings, None).await?;
                 self.check_sources(&defined.description.named, &snapshot)?;
                 let spec = view_spec(name, columns, &defined)?;
-                let creator = self.login.principal.as_ref().map(|principal| &*principal.name);
-                check_room(&defined.view.fact_table().name, creator, &snapshot)?;
+                let room = self.room_for_view(&defined.view.fact_table().name).await?;
                 if let Some(table) = self.create_table(&spec, *if_not_exists).await? {
+                    self.writes().rely_on([room]);
                     coordinator.note_view(table.id, defined);
                 }
             }
@@ -145,6 +145,15 @@ impl Session {
         let read = coordinator.define_plain_view(&self.login.name, &sql, settings, &snapshot.tables).await;
         read.and_then(|(_, now)| named_columns(&now.schema, [].iter())).is_ok_and(|now| keeps(&now))
     }
+
+    /// Other transactions may take as many of the table's places as this one leaves.
+    async fn room_for_view(&mut self, fact: &str) -> Result<Premise> {
+        let edited = self.newest().await?;
+        let creator = self.login.principal.as_ref().map(|principal| &*principal.name);
+        let left = places_left(fact, creator, &edited)?;
+        let committed = self.transaction.seen.last().expect("it was just consulted");
+        Ok(Premise::Views { table: fact.to_owned(), most: committed.views_of(fact).len() + left })
+    }
 }
 
 fn view_spec(name: &Name, names: &[String], defined: &DefinedView) -> Result<TableSpec> {
@@ -162,23 +171,24 @@ fn view_spec(name: &Name, names: &[String], defined: &DefinedView) -> Result<Tab
     })
 }
 
-/// Those who own the table have their places, and those who only read it have theirs. None stands for the admins.
-fn check_room(fact: &str, creator: Option<&str>, snapshot: &Snapshot) -> Result<()> {
+/// After one more. Those who own the table have their places, and those who only read it have theirs. None stands for
+/// the admins.
+fn places_left(fact: &str, creator: Option<&str>, snapshot: &Snapshot) -> Result<usize> {
     let Some(table) = snapshot.tables.get(fact).map(|state| Object::Table(state.table.id)) else {
-        return Ok(());
+        return Ok(0);
     };
     let owns = |role: Option<&str>| role.is_none_or(|role| snapshot.access.rights_of(role).owns(&table));
     let owners = snapshot.views_of(fact).iter().map(|&view| snapshot.access.table(view).owner.as_deref());
     let alike = Vec::from_iter(owners.filter(|&owner| owns(owner) == owns(creator)));
-    let (most, whose) = match creator {
-        _ if owns(creator) && alike.len() >= VIEWS_OF_A_TABLE_MAX => (VIEWS_OF_A_TABLE_MAX, "its owner"),
-        _ if owns(creator) => return Ok(()),
-        Some(role) if alike.iter().filter(|&&owner| owner == creator).count() >= VIEWS_OF_A_READER_MAX => {
-            (VIEWS_OF_A_READER_MAX, role)
-        }
-        _ if alike.len() >= VIEWS_OF_A_TABLE_MAX => (VIEWS_OF_A_TABLE_MAX, "its readers"),
-        _ => return Ok(()),
+    let left = |taken: usize, most: usize, whose: &str| {
+        most.checked_sub(taken + 1).ok_or_else(|| {
+            Code::TooComplex
+                .error(format!("table \"{fact}\" has {most} materialized views of {whose}: drop one first"))
+        })
     };
-    Err(Code::TooComplex
-        .error(format!("table \"{fact}\" has {most} materialized views of {whose}: drop one first")))
+    let Some(reader) = creator.filter(|_| !owns(creator)) else {
+        return left(alike.len(), VIEWS_OF_A_TABLE_MAX, "its owner");
+    };
+    let own = alike.iter().filter(|&&owner| owner == creator).count();
+    Ok(left(own, VIEWS_OF_A_READER_MAX, reader)?.min(left(alike.len(), VIEWS_OF_A_TABLE_MAX, "its readers")?))
 }
