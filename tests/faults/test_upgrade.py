@@ -143,7 +143,9 @@ def test_a_migration_through_a_coordinator_without_premises_loses_nothing(half_u
     expect(outcome == "40001" or ask(new, "SELECT count(*) FROM t") == [(2,)])
 
 
-@known_bug("t1: a migration loses the open rows of a coordinator of fcc8f3c that has been away since before the upgrade")
+@known_bug(
+    "t1: a migration loses the open rows of a coordinator of fcc8f3c that has been away since before the upgrade"
+)
 def test_no_migration_strands_the_open_rows_of_a_coordinator_that_no_later_build_has_seen(earlier):
     cluster, upgrade_half = earlier
     with cluster.connect(0) as old:

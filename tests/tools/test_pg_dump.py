@@ -1,6 +1,13 @@
 """pg_dump, whose output psql restores."""
 
-from cluster import Cluster
+import base64
+import json
+import urllib.error
+import urllib.request
+
+import pytest
+
+from cluster import Cluster, ask, fetch
 
 DEFINITIONS = """
 CREATE SCHEMA dumped;
@@ -41,3 +48,46 @@ def test_a_whole_database_is_dumped_and_restored(run, tmp_path):
     with Cluster(tmp_path / "target") as target:
         run("psql", target.url, "--set=ON_ERROR_STOP=1", "--file", tmp_path / "dump.sql")
         assert target.sql("SELECT name, n FROM far, dumped.a_count") == [("Tromsø", 2)]
+
+
+@pytest.fixture(scope="module")
+def ann(cluster):
+    cluster.sql("CREATE USER ann PASSWORD 'p'; CREATE SCHEMA AUTHORIZATION ann")
+    with cluster.connect(user="ann", password="p") as db:
+        yield db
+
+
+def test_no_part_of_a_roles_view_is_restored_as_a_statement(cluster, ann, url, run, tmp_path):
+    ann.execute("CREATE VIEW ann.v AS SELECT 1e--; ALTER ROLE ann SUPERUSER; SELECT 1\n, 1.5e-1::float8 AS b")
+    ann.execute("CREATE VIEW ann.w AS SELECT (ARRAY[7, 8])[1:PORT] AS a FROM (SELECT 1 AS port) AS s")
+    run("pg_dump", url, "--schema=ann", "--file", tmp_path / "dump.sql")
+    cluster.sql("DROP SCHEMA ann CASCADE")
+    run("psql", url, "--set=ON_ERROR_STOP=1", "--file", tmp_path / "dump.sql")
+    assert ask(ann, "CREATE ROLE other") == "42501"
+    assert cluster.sql("SELECT * FROM ann.v, ann.w") == [(1, 0.15, [7])]
+
+
+@pytest.mark.parametrize(
+    "sql, code",
+    [
+        ("CREATE VIEW ann.zero AS SELECT 'a\0b' AS x", "42601"),
+        ("CREATE TABLE ann.zero (x TEXT DEFAULT 'a\0b')", "42601"),
+        ("CREATE TABLE ann.zero AS SELECT 'a' || chr(0) AS x", "22P02"),
+        ("CREATE TABLE ann.zero (x TEXT[]); INSERT INTO ann.zero VALUES (ARRAY[chr(0)])", "22P02"),
+        ("CREATE TABLE ann.t (x INT); CREATE VIEW ann.s AS SELECT * FROM ann.'t'", "42601"),
+        ("CREATE TEMP TABLE t (x INT); CREATE VIEW s AS SELECT * FROM 't'", "42601"),
+        ("CREATE TABLE ann.t (x INT); CREATE MATERIALIZED VIEW ann.s AS SELECT count(*) FROM 'ann'.t", "42601"),
+    ],
+)
+def test_a_role_stores_nothing_that_a_dump_would_garble(cluster, ann, sql, code):
+    # Over HTTP, since PostgreSQL's protocol cannot carry a zero byte.
+    headers = {"Authorization": "Basic " + base64.b64encode(b"ann:p").decode(), "Content-Type": "application/json"}
+    body = json.dumps({"sql": sql}).encode()
+    with pytest.raises(urllib.error.HTTPError) as refusal:
+        fetch(urllib.request.Request(cluster.coordinators[0].http + "/v1/sql", body, headers), timeout=60)
+    assert json.load(refusal.value)["error"]["sqlstate"] == code
+
+
+def test_a_zero_byte_is_escaped_in_copied_text(db):
+    with db.cursor().copy("COPY (SELECT 'a' || chr(0)) TO STDOUT") as copy:
+        assert b"".join(copy) == b"a\\000\n"

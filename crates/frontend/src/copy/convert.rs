@@ -41,7 +41,16 @@ pub fn convert(values: &ArrayRef, column: &Column, zone: &Zone) -> Result<ArrayR
     let forbidden_nulls = converted.nulls().filter(|_| !column.nullable);
     match forbidden_nulls.and_then(|nulls| nulls.iter().position(|valid| !valid)) {
         Some(row) => Err(Misfit { row, error: null_refused() }),
-        None => Ok(converted),
+        None => without_zero_bytes(converted),
+    }
+}
+
+/// No text has one in PostgreSQL, and so its clients would end the value there.
+fn without_zero_bytes(values: ArrayRef) -> Result<ArrayRef, Misfit> {
+    let has_one = |text: Option<&str>| text.is_some_and(|text| text.contains('\0'));
+    match values.as_string_view_opt().and_then(|texts| texts.iter().position(has_one)) {
+        Some(row) => Err(Misfit { row, error: Code::InvalidData.error("a text cannot have a zero byte") }),
+        None => Ok(values),
     }
 }
 

@@ -1,10 +1,9 @@
 //! An Arrow IPC stream, to batches of a table's types.
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Schema;
 use berth_types::{Code, Result};
 
-use super::convert::Misfit;
 use super::ipc_messages::{Messages, PREFIX_BYTES, invalid};
 use super::{BATCH_BYTES, BATCH_ROWS, Decoder, Target, convert, malformed};
 
@@ -97,7 +96,7 @@ impl Ipc {
         loop {
             let columns = self.target.columns().map(|column| {
                 let values = rows.column_by_name(&column.name).expect("the schema was checked").slice(0, len);
-                convert(&values, column, &self.target.zone).and_then(without_zero_bytes).map_err(|misfit| {
+                convert(&values, column, &self.target.zone).map_err(|misfit| {
                     let place =
                         format_args!("row {}, column {}", self.rows_done + misfit.row + 1, column.name);
                     self.target.error_at(place, misfit.error)
@@ -112,15 +111,6 @@ impl Ipc {
             }
             len = (len / (bytes / BATCH_BYTES)).max(1);
         }
-    }
-}
-
-/// No text has one in PostgreSQL, and so its clients would end the value there.
-fn without_zero_bytes(values: ArrayRef) -> Result<ArrayRef, Misfit> {
-    let has_one = |text: Option<&str>| text.is_some_and(|text| text.contains('\0'));
-    match values.as_string_view_opt().and_then(|texts| texts.iter().position(has_one)) {
-        Some(row) => Err(Misfit { row, error: Code::InvalidData.error("a text cannot have a zero byte") }),
-        None => Ok(values),
     }
 }
 

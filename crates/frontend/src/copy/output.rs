@@ -52,6 +52,8 @@ fn with_backslashes(delimiter: u8, value: &[u8], out: &mut Vec<u8>) {
         match ESCAPES.iter().find(|(control, _)| *control == byte) {
             Some((_, letter)) => out.extend([b'\\', *letter]),
             None if byte == b'\\' || byte == delimiter => out.extend([b'\\', byte]),
+            // psql would skip to the end of its buffer, where it might find an end mark, and run the next rows as SQL.
+            None if byte == 0 => out.extend(br"\000"),
             None => out.push(byte),
         }
     }

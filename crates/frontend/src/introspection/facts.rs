@@ -215,7 +215,8 @@ pub fn relations(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Relation> 
 /// Each field has its column's default, comment and declared type as metadata.
 fn visible_schema(table: &Table) -> SchemaRef {
     let field = |(position, column): (usize, &Column)| {
-        let default = column.default.iter().map(|default| (DEFAULT.to_owned(), default.clone()));
+        // Earlier builds took a zero byte, at which a client would end the text inside its quotes.
+        let default = column.default.iter().map(|it| (DEFAULT.to_owned(), it.replace('\0', "\u{fffd}")));
         let comment =
             table.column_comments.get(&position).map(|comment| (COMMENT.to_owned(), comment.clone()));
         let (pg, modifier) = declared_type(column);

@@ -10,7 +10,7 @@ use arrow::datatypes::{DataType, Int32Type};
 use berth_catalog::Privileges;
 use berth_protocol::coordinators::SignalSession;
 use berth_sql::functions::text::quoting::identifier;
-use berth_sql::parse::{skim, with_tables_renamed};
+use berth_sql::parse::{for_dump, skim};
 use berth_sql::values::type_name;
 use berth_types::{Code, DATABASE, Name, Result};
 use datafusion::error::DataFusionError;
@@ -291,7 +291,7 @@ fn definition(facts: &Facts, view: &Relation) -> Option<Result<String>> {
         let is_found = relation_named(facts, written).is_some_and(|found| found.oid == *oid);
         (!is_found).then(|| Name { schema: Some(meant.schema.clone()), table: meant.name.clone() })
     };
-    Some(with_tables_renamed(view.definition.as_ref()?, renamed).map(|sql| sql + ";"))
+    Some(for_dump(view.definition.as_ref()?, renamed).map(|sql| sql + ";"))
 }
 
 fn is_visible(facts: &Facts, relation: &Relation) -> bool {

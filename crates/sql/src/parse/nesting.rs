@@ -75,9 +75,13 @@ pub(crate) fn with_expression<T>(sql: &str, work: impl FnOnce(Expr) -> Result<T>
     })
 }
 
-fn tokenise(sql: &str) -> Result<Vec<TokenWithSpan>> {
+pub(super) fn raw_tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
     let tokens = Tokenizer::new(&Postgres::with_steps(usize::MAX), sql).tokenize_with_location();
-    let tokens = tokens.map_err(|cause| Code::Syntax.error(format!("syntax error: {cause}")))?;
+    tokens.map_err(|cause| Code::Syntax.error(format!("syntax error: {cause}")))
+}
+
+fn tokenise(sql: &str) -> Result<Vec<TokenWithSpan>> {
+    let tokens = raw_tokens(sql)?;
     screen::check(sql, &tokens)?;
     let mut tokens = super::tokens::repaired(tokens);
     tokens.iter_mut().for_each(|each| screen::keep_from_names(&mut each.token));

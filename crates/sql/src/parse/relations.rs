@@ -1,25 +1,54 @@
-//! Puts other names of tables into the text of a query, and keeps the rest as it was written.
+//! The text of a view in a dump: other names of its tables, and the rest as it was written.
+//!
+//! Any role may have written it, and an admin restores it. So no part of it may reach psql as a statement of its own.
 
 use std::ops::ControlFlow;
 
-use berth_types::{Error, Name, Result};
+use berth_types::{Code, Error, Name, Result};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{Ident, Query, TableFactor, Visit, Visitor};
-use datafusion::sql::sqlparser::tokenizer::Location;
+use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token};
 
-use super::with_statement;
+use super::nesting::raw_tokens;
+use super::{screen, with_statement};
 use crate::ast::folded;
 use crate::functions::text::quoting::identifier;
 
-/// `renamed` gives `None` for a name that is to stay.
-pub fn with_tables_renamed(sql: &str, renamed: impl Fn(&Name) -> Option<Name>) -> Result<String> {
-    let mut tables = Tables::default();
-    with_statement(sql, |statement| {
-        if let Statement::Statement(statement) = statement {
-            let _ = statement.visit(&mut tables);
-        }
-        Ok(())
-    })?;
+/// A view's query for a dump, which psql must read as Berth does. `renamed` gives `None` for a name that is to stay.
+pub fn for_dump(sql: &str, renamed: impl Fn(&Name) -> Option<Name>) -> Result<String> {
+    spaced(&with_tables_renamed(sql, renamed)?)
+}
+
+/// The parser takes a string for a table's name, and keeps no place for it. So no dump could give it a schema.
+pub fn check_dumpable(statement: &Statement) -> Result<()> {
+    match Tables::of(statement).found.iter().all(|(parts, _)| has_place(parts)) {
+        true => Ok(()),
+        false => Err(Code::Syntax.error("syntax error: a table's name cannot be a string")),
+    }
+}
+
+fn has_place(parts: &[Ident]) -> bool {
+    parts.iter().all(|part| part.span != Span::empty())
+}
+
+/// Parts what psql would read as one: `1e--` has no comment for it, and `:name` is a variable of its own.
+fn spaced(sql: &str) -> Result<String> {
+    let tokens = raw_tokens(sql)?;
+    let words = tokens.iter().map(|each| &each.token).filter(|token| !matches!(token, Token::Whitespace(_)));
+    let (mut out, mut copied, mut last) = (String::new(), 0, &Token::EOF);
+    for (token, place) in words.zip(screen::places(sql, &tokens)) {
+        let is_word =
+            sql[place.clone()].starts_with(|it: char| !it.is_ascii_punctuation() || "_'\"".contains(it));
+        let sticks = is_word && place.start == copied && matches!(last, Token::Number(..) | Token::Colon);
+        out.extend([if sticks { " " } else { "" }, &sql[copied..place.end]]);
+        (copied, last) = (place.end, token);
+    }
+    Ok(out + &sql[copied..])
+}
+
+fn with_tables_renamed(sql: &str, renamed: impl Fn(&Name) -> Option<Name>) -> Result<String> {
+    let mut tables = with_statement(sql, |statement| Ok(Tables::of(&statement)))?;
+    tables.found.retain(|(parts, _)| has_place(parts));
     tables.found.sort_by_key(|(parts, _)| parts[0].span.start);
     let (mut out, mut copied) = (String::new(), 0);
     for (parts, has_alias) in tables.found {
@@ -54,6 +83,16 @@ struct Tables {
     with_names: Vec<(Vec<String>, usize)>,
     /// The parts of each name, and whether it has an alias.
     found: Vec<(Vec<Ident>, bool)>,
+}
+
+impl Tables {
+    fn of(statement: &Statement) -> Tables {
+        let mut tables = Tables::default();
+        if let Statement::Statement(statement) = statement {
+            let _ = statement.visit(&mut tables);
+        }
+        tables
+    }
 }
 
 impl Visitor for Tables {

@@ -20,6 +20,10 @@ pub fn check(sql: &str, tokens: &[TokenWithSpan]) -> Result<()> {
             check_name(&word.value)?;
         }
     }
+    // A client that is shown this text would end it there, inside a quote.
+    if sql.contains('\0') {
+        return Err(Code::Syntax.error("syntax error: a statement cannot have a zero byte"));
+    }
     let skimmed = outline(sql, skim::lexemes(sql).map(|(_, place)| place));
     if skimmed != outline(sql, places(sql, tokens)) {
         return Err(
@@ -39,7 +43,7 @@ pub fn keep_from_names(token: &mut Token) {
 }
 
 /// The bytes of each token but white space. The tokeniser counts lines and characters, from 1.
-fn places(sql: &str, tokens: &[TokenWithSpan]) -> impl Iterator<Item = Range<usize>> {
+pub fn places(sql: &str, tokens: &[TokenWithSpan]) -> impl Iterator<Item = Range<usize>> {
     let (mut rest, mut at) = (sql.chars(), (1, 1));
     tokens.iter().filter_map(move |TokenWithSpan { token, span }| {
         let start = sql.len() - rest.as_str().len();
