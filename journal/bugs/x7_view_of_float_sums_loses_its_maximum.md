@@ -9,4 +9,4 @@ differ is shared, unless it is volatile: PostgreSQL draws for each use.
 
 **Test.** `tests/sql/test_evaluated_once.py`.
 
-**Cost.** Filters do not enter a view that is read twice and has a float sum, a window or a LIMIT. A submitted body that reads such a view twice is refused, as for a WITH query.
+**Cost.** A view that is read twice and has a float sum, a window or a LIMIT takes in only [what all its uses allow](shared_view_computes_what_nobody_reads.md). A submitted body that reads such a view twice is refused, as for a WITH query.

@@ -172,6 +172,8 @@ DRAWS = {
     " SELECT (SELECT min(id) FROM w) = (SELECT max(id) FROM w))": {98},
     f"SELECT count((WITH w AS ({PICK}) SELECT 1 FROM w a WHERE EXISTS"
     " (SELECT FROM w b WHERE b.id = a.id LIMIT 1))) FROM n o WHERE id < 99": {98},
+    f"SELECT sum((WITH w AS ({PICK}) SELECT count(DISTINCT (SELECT w.id + i.id * 0 FROM w))"
+    " FROM n i WHERE i.id < 9)) FROM n o WHERE id < 99": {98},
     "WITH w AS (SELECT (SELECT random()) r) SELECT count(*) FROM w a JOIN w b USING (r)": {1},
     "WITH RECURSIVE w (i, r) AS (SELECT 1, random() UNION ALL SELECT i + 1, random() FROM w WHERE i < 9)"
     " SELECT count(*) FROM w a JOIN w b USING (r)": {9},
@@ -235,3 +237,41 @@ def test_copies_that_cannot_share_a_column_are_refused(db):
         ask(db, f"WITH RECURSIVE w (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM w WHERE {both}) SELECT * FROM w")
         == "0A000"
     )
+
+
+def test_subqueries_over_other_series_are_not_one(db):
+    last = "(SELECT x FROM generate_series(1, {}) x ORDER BY x DESC LIMIT 1)"
+    assert ask(db, f"SELECT {last.format(10)}, {last.format(20)}") == [(10, 20)]
+    among = "id IN (SELECT x FROM generate_series({}) x)"
+    assert ask(db, f"SELECT id FROM n WHERE {among.format('1, 5')} AND {among.format('5, 6')}") == [(5,)]
+    assert "call generate_series()" in str(ask(db, "EXPLAIN SELECT * FROM generate_series(1, 2)"))
+
+
+def test_a_shared_view_computes_only_what_some_use_wants(db):
+    db.execute("""
+        CREATE TABLE loads (day INTEGER, depot INTEGER, price DOUBLE PRECISION, tonnes INTEGER);
+        INSERT INTO loads SELECT i % 5, i % 3, i, i % 5 FROM generate_series(1, 60) i;
+        CREATE VIEW rates AS SELECT day, depot, sum(price) / sum(tonnes) rate, sum(price) total FROM loads GROUP BY 1, 2;
+        CREATE VIEW ranked AS SELECT day, 100 / tonnes part, rank() OVER (PARTITION BY day ORDER BY price) FROM loads;
+        CREATE VIEW best AS SELECT * FROM rates a WHERE a.total >= (SELECT min(total) FROM rates WHERE day = 1)""")
+    change = "SELECT sum(a.rate - b.rate) FROM rates a JOIN rates b USING (depot) WHERE a.day = 1 AND b.day = 2"
+    # On day 0 both views divide by zero.
+    answers = {
+        change: 41.25,
+        "SELECT sum(a.total - b.total) FROM rates a JOIN rates b USING (depot)": 0,
+        "SELECT depot FROM rates WHERE day = 1 AND rate = (SELECT max(rate) FROM rates WHERE day = 1)": 2,
+        "SELECT sum(part) FROM (SELECT * FROM ranked WHERE day = 1 AND rank = 1"
+        " UNION ALL SELECT * FROM ranked WHERE day = 2) q": 700,
+        "SELECT count(a.rate + b.rate) FROM best a JOIN best b USING (depot) WHERE a.day = 1 AND b.day IN (1, 2)": 6,
+        "SELECT count(*) FROM rates a, rates b WHERE a.day = 1": 45,
+    }
+    assert {sql: ask(db, sql) for sql in answers} == {sql: [(value,)] for sql, value in answers.items()}
+    assert "skipping by day" in str(ask(db, f"EXPLAIN {change}"))
+
+
+def test_any_and_all_draw_their_array_once(db):
+    array = "CASE WHEN random() < 0.5 THEN ARRAY[1, 2] ELSE ARRAY[3, NULL] END"
+    possible = {"1 = ANY": {True, None}, "3 = ANY": {True, False}, "2 >= ALL": {True, False}}
+    for test, values in possible.items():
+        assert {value for (value,) in ask(db, f"SELECT DISTINCT {test} ({array}) FROM n")} == values
+    assert set(ask(db, f"SELECT DISTINCT depot * 0 + 1 = ANY ({array}) FROM n")) == {(True,), (None,)}

@@ -58,7 +58,9 @@ impl Outline<'_> {
             Op::Opaque { plan: LogicalPlan::RecursiveQuery(query), .. } => {
                 format!("recursive query {}", query.name)
             }
-            Op::Opaque { plan: LogicalPlan::TableScan(scan), .. } => format!("call {}", scan.table_name),
+            Op::Opaque { plan: LogicalPlan::TableScan(scan), .. } => {
+                format!("call {}", berth_sql::suffix::as_written(scan.table_name.table()))
+            }
             Op::Opaque { .. } => "values".into(),
             Op::Shared(_) => unreachable!("a shared tree has become an exchange"),
         }

@@ -30,10 +30,10 @@ use crate::change::Change;
 use crate::functions::number::arithmetic::chain;
 use crate::literals::Zone;
 use crate::once::Draws;
-use crate::repair::{frame_bounds, labels, repair};
+use crate::repair::{frame_bounds, grouping, labels, repair};
 use crate::resolve::column_name;
 use crate::rewrite::subquery::Hider;
-use crate::rewrite::{fence, prepare, set_operations, shared, sort_inputs};
+use crate::rewrite::{fence, prepare, set_operations, shared, shared_views, sort_inputs};
 use crate::search::{any_expression, any_operator};
 use crate::session::{SESSION, analyse};
 
@@ -92,14 +92,16 @@ pub fn optimise(plan: LogicalPlan, change: Option<Change>, provider: Provider) -
     let reusable = !provider.folded_time() && !is_folded_too_early(&plan)?;
     let context = OptimizerContext::new_with_config_options(SESSION.config_options().clone())
         .with_query_execution_start_time(provider.times.transaction());
-    let finish = |plan| {
-        let plan = fence::add(analyse(plan, &provider.analysis)?)?;
-        chain::as_calls(SESSION.optimizer().optimize(plan, &context, |_, _| {})?)
-    };
-    let (hider, draws) = (Hider::new(&finish), Draws::default());
+    let run_rules = |plan| SESSION.optimizer().optimize(plan, &context, |_, _| {});
+    let finish = |plan| run_rules(fence::add(analyse(plan, &provider.analysis)?)?);
+    let finish_hidden = |plan| chain::as_calls(finish(plan)?);
+    let (hider, draws) = (Hider::new(&finish_hidden), Draws::default());
     let optimise = |plan| finish(hider.hide(prepare(plan, &draws)?)?.data);
-    let (plan, shared) = shared::extract(plan, provider.is_submitted(), &optimise)?;
+    let (plan, mut shared, views) = shared::extract(plan, provider.is_submitted(), &optimise)?;
     let plan = optimise(plan)?;
+    shared_views::narrow(&plan, &mut shared, &views, &run_rules)?;
+    let plan = chain::as_calls(plan)?;
+    let shared = shared.into_iter().map(chain::as_calls).collect::<Result<_>>()?;
     let (passed_over, bindings) = (provider.passed_over(), provider.bindings.take());
     Ok(Bound { plan, shared, bindings, passed_over, tables: provider.into_tables(), change, reusable })
 }
@@ -214,6 +216,9 @@ fn resolve(
 
 /// Fills in the parameters, and settles what depends on their types.
 fn complete(plan: LogicalPlan, parameters: &[ScalarValue]) -> Result<LogicalPlan> {
+    if any_operator(&plan, |operator| Ok(grouping::has_key_beside_its_cast(operator)))? {
+        return not_impl_err!("{}", grouping::TWIN_KEYS);
+    }
     // While the arguments of `grouping` are still written as its keys are.
     let mut plan = ResolveGroupingFunction::new().analyze(plan, SESSION.config_options())?;
     if !parameters.is_empty() || !plan.get_parameter_names()?.is_empty() {

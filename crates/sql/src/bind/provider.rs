@@ -31,6 +31,7 @@ use crate::repair::series;
 use crate::resolve::resolve_names;
 use crate::session::SESSION;
 use crate::source::{BY_KEY, Source};
+use crate::suffix::as_written;
 use crate::times::Times;
 
 /// Finds the `ID` of `fragment.ID`.
@@ -203,6 +204,7 @@ impl ContextProvider for Provider<'_> {
     }
 
     fn get_table_function_source(&self, name: &str, args: Vec<Expr>) -> Result<Arc<dyn TableSource>> {
+        let name = &as_written(name);
         let function = SESSION.table_functions().get(name);
         let function = function.ok_or_else(|| plan_datafusion_err!("table function '{name}' not found"))?;
         let args = self.arguments(name, args)?;

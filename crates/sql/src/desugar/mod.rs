@@ -9,7 +9,7 @@ mod available;
 mod calls;
 pub(crate) mod json;
 mod literals;
-mod quantified;
+pub(crate) mod quantified;
 pub(crate) mod refusals;
 mod rows;
 

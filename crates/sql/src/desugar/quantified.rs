@@ -36,7 +36,9 @@ pub(super) fn comparison(test: Expr) -> Expr {
         _ if is_all || matches!(**right, Expr::Subquery(_)) => return test,
         // A constant array becomes a list, which is right and by which scans skip. Beside a constant it is
         // folded first.
-        Eq if !has_part(right, is_name) && has_part(&test, is_variable) => return test,
+        Eq if !has_part(right, is_name) && !is_drawn(right) && has_part(&test, is_variable) => {
+            return test;
+        }
         Eq => NotEq,
         NotEq => Eq,
         Lt => GtEq,
@@ -74,6 +76,11 @@ pub(super) fn like(mut test: Expr) -> Expr {
     joined(patterns.into_iter().map(one).collect(), &Or).expect("there is a pattern")
 }
 
+/// So far only `repair::copies` has given labels, and those to what is volatile.
+fn is_drawn(array: &Expr) -> bool {
+    matches!(array, Expr::Function(call) if call.name.to_string() == "labelled")
+}
+
 fn is_variable(part: &Expr) -> bool {
     is_name(part) || matches!(part, Expr::Value(value) if matches!(value.value, Value::Placeholder(_)))
 }
@@ -83,7 +90,7 @@ fn can_copy(value: &Expr, elements: &[Expr]) -> bool {
 }
 
 /// Those of an array that is spelt out. Without a cast, quoted ones take the type of what they are compared with.
-fn elements(array: &Expr) -> Option<Vec<Expr>> {
+pub(crate) fn elements(array: &Expr) -> Option<Vec<Expr>> {
     match array {
         Expr::Nested(inner) => elements(inner),
         Expr::Cast { expr, data_type: DataType::Array(kind), .. } if quoted(expr).is_some() => {

@@ -10,6 +10,7 @@ use datafusion::sql::sqlparser::ast::{
 
 use super::labels::LABELLED;
 use crate::ast::{call, text};
+use crate::desugar::quantified::elements;
 use crate::once::{COPIED, MOVED_IN};
 use crate::resolve::is_volatile;
 
@@ -20,7 +21,9 @@ pub fn label(expr: &mut Expr, count: &mut usize) {
         Expr::AnyOp { left, right, .. } | Expr::AllOp { left, right, .. }
             if !matches!(**right, Expr::Subquery(_)) =>
         {
-            (vec![left.as_mut()], COPIED)
+            // An array that is not spelt out is asked for its length, its NULLs and its values in turn.
+            let is_whole = is_volatile(right) && elements(right).is_none();
+            ([left.as_mut()].into_iter().chain(is_whole.then_some(right.as_mut())).collect(), COPIED)
         }
         Expr::Like { expr, any: true, .. } | Expr::ILike { expr, any: true, .. } => {
             (vec![expr.as_mut()], COPIED)

@@ -6,14 +6,18 @@
 
 use std::collections::{BTreeSet, HashSet};
 
+use datafusion::logical_expr::{Expr as Bound, ExprSchemable, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{
     Distinct, Expr, GroupByExpr, Select, SelectItem, Value, ValueWithSpan,
 };
 
+use super::labels::LABELLED;
 use crate::ast::{folded, has_subquery, item_value};
 
 /// Each set gets a copy of its keys, and a cube has two to the power of this many sets.
 const PARTS_MAX: usize = 6;
+
+pub const TWIN_KEYS: &str = "grouping sets over two outputs that have one value";
 
 pub fn spell_out(select: &mut Select) {
     if let Some(Distinct::On(keys)) = &mut select.distinct {
@@ -63,6 +67,19 @@ pub fn has_twin_keys(select: &Select) -> bool {
     let positions: BTreeSet<usize> = keys.into_iter().filter(|_| has_sets).filter_map(position).collect();
     let mut values = HashSet::new();
     !outputs().enumerate().all(|(at, output)| !positions.contains(&at) || values.insert(output))
+}
+
+/// A cast that changes nothing is no key of its own in PostgreSQL, so the two are NULL in the same sets.
+pub fn has_key_beside_its_cast(operator: &LogicalPlan) -> bool {
+    let LogicalPlan::Aggregate(aggregate) = operator else { return false };
+    let [Bound::GroupingSet(sets)] = &aggregate.group_expr[..] else { return false };
+    let keys = sets.distinct_expr();
+    keys.iter().any(|key| {
+        let Bound::ScalarFunction(call) = key else { return false };
+        matches!(&call.args[..], [Bound::Cast(cast), _] if call.name() == LABELLED.name()
+            && keys.contains(&cast.expr.as_ref())
+            && cast.expr.get_type(aggregate.input.schema()).is_ok_and(|kind| kind == *cast.field.data_type()))
+    })
 }
 
 fn without_brackets(group: Expr) -> Vec<Expr> {

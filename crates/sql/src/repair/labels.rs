@@ -9,6 +9,8 @@
 //! collisions, and each is labelled with its exact digest. Two copies of one expression always get the same labels.
 //!
 //! Upstream bug: `sum((w + 1) * 2)` and `sum(w + 1 * 2)` have one name, and so cannot be in one SELECT.
+//!
+//! Upstream bug: scans are compared by name, so the plans of `generate_series(1, 2)` and `generate_series(5, 6)` are equal.
 
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -22,9 +24,14 @@ use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
-use datafusion::sql::sqlparser::ast::{self, Query, Select, SetExpr, Value, VisitMut, VisitorMut};
+use datafusion::sql::sqlparser::ast::{
+    self, ObjectName, Query, Select, SetExpr, TableFactor, TableFunctionArgs, Value, VisitMut, VisitorMut,
+};
 
-use crate::ast::{call, has_part, text};
+use crate::ast::{call, has_part, quoted, text};
+use crate::once::COPIED;
+use crate::session::SESSION;
+use crate::suffix::NAME_SUFFIX;
 
 pub static LABELLED: LazyLock<Arc<ScalarUDF>> =
     LazyLock::new(|| Arc::new(Labelled(Signature::any(2, Volatility::Immutable)).into()));
@@ -42,6 +49,17 @@ impl VisitorMut for Labeller {
         in_body(&mut query.body, &mut query.order_by);
         if let SetExpr::Values(values) = query.body.as_mut() {
             values.rows.iter_mut().flat_map(|row| row.iter_mut()).for_each(in_cell);
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// A table function gets the digest of its arguments as a suffix.
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<()> {
+        if let TableFactor::Table { name, args: Some(TableFunctionArgs { args, .. }), .. }
+        | TableFactor::Function { name, args, .. } = factor
+            && SESSION.table_functions().contains_key(&name.to_string())
+        {
+            *name = ObjectName::from(vec![ast::Ident::new(format!("{name}{NAME_SUFFIX}{}", digest(args)))]);
         }
         ControlFlow::Continue(())
     }
@@ -232,9 +250,11 @@ fn wrap(expr: &mut ast::Expr, digest: Option<u64>) {
 }
 
 fn unwrap(expr: &mut ast::Expr) {
+    use ast::{FunctionArg::Unnamed, FunctionArgExpr as Argument};
     if let ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. }) = expr
         && name.to_string() == LABELLED.name()
-        && let Some(ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(inner))) = list.args.first_mut()
+        && let [Unnamed(Argument::Expr(inner)), Unnamed(Argument::Expr(label))] = &mut list.args[..]
+        && !quoted(label).is_some_and(|label| label.starts_with(COPIED))
     {
         *expr = replace(inner, ast::Expr::value(Value::Null));
     }

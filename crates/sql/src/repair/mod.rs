@@ -7,7 +7,7 @@
 
 mod copies;
 pub(crate) mod frame_bounds;
-mod grouping;
+pub(crate) mod grouping;
 pub(crate) mod labels;
 mod named_windows;
 pub(crate) mod series;
@@ -63,7 +63,7 @@ impl VisitorMut for Repairs {
             return ControlFlow::Break(ROWS_OF_ONE_SIDE);
         }
         if grouping::has_twin_keys(select) {
-            return ControlFlow::Break("grouping sets over two outputs that have one value");
+            return ControlFlow::Break(grouping::TWIN_KEYS);
         }
         select.selection.iter_mut().chain(&mut select.having).for_each(as_condition);
         grouping::spell_out(select);

@@ -20,6 +20,7 @@ mod membership;
 mod outer_zeros;
 pub(crate) mod set_operations;
 pub(crate) mod shared;
+pub(crate) mod shared_views;
 pub(crate) mod sort_inputs;
 pub(crate) mod subquery;
 

@@ -30,11 +30,12 @@ pub struct SharedRef {
 
 /// The plan with a [`SharedRef`] for each use of such a query, and those queries, optimised. If `is_one_run` there is
 /// no exchange to share, so only what is written twice is extracted, and later rules copy no subquery that may differ.
+/// Last come the indexes of the views among them.
 pub fn extract(
     plan: LogicalPlan,
     is_one_run: bool,
     optimise: &dyn Fn(LogicalPlan) -> Result<LogicalPlan>,
-) -> Result<(LogicalPlan, Vec<LogicalPlan>)> {
+) -> Result<(LogicalPlan, Vec<LogicalPlan>, Vec<usize>)> {
     let mut uses = HashMap::<String, usize>::new();
     plan.apply_with_subqueries(|part| {
         let Some((alias, named)) = named_query(part) else { return Ok(TreeNodeRecursion::Continue) };
@@ -51,9 +52,10 @@ pub fn extract(
         named: HashMap::new(),
         subqueries: Vec::new(),
         plans: Vec::new(),
+        views: Vec::new(),
         optimise,
     };
-    Ok((extractor.replace(plan)?, extractor.plans))
+    Ok((extractor.replace(plan)?, extractor.plans, extractor.views))
 }
 
 fn named_query(plan: &LogicalPlan) -> Option<(&SubqueryAlias, Named)> {
@@ -71,6 +73,8 @@ struct Extractor<'a> {
     /// The same for subqueries that are not volatile, so that one evaluation is right for all that are equal.
     subqueries: Vec<(Arc<LogicalPlan>, Arc<LogicalPlan>)>,
     plans: Vec<LogicalPlan>,
+    /// Which of those are views.
+    views: Vec<usize>,
     optimise: &'a dyn Fn(LogicalPlan) -> Result<LogicalPlan>,
 }
 
@@ -85,8 +89,9 @@ impl Extractor<'_> {
         let is_wanted = match (named, self.uses.get(&name).is_some_and(|uses| *uses > 1)) {
             (Named::With, true) => may_differ(query)?,
             (Named::View, true) => may_differ(query)? && !is_volatile(query)?,
+            // A correlated one is itself defined in a subquery.
             (Named::With, false) => {
-                self.depth > 0 && !self.is_one_run && is_volatile(query)? && !has_outer_columns(query)?
+                !self.is_one_run && is_volatile(query)? && self.depth > usize::from(has_outer_columns(query)?)
             }
             (Named::View, false) => false,
         };
@@ -101,7 +106,10 @@ impl Extractor<'_> {
                     let node = Arc::new(CorrelatedWith { name: name.clone(), input: query });
                     LogicalPlan::Extension(Extension { node })
                 }
-                false => self.shared(query)?,
+                false => {
+                    self.views.extend((named == Named::View).then_some(self.plans.len()));
+                    self.shared(query)?
+                }
             };
         }
         let replaced =

@@ -132,6 +132,11 @@ pub(crate) fn in_expression(expr: &mut Expr, schema: &DFSchema) -> Result<bool> 
         {
             among(vec![&mut test.left, &mut test.right], true)
         }
+        // Each bound is a comparison by itself.
+        Expr::Between(test) if quoted(&test.expr, true).is_none() => {
+            Ok(among(vec![&mut test.expr, &mut test.low], true)?
+                | among(vec![&mut test.expr, &mut test.high], true)?)
+        }
         Expr::Between(test) => among(vec![&mut test.expr, &mut test.low, &mut test.high], true),
         Expr::InList(test) => among(test.list.iter_mut().chain([test.expr.as_mut()]).collect(), true),
         Expr::Case(case) => {

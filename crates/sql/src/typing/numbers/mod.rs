@@ -35,6 +35,7 @@ use crate::functions::number::arithmetic::Arithmetic;
 use crate::functions::number::bits;
 use crate::functions::number::digits::ROUND_AS_NUMERIC;
 use crate::search::rewrite_node;
+use crate::suffix::as_written;
 use early_types::{check_digits_kept, with_types_found, with_types_kept, without_early_casts};
 
 /// Of two that meet, the later wins.
@@ -208,7 +209,7 @@ impl Follower {
                 widest(&mut inputs.iter().map(Vec::as_slice))
             }
             LogicalPlan::TableScan(scan)
-                if scan.table_name.table() == "generate_series()"
+                if as_written(scan.table_name.table()) == "generate_series()"
                     && plan.schema().field(0).data_type().is_integer() =>
             {
                 vec![Number::Integer]
