@@ -81,6 +81,21 @@ def test_deleting_rows_frees_disks_that_a_load_has_filled(tmp_path, buckets):
 
 
 @pytest.mark.root
+@known_bug("on full disks, a large DELETE from a table without a key finds no room for its tombstones")
+def test_a_table_without_a_key_can_be_deleted_from_on_full_disks(tmp_path):
+    dice = random.Random(1)
+    with on_small_disks(tmp_path / "cluster", "48m", 1, workers=1) as cluster, cluster.connect() as db:
+        db.execute("CREATE TABLE t (id int, body text) WITH (buckets = 64)")
+        with pytest.raises(psycopg.errors.DiskFull):
+            while True:
+                load(db, "t", 500, dice)
+        try:
+            db.execute("DELETE FROM t WHERE id % 3 <> 0")
+        except psycopg.errors.DiskFull as error:
+            expect(False, error)
+
+
+@pytest.mark.root
 def test_full_workers_answer_a_join_with_a_replicated_table(tmp_path):
     dice, flags = random.Random(1), settings("threads=1")
     with on_small_disks(tmp_path / "cluster", "32m", 9, workers=9, flags=flags) as cluster, cluster.connect() as db:
