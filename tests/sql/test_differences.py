@@ -34,3 +34,9 @@ def test_long_sums_and_padding(compare):
         "SELECT 'OSL'::char(5) LIKE 'OSL__'": [(True,)],
     }
     compare([], cases)
+
+
+@known_bug("a recursive query that divides an exact first term is refused")
+def test_recursion_that_needs_more_places(compare):
+    halves = "SELECT extract(epoch FROM interval '1 hour'), 0 UNION ALL SELECT x / 2, n + 1 FROM r WHERE n < 2"
+    compare([], {f"WITH RECURSIVE r(x, n) AS ({halves}) SELECT min(x)::float8 FROM r": [(900.0,)]})
