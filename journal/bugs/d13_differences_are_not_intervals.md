@@ -10,6 +10,5 @@ too: `avg` and `percentile_cont`. Their `sum` could wrap around, and now adds in
 **Test.** `tests/slt/time_differences.slt`.
 
 **Cost.** In Arrow results a difference is now months, days and nanoseconds. `min`, `max` and sorts take the slower way of intervals, which was not measured.
-A difference that a subquery has computed is an interval like any other, so `sum(DISTINCT ...)` of it is refused.
 
 **Open.** Nanoseconds count 292 years. A sum with more hours gives them as days, rather than fail on every large table.

@@ -1,5 +1,6 @@
 """What a definition says of its values holds on every way in, and after a restore. `tests/slt` has the statements."""
 
+import shutil
 from datetime import UTC, datetime
 from zoneinfo import ZoneInfo
 
@@ -8,7 +9,8 @@ import pyarrow
 import pytest
 from adbc_driver_flightsql import dbapi as flight
 
-from cluster import ask
+from cluster import ROOT, ask
+from known_bugs import expect, known_bug
 
 COLUMNS = "code CHAR(5) PRIMARY KEY, name VARCHAR(4), at TIMESTAMP(0)"
 WRITTEN = ("OSL  ", "Oslo  ", datetime(2024, 1, 1, 10, 0, 0, 600_000))
@@ -55,6 +57,41 @@ def test_a_restored_definition_means_the_same(cluster, db, tmp_path):
     copy(db, "restored (code, name, at)", WRITTEN, "FORMAT text")
     assert ask(db, "SELECT * FROM restored") == [(*STORED, datetime(2024, 1, 1, tzinfo=UTC))]
     assert ask(db, "UPDATE restored SET name = 'Bergen'") == "22001"
+
+
+@known_bug("a definition of an earlier build has no offsets, and is read in each reader's zone")
+def test_an_earlier_definition_means_the_same_to_all(db, tmp_path):
+    """The backup is of `CREATE TABLE earlier (id INT, since TIMESTAMPTZ DEFAULT '2024-01-01 09:00')`."""
+    shutil.unpack_archive(ROOT / "tests/compat/backups/33dacdf-default.tar.xz", tmp_path)
+    db.execute(f"RESTORE TABLE earlier AS later FROM '{tmp_path}'")
+    for zone in ["UTC", "Asia/Tokyo"]:
+        db.execute(f"SET TIME ZONE '{zone}'; INSERT INTO later (id) VALUES (1)")
+    [(instants,)] = db.execute("SELECT count(DISTINCT since) FROM later")
+    expect(instants == 1)
+
+
+def test_parameters_meet_chars_decimals_and_instants(db):
+    db.execute("CREATE TABLE fare (code CHAR(5), price DECIMAL(10,2), day DATE)")
+    db.execute("INSERT INTO fare VALUES ('OSL', 0.25, '2024-03-09'), ('BGO', 0.5, '2024-04-09')")
+    db.execute("SET TIME ZONE 'Europe/Oslo'")
+    for test, value in [
+        ("code = $1::varchar", "OSL  "),
+        ("code = ANY($1)", '{"OSL  "}'),
+        ("price = ANY($1)", "{0.25,0.499}"),
+        ("date_trunc('month', day) = ANY($1::date[])", "{2024-03-01}"),
+    ]:
+        db.pgconn.prepare(b"", f"SELECT code::text FROM fare WHERE {test}".encode())
+        assert db.pgconn.describe_prepared(b"").nparams == 1, test
+        rows = db.pgconn.exec_prepared(b"", [value.encode()])
+        assert [rows.get_value(row, 0) for row in range(rows.ntuples)] == [b"OSL"], test
+
+
+def test_a_materialized_view_has_its_tables_chars(db):
+    db.execute("CREATE TABLE stop (code CHAR(5)); INSERT INTO stop VALUES ('OSL')")
+    db.execute("CREATE MATERIALIZED VIEW stops AS SELECT code, count(*) AS n FROM stop GROUP BY 1")
+    assert ask(db, "SELECT n FROM stops WHERE code = 'OSL  '") == [(1,)]
+    db.execute("ALTER TABLE stop ALTER code TYPE CHAR(9); INSERT INTO stop VALUES ('Trondheim')")
+    assert ask(db, "SELECT n FROM stops WHERE code LIKE '%heim'") == [(1,)]
 
 
 @pytest.mark.parametrize("last", ["write", "alter"])

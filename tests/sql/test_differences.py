@@ -31,7 +31,17 @@ def compare(cluster, request):
 def test_long_sums_and_padding(compare):
     cases = {
         "SELECT sum(interval '2000000 hours')::text FROM generate_series(1, 2)": [("4000000:00:00",)],
-        "SELECT 'OSL'::char(5) LIKE 'OSL__'": [(True,)],
+        "SELECT 'OSL'::char(5)": [("OSL  ",)],
+        "SELECT 'OSL'::char(5) = name FROM port": [(True,)],
+    }
+    compare(["CREATE TABLE port (name VARCHAR); INSERT INTO port VALUES ('OSL  ')"], cases)
+
+
+@known_bug("some calls refuse a quoted constant")
+def test_quoted_arguments(compare):
+    cases = {
+        "SELECT power(2.25, '0.5') = 1.5": [(True,)],
+        "SELECT h > '5.5' FROM (SELECT extract(hour FROM timestamp '2024-01-01 06:00') AS h) t": [(True,)],
     }
     compare([], cases)
 
@@ -40,3 +50,10 @@ def test_long_sums_and_padding(compare):
 def test_recursion_that_needs_more_places(compare):
     halves = "SELECT extract(epoch FROM interval '1 hour'), 0 UNION ALL SELECT x / 2, n + 1 FROM r WHERE n < 2"
     compare([], {f"WITH RECURSIVE r(x, n) AS ({halves}) SELECT min(x)::float8 FROM r": [(900.0,)]})
+
+
+@known_bug("a RANGE of days is refused with hours or beside a change of the clocks")
+def test_ranges_of_days(compare):
+    count = "SET TIME ZONE 'Europe/Oslo'; SELECT count(*) OVER (ORDER BY timestamptz '{}' RANGE '{}' PRECEDING)"
+    cases = {count.format("2024-03-31 03:30", "1 day"): [(1,)], count.format("2024-01-01", "1 day 2 hours"): [(1,)]}
+    compare([], cases)

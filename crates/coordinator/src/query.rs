@@ -209,6 +209,7 @@ impl Coordinator {
             .await?;
         Ok(Description {
             parameters: Vec::new(),
+            modifiers: Vec::new(),
             schema: planned.schema.clone(),
             named: planned.named.clone(),
         })

@@ -82,6 +82,8 @@ pub type Tables = BTreeMap<String, Arc<TableState>>;
 /// What a statement takes and gives.
 #[derive(Debug, Clone)]
 pub struct Description {
+    /// Those of its first columns, which a table that is made from them keeps.
+    pub modifiers: Vec<Option<berth_types::Modifier>>,
     /// `None` where the statement does not say.
     pub parameters: Vec<Option<DataType>>,
     pub schema: SchemaRef,

@@ -71,6 +71,7 @@ struct Described {
     parameters: usize,
     #[serde(with = "encoded_schema")]
     schema: SchemaRef,
+    modifiers: Vec<Option<berth_types::Modifier>>,
     named: Vec<String>,
 }
 
@@ -239,23 +240,29 @@ impl Reply {
 }
 
 impl Described {
-    fn of(Description { parameters, schema, named }: Description) -> Described {
+    fn of(Description { parameters, schema, modifiers, named }: Description) -> Described {
         let field = |(position, kind): (usize, &Option<_>)| {
             Some(Field::new(position.to_string(), kind.clone()?, true))
         };
         let known: Vec<_> = parameters.iter().enumerate().filter_map(field).collect();
-        Described { known: Arc::new(Schema::new(known)), parameters: parameters.len(), schema, named }
+        Described {
+            known: Arc::new(Schema::new(known)),
+            parameters: parameters.len(),
+            schema,
+            modifiers,
+            named,
+        }
     }
 }
 
 pub fn described(reply: Reply) -> Result<Description> {
-    let Described { known, parameters, schema, named } = reply.decode()?;
+    let Described { known, parameters, schema, modifiers, named } = reply.decode()?;
     let mut parameters = vec![None; parameters];
     for field in known.fields() {
         let position: usize = field.name().parse().map_err(Error::internal)?;
         parameters[position] = Some(field.data_type().clone());
     }
-    Ok(Description { parameters, schema, named })
+    Ok(Description { parameters, schema, modifiers, named })
 }
 
 pub fn encode_parameters(parameters: &[ScalarValue]) -> Result<Vec<Bytes>> {

@@ -194,8 +194,7 @@ impl Session {
                 self.create_declared(*spec.clone(), *if_not_exists, cancel).await?
             }
             Statement::CreateTable { spec, if_not_exists, rows_from: Some(query) } => {
-                let rows = self.rows(query, parameters, cancel).await?;
-                self.create_table_as(*spec.clone(), *if_not_exists, rows).await?
+                self.create_table_as(*spec.clone(), *if_not_exists, query, parameters, cancel).await?
             }
             Statement::DropTables { kind, names, if_exists, cascade, purge } => {
                 self.drop_tables(*kind, names, *if_exists, *cascade, *purge).await?

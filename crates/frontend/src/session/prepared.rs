@@ -92,7 +92,7 @@ fn lists_of_ids(sql: &str) -> Vec<usize> {
 }
 
 /// The planner describes text alone, so the types that are known are written into it.
-fn with_casts(sql: &str, types: &[Option<Type>]) -> String {
+pub(super) fn with_casts(sql: &str, types: &[Option<Type>]) -> String {
     let (mut out, mut copied) = (String::with_capacity(sql.len()), 0);
     for (lexeme, place) in skim::lexemes(sql) {
         if let Lexeme::Parameter(number @ 1..) = lexeme

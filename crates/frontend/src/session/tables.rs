@@ -6,13 +6,15 @@ use std::sync::Arc;
 use arrow::datatypes::{FieldRef, Schema};
 use berth_catalog::Snapshot;
 use berth_sql::suffix::check_name;
-use berth_sql::values::column_for;
+use berth_sql::values::{column_for, pg_type};
 use berth_types::{Code, Column, Modifier, Name, RelationKind, Result, Table};
 use berth_writer::TableSpec;
+use datafusion::scalar::ScalarValue;
 use tokio_util::sync::CancellationToken;
 
+use super::prepared::with_casts;
 use super::{Block, Outcome, Session, done};
-use crate::rows::Rows;
+use crate::sql::Query;
 
 /// The columns of a table that can hold such rows.
 pub fn columns_for(schema: &Schema) -> Result<Vec<Column>> {
@@ -153,9 +155,23 @@ impl Session {
         &mut self,
         mut spec: TableSpec,
         if_not_exists: bool,
-        mut rows: Rows,
+        query: &Query,
+        parameters: &[ScalarValue],
+        cancel: &CancellationToken,
     ) -> Result<Outcome> {
+        let mut rows = self.rows(query, parameters, cancel).await?;
         spec.columns = named_columns(&rows.schema, spec.columns.iter().map(|column| &column.name))?;
+        // Text is left open, as it was for the rows.
+        let kinds = parameters.iter().map(ScalarValue::data_type);
+        let types = kinds.map(|kind| (!kind.is_string() && !kind.is_null()).then(|| pg_type(&kind)));
+        let typed = with_casts(&query.text, &Vec::from_iter(types));
+        let modifiers = self.describe(&typed, query.reads).await?.modifiers;
+        let snapshot = self.newest().await?;
+        for (column, modifier) in spec.columns.iter_mut().zip(modifiers) {
+            column.modifier = modifier;
+            self.keep_to_features(column, &snapshot);
+        }
+        drop(snapshot);
         let Some(table) = self.create_table(&spec, if_not_exists).await? else {
             return Ok(done("CREATE TABLE AS"));
         };

@@ -145,7 +145,7 @@ pub fn with_offsets<'a>(
 ) -> berth_types::Result<String> {
     let instants_in = |statement| {
         let provider = provider().in_utc();
-        analysed(statement, &provider).map(|_| provider.instants.take())
+        analysed(resolve(statement, &[], &provider)?.0, &provider).map(|_| provider.instants.take())
     };
     instants::with_offsets(sql, zone, |sql| {
         crate::parse::with_statement(sql, |statement| instants_in(statement).map_err(crate::planning_error))
@@ -153,11 +153,7 @@ pub fn with_offsets<'a>(
 }
 
 /// With NULLs for its parameters, whose types it also gives.
-fn analysed(
-    statement: Statement,
-    provider: &Provider,
-) -> Result<(LogicalPlan, Option<Change>, Vec<Option<DataType>>)> {
-    let (plan, change) = resolve(statement, &[], provider)?;
+fn analysed(plan: LogicalPlan, provider: &Provider) -> Result<(LogicalPlan, Vec<Option<DataType>>)> {
     let parameters = parameter_types(&plan)?;
     let null = |kind: &Option<DataType>| ScalarValue::try_from(kind.as_ref().unwrap_or(&DataType::Null));
     let plan = complete(plan, &parameters.iter().map(null).collect::<Result<Vec<_>>>()?)?;
@@ -168,17 +164,19 @@ fn analysed(
         plan.apply_with_subqueries(|node| node.apply_expressions(note))?;
         Ok(plan)
     };
-    Ok((analyse(Hider::new(&analyse).hide(plan)?.data)?, change, parameters))
+    Ok((analyse(Hider::new(&analyse).hide(plan)?.data)?, parameters))
 }
 
 pub fn describe(statement: Statement, provider: Provider) -> Result<Description> {
-    let (plan, change, parameters) = analysed(statement, &provider)?;
+    let (plan, change) = resolve(statement, &[], &provider)?;
+    let modifiers = if change.is_none() { crate::typing::modifiers(&plan) } else { Vec::new() };
+    let (plan, parameters) = analysed(plan, &provider)?;
     let fields = plan.schema().fields().iter();
     let fields = fields.map(|field| Field::new(column_name(field.name()), field.data_type().clone(), true));
     let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
     let schema = change.map_or(schema.clone(), |change| change.returned(&schema));
     let named = provider.bindings.take().into_iter().map(|binding| binding.key).collect();
-    Ok(Description { parameters, schema, named })
+    Ok(Description { parameters, schema, modifiers, named })
 }
 
 /// The keys of the tables and views that a statement names itself, up to the first name that is wrong.
@@ -224,7 +222,7 @@ fn complete(plan: LogicalPlan, parameters: &[ScalarValue]) -> Result<LogicalPlan
     if !parameters.is_empty() || !plan.get_parameter_names()?.is_empty() {
         plan = parameters::fill_in(plan, parameters)?;
     }
-    let plan = crate::typing::trim_constants(plan)?;
+    let plan = crate::typing::follow_chars(plan)?;
     let plan = set_operations::widen(sort_inputs::pass_on(plan)?, set_operations::other_kind)?;
     set_operations::widen(crate::typing::follow_numbers_to_result(plan)?, set_operations::wider_integer)
 }

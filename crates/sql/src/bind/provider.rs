@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use crate::SessionValues;
 use arrow::datatypes::{DataType, SchemaRef};
-use berth_types::{Binding, ColumnType, Name, SearchPath, Table, TableState};
+use berth_types::{Binding, ColumnType, Modifier, Name, SearchPath, Table, TableState};
 use datafusion::catalog::TableFunctionArgs;
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::tree_node::TreeNode;
@@ -175,15 +175,21 @@ impl<'a> Provider<'a> {
 }
 
 /// A materialized view keeps the types that the build which created it gave its query, such as a float for an average.
+/// Nor does it keep which of its columns are `char`s.
 fn with_present_types(state: &Arc<TableState>) -> Arc<TableState> {
     let is_cheaper = |kind| matches!(kind, ColumnType::Integer | ColumnType::BigInt | ColumnType::Double);
-    let view = state.table.view.as_ref().filter(|_| state.table.columns.iter().any(|it| is_cheaper(it.kind)));
+    let is_char = |modifier: &Option<Modifier>| matches!(modifier, Some(Modifier::Char(_)));
+    let view = state.table.view.as_ref().filter(|view| {
+        state.table.columns.iter().any(|it| is_cheaper(it.kind))
+            || view.sources.iter().flat_map(|source| &source.table.columns).any(|it| is_char(&it.modifier))
+    });
     // Whatever is wrong with the view is reported when it is read.
     let Some(Ok(now)) = view.map(|view| super::over_sources(view, super::describe, Ok)) else {
         return state.clone();
     };
     let mut table = Table::clone(&state.table);
-    for (column, field) in table.columns.iter_mut().zip(now.schema.fields()) {
+    for ((column, field), modifier) in table.columns.iter_mut().zip(now.schema.fields()).zip(now.modifiers) {
+        column.modifier = Some(modifier).filter(is_char).flatten();
         if is_cheaper(column.kind) && field.data_type().is_numeric() {
             column.kind = ColumnType::from_arrow(field.data_type()).unwrap_or(column.kind);
         }

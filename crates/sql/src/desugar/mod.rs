@@ -174,7 +174,11 @@ fn mark_subscripts(chain: &mut [AccessExpr]) {
 }
 
 fn desugared_cast(expr: Expr) -> Expr {
-    let Expr::Cast { data_type, .. } = &expr else { return expr };
+    let Expr::Cast { data_type, expr: value, .. } = &expr else { return expr };
+    // Unlike a `varchar`, it keeps its spaces beside a `char`, and the plan has one type for both.
+    if *data_type == DataType::Text && quoted(value).is_some_and(|text| text.ends_with(' ')) {
+        return cast(expr, DataType::Text);
+    }
     let is_array = matches!(data_type, DataType::Array(_));
     match modifier_of(data_type) {
         Ok(Some(modifier)) => fitting(expr, modifier, is_array, true),

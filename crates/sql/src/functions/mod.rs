@@ -69,6 +69,7 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     distributions::WIDTH_BUCKET,
     intervals::ADD_DAYS,
     intervals::AGE,
+    intervals::AS_DIFFERENCE,
     intervals::DIVIDE,
     intervals::IN_DAYS,
     intervals::MULTIPLY,
@@ -107,6 +108,7 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     zone::ADD,
     zone::AT_ZONE,
     zone::IN_ORDER,
+    zone::ITEMS_AT_ZONE,
 ];
 
 pub(crate) fn scalar_functions() -> Vec<Arc<ScalarUDF>> {

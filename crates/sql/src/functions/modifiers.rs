@@ -2,13 +2,14 @@
 //!
 //! Upstream difference: the lengths of `char` and `varchar` and the precision of a timestamp are passed over.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, StringViewArray};
 use arrow::datatypes::{DataType, Int64Type};
 use berth_types::{Code, Modifier};
 use datafusion::common::not_impl_err;
 use datafusion::error::Result;
+use datafusion::logical_expr::{Expr, ScalarUDF, lit};
 use datafusion::sql::sqlparser::ast::{self, ArrayElemTypeDef, CharacterLength};
 
 use super::datetime::time::ROUND;
@@ -40,7 +41,7 @@ const FIT_CHAR: Scalar = Scalar {
     compute: |arguments| by_number(arguments, Modifier::Char, false),
     ..FIT_VARCHAR
 };
-const CUT_VARCHAR: Scalar = Scalar {
+pub(crate) const CUT_VARCHAR: Scalar = Scalar {
     name: "cut_varchar",
     compute: |arguments| by_number(arguments, Modifier::Varchar, true),
     ..FIT_VARCHAR
@@ -89,6 +90,16 @@ pub fn fitting(value: ast::Expr, modifier: Modifier, is_array: bool, is_cast: bo
         Modifier::Places(places) => (if is_array { FIT_PLACES } else { ROUND }, places),
     };
     call(function.name, [value, whole(number.into())])
+}
+
+/// With spaces up to `length`. A longer value stays, as a materialized view sees the length that its table once had.
+pub(crate) fn padded(value: Expr, length: u32) -> Expr {
+    static INSTALLED: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(super::scalar_functions);
+    let call = |name: &str, arguments| {
+        INSTALLED.iter().rfind(|function| function.name() == name).expect("it is installed").call(arguments)
+    };
+    let own = call("character_length", vec![value.clone()]);
+    call("rpad", vec![value, call("greatest", vec![own, lit(i64::from(length))])])
 }
 
 fn by_number(arguments: &[ArrayRef], modifier: fn(u32) -> Modifier, cuts: bool) -> Result<ArrayRef> {

@@ -29,7 +29,7 @@ use super::keys::{self, for_equality, for_order, regroup};
 use super::{casts, large_constants, short_circuit};
 use crate::functions::aggregate::{SQL_SUM, SUM};
 use crate::functions::datetime::interval_order::{LONGEST, SHORTEST, has_fields};
-use crate::functions::datetime::intervals::{INTERVAL, SPAN, difference};
+use crate::functions::datetime::intervals::{AS_DIFFERENCE, INTERVAL, SPAN, difference};
 use crate::functions::keys::{GREATEST, LEAST, NULLIF, has_parts, is_told_apart, shows_spellings};
 use crate::functions::number::arithmetic::{Arithmetic, chain, decimal};
 use crate::functions::number::casts::{AS_NUMERIC, AS_NUMERIC_OR_NULL, AS_NUMERICS};
@@ -332,6 +332,10 @@ fn compared_arguments(
         // DataFusion would pass over the word.
         ("regr_count", _) => not_impl_err!("regr_count(DISTINCT ...); use SELECT DISTINCT in a subquery"),
         _ if difference(&arguments[0]).is_some() => Ok(()),
+        ("sum" | "avg", &INTERVAL) => {
+            arguments[0] = AS_DIFFERENCE.call(vec![std::mem::take(&mut arguments[0])]);
+            Ok(())
+        }
         _ if function != "count" && shows_spellings(&kind) => {
             not_impl_err!(
                 "{function}(DISTINCT ...) of intervals or of JSON; use SELECT DISTINCT in a subquery"

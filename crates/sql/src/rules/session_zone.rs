@@ -23,9 +23,10 @@ use datafusion::scalar::ScalarValue;
 
 use super::casts;
 use crate::error::wrap;
+use crate::functions::arrays::dimensions;
 use crate::functions::datetime::extract::{EXACT, Part};
 use crate::functions::datetime::intervals::{INTERVAL, is_interval};
-use crate::functions::datetime::zone::{self, ADD, AT_ZONE, IN_ORDER, is_instant};
+use crate::functions::datetime::zone::{self, ADD, AT_ZONE, IN_ORDER, ITEMS_AT_ZONE, is_instant};
 use crate::functions::scalar::Scalar;
 use crate::functions::text::print::{AS_TEXT, ITEMS_AS_TEXT};
 use crate::functions::text::reading;
@@ -132,8 +133,14 @@ impl Rewriter<'_> {
         }
         let from = value.get_type(self.schema)?;
         let crosses = has_instants(&from) && is_local(to) || is_local(&from) && has_instants(to);
-        if crosses && to.is_list() {
-            not_impl_err!("a cast between arrays of timestamptz and of dates or timestamps outside UTC")
+        if crosses && dimensions(to).0 > 1 {
+            not_impl_err!(
+                "a cast between nested arrays of timestamptz and of dates or timestamps outside UTC"
+            )
+        } else if crosses && to.is_list() {
+            let item = if has_instants(&from) { ColumnType::TimestampTz } else { ColumnType::Timestamp };
+            let items = value.cast_to(&DataType::new_list(item.arrow(), true), self.schema)?;
+            Ok(ITEMS_AT_ZONE.call(vec![items, zone::argument(self.zone)]))
         } else if crosses && *to == DataType::Date32 {
             self.local_day(value)
         } else if crosses {

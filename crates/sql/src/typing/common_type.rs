@@ -12,20 +12,18 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, DFSchemaRef, not_impl_err};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
-use datafusion::logical_expr::expr::WindowFunctionParams;
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::type_coercion::binary::binary_numeric_coercion;
 use datafusion::logical_expr::{
     BinaryExpr, Expr, ExprSchemable, LogicalPlan, Projection, Union, case, cast, lit, when,
 };
-use datafusion::logical_expr::{WindowFrameBound, WindowFrameUnits};
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::scalar::ScalarValue;
 
 use super::{array_operators, final_types, operators, quoted, rows, tagged};
 use crate::functions::arrays::dimensions;
-use crate::functions::datetime::interval_order::has_range_of_intervals;
+use crate::functions::datetime::interval_order::measure_range;
 use crate::functions::datetime::intervals::SPAN;
 use crate::functions::datetime::zone::is_instant;
 use crate::functions::text::bytea;
@@ -97,7 +95,7 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     }
     let is_prepared = match &mut expr {
         Expr::ScalarFunction(call) => bytea::type_arguments(call, schema)?,
-        Expr::WindowFunction(call) => count_in_groups(&mut call.params, schema),
+        Expr::WindowFunction(call) => measure_range(&mut call.params, schema)?,
         _ => false,
     };
     if is_prepared {
@@ -133,8 +131,11 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             }
             Ok(Transformed::yes(expr))
         }
-        Expr::WindowFunction(call) if has_range_of_intervals(&call.params, schema) => {
-            not_impl_err!("RANGE with an offset over intervals; order by extract(epoch FROM ...)")
+        Expr::ScalarFunction(call)
+            if ["array_has", "array_position", "array_positions"].contains(&call.name()) =>
+        {
+            let changed = unify_sought(&mut call.args, schema);
+            Ok(Transformed::new_transformed(expr, changed))
         }
         Expr::WindowFunction(call) if ["lag", "lead"].contains(&call.fun.name()) => {
             let arguments = &mut call.params.args;
@@ -177,23 +178,6 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     }
 }
 
-/// DataFusion has no RANGE over some types, even one that only takes in a row's peers. GROUPS does the same.
-fn count_in_groups(window: &mut WindowFunctionParams, schema: &DFSchema) -> bool {
-    use DataType::{Binary, Duration, Interval, Struct, Time64};
-    let (frame, key) = (&mut window.window_frame, window.order_by.first());
-    let is_free = |end: &WindowFrameBound| end.is_unbounded() || *end == WindowFrameBound::CurrentRow;
-    let lacks_range = frame.units == WindowFrameUnits::Range
-        && [&frame.start_bound, &frame.end_bound].into_iter().all(is_free)
-        && matches!(
-            key.map(|key| key.expr.get_type(schema)),
-            Some(Ok(Binary | Duration(_) | Interval(_) | Struct(_) | Time64(_)))
-        );
-    if lacks_range {
-        frame.units = WindowFrameUnits::Groups;
-    }
-    lacks_range
-}
-
 /// What a value of its `own` type becomes beside one of the `other`, where DataFusion would choose another type.
 fn wider(own: &DataType, other: &DataType) -> Option<DataType> {
     match (own, other) {
@@ -201,6 +185,28 @@ fn wider(own: &DataType, other: &DataType) -> Option<DataType> {
         (DataType::Int32 | DataType::Int64, DataType::Float32) => Some(DataType::Float64),
         _ => (own.is_decimal() && other.is_floating()).then_some(DataType::Float64),
     }
+}
+
+/// DataFusion looks for no value among decimals or times of another type than its own.
+fn unify_sought(arguments: &mut [Expr], schema: &DFSchema) -> bool {
+    let [items, value, ..] = arguments else { return false };
+    let (Ok(DataType::List(item)), Ok(kind)) = (items.get_type(schema), value.get_type(schema)) else {
+        return false;
+    };
+    let kinds = [item.data_type(), &kind];
+    let is_moment = |kind: &&DataType| matches!(kind, DataType::Date32 | DataType::Timestamp(..));
+    let common = if kinds.iter().all(is_moment) {
+        common_timestamp(kinds.into_iter()).cloned()
+    } else if kinds.iter().any(|kind| kind.is_decimal()) && kinds.iter().all(|kind| kind.is_numeric()) {
+        let [item, kind] = kinds;
+        wider(item, kind).or_else(|| wider(kind, item)).or_else(|| binary_numeric_coercion(item, kind))
+    } else {
+        None
+    };
+    let Some(common) = common.filter(|_| kinds[0] != kinds[1]) else { return false };
+    *items = cast(std::mem::take(items), DataType::new_list(common.clone(), true));
+    *value = cast(std::mem::take(value), common);
+    true
 }
 
 /// Gives one type to the values that `expr` compares or chooses between.

@@ -31,7 +31,11 @@ const GUESSED: &str = "guessed";
 pub(crate) struct Operators;
 
 impl ExprPlanner for Operators {
-    fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+    fn plan_binary_op(
+        &self,
+        mut raw: RawBinaryExpr,
+        schema: &DFSchema,
+    ) -> Result<PlannerResult<RawBinaryExpr>> {
         use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
         let is_null = |operand: &Expr| operand.get_type(schema).is_ok_and(|kind| kind.is_null());
         let operation = match raw.op {
@@ -53,6 +57,11 @@ impl ExprPlanner for Operators {
             }
             _ => return Ok(PlannerResult::Original(raw)),
         };
+        if let Some(number) = quoted::fraction_beside(&raw.right, &raw.left, schema) {
+            raw.right = number;
+        } else if let Some(number) = quoted::fraction_beside(&raw.left, &raw.right, schema) {
+            raw.left = number;
+        }
         // An unknown column is reported later, and better.
         let (Ok(left_type), Ok(right_type)) = (raw.left.get_type(schema), raw.right.get_type(schema)) else {
             return Ok(PlannerResult::Original(raw));

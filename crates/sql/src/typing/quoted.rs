@@ -100,6 +100,12 @@ pub(super) fn stands_for_numeric(value: &Expr, schema: &DFSchema) -> bool {
         && value.get_type(schema).is_ok_and(|kind| kind.is_integer())
 }
 
+/// The number, if `value` is a quoted constant that is no integer, and `other` only [stands for](stands_for_numeric) one.
+pub(super) fn fraction_beside(value: &Expr, other: &Expr, schema: &DFSchema) -> Option<Expr> {
+    let text = quoted(value, false).filter(|text| text.trim().parse::<i32>().is_err())?;
+    stands_for_numeric(other, schema).then(|| numeric(text).ok().map(lit))?
+}
+
 pub(super) fn typed(text: &str, kind: &DataType) -> Result<Expr> {
     Ok(match kind {
         _ if kind.is_decimal() => lit(numeric(text)?),

@@ -17,11 +17,12 @@ use arrow::datatypes::{
 };
 use arrow::error::ArrowError;
 use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, timestamp_us_to_datetime};
-use berth_types::{ColumnType, Textual};
+use berth_types::{Code, ColumnType, Textual};
 use chrono::{Datelike, NaiveDateTime};
 use datafusion::error::Result;
 use datafusion::logical_expr::Expr;
 
+use crate::error::wrap;
 use crate::functions::scalar::{Scalar, is_untyped};
 
 pub(crate) const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
@@ -60,6 +61,27 @@ pub(crate) const IN_DAYS: Scalar = Scalar {
         };
         let durations = arguments[0].as_primitive::<DurationMicrosecondType>();
         Ok(Arc::new(durations.unary::<_, IntervalMonthDayNanoType>(in_days)))
+    },
+};
+
+/// An interval that is written as a difference of timestamps would be, so that it equals only what has the same fields.
+pub(crate) const AS_DIFFERENCE: Scalar = Scalar {
+    name: "as_difference",
+    takes: SPAN.takes,
+    gives: |_| INTERVAL,
+    compute: |arguments| {
+        let is_difference = |IntervalMonthDayNano { months, days, nanoseconds }| {
+            months == 0
+                && nanoseconds / 1000 / MICROSECONDS_IN_DAY == 0
+                && i64::from(days.signum()) * nanoseconds.signum() >= 0
+        };
+        if !arguments[0].as_primitive::<IntervalMonthDayNanoType>().iter().flatten().all(is_difference) {
+            return Err(wrap(Code::Unsupported.error(
+                "not supported: DISTINCT in a sum or an average of intervals with months or 24 hours; use SELECT \
+                 DISTINCT in a subquery",
+            )));
+        }
+        Ok(arguments[0].clone())
     },
 };
 

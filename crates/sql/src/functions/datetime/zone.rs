@@ -18,6 +18,7 @@ use datafusion::scalar::ScalarValue;
 
 use super::intervals::INTERVAL;
 use crate::error::wrap;
+use crate::functions::items::{Items, lists};
 use crate::functions::scalar::{Scalar, is_untyped};
 use crate::literals::{Interval, Zone};
 
@@ -44,6 +45,28 @@ pub(crate) const AT_ZONE: Scalar = Scalar {
         let kind = (AT_ZONE.gives)(&[DataType::Null, arguments[1].data_type().clone()]);
         let shift = if is_instant(&kind) { Zone::instant } else { Zone::local };
         Ok(Arc::new(in_zones(&arguments[1], &arguments[0], shift)?.with_data_type(kind)))
+    },
+};
+
+/// As [`AT_ZONE`] of each item of an array. The zone comes second.
+pub(crate) const ITEMS_AT_ZONE: Scalar = Scalar {
+    name: "items_at_zone",
+    takes: |kinds| {
+        let [DataType::List(item), zone] = kinds else { return None };
+        let item = (AT_ZONE.takes)(&[zone.clone(), item.data_type().clone()])?.pop()?;
+        Some(vec![DataType::new_list(item, true), DataType::Utf8View])
+    },
+    gives: |kinds| {
+        let DataType::List(item) = &kinds[0] else { unreachable!("it takes an array") };
+        DataType::new_list((AT_ZONE.gives)(&[DataType::Null, item.data_type().clone()]), true)
+    },
+    compute: |arguments| {
+        let (Items { values, offsets }, zone) = (Items::of(&arguments[0]), constant(arguments.get(1))?);
+        let kind = (AT_ZONE.gives)(&[DataType::Null, values.data_type().clone()]);
+        let shift = if is_instant(&kind) { Zone::instant } else { Zone::local };
+        let times = values.as_primitive::<TimestampMicrosecondType>();
+        let shifted: TimestampMicrosecondArray = times.try_unary(|us| shift(&zone, us)).map_err(wrap)?;
+        Ok(lists(offsets, Arc::new(shifted.with_data_type(kind)), &arguments[0]))
     },
 };
 
