@@ -16,15 +16,19 @@ import time
 import aimed
 import disks
 import hostile
+import lasting
 import schedule
 import verdict
 from clients import Clients, Record
-from doctoring import DOCTORED, DOCTORED_JARS
+from doctoring import DOCTORED, DOCTORED_JARS, DOCTORED_RACES
 from host import Host
 from keeping import Keepers
+from ledgers import Ledgers
+from trials import Trials
 
 SCHEDULES = [schedule.run, schedule.storm, aimed.together, aimed.damaged_member, aimed.catalog]
 SCHEDULES += [hostile.hostile, hostile.hostile_writer, hostile.hostile_alone]
+SCHEDULES += [lasting.blind_leader, lasting.paused_commits, lasting.uneven_zones, lasting.full_disks]
 SCHEDULES = {each.__name__: each for each in [*SCHEDULES, disks.snapshots, disks.failing, disks.unreadable]}
 
 
@@ -32,16 +36,22 @@ def host(options):
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     record = Record(options.record)
     cluster = Host(options.where[0], record, options.seed, cuts_links=not options.no_cuts)
-    keepers = Keepers(record, cluster.urls, cluster.folder.resolve() / "backups") if options.keyed else None
-    clients = Clients(cluster.urls, record, options.seed, keepers)
+    folder = cluster.folder.resolve()
+    extras = [Keepers(record, cluster.urls, folder / "backups")] if options.keyed else []
+    if options.races:
+        extras += [Ledgers(record, cluster.urls), Trials(record, cluster.urls, folder / "trials")]
+    clients = Clients(cluster.urls, record, options.seed, extras)
     clients.create()
     if options.upgrade_to:
         clients.fill(1000)
         cluster.upgrade(options.upgrade_to)
-    clients.start(options.writers, options.readers)
+    clients.start(options.writers, options.readers, not options.no_slow_readers)
     time.sleep(5)
     try:
-        SCHEDULES[options.schedule](cluster, clients, options.rounds)
+        if options.roll_to:
+            lasting.rolling_upgrade(cluster, options.roll_to)
+        else:
+            SCHEDULES[options.schedule](cluster, clients, options.rounds)
     except TimeoutError as error:
         record.begin("mishap", what=str(error))
     time.sleep(5)
@@ -71,8 +81,8 @@ def check(options):
 
 
 def doctor(options):
-    caught = []
-    for falsify, promise in DOCTORED + (DOCTORED_JARS if verdict.load(options.record)["turn"] else []):
+    caught, kinds = [], verdict.load(options.record)
+    for falsify, promise in DOCTORED + DOCTORED_JARS * ("turn" in kinds) + DOCTORED_RACES * ("posting" in kinds):
         events = verdict.load(options.record)
         before = set(promise(events))
         falsify(events)
@@ -90,6 +100,9 @@ for flag, default in [("--writers", 3), ("--readers", 6), ("--rounds", 1), ("--s
     parser.add_argument(flag, type=int, default=default)
 parser.add_argument("--schedule", choices=SCHEDULES, default="run", help="by default, one fault of each kind")
 parser.add_argument("--keyed", action="store_true", help="with `host`, also changing rows, a view, backups and grants")
+parser.add_argument("--races", action="store_true", help="also migrations, broken loads, cursors and an intruder")
+parser.add_argument("--roll-to", metavar="BINARY", help="in place of a schedule, a rolling upgrade and its rollback")
+parser.add_argument("--no-slow-readers", action="store_true", help="for whom each drain and graceful stop would wait")
 parser.add_argument("--no-cuts", action="store_true", help="without nftables: pauses a node that was to be cut off")
 parser.add_argument("--upgrade-to", metavar="BINARY", help="the build that takes over the disks after 1,000 commits")
 arguments = parser.parse_args()

@@ -82,9 +82,9 @@ class Record:
 
 
 class Clients:
-    def __init__(self, urls, record, seed, keepers=None):
+    def __init__(self, urls, record, seed, extras=()):
         self.urls, self.record, self.seed = urls, record, seed
-        self.keepers = keepers
+        self.extras = extras
         self.batches = itertools.count()
         self.stop = threading.Event()
         self.threads = []
@@ -104,18 +104,19 @@ class Clients:
             for batch in range(batches):
                 self.write(db, random.Random(batch), rolls_back=False)
 
-    def start(self, writers, readers):
+    def start(self, writers, readers, slow_readers=True):
         with connect(self.urls[0]) as db:
             zones.create(db, add)
-            if self.keepers:
-                self.keepers.create(db)
+            for extra in self.extras:
+                extra.create(db)
             self.refresher.create(db, random.Random(self.seed))
         writing = [self.write_in_turn] * writers + [self.refresh_in_turn] * 2
         self.turns = [threading.Lock() for _ in writing]
         steps = [functools.partial(step, turn) for step, turn in zip(writing, self.turns)] + [self.read] * readers
         steps += [self.refresher.glance, self.refresher.glance, functools.partial(zones.ask, self.record)]
-        steps += [self.read_late, self.read_slowly, self.remaker.change, self.remaker.read, self.read_remade_late]
-        steps += self.keepers.steps() if self.keepers else []
+        slow = [self.read_late, self.read_slowly, self.read_remade_late] if slow_readers else []
+        steps += [*slow[:2], self.remaker.change, self.remaker.read, *slow[2:]]  # a step's place fixes its seed
+        steps += [step for extra in self.extras for step in extra.steps()]
         for n, step in enumerate(steps):
             draw = random.Random(f"{self.seed}/{n}")
             self.threads.append(threading.Thread(target=self.sessions, args=(step, draw), daemon=True))
@@ -143,8 +144,8 @@ class Clients:
                     self.ask(db, name, final=True)
                 self.remaker.ask(db)
                 self.refresher.glance(db)
-                if self.keepers:
-                    self.keepers.finish(db)
+                for extra in self.extras:
+                    extra.finish(db)
 
     def sessions(self, step, draw):
         while not self.stop.is_set():

@@ -1,6 +1,7 @@
 """Ways to falsify a record, each with the promise that must then object."""
 
 import chains
+import ledgers
 import verdict
 from apiaries import FLAGS_PER_WORD
 from jars import TALLY
@@ -214,4 +215,31 @@ DOCTORED_JARS = [
     (end_a_turn("ROLLBACK", error="23505", message=""), chains.duplicates_have_causes),
     (conflict_without_a_cause, chains.conflicts_have_causes),
     (lambda record: record["visit"][-1].update(granted=False, answered=True), chains.grants_bind),
+]
+
+
+def rebalance(ledger, falsify_rows):
+    def falsify(record):
+        last = [each for each in record["balance"] if each["ledger"] == ledger and each.get("rows")][-1]
+        last["rows"] = falsify_rows(last["rows"], [each for each in record["posting"] if each["ledger"] == ledger])
+
+    return falsify
+
+
+def with_a_broken_upload(rows, postings):
+    return [*rows, ledgers.whole(next(each["entry"] for each in postings if each["ending"] != "whole"))]
+
+
+def doubled(rows, _):
+    return [[entry, 2 * count, 2 * total] for entry, count, total in rows[:1]] + rows[1:]
+
+
+DOCTORED_RACES = [
+    (rebalance("swapped", lambda rows, _: sorted(rows)[1:]), ledgers.balanced_ledgers),
+    (rebalance("shadowed", lambda *_: []), ledgers.balanced_ledgers),
+    (rebalance("recolumned", lambda rows, _: [[*rows[0][:2], None], *rows[1:]]), ledgers.balanced_ledgers),
+    (rebalance("labelled", doubled), ledgers.balanced_ledgers),
+    (rebalance("uploaded", with_a_broken_upload), ledgers.balanced_ledgers),
+    (lambda record: record["intrusion"][0].update(outcome="MERGE 1"), ledgers.intruders_are_refused),
+    (lambda record: record["trial"][0].update(expected=True, got=False), verdict.trials_end_well),
 ]

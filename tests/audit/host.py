@@ -78,8 +78,8 @@ class Host:
     def pick(self, role, count=1):
         return self.draw.sample(self.all(role), count)
 
-    def ask(self, sql):
-        with connect(self.urls[0]) as db:
+    def ask(self, sql, url=None):
+        with connect(url or self.urls[0]) as db:
             cursor = db.execute(sql)
             return cursor.description and cursor.fetchall()
 
@@ -147,10 +147,10 @@ class Host:
         self.record.end(event)
 
     @contextlib.contextmanager
-    def cut_off(self, nodes, both_ways):
+    def cut_off(self, nodes, both_ways, others=None):
         """From the other nodes only: clients still reach it, and so would see a stale answer."""
         inside = ", ".join(node["host"] for node in nodes)
-        outside = ", ".join(node["host"] for node in self.nodes if node not in nodes)
+        outside = ", ".join(node["host"] for node in others or self.nodes if node not in nodes)
         pairs = [(inside, outside), (outside, inside)] if both_ways else [(inside, outside)]
         rules = "".join(f"ip saddr {{ {source} }} ip daddr {{ {target} }} drop; " for source, target in pairs)
         table = f"table ip audit{uuid.uuid4().hex}"

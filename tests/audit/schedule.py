@@ -214,9 +214,9 @@ def roll_back_catalog(host, clients, how):
         start(node)
 
 
-def wait_for(host, what, sql):
+def wait_for(host, what, sql, url=None):
     deadline = time.time() + SETTLE_S
-    while not host.ask(sql)[0][0]:
+    while not host.ask(sql, url)[0][0]:
         if time.time() > deadline:
             return host.record.begin("mishap", what=f"{what} took over {SETTLE_S} s")
         time.sleep(0.5)

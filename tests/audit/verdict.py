@@ -6,11 +6,13 @@ import json
 from collections import Counter, defaultdict
 
 import chains
+import ledgers
 from clients import LONGEST_WAIT_S, TIMEOUT_S
 from questions import TOP, version_of
 from reference import Reference
 from refreshing import CONFLICTS, standing
 from remaking import ABSENT
+from trials import trials_end_well
 from zones import by_day
 
 DOCUMENTED = {"query": {"53000", "57014", "57P01", "58000", "lost"}}
@@ -18,9 +20,11 @@ DOCUMENTED["commit"] = DOCUMENTED["query"] | {"40003"}
 DOCUMENTED |= {"look": DOCUMENTED["query"], "change": DOCUMENTED["commit"]}
 DOCUMENTED |= {"glance": DOCUMENTED["query"], "zoned": DOCUMENTED["query"], "refresh": DOCUMENTED["commit"]}
 DOCUMENTED |= {"count": DOCUMENTED["query"], "turn": DOCUMENTED["commit"]}
+DOCUMENTED |= {"balance": DOCUMENTED["query"]} | dict.fromkeys(["posting", "migration", "trial"], DOCUMENTED["commit"])
 FREED_WITHIN_S = 10
 COORDINATOR_DRAIN_S = 60
 DEATHS = {"kill", "SIGINT", "empty disk", "old disk", "damage", "lost for good"}
+FULL = {"small quota", "full disks"}
 PLANNED = {"SIGTERM", "add", "drain"}
 
 
@@ -164,7 +168,7 @@ def statements(record):
 def documented_errors(record):
     for event in statements(record):
         early = event.get("error") == "57014" and event["ended"] - event["began"] < event.get("timeout_s", TIMEOUT_S)
-        full = event.get("error") == "53100" and any(fault["how"] == "small quota" for fault in during(record, event))
+        full = event.get("error") == "53100" and any(fault["how"] in FULL for fault in during(record, event))
         if failed(event) and not full and (early or event["error"] not in DOCUMENTED[event["kind"]]):
             yield f"{event['kind']} {event['id']}: {event['error']} {event['message']}"
     for event in record["backup"] + record["grants"]:
@@ -202,7 +206,7 @@ def within_limits(record):
 
 
 def recovered(record):
-    final = [query for query in record["query"] + record["count"] if query.get("final")]
+    final = [query for query in record["query"] + record["count"] + record["balance"] if query.get("final")]
     if not final or not confirmed(record):
         yield "the record has no final queries, or no commit"
     yield from (f"final query {query['id']}: {query.get('message')}" for query in final if "rows" not in query)
@@ -226,6 +230,11 @@ def failed(event):
         if event.get("error") in CONFLICTS or hasty and event.get("error") == "57014":
             return False
     if event["kind"] == "turn" and event.get("error") in ("40001", "23505"):
+        return False
+    if event["kind"] in ("posting", "migration") and event["ledger"] in ledgers.MIGRATIONS:
+        if event.get("error") in ("40001", "42P01"):
+            return False
+    if event.get("ending") == "disconnect" and event["kind"] == "posting" and event.get("error") == "lost":
         return False
     return "error" in event and not (event["error"] == "53200" and "memory" in event)
 
@@ -316,6 +325,8 @@ PROMISES = [
     lost_buckets,
     no_mishap,
     *chains.PROMISES,
+    *ledgers.PROMISES,
+    trials_end_well,
 ]
 
 
@@ -326,12 +337,13 @@ def figures(record):
         yield f"{kind}: {dict(outcomes)}, p95 {times[len(times) * 95 // 100]:.2f} s, longest {times[-1]:.1f} s"
         single = [failed(event) for event, roles in under_single_faults(record, kind) if roles]
         yield f"  {sum(single)} failed of {len(single)} that met the fault of one node or zone"
-    for kind in filter(record.get, ["backup", "grants", "visit"]):
+    for kind in filter(record.get, ["backup", "grants", "visit", "intrusion"]):
         yield f"{kind}: {dict(Counter(event.get('error', 'done') for event in record[kind]))}"
     for how in ["late", "cursor"]:
         slow = [query for query in record["query"] if query["name"].endswith(how)]
         times = sorted(round(query["ended"] - query["began"]) for query in slow if "rows" in query)
         yield f"{how}: answered after {times} s, and {dict(Counter(q['error'] for q in slow if 'error' in q))}"
+    yield f"given up as killers: {sum(looked_like_a_killer(record, event) for event in statements(record))}"
     yield f"lookups beside a lost bucket: {dict(Counter(e.get('error', 'answered') for e in record['lookup']))}"
     yield f"versions seen: {len({version for _, version in answers(record)})}, faults: {len(record['fault'])}"
     yield from (f"freed after {e['how']}: {max(e['seconds']):.1f} s" for e in record["freeing"] if "seconds" in e)
