@@ -28,7 +28,7 @@ from trials import Trials
 
 SCHEDULES = [schedule.run, schedule.storm, aimed.together, aimed.damaged_member, aimed.catalog]
 SCHEDULES += [hostile.hostile, hostile.hostile_writer, hostile.hostile_alone]
-SCHEDULES += [lasting.blind_leader, lasting.paused_commits, lasting.uneven_zones, lasting.full_disks]
+SCHEDULES += [lasting.blind_leader, lasting.paused_commits, lasting.uneven_zones, lasting.full_disks, lasting.vouched]
 SCHEDULES = {each.__name__: each for each in [*SCHEDULES, disks.snapshots, disks.failing, disks.unreadable]}
 
 

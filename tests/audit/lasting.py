@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import shutil
 import subprocess
 import time
 from pathlib import Path
@@ -115,6 +116,21 @@ def full_disks(host, _clients, _rounds):
         for worker in workers:
             (Path(worker["data_dir"]) / "filler").unlink()
         caught_up(host)
+
+
+def vouched(host, _clients, rounds):
+    """Two etcd members lose their disks beside a laggard, and an operator overrides. The coordinators run on."""
+    for _ in range(3 * rounds):
+        laggard, *lost = host.pick("catalog", 3)
+        with host.noted("vouch", host.nodes):
+            with host.killed([laggard], "kill"):
+                time.sleep(host.draw.uniform(2, 8))
+                with host.killed(lost, "kill"):
+                    for member in lost:
+                        shutil.rmtree(member["data_dir"])
+                    subprocess.run([*lost[0]["argv"], "--vouch", "present"], check=True)
+            time.sleep(15)
+        time.sleep(5)
 
 
 def replace(host, node, binary):

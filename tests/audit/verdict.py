@@ -169,7 +169,8 @@ def documented_errors(record):
     for event in statements(record):
         early = event.get("error") == "57014" and event["ended"] - event["began"] < event.get("timeout_s", TIMEOUT_S)
         full = event.get("error") == "53100" and any(fault["how"] in FULL for fault in during(record, event))
-        if failed(event) and not full and (early or event["error"] not in DOCUMENTED[event["kind"]]):
+        new_era = event.get("error") == "40001" and any(fault["how"] == "vouch" for fault in during(record, event))
+        if failed(event) and not (full or new_era) and (early or event["error"] not in DOCUMENTED[event["kind"]]):
             yield f"{event['kind']} {event['id']}: {event['error']} {event['message']}"
     for event in record["backup"] + record["grants"]:
         if "error" in event and not (event["error"] in DOCUMENTED["commit"] and during(record, event)):
