@@ -56,9 +56,9 @@ def cursor_that_failed(db, name, *_):
         db.execute(f"SET statement_timeout = '{timeout}'")
         try:
             count += db.execute("FETCH ALL held").rowcount
-        except (psycopg.errors.InvalidCursorName, psycopg.errors.ObjectNotInPrerequisiteState):
-            return None, None
-        except psycopg.errors.QueryCanceled:
+        except psycopg.Error as error:
+            if error.sqlstate not in ("57014", "34000", "42000", "55000"):
+                raise
             if timeout == "20s":
                 return None, None
     return 100000, count
