@@ -74,16 +74,15 @@ def uneven_zones(host, _clients, rounds):
 
 
 def fills_up(host):
-    """Ever smaller commits take the last of the room. A quarter of each goes to a table that stays."""
-    for count in [60_000, 4000, 200]:
-        for _ in range(300):
-            try:
+    """Smaller commits take the last of the room, unless seals make more. A quarter of each goes to a table that stays."""
+    was_full = False
+    for count, tries in [(60_000, 300), (4000, 30), (200, 30)]:
+        try:
+            for _ in range(tries):
                 host.ask(f"INSERT INTO ballast {noise(count)}; INSERT INTO cargo {noise(count // 3)}")
-            except psycopg.Error:
-                break
-        else:
-            return False
-    return True
+        except psycopg.errors.DiskFull:
+            was_full = True
+    return was_full
 
 
 def takes_a_load(host):

@@ -14,6 +14,10 @@ from psycopg.conninfo import make_conninfo
 SEALED_AFTER_S = 5
 
 
+class TurnedAway(Exception):
+    """A login failed. The other clients' logins are judged for that."""
+
+
 def rows(db, sql):
     return [list(row) for row in db.execute(sql).fetchall()]
 
@@ -149,13 +153,18 @@ class Trials:
 
             def log_in(**role):
                 login = make_conninfo(url, connect_timeout=3, options="-c statement_timeout=20s", **role)
-                session = psycopg.connect(login, autocommit=True, prepare_threshold=None)
+                try:
+                    session = psycopg.connect(login, autocommit=True, prepare_threshold=None)
+                except psycopg.OperationalError as error:
+                    raise TurnedAway from error
                 return sessions.enter_context(contextlib.closing(session))
 
             event = self.record.begin("trial", name=trial.__name__, host=db.info.host)
             try:
                 expected, got = trial(db, name, log_in, self.backups / name)
                 self.record.end(event, expected=expected, got=got)
+            except TurnedAway as error:
+                self.record.end(event, outcome="turned away", message=str(error.__cause__))
             except psycopg.Error as error:
                 self.record.failed(event, error)
         shutil.rmtree(self.backups / name, ignore_errors=True)
