@@ -2,9 +2,9 @@
 
 Berth's own fault tests were written beside the code, and can share its blind spots. [`tests/audit`](../tests/audit)
 was written from the requirements, the README and `docs/`, without reading the code or its tests. Only the idea of killing
-one etcd member while another returns came from elsewhere. **Under faults it has found no wrong or stale row and no lost commit.**
-[The latest check](#the-repeat-after-the-fixes) adds other recorders and aimed cases, and gives the verdicts of the [list of promises](../docs/promises.md).
-[The one before it](#keys-seals-views-and-caches) covers rows that change, and left one breach open:
+one etcd member while another returns came from elsewhere. **Under faults it has found no wrong or stale row and no lost commit,** but on `fcc8f3c`, once it had been taught that build's bugs.
+[The latest check](#the-second-repeat) gives the verdicts of the [list of promises](../docs/promises.md). It repeats [one](#the-repeat-after-the-fixes) that added other recorders and aimed cases.
+[The one before those](#keys-seals-views-and-caches) covers rows that change, and left one breach open:
 [five statements at once that make values of tens of megabytes take a worker past its memory's room](#memory-again), by 150 MiB.
 [The two before that](#ddl-disks-and-a-hostile-reader) found three breaches by aimed cases, and the earlier ones [four needless errors](#what-was-found).
 
@@ -14,6 +14,8 @@ python3 tests/audit host record.jsonl /dev/shm/audit --seed 1    # as root: a qu
 python3 tests/audit host record.jsonl DIR --schedule together    # or another; each needs a new cluster
 python3 tests/audit host record.jsonl DIR --schedule storm --upgrade-to NEW  # where an older build made DIR
 python3 tests/audit host record.jsonl DIR --keyed                # with rows that change, a view, backups and grants
+python3 tests/audit host record.jsonl DIR --races                # with migrations, broken loads, cursors and an intruder
+python3 tests/audit host record.jsonl DIR --roll-to NEW --no-slow-readers    # a rolling upgrade, back, and there again
 python3 tests/audit doctor record.jsonl                          # falsifies the record, and expects objections
 python3 tests/audit record record.jsonl URL...                   # on real machines, until SIGTERM; then `check`
 ```
@@ -36,6 +38,95 @@ table and makes it again every few seconds, in one of four shapes, while two rea
 Each statement also returns the set of batches that it saw. Batches never join with each other, so the right answer follows
 from the sum of each batch's own, which SQLite gives. The checker objects to all of 34 doctored records, such as a repeated
 row, a torn commit, a lost one, an old answer, a dropped table's rows, a slow worker, a failure during a drain and an answer without its lost bucket.
+
+## The second repeat
+
+Someone who wrote none of the code repeated the check with new seeds, on `0a1673b` and then on `dfc9732`. **No answer was wrong or stale, and no confirmed commit was lost.**
+The breaches are of kinds that were known. The host's 32 cores had a load of 25 to 236, so no count says anything of speed. Every node was a process, and links were really cut.
+**No later build was checked,** so neither were the fixes to p1, p2, x8, c4 and c9.
+
+### What the audit has gained
+
+- **[Ledgers](../tests/audit/ledgers.py):** tables that are swapped, archived or given a new column under open writers; `COPY`s that are aborted, cut or spoilt; labelled loads that are repeated;
+  temporary tables that hide a lasting one; and a role that tries to write without a grant. Each entry must be there whole and once if it was confirmed, and never if it was refused.
+- **[Trials](../tests/audit/trials.py):** a dropped column under an old reader, cursors that failed or were rolled back, a `REVOKE` beside a `TRUNCATE`, a demotion beside an open edit,
+  the temporary table of a repeated load, and a late feed across a restore.
+- **[Lasting faults](../tests/audit/lasting.py):** a leader that reaches no worker, new disks under a paused coordinator, uneven zones, full disks, `--vouch present`, and a rolling upgrade.
+
+It objected to all 41 doctored records, seven of them new. Two earlier tries stopped midway, on records too short to have a slow answer to falsify. Five runs on `fcc8f3c` were the control:
+
+| Schedule | Seed | What it found on `fcc8f3c` |
+|---|---|---|
+| All five | | Lost or spoilt entries under each of the three migrations, and writes without a grant. By the last run, each of the seven trials failed. Two had first been made harder, since they passed |
+| `blind_leader` | 510 | The lost worker was not replaced: c2 |
+| `paused_commits` | 511 | Buckets that no worker could give again: c7. Stopped at its time limit |
+| `uneven_zones` | 512 | Likewise: c5. Stopped at its time limit |
+| `full_disks`, twice | 513, 523 | **Nothing of its own:** it does not reach s3, which has its test |
+
+Only doctored records have shown that it would catch a broken `COPY` or a repeated label. `vouched` had no control. It has no Flight SQL uploads, and no labels across a restore.
+
+### Its runs
+
+| Build | Load | Faults | Seed | Count | Answers | Commits | Breaches |
+|---|---|---|---|---|---|---|---|
+| `0a1673b` | Commits and reads, by three protocols | Mixed | 504 | 21 | 3,427 | 1,186 | 0 |
+| `dfc9732` | The same | Mixed | 606 | 40 | 3,187 | 1,088 | 0 |
+| `0a1673b` | Changing rows and views, with a backup and its restore | Storm | 507 | 54 | 20,474 | 3,626 | 0 |
+| `dfc9732` | The same | Mixed | 607 | 32 | 19,237 | 3,135 | 0 |
+| `0a1673b` | Features, with a backup and its restore | Mixed | 501 | 43 | 17,892 | 3,771 | 0 |
+| `dfc9732` | The same | Storm | 604 | 41 | 16,434 | 3,113 | 1 needless conflict |
+| `0a1673b` | Features, embedded catalog | Storm | 522 | 39 | 23,061 | 6,423 | 2, likewise |
+| `0a1673b` | Features | Singles | 520 | 30 | 20,178 | 5,086 | 0 |
+| `dfc9732` | The same | Singles | 620 | 29 | 18,297 | 4,678 | 0 |
+| `0a1673b` | `tests/audit --races` | `blind_leader` | 510 | 2 | 2,152 | 473 | 0 |
+| `dfc9732` | The same | `blind_leader` | 623 | 2 | 1,487 | 330 | 0 |
+| `0a1673b` | The same | `paused_commits` | 511 | 3 | 5,379 | 924 | 0 |
+| `dfc9732` | The same, and `--keyed` | `paused_commits` | 616 | 3 | 6,275 | 917 | 0 |
+| `0a1673b` | `--races` | `uneven_zones` | 512 | 4 | 13,685 | 3,976 | **A drain of over 150 s, and a timeout.** Stopped |
+| `0a1673b` | The same, without slow readers | `uneven_zones` | 516 | 3 | 5,027 | 985 | 0 |
+| `0a1673b` | `--races` | `full_disks` | 513 | 7 | 7,590 | 961 | **p1,** three times |
+| `dfc9732` | The same, without slow readers | `full_disks` | 602 | 7 | 15,179 | 2,412 | **The check's own** |
+| `dfc9732` | The same | `full_disks` | 624 | 7 | 8,431 | 987 | 0 |
+| `dfc9732` | `--races --keyed`, without slow readers | `vouched` | 601 | 3 | 4,202 | 1,111 | **The check's own** |
+| `dfc9732` | `--races --keyed` | `storm` | 609 | 35 | 12,877 | 2,255 | **p1, three timeouts, and the check's own** |
+| `0a1673b` | The same | Upgrade from `33dacdf` | 514 | 13 | 29,086 | 5,569 | None until it was stopped |
+| `0a1673b` | The same, without slow readers | The same | 515 | 28 | 11,889 | 2,027 | 0 |
+| `dfc9732` | The same | The same | 603 | 28 | 14,203 | 2,369 | **The check's own** |
+| `dfc9732` | The same | The same | 625 | 28 | 15,206 | 2,590 | 0 |
+| `0a1673b` | `--keyed`, without slow readers | Upgrade from `fcc8f3c` | 519 | 28 | 13,251 | 1,656 | 0 |
+| `dfc9732` | The same | The same | 605 | 28 | 11,773 | 1,436 | 0 |
+| `0a1673b` | 90 insults, five at once | `hostile` | 517 | 1 | 14,049 | 2,874 | **1,093 MiB for 1,024.** Stopped after the insults |
+| `dfc9732` | 45 insults, five at once | `hostile_writer` | 610 | 1 | 5,907 | 1,305 | **1,144 MiB for 1,024** |
+
+A run was *stopped* if it outlasted six minutes. Its record was checked as far as it went, and has no final queries.
+
+- **Memory.** Workers had `memory=512MiB` and `cache=256MiB`. Each peak came just after five statements that copy a value of 29 MB for each row had been ended, a sorted `SELECT` or an `UPDATE`.
+  We take it for [the old bug](#memory-again), and r10. No node ended, and no other client failed.
+- **Needless conflicts** came only in storms, which restart all of a bucket's workers. That is a known issue.
+- **The slow drain** waited for a query that had begun before it, and that ran into its timeout of 280 s at a load of 200. It ended eight seconds later. A graceful stop waits likewise, hence `--no-slow-readers`.
+- **The three timeouts** of 20 s were in the trial that runs `VACUUM`, and each met five to nine faults in turn. The record does not name the statement, so this is not settled.
+- **The check was wrong three times.** It did not know that a failed cursor refuses with `42000`. It blamed a stopping coordinator for turning away a trial's second login. And it
+  took disks for never full, because small commits went on after `53100`. All three are mended, and seeds 624 and 625 came after. Those records had no other breach but the ones named.
+
+These passed too, each in one run:
+
+| Build | Check |
+|---|---|
+| `0a1673b` | Overload by 1,800 clients, with a worker killed: 564 answers, 4,756 refusals, and no wait over 33 s. Statements and upkeep under eleven lasting faults of a worker, and eleven of the leaders. Changes of membership under partitions (502). The model of tables under joins and drains (503), a paused leader (508) and 15 power cuts (521). The outcomes of 10,285 transactions (505), interleaved ones (506), and 9,974 statements beside PostgreSQL (518). Splits and waves under 19 faults (524), where three cursors got `58000`, which that check allows |
+| `dfc9732` | Changes of membership (612). The model under wiped, old and damaged disks (608) and 13 power cuts (621). The outcomes of 11,737 transactions (614), and interleaved ones (613). Beside PostgreSQL, 12,743 statements (615), 612 answers to random queries (611) and 900 aggregates near views (618 to 620). 7,914 statements of roles that lack their grants (617). Extreme values through seals and backups (619). Freeing, in 6.1 s at most (622) |
+
+**All 29 cases that had been mended since pass on `dfc9732`:** c2, c3, c6, c8, c10, c11, c13, d6, d8, d10 to d14, n9, r13, r15, s3, s4, s6, s10, s11, t16, x2, x5 to x7, x9 and x12.
+
+**Not run:** the other 105 cases, JDBC, migrations during an upgrade from `fcc8f3c`, `hostile_alone`, a full etcd, 600 workers and real machines.
+
+### Are the changed fault tests as strict?
+
+The changes from `fcc8f3c` to `33dacdf` in `faults/machines.py` and `faults/test_upgrade.py` only add: a cut drops the same packets, and disks keep their size. From there to `c8033b8`, most take off
+a mark of expected failure or check more. Three do otherwise:
+
+- **s10's test** loads ten times 10,000 rows, where it loaded 100,000 at once. The earlier form passes on `dfc9732` too.
+- **The test of `--vouch present`** now wipes the coordinators, since they would bring the lost commits back. A new test has those that run on or restart, and asks for more.
+- **The audit** no longer excuses a result that lost its rest, nor two deaths in turn. It still excuses four, which the rule on failing nodes does not, so its figures now count them.
 
 ## The repeat after the fixes
 
