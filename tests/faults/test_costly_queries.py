@@ -225,10 +225,11 @@ def test_others_are_answered_beside_it_and_a_cancel_frees_the_cores(cluster, cas
 def everywhere(start_cluster):
     """A cluster of its own, and the outcome of a query that is running on all its workers."""
     cluster = start_cluster(workers=4, flags=["--worker-set", "threads=1", "--worker-set", "drain-timeout=3s"])
-    cluster.sql("CREATE TABLE t (id BIGINT) WITH (buckets = 16)")
+    cluster.sql("CREATE TABLE t (id BIGINT) WITH (buckets = 128)")
     cluster.sql(f"INSERT INTO t SELECT id FROM {SERIES}")
     with cluster.connect() as db, ThreadPoolExecutor(1) as pool:
-        db.execute("SET berth.width = 'widest'")
+        # Placement by load leaves out a worker that has just been slow. By lot, each has 64 chances or more of 1 in 3.
+        db.execute("SET berth.width = 'widest'; SET berth.replica_choice = 'random'")
         outcome = pool.submit(sqlstate, db, ENDLESS["scan"])
         try:
             wait_until(lambda: all(node.instances() for node in cluster.workers), "it to run everywhere")
