@@ -2,10 +2,13 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
+use std::ffi::c_int;
+use std::ops::Range;
 use std::ptr::null_mut;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
+use tikv_jemalloc_sys::{MALLOCX_ALIGN, MALLOCX_ARENA, MALLOCX_ZERO, mallocx, rallocx};
 use tikv_jemallocator::Jemalloc;
 
 /// A thread adds up its allocations to this much before it touches the count that all threads share.
@@ -15,6 +18,8 @@ const CHECK_EVERY_BYTES: usize = 16 << 20;
 const SLACK_BYTES_MIN: usize = 96 << 20;
 /// Of a worker's limits, for each of its threads.
 const HUGE_PAGES_BYTES_MIN: usize = 256 << 20;
+/// Pages of rows. For anything larger, jemalloc has a common arena of its own.
+const POOLED_BYTES: Range<usize> = 128 << 10..8 << 20;
 
 thread_local! {
     static UNCOUNTED_BYTES: Cell<usize> = const { Cell::new(0) };
@@ -25,6 +30,7 @@ static ALLOCATOR: Thrifty = Thrifty {
     limit_bytes: AtomicUsize::new(usize::MAX),
     unchecked_bytes: AtomicUsize::new(0),
     is_overgrown: AtomicBool::new(false),
+    is_pooling: AtomicBool::new(false),
     purging: Mutex::new(()),
 };
 
@@ -55,6 +61,12 @@ pub fn keep_within(limit_bytes: usize) {
     ALLOCATOR.limit_bytes.store(limit_bytes, Relaxed);
 }
 
+/// From now on, all threads take large blocks from one arena. Otherwise rows that only pass through, on whichever thread
+/// is free, leave freed pages in every thread's arena, where no other can use them.
+pub fn pool_large_blocks() {
+    ALLOCATOR.is_pooling.store(true, Relaxed);
+}
+
 /// Whether the process is well over that limit, with pages that are in use. Cheap unless it is.
 pub fn is_overgrown() -> bool {
     ALLOCATOR.is_overgrown.load(Relaxed) && ALLOCATOR.check(0)
@@ -62,6 +74,7 @@ pub fn is_overgrown() -> bool {
 
 struct Thrifty {
     is_overgrown: AtomicBool,
+    is_pooling: AtomicBool,
     limit_bytes: AtomicUsize,
     unchecked_bytes: AtomicUsize,
     /// Nothing is allocated while it is held.
@@ -69,6 +82,12 @@ struct Thrifty {
 }
 
 impl Thrifty {
+    /// jemalloc's flags for a block that is to come from the common arena.
+    fn pooled(&self, bytes: usize, layout: Layout) -> Option<c_int> {
+        (POOLED_BYTES.contains(&bytes) && self.is_pooling.load(Relaxed))
+            .then(|| MALLOCX_ARENA(0) | MALLOCX_ALIGN(layout.align()))
+    }
+
     /// Small allocations count too: the states of thousands of aggregates are all small.
     fn before_taking(&self, bytes: usize) {
         let bytes = UNCOUNTED_BYTES.get() + bytes;
@@ -100,21 +119,31 @@ impl Thrifty {
 }
 
 #[expect(unsafe_code)]
-// SAFETY: every call is passed on to jemalloc as it came.
+// SAFETY: every call is passed on to jemalloc with the size and alignment that it came with. Any thread may free a
+// block of any arena.
 unsafe impl GlobalAlloc for Thrifty {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         self.before_taking(layout.size());
-        unsafe { Jemalloc.alloc(layout) }
+        match self.pooled(layout.size(), layout) {
+            Some(flags) => unsafe { mallocx(layout.size(), flags).cast() },
+            None => unsafe { Jemalloc.alloc(layout) },
+        }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         self.before_taking(layout.size());
-        unsafe { Jemalloc.alloc_zeroed(layout) }
+        match self.pooled(layout.size(), layout) {
+            Some(flags) => unsafe { mallocx(layout.size(), flags | MALLOCX_ZERO).cast() },
+            None => unsafe { Jemalloc.alloc_zeroed(layout) },
+        }
     }
 
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
         self.before_taking(new_size);
-        unsafe { Jemalloc.realloc(pointer, layout, new_size) }
+        match self.pooled(new_size, layout) {
+            Some(flags) => unsafe { rallocx(pointer.cast(), new_size, flags).cast() },
+            None => unsafe { Jemalloc.realloc(pointer, layout, new_size) },
+        }
     }
 
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {

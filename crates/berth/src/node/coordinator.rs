@@ -97,6 +97,7 @@ async fn serve(args: Args, threads: usize) -> Result<()> {
         },
     };
     crate::allocator::keep_within(config.memory_bytes + config.writer.memory_bytes);
+    crate::allocator::pool_large_blocks();
     let coordinator = Coordinator::start(config, open_catalog(&args).await?, server, network).await?;
     let frontend = Frontend::new(coordinator, frontend_config)?;
     let signals = StopSignals::catch()?;
