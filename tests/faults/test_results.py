@@ -193,6 +193,29 @@ def test_any_sorted_groups_are_made_again(cluster, db, order):
     assert sorted(row[0] for row in rows) == list(range(60000))
 
 
+@pytest.mark.parametrize("order", ["n", "n * 2"], ids=["shown", "hidden"])
+def test_a_row_that_only_the_second_making_has_is_not_sent_out_of_order(cluster, db, order):
+    """Row 0 is there by lot. This goes on until the first making lacks it and the second has it."""
+    db.execute(WHOLE_BUCKETS)
+    with pytest.raises(psycopg.OperationalError, match="the rest of the result"):
+        for _ in range(150):
+            with db.transaction():
+                db.execute(f"DECLARE c CURSOR FOR SELECT n, body FROM lone WHERE n + random() > 0.4 ORDER BY {order}")
+                if db.execute("FETCH 1 FROM c").fetchone()[0] == 0:
+                    continue
+                wait_until(lambda: next_holder(cluster), "a worker to hold part of the result").restart()
+                wait_until(lambda: cluster.sql("SELECT bool_and(state = 'up') FROM system.workers")[0][0], "all up")
+                is_in_order = [n for n, _ in db.execute("FETCH ALL FROM c")] == NUMBERS[2:]
+                assert is_in_order
+
+
+def test_ties_may_come_in_another_order_the_second_time(cluster, db):
+    sql = "SELECT n / 100000, n, body FROM notes WHERE n + random() >= 0 ORDER BY 1"
+    read_through_a_lost_input(cluster, db, sql, rows := [])
+    assert [row[0] for row in rows] == [n // 100_000 for n in NUMBERS]
+    assert sorted(row[1] for row in rows) == NUMBERS
+
+
 def test_a_limit_does_not_end_a_result_that_came_out_otherwise(cluster, db):
     db.execute(WHOLE_BUCKETS)
     with pytest.raises(psycopg.OperationalError, match="the rest of the result"):

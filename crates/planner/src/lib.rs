@@ -58,9 +58,10 @@ pub fn plan_with_views(
     options: &Options,
 ) -> Result<Plan> {
     berth_sql::parse::with_statement(sql, |statement| {
-        let Distributed { bound, columns, root, assembly, result, inexact, notes } =
+        let Distributed { bound, columns, root, assembly, result, inexact, tied_by, notes } =
             distributed(statement, parameters, (tables, views), options)?;
-        let graph = Graph { inexact, ..fragment::graph(&root, assembly, &result, &columns, options)? };
+        let graph =
+            Graph { inexact, tied_by, ..fragment::graph(&root, assembly, &result, &columns, options)? };
         let named = bound.bindings.iter().map(|binding| binding.key.clone()).collect();
         let Bound { tables, passed_over, change, reusable, .. } = bound;
         Ok(Plan { graph, tables, named, passed_over, change, reusable, notes })
@@ -101,6 +102,7 @@ struct Distributed {
     /// The answer's columns, with their names.
     result: Vec<(Col, String)>,
     inexact: Vec<usize>,
+    tied_by: Vec<usize>,
     notes: Vec<Note>,
 }
 
@@ -123,6 +125,7 @@ fn distributed(
         sources.filter_map(|source| Some(tables.get(&source.table.name)?.table.clone())).collect();
     bound.tables.extend(sources);
     let inexact = tree.inexact_columns(&result, &columns);
+    let tied_by = tree.tie_columns(&result, &columns);
     let (root, assembly) = distribute::distribute(&tree, &result, &mut columns, options);
     let names =
         bound.plan.schema().fields().iter().map(|field| berth_sql::column_name(field.name()).to_owned());
@@ -133,6 +136,7 @@ fn distributed(
         root,
         assembly,
         inexact,
+        tied_by,
         notes,
     })
 }

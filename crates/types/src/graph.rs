@@ -26,6 +26,9 @@ pub struct Graph {
     /// The result's columns, such as sums of floats, in which two runs may differ and both be right. A row is known by
     /// the others.
     pub inexact: Vec<usize>,
+    /// Of a sorted result whose order another run may change, the columns in which two rows must be equal to be known as
+    /// ties.
+    pub tied_by: Vec<usize>,
 }
 
 /// How the outputs of the result fragment's partitions make up the result.

@@ -8,7 +8,8 @@
 //!  second run   b c b a b     the client gets c, and the last b
 //! ```
 //!
-//! If the rows are sorted, those that are left out are a prefix but for ties, and the rest stay in order.
+//! If both runs sort the same rows, those that are left out are a prefix but for ties, and the rest stay in order. If
+//! they might not, a new row that comes *early*, before the last repeat, must be seen to tie with the last that went out.
 
 use std::collections::hash_map::Entry;
 
@@ -68,15 +69,22 @@ impl Delivered {
         Ok(())
     }
 
-    /// Takes out of `rows`, and out of their `digests`, those that have gone out before.
-    pub fn without_repeats(&mut self, rows: RecordBatch, digests: &mut Vec<Digest>) -> Result<RecordBatch> {
+    /// Takes out of `rows`, and out of their `digests`, those that have gone out before. Also says how many of
+    /// the rest came early.
+    pub fn without_repeats(
+        &mut self,
+        rows: RecordBatch,
+        digests: &mut Vec<Digest>,
+    ) -> Result<(RecordBatch, usize)> {
         if self.has_caught_up() {
-            return Ok(rows);
+            return Ok((rows, 0));
         }
-        let mut is_new = Vec::with_capacity(digests.len());
+        let (mut is_new, mut early) = (Vec::with_capacity(digests.len()), 0);
         digests.retain(|digest| {
+            let is_behind = !self.expected.is_empty();
             let entry = self.expected.entry(*digest);
             is_new.push(matches!(entry, Entry::Vacant(_)));
+            early += usize::from(is_behind && matches!(entry, Entry::Vacant(_)));
             match entry {
                 Entry::Vacant(_) => return true,
                 Entry::Occupied(times) if *times.get() == 1 => _ = times.remove(),
@@ -84,7 +92,7 @@ impl Delivered {
             }
             false
         });
-        filter_record_batch(&rows, &BooleanArray::from(is_new)).map_err(Error::internal)
+        Ok((filter_record_batch(&rows, &BooleanArray::from(is_new)).map_err(Error::internal)?, early))
     }
 
     /// Notes rows that are going out. Without room for their digests, the delivery cannot be made again.
@@ -140,7 +148,7 @@ mod tests {
         let column: ArrayRef = Arc::new(StringArray::from_iter_values(letters.chars().map(String::from)));
         let rows = RecordBatch::try_from_iter([("letter", column)]).unwrap();
         let mut digests = digests(&rows, &[]).unwrap();
-        let rows = delivered.without_repeats(rows, &mut digests).unwrap();
+        let (rows, _) = delivered.without_repeats(rows, &mut digests).unwrap();
         delivered.add(digests);
         rows.column(0).as_string::<i32>().iter().flatten().collect()
     }

@@ -19,7 +19,7 @@ use berth_types::{Assembly, Code, Error, Graph, Result, batch_bytes};
 use futures::StreamExt;
 
 use super::QueryExecution;
-use super::delivered::{Delivered, Digest, Tally};
+use super::delivered::{Delivered, Digest, Tally, digests};
 use super::pages::{Page, Pages, Unread};
 use crate::{Charge, Quota};
 
@@ -36,6 +36,9 @@ pub struct Outbox {
     delivered: Delivered,
     /// Every making of the result gives the same rows, so none needs to be checked.
     is_repeatable: bool,
+    tied_by: Vec<usize>,
+    /// The digest of those columns in the last row that was released.
+    last_key: Option<Digest>,
     /// Of the finished deliveries. None if no replay is provided for.
     tally: Option<Tally>,
     /// During a replay, what its finished deliveries have given.
@@ -74,6 +77,8 @@ impl Outbox {
             schema,
             assembly: graph.assembly,
             is_repeatable: result.is_repeatable,
+            tied_by: graph.tied_by.clone(),
+            last_key: None,
             tally: may_replay.then(Tally::default),
             replayed: None,
             held_digests: Vec::new(),
@@ -182,13 +187,18 @@ impl Outbox {
         if outputs.is_replay {
             return Ok(());
         }
+        let is_passed_on = is_passed_on(outputs);
         if let Some(digests) = &mut digests {
-            rows = self.delivered.without_repeats(rows, digests)?;
+            let early;
+            (rows, early) = self.delivered.without_repeats(rows, digests)?;
+            if self.keys(&rows.slice(0, early))?.into_iter().any(|key| Some(key) != self.last_key) {
+                return Err(came_out_otherwise());
+            }
         }
         self.held_bytes += size_bytes(&rows);
         self.held.push(rows);
         self.charge.grow_to(self.ready_bytes + self.held_bytes)?;
-        if !is_passed_on(outputs) {
+        if !is_passed_on {
             return Ok(());
         }
         self.held_digests.extend(digests.expect("what is passed on has digests"));
@@ -197,6 +207,14 @@ impl Outbox {
         }
         self.delivered.add(std::mem::take(&mut self.held_digests));
         self.release()
+    }
+
+    /// A digest for each row, the same for those that tie. None if the order needs no check.
+    fn keys(&self, rows: &RecordBatch) -> Result<Vec<Digest>> {
+        match self.tied_by.is_empty() || rows.num_rows() == 0 {
+            true => Ok(Vec::new()),
+            false => digests(&rows.project(&self.tied_by).map_err(Error::internal)?, &[]),
+        }
     }
 
     /// All of a delivery has been read.
@@ -229,6 +247,9 @@ impl Outbox {
     /// Makes the held rows ready, but for those outside the OFFSET and the LIMIT.
     fn release(&mut self) -> Result<()> {
         self.held_bytes = 0;
+        if let Some(rows) = self.held.iter().rfind(|rows| rows.num_rows() > 0) {
+            self.last_key = self.keys(&rows.slice(rows.num_rows() - 1, 1))?.pop();
+        }
         for rows in self.held.drain(..) {
             let Assembly { skip, fetch, .. } = &mut self.assembly;
             let skipped = (*skip).min(rows.num_rows() as u64);

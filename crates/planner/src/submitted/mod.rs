@@ -41,7 +41,12 @@ pub async fn plan(json: &str, tables: &Tables, options: &Options) -> Result<Plan
     Ok(Plan {
         named: tables.iter().map(|table| table.name.clone()).collect(),
         passed_over: Vec::new(),
-        graph: without_unread(Graph { fragments, assembly: Default::default(), inexact: Vec::new() }),
+        graph: without_unread(Graph {
+            fragments,
+            assembly: Default::default(),
+            inexact: Vec::new(),
+            tied_by: Vec::new(),
+        }),
         tables,
         change: None,
         reusable,

@@ -11,6 +11,7 @@ pub mod estimate;
 mod inexact;
 mod input_node;
 mod order;
+mod ties;
 
 use std::collections::BTreeSet;
 use std::rc::Rc;

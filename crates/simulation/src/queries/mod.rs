@@ -68,6 +68,7 @@ impl Query {
                 fragments,
                 assembly: Assembly { is_sorted, ..Assembly::default() },
                 inexact: Vec::new(),
+                tied_by: Vec::new(),
             }),
             roles,
             unpruned,

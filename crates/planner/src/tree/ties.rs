@@ -1,0 +1,67 @@
+//! How the coordinator can tell that a sorted result which is made again goes on in order.
+//!
+//! A second run may have a row that the first lacked, or sort one elsewhere. If it puts that row among those that the
+//! client already has, the row can be sent only if it ties with the last of them.
+
+use berth_sql::search::ignores_order;
+use datafusion::logical_expr::Expr;
+
+use super::{Col, ColSet, Columns, Node, Op};
+
+impl Node {
+    /// The positions of the sort keys in `result`, or all positions if it does not show them. Empty if the result is not
+    /// sorted, or if every run sorts the same rows by the same keys.
+    pub fn tie_columns(&self, result: &[Col], columns: &Columns) -> Vec<usize> {
+        let (mut shown, mut node) = (result.to_vec(), self);
+        let order = loop {
+            match &node.op {
+                Op::Sort { order, .. } => break order,
+                Op::Limit { .. } | Op::Filter(_) => {}
+                Op::Compute(values) => {
+                    for column in &mut shown {
+                        let value = values.iter().find(|(made, _)| made == column);
+                        *column = value.and_then(|(_, value)| columns.unchanged(value)).unwrap_or(*column);
+                    }
+                }
+                _ => return Vec::new(),
+            }
+            node = &node.inputs[0];
+        };
+        let varying = node.inputs[0].varying(columns);
+        if varying.is_some_and(|varying| order.iter().all(|key| !varying.contains(&key.column))) {
+            return Vec::new();
+        }
+        let positions = order.iter().map(|key| shown.iter().position(|column| *column == key.column));
+        positions.collect::<Option<_>>().unwrap_or_else(|| (0..result.len()).collect())
+    }
+
+    /// The columns in which two runs may differ. None if they may not even have the same rows.
+    fn varying(&self, columns: &Columns) -> Option<ColSet> {
+        let (mut above, mut node) = (Vec::new(), self);
+        while matches!(node.op, Op::Filter(_) | Op::Compute(_) | Op::Window(_) | Op::Aggregate(_)) {
+            above.push(&node.op);
+            node = &node.inputs[0];
+        }
+        let mut varying =
+            node.nodes().iter().all(|below| below.op.is_repeatable(columns)).then(ColSet::new)?;
+        for op in above.into_iter().rev() {
+            let varies = |expr: &Expr| expr.is_volatile() || !Col::used_by([expr]).is_disjoint(&varying);
+            let more: Vec<_> = match op {
+                Op::Filter(conditions) if !conditions.iter().any(varies) => Vec::new(),
+                Op::Compute(values) => values.iter().filter(|(_, value)| varies(value)).collect(),
+                Op::Window(window) => window.calls.iter().collect(),
+                Op::Aggregate(aggregate) if !aggregate.groups.iter().any(|key| varying.contains(key)) => {
+                    let is_exact = |column, call| ignores_order(call, columns.kind(column).is_floating());
+                    aggregate
+                        .calls
+                        .iter()
+                        .filter(|(column, call)| varies(call) || !is_exact(*column, call))
+                        .collect()
+                }
+                _ => return None,
+            };
+            varying.extend(more.into_iter().map(|(column, _)| *column));
+        }
+        Some(varying)
+    }
+}
