@@ -28,6 +28,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 
 ## Transactions, loads, backups and the catalog
 
+- t1: [During an upgrade, a migration lost the open rows of an old coordinator](t1_during_an_upgrade.md)
 - t1: [Migrations lost rows that others had committed](t1_ddl_loses_concurrent_writes.md)
 - t2: [FOR UPDATE was ignored](t2_for_update_is_ignored.md)
 - t3: [A lost temporary table exposed the lasting one of its name](t3_lost_temp_table_exposes_the_real_one.md)
@@ -42,6 +43,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - t12: [A rotten etcd key and its copy outvoted the sound member](t12_rotten_etcd_key_outvotes_the_good_copy.md)
 - t14: [UNDROP and PURGE did not see their transaction's drops](t14_undrop_in_a_transaction.md)
 - t15: [An UPDATE without a key took an equal row that was inserted since](t15_keyless_update_takes_another_row.md)
+- t16: [During an upgrade, one dead worker failed all queries of a new coordinator](t16_dead_worker_during_an_upgrade.md)
 - t17: [An old catalog that had caught up in numbers was never noticed](t17_old_catalog_is_never_noticed.md)
 - t18: [Parameters got a column's old type](t18_parameters_get_the_old_types.md)
 
@@ -49,9 +51,14 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 
 - s1: [A seal after DROP COLUMN forgot the column's default](s1_seal_forgets_dropped_default.md)
 - s2: [One flipped bit on each replica made a bucket unreadable for good](s2_damage_in_different_blocks.md)
+- s3: [Full disks never recovered, even after a table was dropped](s3_full_disk_never_frees.md)
+- s4: [Deleted rows stayed on the disks after VACUUM](s4_vacuum_leaves_rows_on_disks.md)
+- s6: [One open transaction kept all later garbage on the disks](s6_idle_transaction_fills_disks.md)
 - s7: [A late UNDROP put an old definition over newer rows](s7_undrop_with_stale_definition.md)
 - s8: [Rotten links and manifests were never found while a worker ran](s8_rotten_manifests_are_never_found.md)
 - s9: [A worker without its `cluster-ID` file deleted its packs on another cluster's word](s9_packs_without_cluster_id_are_deleted.md)
+- s10: [A worker that was full and behind stayed so](s10_full_worker_keeps_aborted_load.md)
+- s11: [With one worker away, one table stopped the upkeep of all](s11_one_table_stops_upkeep_of_all.md)
 - s12: [An UPDATE brought expired rows back](s12_update_revives_expired_rows.md)
 - s13: [One wrong clock emptied the recycle bin](s13_wrong_clock_empties_the_bin.md)
 - s14: [A feed's delete was dropped for an upsert that came late](s14_feed_drops_a_delete.md)
@@ -59,12 +66,23 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 ## The cluster and the network
 
 - c1: [After `--vouch present`, the cluster never served](c1_vouch_present_never_serves.md)
+- c2: [A leader that reached no worker stopped all upkeep](c2_leader_without_workers_stops_repair.md)
+- c3: [One full disk stopped the repair of a lost worker](c3_full_worker_stops_repair.md)
+- c4: [A large load failed on a busy link](c4_load_fails_on_a_busy_link.md)
 - c5: [Two replicas in one zone were a quorum](c5_one_zone_holds_a_quorum.md)
+- c6: [A worker whose heartbeats arrived nowhere fell behind, and looked well](c6_worker_without_heartbeats_rots_unseen.md)
 - c7: [A commit counted disks that were gone](c7_commit_counts_disks_that_are_gone.md)
+- c8: [A worker that nobody could call was not replaced](c8_unreachable_worker_is_never_replaced.md)
+- c9: [Workers that could not reach each other could not read a replicated table](c9_replicated_table_needs_direct_links.md)
+- c10: [A dead worker was `up` if another had its address](c10_dead_worker_shows_as_up.md)
+- c11: [An open transaction held up repair](c11_open_load_holds_up_repair.md)
 - c12: [A statement that had committed was answered by `57P01`](c12_57p01_after_a_commit.md)
+- c13: [`DRAIN WORKER` overlooked dropped tables](c13_drain_forgets_dropped_tables.md)
 
 ## Under faults
 
+- p1: [Two restarts in turn failed a harmless query](p1_two_restarts_fail_a_query.md)
+- p2: [One kill failed a result with a sum of floats, or one whose reader had paused](p2_one_kill_fails_a_large_result.md)
 - p4: [One lost worker stopped all backups](p4_one_lost_worker_stops_backups.md)
 - p5: [A delayed query read NULLs that were never stored](p5_delayed_query_reads_nulls.md)
 
@@ -83,10 +101,17 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 ## The planner and the executor
 
 - x1: [A WITH query with GROUP BY was evaluated once for each use](x1_with_query_is_evaluated_twice.md)
+- x2: [A sample of groups was a sample of their input](x2_random_filter_moves_below_aggregate.md)
 - x3: [A submitted plan sent equal keys to different runs](x3_submitted_keys_hash_apart.md)
 - x4: [Within one run of a submitted body, DISTINCT was not distinct](x4_submitted_distinct_is_not_distinct.md)
+- x5: [IN, ANY, ALL and VALUES drew more than once](x5_subquery_is_drawn_twice.md)
+- x6: [Rows with equal arguments shared one draw](x6_one_draw_for_many_rows.md)
+- x7: [A view of float sums did not have its own maximum](x7_view_of_float_sums_loses_its_maximum.md)
+- x8: [One kill failed large sorted and ranked results](x8_sorted_result_dies_with_one_worker.md)
+- x9: [Some operators told -0 from 0, or moved the NULLs inside arrays](x9_zeros_and_arrays_as_keys.md)
 - x10: [In a correlated subquery, an OFFSET dropped the LIMIT below it](x10_inner_limit_is_dropped.md)
 - x11: [A subquery in an expression undid ORDER BY ... LIMIT](x11_subquery_undoes_order_by.md)
+- x12: [Rows came back that failed their own WHERE](x12_rows_fail_their_own_where.md)
 - x13: [A RANGE frame that ends at `n PRECEDING` was cut off with its batch](x13_range_frame_ends_with_its_batch.md)
 - x14: [An ordered aggregate that named a key twice ignored its last key](x14_repeated_key_drops_the_order.md)
 
@@ -97,8 +122,15 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - d3: [Values that are stored as text did not read back](d3_stored_text_does_not_read_back.md)
 - d4: [A plain `NUMERIC` dropped the digits after the tenth](d4_plain_numeric_drops_digits.md)
 - d5: [One double in ten changed when it was written as a number](d5_floats_change_on_the_way_in.md)
+- d6: [Floats and integers stood where PostgreSQL has numerics](d6_numbers_of_the_wrong_kind.md)
 - d7: [A prepared statement swapped columns](d7_prepared_statement_swaps_columns.md)
+- d8: [Views and defaults were read in the reader's zone, and `date_trunc` of a date had none](d8_wrong_time_zone.md)
 - d9: [A setting that Berth lacks was ignored at login](d9_date_style_at_login_is_ignored.md)
+- d10: [Clauses and type modifiers that were accepted and did nothing](d10_clauses_that_do_nothing.md)
+- d11: [Arrays were joined, cast, read and sent wrongly](d11_arrays.md)
+- d12: [Equal `jsonb` values and intervals were told apart](d12_equal_values_are_told_apart.md)
+- d13: [A difference of timestamps was not an interval](d13_differences_are_not_intervals.md)
+- d14: [DISTINCT ON ignored the order of its subquery](d14_subqueries_order_and_random.md)
 - d15: [pg_dump lost the scale of an array of decimals](d15_pg_dump_loses_digits.md)
 - d16: [Six rare values differed from PostgreSQL's](d16_rare_values.md)
 - d17: [A long `(a, b) IN (...)` ignored the session's zone](d17_long_list_of_keys_ignores_the_zone.md)
@@ -112,6 +144,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - n5: [Over HTTP, an error hid a commit that came before it](n5_http_error_after_a_commit.md)
 - n7: [`berth load` went on with a wrong guess](n7_load_guesses_and_changes_rows.md)
 - n8: [`pg_stat_activity` showed S3 secrets and passwords](n8_s3_secret_in_activity.md)
+- n9: [A parameter or a quoted constant took too narrow a type](n9_parameter_takes_too_narrow_a_type.md)
 - n10: [`berth submit --format json` repeated a key](n10_submit_json_repeats_a_key.md)
 
 ## Crashes, hangs and memory
@@ -123,24 +156,60 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - r6: [Two statements stopped every statement over 16 KiB](r6_parsing_never_ends.md)
 - r7: [A rollup or a seal could not be stopped](r7_dropped_work_goes_on.md)
 - r8: [A view took workers far past their memory](r8_workers_plan_views_unbounded.md)
+- r13: [One join's shuffle filled a worker's disk](r13_shuffle_fills_the_disk.md)
+- r15: [A long sum planned in cubic time](r15_sum_plans_in_cubic_time.md)
 - r16: [A GROUP BY of chosen keys ignored its cancel](r16_colliding_groups_ignore_cancel.md)
 
 ## Found while mending those
 
 - [A Substrait plan read dropped columns, and found views empty](substrait_reads_dropped_columns.md)
+- [A `REAL` beside a decimal became a double](real_beside_decimal.md)
+- [A bucket could grow too large to be purged](large_bucket_cannot_be_purged.md)
 - [A column's rename let rows that were under way through](column_rename_let_open_rows_through.md)
 - [A commit that no majority could check said that replicas were missing](abstentions_under_a_feed.md)
 - [A comparison with a large constant was an error](large_constant_overflows_a_comparison.md)
+- [A coordinator grew by most of a result that only passed through it](cursor_leaves_pages_in_every_arena.md)
+- [A correlated WITH query was drawn for each row of a subquery that read it](correlated_with_is_drawn_for_inner_rows.md)
 - [A heartbeat from a stranger stopped a coordinator](stranger_heartbeat_stops_coordinator.md)
+- [A login that was refused unchecked left no audit line](unchecked_logins_are_not_logged.md)
+- [A move lost a bucket's only replica](wiped_learner_loses_the_only_replica.md)
+- [A plain `NUMERIC` refused ordinary doubles, and dropped an 18th place](plain_numeric_refuses_doubles.md)
+- [A plain `NUMERIC` stored 1e-20 as 0](plain_numeric_stores_zero.md)
+- [A quoted array was refused beside an array](quoted_arrays.md)
 - [A read-only transaction could be made writable](read_only_transaction_made_writable.md)
+- [A reader took all of a table's places for materialized views](reader_takes_all_views.md)
 - [A restore could take another backup than the newest](restore_takes_the_wrong_backup.md)
 - [A restore made huge segments of long values](restore_makes_huge_segments.md)
 - [A role could lock any table, and learn its columns by altering it](alter_and_lock_of_hidden_tables.md)
 - [A role with no grant ended a coordinator with DDL on a temporary table](ddl_fills_the_coordinator.md)
+- [A sorted result that was made again came out of order](remade_result_out_of_order.md)
 - [A stranger's temporary tables failed everybody's queries](strangers_tables_fail_every_plan.md)
 - [A test of large results sometimes lost a worker that no longer mattered](a_test_lost_a_worker_that_held_nothing.md)
+- [A value that had served as a key came out changed, or in the wrong order](values_that_served_as_keys.md)
+- [A view that was read twice computed what nobody reads](shared_view_computes_what_nobody_reads.md)
+- [ANY and ALL drew their array several times](any_draws_its_array_again.md)
+- [After `--vouch present`, a table that was being written never read again](merged_commits_that_etcd_lost.md)
+- [BETWEEN typed a quoted bound by the other bound](between_types_a_bound_by_the_other.md)
 - [Edits did not ask for the feature version](edits_that_ignored_the_feature_version.md)
+- [Errors told a role the columns of a table that it may not see](errors_show_hidden_columns.md)
+- [Full workers failed joins with a replicated table](full_worker_fails_replicated_joins.md)
+- [Hundreds of open transactions kept the garbage of others](shared_fences_keep_garbage.md)
 - [ORDER BY (1) did not sort](position_in_brackets_does_not_sort.md)
+- [Padded values no longer found a `CHAR`](padded_values_miss_a_char.md)
+- [Plain pg_dump failed on any database](plain_pg_dump_failed.md)
 - [RESET ALL changed the isolation level, and pg_temp had no place on the search path](settings_that_changed_a_transaction.md)
+- [ROLLUP told a key from a cast of it that changes nothing](rollup_of_a_key_and_its_cast.md)
+- [Rare forms were refused, accepted or rounded](rare_forms.md)
 - [Restored rows expired with no word](restored_rows_expire_at_once.md)
+- [Restoring a dump ran statements that a role had hidden in it](a_dump_ran_a_roles_statements.md)
 - [Some backups did not cross from one build to the other](backups_do_not_cross_builds.md)
+- [Sound workers were given up as an outage of etcd ended](outage_gives_up_sound_workers.md)
+- [Statistics of large numbers failed, once they were decimals](large_statistics_overflow.md)
+- [Subqueries over series with other bounds were taken for one](series_with_other_bounds_are_taken_for_one.md)
+- [Windows by an interval were refused, and so were some queries that d8 and d13 had changed](intervals_and_instants_refused.md)
+- [`COPY FROM` refused the intervals that `COPY TO` wrote in Arrow](arrow_interval_refused_by_copy.md)
+- [`DateStyle=NonEuropean` was refused](date_style_synonyms_refused.md)
+- [`TRY_CAST` failed on an overflow](try_cast_fails_on_overflow.md)
+- [`UNDROP` took the wrong one of two namesakes](undrop_takes_the_wrong_namesake.md)
+- [`berth load` named a bad Parquet file twice](load_named_a_parquet_file_twice.md)
+- [`date_bin` gave NULL past 2262](date_bin_gives_null.md)

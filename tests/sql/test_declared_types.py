@@ -70,6 +70,14 @@ def test_an_earlier_definition_means_the_same_to_all(db, tmp_path):
     expect(instants == 1)
 
 
+@known_bug("a view of an earlier build that appends a quoted item to an array no longer reads")
+def test_an_earlier_view_still_appends_its_item(db, tmp_path):
+    """The backup is of `parcels`, and of `CREATE VIEW marked AS SELECT tags || 'x' AS tags FROM parcels`."""
+    shutil.unpack_archive(ROOT / "tests/compat/backups/fcc8f3c-appending-view.tar.xz", tmp_path)
+    db.execute(f"RESTORE FROM '{tmp_path}'")
+    expect((found := ask(db, "TABLE marked")) == [(["a", "x"],)], found)
+
+
 def test_parameters_meet_chars_decimals_and_instants(db):
     db.execute("CREATE TABLE fare (code CHAR(5), price DECIMAL(10,2), day DATE)")
     db.execute("INSERT INTO fare VALUES ('OSL', 0.25, '2024-03-09'), ('BGO', 0.5, '2024-04-09')")

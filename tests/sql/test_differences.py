@@ -57,3 +57,20 @@ def test_ranges_of_days(compare):
     count = "SET TIME ZONE 'Europe/Oslo'; SELECT count(*) OVER (ORDER BY timestamptz '{}' RANGE '{}' PRECEDING)"
     cases = {count.format("2024-03-31 03:30", "1 day"): [(1,)], count.format("2024-01-01", "1 day 2 hours"): [(1,)]}
     compare([], cases)
+
+
+@known_bug("a group of nothing but -0, and nullif, show 0")
+def test_the_sign_of_zero(compare):
+    zero = "(VALUES ('-0'::float8)) v(f)"
+    grouped = f"SELECT f::text FROM (SELECT f FROM {zero} GROUP BY f) q"
+    compare([], {grouped: [("-0",)], f"SELECT nullif(f, 1)::text FROM {zero}": [("-0",)]})
+
+
+@known_bug("a quoted array needs a cast in some places, and a float of 1e20 is no numeric")
+def test_quoted_arrays_and_large_floats(compare):
+    cases = {
+        "SELECT count(*) FROM (VALUES (ARRAY['a']), ('{b}')) v(a)": [(2,)],
+        "SELECT a IS DISTINCT FROM '{a}' FROM (VALUES (ARRAY['a'])) v(a)": [(False,)],
+        "SELECT f::numeric > 0 FROM (VALUES (1e25::float8), (1)) v(f)": [(True,), (True,)],
+    }
+    compare([], cases)

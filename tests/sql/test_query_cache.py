@@ -44,7 +44,7 @@ def analyse(db, sql):
 
 def warm(db, sql):
     """Returns its hits."""
-    # How a bucket is split goes by the load of the moment, and each way of splitting it is cached by itself.
+    # Whether a bucket is split goes by the load of the moment, and a split one can miss where a whole one hit.
     db.execute("SET berth.skew_splitting = 'off'")
     wait_until(lambda: (counts := analyse(db, sql))[0] > 0 and counts[1] == 0, "nothing but hits")
     return analyse(db, sql)[0]
