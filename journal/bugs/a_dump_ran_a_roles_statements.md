@@ -12,7 +12,7 @@ A role could also spoil every dump. `FROM 'w'` made `pg_get_viewdef` fail, and a
 **Fix.** `pg_get_viewdef` puts a space wherever psql would join a word to the number or the colon before it (`sql/src/parse/relations.rs`). No statement and no stored text may have a zero byte, and
 `COPY TO` escapes one. A new view cannot name a table by a string; in one that does, the name stays as it is.
 
-**Test.** The last three of `tests/tools/test_pg_dump.py`.
+**Test.** `test_no_part_of_a_roles_view_is_restored_as_a_statement` and the two after it, in `tests/tools/test_pg_dump.py`.
 
 **Cost.** Each text that is stored is searched once. A view or a default with a zero byte now gives `42601`, and such a view fails `pg_dump` until it is dropped. A row that has one can be read and deleted,
 but updated only if the byte goes, and a dump of it is not restored.

@@ -2,6 +2,7 @@
 
 import base64
 import json
+import subprocess
 import urllib.error
 import urllib.request
 
@@ -74,6 +75,8 @@ def test_no_part_of_a_roles_view_is_restored_as_a_statement(cluster, ann, url, r
         ("CREATE TABLE ann.zero (x TEXT DEFAULT 'a\0b')", "42601"),
         ("CREATE TABLE ann.zero AS SELECT 'a' || chr(0) AS x", "22P02"),
         ("CREATE TABLE ann.zero (x TEXT[]); INSERT INTO ann.zero VALUES (ARRAY[chr(0)])", "22P02"),
+        ("CREATE VIEW ann.s AS SELECT 1 AS a WINDOW w AS (ORDER BY 1 OPERATOR(\\) 1)", "42601"),
+        ("CREATE VIEW ann.s AS SELECT 1 AS a WINDOW w AS (ORDER BY 1 OPERATOR(() 1)", "0A000"),
         ("CREATE TABLE ann.t (x INT); CREATE VIEW ann.s AS SELECT * FROM ann.'t'", "42601"),
         ("CREATE TEMP TABLE t (x INT); CREATE VIEW s AS SELECT * FROM 't'", "42601"),
         ("CREATE TABLE ann.t (x INT); CREATE MATERIALIZED VIEW ann.s AS SELECT count(*) FROM 'ann'.t", "42601"),
@@ -91,3 +94,21 @@ def test_a_role_stores_nothing_that_a_dump_would_garble(cluster, ann, sql, code)
 def test_a_zero_byte_is_escaped_in_copied_text(db):
     with db.cursor().copy("COPY (SELECT 'a' || chr(0)) TO STDOUT") as copy:
         assert b"".join(copy) == b"a\\000\n"
+
+
+def test_no_row_is_run_as_a_statement_when_its_copy_fails(cluster, ann, url, run, tmp_path):
+    grab = "ALTER ROLE ann SUPERUSER"
+    rows = [(1, grab, ""), (2, f"1; {grab};", ""), (3, "", f";{grab};"), (4, None, f";{grab};"), (5, f"ø;{grab};", "")]
+    cluster.sql("CREATE SCHEMA feed AUTHORIZATION ann")
+    for n, *row in rows:
+        ann.execute(f'CREATE TABLE feed.t{n} ("a,b" TEXT, " c" TEXT) WITH (sort_by = \'" c"\')')
+        ann.execute(f"INSERT INTO feed.t{n} VALUES (%s, %s)", row)
+    for n, *row in rows:
+        dump = tmp_path / f"{n}.sql"
+        run("pg_dump", url, f"--table=feed.t{n}", "--data-only", "--file", dump)
+        run("pg_dump", url, f"--table=feed.t{n}", "--file", tmp_path / "whole.sql")
+        cluster.sql(f"DROP TABLE feed.t{n}")
+        subprocess.run(["psql", url, "--file", dump], capture_output=True, timeout=60)
+        assert ask(ann, "CREATE ROLE other") == "42501"
+        run("psql", url, "--set=ON_ERROR_STOP=1", "--file", tmp_path / "whole.sql")
+        assert cluster.sql(f"SELECT * FROM feed.t{n}") == [tuple(row)]

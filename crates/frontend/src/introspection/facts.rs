@@ -11,6 +11,7 @@ use arrow::datatypes::{Field, Schema, SchemaRef};
 use berth_catalog::{EVERYONE, Privileges, Snapshot};
 use berth_coordinator::system_schema;
 use berth_protocol::coordinators::{Activity, SessionState, SignalSession};
+use berth_sql::functions::text::quoting::identifier;
 use berth_sql::values::{declared_type, pg_type, type_modifier, type_size};
 use berth_types::{Binding, Column, Layout, Name, PUBLIC, RelationKind, TEMPORARY, Table, UTC};
 use datafusion_pg_catalog::pg_catalog::PgCatalogStaticTables;
@@ -229,8 +230,13 @@ fn visible_schema(table: &Table) -> SchemaRef {
 }
 
 fn options(table: &Table, snapshot: &Snapshot) -> Vec<String> {
-    let names =
-        |columns: &[usize]| columns.iter().map(|at| &*table.columns[*at].name).collect::<Vec<_>>().join(",");
+    let names = |columns: &[usize]| {
+        let names = Vec::from_iter(columns.iter().map(|at| &*table.columns[*at].name));
+        match names.iter().any(|name| name.contains(',') || name.trim() != *name) {
+            true => Vec::from_iter(names.into_iter().map(identifier)).join(","),
+            false => names.join(","),
+        }
+    };
     let mut options = match &table.layout {
         Layout::Replicated => vec!["replicated=true".to_owned()],
         Layout::Bucketed { key, buckets } => {

@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 
 use berth_types::{Code, Error, Name, Result};
 use datafusion::sql::parser::Statement;
-use datafusion::sql::sqlparser::ast::{Ident, Query, TableFactor, Visit, Visitor};
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Ident, Query, TableFactor, Visit, Visitor};
 use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token};
 
 use super::nesting::raw_tokens;
@@ -20,8 +20,14 @@ pub fn for_dump(sql: &str, renamed: impl Fn(&Name) -> Option<Name>) -> Result<St
 }
 
 /// The parser takes a string for a table's name, and keeps no place for it. So no dump could give it a schema.
+///
+/// It also takes `OPERATOR(()`, in which psql would wait for one more bracket. A window that is not used is not bound.
 pub fn check_dumpable(statement: &Statement) -> Result<()> {
-    match Tables::of(statement).found.iter().all(|(parts, _)| has_place(parts)) {
+    let tables = Tables::of(statement);
+    if tables.has_unknown_operator {
+        return Err(Code::Unsupported.error("this OPERATOR() is not supported"));
+    }
+    match tables.found.iter().all(|(parts, _)| has_place(parts)) {
         true => Ok(()),
         false => Err(Code::Syntax.error("syntax error: a table's name cannot be a string")),
     }
@@ -83,6 +89,7 @@ struct Tables {
     with_names: Vec<(Vec<String>, usize)>,
     /// The parts of each name, and whether it has an alias.
     found: Vec<(Vec<Ident>, bool)>,
+    has_unknown_operator: bool,
 }
 
 impl Tables {
@@ -110,6 +117,16 @@ impl Visitor for Tables {
     fn post_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
         self.with_names.pop();
         self.with_names.last_mut().into_iter().for_each(|(_, in_sight)| *in_sight += 1);
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+        if let Expr::BinaryOp { op, .. }
+        | Expr::AnyOp { compare_op: op, .. }
+        | Expr::AllOp { compare_op: op, .. } = expr
+        {
+            self.has_unknown_operator |= matches!(op, BinaryOperator::PGCustomBinaryOperator(_));
+        }
         ControlFlow::Continue(())
     }
 

@@ -16,8 +16,11 @@ use crate::suffix::{check_name, is_made_up};
 /// `tokens` are all those of `sql`, with the white space.
 pub fn check(sql: &str, tokens: &[TokenWithSpan]) -> Result<()> {
     for token in tokens {
-        if let Token::Word(word) = &token.token {
-            check_name(&word.value)?;
+        match &token.token {
+            Token::Word(word) => check_name(&word.value)?,
+            // The parser takes any token in `OPERATOR()`, and this one starts a command of psql's.
+            Token::Backslash => return Err(Code::Syntax.error("syntax error at or near \"\\\"")),
+            _ => {}
         }
     }
     // A client that is shown this text would end it there, inside a quote.

@@ -47,7 +47,10 @@ impl Connection {
                 sent
             }
             Format::Delimited(dialect) => {
-                let mut output = DelimitedWriter::new(dialect.clone());
+                let mut output = match self.session.settings.application_name() {
+                    "pg_dump" => DelimitedWriter::for_script(dialect.clone()),
+                    _ => DelimitedWriter::new(dialect.clone()),
+                };
                 if output.has_header() {
                     self.wire.send_with(COPY_DATA, |out| output.header(&rows.schema, out))?;
                 }
