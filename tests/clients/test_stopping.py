@@ -130,7 +130,6 @@ def test_users_see_and_cancel_only_their_own_queries(cluster, access, endless):
 
 
 @pytest.mark.root
-@known_bug("c14: a cancel through a balancer is dropped while the query's coordinator is cut off from etcd")
 def test_a_cancel_is_passed_on_to_a_coordinator_without_etcd(start_cluster, endless):
     cluster = start_cluster(workers=1, coordinators=2)
     (first, second), port = cluster.coordinators, urlsplit(cluster.url).port
@@ -145,13 +144,12 @@ def test_a_cancel_is_passed_on_to_a_coordinator_without_etcd(start_cluster, endl
                     assert not outcome.done()
                     pool.submit(relay, balancer, second.host, port)
                     db.cancel_safe()
-                    expect(comes_true(outcome.done, 10))
+                    assert comes_true(outcome.done, 10)
             finally:
                 first.kill()
                 outcome.result()
 
 
-@known_bug("r12: a disconnect frees nothing if the client had pipelined over 256 KiB")
 def test_a_client_that_leaves_behind_a_long_pipeline(start_cluster, endless):
     cluster = start_cluster(workers=1)
     db, coordinator = cluster.connect(), cluster.coordinators[0]
@@ -166,7 +164,20 @@ def test_a_client_that_leaves_behind_a_long_pipeline(start_cluster, endless):
     db.close()
     is_freed = comes_true(lambda: not coordinator.metric("berth_queries_running"), 10)
     coordinator.kill()
-    expect(is_freed)
+    assert is_freed
+
+
+def test_a_client_that_stays_behind_a_long_pipeline(cluster, endless):
+    with cluster.connect(options="-c statement_timeout=5s") as db:
+        wire = db.pgconn
+        wire.enter_pipeline_mode()
+        wire.send_query_params(endless.encode(), None)
+        wire.pipeline_sync()
+        wire.send_query_params(b"SELECT length($1)", [b"x" * 330_000], [25])
+        wire.pipeline_sync()
+        timed_out, _, _, length, _, _ = (wire.get_result() for _ in range(6))
+        wire.exit_pipeline_mode()
+        assert b"timeout" in timed_out.error_message and length.get_value(0, 0) == b"330000"
 
 
 @known_bug("r14: a few idle cursors have everyone's costly queries refused", race=True)

@@ -12,6 +12,7 @@ from urllib.parse import urlsplit
 
 import psycopg
 import pytest
+from pyarrow import flight
 
 import machines
 from cluster import Cluster, ask, fill, settings, wait_until
@@ -58,7 +59,6 @@ def test_a_replicated_table_goes_through_the_coordinator(start_cluster):
 
 
 @pytest.mark.root
-@known_bug("c15: without etcd, a coordinator's first commits fail one after another, the last after a minute")
 def test_commits_learn_together_that_etcd_is_away(start_cluster):
     cluster = start_cluster(workers=3, coordinators=2)
     fill(cluster)
@@ -68,11 +68,10 @@ def test_commits_learn_together_that_etcd_is_away(start_cluster):
     with machines.cut(cluster.coordinators[1:], cluster.catalogs), ThreadPoolExecutor(len(sessions)) as pool:
         began = time.monotonic()
         assert set(pool.map(lambda db: ask(db, "COMMIT"), sessions)) == {"58000"}
-        expect(time.monotonic() - began < TOLD_WITHIN_S)
+        assert time.monotonic() - began < TOLD_WITHIN_S
 
 
 @pytest.mark.root
-@known_bug("p3: a coordinator that starts without etcd takes connections and answers nothing")
 def test_a_coordinator_that_is_starting_holds_no_client(start_cluster):
     cluster = start_cluster(workers=3, coordinators=2)
     starting = cluster.coordinators[0]
@@ -82,7 +81,7 @@ def test_a_coordinator_that_is_starting_holds_no_client(start_cluster):
         try:
             starting.connect(connect_timeout=TOLD_WITHIN_S).close()
         except psycopg.OperationalError as error:
-            expect(not isinstance(error, psycopg.errors.ConnectionTimeout))
+            assert not isinstance(error, psycopg.errors.ConnectionTimeout)
         finally:
             starting.kill()
 
@@ -160,7 +159,6 @@ def test_everyday_large_results_are_made_again(notes):
     assert sorted((id, f) for id, _, f, _ in rows) == [(id, id * 0.25) for id in range(1, 500_001)]
 
 
-@known_bug("n6: a graceful stop cuts replies over HTTP and Flight SQL")
 def test_a_coordinator_that_stops_finishes_its_replies(start_cluster):
     cluster, rows = start_cluster(workers=1), 300_000
     cluster.sql(f"CREATE TABLE t AS SELECT n, repeat('x', 80) || n AS note FROM generate_series(1, {rows}) n")
@@ -173,10 +171,9 @@ def test_a_coordinator_that_stops_finishes_its_replies(start_cluster):
     assert reply.status == 200
     os.kill(coordinator.pid, signal.SIGTERM)
     time.sleep(5)
-    try:
-        assert len(json.load(reply)["results"][0]["rows"]) == rows
-    except (http.client.IncompleteRead, ConnectionError) as error:
-        expect(False, error)
+    assert len(json.load(reply)["results"][0]["rows"]) == rows
+    wait_until(lambda: "stopped" in coordinator.log.read_text(), "the stop")
+    assert "work unfinished" not in coordinator.log.read_text()
 
 
 def commit_after_restarts(cluster, count):
@@ -225,3 +222,19 @@ def test_one_failed_worker_fails_no_commit_in_two_zones(start_cluster):
     cluster.node("w2").kill()
     with cluster.connect() as db:
         expect(ask(db, "INSERT INTO numbers SELECT generate_series(1, 1000)") is None)
+
+
+def test_idle_http_and_flight_clients_do_not_hold_up_a_stop(start_cluster):
+    cluster = start_cluster(workers=1)
+    coordinator, login = cluster.coordinators[0], urlsplit(cluster.url)
+    address = urlsplit(coordinator.http).netloc
+    basic = "Basic " + base64.b64encode(f"{login.username}:{login.password}".encode()).decode()
+    idle, stranger = http.client.HTTPConnection(address), http.client.HTTPConnection(address)
+    idle.request("POST", "/v1/sql", '{"sql": "SELECT 1"}', {"Authorization": basic, "Content-Type": "application/json"})
+    assert json.load(idle.getresponse())["results"]
+    stranger.connect()
+    with flight.connect(f"grpc://{address}", generic_options=[("grpc.enable_http_proxy", 0)]) as client:
+        client.authenticate_basic_token(login.username, login.password)
+        began = time.monotonic()
+        coordinator.stop()
+        assert time.monotonic() - began < TOLD_WITHIN_S

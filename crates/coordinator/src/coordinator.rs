@@ -27,6 +27,7 @@ use crate::fleet::Fleet;
 use crate::health_check::HealthCheck;
 use crate::history::History;
 use crate::metrics::Metrics;
+use crate::peers::Callers;
 use crate::planners::Planners;
 use crate::plans::Plans;
 use crate::records::Records;
@@ -94,6 +95,7 @@ pub struct Coordinator {
     health_check: Arc<HealthCheck>,
     pub(crate) records: Arc<Records>,
     pub(crate) history: History,
+    pub(crate) callers: Callers,
     pub(crate) sessions: Sessions,
     /// Apart from the threads that do I/O, so that no statement can delay a lease or a cancel.
     pub(crate) compute: Handle,
@@ -156,6 +158,7 @@ impl Coordinator {
             quotas: Quotas::new(memory.clone(), memory_bytes),
             limits,
             history: History::default(),
+            callers: Callers::default(),
             sessions: Sessions::default(),
             is_draining: AtomicBool::new(false),
             stands_aside: AtomicBool::new(false),

@@ -1,30 +1,56 @@
 //! The other coordinators: what they have admitted, and their queries. No answer depends on any of it.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use berth_catalog::Presence;
 use berth_protocol::coordinators::{
     Activity, Cancel, CancelSession, DescribeBuild, Detail, FindQueries, InFlight, ListDashboards,
     ListLagging, ListQueries, ListSeconds, ListSessions, ListStatements, QueryRecord, SessionKey,
     SignalSession,
 };
-use berth_rpc::{Call, Peer, Router};
-use berth_types::{ReplicaKey, Result, WorkerId};
+use berth_rpc::{Call, Router};
+use berth_types::{Incarnation, ReplicaKey, Result, WorkerId};
 use futures::future::{join_all, ready};
+use parking_lot::Mutex;
 
 use crate::statistics::{Group, grouped};
 use crate::{Coordinator, Viewer};
 
 const TELL_EVERY: Duration = Duration::from_millis(100);
 const TIMEOUT: Duration = Duration::from_millis(700);
+const SILENCE_MAX: Duration = Duration::from_secs(3);
+
+/// Every coordinator that the catalog has listed, and when it last called. One that is cut off from etcd is no longer
+/// listed, but still runs its queries.
+#[derive(Default)]
+pub(crate) struct Callers(Mutex<HashMap<SocketAddr, (Incarnation, Instant)>>);
+
+impl Callers {
+    fn note_listed(&self, listed: &[Presence]) {
+        self.0.lock().extend(listed.iter().map(|it| (it.address, (it.incarnation, Instant::now()))));
+    }
+
+    fn note_call(&self, caller: Incarnation) {
+        if let Some((_, heard)) = self.0.lock().values_mut().find(|(known, _)| *known == caller) {
+            *heard = Instant::now();
+        }
+    }
+
+    fn recent(&self) -> HashSet<SocketAddr> {
+        let all = self.0.lock();
+        all.iter().filter(|(_, (_, heard))| heard.elapsed() < SILENCE_MAX).map(|(address, _)| *address).collect()
+    }
+}
 
 impl Coordinator {
     /// The queries of all coordinators that answer, newest first. `viewer` sees only their own; None sees all.
     pub async fn queries(&self, viewer: Option<Viewer<'_>>, detail: Detail) -> Vec<QueryRecord> {
         let list = ListQueries { user: Viewer::name(viewer), detail };
         let mut queries = self.records.list(&list);
-        queries.extend(self.ask_others(&list).await.flatten());
+        queries.extend(self.ask_running(&list).await.flatten());
         queries.retain(|query| Viewer::sees(viewer, query.role));
         queries.sort_by_key(|query| std::cmp::Reverse(query.started_unix_us));
         queries
@@ -33,7 +59,7 @@ impl Coordinator {
     /// The queries of all coordinators that answer, newest first.
     pub async fn find_queries(&self, viewer: Option<Viewer<'_>>, find: &FindQueries) -> Vec<QueryRecord> {
         let mut queries = self.records.find(find);
-        queries.extend(self.ask_others(find).await.flatten());
+        queries.extend(self.ask_running(find).await.flatten());
         queries.retain(|query| Viewer::sees(viewer, query.role));
         queries.sort_by_key(|query| std::cmp::Reverse(query.started_unix_us));
         queries.truncate(find.most);
@@ -62,35 +88,36 @@ impl Coordinator {
     /// False if no coordinator is running a query of that id that `viewer` may see.
     pub async fn cancel(&self, query: &str, viewer: Option<Viewer<'_>>) -> Result<bool> {
         let cancel = Cancel { query: query.parse()?, user: Viewer::name(viewer) };
-        Ok(self.records.cancel(cancel.clone()) || self.ask_others(&cancel).await.any(|found| found))
+        Ok(self.records.cancel(cancel.clone()) || self.ask_running(&cancel).await.any(|found| found))
     }
 
     /// Behind a balancer, the session may be any coordinator's.
     pub async fn cancel_session(&self, key: SessionKey) {
         if !self.sessions.cancel(key) {
-            let _ = self.ask_others(&CancelSession(key)).await;
+            let _ = self.ask_running(&CancelSession(key)).await;
         }
     }
 
     /// The sessions of all coordinators that answer. `viewer` sees only their own; None sees all.
     pub async fn activity(&self, viewer: Option<Viewer<'_>>) -> Vec<Activity> {
         let list = ListSessions { user: Viewer::name(viewer) };
-        let all = self.ask_others(&list).await.flatten().chain(self.sessions.list(&list));
+        let all = self.ask_running(&list).await.flatten().chain(self.sessions.list(&list));
         all.filter(|session| Viewer::sees(viewer, session.role)).collect()
     }
 
     pub async fn signal_session(&self, signal: SignalSession) {
         if !self.sessions.signal(signal) {
-            let _ = self.ask_others(&signal).await;
+            let _ = self.ask_running(&signal).await;
         }
     }
 
     pub(crate) fn route_peers(self: &Arc<Self>, router: &mut Router) {
         let build = self.network.build().to_owned();
         router.on(move |_: DescribeBuild| ready((build.clone(), berth_types::FEATURE_VERSION)));
-        let admission = self.admission.clone();
+        let this = self.clone();
         router.on(move |report: InFlight| {
-            admission.observe(report);
+            this.callers.note_call(report.coordinator);
+            this.admission.observe(report);
             ready(())
         });
         let records = self.records.clone();
@@ -120,21 +147,33 @@ impl Coordinator {
             let effective_cores = self.fleet.tracker().effective_cores();
             self.admission.tick(effective_cores, self.fleet.workers());
             let report = self.admission.report(self.incarnation);
-            for other in self.others() {
+            let others = self.others();
+            self.callers.note_listed(&others);
+            for other in others {
                 // A call and not a notice, so that the RPC layer finds out when the connection is dead.
-                tokio::spawn(other.call(&report, TIMEOUT));
+                tokio::spawn(self.network.peer(other.address).call(&report, TIMEOUT));
             }
             tokio::time::sleep(TELL_EVERY).await;
         }
     }
 
     pub(crate) async fn ask_others<C: Call>(&self, call: &C) -> impl Iterator<Item = C::Reply> + use<C> {
-        let calls: Vec<_> = self.others().map(|other| other.call(call, TIMEOUT)).collect();
+        self.ask(self.others().iter().map(|other| other.address).collect(), call).await
+    }
+
+    /// Also those that have lost etcd, whose queries must still be found and stopped.
+    async fn ask_running<C: Call>(&self, call: &C) -> impl Iterator<Item = C::Reply> + use<C> {
+        let mut addresses = self.callers.recent();
+        addresses.extend(self.others().iter().map(|other| other.address));
+        self.ask(Vec::from_iter(addresses), call).await
+    }
+
+    async fn ask<C: Call>(&self, addresses: Vec<SocketAddr>, call: &C) -> impl Iterator<Item = C::Reply> + use<C> {
+        let calls: Vec<_> = addresses.into_iter().map(|it| self.network.peer(it).call(call, TIMEOUT)).collect();
         join_all(calls).await.into_iter().flatten()
     }
 
-    fn others(&self) -> impl Iterator<Item = Peer> {
-        let others = self.catalog.coordinators().into_iter().filter(|other| other.address != self.address);
-        others.map(|other| self.network.peer(other.address))
+    fn others(&self) -> Vec<Presence> {
+        self.catalog.coordinators().into_iter().filter(|other| other.address != self.address).collect()
     }
 }

@@ -69,6 +69,9 @@ pub struct Frontend {
     stopping: CancellationToken,
     /// What a drain waits for: every session, and its connection and commit, which can outlast it.
     sessions: TaskTracker,
+    /// And then: the HTTP connections that had logged in before it began, whose replies outlast their sessions.
+    http_clients: TaskTracker,
+    sessions_ended: CancellationToken,
 }
 
 impl Frontend {
@@ -94,17 +97,22 @@ impl Frontend {
             http_tls: config.tls.map(|tls| tls.derive(http_tls)).transpose().map_err(unusable)?,
             stopping: CancellationToken::new(),
             sessions: TaskTracker::new(),
+            http_clients: TaskTracker::new(),
+            sessions_ended: CancellationToken::new(),
             coordinator,
             users,
         }))
     }
 
     /// Takes no more clients, and sends each of those that it has away once it is between transactions.
-    /// Returns when all have left and no query runs.
+    /// Returns when all have left with their replies, and no query runs.
     pub async fn drain(&self) {
         self.stopping.cancel();
         self.sessions.close();
         tokio::join!(self.coordinator.drain(), self.sessions.wait());
+        self.sessions_ended.cancel();
+        self.http_clients.close();
+        self.http_clients.wait().await;
     }
 
     /// All that the HTTP port serves. No request's body is read before its sender has logged in.

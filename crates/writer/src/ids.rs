@@ -20,10 +20,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use berth_catalog::{Catalog, Change, Snapshot};
-use berth_types::{Code, CommitId, Result, WriterId};
+use berth_types::{Code, CommitId, Error, Result, WriterId};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 const FENCE_EVERY: Duration = Duration::from_secs(2);
+/// A commit that has waited this long for another's registration fails with it. One that has just come tries itself.
+const SHARE_FAILURE_AFTER: Duration = Duration::from_secs(2);
 /// Every desired state lists all writers, so further ones are retired once they are idle. Some must stay, since
 /// temporary tables go with their coordinator's last.
 const LASTING_WRITERS_KEPT: usize = 256;
@@ -37,8 +40,8 @@ pub(crate) struct Ids {
 
 struct Writers {
     is_shared: bool,
-    /// Held while one is chosen, and registered if need be.
-    choosing: tokio::sync::Mutex<()>,
+    /// Held while one is chosen, and registered if need be. It has the last registration that failed, and when.
+    choosing: tokio::sync::Mutex<Option<(Instant, Error)>>,
     all: Mutex<Vec<Arc<Writer>>>,
 }
 
@@ -75,11 +78,16 @@ impl Ids {
     }
 
     async fn open_among(&self, writers: &Writers) -> Result<OpenCommit> {
-        let _choosing = writers.choosing.lock().await;
+        let arrived = Instant::now();
+        let mut failed = writers.choosing.lock().await;
         let writer = match writers.choose(&self.catalog.cached()) {
             Some(writer) => writer,
             None => {
-                let writer = self.register().await?;
+                // Or all would time out in turn.
+                if let Some((_, error)) = failed.as_ref().filter(|(at, _)| *at > arrived + SHARE_FAILURE_AFTER) {
+                    return Err(error.clone());
+                }
+                let writer = self.register().await.inspect_err(|error| *failed = Some((Instant::now(), error.clone())))?;
                 writers.all.lock().push_mut(writer).clone()
             }
         };

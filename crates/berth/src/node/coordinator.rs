@@ -11,7 +11,7 @@ use berth_frontend::Frontend;
 use berth_types::Code;
 
 use super::signals::StopSignals;
-use super::{Node, discovery, limits};
+use super::{Node, discovery, limits, listen};
 use crate::credentials::Holder;
 use crate::{host, settings};
 
@@ -74,8 +74,8 @@ pub fn run(args: Args) -> Result<()> {
 async fn serve(args: Args, threads: usize) -> Result<()> {
     let node = &args.node;
     let (server, network) = node.open_transport(args.node_port, Holder::Coordinator)?;
-    let postgres = node.bind(args.port, "--port")?;
-    let http = node.bind(args.http_port, "--http-port")?;
+    let postgres = node.reserve(args.port, "--port")?;
+    let http = node.reserve(args.http_port, "--http-port")?;
     let frontend_config = frontend_config(&args)?;
     let advertise = args.advertise.address(server.address()).await?;
     let config = berth_coordinator::Config {
@@ -98,7 +98,10 @@ async fn serve(args: Args, threads: usize) -> Result<()> {
     };
     crate::allocator::keep_within(config.memory_bytes + config.writer.memory_bytes);
     crate::allocator::pool_large_blocks();
-    let coordinator = Coordinator::start(config, open_catalog(&args).await?, server, network).await?;
+    let catalog = open_catalog(&args).await?;
+    // Not sooner: the wait for etcd can be long, and a client that is refused tries another coordinator.
+    let (postgres, http) = (listen(postgres, "--port")?, listen(http, "--http-port")?);
+    let coordinator = Coordinator::start(config, catalog, server, network).await?;
     let frontend = Frontend::new(coordinator, frontend_config)?;
     let signals = StopSignals::catch()?;
     tracing::info!(postgres = %postgres.local_addr()?, http = %http.local_addr()?, "serving");

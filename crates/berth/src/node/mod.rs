@@ -88,8 +88,13 @@ impl Node {
     }
 
     pub fn bind(&self, port: u16, flag: &str) -> Result<TcpListener> {
+        listen(self.reserve(port, flag)?, flag)
+    }
+
+    /// The port refuses connections until it is given to [`listen`].
+    fn reserve(&self, port: u16, flag: &str) -> Result<TcpSocket> {
         let address = SocketAddr::new(self.listen, port);
-        once_free(|| listen(address)).map_err(|error| cannot_listen(address, flag, error))
+        once_free(|| bound_to(address)).map_err(|error| cannot_listen(address, flag, error))
     }
 
     fn open_transport(&self, port: u16, holder: Holder) -> Result<(Server, Network)> {
@@ -105,11 +110,16 @@ impl Node {
     }
 }
 
-fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+fn bound_to(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
-    socket.listen(BACKLOG)
+    Ok(socket)
+}
+
+fn listen(socket: TcpSocket, flag: &str) -> Result<TcpListener> {
+    let address = socket.local_addr()?;
+    socket.listen(BACKLOG).map_err(|error| cannot_listen(address, flag, error))
 }
 
 /// A node that was killed keeps its ports until the kernel has freed its memory, and may be started again sooner.

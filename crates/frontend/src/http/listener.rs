@@ -2,6 +2,7 @@
 //! logins need no port of their own.
 
 use std::net::IpAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::socket::{GREETING_TIMEOUT, Socket, accept, is_on_this_machine};
 use crate::users::Login;
@@ -42,6 +44,7 @@ pub struct Client {
     waiting_bytes: Semaphore,
     first_login: Semaphore,
     registration: Mutex<Option<Registration>>,
+    awaited_by_drain: Mutex<Option<TaskTrackerToken>>,
 }
 
 impl Client {
@@ -73,6 +76,9 @@ impl Client {
             *registration = Some(frontend.coordinator.sessions().register(frontend.connections_max)?);
             self.pending.authenticated();
             self.first_login.close();
+            // One that comes later begins no statement, and must not prolong the stop.
+            let mut awaited = self.awaited_by_drain.lock();
+            *awaited = (!frontend.stopping.is_cancelled()).then(|| frontend.http_clients.token());
         }
         Ok(())
     }
@@ -99,7 +105,7 @@ impl Frontend {
         let serving = async {
             if let Ok(Ok((socket, is_exposed))) = timeout(GREETING_TIMEOUT, self.open(socket, address)).await
             {
-                let client = Client {
+                let client = Arc::new(Client {
                     is_exposed,
                     address,
                     user: Mutex::default(),
@@ -107,8 +113,13 @@ impl Frontend {
                     waiting_bytes: Semaphore::new(WAITING_BYTES_MAX),
                     first_login: Semaphore::new(1),
                     registration: Mutex::default(),
+                    awaited_by_drain: Mutex::default(),
+                });
+                let must_close = async {
+                    self.sessions_ended.cancelled().await;
+                    client.awaited_by_drain.lock().is_some()
                 };
-                serve(socket, routes.layer(Extension(Arc::new(client)))).await;
+                serve(socket, routes.layer(Extension(client.clone())), must_close).await;
             }
         };
         pending.unless_evicted(serving).await;
@@ -124,7 +135,8 @@ impl Frontend {
     }
 }
 
-async fn serve(socket: Box<dyn Socket>, routes: Router) {
+/// If `must_close` gives true, the connection ends once the replies that have begun are sent.
+async fn serve(socket: Box<dyn Socket>, routes: Router, must_close: impl Future<Output = bool>) {
     let mut builder = Builder::new(TokioExecutor::new());
     builder
         .http1()
@@ -137,8 +149,15 @@ async fn serve(socket: Box<dyn Socket>, routes: Router) {
         .keep_alive_interval(Duration::from_secs(30))
         .max_header_list_size(BUFFER_BYTES_MAX as u32 / 2)
         .max_concurrent_streams(STREAMS_MAX);
-    if let Err(error) = builder.serve_connection(TokioIo::new(socket), TowerToHyperService::new(routes)).await
-    {
+    let mut connection = pin!(builder.serve_connection(TokioIo::new(socket), TowerToHyperService::new(routes)));
+    let outcome = tokio::select! {
+        outcome = &mut connection => outcome,
+        true = must_close => {
+            connection.as_mut().graceful_shutdown();
+            connection.await
+        }
+    };
+    if let Err(error) = outcome {
         tracing::debug!(%error, "an HTTP connection failed");
     }
 }

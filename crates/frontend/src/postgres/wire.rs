@@ -9,9 +9,10 @@ use pgwire::messages::copy::{CopyData, MESSAGE_TYPE_BYTE_COPY_DATA};
 use pgwire::messages::extendedquery::{MESSAGE_TYPE_BYTE_PARSE, MESSAGE_TYPE_BYTE_SYNC};
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use pgwire::messages::simplequery::MESSAGE_TYPE_BYTE_QUERY;
+use pgwire::messages::startup::ParameterStatus;
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage, ProtocolVersion};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::time;
+use tokio::time::{self, Instant};
 use tokio_rustls::TlsAcceptor;
 
 use crate::COPIES_OF_A_REQUEST;
@@ -22,6 +23,8 @@ const MESSAGE_BYTES_MAX: usize = 16 << 20;
 const BYTES_BEFORE_LOGIN_MAX: usize = 10_000;
 /// How far ahead we read while a statement runs, to learn that the client has gone.
 const READ_AHEAD_BYTES: usize = 256 << 10;
+/// Beyond that only writing tells: the first write to a closed socket has it reset, and the second fails.
+const PROBE_EVERY: Duration = Duration::from_secs(2);
 /// Output is sent once this much has gathered.
 const FLUSH_BYTES: usize = 64 << 10;
 /// What each buffer of an idle connection keeps.
@@ -39,6 +42,8 @@ pub struct Wire {
     /// Whole messages only. The first `sent` bytes have gone.
     pub output: Vec<u8>,
     sent: usize,
+    /// Set while the input is too full to read more.
+    next_probe: Option<Instant>,
     /// After the login: for the largest message, in or out, since the buffers were last shrunk.
     pub charge: Option<Charge>,
     pub encrypted: bool,
@@ -73,6 +78,7 @@ impl Wire {
             copy_bytes_left: 0,
             output: Vec::new(),
             sent: 0,
+            next_probe: None,
             charge: None,
             encrypted: false,
             broken: false,
@@ -121,12 +127,27 @@ impl Wire {
             tokio::select! {
                 biased;
                 result = &mut work => return result,
-                read = self.read(), if self.input.len() < READ_AHEAD_BYTES => read?,
+                checked = self.check_client() => checked?,
             }
         }
     }
 
+    async fn check_client(&mut self) -> Result<()> {
+        if self.input.len() < READ_AHEAD_BYTES {
+            return self.read().await;
+        }
+        time::sleep_until(*self.next_probe.get_or_insert_with(|| Instant::now() + PROBE_EVERY)).await;
+        self.next_probe = None;
+        if self.output.is_empty() {
+            // The protocol allows this message at any time, and the setting never changes.
+            self.send(ParameterStatus::new("integer_datetimes".to_owned(), "on".to_owned()));
+        }
+        // A client need not read while it sends.
+        self.flush(Duration::MAX).await
+    }
+
     async fn read(&mut self) -> Result<()> {
+        self.next_probe = None;
         let expected = if self.copy_bytes_left > 0 { FLUSH_BYTES } else { self.input.len().min(FLUSH_BYTES) };
         self.input.reserve(expected.max(IDLE_BYTES / 2));
         match self.socket.read_buf(&mut self.input).await {
