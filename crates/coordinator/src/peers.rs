@@ -41,7 +41,10 @@ impl Callers {
 
     fn recent(&self) -> HashSet<SocketAddr> {
         let all = self.0.lock();
-        all.iter().filter(|(_, (_, heard))| heard.elapsed() < SILENCE_MAX).map(|(address, _)| *address).collect()
+        all.iter()
+            .filter(|(_, (_, heard))| heard.elapsed() < SILENCE_MAX)
+            .map(|(address, _)| *address)
+            .collect()
     }
 }
 
@@ -168,8 +171,13 @@ impl Coordinator {
         self.ask(Vec::from_iter(addresses), call).await
     }
 
-    async fn ask<C: Call>(&self, addresses: Vec<SocketAddr>, call: &C) -> impl Iterator<Item = C::Reply> + use<C> {
-        let calls: Vec<_> = addresses.into_iter().map(|it| self.network.peer(it).call(call, TIMEOUT)).collect();
+    async fn ask<C: Call>(
+        &self,
+        addresses: Vec<SocketAddr>,
+        call: &C,
+    ) -> impl Iterator<Item = C::Reply> + use<C> {
+        let calls: Vec<_> =
+            addresses.into_iter().map(|it| self.network.peer(it).call(call, TIMEOUT)).collect();
         join_all(calls).await.into_iter().flatten()
     }
 

@@ -84,10 +84,15 @@ impl Ids {
             Some(writer) => writer,
             None => {
                 // Or all would time out in turn.
-                if let Some((_, error)) = failed.as_ref().filter(|(at, _)| *at > arrived + SHARE_FAILURE_AFTER) {
+                if let Some((_, error)) =
+                    failed.as_ref().filter(|(at, _)| *at > arrived + SHARE_FAILURE_AFTER)
+                {
                     return Err(error.clone());
                 }
-                let writer = self.register().await.inspect_err(|error| *failed = Some((Instant::now(), error.clone())))?;
+                let writer = self
+                    .register()
+                    .await
+                    .inspect_err(|error| *failed = Some((Instant::now(), error.clone())))?;
                 writers.all.lock().push_mut(writer).clone()
             }
         };

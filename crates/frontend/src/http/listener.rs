@@ -149,7 +149,8 @@ async fn serve(socket: Box<dyn Socket>, routes: Router, must_close: impl Future<
         .keep_alive_interval(Duration::from_secs(30))
         .max_header_list_size(BUFFER_BYTES_MAX as u32 / 2)
         .max_concurrent_streams(STREAMS_MAX);
-    let mut connection = pin!(builder.serve_connection(TokioIo::new(socket), TowerToHyperService::new(routes)));
+    let mut connection =
+        pin!(builder.serve_connection(TokioIo::new(socket), TowerToHyperService::new(routes)));
     let outcome = tokio::select! {
         outcome = &mut connection => outcome,
         true = must_close => {
