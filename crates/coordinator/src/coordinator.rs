@@ -19,6 +19,7 @@ use prometheus_client::registry::Registry;
 use tokio::runtime::Handle;
 
 use crate::admission::Admission;
+use crate::callers::Callers;
 use crate::client_memory::{Quota, Quotas};
 use crate::coalescing::Flights;
 use crate::compilations::Compilations;
@@ -27,7 +28,6 @@ use crate::fleet::Fleet;
 use crate::health_check::HealthCheck;
 use crate::history::History;
 use crate::metrics::Metrics;
-use crate::peers::Callers;
 use crate::planners::Planners;
 use crate::plans::Plans;
 use crate::records::Records;

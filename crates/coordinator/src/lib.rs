@@ -3,6 +3,7 @@
 
 mod admission;
 mod advice;
+mod callers;
 mod client_memory;
 mod coalescing;
 mod compilations;

@@ -1,9 +1,9 @@
 //! The other coordinators: what they have admitted, and their queries. No answer depends on any of it.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use berth_catalog::Presence;
 use berth_protocol::coordinators::{
@@ -12,41 +12,14 @@ use berth_protocol::coordinators::{
     SignalSession,
 };
 use berth_rpc::{Call, Router};
-use berth_types::{Incarnation, ReplicaKey, Result, WorkerId};
+use berth_types::{ReplicaKey, Result, WorkerId};
 use futures::future::{join_all, ready};
-use parking_lot::Mutex;
 
 use crate::statistics::{Group, grouped};
 use crate::{Coordinator, Viewer};
 
 const TELL_EVERY: Duration = Duration::from_millis(100);
 const TIMEOUT: Duration = Duration::from_millis(700);
-const SILENCE_MAX: Duration = Duration::from_secs(3);
-
-/// Every coordinator that the catalog has listed, and when it last called. One that is cut off from etcd is no longer
-/// listed, but still runs its queries.
-#[derive(Default)]
-pub(crate) struct Callers(Mutex<HashMap<SocketAddr, (Incarnation, Instant)>>);
-
-impl Callers {
-    fn note_listed(&self, listed: &[Presence]) {
-        self.0.lock().extend(listed.iter().map(|it| (it.address, (it.incarnation, Instant::now()))));
-    }
-
-    fn note_call(&self, caller: Incarnation) {
-        if let Some((_, heard)) = self.0.lock().values_mut().find(|(known, _)| *known == caller) {
-            *heard = Instant::now();
-        }
-    }
-
-    fn recent(&self) -> HashSet<SocketAddr> {
-        let all = self.0.lock();
-        all.iter()
-            .filter(|(_, (_, heard))| heard.elapsed() < SILENCE_MAX)
-            .map(|(address, _)| *address)
-            .collect()
-    }
-}
 
 impl Coordinator {
     /// The queries of all coordinators that answer, newest first. `viewer` sees only their own; None sees all.
