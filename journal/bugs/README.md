@@ -78,11 +78,14 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - c11: [An open transaction held up repair](c11_open_load_holds_up_repair.md)
 - c12: [A statement that had committed was answered by `57P01`](c12_57p01_after_a_commit.md)
 - c13: [`DRAIN WORKER` overlooked dropped tables](c13_drain_forgets_dropped_tables.md)
+- c14: [A cancel was not passed on to a coordinator that had lost etcd](c14_cancel_behind_a_balancer_is_lost.md)
+- c15: [Without etcd, a coordinator's first commits failed in turn](c15_commits_wait_in_turn_for_etcd.md)
 
 ## Under faults
 
 - p1: [Two restarts in turn failed a harmless query](p1_two_restarts_fail_a_query.md)
 - p2: [One kill failed a result with a sum of floats, or one whose reader had paused](p2_one_kill_fails_a_large_result.md)
+- p3: [A coordinator that started without etcd held its clients](p3_starting_coordinator_holds_clients.md)
 - p4: [One lost worker stopped all backups](p4_one_lost_worker_stops_backups.md)
 - p5: [A delayed query read NULLs that were never stored](p5_delayed_query_reads_nulls.md)
 
@@ -142,6 +145,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - n3: [A Flight SQL statement with no row of parameters ran again with the earlier ones](n3_empty_flight_batch_repeats_the_last.md)
 - n4: [Cursors and portals outlived `ROLLBACK TO`](n4_cursor_shows_rows_rolled_back.md)
 - n5: [Over HTTP, an error hid a commit that came before it](n5_http_error_after_a_commit.md)
+- n6: [A graceful stop cut replies over HTTP and Flight SQL](n6_stop_cuts_http_and_flight_replies.md)
 - n7: [`berth load` went on with a wrong guess](n7_load_guesses_and_changes_rows.md)
 - n8: [`pg_stat_activity` showed S3 secrets and passwords](n8_s3_secret_in_activity.md)
 - n9: [A parameter or a quoted constant took too narrow a type](n9_parameter_takes_too_narrow_a_type.md)
@@ -156,6 +160,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - r6: [Two statements stopped every statement over 16 KiB](r6_parsing_never_ends.md)
 - r7: [A rollup or a seal could not be stopped](r7_dropped_work_goes_on.md)
 - r8: [A view took workers far past their memory](r8_workers_plan_views_unbounded.md)
+- r12: [A disconnect behind a long pipeline freed nothing](r12_disconnect_behind_a_pipeline.md)
 - r13: [One join's shuffle filled a worker's disk](r13_shuffle_fills_the_disk.md)
 - r15: [A long sum planned in cubic time](r15_sum_plans_in_cubic_time.md)
 - r16: [A GROUP BY of chosen keys ignored its cancel](r16_colliding_groups_ignore_cancel.md)
@@ -180,6 +185,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [A reader took all of a table's places for materialized views](reader_takes_all_views.md)
 - [A restore could take another backup than the newest](restore_takes_the_wrong_backup.md)
 - [A restore made huge segments of long values](restore_makes_huge_segments.md)
+- [A restore that went on after an error ran a role's text as statements](a_restore_ran_rows_after_an_error.md)
 - [A role could lock any table, and learn its columns by altering it](alter_and_lock_of_hidden_tables.md)
 - [A role with no grant ended a coordinator with DDL on a temporary table](ddl_fills_the_coordinator.md)
 - [A sorted result that was made again came out of order](remade_result_out_of_order.md)

@@ -9,6 +9,7 @@ import urllib.request
 import pytest
 
 from cluster import Cluster, ask, fetch
+from known_bugs import expect, known_bug
 
 DEFINITIONS = """
 CREATE SCHEMA dumped;
@@ -33,6 +34,13 @@ def test_an_array_of_decimals_is_dumped_with_its_scale(cluster, url, run, tmp_pa
     cluster.sql("CREATE SCHEMA fx; CREATE TABLE fx.rates (k INTEGER, many DECIMAL(30,25)[])")
     run("pg_dump", url, "--schema=fx", "--file", tmp_path / "dump.sql")
     assert "many numeric(30,25)[]" in (tmp_path / "dump.sql").read_text()
+
+
+@known_bug("pg_dump's archive formats ask for columns that pg_database lacks")
+def test_a_dump_may_be_an_archive(cluster, tmp_path):
+    command = ["pg_dump", cluster.url, "--format=custom", "--file", tmp_path / "dump"]
+    dumped = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    expect(dumped.returncode == 0, dumped.stderr)
 
 
 def test_a_whole_database_is_dumped_and_restored(run, tmp_path):
