@@ -76,9 +76,9 @@ def uneven_zones(host, _clients, rounds):
 def fills_up(host):
     """Smaller commits take the last of the room, unless seals make more. A quarter of each goes to a table that stays."""
     was_full = False
-    for count, tries in [(60_000, 300), (4000, 30), (200, 30)]:
+    for count in [60_000, 4000, 200]:
         try:
-            for _ in range(tries):
+            for _ in range(300):
                 host.ask(f"INSERT INTO ballast {noise(count)}; INSERT INTO cargo {noise(count // 3)}")
         except psycopg.errors.DiskFull:
             was_full = True

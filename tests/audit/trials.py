@@ -15,7 +15,7 @@ SEALED_AFTER_S = 5
 
 
 class TurnedAway(Exception):
-    """A login failed. The other clients' logins are judged for that."""
+    """A stopping coordinator refused a login. The other clients' logins are judged for that."""
 
 
 def rows(db, sql):
@@ -156,7 +156,9 @@ class Trials:
                 try:
                     session = psycopg.connect(login, autocommit=True, prepare_threshold=None)
                 except psycopg.OperationalError as error:
-                    raise TurnedAway from error
+                    if "this coordinator is stopping" in str(error):
+                        raise TurnedAway from error
+                    raise
                 return sessions.enter_context(contextlib.closing(session))
 
             event = self.record.begin("trial", name=trial.__name__, host=db.info.host)

@@ -13,6 +13,9 @@ ROWS_A_YEAR = 40_000
 TREND = """SELECT date_trunc('year', s.at), i.brand, count(*), sum(s.units), count(DISTINCT s.item)
     FROM sales s JOIN items i USING (item) WHERE s.at >= {since} GROUP BY 1, 2 ORDER BY 1, 2"""
 
+# For exact counts: under load a bucket is sometimes split, and then misses where it had hit.
+KEEP_WHOLE = "SET berth.skew_splitting = 'off'"
+
 
 def create_sales(cluster):
     cluster.sql(
@@ -44,8 +47,6 @@ def analyse(db, sql):
 
 def warm(db, sql):
     """Returns its hits."""
-    # Whether a bucket is split goes by the load of the moment, and a split one can miss where a whole one hit.
-    db.execute("SET berth.skew_splitting = 'off'")
     wait_until(lambda: (counts := analyse(db, sql))[0] > 0 and counts[1] == 0, "nothing but hits")
     return analyse(db, sql)[0]
 
@@ -87,6 +88,7 @@ def test_nothing_volatile_is_cached(db, sales):
 
 
 def test_a_dimension_is_named_by_the_values_that_are_read(db, sales):
+    db.execute(KEEP_WHOLE)
     sql = TREND.format(since="'2018-01-01'")
     hits, before = warm(db, sql), assert_exact(db, sql)
     db.execute("UPDATE items SET stock = stock + 1")
@@ -96,6 +98,7 @@ def test_a_dimension_is_named_by_the_values_that_are_read(db, sales):
 
 
 def test_a_delete_costs_only_its_own_file(db, sales):
+    db.execute(KEEP_WHOLE)
     sql = TREND.format(since="'2017-01-01'")
     hits, before = warm(db, sql), assert_exact(db, sql)
     db.execute("DELETE FROM sales WHERE id = 1 AND at < '2020-01-01'")
