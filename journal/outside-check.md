@@ -3,7 +3,7 @@
 Berth's own fault tests were written beside the code, and can share its blind spots. [`tests/audit`](../tests/audit)
 was written from the requirements, the README and `docs/`, without reading the code or its tests. Only the idea of killing
 one etcd member while another returns came from elsewhere. **Under faults it has found no wrong or stale row and no lost commit,** but on `fcc8f3c`, once it had been taught that build's bugs.
-[The latest check](#the-second-repeat) gives the verdicts of the [list of promises](../docs/promises.md). It repeats [one](#the-repeat-after-the-fixes) that added other recorders and aimed cases.
+[The latest check](#the-third-repeat) and [the longer one before it](#the-second-repeat) give the verdicts of the [list of promises](../docs/promises.md). They repeat [one](#the-repeat-after-the-fixes) that added other recorders and aimed cases.
 [The one before those](#keys-seals-views-and-caches) covers rows that change, and left one breach open:
 [five statements at once that make values of tens of megabytes take a worker past its memory's room](#memory-again), by 150 MiB.
 [The two before that](#ddl-disks-and-a-hostile-reader) found three breaches by aimed cases, and the earlier ones [four needless errors](#what-was-found).
@@ -39,11 +39,51 @@ Each statement also returns the set of batches that it saw. Batches never join w
 from the sum of each batch's own, which SQLite gives. The checker objects to all of 34 doctored records, such as a repeated
 row, a torn commit, a lost one, an old answer, a dropped table's rows, a slow worker, a failure during a drain and an answer without its lost bucket.
 
+## The third repeat
+
+Someone else who wrote none of the code repeated the check on `4fb8a65`, with new seeds, for seven minutes. **No answer was wrong or stale, and no confirmed commit was lost.
+One breach is new: a query failed when one zone was killed.** Eight runs and six aimed cases shared 32 cores, at a load of up to 117. Each ran once, and these are all of them.
+
+| Load | Faults | Seed | Count | Answers | Commits | Breaches |
+|---|---|---|---|---|---|---|
+| Commits and reads, by three protocols | Mixed | 701 | 26 | 2,997 | 1,073 | 0 |
+| Features, with a backup and its restore | Storm | 702 | 48 | 17,887 | 4,305 | 1 needless conflict, a known issue |
+| Features | Singles, with graceful stops | 703 | 31 | 19,713 | 5,027 | 0 |
+| `tests/audit --races --keyed` | `storm` | 704 | 35 | 15,215 | 2,648 | **1 query, at a zone's death** |
+| The same, without slow readers | Upgrade from `33dacdf` | 710 | 28 | 17,513 | 3,018 | 0 |
+| The same | `vouched` | 711 | 3 | 13,951 | 2,691 | 0 |
+| The same | `paused_commits` | 712 | 3 | 9,949 | 1,631 | 0 |
+| `--races`, without slow readers | `full_disks`, with 300 tries at each size | 705 | 7 | 20,901 | 1,921 | 0 |
+| `--keyed`, without slow readers | Upgrade from `fcc8f3c` | 706 | 28 | 12,013 | 1,395 | 0 |
+
+These passed too: nine changes of membership under partitions (707), and the model of tables under 13 power cuts (708) and under restarted, wiped and damaged workers (709).
+**All 127 mended cases pass.**
+
+- **The zone.** Its two workers were killed together, while every other node was up. A query of 1.2 s got `58000`, "two workers died while they ran this query": one of 982 of its kind that met a worker's or a zone's fault.
+  A zone's deaths count once only if the attempts were sent before the first, so we suspect a retry that went to the second worker just before it died. That is not confirmed.
+- **On full disks,** seven queries under a memory limit got `53100`, having no room to spill, and the trial that runs `VACUUM` timed out twice. The check allows both. In the storm that trial did not time out, as it had before.
+
+**Not run:** the seven open cases, hostile statements, overload, the timing of freeing under load, an embedded catalog under load, random queries beside PostgreSQL, doctored records, and real machines.
+Verdicts that rest on those are [the second repeat's](#the-second-repeat).
+
+### A second reading of the changed tests
+
+**Two changes are less strict than what they replaced:**
+
+- **`668727e`** turns skew splits off in all four tests that warm the cache, after one had counted a miss. One of the others kills a worker. They no longer show that
+  [a cached fragment stays whole](../docs/query-cache.md) by default, and if the cause is the one given, it does not always.
+- **`7acd5e0`** excuses any failed second login of a trial, with or without a fault, and tries 30 small commits on full disks where it tried 300.
+  The runs above do not lean on either: no trial of theirs was turned away, and seed 705 had 300 tries.
+
+The others are as strict. `e5d8e9d` places a fixture's query by lot, and keeps all assertions and limits. `test_load_fidelity.py` expects the same values with the documented ten places.
+`d6dcf81` adds a schedule, and allows the documented `40001` only during it. `ac9dab2` still asks a failed cursor for an error or all its rows, though no document names its `42000`.
+The rest from `c8033b8` to `4fb8a65` take off marks of expected failure, or check more.
+
 ## The second repeat
 
 Someone who wrote none of the code repeated the check with new seeds, on `0a1673b` and then on `dfc9732`. **No answer was wrong or stale, and no confirmed commit was lost.**
 The breaches are of kinds that were known. The host's 32 cores had a load of 25 to 236, so no count says anything of speed. Every node was a process, and links were really cut.
-**No later build was checked,** so neither were the fixes to p1, p2, x8, c4 and c9.
+The fixes to p1, p2, x8, c4 and c9 came later, and met [the third repeat](#the-third-repeat).
 
 ### What the audit has gained
 
