@@ -75,6 +75,9 @@ Verdicts that rest on those are [the second repeat's](#the-second-repeat).
 - **`7acd5e0`** excuses any failed second login of a trial, with or without a fault, and tries 30 small commits on full disks where it tried 300.
   The runs above do not lean on either: no trial of theirs was turned away, and seed 705 had 300 tries.
 
+Both were then mended as that reader proposed. Only the two tests of exact counts keep their buckets whole. The check tries 300 commits again, and excuses only
+the refusal of a coordinator that is stopping.
+
 The others are as strict. `e5d8e9d` places a fixture's query by lot, and keeps all assertions and limits. `test_load_fidelity.py` expects the same values with the documented ten places.
 `d6dcf81` adds a schedule, and allows the documented `40001` only during it. `ac9dab2` still asks a failed cursor for an error or all its rows, though no document names its `42000`.
 The rest from `c8033b8` to `4fb8a65` take off marks of expected failure, or check more.
