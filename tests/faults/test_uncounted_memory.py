@@ -133,7 +133,6 @@ def test_a_seal_of_long_values_stays_within_the_limits(start_cluster):
                 expect(not killed, killed)
 
 
-@known_bug("s5: beside one idle REPEATABLE READ transaction, a feed takes the workers' memory without limit")
 def test_an_idle_reader_does_not_make_a_feed_take_memory(start_cluster):
     cluster, dice, rows = start_cluster(workers=1, flags=settings(SMALL_WORKER)), random.Random(1), 8_000_000
     with cluster.connect() as db, contextlib.closing(cluster.connect()) as reader:
@@ -143,18 +142,21 @@ def test_an_idle_reader_does_not_make_a_feed_take_memory(start_cluster):
         copy(db, "t FROM STDIN (MODE delete)", range(0, rows, 12))
         cluster.workers[0].restart()
         reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM other")
-        with staying_within(cluster.workers, SMALL_WORKER_MIB):
+        with memory_limit(cluster.workers, SMALL_WORKER_MIB) as killed:
             for _ in range(1500):
                 copy(db, "t FROM STDIN (MODE delete)", [at + dice.randrange(65536) for at in range(0, rows, 65536)])
+            assert ask(reader, "SELECT count(*) FROM t") == [(rows - len(range(0, rows, 12)),)]
+        assert not killed
 
 
-@known_bug("t13: a transaction of n one-row UPDATEs takes memory by the square of n on every replica")
 def test_a_transaction_of_many_updates_stays_within_the_limits(start_cluster):
     cluster, rows = start_cluster(workers=1, flags=settings(SMALL_WORKER)), 6000
     with contextlib.closing(cluster.connect()) as db:
         db.execute("CREATE TABLE rate (id INT PRIMARY KEY, cents INT) WITH (replicated)")
         db.execute(f"INSERT INTO rate SELECT id, 0 FROM generate_series(1, {rows}) id")
         db.execute("SET statement_timeout = '10s'; BEGIN")
-        with staying_within(cluster.workers, SMALL_WORKER_MIB):
+        with memory_limit(cluster.workers, SMALL_WORKER_MIB) as killed:
             for id in range(1, rows + 1):
                 db.execute(f"UPDATE rate SET cents = cents + 1 WHERE id = {id}")
+            assert ask(db, "SELECT sum(cents) FROM rate") == [(rows,)]
+        assert not killed

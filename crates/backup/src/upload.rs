@@ -166,7 +166,10 @@ impl Upload {
     async fn copy(&self, bucket: Bucket, head: Head, folder: &mut Folder<'_>) -> Result<Option<Listing>> {
         let table = &self.job.table;
         let lacking = |_| Code::Unavailable.error(format!("it lacks bucket {bucket} of \"{}\"", table.name));
-        let contents = self.store.read(table.id, &[(bucket, head)]).map_err(lacking)?.remove(0);
+        let (store, id) = (self.store.clone(), table.id);
+        let read =
+            spawn_blocking(move || store.read(id, &[(bucket, head)])).await.map_err(Error::internal)?;
+        let contents = read.map_err(lacking)?.remove(0);
         let (mut listing, mut with_deletes, mut others) = (Listing::default(), Vec::new(), Vec::new());
         for part in contents.parts().filter(|part| part.live_rows() > 0) {
             let Some(sealed @ PartFile { columns, arrow_bytes, .. }) = part.file() else {

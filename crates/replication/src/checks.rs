@@ -7,8 +7,8 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use berth_protocol::data::{BucketLink, Linked, LinkedSegments};
-use berth_storage::{Store, Verdict};
-use berth_types::{CommitId, ReplicaKey, Result};
+use berth_storage::{Contents, Store, Verdict};
+use berth_types::{Bucket, CommitId, Head, ReplicaKey, Result, TableId};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -130,6 +130,20 @@ impl Replicas {
     /// Makes the heads of these replicas readable that only lack their delete bitmaps.
     pub(crate) async fn derive(&self, keys: impl Iterator<Item = ReplicaKey>) -> Result<()> {
         self.look_up(self.store.underived(keys), |store, _, key| store.derive([key])).await.map(drop)
+    }
+
+    /// As [`Store::read`]. It takes a turn, so that most of those who ask for one head at once find it derived.
+    pub(crate) async fn read_evicted(
+        &self,
+        table: TableId,
+        heads: &[(Bucket, Head)],
+    ) -> Result<Result<Vec<Contents>, Vec<Bucket>>> {
+        let (heads, turn) = (heads.to_vec(), self.checks.turn().await);
+        self.on_disk(move |store| {
+            let _turn = turn;
+            store.read(table, &heads)
+        })
+        .await
     }
 
     async fn look_up<I: Clone + Send + 'static, T: Send + 'static>(

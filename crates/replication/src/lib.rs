@@ -188,7 +188,7 @@ impl Replicas {
         table: TableId,
         heads: &[(Bucket, Head)],
     ) -> Result<Vec<Contents>, Vec<Bucket>> {
-        let missing = match self.store.read(table, heads) {
+        let missing = match self.store.try_read(table, heads) {
             Ok(contents) => return Ok(contents),
             Err(missing) => missing,
         };
@@ -201,7 +201,15 @@ impl Replicas {
             let wants = heads.iter().map(|&(bucket, head)| (key(bucket), head)).collect();
             let _ = tokio::time::timeout(wait, self.obtain(Some(coordinator), wants)).await;
         }
-        self.store.read(table, heads).inspect_err(|_| {
+        let lacking = self.store.lacking(heads.iter().map(|&(bucket, head)| (key(bucket), head)));
+        let read = match self.store.try_read(table, heads) {
+            Err(evicted) if lacking.is_empty() => {
+                self.read_evicted(table, heads).await.unwrap_or(Err(evicted))
+            }
+            Err(_) => Err(lacking.into_iter().map(|(key, _)| key.bucket).collect()),
+            read => read,
+        };
+        read.inspect_err(|_| {
             self.counters.refused_reads.fetch_add(1, Relaxed);
         })
     }

@@ -156,8 +156,9 @@ impl Replicas {
         head: Head,
         seals: Seals,
     ) -> Option<Contents> {
-        let read = || self.store.read_on_seal(key, head, seals.manifest);
-        if let Some(contents) = read() {
+        let read =
+            async || self.on_disk(move |store| store.read_on_seal(key, head, seals.manifest)).await.ok()?;
+        if let Some(contents) = read().await {
             return Some(contents);
         }
         let begin = || {
@@ -172,7 +173,7 @@ impl Replicas {
         };
         let install = self.sealer.installs_for_queries.lock().entry(key).or_insert_with(begin).clone();
         let _ = tokio::time::timeout(INSTALL_WAIT, install).await;
-        read()
+        read().await
     }
 
     /// Never returns. It brings in the seals that were published without this worker.

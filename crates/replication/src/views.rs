@@ -47,7 +47,7 @@ impl Replicas {
             let buckets = self.store.newest(fact_table).into_iter().map(|(bucket, newest)| {
                 // The newest link may be one that never wins.
                 let vote = current.vote(ReplicaKey { table: fact_table, bucket });
-                vote.and_then(|vote| self.store.read(fact_table, &[(bucket, vote.head)]).ok()?.pop())
+                vote.and_then(|vote| self.store.try_read(fact_table, &[(bucket, vote.head)]).ok()?.pop())
                     .unwrap_or(newest)
             });
             Some(HeldView { id: view, fact_table, rollup, buckets: buckets.collect() })

@@ -47,6 +47,7 @@ impl Store {
                 if replicas.get_mut(key).is_some_and(|replica| !replica.collect(*key, intent, now)) {
                     replicas.remove(key);
                 }
+                replicas.entry(*key).and_modify(|replica| replica.evict_over(&self.derived));
             }
         }
         self.forget_shapes(|table| intent.is_dropped(table));
@@ -186,7 +187,7 @@ impl Replica {
     }
 
     fn drop_old_links(&mut self) {
-        let readable = self.entries.iter().enumerate().filter(|(_, entry)| entry.contents.is_some());
+        let readable = self.entries.iter().enumerate().filter(|(_, entry)| entry.is_readable());
         if let Some((oldest, _)) = readable.rev().nth(READ_REPLICA_LINKS) {
             self.keep_from(oldest);
         }
@@ -196,7 +197,7 @@ impl Replica {
         // As it is nearly always: one chain, which lists each segment once.
         let is_one_chain = self.entries.windows(2).all(|pair| pair[1].link.parent == pair[0].link.head);
         if is_one_chain
-            && self.entries.last().is_some_and(|entry| entry.contents.is_some())
+            && self.entries.last().is_some_and(|entry| entry.is_readable())
             && self.entries.iter().map(|entry| entry.link.segments.len()).sum::<usize>()
                 == self.segments.len()
         {

@@ -131,12 +131,20 @@ impl Store {
     }
 
     fn fold(&self, key: ReplicaKey, vote: Vote, reach: Reach, merges: bool) -> Option<Fold> {
+        let head = if reach == Reach::Watermark { vote.watermark } else { vote.head };
+        // A watermark that stays would otherwise be derived again in every pass.
+        let is_done = |entry: &Entry| head != vote.head && entry.link.compacted;
+        let (contents, floor) = self.contents_if(key, head, |replica, entry| {
+            entry.filter(|entry| entry.proof == Proof::Current && !is_done(entry))?;
+            Some(replica.tail(head, &vote.seals).0)
+        })?;
+        let on_floor = self.contents(key, floor)?;
         let replicas = self.replicas.read();
         let replica = replicas.get(&key)?;
-        let head = if reach == Reach::Watermark { vote.watermark } else { vote.head };
-        let entry = replica.entry(head).filter(|entry| entry.proof == Proof::Current)?;
-        let (floor, tail) = replica.tail(head, &vote.seals);
-        let fan_in = FanIn::of(entry.contents.as_ref()?.bytes());
+        let is_unchanged = |it: &&Entry| it.proof == Proof::Current && it.digest() == Some(contents.digest());
+        let entry = replica.entry(head).filter(is_unchanged)?;
+        let (_, tail) = Some(replica.tail(head, &vote.seals)).filter(|(now, _)| *now == floor)?;
+        let fan_in = FanIn::of(contents.bytes());
         let links_min = if vote.watermark == vote.head { 1 } else { fan_in.links() };
         let is_due = match reach {
             Reach::Watermark => {
@@ -166,10 +174,9 @@ impl Store {
             } else {
                 segments.len()
             };
-            let (floor, contents) = (replica.contents(floor)?, entry.contents.clone()?);
             drop(replicas);
             let merged = (is_due || start < segments.len())
-                .then(|| self.merge_tail(floor, &segments, start, &contents))?;
+                .then(|| self.merge_tail(on_floor, &segments, start, &contents))?;
             let merged = merged.inspect_err(|error| tracing::warn!(%error, "cannot compact {key}")).ok()?;
             return Some(self.fold_changes(key, link, merged));
         }

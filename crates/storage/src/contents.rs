@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 use smallvec::SmallVec;
 
+use crate::budget::{Budget, Charge};
 use crate::deleted::Deleted;
 use crate::prefetch::{prefetch, prefetch_line};
 use crate::stored::Segment;
@@ -37,7 +38,26 @@ pub(crate) struct Layer {
     digest: u64,
     /// So many of its first parts are sealed files whose rows skew splits divide by position.
     positional_files: u32,
-    traces: Option<Box<Traces>>,
+    /// It was derived, or one below it was.
+    is_derived: bool,
+    traces: Option<Box<(Traces, Charge)>>,
+}
+
+/// Names contents, down to which copy of a segment each part is, and outlasts them.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Digest(u64);
+
+impl Digest {
+    /// Names the inputs of a derivation of `segments` on top of those contents.
+    pub fn basis(self, segments: &[Arc<Segment>]) -> u64 {
+        segments.iter().fold(self.0, |basis, segment| mix(mix(basis) ^ segment.serial))
+    }
+
+    /// That of [`Contents::with`].
+    pub fn with(self, segments: &[Arc<Segment>]) -> Digest {
+        let parts = segments.iter().map(|segment| Part::new(segment.clone(), None).digest());
+        Digest(parts.fold(self.0, u64::wrapping_add))
+    }
 }
 
 /// What deletes leave besides bitmaps. No scan looks at it.
@@ -172,18 +192,37 @@ impl Contents {
         Contents::default().under(parts.into_iter().collect(), None)
     }
 
-    pub(crate) fn derived(parts: Vec<Part>, traces: Traces) -> Contents {
-        Contents::default().under(parts.into(), Some(Box::new(traces)))
+    /// What it shares with no other contents is charged to `budget`.
+    pub(crate) fn derived(mut parts: Vec<Part>, traces: Traces, budget: &Budget) -> Contents {
+        parts.shrink_to_fit();
+        let bitmaps = parts.iter().flat_map(|part| &part.deleted).filter(|it| Arc::strong_count(it) == 1);
+        let bytes = size_of_val(&parts[..])
+            + bitmaps.map(|deleted| deleted.own_bytes()).sum::<usize>()
+            + (traces.hits.capacity() + traces.markers.capacity()) * size_of::<usize>();
+        Contents::default().under(parts.into(), Some(Box::new((traces, budget.charge(bytes)))))
     }
 
-    fn under(&self, parts: SmallVec<[Part; 2]>, traces: Option<Box<Traces>>) -> Contents {
+    /// Contents that were derived again take the name that later heads know them by.
+    pub(crate) fn named(mut self, digest: Digest) -> Contents {
+        self.top.as_mut().and_then(Arc::get_mut).expect("it is new").digest = digest.0;
+        self
+    }
+
+    pub(crate) fn is_derived(&self) -> bool {
+        self.top().is_some_and(|layer| layer.is_derived)
+    }
+
+    fn under(&self, parts: SmallVec<[Part; 2]>, traces: Option<Box<(Traces, Charge)>>) -> Contents {
         let rows = self.rows() + parts.iter().map(Part::live_rows).sum::<u64>();
         let bytes = self.bytes()
             + parts.iter().map(|part| part.segment.arrow_bytes / u64::from(part.section.count)).sum::<u64>();
-        let digests = parts.iter().map(Part::digest).chain(traces.iter().flat_map(|traces| traces.digests()));
-        let digest = digests.fold(self.top().map_or(0, |layer| layer.digest), u64::wrapping_add);
+        let digests =
+            parts.iter().map(Part::digest).chain(traces.iter().flat_map(|traces| traces.0.digests()));
+        let digest = digests.fold(self.digest().0, u64::wrapping_add);
+        let is_derived = traces.is_some() || self.is_derived();
         let below = Contents { top: self.top.clone(), rows: self.rows, for_scans: None };
-        let top = Some(Arc::new(Layer { parts, below, bytes, digest, traces, positional_files: 0 }));
+        let top =
+            Some(Arc::new(Layer { parts, below, bytes, digest, is_derived, traces, positional_files: 0 }));
         Contents { top, rows, for_scans: None }
     }
 
@@ -229,15 +268,17 @@ impl Contents {
         layers.iter().rev().flat_map(|layer| &layer.parts).cloned().collect()
     }
 
-    /// Names the inputs of a derivation of `segments` on top of these contents, down to which copy of a segment it is.
-    pub(crate) fn basis(&self, segments: &[Arc<Segment>]) -> u64 {
-        let digest = self.top().map_or(0, |layer| layer.digest);
-        segments.iter().fold(digest, |basis, segment| mix(mix(basis) ^ segment.serial))
+    pub(crate) fn digest(&self) -> Digest {
+        Digest(self.top().map_or(0, |layer| layer.digest))
     }
 
     /// Only a layer that has nothing below has any.
     pub(crate) fn traces(&self) -> Option<&Traces> {
-        std::iter::successors(self.top(), |layer| layer.below.top()).last()?.traces.as_deref()
+        std::iter::successors(self.top(), |layer| layer.below.top())
+            .last()?
+            .traces
+            .as_deref()
+            .map(|(it, _)| it)
     }
 
     /// Whether none of its segments has been found damaged.

@@ -17,6 +17,7 @@ use crate::select::Selection;
 
 /// One of Roaring's containers, of 8 KiB at most.
 const BLOCK_ROWS: u32 = 1 << 16;
+const BLOCK_OVERHEAD: usize = 128;
 /// The live rows between two deleted ones are listed so many at a time, so that their number is seldom a branch.
 const LISTED_AT_ONCE: usize = 32;
 
@@ -88,6 +89,13 @@ impl Deleted {
     /// The same of those that are among `rows`.
     pub fn digest_of(&self, rows: Range<u32>) -> u64 {
         digest(self.among(rows))
+    }
+
+    /// The memory that it shares with no other bitmap.
+    pub fn own_bytes(&self) -> usize {
+        let own = self.blocks.iter().flatten().filter(|block| Arc::strong_count(block) == 1);
+        size_of_val(&self.blocks[..])
+            + own.map(|block| BLOCK_OVERHEAD + block.serialized_size()).sum::<usize>()
     }
 
     pub fn insert(&mut self, row: u32) {

@@ -3,10 +3,11 @@
 //! A replica is a set of links, each naming its parent and the segments that it adds. Links and segments
 //! are immutable facts, so the disk may forget any of them: a head is then unreadable, never wrong.
 //! What it cannot read it does not delete, until it holds a good copy of all that it should.
-//! Everything here blocks, except [`Store::read`] and [`Scanner::poll_next`].
+//! Everything here blocks, except [`Store::try_read`] and [`Scanner::poll_next`].
 
 mod batches;
 mod bloom;
+mod budget;
 mod changes;
 mod check;
 mod collect;

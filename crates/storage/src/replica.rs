@@ -10,12 +10,16 @@ use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use crate::Contents;
+use crate::budget::Budget;
+use crate::contents::Digest;
 use crate::memtable::{Memtable, substitute};
-use crate::proof::{Entry, Proof};
+use crate::proof::{Below, Entry, Proof};
 use crate::stored::Segment;
 
 /// Queries read the newest few heads. Older ones would keep old memtables in memory.
 const HEADS_WITH_MEMTABLES: usize = 8;
+/// So many of the heads that were used last keep their contents, whatever other replicas have taken.
+const HEADS_IN_MEMORY_MIN: usize = 6;
 
 #[derive(Default)]
 pub(crate) struct Replica {
@@ -25,6 +29,8 @@ pub(crate) struct Replica {
     /// Seals that may be published, each with the pack that records it.
     pub candidates: Vec<(Link, u64)>,
     pub memtables: Vec<Memtable>,
+    /// Counts the links that it has been given, and the derivations.
+    pub clock: u64,
     /// Read or written since the collector last looked.
     pub used: AtomicBool,
     pub idle_since: Option<Instant>,
@@ -45,12 +51,20 @@ impl Replica {
         self.entries.iter().rfind(|entry| entry.link.head == head)
     }
 
+    pub fn entry_to_read(&self, head: Head) -> Option<&Entry> {
+        self.entry(head).inspect(|entry| entry.touch(self.clock))
+    }
+
+    /// None if they have been evicted, too.
     pub fn contents(&self, head: Head) -> Option<Contents> {
-        if head == Head::EMPTY { Some(Contents::default()) } else { self.entry(head)?.contents.clone() }
+        if head == Head::EMPTY {
+            return Some(Contents::default());
+        }
+        self.entry_to_read(head)?.contents.clone()
     }
 
     pub fn holds(&self, head: Head) -> bool {
-        head == Head::EMPTY || self.entry(head).is_some_and(|entry| entry.contents.is_some())
+        head == Head::EMPTY || self.entry(head).is_some_and(Entry::is_readable)
     }
 
     /// From `head` down, as far as the links go.
@@ -142,6 +156,8 @@ impl Replica {
     pub fn add_link(&mut self, link: Link, pack: u64) {
         let segments = self.listed(&link);
         let mut entry = Entry::new(link, pack, segments.as_deref());
+        self.clock += 1;
+        entry.touch(self.clock);
         entry.prove(self.proved(entry.link.parent), segments.as_deref());
         let position = match self.entries.iter().rposition(|old| old.link.head == entry.link.head) {
             None => self.entries.partition_point(|old| old.link.height <= entry.link.height),
@@ -244,12 +260,13 @@ impl Replica {
         link.segments.iter().map(|&id| self.segment(id).cloned()).collect()
     }
 
-    fn proved(&self, head: Head) -> (Proof, Option<Contents>) {
-        match self.entry(head) {
-            _ if head == Head::EMPTY => (Proof::Current, Some(Contents::default())),
-            Some(entry) => (entry.proof, entry.contents.clone()),
-            None => (Proof::Incomplete, None),
-        }
+    fn proved(&self, head: Head) -> Below {
+        let (proof, contents, digest) = match self.entry(head) {
+            _ if head == Head::EMPTY => (Proof::Current, Some(Contents::default()), Some(Digest::default())),
+            Some(entry) => (entry.proof, entry.contents.clone(), entry.digest()),
+            None => (Proof::Incomplete, None, None),
+        };
+        Below { proof, contents, digest }
     }
 
     /// The lowest link that waits for its contents. Its parent's are current.
@@ -262,8 +279,34 @@ impl Replica {
         let waits = |entry: &Entry| entry.link.head == head && entry.proof == Proof::Waiting;
         if let Some(position) = self.entries.iter().rposition(waits) {
             let entry = &mut self.entries[position];
-            (entry.contents, entry.basis) = (Some(contents), Some(basis));
+            (entry.contents, entry.evicted, entry.basis) = (Some(contents), None, Some(basis));
+            self.clock += 1;
+            entry.touch(self.clock);
             self.prove_from(position);
         }
+    }
+
+    /// `contents` were derived again from a chain that was current.
+    pub fn restore(&mut self, head: Head, contents: Contents) {
+        let awaits = |entry: &&mut Entry| entry.link.head == head && entry.evicted == Some(contents.digest());
+        if let Some(entry) = self.entries.iter_mut().rfind(awaits) {
+            (entry.contents, entry.evicted) = (Some(contents), None);
+            self.clock += 1;
+            entry.touch(self.clock);
+        }
+    }
+
+    /// Those that were used longest ago go first. A seal's stay, since all others are derived from them.
+    pub fn evict_over(&mut self, budget: &Budget) {
+        if !budget.is_exceeded() {
+            return;
+        }
+        let may_go = |entry: &&mut Entry| {
+            entry.link.manifest.is_none() && entry.contents.as_ref().is_some_and(Contents::is_derived)
+        };
+        let mut in_memory = Vec::from_iter(self.entries.iter_mut().filter(may_go));
+        in_memory.sort_by_key(|entry| entry.used_at.load(Relaxed));
+        in_memory.truncate(in_memory.len().saturating_sub(HEADS_IN_MEMORY_MIN));
+        in_memory.into_iter().take_while(|_| budget.is_exceeded()).for_each(Entry::evict);
     }
 }

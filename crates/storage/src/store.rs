@@ -14,6 +14,7 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+use crate::budget::Budget;
 use crate::index::{IndexKey, IndexProgress, Indexes};
 use crate::key_cache::KeyCache;
 use crate::log::files::own_files;
@@ -36,6 +37,8 @@ pub(crate) const CHANGES_PER_LOCK: usize = 256;
 const CHAIN_SLACK: usize = 32;
 /// Lookups of keys may cache one part in so many of what scans may.
 const LOOKUPS_SHARE: usize = 8;
+/// And so much may derived contents take.
+const DERIVED_SHARE: usize = 8;
 
 /// An index in memory of every replica, over the log on disk that holds them.
 pub struct Store {
@@ -44,6 +47,7 @@ pub struct Store {
     pub(crate) replicas: RwLock<FxHashMap<ReplicaKey, Replica>>,
     pub(crate) cache: Arc<Cache>,
     pub(crate) key_cache: KeyCache,
+    pub(crate) derived: Budget,
     pub(crate) indexes: Indexes,
     pub(crate) seal_room: SealRoom,
     pub(crate) merges: AtomicU64,
@@ -124,6 +128,7 @@ impl Store {
             replicas: RwLock::default(),
             cache: Arc::new(Cache::new(cache_bytes)),
             key_cache: KeyCache::new(cache_bytes / LOOKUPS_SHARE),
+            derived: Budget::new(cache_bytes / DERIVED_SHARE),
             seal_room: SealRoom::default(),
             merges: AtomicU64::new(0),
             seals_installed: AtomicU64::new(0),
@@ -176,8 +181,20 @@ impl Store {
         self.cache.disk.load()
     }
 
-    /// Exactly these heads, in order, or the buckets whose heads it cannot prove. Never waits for the disk.
+    /// Exactly these heads, in order, or the buckets whose heads it cannot prove.
     pub fn read(&self, table: TableId, heads: &[(Bucket, Head)]) -> Result<Vec<Contents>, Vec<Bucket>> {
+        let (mut found, mut missing) = (Vec::with_capacity(heads.len()), Vec::new());
+        for &(bucket, head) in heads {
+            match self.contents(ReplicaKey { table, bucket }, head) {
+                Some(contents) => found.push(contents),
+                None => missing.push(bucket),
+            }
+        }
+        if missing.is_empty() { Ok(found) } else { Err(missing) }
+    }
+
+    /// The same, but it refuses the heads whose contents were evicted too. Never waits for the disk.
+    pub fn try_read(&self, table: TableId, heads: &[(Bucket, Head)]) -> Result<Vec<Contents>, Vec<Bucket>> {
         let replicas = self.replicas.read();
         let (mut found, mut missing) = (Vec::with_capacity(heads.len()), Vec::new());
         // In passes, so that the cache misses of many buckets overlap. Counting a reference waits for all before it.
@@ -191,7 +208,7 @@ impl Store {
             let proved = held
                 .iter()
                 .zip(heads)
-                .map(|(replica, (_, head))| (*replica)?.entry(*head)?.contents.as_ref());
+                .map(|(replica, (_, head))| (*replica)?.entry_to_read(*head)?.contents.as_ref());
             let proved: SmallVec<[_; READ_TOGETHER]> =
                 proved.inspect(|contents| _ = contents.map(Contents::prefetch)).collect();
             for (contents, &(bucket, head)) in proved.into_iter().zip(heads) {
@@ -396,7 +413,7 @@ impl Store {
             Depth::Head => replica.chain(head).map(link).collect(),
             Depth::Watermark => {
                 let older = replica.entries.iter().rev().skip_while(|entry| entry.link.head != head);
-                older.filter(|entry| entry.contents.is_some()).map(link).collect()
+                older.filter(|entry| entry.is_readable()).map(link).collect()
             }
         })
     }

@@ -107,6 +107,6 @@ impl<'a> Derivation<'a> {
     }
 
     pub fn finish(self) -> Contents {
-        Contents::derived(self.parts, self.traces)
+        Contents::derived(self.parts, self.traces, &self.store.derived)
     }
 }

@@ -63,6 +63,7 @@ impl Store {
         mut goes_on: impl FnMut() -> bool,
     ) -> Verdict {
         self.derive([key]);
+        let below = self.contents(key, parent);
         let replicas = self.replicas.read();
         let Some(replica) = replicas.get(&key) else { return Verdict::Incomplete };
         if replica.holds(head) {
@@ -71,7 +72,8 @@ impl Store {
         let segments = steps.iter().map(|step| SegmentId::staged(commit, step.ordinal)).collect();
         let height = replica.entry(parent).map_or(0, |entry| entry.link.height) + 1;
         let link = Link { head, parent, height, commit, compacted: false, segments, manifest: None };
-        let Some((below, segments)) = replica.contents(parent).zip(replica.listed(&link)) else {
+        let Some((below, segments)) = below.zip(replica.listed(&link)).filter(|_| replica.holds(parent))
+        else {
             return Verdict::Incomplete;
         };
         let missed =
@@ -79,10 +81,15 @@ impl Store {
                 (Some(unseen), Some(effect)) => Missed::of(replica, unseen, effect.key.is_unique),
                 _ => Some(Missed::default()),
             });
-        let Some(missed) = missed.collect::<Option<Vec<_>>>() else { return Verdict::Abstains };
+        let Some(mut missed) = missed.collect::<Option<Vec<_>>>() else { return Verdict::Abstains };
         drop(replicas);
+        for (missed, step) in missed.iter_mut().zip(steps).filter(|(it, _)| !it.tombstones.is_empty()) {
+            let read = step.unseen.and_then(|unseen| self.contents(key, unseen.read));
+            let Some(read) = read else { return Verdict::Abstains };
+            missed.read = read;
+        }
 
-        let basis = below.basis(&segments);
+        let basis = below.digest().basis(&segments);
         let mut inputs = segments.into_iter().zip(missed).peekable();
         let wanted = std::iter::from_fn(|| inputs.next_if(|_| goes_on()));
         match self.apply_checked(&below, wanted) {
@@ -200,9 +207,6 @@ impl Missed {
                 kind.push(segment.is_sound().then(|| segment.clone())?);
             }
             head = written.parent;
-        }
-        if !missed.tombstones.is_empty() {
-            missed.read = replica.contents(read)?;
         }
         Some(missed)
     }

@@ -6,11 +6,13 @@
 
 use std::sync::Arc;
 
-use berth_types::{Head, Link, ReplicaKey, Result, SealedFile};
+use berth_types::{Error, Head, Link, ReplicaKey, Result, SealedFile};
 
 use super::apply::Derivation;
 use crate::contents::{Part, Traces};
 use crate::deleted::Deleted;
+use crate::proof::{Entry, Proof};
+use crate::replica::Replica;
 use crate::stored::Segment;
 use crate::{Contents, Store};
 
@@ -19,9 +21,10 @@ impl Store {
     /// segment stays unreadable until that is repaired.
     pub fn derive(&self, keys: impl IntoIterator<Item = ReplicaKey>) {
         for key in keys {
-            while let Some((link, below, segments)) = self.next_to_derive(key) {
+            while let Some((link, segments)) = self.next_to_derive(key) {
+                let Some(below) = self.contents(key, link.parent) else { break };
                 match self.apply_all(&link, &below, &segments) {
-                    Ok(contents) => self.settle(key, link.head, below.basis(&segments), contents),
+                    Ok(contents) => self.settle(key, link.head, below.digest().basis(&segments), contents),
                     Err(error) => {
                         tracing::warn!(%error, "cannot work out the deleted rows of {key}");
                         break;
@@ -29,6 +32,55 @@ impl Store {
                 }
             }
         }
+    }
+
+    /// The rows at `head`, which it derives again if they were evicted. None unless it can prove them.
+    pub(crate) fn contents(&self, key: ReplicaKey, head: Head) -> Option<Contents> {
+        self.contents_if(key, head, |_, _| Some(())).map(|(contents, ())| contents)
+    }
+
+    /// The same, with what `look` finds in the replica at the moment whose segments they are made of.
+    pub(crate) fn contents_if<T>(
+        &self,
+        key: ReplicaKey,
+        head: Head,
+        look: impl FnOnce(&Replica, Option<&Entry>) -> Option<T>,
+    ) -> Option<(Contents, T)> {
+        let (replicas, absent) = (self.replicas.read(), Replica::default());
+        let replica = replicas.get(&key).unwrap_or(&absent);
+        replica.touch();
+        let entry = replica.entry(head);
+        let found = look(replica, entry)?;
+        if let Some(contents) = replica.contents(head) {
+            return Some((contents, found));
+        }
+        let (digest, is_current) = (entry?.evicted?, entry?.proof == Proof::Current);
+        let links =
+            Vec::from_iter(replica.chain(head).take_while(|it| it.contents.is_none()).map(|it| &it.link));
+        let lowest = Link::clone(links.last()?);
+        let (below, first) = (replica.contents(lowest.parent)?, replica.listed(&lowest)?);
+        let later =
+            links.iter().rev().skip(1).map(|link| replica.listed(link)).collect::<Option<Vec<_>>>()?;
+        drop(replicas);
+
+        let derive = || {
+            let below = self.apply_all(&lowest, &below, &first)?;
+            let mut derivation = Derivation::new(self, &below);
+            drop(below);
+            later.iter().flatten().try_for_each(|segment| derivation.apply(segment).map(drop))?;
+            Ok(derivation.finish())
+        };
+        let warn = |error: &Error| tracing::warn!(%error, "cannot work out the deleted rows of {key}");
+        let contents = derive().inspect_err(warn).ok()?;
+        if !is_current {
+            return Some((contents, found));
+        }
+        let contents = contents.named(digest);
+        if let Some(replica) = self.replicas.write().get_mut(&key) {
+            replica.restore(head, contents.clone());
+            replica.evict_over(&self.derived);
+        }
+        Some((contents, found))
     }
 
     /// On as many threads as there are cores, since nothing else runs yet.
@@ -52,11 +104,11 @@ impl Store {
         keys.into_iter().filter(waits).collect()
     }
 
-    fn next_to_derive(&self, key: ReplicaKey) -> Option<(Link, Contents, Vec<Arc<Segment>>)> {
+    fn next_to_derive(&self, key: ReplicaKey) -> Option<(Link, Vec<Arc<Segment>>)> {
         let replicas = self.replicas.read();
         let replica = replicas.get(&key)?;
         let link = replica.next_to_derive()?;
-        Some((link.clone(), replica.contents(link.parent)?, replica.listed(link)?.into_vec()))
+        Some((link.clone(), replica.listed(link)?.into_vec()))
     }
 
     fn apply_all(&self, link: &Link, below: &Contents, segments: &[Arc<Segment>]) -> Result<Contents> {
@@ -68,7 +120,7 @@ impl Store {
             };
             let parts = manifest.files.iter().zip(segments).map(part).collect::<Result<_>>()?;
             let markers = segments[manifest.files.len()..].to_vec();
-            return Ok(Contents::derived(parts, Traces { hits: Vec::new(), markers }));
+            return Ok(Contents::derived(parts, Traces { hits: Vec::new(), markers }, &self.derived));
         }
         let mut derivation = Derivation::new(self, below);
         segments.iter().try_for_each(|segment| derivation.apply(segment).map(drop))?;
@@ -79,6 +131,7 @@ impl Store {
     pub(super) fn settle(&self, key: ReplicaKey, head: Head, basis: u64, contents: Contents) {
         if let Some(replica) = self.replicas.write().get_mut(&key) {
             replica.settle(head, basis, contents);
+            replica.evict_over(&self.derived);
         }
     }
 }

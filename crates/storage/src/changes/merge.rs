@@ -198,7 +198,8 @@ impl Store {
         tail.parts.extend(rows.map(|segment| Part::new(segment.clone(), None)));
         tail.traces.markers.extend(merged.iter().filter(|segment| segment.is_marker()).cloned());
         tail.kept.extend(merged);
-        self.settle(key, head, tail.floor.basis(&tail.kept), Contents::derived(tail.parts, tail.traces));
+        let contents = Contents::derived(tail.parts, tail.traces, &self.derived);
+        self.settle(key, head, tail.floor.digest().basis(&tail.kept), contents);
     }
 }
 

@@ -142,12 +142,14 @@ impl Store {
 
     /// The base's link, its contents, and the seal that those stand on.
     fn base(&self, key: ReplicaKey, seals: &Seals) -> Option<(Link, Contents, Option<Link>)> {
-        let replicas = self.replicas.read();
-        let (replica, head) = (replicas.get(&key)?, seals.next_base?);
-        // Other contents have the right rows, but perhaps not in the files of that manifest.
-        let entry = replica.entry(head).filter(|entry| entry.proof == Proof::Current)?;
-        let before = Some(&replica.chain(head).last()?.link).filter(|link| link.manifest.is_some()).cloned();
-        Some((entry.link.clone(), entry.contents.clone()?, before))
+        let head = seals.next_base?;
+        let (contents, (link, before)) = self.contents_if(key, head, |replica, entry| {
+            // Other contents have the right rows, but perhaps not in the files of that manifest.
+            let entry = entry.filter(|entry| entry.proof == Proof::Current)?;
+            let before = Some(&replica.chain(head).last()?.link).filter(|link| link.manifest.is_some());
+            Some((entry.link.clone(), before.cloned()))
+        })?;
+        Some((link, contents, before))
     }
 
     /// Records them as candidates, unsynced.

@@ -53,14 +53,14 @@ impl Store {
     }
 
     /// The rows at `head`, for skew splits that divide sealed files by position. None unless they are made of this very
-    /// seal's files. Never waits for the disk.
+    /// seal's files.
     pub fn read_on_seal(&self, key: ReplicaKey, head: Head, id: ManifestId) -> Option<Contents> {
-        let replicas = self.replicas.read();
-        let replica = replicas.get(&key)?;
-        let entry = replica.entry(head).filter(|entry| entry.proof == Proof::Current)?;
-        let seal = &replica.chain(head).last()?.link;
-        seal.manifest.as_ref().filter(|manifest| manifest.id == id)?;
-        Some(entry.contents.as_ref()?.with_positional_files(&seal.segments))
+        let (contents, files) = self.contents_if(key, head, |replica, entry| {
+            entry.filter(|entry| entry.proof == Proof::Current)?;
+            let seal = &replica.chain(head).last()?.link;
+            seal.manifest.as_ref().filter(|manifest| manifest.id == id).map(|_| seal.segments.clone())
+        })?;
+        Some(contents.with_positional_files(&files))
     }
 
     /// The seals of this generation whose files are all here. Never waits for the disk.
