@@ -17,7 +17,7 @@ from host import ends_within, is_healthy, start
 from insults import CHANGES, DOCUMENT_INSULTS, INSULTS
 from refreshing import cancelled_after
 
-LIMITS = ["memory", "cache", "load-memory"]
+LIMITS = ["memory", "cache"]
 ROOM_BYTES = 256 << 20
 LIMIT_S = 3
 FREED_WITHIN_S = 10
@@ -52,9 +52,9 @@ def cpu_s(nodes):
 
 def limit_bytes(node):
     settings = tomllib.loads(Path(node["argv"][-1]).read_text())
-    memory, cache, loads = (int(settings.get(name, "0").removesuffix("MiB")) << 20 for name in LIMITS)
+    memory, cache = (int(settings.get(name, "0").removesuffix("MiB")) << 20 for name in LIMITS)
     quick_planners = memory // 4 if node["role"] == "coordinator" else 0
-    return memory + cache + loads + quick_planners + ROOM_BYTES
+    return memory + cache + quick_planners + ROOM_BYTES
 
 
 @contextlib.contextmanager
@@ -168,7 +168,7 @@ def hostile(host, _clients, _rounds):
 
 
 def hostile_writer(host, _clients, _rounds):
-    """The same with JSON and regular expressions, and then with changes to rows. Set `load-memory` too."""
+    """The same with JSON and regular expressions, and then with changes to rows."""
     coordinator = create(host)
     create_notes(host)
     five_at_once(host, coordinator["reader_url"], DOCUMENT_INSULTS)

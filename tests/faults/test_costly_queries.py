@@ -16,7 +16,7 @@ from cluster import Cluster, wait_until
 from known_bugs import expect, known_bug
 
 MEMORY_MIB, CACHE_MIB, SLACK_MIB = 256, 64, 256
-COORDINATOR_PEAK_MIB = 1024
+COORDINATOR_PEAK_MIB = 512 + SLACK_MIB
 ROWS = 400_000
 # A query that names one of these runs in a planner process.
 CATALOG = "(SELECT count(*) FROM pg_am) AS catalog"

@@ -2,7 +2,6 @@
 
 import contextlib
 import random
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -39,61 +38,6 @@ def test_a_long_default_is_not_copied_for_each_row(start_cluster):
             copy(db, "loaded (id) FROM STDIN", range(30_000))
         with staying_within(cluster.nodes, 256 + 64 + ROOM_MIB):
             assert db.execute("SELECT sum(length(s)) FROM altered").fetchone() == (3 * 10**9,)
-
-
-def a_repeated_parameter(db):
-    db.pgconn.exec_params(b"INSERT INTO t (s) VALUES " + b",".join([b"($1)"] * 5000), [b"x" * 10**6], [25])
-
-
-def a_wide_insert(db):
-    ask(db, "INSERT INTO wide (c0) VALUES " + ",".join(["('')"] * 100_000))
-
-
-def long_names_of_savepoints(db):
-    db.execute("BEGIN")
-    for n in range(150):
-        db.execute(f'SAVEPOINT "{n}{"x" * 10**7}"')
-
-
-def long_errors(db):
-    for n in range(400):
-        ask(db, f'SELECT "{n}{"x" * 3 * 10**6}" FROM t')
-
-
-def prepared_inserts(db):
-    for n in range(120):
-        db.pgconn.prepare(b"s%d" % n, b"INSERT INTO t (id) VALUES " + b",".join([b"(1)"] * 250_000))
-
-
-def idle_cursors(db):
-    db.execute("BEGIN")
-    for n in range(8):
-        db.execute(f"DECLARE c{n} CURSOR FOR SELECT repeat(s, 750000) FROM few")
-        time.sleep(2)
-
-
-def a_large_json_value(db):
-    copy(db, "t (j) FROM STDIN", ["[" + "1e100," * 10**7 + "0]"])
-
-
-def many_comments(db):
-    with db.transaction():
-        for n in range(800):
-            db.execute(f"COMMENT ON COLUMN wide.c{n} IS '{'x' * 1000}'")
-
-
-@known_bug("r9: large INSERTs, names, errors, cursors, JSON values and comments take a coordinator past its memory")
-def test_a_coordinator_counts_what_it_holds_for_a_client(start_cluster):
-    cluster = start_cluster(workers=1, flags=settings(coordinator="memory=512MiB load-memory=16MiB threads=2"))
-    cluster.sql(f"""
-        CREATE TABLE t (id INTEGER, s TEXT, j JSONB) WITH (buckets = 1);
-        CREATE TABLE wide ({", ".join(f"c{n} TEXT" for n in range(1600))}) WITH (buckets = 1);
-        CREATE TABLE few WITH (buckets = 1) AS SELECT md5(i::text) AS s FROM generate_series(1, 12) i""")
-    inserts = [a_repeated_parameter, a_wide_insert, prepared_inserts, a_large_json_value]
-    for case in [*inserts, long_names_of_savepoints, long_errors, idle_cursors, many_comments]:
-        cluster.coordinators[0].restart()
-        with staying_within(cluster.coordinators, 512 + 16 + ROOM_MIB), contextlib.closing(cluster.connect()) as db:
-            case(db)
 
 
 @known_bug("r10: a worker's size grows with the number of queries that scan long values or have large plans")

@@ -44,7 +44,13 @@ pub fn check_definition_size(table: &Table) -> Result<()> {
 /// The memory that a transaction takes with these edits, and then to commit them. Fails if they are too large for that.
 pub fn memory_for_edits(edits: &[Edit]) -> Result<usize> {
     match encoded_bytes(edits) {
-        encoded @ ..=EDITS_BYTES_MAX => Ok(2 * (encoded + size_of_val(edits))),
+        encoded @ ..=EDITS_BYTES_MAX => {
+            let columns = edits.iter().map(|edit| match edit {
+                Edit::Alter { after, .. } => size_of_val(&after.columns[..]),
+                _ => 0,
+            });
+            Ok(2 * (encoded + size_of_val(edits) + columns.sum::<usize>()))
+        }
         _ => Err(Code::TooComplex.error(format!(
             "a transaction's changes to definitions and grants may have {} MiB together: commit them in parts",
             EDITS_BYTES_MAX >> 20

@@ -35,8 +35,8 @@ pub struct Charge {
 }
 
 impl Quotas {
-    pub fn new(memory: Memory, memory_bytes: usize) -> Quotas {
-        Quotas { memory, user_bytes_max: memory_bytes / 2, by_user: Mutex::default() }
+    pub fn new(memory: Memory, user_bytes_max: usize) -> Quotas {
+        Quotas { memory, user_bytes_max, by_user: Mutex::default() }
     }
 
     pub fn of(&self, user: &str) -> Quota {
@@ -88,6 +88,11 @@ impl Charge {
 
     pub fn grow_to(&mut self, bytes: usize) -> Result<()> {
         if bytes > self.bytes() { self.grow(bytes - self.bytes()) } else { Ok(()) }
+    }
+
+    pub fn resize(&mut self, bytes: usize) -> Result<()> {
+        self.shrink_to(bytes);
+        self.grow_to(bytes)
     }
 
     pub fn shrink_to(&mut self, bytes: usize) {

@@ -38,6 +38,9 @@ use crate::sessions::Sessions;
 const STACK_BYTES: usize = 64 << 20;
 /// Compiled views may take this part of its memory.
 const MEMORY_OVER_VIEWS: usize = 16;
+/// And so may kept plans.
+const MEMORY_OVER_PLANS: usize = 16;
+const PLANS_BYTES_MAX: usize = 256 << 20;
 
 pub struct Config {
     pub name: String,
@@ -48,7 +51,7 @@ pub struct Config {
     pub program: PathBuf,
     /// For planning and merging.
     pub threads: usize,
-    /// For slow planning, all merges, and all that is held for clients, together.
+    /// For loads, kept plans, compiled views, slow planning, all merges, and all that is held for clients, together.
     pub memory_bytes: usize,
     pub limits: Limits,
     pub controller: berth_controller::Config,
@@ -129,10 +132,15 @@ impl Coordinator {
         } = config;
         let incarnation = Incarnation(rand::random());
         let compute = compute_pool(threads)?;
-        let memory = Memory::new(memory_bytes, data_dir.join("spill"))?;
+        let views_bytes = memory_bytes / MEMORY_OVER_VIEWS;
+        let plans_bytes = (memory_bytes / MEMORY_OVER_PLANS).min(PLANS_BYTES_MAX);
+        let shared_bytes = memory_bytes
+            .checked_sub(writer.peak_bytes() + views_bytes + plans_bytes)
+            .expect("loads are given a part of the memory");
+        let memory = Memory::new(shared_bytes, data_dir.join("spill"))?;
         let planners =
             Planners::new(program, threads, (memory.clone(), memory_bytes), limits.admission.wait_max);
-        let compilations = Compilations::new(planners.clone(), memory_bytes / MEMORY_OVER_VIEWS);
+        let compilations = Compilations::new(planners.clone(), views_bytes);
         let (fleet, admission) = (Fleet::new(network.clone()), Admission::new(limits.admission.clone()));
         let flights = Flights::new(limits.admission.waiting_max, limits.result_cache_bytes);
         let controller = Controller::new(catalog.clone(), network.clone(), incarnation, controller);
@@ -153,9 +161,9 @@ impl Coordinator {
             repeats: Repeats::new(),
             flights,
             dashboards: Dashboards::default(),
-            plans: Plans::new(planners.clone(), compilations.clone(), compute.clone()),
+            plans: Plans::new(planners.clone(), compilations.clone(), compute.clone(), plans_bytes),
             health_check: HealthCheck::start(planners.clone(), compute.clone()),
-            quotas: Quotas::new(memory.clone(), memory_bytes),
+            quotas: Quotas::new(memory.clone(), (memory_bytes / 2).min(shared_bytes / 5 * 4)),
             limits,
             history: History::default(),
             callers: Callers::default(),

@@ -25,7 +25,6 @@ use crate::dashboards::shape;
 use crate::planners::{Job, Planners, Reply};
 use crate::repeats::Fingerprint;
 
-const CACHE_BYTES: u64 = 256 << 20;
 /// A decoded plan is about this many times the size of its encoding.
 const DECODED_OVER_ENCODED: u64 = 8;
 
@@ -99,9 +98,14 @@ impl Key {
 }
 
 impl Plans {
-    pub fn new(planners: Arc<Planners>, compilations: Arc<Compilations>, compute: Handle) -> Plans {
+    pub fn new(
+        planners: Arc<Planners>,
+        compilations: Arc<Compilations>,
+        compute: Handle,
+        cache_bytes: usize,
+    ) -> Plans {
         Plans {
-            cache: Cache::with_weighter(8192, CACHE_BYTES, ByBytes),
+            cache: Cache::with_weighter(8192, cache_bytes as u64, ByBytes),
             shapes: Arc::new(QueryShapes::new()),
             planners,
             compilations,
@@ -215,6 +219,13 @@ impl Planned {
             change: plan.change,
             graph: Arc::new(graph),
         })
+    }
+
+    /// Its programs are held as they are and encoded, and one that merges is decoded too.
+    pub fn bytes(&self) -> usize {
+        let merge = self.programs.last().filter(|_| self.merge.is_some());
+        2 * self.programs.iter().map(Bytes::len).sum::<usize>()
+            + merge.map_or(0, |merge| merge.len() * (DECODED_OVER_ENCODED as usize - 2))
     }
 
     /// Whether any two runs at one version may as well give the same rows.

@@ -29,7 +29,7 @@ use crate::plans::Planned;
 use crate::records::Live;
 use crate::results::Shared;
 use crate::workers::Workers;
-use crate::{Answer, Coordinator, Mode, Request, Settings, Source, explain};
+use crate::{Answer, Charge, Coordinator, Mode, Request, Settings, Source, explain};
 
 /// A query that is expected to take this much CPU is profiled unasked, for the console. A dashboard takes less.
 const PROFILED_COST_US_MIN: u64 = 500_000;
@@ -52,6 +52,7 @@ struct Admitted {
     execution: QueryExecution,
     /// Lets lost rows be made again. It is given up once the last row has left the workers.
     pinned: Option<Pin>,
+    _plan_charge: Charge,
 }
 
 /// Keeps what a query reads on the workers.
@@ -110,7 +111,7 @@ impl Coordinator {
             live.record().totals.rows = first.iter().map(|batch| batch.num_rows() as u64).sum();
             while request.mode == Mode::Analyze && !admitted.execution.outbox.is_finished() {
                 admitted.execution.step().await?;
-                while let Some(batch) = admitted.execution.outbox.pop()? {
+                while let Some((batch, _)) = admitted.execution.outbox.pop()? {
                     live.record().totals.rows += batch.num_rows() as u64;
                 }
             }
@@ -133,10 +134,12 @@ impl Coordinator {
             Ok((answer, (!admitted.execution.outbox.is_finished()).then_some(admitted)))
         };
         match bounds.enforce(answering).await {
-            Ok((answer, Some(admitted))) => Ok(Answer {
-                batches: answer.batches.chain(pass_on(admitted, bounds, answer.reading.clone())).boxed(),
-                ..answer
-            }),
+            Ok((mut answer, Some(admitted))) => {
+                let first_charge = answer.charge.take();
+                let first = answer.batches.inspect(move |_| _ = &first_charge);
+                let batches = first.chain(pass_on(admitted, bounds, answer.reading.clone())).boxed();
+                Ok(Answer { batches, ..answer })
+            }
             whole => {
                 live.end(&whole);
                 whole.map(|(answer, _)| answer)
@@ -321,6 +324,7 @@ impl Coordinator {
         flight: Option<&Flight<'_>>,
     ) -> Result<Admitted> {
         let Request { settings, user, edits, version, .. } = request;
+        let _plan_charge = self.quota(user).charge(planned.bytes())?;
         let estimate_us = |ns_per_row| {
             let (sizes, workers) = (planned.sizes(&snapshot, ns_per_row), snapshot.workers.len());
             berth_scheduler::supervisor::estimate_us(&planned.graph, &sizes, FIXED_COST_US.into(), workers)
@@ -379,7 +383,7 @@ impl Coordinator {
             self.quota(user),
             is_profiled,
         );
-        Ok(Admitted { execution, pinned })
+        Ok(Admitted { execution, pinned, _plan_charge })
     }
 
     async fn check_grants(&self, request: &Request, planned: &Planned, read: &Snapshot) -> Result<()> {
@@ -415,20 +419,26 @@ fn needs_view(planned: &Planned, writes: &Transaction, request: &Request) -> boo
 
 /// A task of its own runs the rest of the query, so that the bounds hold even if the client stops reading.
 fn pass_on(mut admitted: Admitted, bounds: Bounds, client: Arc<Notify>) -> Batches {
-    let (batches, mut received) = mpsc::channel::<RecordBatch>(1);
+    let (batches, received) = mpsc::channel(1);
     let reading = AbortOnDropHandle::new(tokio::spawn(async move {
         let outcome = bounds.enforce(admitted.feed(batches, &client)).await;
         admitted.execution.live.end(&outcome);
-        outcome
+        outcome.map(|()| admitted.execution.outbox.last_charge())
     }));
     // The channel also closes on an error, so its end alone is no success.
     let failure =
         stream::once(reading).filter_map(|ended| async { ended.map_err(Error::internal).flatten().err() });
-    stream::poll_fn(move |context| received.poll_recv(context)).map(Ok).chain(failure.map(Err)).boxed()
+    // A batch is charged until the next is asked for.
+    let rows = stream::unfold((received, None), async |(mut received, last_charge)| {
+        drop(last_charge);
+        let (batch, charge) = received.recv().await?;
+        Some((Ok(batch), (received, Some(charge))))
+    });
+    rows.chain(failure.map(Err)).boxed()
 }
 
 impl Admitted {
-    async fn feed(&mut self, batches: mpsc::Sender<RecordBatch>, client: &Notify) -> Result<()> {
+    async fn feed(&mut self, batches: mpsc::Sender<(RecordBatch, Charge)>, client: &Notify) -> Result<()> {
         let execution = &mut self.execution;
         let mut unread_since = Instant::now();
         let mut has_read = pin!(client.notified());
@@ -447,9 +457,9 @@ impl Admitted {
             tokio::select! {
                 biased;
                 Ok(room) = batches.reserve(), if has_rows => {
-                    let batch = execution.outbox.pop()?.expect("it has rows");
+                    let (batch, charge) = execution.outbox.pop()?.expect("it has rows");
                     execution.live.record().totals.rows += batch.num_rows() as u64;
-                    room.send(batch);
+                    room.send((batch, charge));
                     unread_since = Instant::now();
                 }
                 () = &mut has_read => {

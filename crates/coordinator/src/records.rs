@@ -239,7 +239,9 @@ fn bytes(record: &QueryRecord) -> usize {
         .iter()
         .map(|fragment| fragment.outline.len() + size_of_val(&fragment.operators[..]))
         .sum();
-    OVERHEAD_BYTES + record.text.len() + outlines + size_of_val(&record.attempts[..])
+    let error = if let QueryState::Failed(error) = &record.state { error.message.len() } else { 0 };
+    let texts = record.text.len() + record.user.len() + record.application.len() + error;
+    OVERHEAD_BYTES + texts + outlines + size_of_val(&record.attempts[..])
 }
 
 fn has_ended(record: &QueryRecord) -> bool {

@@ -243,6 +243,12 @@ impl Settings {
         names.filter_map(|name| Some((name, self.get(name).ok()?)))
     }
 
+    /// What a clone takes, roughly.
+    pub fn bytes(&self) -> usize {
+        let texts = self.changed.values().chain(self.query.search_path().schemas.iter());
+        size_of::<Settings>() + texts.map(|text| 64 + text.len()).sum::<usize>()
+    }
+
     pub fn application_name(&self) -> &str {
         self.changed.get("application_name").map_or("", String::as_str)
     }

@@ -28,10 +28,10 @@ async fn frontend_with_certificate() -> (Arc<Frontend>, TempDir) {
         // These tests plan nothing.
         program: "/bin/false".into(),
         threads: 1,
-        memory_bytes: 1 << 20,
+        memory_bytes: 16 << 20,
         limits: Default::default(),
         controller: berth_controller::Config::default(),
-        writer: Default::default(),
+        writer: berth_writer::Config { memory_bytes: 1 << 20, threads: 1 },
     };
     let catalog = Catalog::embedded(&folder.path().join("catalog")).await.unwrap();
     let network = Network::new(HERE, Security::plain("test"));

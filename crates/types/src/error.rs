@@ -147,8 +147,16 @@ impl Code {
         }
     }
 
+    /// A message may quote anything that a client has sent, and is kept in many places. So a long one loses its middle.
     pub fn error(self, message: impl Into<String>) -> Error {
-        Error { code: self, message: message.into() }
+        const END_BYTES: usize = 4 << 10;
+        let mut message: String = message.into();
+        if message.len() > 3 * END_BYTES {
+            let start = &message[..message.floor_char_boundary(END_BYTES)];
+            message =
+                [start, " ... ", &message[message.ceil_char_boundary(message.len() - END_BYTES)..]].concat();
+        }
+        Error { code: self, message }
     }
 }
 

@@ -51,6 +51,13 @@ pub struct Config {
     pub threads: usize,
 }
 
+impl Config {
+    /// All that loads may hold: their rows, and the copies that encoding makes.
+    pub fn peak_bytes(&self) -> usize {
+        2 * self.memory_bytes
+    }
+}
+
 impl Default for Config {
     fn default() -> Self {
         Config {

@@ -1,12 +1,17 @@
 //! A bulk load: a transaction too large to keep in memory. It fills one buffer while earlier ones are encoded and
 //! staged. A transaction that reads its own changes has one too, however small it is.
+//!
+//! A buffer's fair share shrinks as other loads begin. One that is left over its share is flushed even if its client
+//! sends nothing more, so idle loads together keep a third of the memory at most.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use berth_catalog::{Snapshot, VersionGuard};
 use berth_types::{CommitId, Error, Result, TableId};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::task::JoinSet;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::Context;
 use crate::additions::{Additions, Imported};
@@ -19,6 +24,14 @@ use crate::view::PrivateHeads;
 
 /// Up to here a transaction's rows travel with its links, and need none of the loads' memory.
 pub(crate) const SMALL_BYTES_MAX: usize = 1 << 20;
+
+const REVIEW_EVERY: Duration = Duration::from_millis(250);
+
+/// A load, with the task that keeps it to its share between its transaction's calls.
+pub(crate) struct TendedLoad {
+    pub load: Arc<Mutex<BulkLoad>>,
+    _tending: AbortOnDropHandle<()>,
+}
 
 pub(crate) struct BulkLoad {
     context: Arc<Context>,
@@ -40,8 +53,38 @@ struct Staged {
     staging: Staging,
 }
 
+impl TendedLoad {
+    pub fn new(context: Arc<Context>) -> TendedLoad {
+        let load = Arc::new(Mutex::new(BulkLoad::new(context)));
+        TendedLoad { _tending: AbortOnDropHandle::new(tokio::spawn(tend(Arc::downgrade(&load)))), load }
+    }
+
+    pub async fn into_load(self) -> OwnedMutexGuard<BulkLoad> {
+        drop(self._tending);
+        self.load.lock_owned().await
+    }
+}
+
+async fn tend(load: Weak<Mutex<BulkLoad>>) {
+    loop {
+        tokio::time::sleep(REVIEW_EVERY).await;
+        let Some(load) = load.upgrade() else { return };
+        if let Ok(mut load) = load.try_lock()
+            && load.buffer.bytes() > load.fair_share.buffer_bytes()
+            && let Ok(open) = load.take_open().await
+        {
+            load.open = Some(open);
+            if let Err(error) = load.flush().await {
+                // It is an earlier flush's, and the transaction must still hear of it. Its rows are of no more use.
+                (load.buffer, load.reserved) = Default::default();
+                load.flushes.spawn(async { Err(error) });
+            }
+        }
+    }
+}
+
 impl BulkLoad {
-    pub fn new(context: Arc<Context>) -> BulkLoad {
+    fn new(context: Arc<Context>) -> BulkLoad {
         BulkLoad {
             fair_share: context.memory.fair_share(),
             context,
@@ -107,7 +150,11 @@ impl BulkLoad {
         Ok(open)
     }
 
-    pub async fn commit(mut self, terms: Terms, interrupt: impl Future<Output = Error>) -> Result<Committed> {
+    pub async fn commit(
+        &mut self,
+        terms: Terms,
+        interrupt: impl Future<Output = Error>,
+    ) -> Result<Committed> {
         let (context, mut _guard) = (self.context.clone(), None);
         let contents = async {
             self.flush_all_but_a_little().await?;

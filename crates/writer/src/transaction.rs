@@ -19,7 +19,7 @@ use berth_types::{Code, CommitId, Error, Result, Table, TableId, Version};
 use crate::commit::Conditions;
 use crate::definition::Definition;
 use crate::ids::{OpenCommit, nothing_committed};
-use crate::load::{BulkLoad, SMALL_BYTES_MAX};
+use crate::load::{BulkLoad, SMALL_BYTES_MAX, TendedLoad};
 use crate::rows::Rows;
 use crate::runner::{self, Committed, Contents, Terms};
 use crate::{Imported, TableSpec, View, Writer, group_commit, witnesses};
@@ -50,7 +50,7 @@ enum State {
     /// All of its rows are in `first_rows`, and only there.
     Small,
     /// It has grown, or has read its own changes.
-    Loading(Box<BulkLoad>),
+    Loading(TendedLoad),
     /// Some of its rows are missing, so it must never commit.
     Failed(Error),
 }
@@ -85,6 +85,11 @@ impl Transaction {
     /// Its DDL so far, for [`berth_catalog::Snapshot::as_edited`].
     pub fn edits(&self) -> &[Edit] {
         &self.edits
+    }
+
+    /// Of the rows that it keeps outside the loads' memory.
+    pub fn kept_bytes(&self) -> usize {
+        self.first_bytes
     }
 
     /// The tables that it has added rows to, and not dropped since.
@@ -247,6 +252,18 @@ impl Transaction {
         self.edits.push(Edit::Alter { before, after });
     }
 
+    /// Makes one of its last two edits, if the last only changes comments of the table that the other alters. Each has
+    /// the whole definition, and tools comment on every column. `savepoint` is its last.
+    pub fn merge_comments(&mut self, savepoint: Option<Savepoint>) {
+        let unsaved = &mut self.edits[savepoint.map_or(0, |savepoint| savepoint.edits)..];
+        let [.., Edit::Alter { after: merged, .. }, Edit::Alter { before, after }] = unsaved else { return };
+        let (comment, column_comments) = (after.comment.clone(), after.column_comments.clone());
+        if merged == before && **after == (Table { comment, column_comments, ..Table::clone(before) }) {
+            *merged = after.clone();
+            self.edits.pop();
+        }
+    }
+
     /// The commit fails if another changes the table's rows after `since`.
     pub fn lock_table(&mut self, table: TableId, since: Version) {
         // Nobody else can write to one that only this transaction sees.
@@ -401,14 +418,15 @@ impl Transaction {
         let interrupted =
             State::Failed(Code::Cancelled.error("the transaction was interrupted; nothing was committed"));
         let (load, backlog) = match std::mem::replace(&mut self.state, interrupted) {
-            State::Small => (Ok(Box::new(BulkLoad::new(self.writer.context.clone()))), self.small_rows()),
+            State::Small => (Ok(TendedLoad::new(self.writer.context.clone())), self.small_rows()),
             State::Loading(load) => (Ok(load), Rows::default()),
             State::Failed(error) => (Err(error), Rows::default()),
         };
         let outcome = async {
-            let mut load = load?;
+            let tended = load?;
+            let mut load = tended.load.clone().lock_owned().await;
             load.append(backlog).await?;
-            Ok((work(&mut load).await?, load))
+            Ok((work(&mut load).await?, tended))
         };
         let (outcome, load) =
             outcome.await.inspect_err(|error: &Error| self.state = State::Failed(error.clone()))?;
@@ -495,7 +513,7 @@ impl Transaction {
         let made = |version| Committed { version, is_repeat: false };
         match self.state {
             State::Failed(error) => Err(error),
-            State::Loading(load) if !is_small => load.commit(terms, interrupt).await,
+            State::Loading(tended) if !is_small => tended.into_load().await.commit(terms, interrupt).await,
             _ if is_plain && rest.is_empty() => Ok(made(context.catalog.cached().version)),
             _ if is_plain => {
                 group_commit::join(&self.writer.small_commits, rest, terms.conditions.premises, interrupt)

@@ -16,6 +16,8 @@ use crate::credentials::Holder;
 use crate::{host, settings};
 
 const LOAD_MEMORY_DEFAULT_MAX: usize = 3 << 30;
+const MEMORY_OVER_LOADS_DEFAULT: usize = 8;
+const MEMORY_OVER_LOADS_MIN: usize = 6;
 /// A coordinator may start during an election, or before etcd does.
 const ETCD_WAIT_MAX: Duration = Duration::from_secs(45);
 
@@ -43,12 +45,12 @@ pub struct Args {
     /// Threads that plan, merge and load [default: one for each core]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
-    /// Memory for planning, merges, and clients' requests and unread results, such as 16GiB [default: 45% of the
-    /// machine's]
+    /// Memory for planning, merges, loads, and clients' requests and unread results, such as 16GiB [default: 45% of
+    /// the machine's]
     #[arg(long, value_parser = settings::bytes)]
     memory: Option<usize>,
-    /// Memory for the rows of all loads together. More makes larger segments [default: an eighth of the
-    /// machine's, up to 3GiB]
+    /// The part of --memory for the rows of all loads together, a sixth at most. As much again is set aside to encode
+    /// them. More makes larger segments [default: an eighth, up to 3GiB]
     #[arg(long, value_parser = settings::bytes)]
     load_memory: Option<usize>,
     /// How long to go on with running queries after SIGTERM
@@ -78,6 +80,7 @@ async fn serve(args: Args, threads: usize) -> Result<()> {
     let http = node.reserve(args.http_port, "--http-port")?;
     let frontend_config = frontend_config(&args)?;
     let advertise = args.advertise.address(server.address()).await?;
+    let memory_bytes = args.memory.unwrap_or(host::memory_bytes()? / 100 * 45);
     let config = berth_coordinator::Config {
         name: node.name.clone(),
         data_dir: node.data_dir.clone(),
@@ -86,17 +89,12 @@ async fn serve(args: Args, threads: usize) -> Result<()> {
         // Still this build, even if the file has been replaced.
         program: "/proc/self/exe".into(),
         threads,
-        memory_bytes: args.memory.unwrap_or(host::memory_bytes()? / 100 * 45),
+        memory_bytes,
         limits: args.limits.queries(),
         controller: args.limits.controller(),
-        writer: berth_writer::Config {
-            memory_bytes: args
-                .load_memory
-                .unwrap_or((host::memory_bytes()? / 8).min(LOAD_MEMORY_DEFAULT_MAX)),
-            threads,
-        },
+        writer: berth_writer::Config { memory_bytes: load_bytes(args.load_memory, memory_bytes), threads },
     };
-    crate::allocator::keep_within(config.memory_bytes + config.writer.memory_bytes);
+    crate::allocator::keep_within(memory_bytes);
     crate::allocator::pool_large_blocks();
     let catalog = open_catalog(&args).await?;
     // Not sooner: the wait for etcd can be long, and a client that is refused tries another coordinator.
@@ -109,6 +107,22 @@ async fn serve(args: Args, threads: usize) -> Result<()> {
     tokio::select! {
         () = frontend.clone().serve_http(http) => Ok(()),
         () = signals.until_stopped(frontend.drain(), args.drain_timeout) => Ok(()),
+    }
+}
+
+/// Too large a setting is lowered and not refused, since earlier builds took it besides `memory`.
+fn load_bytes(asked_bytes: Option<usize>, memory_bytes: usize) -> usize {
+    let bytes_max = memory_bytes / MEMORY_OVER_LOADS_MIN;
+    match asked_bytes {
+        None => (memory_bytes / MEMORY_OVER_LOADS_DEFAULT).min(LOAD_MEMORY_DEFAULT_MAX),
+        Some(bytes) if bytes <= bytes_max => bytes,
+        Some(_) => {
+            tracing::warn!(
+                used_mib = bytes_max >> 20,
+                "load-memory may be a sixth of memory, and is lowered to that"
+            );
+            bytes_max
+        }
     }
 }
 

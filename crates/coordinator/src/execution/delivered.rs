@@ -155,7 +155,7 @@ mod tests {
 
     #[test]
     fn later_runs_give_exactly_the_rows_that_earlier_ones_did_not() {
-        let quotas = Quotas::new(Memory::new(1 << 20, std::env::temp_dir()).unwrap(), 1 << 20);
+        let quotas = Quotas::new(Memory::new(1 << 20, std::env::temp_dir()).unwrap(), 1 << 19);
         let mut delivered = Delivered::new(quotas.of("reader").empty_charge());
         assert_eq!(run(&mut delivered, "abb"), "abb");
         assert_eq!(run(&mut delivered, "cb"), "c");

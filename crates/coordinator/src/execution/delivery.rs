@@ -20,13 +20,15 @@ use futures::StreamExt;
 
 use super::QueryExecution;
 use super::delivered::{Delivered, Digest, Tally, digests};
-use super::pages::{Page, Pages, Unread};
+use super::pages::{Page, Pages, USUAL_PAGE_BYTES, Unread, excess};
 use crate::{Charge, Quota};
 
 /// Nothing more is read while this much waits for the client.
 const READY_BYTES_MAX: usize = 8 << 20;
 /// What a result that is being passed on is charged at the least: that, and the rows on their way in and out.
 const STREAMING_BYTES: usize = 3 * READY_BYTES_MAX;
+/// What an array or a field takes besides its values or its name.
+const COLUMN_BYTES: usize = 256;
 
 pub struct Outbox {
     schema: SchemaRef,
@@ -54,6 +56,7 @@ pub struct Outbox {
     has_finished_a_delivery: bool,
     is_finished: bool,
     charge: Charge,
+    quota: Quota,
 }
 
 struct Reading {
@@ -93,6 +96,7 @@ impl Outbox {
             has_finished_a_delivery: false,
             is_finished: false,
             charge: quota.empty_charge(),
+            quota: quota.clone(),
         }
     }
 
@@ -109,11 +113,22 @@ impl Outbox {
         !self.ready.is_empty() || !self.spooled.is_empty()
     }
 
-    pub fn pop(&mut self) -> Result<Option<RecordBatch>> {
-        match self.spool.as_ref().zip(self.spooled.pop_front()) {
-            Some((spool, extent)) => named(&spool.read(extent)?, &self.schema).map(Some),
-            None => Ok(self.ready.pop_front().inspect(|rows| self.ready_bytes -= size_bytes(rows))),
-        }
+    /// The next rows, with a charge for their [`excess`].
+    pub fn pop(&mut self) -> Result<Option<(RecordBatch, Charge)>> {
+        let rows = match self.spool.as_ref().zip(self.spooled.pop_front()) {
+            Some((spool, extent)) => Some(named(&spool.read(extent)?, &self.schema)?),
+            None => self.ready.pop_front().inspect(|rows| self.ready_bytes -= size_bytes(rows)),
+        };
+        let Some(rows) = rows else { return Ok(None) };
+        self.charge.shrink_to(STREAMING_BYTES.max(self.ready_bytes + self.held_bytes));
+        let charge = self.quota.charge(excess(batch_bytes(&rows)))?;
+        Ok(Some((rows, charge)))
+    }
+
+    /// After the last rows have been popped: what covers the two batches that may not have reached the client.
+    pub fn last_charge(&mut self) -> Charge {
+        self.charge.shrink_to(2 * USUAL_PAGE_BYTES);
+        std::mem::replace(&mut self.charge, self.quota.empty_charge())
     }
 
     /// Moves the ready rows to disk, which makes room to read more. Those that it cannot stay ready.
@@ -157,11 +172,14 @@ impl Outbox {
     }
 
     /// All the rows that are ready, with the charge for them.
-    pub(super) fn take_ready(&mut self, quota: &Quota) -> Result<(Vec<RecordBatch>, Charge)> {
-        let charge = std::mem::replace(&mut self.charge, quota.empty_charge());
+    pub(super) fn take_ready(&mut self) -> Result<(Vec<RecordBatch>, Charge)> {
+        let mut charge = std::mem::replace(&mut self.charge, self.quota.empty_charge());
+        let column_bytes = COLUMN_BYTES * (1 + self.ready.len());
+        let columns = self.schema.fields().iter().map(|field| field.name().len() + column_bytes);
+        charge.resize(self.ready_bytes + columns.sum::<usize>())?;
         if !self.is_finished {
             // Now, while a client that has too many cursors can still be refused as a whole.
-            self.charge.grow(STREAMING_BYTES)?;
+            self.charge.grow(STREAMING_BYTES.max(self.held_bytes))?;
         }
         self.ready_bytes = 0;
         Ok((self.ready.drain(..).collect(), charge))
@@ -175,7 +193,8 @@ impl Outbox {
         }
     }
 
-    fn receive(&mut self, Page { mut rows, mut digests }: Page) -> Result<()> {
+    fn receive(&mut self, Page { mut rows, mut digests, charge }: Page) -> Result<()> {
+        drop(charge);
         let Reading { outputs, rows_left, tally, .. } =
             self.reading.as_mut().expect("a page is of a delivery");
         if let Some(left) = rows_left {
@@ -320,7 +339,7 @@ impl QueryExecution {
                 }
                 for output in outputs.outputs {
                     self.forwarder.forget(output.attempt);
-                    self.cursors.remove(&output.attempt);
+                    self.pagings.remove(&output.attempt);
                 }
                 Ok((!outbox.is_finished).then_some(Event::Delivered))
             }

@@ -33,6 +33,7 @@ use tokio::time::{Interval, MissedTickBehavior};
 
 use self::delivery::Outbox;
 use self::forward::Forwarder;
+use self::pages::Paging;
 use crate::admission::Permit;
 use crate::fleet::Reservation;
 use crate::plans::Planned;
@@ -77,8 +78,8 @@ pub struct QueryExecution {
     pub(crate) planned: Arc<Planned>,
     pub(crate) outbox: Outbox,
     forwarder: Forwarder,
-    /// Of the pages of each materialized output of the result.
-    cursors: FxHashMap<AttemptId, Vec<u32>>,
+    /// For each materialized output of the result.
+    pagings: FxHashMap<AttemptId, Paging>,
     ticks: Interval,
     quota: Quota,
     supervisor: Supervisor,
@@ -110,7 +111,7 @@ impl QueryExecution {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         QueryExecution {
             outbox: Outbox::new(planned.schema.clone(), &planned.graph, &quota),
-            cursors: FxHashMap::default(),
+            pagings: FxHashMap::default(),
             ticks,
             supervisor: Supervisor::new(planned.graph.clone(), sizes.clone(), workers.settings.supervisor),
             workers,
@@ -135,7 +136,7 @@ impl QueryExecution {
         while !self.outbox.is_finished() && self.outbox.ready_bytes() < FIRST_BYTES {
             self.step().await?;
         }
-        self.outbox.take_ready(&self.quota)
+        self.outbox.take_ready()
     }
 
     /// Waits for one thing to happen, and acts on it. Nothing is lost if the future is dropped.
@@ -352,7 +353,8 @@ impl QueryExecution {
             self.on_workers.remove(&attempt);
         }
         if !done.cursors.is_empty() {
-            self.cursors.insert(attempt, done.cursors);
+            let mean_bytes = done.output_stats.bytes as usize / done.cursors.len();
+            self.pagings.insert(attempt, Paging { cursors: done.cursors, mean_bytes });
         }
         if let Some(rows) = done.inline {
             self.forwarder.keep(attempt, rows)?;

@@ -16,8 +16,11 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::delivered::{Digest, digests};
 use super::{QueryExecution, TIMEOUT_MAX, forward};
+use crate::Charge;
 
-/// Each is about a megabyte. So many keep a few cores busy at both ends.
+/// A result's own charge covers this much of each page on its way. Long values make larger ones.
+pub const USUAL_PAGE_BYTES: usize = 1 << 20;
+/// Of the usual size. So many keep a few cores busy at both ends.
 const PAGES_AT_ONCE: usize = 8;
 
 pub type Pages = BoxStream<'static, Result<Page, Unread>>;
@@ -25,6 +28,19 @@ pub type Pages = BoxStream<'static, Result<Page, Unread>>;
 pub struct Page {
     pub rows: RecordBatch,
     pub digests: Option<Vec<Digest>>,
+    /// For its [`excess`].
+    pub charge: Option<Charge>,
+}
+
+/// The pages of a materialized output.
+pub struct Paging {
+    pub cursors: Vec<u32>,
+    pub mean_bytes: usize,
+}
+
+/// What a page of this size must be charged by itself.
+pub fn excess(bytes: usize) -> usize {
+    bytes.saturating_sub(USUAL_PAGE_BYTES)
 }
 
 pub enum Unread {
@@ -75,7 +91,7 @@ impl QueryExecution {
         let merged = async move {
             let (merged, _cancel): (Result<_>, _) = (merging.await.map_err(Error::internal)?, cancel);
             let batches = merged.map_err(|error| memory.busy_if_crowded_out(error))?;
-            Ok::<_, Unread>(stream::iter(batches).map(|rows| Ok(Page { rows, digests: None })))
+            Ok::<_, Unread>(stream::iter(batches).map(|rows| Ok(Page { rows, digests: None, charge: None })))
         };
         stream::once(merged).try_flatten().boxed()
     }
@@ -91,31 +107,38 @@ impl QueryExecution {
         let timeout = if is_irreplaceable { TIMEOUT_MAX } else { self.fetch_timeout() };
         let inexact: Option<Arc<[usize]>> = with_digests.then(|| self.planned.graph.inexact[..].into());
         let mut pages: Vec<BoxFuture<Result<Page, Unread>>> = Vec::new();
+        let mut page_bytes = USUAL_PAGE_BYTES;
         for &ResultOutput { attempt, holder, .. } in outputs {
             let Some(holder) = holder else {
                 let (encoded, inexact) = (self.forwarder.output(attempt), inexact.clone());
                 pages.push(async move { Ok(decode(encoded, inexact.as_deref())?) }.boxed());
                 continue;
             };
-            for &cursor in &self.cursors[&attempt] {
+            let &Paging { ref cursors, mean_bytes } = &self.pagings[&attempt];
+            page_bytes = page_bytes.max(mean_bytes);
+            for &cursor in cursors {
                 let (holder, compute) = (coordinator.fleet.peer(holder), coordinator.compute.clone());
                 let fetch = Fetch { query: self.live.id, attempt, part: None, cursor };
-                let inexact = inexact.clone();
+                let (inexact, mut charge) = (inexact.clone(), self.quota.empty_charge());
                 let fetching = async move {
+                    charge.grow(excess(mean_bytes))?;
                     let page =
                         holder.call(&fetch, timeout).await.ok().flatten().ok_or(Unread::Lost(attempt))?;
                     let encoded = page.rows.ok_or_else(|| Error::internal("a page of a result is empty"))?;
-                    Ok(decode(encoded, inexact.as_deref())?)
+                    charge.grow_to(excess(encoded.len()))?;
+                    let page = decode(encoded, inexact.as_deref())?;
+                    charge.resize(excess(batch_bytes(&page.rows)))?;
+                    Ok(Page { charge: Some(charge), ..page })
                 };
                 pages.push(async move { AbortOnDropHandle::new(compute.spawn(fetching)).await.map_err(Error::internal)? }.boxed());
             }
         }
-        stream::iter(pages).buffered(PAGES_AT_ONCE).boxed()
+        stream::iter(pages).buffered((PAGES_AT_ONCE * USUAL_PAGE_BYTES).div_ceil(page_bytes)).boxed()
     }
 }
 
 /// Takes digests if it is told which columns to leave out of them.
 fn decode(encoded: Bytes, inexact: Option<&[usize]>) -> Result<Page> {
     let rows = berth_exchange::decode(encoded)?;
-    Ok(Page { digests: inexact.map(|inexact| digests(&rows, inexact)).transpose()?, rows })
+    Ok(Page { digests: inexact.map(|inexact| digests(&rows, inexact)).transpose()?, rows, charge: None })
 }

@@ -5,9 +5,10 @@
 //! ```
 
 use arrow::array::{ArrayRef, BinaryBuilder, RecordBatch};
-use berth_sql::values::{from_binary, pg_type};
+use berth_sql::values::{Form, from_binary, pg_type, reading_bytes};
 use berth_types::{Column, Result};
 use bytes::Buf;
+use pgwire::api::Type;
 
 use super::convert::{Misfit, convert};
 use super::{BATCH_BYTES, BATCH_ROWS, Decoder, Target, malformed};
@@ -26,6 +27,9 @@ pub struct Binary {
     stage: Stage,
     has_ended: bool,
     fields: Vec<BinaryBuilder>,
+    types: Vec<Type>,
+    /// What it will take to make a batch of `fields`.
+    batch_bytes: usize,
     /// In earlier batches, and in `fields`.
     rows_before: usize,
     rows: usize,
@@ -42,6 +46,8 @@ impl Binary {
     pub fn new(target: Target) -> Binary {
         let fields = target.columns().map(|_| BinaryBuilder::with_capacity(0, 0)).collect();
         Binary {
+            types: target.columns().map(|column| pg_type(&column.data_type())).collect(),
+            batch_bytes: 0,
             target,
             input: Vec::new(),
             read: 0,
@@ -84,6 +90,10 @@ impl Binary {
                     if values.iter().flatten().any(|value| value.len() > FIELD_BYTES_MAX) {
                         return Some(Err(malformed("a field may have 1 GiB")));
                     }
+                    let sizes = self.types.iter().zip(&values);
+                    let sizes =
+                        sizes.map(|(pg, value)| reading_bytes(pg, value.unwrap_or_default(), Form::Binary));
+                    self.batch_bytes += sizes.sum::<usize>() + self.target.row_bytes();
                     self.fields.iter_mut().zip(values).for_each(|(field, value)| field.append_option(value));
                     self.rows += 1;
                 }
@@ -97,6 +107,7 @@ impl Binary {
     }
 
     fn batch(&mut self) -> Result<RecordBatch> {
+        self.target.peak.raise_to(self.input.len() + 2 * std::mem::take(&mut self.batch_bytes))?;
         let Binary { target, fields, rows_before, .. } = self;
         let column = |(field, column): (&mut BinaryBuilder, &Column)| -> Result<ArrayRef> {
             let values = from_binary(&pg_type(&column.data_type()), &field.finish());
@@ -128,8 +139,7 @@ impl Decoder for Binary {
 
     fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
         while self.step().transpose()?.is_some() {
-            let bytes: usize = self.fields.iter().map(|field| field.values_slice().len()).sum();
-            if self.rows == BATCH_ROWS || bytes >= BATCH_BYTES {
+            if self.rows == BATCH_ROWS || self.batch_bytes >= BATCH_BYTES {
                 return self.batch().map(Some);
             }
         }

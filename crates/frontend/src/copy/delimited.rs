@@ -2,8 +2,9 @@
 
 use arrow::array::RecordBatch;
 use berth_sql::literals::excerpt;
-use berth_sql::values::utf8;
+use berth_sql::values::{Form, pg_type, reading_bytes, utf8};
 use berth_types::{Error, Result};
+use pgwire::api::Type;
 
 use super::text_column::{TextColumn, text_column};
 use super::{
@@ -12,6 +13,10 @@ use super::{
 };
 
 const RECORD_BYTES_MAX: usize = 64 << 20;
+/// As it came, without its escapes, and in a batch.
+const COPIES_OF_A_RECORD: usize = 3;
+/// A batch is charged each time it has grown by this much.
+const CHARGE_STEP_BYTES: usize = 64 << 10;
 
 pub struct Delimited {
     target: Target,
@@ -29,6 +34,8 @@ pub struct Delimited {
     ended: bool,
     saw_end_marker: bool,
     columns: Vec<Box<dyn TextColumn>>,
+    /// For each column, its type if it is stored in one spelling, which may be far longer than the input's.
+    respelt: Vec<Option<Type>>,
     batch_rows: usize,
     batch_bytes: usize,
     /// The last field that had quotes or backslashes, without them.
@@ -48,7 +55,7 @@ impl Decoder for Delimited {
     }
 
     fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
-        while self.batch_rows < BATCH_ROWS && self.batch_bytes < BATCH_BYTES {
+        while self.batch_rows == 0 || self.batch_rows < BATCH_ROWS && self.batch_bytes < BATCH_BYTES {
             let Some(end) = self.record_end()? else {
                 if self.ended && self.batch_rows > 0 {
                     break;
@@ -71,6 +78,10 @@ impl Delimited {
     pub fn new(target: Target, dialect: Dialect) -> Delimited {
         Delimited {
             columns: target.columns().map(|column| text_column(column, &target.zone)).collect(),
+            respelt: target
+                .columns()
+                .map(|column| column.textual.map(|kind| pg_type(&kind.arrow())))
+                .collect(),
             target,
             dialect,
             input: Vec::new(),
@@ -143,13 +154,27 @@ impl Delimited {
             return Ok(());
         }
         let mut rest = Some(record);
-        for (column, values) in self.target.columns().zip(&mut self.columns) {
+        let mut count = |bytes: usize, passing_bytes: usize| {
+            let steps = self.batch_bytes / CHARGE_STEP_BYTES;
+            self.batch_bytes += bytes;
+            match (self.batch_bytes + passing_bytes) / CHARGE_STEP_BYTES > steps {
+                true => self.target.peak.raise_to(self.batch_bytes + passing_bytes),
+                false => Ok(()),
+            }
+        };
+        count(record.len() + self.target.row_bytes(), (COPIES_OF_A_RECORD - 1) * record.len())?;
+        for ((column, values), respelt) in self.target.columns().zip(&mut self.columns).zip(&self.respelt) {
             let pushed = field(&self.dialect, &mut rest, &mut self.unescaped).and_then(|value| match value {
                 _ if header == Header::Checked && value == Some(&column.name) => Ok(()),
                 _ if header == Header::Checked => {
                     Err(malformed(format!("the header says \"{}\"", excerpt(value.unwrap_or_default()))))
                 }
                 None if !column.nullable => Err(null_refused()),
+                Some(text) if let Some(pg) = respelt => {
+                    // Most of that is given back once the value has been read.
+                    let bytes = reading_bytes(pg, text.as_bytes(), Form::Text);
+                    count(bytes / 3, bytes - bytes / 3).and_then(|()| values.push(value))
+                }
                 value => values.push(value),
             });
             let line = self.line;
@@ -160,10 +185,7 @@ impl Delimited {
         if rest.is_some() {
             return Err(self.error(malformed(format!("there are more than {} fields", self.columns.len()))));
         }
-        if header == Header::Absent {
-            self.batch_rows += 1;
-            self.batch_bytes += record.len() + 16 * self.target.table.columns.len();
-        }
+        self.batch_rows += usize::from(header == Header::Absent);
         Ok(())
     }
 }

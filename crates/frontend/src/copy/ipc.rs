@@ -1,11 +1,13 @@
 //! An Arrow IPC stream, to batches of a table's types.
 
-use arrow::array::{AsArray, RecordBatch};
+use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
-use berth_types::{Code, Result};
+use berth_sql::values::pg_type;
+use berth_types::{Code, Column, Result};
 
 use super::ipc_messages::{Messages, PREFIX_BYTES, invalid};
-use super::{BATCH_BYTES, BATCH_ROWS, Decoder, Target, convert, malformed};
+use super::sizes::{first_within, sizes};
+use super::{BATCH_BYTES, Decoder, Target, convert, malformed};
 
 const HEADER_BYTES_MAX: usize = 1 << 20;
 
@@ -92,25 +94,20 @@ impl Ipc {
 
     /// The first of `rows`, as many as make a batch.
     fn convert_some(&self, rows: &RecordBatch) -> Result<RecordBatch> {
-        let mut len = rows.num_rows().min(BATCH_ROWS);
-        loop {
-            let columns = self.target.columns().map(|column| {
-                let values = rows.column_by_name(&column.name).expect("the schema was checked").slice(0, len);
-                convert(&values, column, &self.target.zone).map_err(|misfit| {
-                    let place =
-                        format_args!("row {}, column {}", self.rows_done + misfit.row + 1, column.name);
-                    self.target.error_at(place, misfit.error)
-                })
-            });
-            let columns = columns.collect::<Result<Vec<_>>>()?;
-            // Views and dictionaries can repeat one long string in every row, which a segment then spells out.
-            let strings = columns.iter().filter_map(|column| column.as_string_view_opt());
-            let bytes: usize = strings.map(|column| column.total_buffer_bytes_used()).sum();
-            if len == 1 || bytes <= 4 * BATCH_BYTES {
-                return self.target.batch(columns);
-            }
-            len = (len / (bytes / BATCH_BYTES)).max(1);
-        }
+        let given = |column: &Column| rows.column_by_name(&column.name).expect("the schema was checked");
+        let len = rows.num_rows().min(self.target.rows_max());
+        let first = Vec::from_iter(self.target.columns().map(|column| (given(column).slice(0, len), column)));
+        let sizes = first.iter().filter_map(|(values, column)| sizes(values, &pg_type(&column.data_type())));
+        let (len, bytes) = first_within(sizes, len, BATCH_BYTES);
+        let held_bytes = self.input.len() + self.messages.dictionary_bytes();
+        self.target.peak.raise_to(held_bytes + bytes + len * self.target.row_bytes())?;
+        let columns = first.iter().map(|(values, column)| {
+            convert(&values.slice(0, len), column, &self.target.zone).map_err(|misfit| {
+                let place = format_args!("row {}, column {}", self.rows_done + misfit.row + 1, column.name);
+                self.target.error_at(place, misfit.error)
+            })
+        });
+        self.target.batch(columns.collect::<Result<_>>()?)
     }
 }
 

@@ -48,6 +48,10 @@ impl Messages {
         self.schema.as_ref()
     }
 
+    pub fn dictionary_bytes(&self) -> usize {
+        self.dictionaries.values().map(|values| values.get_buffer_memory_size()).sum()
+    }
+
     /// None for the schema and for a dictionary.
     pub fn read(&mut self, header: &[u8], body: &[u8]) -> Result<Option<RecordBatch>> {
         let header = parse(header)?;
@@ -63,8 +67,7 @@ impl Messages {
             check_batch(batch, [values].into_iter(), body.len())?;
             reader::read_dictionary(&body, dictionary, schema, &mut self.dictionaries, &version)
                 .map_err(invalid)?;
-            let bytes: usize = self.dictionaries.values().map(|values| values.get_buffer_memory_size()).sum();
-            if bytes > BODY_BYTES_MAX {
+            if self.dictionary_bytes() > BODY_BYTES_MAX {
                 return Err(invalid("its dictionaries take more than 256 MiB"));
             }
             return Ok(None);

@@ -7,23 +7,29 @@ mod feed;
 mod ipc;
 mod ipc_messages;
 mod output;
+mod sizes;
 mod text_column;
 
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
+use berth_coordinator::Charge;
 use berth_sql::literals::Zone;
 use berth_sql::values::Form;
 use berth_types::{Code, Column, Constant, Error, Result, Table};
+use parking_lot::Mutex;
 
 pub use convert::convert;
 pub use feed::{Load, Mode};
 pub use ipc_messages::Messages;
 pub use output::DelimitedWriter;
+pub use sizes::sizes;
 
 /// A decoded batch ends at whichever comes first.
 const BATCH_ROWS: usize = 65_536;
 const BATCH_BYTES: usize = 8 << 20;
+/// What each column takes of a row at least, if it is text or a decimal.
+pub const CELL_BYTES: usize = 16;
 
 /// Bytes that the text format writes as a backslash and a letter.
 const ESCAPES: [(u8, u8); 6] =
@@ -91,10 +97,25 @@ pub struct Target {
     fillers: Vec<Column>,
     /// The session's.
     zone: Zone,
+    peak: Peak,
+}
+
+/// The most that one COPY has needed at once, which is charged until it ends. Clones share it.
+#[derive(Clone, Default)]
+pub struct Peak(Option<Arc<Mutex<Charge>>>);
+
+impl Peak {
+    pub fn new(charge: Charge) -> Peak {
+        Peak(Some(Arc::new(Mutex::new(charge))))
+    }
+
+    pub fn raise_to(&self, bytes: usize) -> Result<()> {
+        self.0.as_ref().map_or(Ok(()), |charge| charge.lock().grow_to(bytes))
+    }
 }
 
 impl Target {
-    pub fn new(table: Arc<Table>, names: &[String], zone: Zone) -> Result<Target> {
+    pub fn new(table: Arc<Table>, names: &[String], zone: Zone, peak: Peak) -> Result<Target> {
         let mut given = Vec::new();
         for name in names {
             let unknown =
@@ -109,7 +130,7 @@ impl Target {
             given.extend(table.visible_columns().map(|(position, _)| position));
         }
         let fillers = table.columns.iter().map(|column| Column { missing: None, ..column.clone() }).collect();
-        Ok(Target { table, given, fillers, zone })
+        Ok(Target { table, given, fillers, zone, peak })
     }
 
     pub fn left_out(&self) -> impl Iterator<Item = usize> {
@@ -132,6 +153,15 @@ impl Target {
 
     pub fn columns(&self) -> impl ExactSizeIterator<Item = &Column> {
         self.given.iter().map(|index| &self.table.columns[*index])
+    }
+
+    /// Of a batch. Columns that the input leaves out take room too.
+    fn rows_max(&self) -> usize {
+        BATCH_ROWS.min(BATCH_BYTES / self.row_bytes())
+    }
+
+    fn row_bytes(&self) -> usize {
+        CELL_BYTES * self.table.columns.len()
     }
 
     fn batch(&self, given: Vec<ArrayRef>) -> Result<RecordBatch> {

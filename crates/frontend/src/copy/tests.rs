@@ -28,7 +28,7 @@ fn rows() -> RecordBatch {
 }
 
 fn decode(format: &Format, input: &[u8], piece_len: usize) -> Result<RecordBatch> {
-    let mut decoder = decoder(Target::new(table(), &[], Default::default())?, format);
+    let mut decoder = decoder(Target::new(table(), &[], Default::default(), Default::default())?, format);
     let mut batches = Vec::new();
     for piece in input.chunks(piece_len).map(Some).chain([None]) {
         match piece {

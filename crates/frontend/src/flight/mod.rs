@@ -162,9 +162,10 @@ impl FlightSqlService for Flight {
         command: CommandPreparedStatementQuery,
         request: Upload,
     ) -> Result<DoPutPreparedStatementResult, Status> {
-        self.session(&request)?;
-        let bound =
-            async { Handle::decode(&command.prepared_statement_handle)?.bind(request.into_inner()).await };
+        let session = self.session(&request)?;
+        let bound = async {
+            Handle::decode(&command.prepared_statement_handle)?.bind(&session, request.into_inner()).await
+        };
         Ok(DoPutPreparedStatementResult {
             prepared_statement_handle: Some(bound.await.map_err(status)?.encode()),
         })

@@ -5,8 +5,9 @@ use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use arrow_flight::FlightData;
 use arrow_flight::sql::server::PeekableFlightDataStream as Upload;
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
+use berth_coordinator::Charge;
 use berth_sql::literals::Zone;
-use berth_sql::values::{Encoder, Form, arrow_type, parameter, pg_type};
+use berth_sql::values::{Encoder, Form, arrow_type, pg_type};
 use berth_types::{Code, Error, Name, Result};
 use berth_writer::TableSpec;
 use bytes::Bytes;
@@ -16,9 +17,10 @@ use pgwire::api::Type;
 use serde::{Deserialize, Serialize};
 
 use super::bindings::{BindingId, UsedBindings};
-use crate::copy::{Format, Load, Messages};
+use crate::copy::{Format, Load, Messages, sizes};
+use crate::http::REQUEST_BYTES_MAX;
 use crate::rows::Rows;
-use crate::session::{Outcome, Prepared, Session, columns_for};
+use crate::session::{Outcome, Prepared, Session, charged_parameter, columns_for};
 use crate::settings::IDLE_MAX;
 use crate::sql::{self, Change, Statement};
 
@@ -86,17 +88,24 @@ impl Handle {
         Ok((Schema::new(fields), prepared.columns(session).await?.unwrap_or_else(|| Schema::empty().into())))
     }
 
-    pub async fn bind(mut self, mut upload: Upload) -> Result<Handle> {
+    pub async fn bind(mut self, session: &Session, mut upload: Upload) -> Result<Handle> {
         let (mut messages, mut rows) = (Messages::default(), 0);
+        let (mut dictionaries, mut charge) = (session.quota.empty_charge(), session.quota.empty_charge());
         self.parameters.clear();
-        while let Some(batch) = next_batch(&mut upload, &mut messages).await? {
+        while let Some(batch) = next_batch(&mut upload, &mut messages, &mut dictionaries).await? {
             rows += batch.num_rows();
             match rows {
                 0 => {}
                 1 if batch.num_rows() == 0 => {}
-                1 => self.parameters = row_as_text(&batch, 0)?,
+                1 => self.parameters = row_as_text(&batch, 0, &mut charge)?,
                 _ => return Err(not_one_row()),
             }
+        }
+        // The client must be able to send the handle back.
+        if self.parameters.iter().flat_map(|(_, text)| text).map(String::len).sum::<usize>()
+            > REQUEST_BYTES_MAX
+        {
+            return Err(Code::TooComplex.error("a query's parameters may have 16 MiB"));
         }
         self.has_no_row = rows == 0 && has_columns(&messages);
         self.binding = (!self.parameters.is_empty()).then(BindingId::fresh);
@@ -112,9 +121,10 @@ impl Handle {
             return Err(not_one_row());
         }
         let (statement, interrupt) = (self.statement().await?, session.interrupt());
+        let mut charge = session.quota.empty_charge();
         if matches!(statement, Statement::Query(_) | Statement::Show(_))
             && let Outcome::Rows(rows) =
-                session.run(&statement, &values(&self.parameters)?, &interrupt).await?
+                session.run(&statement, &values(&self.parameters, &mut charge)?, &interrupt).await?
         {
             return Ok(rows);
         }
@@ -130,18 +140,25 @@ impl Handle {
     ) -> Result<i64> {
         let statement = self.statement().await?;
         let (mut messages, mut count) = (Messages::default(), 0);
+        let (mut dictionaries, mut charge) = (session.quota.empty_charge(), session.quota.empty_charge());
+        let _parsed = session.quota.charge(statement.bytes(&self.sql))?;
         while let Some(upload) = &mut upload
-            && let Some(batch) = next_batch(upload, &mut messages).await?
+            && let Some(batch) = next_batch(upload, &mut messages, &mut dictionaries).await?
         {
             for row in (0..batch.num_rows()).filter(|_| batch.num_columns() > 0) {
-                let parameters = values(&row_as_text(&batch, row)?)?;
+                let parameters = values(&row_as_text(&batch, row, &mut charge)?, &mut charge)?;
                 count += row_count(session.run(&statement, &parameters, &session.interrupt()).await?);
+                // Flight SQL has no way to pass them on.
+                session.notices.clear();
+                charge.shrink_to(0);
             }
         }
         if !has_columns(&messages) && !self.has_no_row {
             self.use_parameters(&session, used)?;
             count = row_count(
-                session.run_last(&statement, &values(&self.parameters)?, &session.interrupt()).await?,
+                session
+                    .run_last(&statement, &values(&self.parameters, &mut charge)?, &session.interrupt())
+                    .await?,
             );
         }
         session.sync(&session.interrupt()).await.map(|()| count as i64)
@@ -161,18 +178,20 @@ fn row_count(outcome: Outcome) -> u64 {
     if let Outcome::Done { rows, .. } = outcome { rows.unwrap_or(0) } else { 0 }
 }
 
-fn values(parameters: &[Parameter]) -> Result<Vec<ScalarValue>> {
+fn values(parameters: &[Parameter], charge: &mut Charge) -> Result<Vec<ScalarValue>> {
     let value = |(oid, text): &Parameter| {
         let pg = Type::from_oid(*oid).ok_or_else(|| malformed("a parameter's type is unknown"))?;
-        parameter(&pg, text.as_ref().map(String::as_bytes), Form::Text, &Zone::default())
+        charged_parameter(&pg, text.as_ref().map(String::as_bytes), Form::Text, &Zone::default(), charge)
     };
     parameters.iter().map(value).collect()
 }
 
-fn row_as_text(batch: &RecordBatch, row: usize) -> Result<Vec<Parameter>> {
+fn row_as_text(batch: &RecordBatch, row: usize, charge: &mut Charge) -> Result<Vec<Parameter>> {
     let mut values = Vec::new();
     for column in batch.columns() {
-        let encoder = Encoder::new(&column.slice(row, 1), Form::Text, &Zone::default())?;
+        let value = column.slice(row, 1);
+        charge.grow(sizes(&value, &Type::TEXT).map_or(0, |sizes| 2 * sizes(0)))?;
+        let encoder = Encoder::new(&value, Form::Text, &Zone::default())?;
         let text = encoder.value(0, &mut Vec::new()).map(|text| String::from_utf8_lossy(text).into_owned());
         values.push((pg_type(column.data_type()).oid(), text));
     }
@@ -190,11 +209,16 @@ async fn next_data(upload: &mut Upload) -> Result<Option<FlightData>> {
     }
 }
 
-async fn next_batch(upload: &mut Upload, messages: &mut Messages) -> Result<Option<RecordBatch>> {
+async fn next_batch(
+    upload: &mut Upload,
+    messages: &mut Messages,
+    dictionaries: &mut Charge,
+) -> Result<Option<RecordBatch>> {
     while let Some(data) = next_data(upload).await? {
         if let Some(batch) = messages.read(&data.data_header, &data.data_body)? {
             return Ok(Some(batch));
         }
+        dictionaries.resize(messages.dictionary_bytes())?;
     }
     Ok(None)
 }

@@ -11,11 +11,12 @@ use axum::response::IntoResponse;
 use berth_coordinator::{Charge, Mode};
 use berth_sql::literals::Zone;
 use berth_sql::parse::skim;
-use berth_sql::values::{Encoder, Form, parameter, pg_type, sql_name};
+use berth_sql::values::{Encoder, Form, pg_type, sql_name};
 use berth_types::{Code, Error, Result};
 use datafusion::scalar::ScalarValue;
 use pgwire::api::Type;
-use serde::Deserialize;
+use serde::de::{self, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
@@ -24,18 +25,20 @@ use super::bodies::charged_reply;
 use crate::Frontend;
 use crate::interrupt::Interrupt;
 use crate::rows::Rows;
-use crate::session::{Block, Outcome, Prepared, Session};
+use crate::session::{Block, Outcome, PARAMETERS_MAX, Prepared, Session, charged_parameter};
 use crate::sql::{self, Query, Reads, Statement};
 use crate::users::Login;
 
 const REPLY_BYTES_MAX: usize = 64 << 20;
+/// A longer value is charged before it is written, and the others with their row.
+const SHORT_BYTES_MAX: usize = 256;
 const ROWS_BETWEEN_YIELDS: u64 = 1024;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SqlRequest {
     sql: String,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "at_most_so_many")]
     /// As they are written: a parsed number would have lost digits.
     parameters: Vec<Box<RawValue>>,
     /// The most rows of each result to return.
@@ -56,6 +59,29 @@ enum Explain {
     Analyze,
 }
 
+/// Each takes many times the two bytes that it may be written in.
+fn at_most_so_many<'de, D: Deserializer<'de>>(list: D) -> Result<Vec<Box<RawValue>>, D::Error> {
+    struct Parameters;
+    impl<'de> Visitor<'de> for Parameters {
+        type Value = Vec<Box<RawValue>>;
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+            write!(formatter, "a list of {PARAMETERS_MAX} parameters at most")
+        }
+
+        fn visit_seq<S: SeqAccess<'de>>(self, mut items: S) -> Result<Self::Value, S::Error> {
+            let all = std::iter::from_fn(|| items.next_element().transpose()).take(PARAMETERS_MAX + 1);
+            let all: Vec<_> = all.collect::<Result<_, _>>()?;
+            if all.len() > PARAMETERS_MAX {
+                Err(de::Error::invalid_length(all.len(), &self))
+            } else {
+                Ok(all)
+            }
+        }
+    }
+    list.deserialize_seq(Parameters)
+}
+
 pub async fn sql(
     State(frontend): State<Arc<Frontend>>,
     login: Login,
@@ -67,10 +93,12 @@ pub async fn sql(
         reply.run_all(&request.sql).await.map_err(|error| reply.as_reported(error))?;
     } else {
         let prepared = Prepared::new(&request.sql, &[]).await?;
+        let mut charge = reply.session.quota.charge(prepared.bytes)?;
         let values = parameters(
             prepared.parameter_types(&reply.session).await?,
             &request.parameters,
             reply.session.settings.time_zone(),
+            &mut charge,
         )?;
         reply
             .run(prepared.statement.as_ref().ok_or_else(|| malformed("sql is empty"))?, &values, true)
@@ -101,7 +129,12 @@ fn malformed(why: impl Into<String>) -> Error {
     Code::ProtocolViolation.error(why)
 }
 
-fn parameters(types: &[Type], values: &[Box<RawValue>], zone: &Zone) -> Result<Vec<ScalarValue>> {
+fn parameters(
+    types: &[Type],
+    values: &[Box<RawValue>],
+    zone: &Zone,
+    charge: &mut Charge,
+) -> Result<Vec<ScalarValue>> {
     if types.len() != values.len() {
         return Err(malformed(format!(
             "the statement needs {} parameters, not {}",
@@ -109,14 +142,16 @@ fn parameters(types: &[Type], values: &[Box<RawValue>], zone: &Zone) -> Result<V
             values.len()
         )));
     }
+    let mut parameter =
+        |pg: &Type, text: Option<&[u8]>| charged_parameter(pg, text, Form::Text, zone, charge);
     let read = |(pg, value): (&Type, &str)| match value.as_bytes() {
-        b"null" => parameter(pg, None, Form::Text, zone),
+        b"null" => parameter(pg, None),
         [b'"', ..] => {
             let text: String = serde_json::from_str(value).map_err(|cause| malformed(cause.to_string()))?;
-            parameter(pg, Some(text.as_bytes()), Form::Text, zone)
+            parameter(pg, Some(text.as_bytes()))
         }
         [b'[' | b'{', ..] => Err(malformed("a parameter must be null, true, false, a number or a string")),
-        written => parameter(pg, Some(written), Form::Text, zone),
+        written => parameter(pg, Some(written)),
     };
     types.iter().zip(values.iter().map(|value| value.get())).map(read).collect()
 }
@@ -126,6 +161,8 @@ struct Reply {
     session: Session,
     limit: u64,
     json: Vec<u8>,
+    /// Those of the statements that have ended, as JSON after a comma each.
+    notices: Vec<u8>,
     charge: Charge,
     /// How many of the request's statements have been made final by a COMMIT among them.
     committed: usize,
@@ -135,7 +172,7 @@ impl Reply {
     fn new(session: Session, limit: Option<u64>) -> Reply {
         let charge = session.quota.empty_charge();
         let (limit, json) = (limit.unwrap_or(u64::MAX), b"{\"results\":[".to_vec());
-        Reply { session, charge, limit, json, committed: 0 }
+        Reply { session, charge, limit, json, notices: Vec::new(), committed: 0 }
     }
 
     async fn run_all(&mut self, sql: &str) -> Result<()> {
@@ -168,6 +205,7 @@ impl Reply {
         if matches!(statement, Statement::CopyFrom { .. } | Statement::CopyTo { .. }) {
             return Err(Code::Unsupported.error("COPY needs the PostgreSQL protocol"));
         }
+        self.make_room(0)?;
         self.comma();
         let interrupt = self.session.interrupt();
         let outcome = match is_last {
@@ -184,7 +222,22 @@ impl Reply {
             }
             Outcome::CopyIn(_) => unreachable!("COPY was refused"),
         }
+        for notice in self.session.notices.drain(..) {
+            self.notices.push(b',');
+            serde_json::to_writer(&mut self.notices, &notice).expect("a Vec takes all that is written");
+        }
         Ok(())
+    }
+
+    /// Charges the reply so far, and what is about to be added.
+    fn make_room(&mut self, coming_bytes: usize) -> Result<()> {
+        let bytes = self.json.len() + self.notices.len() + coming_bytes;
+        if bytes > REPLY_BYTES_MAX {
+            return Err(
+                Code::OutOfMemory.error("the reply is larger than 64 MiB: give a limit, or use a driver")
+            );
+        }
+        self.charge.grow_to(bytes.max(self.json.capacity()))
     }
 
     async fn rows(&mut self, mut rows: Rows, interrupt: &Interrupt) -> Result<()> {
@@ -205,14 +258,16 @@ impl Reply {
                 self.comma();
                 self.json.push(b'[');
                 for (encoder, pg) in encoders.iter().zip(&types) {
-                    self.value(pg, encoder.value(row, &mut buffer));
+                    let text = encoder.value(row, &mut buffer);
+                    if let Some(long) = text.filter(|text| text.len() > SHORT_BYTES_MAX) {
+                        // JSON spells most control characters in six.
+                        let is_spelt = |byte: &&u8| **byte < b' ' && !b"\n\r\t".contains(byte);
+                        self.make_room(long.len() + 5 * long.iter().filter(is_spelt).count())?;
+                    }
+                    self.value(pg, text);
                 }
                 self.json.push(b']');
-                self.charge.grow_to(self.json.capacity())?;
-                if self.json.len() > REPLY_BYTES_MAX {
-                    return Err(Code::OutOfMemory
-                        .error("the reply is larger than 64 MiB: give a limit, or use a driver"));
-                }
+                self.make_room(0)?;
             }
             tokio::task::yield_now().await;
         }
@@ -251,16 +306,15 @@ impl Reply {
             return Err(Code::InvalidStatement.error("the request ends inside BEGIN, which is rolled back"));
         }
         // Charged before the commit, after which nothing may fail.
-        self.charge.grow_to(self.json.capacity()).map_err(|error| self.session.as_reported(error))?;
+        self.make_room(0).map_err(|error| self.session.as_reported(error))?;
         self.session.sync(&self.session.interrupt()).await
     }
 
     async fn finish(mut self) -> Result<impl IntoResponse> {
         self.commit().await.map_err(|error| self.as_reported(error))?;
-        self.json.extend(b"],\"notices\":");
-        let notices = std::mem::take(&mut self.session.notices);
-        self.write(&notices);
-        self.json.push(b'}');
+        self.json.extend(b"],\"notices\":[");
+        self.json.extend(self.notices.get(1..).unwrap_or_default());
+        self.json.extend(b"]}");
         Ok(([(CONTENT_TYPE, "application/json")], charged_reply(self.json, self.charge)))
     }
 }

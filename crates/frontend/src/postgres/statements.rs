@@ -14,20 +14,27 @@ use crate::session::Prepared;
 
 const BYTES_MAX: usize = 128 << 20;
 const COUNT_MAX: usize = 16_384;
-/// What a statement costs beyond its text and its parameters.
+/// What a statement costs beyond what it has parsed.
 const OVERHEAD_BYTES: usize = 1 << 10;
 
 /// The unnamed statement has the empty name.
 pub struct NamedStatement {
     pub prepared: Prepared,
     /// The columns that the client was last told, by which it reads rows that come without a description.
-    told: Mutex<Option<Vec<(String, Type)>>>,
+    told: Mutex<Option<Told>>,
     charge: Charge,
 }
 
+struct Told {
+    columns: Vec<(String, Type)>,
+    _charge: Charge,
+}
+
 impl NamedStatement {
-    pub fn tell(&self, schema: &Schema) {
-        *self.told.lock() = Some(columns(schema));
+    pub fn tell(&self, schema: &Schema, quota: &Quota) -> Result<()> {
+        let bytes = schema.fields().iter().map(|field| size_of::<(String, Type)>() + field.name().len());
+        *self.told.lock() = Some(Told { _charge: quota.charge(bytes.sum())?, columns: columns(schema) });
+        Ok(())
     }
 
     /// Drivers know this message, and prepare the statement again.
@@ -37,7 +44,7 @@ impl NamedStatement {
             told.1 == is.1 && (told.0 == is.0 || is.0.starts_with("?column?"))
         };
         match &*self.told.lock() {
-            Some(told)
+            Some(Told { columns: told, .. })
                 if told.len() != schema.fields().len() || !told.iter().zip(columns(schema)).all(is_same) =>
             {
                 Err(Code::Unsupported.error("cached plan must not change result type"))
@@ -59,11 +66,11 @@ pub struct Statements {
 }
 
 impl Statements {
-    pub fn insert(&mut self, name: String, prepared: Prepared, text_len: usize, quota: &Quota) -> Result<()> {
+    pub fn insert(&mut self, name: String, prepared: Prepared, quota: &Quota) -> Result<()> {
         if name.is_empty() {
             self.remove("");
         }
-        let bytes = OVERHEAD_BYTES + name.len() + text_len + 64 * prepared.parameter_count();
+        let bytes = OVERHEAD_BYTES + name.len() + prepared.bytes;
         if self.by_name.contains_key(&name) {
             return Err(
                 Code::DuplicateStatement.error(format!("prepared statement \"{name}\" already exists"))

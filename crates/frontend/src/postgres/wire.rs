@@ -12,6 +12,7 @@ use pgwire::messages::simplequery::MESSAGE_TYPE_BYTE_QUERY;
 use pgwire::messages::startup::ParameterStatus;
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage, ProtocolVersion};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{self, Instant};
 use tokio_rustls::TlsAcceptor;
 
@@ -29,9 +30,12 @@ const PROBE_EVERY: Duration = Duration::from_secs(2);
 const FLUSH_BYTES: usize = 64 << 10;
 /// What each buffer of an idle connection keeps.
 const IDLE_BYTES: usize = 2048;
-/// Buffers of up to this size are bounded by the number of connections, and not charged.
-const FREE_BYTES_MAX: usize = 2 * FLUSH_BYTES;
-const ERROR_CHARS_MAX: usize = 16 << 10;
+/// Buffers of up to this size are not charged, so that a user whose quota is full can still close a cursor.
+const FREE_BYTES_MAX: usize = 8 << 10;
+/// Such a user's connection may still have ordinary buffers, with one of these.
+static OVERDRAFTS: Semaphore = Semaphore::const_new(128);
+const OVERDRAFT_BYTES_MAX: usize = 2 * FLUSH_BYTES;
+const NOTICE_CHARS_MAX: usize = 16 << 10;
 
 pub struct Wire {
     socket: Box<dyn Socket>,
@@ -46,6 +50,7 @@ pub struct Wire {
     next_probe: Option<Instant>,
     /// After the login: for the largest message, in or out, since the buffers were last shrunk.
     pub charge: Option<Charge>,
+    overdraft: Option<SemaphorePermit<'static>>,
     pub encrypted: bool,
     /// Nothing more can be read from it, and the session must end.
     pub broken: bool,
@@ -80,6 +85,7 @@ impl Wire {
             sent: 0,
             next_probe: None,
             charge: None,
+            overdraft: None,
             encrypted: false,
             broken: false,
         }
@@ -133,7 +139,7 @@ impl Wire {
     }
 
     async fn check_client(&mut self) -> Result<()> {
-        if self.input.len() < READ_AHEAD_BYTES {
+        if self.input.len() < READ_AHEAD_BYTES && self.charge_at_least(self.input.len()).is_ok() {
             return self.read().await;
         }
         time::sleep_until(*self.next_probe.get_or_insert_with(|| Instant::now() + PROBE_EVERY)).await;
@@ -156,9 +162,23 @@ impl Wire {
         }
     }
 
-    /// Small buffers are free, so that a user whose quota is full can still close a cursor.
     fn charge_at_least(&mut self, bytes: usize) -> Result<()> {
-        self.charge.as_mut().filter(|_| bytes > FREE_BYTES_MAX).map_or(Ok(()), |charge| charge.grow_to(bytes))
+        let Some(charge) = self.charge.as_mut().filter(|_| bytes > FREE_BYTES_MAX) else { return Ok(()) };
+        let is_ordinary = bytes <= OVERDRAFT_BYTES_MAX;
+        if is_ordinary && self.overdraft.is_some() {
+            return Ok(());
+        }
+        // In steps, since this is asked for each row.
+        charge.grow_to(bytes.next_multiple_of(FREE_BYTES_MAX)).or_else(|refusal| {
+            self.overdraft =
+                Some(is_ordinary.then(|| OVERDRAFTS.try_acquire().ok()).flatten().ok_or(refusal)?);
+            Ok(())
+        })
+    }
+
+    /// For output that is about to be made.
+    pub fn make_room(&mut self, bytes: usize) -> Result<()> {
+        self.charge_at_least(self.output.len() + bytes)
     }
 
     /// pgwire decodes whole messages. This checks a length before they gather, and hands COPY data on in pieces.
@@ -211,7 +231,7 @@ impl Wire {
 
     /// `messages` are from [`frame`].
     pub fn send_framed(&mut self, mut messages: Vec<u8>) -> Result<()> {
-        self.charge_at_least(self.output.len() + messages.len())?;
+        self.make_room(messages.len())?;
         match self.output.is_empty() {
             true => self.output = messages,
             false => self.output.append(&mut messages),
@@ -268,6 +288,9 @@ impl Wire {
         if self.input.is_empty() && self.input.try_reclaim(2 * IDLE_BYTES) {
             self.input = BytesMut::new();
         }
+        if self.input.is_empty() {
+            self.overdraft = None;
+        }
         if let Some(charge) = self.charge.as_mut().filter(|charge| charge.bytes() > 0) {
             self.input = BytesMut::from(&self.input[..]);
             charge.shrink_to(COPIES_OF_A_REQUEST * self.input.len());
@@ -287,6 +310,6 @@ fn check_encoding(kind: u8, body: &[u8]) -> Result<(), String> {
 }
 
 fn report(severity: &str, sqlstate: &str, message: &str) -> Vec<(u8, String)> {
-    let message = message.chars().filter(|c| *c != '\0').take(ERROR_CHARS_MAX).collect();
+    let message = message.chars().filter(|c| *c != '\0').take(NOTICE_CHARS_MAX).collect();
     vec![(b'S', severity.into()), (b'V', severity.into()), (b'C', sqlstate.into()), (b'M', message)]
 }

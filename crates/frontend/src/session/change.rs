@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use berth_sql::change::{Kind, Parts};
+use berth_sql::values::pg_type;
 use berth_types::{Column, Error, Result, Table, batch_bytes};
 use datafusion::scalar::ScalarValue;
 use tokio_util::sync::CancellationToken;
 
 use super::{Block, Outcome, Session};
-use crate::copy::convert;
+use crate::copy::{convert, sizes};
 use crate::rows::Rows;
 use crate::sql::Change;
 
@@ -92,6 +93,8 @@ impl Session {
         column: &Column,
         values: &ArrayRef,
     ) -> Result<ArrayRef> {
+        let respelt = column.textual.and_then(|kind| sizes(values, &pg_type(&kind.arrow())));
+        let _charge = self.quota.charge(respelt.map_or(0, |sizes| (0..values.len()).map(sizes).sum()))?;
         convert(values, column, self.settings.time_zone())
             .map_err(|misfit| misfit.error.at(format_args!("column {} of {}", column.name, table.name)))
     }

@@ -4,13 +4,12 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use berth_catalog::Label;
-use berth_coordinator::Charge;
 use berth_sql::values::Form;
 use berth_types::{Column, Error, Name, Result, Table};
 use tokio_util::sync::CancellationToken;
 
 use super::{Block, Session};
-use crate::copy::{Decoder, Format, Load, Mode, Target, decoder};
+use crate::copy::{Decoder, Format, Load, Mode, Peak, Target, decoder};
 
 /// Clients send as little as a row at a time, which is not worth a trip to another thread.
 const GATHER_BYTES: usize = 1 << 20;
@@ -33,7 +32,7 @@ pub struct CopyIn {
     rows: u64,
     /// What the decoder has been given since its last batch, as when one record is very long.
     undecoded_bytes: usize,
-    charge: Option<Charge>,
+    peak: Peak,
 }
 
 impl Session {
@@ -48,7 +47,8 @@ impl Session {
         let table = self.table_to_fill(table, mode.privileges()).await?;
         let (input, by_default) = (mode.input(&table)?, mode.default_columns(&table));
         let columns = if columns.is_empty() { &by_default } else { columns };
-        let target = Target::new(input.clone(), columns, self.settings.time_zone().clone())?;
+        let peak = Peak::new(self.quota.empty_charge());
+        let target = Target::new(input.clone(), columns, self.settings.time_zone().clone(), peak.clone())?;
         let left_out: Vec<&Column> = target.left_out().map(|position| &input.columns[position]).collect();
         let defaults = self.defaults(&left_out, cancel).await?;
         let drawn = target.left_out().zip(&defaults).filter(|(_, default)| default.is_volatile);
@@ -77,7 +77,7 @@ impl Session {
             decoded: None,
             rows: 0,
             undecoded_bytes: 0,
-            charge: None,
+            peak,
         })
     }
 }
@@ -86,7 +86,7 @@ impl CopyIn {
     pub async fn push(&mut self, session: &mut Session, bytes: &[u8]) -> Result<()> {
         self.undecoded_bytes += bytes.len();
         // As bytes, and again as the batch that they become.
-        self.charge.get_or_insert_with(|| session.quota.empty_charge()).grow_to(2 * self.undecoded_bytes)?;
+        self.peak.raise_to(2 * self.undecoded_bytes)?;
         self.gathered.extend_from_slice(bytes);
         if self.gathered.len() >= GATHER_BYTES { self.drain(session).await } else { Ok(()) }
     }
@@ -95,6 +95,7 @@ impl CopyIn {
     pub async fn finish(mut self, session: &mut Session) -> Result<u64> {
         self.ended = true;
         self.drain(session).await?;
+        session.charge_kept(0)?;
         // Outside a block the commit follows at once, and finds a duplicate as well.
         if self.mode == Mode::Insert
             && !self.table.primary_key.is_empty()

@@ -8,7 +8,7 @@ use berth_types::{Code, Error, Result};
 use futures::{StreamExt, stream};
 use tokio::sync::Mutex;
 
-use super::transaction::Cursor;
+use super::transaction::{Cursor, check_name_size};
 use super::{Block, Outcome, Session, done};
 use crate::rows::Rows;
 
@@ -35,7 +35,7 @@ impl Session {
         } else if self.transaction.cursors.len() + self.held_cursors.len() == CURSORS_MAX {
             Err(Code::TooComplex.error(format!("a session may have {CURSORS_MAX} open cursors: close one")))
         } else {
-            Ok(())
+            check_name_size(name)
         }
     }
 

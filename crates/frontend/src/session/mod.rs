@@ -47,7 +47,7 @@ use crate::users::{Login, Role};
 use crate::{Frontend, audit};
 
 pub use copy_in::CopyIn;
-pub use prepared::Prepared;
+pub use prepared::{PARAMETERS_MAX, Prepared, charged_parameter};
 pub use tables::columns_for;
 pub use transaction::Block;
 
@@ -168,7 +168,14 @@ impl Session {
         if !matches!(statement, Statement::Restore(..)) {
             berth_catalog::check_name_sizes(self.edits().get(first_edit..).unwrap_or_default())?;
         }
-        self.settle_edits(first_edit).await.map(|()| outcome)
+        self.settle_edits(first_edit).await?;
+        if matches!(
+            statement,
+            Statement::Change(_) | Statement::Execute { .. } | Statement::CreateTable { .. }
+        ) {
+            self.charge_kept(0)?;
+        }
+        Ok(outcome)
     }
 
     async fn dispatch(

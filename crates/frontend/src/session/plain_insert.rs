@@ -5,17 +5,24 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, new_null_array};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, new_null_array};
 use arrow::compute::concat;
 use arrow::datatypes::DataType;
 use berth_catalog::Privileges;
 use berth_sql::literals::Zone;
-use berth_types::{Column, Result, Table};
+use berth_sql::values::{Form, reading_bytes};
+use berth_types::{Column, Result, Table, Textual};
 use datafusion::scalar::ScalarValue;
+use pgwire::api::Type;
 
 use super::{Block, Outcome, Session};
-use crate::copy::convert;
+use crate::copy::{CELL_BYTES, convert};
 use crate::sql::{Cell, PlainInsert};
+
+/// Its rows are made at once, on an I/O thread. The planner's come in batches.
+const ROWS_BYTES_MAX: usize = 32 << 20;
+/// Each value is first an array by itself, which takes kilobytes.
+const VALUES_AT_ONCE: usize = 256;
 
 impl Session {
     /// `None` if it has done nothing, and the statement is to be planned.
@@ -24,10 +31,16 @@ impl Session {
         insert: &PlainInsert,
         parameters: &[ScalarValue],
     ) -> Result<Option<Outcome>> {
+        let mut charge = self.quota.charge(insert.bytes())?;
         let table = match &self.transaction.batch_table {
             Some((name, table)) if *name == insert.table => table.clone(),
             _ => self.table_to_fill(&insert.table, Privileges::INSERT).await?,
         };
+        let bytes = bytes_of_rows(insert, &table, parameters);
+        if bytes > ROWS_BYTES_MAX {
+            return Ok(None);
+        }
+        charge.grow(bytes)?;
         let Some(rows) = rows_of(insert, &table, parameters, self.settings.time_zone()) else {
             return Ok(None);
         };
@@ -37,6 +50,34 @@ impl Session {
             self.block() == Block::Explicit && !table.primary_key.is_empty();
         self.transaction.batch_table = Some((insert.table.clone(), table));
         Ok(Some(Outcome::Done { tag: "INSERT 0", rows: Some(count) }))
+    }
+}
+
+/// A parameter is copied for each cell that names it, and a column that is left out takes room too.
+fn bytes_of_rows(insert: &PlainInsert, table: &Table, parameters: &[ScalarValue]) -> usize {
+    let has_jsonb = table.columns.iter().any(|column| column.textual == Some(Textual::Jsonb));
+    let value_bytes = |(cell, _): &(Cell, _)| match cell {
+        Cell::Quoted(text) if has_jsonb => reading_bytes(&Type::JSONB, text.as_bytes(), Form::Text),
+        Cell::Quoted(text) => text.len(),
+        Cell::Parameter(index) => parameters.get(*index).map_or(0, ScalarValue::size),
+        _ => 0,
+    };
+    let cells = insert.cells.len() / insert.width * table.columns.len();
+    CELL_BYTES * cells + insert.cells.iter().map(value_bytes).sum::<usize>()
+}
+
+fn joined(mut arrays: Vec<ArrayRef>) -> Option<ArrayRef> {
+    match arrays.len() {
+        1 => arrays.pop(),
+        _ => concat(&Vec::from_iter(arrays.iter().map(Arc::as_ref))).ok(),
+    }
+}
+
+/// Without the unused part of the block that each long text was put in.
+fn compact(values: ArrayRef) -> ArrayRef {
+    match values.as_string_view_opt() {
+        Some(texts) if !texts.data_buffers().is_empty() => Arc::new(texts.gc()),
+        _ => values,
     }
 }
 
@@ -53,15 +94,14 @@ fn rows_of(
     let mut columns: Vec<Option<ArrayRef>> = vec![None; table.columns.len()];
     (given.len() == insert.width).then_some(())?;
     for (index, position) in given.into_iter().enumerate() {
-        let cells = insert.cells.iter().skip(index).step_by(insert.width);
         let value = |(cell, cast): &(Cell, Option<DataType>)| {
             value(cell, cast.as_ref(), &table.columns[position], parameters, zone)
         };
-        let mut values = cells.map(value).collect::<Option<Vec<_>>>()?;
-        let values = match values.len() {
-            1 => values.pop()?,
-            _ => concat(&Vec::from_iter(values.iter().map(Arc::as_ref))).ok()?,
-        };
+        let pieces = insert.cells.chunks(VALUES_AT_ONCE * insert.width).map(|cells| {
+            let cells = cells.iter().skip(index).step_by(insert.width);
+            joined(cells.map(value).collect::<Option<_>>()?).map(compact)
+        });
+        let values = joined(pieces.collect::<Option<_>>()?)?;
         columns[position].replace(values).is_none().then_some(())?;
     }
     let rows = insert.cells.len() / insert.width;

@@ -6,6 +6,7 @@ use berth_catalog::{Premise, Snapshot, memory_for_edits};
 use berth_types::Result;
 
 use super::{Block, Session};
+use crate::users::Role;
 
 /// Of a transaction's edits. So that an admin can lock out whoever has filled the coordinator.
 const UNCHARGED_BYTES: usize = 64 << 10;
@@ -66,13 +67,14 @@ impl Session {
         seen.push(newest);
         let premises = Premise::of_statement(self.edits(), first, self.login.principal.as_ref(), &seen)?;
         self.writes().rely_on(premises);
+        self.merge_comments();
         Ok(())
     }
 
     /// Counts that much against its user, until the transaction ends.
     pub(super) fn charge_edits(&mut self, bytes: usize) -> Result<()> {
         let charge = self.transaction.edits_charge.get_or_insert_with(|| self.quota.empty_charge());
-        charge.grow_to(bytes.saturating_sub(UNCHARGED_BYTES))
+        charge.grow_to(bytes.saturating_sub(if self.login.role == Role::Admin { UNCHARGED_BYTES } else { 0 }))
     }
 
     /// For the commit. A statement that `is_alone` in its transaction has told nobody of its effect yet, and so may as

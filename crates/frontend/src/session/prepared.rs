@@ -3,21 +3,28 @@
 use std::sync::OnceLock;
 
 use arrow::datatypes::SchemaRef;
+use berth_coordinator::Charge;
+use berth_sql::literals::Zone;
 use berth_sql::parse::skim::{self, Lexeme};
-use berth_sql::values::{arrow_type, pg_type, sql_name};
+use berth_sql::values::{Form, arrow_type, parameter, pg_type, reading_bytes, sql_name};
 use berth_types::{Code, Result};
+use datafusion::scalar::ScalarValue;
 use pgwire::api::Type;
 
 use super::Session;
+use crate::COPIES_OF_A_REQUEST;
 use crate::sql::{self, Reads, Statement};
 
 const LISTS_OF_IDS_MAX: usize = 16;
+pub const PARAMETERS_MAX: usize = u16::MAX as usize;
 
 pub struct Prepared {
     /// None if the text is empty.
     pub statement: Option<Statement>,
     /// What others may see of its text.
     pub excerpt: String,
+    /// The memory that it takes, roughly.
+    pub bytes: usize,
     /// None where the client left the type to us.
     declared: Vec<Option<Type>>,
     types: OnceLock<Vec<Type>>,
@@ -28,7 +35,7 @@ impl Prepared {
         let statement = sql::parse_one(text).await?;
         let query = statement.as_ref().and_then(Statement::query).filter(|query| query.reads != Reads::Plan);
         let count = query.map_or(0, |query| skim::parameter_count(&query.text)).max(type_oids.len());
-        if count > usize::from(u16::MAX) {
+        if count > PARAMETERS_MAX {
             return Err(Code::TooComplex.error("a statement may have 65,535 parameters at most"));
         }
         let as_ids = query
@@ -47,11 +54,9 @@ impl Prepared {
         };
         let declared = (0..count).map(declared).collect::<Result<_>>()?;
         let excerpt = sql::as_shown(text).to_owned();
-        Ok(Prepared { statement, excerpt, declared, types: OnceLock::new() })
-    }
-
-    pub fn parameter_count(&self) -> usize {
-        self.declared.len()
+        let parsed_bytes = statement.as_ref().map_or(0, |statement| statement.bytes(text));
+        let bytes = parsed_bytes + excerpt.len() + 64 * count;
+        Ok(Prepared { statement, excerpt, bytes, declared, types: OnceLock::new() })
     }
 
     /// What nothing in the query decides is text, as in PostgreSQL.
@@ -80,6 +85,21 @@ impl Prepared {
         let sql = with_casts(statement.query().map_or("", |query| &query.text), &types);
         session.audited(session.columns(statement, &sql).await)
     }
+}
+
+/// Reads one, and adds it to `charge`. What it has beyond its bytes is copied as often as a request is.
+pub fn charged_parameter(
+    pg: &Type,
+    bytes: Option<&[u8]>,
+    form: Form,
+    zone: &Zone,
+    charge: &mut Charge,
+) -> Result<ScalarValue> {
+    let (before, sent) = (charge.bytes(), bytes.unwrap_or_default());
+    charge.grow(reading_bytes(pg, sent, form))?;
+    let value = parameter(pg, bytes, form, zone)?;
+    let grown_bytes = value.size().saturating_sub(sent.len() + size_of::<ScalarValue>());
+    charge.resize(before + value.size() + (COPIES_OF_A_REQUEST - 1) * grown_bytes).map(|()| value)
 }
 
 /// The numbers of each `$n::oid[]`. asyncpg looks a type up by such a query, and so must know that query's own types.

@@ -27,6 +27,9 @@ use crate::settings::Settings;
 use crate::sql::Control;
 
 const SAVEPOINTS_MAX: usize = 1000;
+const NAME_BYTES_MAX: usize = 1024;
+/// Of what a transaction keeps, so that a small one goes on while its user's quota is full.
+const UNCHARGED_BYTES: usize = 8 << 10;
 /// A pinned version keeps every worker from freeing what was deleted or merged since.
 const REPEATABLE_FOR: Duration = Duration::from_secs(15 * 60);
 
@@ -67,6 +70,8 @@ pub struct Transaction {
     pub writes: Option<berth_writer::Transaction>,
     /// For the edits among those.
     pub edits_charge: Option<Charge>,
+    /// For its first rows and its savepoints.
+    kept_charge: Option<Charge>,
     /// The tables that it has read, each with the first version that it read of it.
     pub reads: BTreeMap<TableId, (Arc<Table>, Version)>,
     /// The committed versions that the running statement has consulted.
@@ -94,6 +99,16 @@ struct Savepoint {
     read_only: Option<bool>,
     settings: Settings,
     settings_after: Option<Settings>,
+    /// With those before it.
+    bytes: usize,
+}
+
+pub fn check_name_size(name: &str) -> Result<()> {
+    match name.len() <= NAME_BYTES_MAX {
+        true => Ok(()),
+        false => Err(Code::TooComplex
+            .error(format!("the name of a savepoint or a cursor may have {NAME_BYTES_MAX} bytes"))),
+    }
 }
 
 pub fn aborted() -> Error {
@@ -130,6 +145,21 @@ impl Session {
         let Transaction { writes, version, has_read, .. } = &mut self.transaction;
         (*writes, *version, *has_read) = (None, None, false);
         (self.transaction.batch_table, self.transaction.edits_charge) = (None, None);
+    }
+
+    /// Charges what the transaction keeps between statements, and as much as is `coming`.
+    pub(super) fn charge_kept(&mut self, coming_bytes: usize) -> Result<()> {
+        let Transaction { writes, savepoints, kept_charge, .. } = &mut self.transaction;
+        let rows_bytes = writes.as_ref().map_or(0, berth_writer::Transaction::kept_bytes);
+        let bytes = rows_bytes + savepoints.last().map_or(0, |last| last.bytes) + coming_bytes;
+        kept_charge
+            .get_or_insert_with(|| self.quota.empty_charge())
+            .resize(bytes.saturating_sub(UNCHARGED_BYTES))
+    }
+
+    pub(super) fn merge_comments(&mut self) {
+        let savepoint = self.transaction.savepoints.last().and_then(|savepoint| savepoint.writes);
+        self.writes().merge_comments(savepoint);
     }
 
     /// The version of all the transaction's statements, if it has just one.
@@ -201,6 +231,7 @@ impl Session {
         self.close_cursors_after_savepoint();
         if self.transaction.savepoints.is_empty() {
             self.forget_writes();
+            self.transaction.kept_charge = None;
         }
     }
 
@@ -208,7 +239,12 @@ impl Session {
         let expected = self.temporary_tables_at_stake();
         let writes = self.take_writes(false);
         let Transaction {
-            settings_before, settings_after, mut cursors, edits_charge: _until_committed, ..
+            settings_before,
+            settings_after,
+            mut cursors,
+            edits_charge: _edits_charge,
+            kept_charge: _kept_charge,
+            ..
         } = std::mem::take(&mut self.transaction);
         if let Some(settings) = settings_after {
             self.settings = settings;
@@ -295,7 +331,14 @@ impl Session {
                 );
             }
             Control::Savepoint(name) => {
+                check_name_size(name)?;
+                let settings = [&self.settings].into_iter().chain(&transaction.settings_after);
+                let bytes =
+                    size_of::<Savepoint>() + name.len() + settings.map(Settings::bytes).sum::<usize>();
+                self.charge_kept(bytes)?;
+                let transaction = &mut self.transaction;
                 transaction.savepoints.push(Savepoint {
+                    bytes: bytes + transaction.savepoints.last().map_or(0, |last| last.bytes),
                     name: name.clone(),
                     number: transaction.savepoints_made,
                     writes: transaction.writes.as_ref().map(berth_writer::Transaction::savepoint),

@@ -255,6 +255,20 @@ impl Statement {
         )
     }
 
+    /// The memory that it takes, roughly, if it was parsed from `text`.
+    pub fn bytes(&self, text: &str) -> usize {
+        /// Outside a query, each word may have become a name or a column of its own.
+        const LEXEME_BYTES: usize = 128;
+        text.len()
+            + match self {
+                Statement::Change(Change { plain: Some(insert), .. }) => text.len() + insert.bytes(),
+                _ => {
+                    let own = text.len() - self.query().map_or(0, |query| query.text.len().min(text.len()));
+                    LEXEME_BYTES * skim::lexemes(text).take((own / 2).min(reader::TOKENS_MAX)).count()
+                }
+            }
+    }
+
     /// The query that the statement's parameters belong to.
     pub fn query(&self) -> Option<&Query> {
         match self {

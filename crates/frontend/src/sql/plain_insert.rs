@@ -53,7 +53,15 @@ impl PlainInsert {
             (text.symbol(b')') && *width.get_or_insert(cells.len() - start) == cells.len() - start)
                 .then_some(())?;
         }
+        cells.shrink_to_fit();
         text.rest.next().is_none().then_some(PlainInsert { table, columns, cells, width: width? })
+    }
+
+    /// The memory that it takes, without the text of its cells.
+    pub fn bytes(&self) -> usize {
+        /// Of each cell's own allocation.
+        const ROUNDING_BYTES: usize = 8;
+        size_of_val(&self.cells[..]) + ROUNDING_BYTES * self.cells.len() + size_of_val(&self.columns[..])
     }
 }
 

@@ -15,7 +15,7 @@ use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 
 /// Each takes about 100 bytes, and every space is one. A table of 1,600 columns needs about 40,000.
-const TOKENS_MAX: usize = 100_000;
+pub const TOKENS_MAX: usize = 100_000;
 
 pub struct Reader<'a> {
     sql: &'a str,

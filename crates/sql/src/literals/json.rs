@@ -74,6 +74,25 @@ pub fn normalised(text: &str, trims: bool) -> Result<String> {
     write(parts(checked(text)?)?, trims, 0, &mut out).map(|()| out)
 }
 
+/// Bounds on the length of the text as [`normalised`], and on the memory of its [`parts`]. Where it `is_quoted` as an
+/// array's item, its own strings cannot be told, and all that is in them counts too.
+pub fn sizes_to_normalise(text: &[u8], is_quoted: bool) -> (usize, usize) {
+    let (mut text_bytes, mut parts_bytes, mut in_string, mut at) = (text.len(), 0, false, 0);
+    while let Some(&byte) = text.get(at) {
+        at += 1;
+        match byte {
+            b'\\' if in_string => at += 1,
+            b'"' if !is_quoted => in_string = !in_string,
+            _ if in_string => {}
+            b',' => (text_bytes, parts_bytes) = (text_bytes + 1, parts_bytes + 16),
+            b':' => (text_bytes, parts_bytes) = (text_bytes + 1, parts_bytes + 64),
+            b'0'..=b'9' if matches!(text.get(at), Some(b'e' | b'E')) => text_bytes += EXPONENT_MAX as usize,
+            _ => {}
+        }
+    }
+    (text_bytes, parts_bytes)
+}
+
 /// Takes a text that is [`normalised`], and gives what `trims` would have, without parsing it again.
 pub fn without_final_zeros(text: &[u8]) -> Vec<u8> {
     let (mut out, mut rest) = (Vec::with_capacity(text.len()), text);

@@ -10,7 +10,7 @@ mod types;
 use berth_types::{Code, Result};
 
 pub use encode::Encoder;
-pub use parameter::{from_binary, parameter};
+pub use parameter::{from_binary, parameter, reading_bytes};
 pub use stored::{fitted, stored_text};
 pub use type_names::type_name;
 pub use types::{arrow_type, column_for, declared_type, pg_type, sql_name, type_modifier, type_size};

@@ -8,7 +8,7 @@ use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use berth_types::{Code, Error, JSON, JSONB, Result, UTC};
 use bytes::Buf;
 use datafusion::scalar::ScalarValue;
-use postgres_types::Type;
+use postgres_types::{Kind, Type};
 
 use super::types::{arrow_type, item_type};
 use super::{DAY_US, EPOCH_DAYS, EPOCH_US, Form, JSONB_VERSION, numeric, utf8};
@@ -34,6 +34,32 @@ pub fn parameter(pg: &Type, bytes: Option<&[u8]>, form: Form, zone: &Zone) -> Re
             from_text(pg, &numeric::to_text(bytes).ok_or_else(|| malformed(pg))?, zone)
         }
         (Form::Binary, _) => fixed_width(pg, bytes).ok_or_else(|| malformed(pg)),
+    }
+}
+
+/// About the most memory that it takes to read these bytes as a value, and to print that. Charge it first: the items of
+/// an array or of `jsonb` take many times their text.
+pub fn reading_bytes(pg: &Type, bytes: &[u8], form: Form) -> usize {
+    const COPIES: usize = 3;
+    const ITEM_BYTES: usize = 192;
+    let jsonb = |is_quoted| {
+        let (text_bytes, parts_bytes) = literals::json::sizes_to_normalise(bytes, is_quoted);
+        COPIES * text_bytes + parts_bytes
+    };
+    match pg.kind() {
+        Kind::Array(item) => {
+            let items = match form {
+                Form::Text => bytes.iter().filter(|byte| **byte == b',').count() + 1,
+                Form::Binary => {
+                    bytes.get(12..).and_then(|mut rest| rest.try_get_u32().ok()).unwrap_or(0) as usize
+                }
+            };
+            let texts = if *item == Type::JSONB { jsonb(true) } else { COPIES * bytes.len() };
+            texts + ITEM_BYTES * items.min(ITEMS_MAX).min(bytes.len())
+        }
+        _ if *pg == Type::JSONB => jsonb(false),
+        _ if *pg == Type::BYTEA || *pg == Type::JSON => COPIES * bytes.len(),
+        _ => bytes.len(),
     }
 }
 

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use berth_coordinator::Charge;
-use berth_sql::values::parameter;
 use berth_types::{Code, Result};
 use datafusion::scalar::ScalarValue;
 use pgwire::messages::data::{NoData, ParameterDescription};
@@ -20,7 +19,7 @@ use super::{Connection, Started};
 use crate::interrupt::Interrupt;
 use crate::postgres::statements::NamedStatement;
 use crate::rows::Rows;
-use crate::session::{Block, Prepared};
+use crate::session::{Block, Prepared, charged_parameter};
 use crate::sql::{Reads, Statement};
 
 const PORTALS_MAX: usize = 1000;
@@ -91,12 +90,7 @@ impl Connection {
     pub async fn parse(&mut self, parse: Parse) -> Result<()> {
         let prepared = self.interrupt().guard(Prepared::new(&parse.query, &parse.type_oids)).await?;
         self.check_allowed(&prepared)?;
-        self.statements.insert(
-            parse.name.unwrap_or_default(),
-            prepared,
-            parse.query.len(),
-            &self.session.quota,
-        )?;
+        self.statements.insert(parse.name.unwrap_or_default(), prepared, &self.session.quota)?;
         self.wire.send(ParseComplete::new());
         Ok(())
     }
@@ -119,15 +113,17 @@ impl Connection {
         }
         let formats = Formats(bind.parameter_format_codes);
         formats.check(types.len())?;
+        let mut charge = self
+            .session
+            .quota
+            .charge(size_of::<Portal>() + name.len() + size_of_val(&bind.result_column_format_codes[..]))?;
+        let zone = self.session.settings.time_zone();
         let parameters = types.iter().zip(&bind.parameters).enumerate().map(|(index, (pg, bytes))| {
-            let value =
-                parameter(pg, bytes.as_deref(), formats.form(index), self.session.settings.time_zone());
+            let value = charged_parameter(pg, bytes.as_deref(), formats.form(index), zone, &mut charge);
             value.map_err(|error| error.at(format_args!("parameter ${}", index + 1)))
         });
         let (parameters, formats) =
             (parameters.collect::<Result<_>>()?, Formats(bind.result_column_format_codes));
-        let bytes = name.len() + size_of_val(&formats.0[..]) + ScalarValue::size_of_vec(&parameters);
-        let charge = self.session.quota.charge(bytes)?;
         let mut state = State::Bound(parameters);
         // Other statements may come before a named portal's Execute, and its rows are those of now. A query on system
         // tables is left for later, since it may have effects.
@@ -196,7 +192,7 @@ impl Connection {
             self.wire.send(NoData::new());
             return Ok(());
         };
-        named.tell(&schema);
+        named.tell(&schema, &self.session.quota)?;
         self.send_columns(&schema, formats)
     }
 

@@ -85,6 +85,8 @@ fn encoders(batch: &RecordBatch, formats: &Formats, zone: &Zone) -> Result<Vec<E
 impl Connection {
     pub fn send_columns(&mut self, schema: &Schema, formats: &Formats) -> Result<()> {
         formats.check(column_count(schema)? as usize)?;
+        // As fields, as a message, and in the output.
+        self.wire.make_room(3 * schema.fields().iter().map(|field| field.name().len()).sum::<usize>())?;
         let fields = schema.fields().iter().enumerate().map(|(index, field)| {
             let (pg, modifier) = (pg_type(field.data_type()), type_modifier(field.data_type()));
             let (name, format) = (field.name().replace('\0', ""), format_code(formats.form(index)));
