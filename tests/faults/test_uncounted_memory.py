@@ -26,7 +26,6 @@ def copy(db, target, lines):
         rows.write("".join(f"{line}\n" for line in lines))
 
 
-@known_bug("r5: a long text default is copied for every row")
 def test_a_long_default_is_not_copied_for_each_row(start_cluster):
     flags = settings("memory=256MiB cache=64MiB threads=2", "memory=256MiB load-memory=64MiB threads=2")
     cluster, column = start_cluster(workers=1, flags=flags), "s TEXT DEFAULT repeat('x', 100000)"
@@ -34,10 +33,11 @@ def test_a_long_default_is_not_copied_for_each_row(start_cluster):
         db.execute(f"CREATE TABLE loaded (id INTEGER, {column}) WITH (buckets = 1)")
         db.execute("CREATE TABLE altered WITH (buckets = 1) AS SELECT generate_series(1, 30000) AS id")
         db.execute(f"ALTER TABLE altered ADD {column}")
-        with staying_within(cluster.nodes, 256 + 64 + ROOM_MIB):
+        with memory_limit(cluster.nodes, 256 + 64 + ROOM_MIB) as killed:
             copy(db, "loaded (id) FROM STDIN", range(30_000))
-        with staying_within(cluster.nodes, 256 + 64 + ROOM_MIB):
-            assert db.execute("SELECT sum(length(s)) FROM altered").fetchone() == (3 * 10**9,)
+            for table in "altered", "loaded":
+                assert db.execute(f"SELECT sum(length(s)) FROM {table}").fetchone() == (3 * 10**9,)
+        assert not killed
 
 
 @known_bug("r10: a worker's size grows with the number of queries that scan long values or have large plans")
@@ -64,7 +64,6 @@ def test_a_workers_size_does_not_grow_with_its_queries(start_cluster):
             list(clients.map(run, [query] * 40))
 
 
-@known_bug("r11: a seal of values of tens of megabytes ends every replica, again at each start")
 def test_a_seal_of_long_values_stays_within_the_limits(start_cluster):
     flags = settings("memory=256MiB cache=64MiB threads=1", "memory=1GiB load-memory=64MiB seal-after=1s")
     cluster = start_cluster(workers=1, flags=flags)
@@ -74,7 +73,7 @@ def test_a_seal_of_long_values_stays_within_the_limits(start_cluster):
             for id in range(16):
                 copy(db, "documents FROM STDIN", [f"{id}\t{chr(97 + id) * 60_000_000}"])
                 assert comes_true(lambda: killed or ask(db, "SELECT tail_bytes FROM system.storage") == [(0,)], 60)
-                expect(not killed, killed)
+                assert not killed
 
 
 def test_an_idle_reader_does_not_make_a_feed_take_memory(start_cluster):

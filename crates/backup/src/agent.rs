@@ -15,6 +15,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::allowance::Allowance;
 use crate::cut::Rule;
 use crate::download::Download;
 use crate::repository::Repository;
@@ -28,7 +29,7 @@ const NICENESS: i32 = 10;
 const UPLOADS_AT_ONCE: usize = 4;
 /// For each of the worker's threads. See journal/backups.md.
 const UPLOAD_BYTES_PER_SECOND: usize = 32 << 20;
-/// Each holds a few copies of one segment, which no query has reserved.
+/// They fetch their files together, and read them as the [`Allowance`] lets them.
 const DOWNLOADS_AT_ONCE_MAX: usize = 16;
 
 pub struct Agent {
@@ -66,7 +67,8 @@ impl Agent {
         let work = move |agent: Arc<Agent>, job, repository, until| async move {
             let (store, findings) = (agent.replicas.store().clone(), agent.findings.clone());
             let pace = Pace::new(UPLOAD_BYTES_PER_SECOND * agent.threads);
-            let upload = Upload { findings, store, repository, job, until, pace };
+            let upload =
+                Upload { allowance: Allowance::of(&store), findings, store, repository, job, until, pace };
             let buckets = stream::iter(heads).map(|(bucket, head)| upload.bucket(bucket, head));
             buckets.buffered(UPLOADS_AT_ONCE).try_collect().await
         };
@@ -77,8 +79,16 @@ impl Agent {
         let Restore { job, commit, listings } = call;
         let work = move |agent: Arc<Agent>, job, repository, until| async move {
             let (replicas, scratch) = (agent.replicas.clone(), agent.scratch.clone());
-            let download =
-                Download { replicas, scratch, repository, job: Arc::new(job), commit, rule, until };
+            let download = Download {
+                allowance: Allowance::of(replicas.store()),
+                replicas,
+                scratch,
+                repository,
+                job: Arc::new(job),
+                commit,
+                rule,
+                until,
+            };
             let buckets = stream::iter(listings).map(|(bucket, name)| download.bucket(bucket, name));
             let progress = buckets.buffered(agent.threads.min(DOWNLOADS_AT_ONCE_MAX)).try_collect().await?;
             agent.replicas.sync().await.map(|()| progress)

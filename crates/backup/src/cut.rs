@@ -7,10 +7,10 @@ use std::fs::File;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{AsArray, BooleanArray, RecordBatch};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch};
 use arrow::compute::{concat_batches, filter_record_batch};
 use arrow::datatypes::{DataType, Field, FieldRef, Schema};
-use berth_storage::segment::arrow_bytes;
+use berth_storage::segment::{arrow_bytes, row_bytes};
 use berth_types::{Error, Result, Table};
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
@@ -20,8 +20,6 @@ use crate::format::{Content, DataFile};
 
 /// As Arrow. A segment passes it by less than one row.
 const SEGMENT_BYTES: u64 = 16 << 20;
-/// Arrow keeps a text of up to this many bytes in its view.
-const INLINE_BYTES: u64 = 12;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Rule {
@@ -38,6 +36,8 @@ pub(crate) struct Cut {
     bytes_max: u64,
     /// What each row gains from the columns that the file lacks.
     added_bytes: u64,
+    /// As Arrow, with those.
+    bytes: u64,
 }
 
 /// Reads one row group at a time.
@@ -65,14 +65,16 @@ impl Cut {
                 rows_max,
                 bytes_max: u64::MAX,
                 added_bytes: 0,
+                bytes: data.arrow_bytes,
             });
         }
         let added = content.positions(table).into_iter().skip(data.columns);
         let added = added.map(|position| Ok(arrow_bytes(&table.columns[position].conform(None, 1)?)));
         let added_bytes = added.sum::<Result<u64>>()?;
         // Enough even if the deleted rows were the shortest. Those that are not needed get one row each.
-        let segments = (data.arrow_bytes + rows * added_bytes).div_ceil(SEGMENT_BYTES).max(1).min(rows);
-        Ok(Cut { rows, segments, rows_max: rows, bytes_max: SEGMENT_BYTES, added_bytes })
+        let bytes = data.arrow_bytes + rows * added_bytes;
+        let segments = bytes.div_ceil(SEGMENT_BYTES).max(1).min(rows);
+        Ok(Cut { rows, segments, rows_max: rows, bytes_max: SEGMENT_BYTES, added_bytes, bytes })
     }
 
     pub fn segments(&self) -> u32 {
@@ -96,6 +98,18 @@ impl Cut {
 }
 
 impl Cutter {
+    /// The most that it takes to read a row that is a row group by itself, as every very long one is.
+    pub fn lone_row_bytes(&self) -> u64 {
+        let lone = self.metadata.metadata().row_groups().iter().filter(|group| group.num_rows() == 1);
+        lone.map(|group| (group.total_byte_size() + group.compressed_size()) as u64).max().unwrap_or(0)
+    }
+
+    /// About the most that it has read at any time: a segment, or a row group that is larger.
+    pub fn held_bytes(&self) -> u64 {
+        let groups = self.metadata.metadata().row_groups().iter().map(|group| group.total_byte_size() as u64);
+        groups.fold(self.cut.bytes.min(SEGMENT_BYTES), u64::max)
+    }
+
     /// Blocks.
     pub fn next_segment(&mut self) -> Result<RecordBatch> {
         self.cut.segments -= 1;
@@ -107,14 +121,18 @@ impl Cutter {
                 self.rest = self.next_group()?;
             }
             let mut taken = 0;
-            for row_bytes in row_bytes(&self.rest) {
+            for row_bytes in row_bytes(self.rest.columns(), self.rest.num_rows()) {
                 if rows == rows_max || bytes >= bytes_max {
                     break;
                 }
                 (taken, rows, bytes) = (taken + 1, rows + 1, bytes + row_bytes + self.cut.added_bytes);
             }
             pieces.push(self.rest.slice(0, taken));
-            self.rest = self.rest.slice(taken, self.rest.num_rows() - taken);
+            self.rest = match self.rest.num_rows() - taken {
+                // An empty slice would keep the row group while the next is read.
+                0 => RecordBatch::new_empty(self.rest.schema()),
+                left => self.rest.slice(taken, left),
+            };
         }
         self.cut.rows -= rows;
         concat_batches(self.metadata.schema(), &pieces).map_err(Error::internal)
@@ -136,27 +154,25 @@ impl Cutter {
         for row in deleted.iter().take_while(|&&row| row < self.position) {
             is_live[(row - first) as usize] = false;
         }
-        filter_record_batch(&all, &BooleanArray::from(is_live)).map_err(Error::internal)
+        let live = filter_record_batch(&all, &BooleanArray::from(is_live)).map_err(Error::internal)?;
+        if live.num_rows() == rows {
+            return Ok(live);
+        }
+        // A segment may have the few live rows of many row groups, and must not keep the deleted ones' text.
+        let compact = |column: &ArrayRef| match column.as_string_view_opt() {
+            Some(text) if 2 * text.total_buffer_bytes_used() < text.get_buffer_memory_size() => {
+                Arc::new(text.gc())
+            }
+            _ => column.clone(),
+        };
+        RecordBatch::try_new(live.schema(), live.columns().iter().map(compact).collect())
+            .map_err(Error::internal)
     }
-}
-
-/// They add up to the columns' [`arrow_bytes`].
-fn row_bytes(rows: &RecordBatch) -> impl Iterator<Item = u64> {
-    let width = |field: &FieldRef| match field.data_type() {
-        DataType::Utf8View => 16,
-        other => other.primitive_width().unwrap_or(1) as u64,
-    };
-    let fixed: u64 = rows.schema().fields().iter().map(width).sum();
-    let texts = Vec::from_iter(rows.columns().iter().filter_map(|column| column.as_string_view_opt()));
-    (0..rows.num_rows()).map(move |row| {
-        let lengths = texts.iter().map(|text| u64::from(text.views()[row] as u32));
-        fixed + lengths.filter(|length| *length > INLINE_BYTES).sum::<u64>()
-    })
 }
 
 #[cfg(test)]
 mod tests {
-    use arrow::array::{ArrayRef, Int64Array, StringViewArray};
+    use arrow::array::{Int64Array, StringViewArray};
     use arrow::datatypes::Int64Type;
     use berth_types::{Column, ColumnType, Constant};
     use parquet::arrow::ArrowWriter;

@@ -23,6 +23,7 @@ use futures::TryStreamExt;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use tokio::task::spawn_blocking;
 
+use crate::allowance::Allowance;
 use crate::cut::{Cut, Rule};
 use crate::format::{Content, DataFile, Listing, hex};
 use crate::repository::Repository;
@@ -30,6 +31,7 @@ use crate::repository::Repository;
 const DELETES_PER_BATCH: usize = 64 << 10;
 
 pub(crate) struct Download {
+    pub allowance: Allowance,
     pub replicas: Arc<Replicas>,
     pub scratch: PathBuf,
     pub repository: Repository,
@@ -68,6 +70,8 @@ impl Download {
             }
             let file = self.fetch(&path_of(&data.file.name)).await?;
             let mut reader = cut.open(file, deleted.remove(&data.file.name).unwrap_or_default())?;
+            self.replicas.store().check_row_fits(key, reader.lone_row_bytes())?;
+            let _allowed = self.allowance.take(reader.held_bytes()).await;
             let mut rows = 0;
             for ordinal in ordinals {
                 let job = self.job.clone();

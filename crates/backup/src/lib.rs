@@ -22,6 +22,7 @@
 //! its name whenever it is read. So `finished` vouches for every byte of its backup.
 
 mod agent;
+mod allowance;
 mod choice;
 mod cut;
 mod dispatch;

@@ -13,17 +13,18 @@ use std::time::{Duration, Instant};
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use berth_protocol::backups::{BackedUp, Job, Progress};
-use berth_storage::segment::arrow_bytes;
+use berth_storage::segment::{self, GROUP_BYTES_MAX, arrow_bytes};
 use berth_storage::{Part, PartFile, Store};
-use berth_types::{Bucket, Code, Error, Head, Result, Table};
+use berth_types::{Bucket, Code, Column, Error, Head, Result, Table};
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::properties::WriterProperties;
 use tokio::io::AsyncWriteExt;
-use tokio::sync::{Mutex, mpsc};
+use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::task::spawn_blocking;
 
+use crate::allowance::Allowance;
 use crate::format::{Content, DataFile, File, Listing, hash_of, hex, json, listing_prefix, parquet_name};
 use crate::repository::Repository;
 
@@ -35,6 +36,7 @@ const POSITIONS_PER_BATCH: usize = 64 << 10;
 const FINDINGS_KEPT_FOR: Duration = Duration::from_secs(3600);
 
 pub(crate) struct Upload {
+    pub allowance: Allowance,
     pub findings: Arc<Findings>,
     pub store: Arc<Store>,
     pub repository: Repository,
@@ -212,10 +214,13 @@ impl Upload {
         if parts.is_empty() {
             return Ok(());
         }
+        let (store, table) = (self.store.clone(), &self.job.table);
+        let column = |at: usize| Column { name: format!("c{at}"), ..table.columns[at].clone() };
+        let columns = Vec::from_iter(content.positions(table).into_iter().map(column));
+        let _allowed = self.allowance.take(parts.iter().map(|part| part.bytes_with(&columns)).sum()).await;
         let (files, mut written) = mpsc::channel(1);
-        let (store, table) = (self.store.clone(), self.job.table.clone());
-        let writing = spawn_blocking(move || rewrite(&store, &table, content, &parts, files));
-        while let Some(NewFile { bytes, columns, rows, arrow_bytes }) = written.recv().await {
+        let writing = spawn_blocking(move || rewrite(&store, columns, &parts, files));
+        while let Some((NewFile { bytes, columns, rows, arrow_bytes }, _is_held)) = written.recv().await {
             self.pace.pay_for(arrow_bytes as usize).await;
             let data = DataFile {
                 file: folder.add(bytes, listing).await?,
@@ -304,40 +309,46 @@ impl Folder<'_> {
     }
 }
 
-/// Blocks. It ends early if nobody takes the files.
+/// Blocks. It ends early if nobody takes the files, and begins none until the one before has been let go.
 fn rewrite(
     store: &Store,
-    table: &Table,
-    content: Content,
+    columns: Vec<Column>,
     parts: &[Part],
-    files: mpsc::Sender<NewFile>,
+    files: mpsc::Sender<(NewFile, oneshot::Sender<()>)>,
 ) -> Result<()> {
-    let positions = content.positions(table);
-    let field = |&at: &usize| Field::new(format!("c{at}"), table.columns[at].kind.arrow(), true);
-    let schema = Arc::new(Schema::new(Vec::from_iter(positions.iter().map(field))));
-    let mut batches = parts.iter().flat_map(|part| store.read_live_rows(part)).peekable();
+    let table = Table { columns, ..Table::default() };
+    let field = |column: &Column| Field::new(&column.name, column.kind.arrow(), true);
+    let schema = Arc::new(Schema::new(Vec::from_iter(table.columns.iter().map(field))));
+    let hand_over = |bytes, rows, arrow_bytes| {
+        let (file, (is_held, let_go)) =
+            (NewFile { bytes, columns: table.columns.len(), rows, arrow_bytes }, oneshot::channel());
+        files.blocking_send((file, is_held)).map_err(|_| Code::Cancelled.error("the backup has ended"))?;
+        _ = let_go.blocking_recv();
+        Ok::<_, Error>(())
+    };
+    let mut batches = parts.iter().flat_map(|part| store.read_live_rows(part, &table.columns)).peekable();
     while batches.peek().is_some() {
         let (mut writer, mut rows, mut bytes) = (parquet_writer(&schema)?, 0, 0);
         while bytes < NEW_FILE_BYTES
             && let Some(batch) = batches.next()
         {
             let batch = batch?;
-            let values = |(index, &at): (usize, &usize)| {
-                table.columns[at].conform(batch.columns().get(index), batch.num_rows())
-            };
-            let columns = positions.iter().enumerate().map(values).collect::<Result<Vec<_>>>()?;
-            rows += columns[0].len() as u64;
-            bytes += columns.iter().map(arrow_bytes).sum::<u64>();
+            let values =
+                |(at, column): (usize, &Column)| column.conform(batch.columns().get(at), batch.num_rows());
+            let columns = table.columns.iter().enumerate().map(values).collect::<Result<Vec<_>>>()?;
+            let batch_bytes = columns.iter().map(arrow_bytes).sum::<u64>();
+            if batch_bytes > GROUP_BYTES_MAX {
+                // One long row, of which Arrow's writer would make several copies.
+                let batch = RecordBatch::try_new(schema.clone(), columns).map_err(Error::internal)?;
+                hand_over(segment::encode(&table, &batch)?.into(), batch.num_rows() as u64, batch_bytes)?;
+                continue;
+            }
+            rows += batch.num_rows() as u64;
+            bytes += batch_bytes;
             write(&mut writer, &schema, columns)?;
         }
-        let file = NewFile {
-            bytes: writer.into_inner().map_err(Error::internal)?,
-            columns: positions.len(),
-            rows,
-            arrow_bytes: bytes,
-        };
-        if rows > 0 && files.blocking_send(file).is_err() {
-            break;
+        if rows > 0 {
+            hand_over(writer.into_inner().map_err(Error::internal)?, rows, bytes)?;
         }
     }
     Ok(())

@@ -28,7 +28,7 @@ const REPLY_AFTER: Duration = Duration::from_millis(500);
 const KEYS_PER_BUILD: usize = 64;
 /// Seals are recorded, and so can be copied, once they have this much.
 const FRAME_BYTES: u64 = 4 << 20;
-/// Building takes a quarter of the cores, up to this many.
+/// Building takes a quarter of the cores, up to this many, and a quarter of the cache.
 const BUILDERS_MAX: usize = 4;
 /// A builder gets a quarter of a core that it shares with a query, so a saturated worker still seals.
 const NICENESS: i32 = 5;
@@ -55,13 +55,16 @@ struct Job {
 
 impl Sealer {
     pub fn new(config: &Config) -> Sealer {
-        let builders = (config.cores as usize / 4).clamp(1, BUILDERS_MAX);
+        let memory_bytes = config.cache_bytes / 4;
+        let builders = (config.cores as usize / 4)
+            .min(memory_bytes / SealLimits::MEMORY_BYTES_MIN)
+            .clamp(1, BUILDERS_MAX);
         Sealer {
             jobs: Mutex::default(),
             installs_for_queries: Mutex::default(),
             builders: Semaphore::new(builders),
             copiers: Semaphore::new(COPIES_MAX),
-            limits: SealLimits::within(config.cache_bytes / 4 / builders),
+            limits: SealLimits::within(memory_bytes / builders),
         }
     }
 }

@@ -290,7 +290,11 @@ impl Store {
             for segment in contents.segments().filter(|segment| !segment.warmed.swap(true, Relaxed)) {
                 // They are not marked as read, and so are the first to be evicted.
                 let load = |group: usize| {
-                    let cached = segment.groups()?[group].slots.lock();
+                    let own = &segment.groups()?[group];
+                    if segment.may_be_overlong(own) {
+                        return Ok(());
+                    }
+                    let cached = own.slots.lock();
                     let missing = Vec::from_iter(
                         (0..segment.shape.kinds.len()).filter(|column| !cached.is_cached(*column)),
                     );

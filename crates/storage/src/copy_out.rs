@@ -4,10 +4,10 @@
 use std::ops::Range;
 
 use arrow::array::RecordBatch;
-use berth_types::{Error, Result};
+use berth_types::{Column, Error, Result};
 
 use crate::log::Place;
-use crate::segment::Form;
+use crate::segment::{Form, GROUP_BYTES_MAX};
 use crate::{Contents, Part, Store};
 
 /// A sealed Parquet file, which is the same on every replica.
@@ -37,6 +37,11 @@ impl Part {
         })
     }
 
+    /// About what its live rows take as Arrow, once they have all of `columns`.
+    pub fn bytes_with(&self, columns: &[Column]) -> u64 {
+        self.segment.arrow_bytes + self.live_rows() * self.added_bytes(columns)
+    }
+
     /// Their positions, ascending.
     pub fn deleted_rows(&self) -> impl Iterator<Item = u32> {
         self.deleted.iter().flat_map(|deleted| deleted.among(0..u32::MAX))
@@ -64,8 +69,13 @@ impl Store {
         error
     }
 
-    /// With the columns that the part was written with.
-    pub fn read_live_rows(&self, part: &Part) -> impl Iterator<Item = Result<RecordBatch>> {
-        part.live_batches().map(|batch| batch.inspect_err(|error| self.quarantine(&part.segment, error)))
+    /// With the columns that the part was written with. Once it has all of `columns`, a batch is no larger than a row group.
+    pub fn read_live_rows(
+        &self,
+        part: &Part,
+        columns: &[Column],
+    ) -> impl Iterator<Item = Result<RecordBatch>> {
+        part.slices(columns, GROUP_BYTES_MAX)
+            .map(|batch| batch.inspect_err(|error| self.quarantine(&part.segment, error)))
     }
 }

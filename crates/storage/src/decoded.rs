@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use arrow::array::{Array, AsArray, MAX_INLINE_VIEW_LEN, StringViewArray};
+use arrow::array::{Array, AsArray, MAX_INLINE_VIEW_LEN, StringViewArray, make_view};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::*;
 use arrow::util::bit_chunk_iterator::UnalignedBitChunk;
@@ -155,6 +155,12 @@ impl Decoded {
         Decoded::new(kind, values, nulls.map(Nulls::of), 0..array.len())
     }
 
+    /// Every one of `rows` has it, and it is held once.
+    pub fn of_one_text(text: &str, rows: Range<usize>) -> Decoded {
+        let (codes, view) = (Offsets::U8(vec![0; rows.len()].into()), make_view(text.as_bytes(), 0, 0));
+        Decoded::new(ColumnType::Text, Values::text(Some(codes), [view].into(), text.into()), None, rows)
+    }
+
     /// Whether it has the value of every row of a row group of `rows`.
     pub fn is_whole(&self, rows: usize) -> bool {
         self.rows == (0..rows) && !self.has_gaps
@@ -289,7 +295,7 @@ pub(crate) fn view_of(data: &[u8], start: usize, length: usize) -> Option<u128> 
         (_, Some(word)) => {
             (u128::from_le_bytes(*word) & !u128::MAX.wrapping_shl(8 * length)) << 32 | u128::from(length)
         }
-        _ => arrow::array::make_view(string, 0, 0),
+        _ => make_view(string, 0, 0),
     })
 }
 

@@ -141,6 +141,24 @@ impl Gather {
     }
 }
 
+impl Decoded {
+    /// `rows` are counted from the start of the row group. If they are all of some text, that is not copied.
+    pub fn into_arrow(self, kind: ColumnType, rows: &Rows) -> ArrayRef {
+        match self.values {
+            Values::Text { codes: None, views, data, .. } if rows.len() == views.len() => {
+                let valid = |valid: Box<[u8]>| BooleanBuffer::new(valid.into_vec().into(), 0, rows.len());
+                let nulls = self.nulls.map(|nulls| NullBuffer::new(valid(nulls.valid)));
+                text(Buffer::from_vec(views.into_vec()), Buffer::from_vec(data.into_vec()), nulls)
+            }
+            _ => {
+                let mut gather = Gather::new(kind, rows.len());
+                gather.push(&self, &rows.counted_from(self.rows.start, &mut Vec::new()), 0);
+                gather.finish(rows.len())
+            }
+        }
+    }
+}
+
 fn widen<T: Copy, U>(out: &mut Vec<U>, values: &[T], rows: &Rows, convert: impl Fn(T) -> U) {
     match rows {
         Rows::Run(run) => out.extend(values[run.clone()].iter().map(|&value| convert(value))),
@@ -185,6 +203,6 @@ fn primitive<T: ArrowPrimitiveType>(kind: ColumnType, values: Buffer, nulls: Opt
 fn text(views: Buffer, data: Buffer, nulls: Option<NullBuffer>) -> ArrayRef {
     let buffers = if data.is_empty() { Vec::new() } else { vec![data] };
     // SAFETY: each view is zero, or is of a string that was valid when it was stored and has passed its
-    // checksum since. `copy_strings` has pointed every long one at a copy of its own string in `data`.
+    // checksum since. Decoding or `copy_strings` has pointed every long one at its own string in `data`.
     Arc::new(unsafe { StringViewArray::new_unchecked(views.into(), buffers, nulls) })
 }

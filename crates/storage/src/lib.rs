@@ -43,9 +43,11 @@ mod sealed;
 mod search;
 pub mod segment;
 mod select;
+mod slices;
 mod store;
 mod stored;
 mod sweep;
+mod upkeep_memory;
 mod zone;
 
 pub use changes::{CheckedLink, Verdict};
@@ -64,3 +66,4 @@ pub use rollups::{RollupKey, RollupSize, Rollups};
 pub use scan::Scanner;
 pub use sealed::{Built, Download, SealLimits};
 pub use store::{Arrival, Shortfall, Store, Usage};
+pub use stored::cache::Loan;

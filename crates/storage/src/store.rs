@@ -50,6 +50,8 @@ pub struct Store {
     pub(crate) derived: Budget,
     pub(crate) indexes: Indexes,
     pub(crate) seal_room: SealRoom,
+    /// Held by the one seal that may read rows longer than a row group.
+    pub(crate) overlong_turn: Mutex<()>,
     pub(crate) merges: AtomicU64,
     pub(crate) seals_installed: AtomicU64,
     /// When a pack was last set aside, or else when the store was opened.
@@ -132,6 +134,7 @@ impl Store {
             seal_room: SealRoom::default(),
             merges: AtomicU64::new(0),
             seals_installed: AtomicU64::new(0),
+            overlong_turn: Mutex::default(),
             set_aside_at: Mutex::new(Instant::now()),
             remnants: Mutex::default(),
             probe_file: Mutex::default(),
@@ -446,6 +449,9 @@ impl Store {
 
     /// Makes every head that needs `segment` unreadable, until a good copy arrives.
     pub(crate) fn quarantine(&self, segment: &Segment, cause: &Error) {
+        if cause.code == Code::OutOfMemory {
+            return;
+        }
         let mut replicas = self.replicas.write();
         if !segment.damaged.swap(true, Relaxed) {
             replicas.get_mut(&segment.label.key).map(Replica::prove);

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use arrow::array::{ArrayRef, AsArray, Date32Array, Int32Array, Int64Array, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, Date32Array, Int32Array, Int64Array, RecordBatch, StringViewArray};
 use arrow::datatypes::{Date32Type, Int64Type};
 use berth_storage::{Arrival, Intent, SealLimits, Store, Vote, segment};
 use berth_types::*;
@@ -413,4 +413,48 @@ fn a_seal_that_is_no_longer_wanted_stops() {
     }
     bucket.seal();
     bucket.check();
+}
+
+/// Every fifth is NULL.
+fn texts(numbers: &[i64], length: usize) -> ArrayRef {
+    let text = |n: &i64| (n % 5 > 0).then(|| format!("{n:08}").repeat(length / 8));
+    Arc::new(StringViewArray::from_iter(numbers.iter().map(text)))
+}
+
+/// Seals sixteen commits whose rows interleave, and returns how many files they are in then.
+fn files_of_texts(rows_each: i64, length: usize) -> usize {
+    let mut bucket = Bucket::new();
+    bucket.table.columns.push(Column::new("text", ColumnType::Text));
+    let seal = |commit| {
+        let numbers = Vec::from_iter((0..rows_each).map(|row| 16 * row + commit));
+        let days = Arc::new(Date32Array::from_value(0, numbers.len()));
+        bucket.commit_columns(vec![
+            days,
+            Arc::new(Int64Array::from(numbers.clone())),
+            texts(&numbers, length),
+        ]);
+        bucket.seal().files.len()
+    };
+    let files = (0..16).map(seal).last().unwrap();
+    let mut found = Vec::new();
+    for batch in bucket.scan(bucket.contents(), Vec::new()).unwrap() {
+        let numbers = batch.column(1).as_primitive::<Int64Type>().values();
+        assert!(*batch.column(2) == texts(numbers, length));
+        found.extend_from_slice(numbers);
+    }
+    assert!(files > 1 || found.is_sorted());
+    found.sort_unstable();
+    assert!(found.into_iter().eq(0..16 * rows_each));
+    files
+}
+
+#[test]
+fn row_groups_are_merged_a_slice_at_a_time() {
+    assert_eq!(files_of_texts(600, 1000), 1);
+}
+
+#[test]
+fn files_with_a_row_longer_than_a_slice_are_not_merged() {
+    assert_eq!(files_of_texts(5, 150_000), 16);
+    assert!(files_of_texts(2, 1_200_000) >= 16);
 }

@@ -14,14 +14,13 @@
 pub(crate) mod modifier;
 pub(crate) mod textual;
 
-use std::iter::repeat_n;
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, Int64Array, StringViewBuilder,
+    ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, Int64Array, StringViewArray, UInt8Array,
     new_null_array,
 };
-use arrow::compute::cast;
+use arrow::compute::{cast, take};
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type, TimeUnit};
 use serde::{Deserialize, Serialize};
 
@@ -139,9 +138,9 @@ impl Column {
                 Decimal128Array::from_value(i128::from_le_bytes(*bytes), rows).with_data_type(kind.clone()),
             ),
             (None, Some(Constant::Text(text))) => {
-                let mut texts = StringViewBuilder::with_capacity(rows).with_deduplicate_strings();
-                texts.extend(repeat_n(Some(text), rows));
-                Arc::new(texts.finish())
+                // All rows share its bytes.
+                let once = StringViewArray::from_iter_values([text]);
+                take(&once, &UInt8Array::from_value(0, rows), None).map_err(Error::internal)?
             }
         };
         cast(&values, &kind).map_err(Error::internal)
@@ -221,8 +220,6 @@ impl ColumnType {
 
 #[cfg(test)]
 mod tests {
-    use arrow::array::StringViewArray;
-
     use super::*;
 
     #[test]

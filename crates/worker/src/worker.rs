@@ -34,6 +34,8 @@ use crate::views::Views;
 const LISTED_MAX: usize = 20_000;
 /// The cache of partial aggregates may grow to one part in so many of the memory for queries.
 const MEMORY_OVER_PARTIALS: usize = 8;
+/// Of the room beyond its limits, what a seal may count on for one long row. The rest is the process's own.
+const LONG_ROW_ROOM_BYTES: usize = 128 << 20;
 const EXPIRE_EVERY: Duration = Duration::from_millis(500);
 
 pub struct Config {
@@ -119,6 +121,7 @@ impl Worker {
         // Whatever an earlier process spilled belongs to queries that have ended.
         let _ = std::fs::remove_dir_all(&spill_directory);
         let store = replicas.store().clone();
+        store.limit_rows(memory_bytes + cache_bytes + LONG_ROW_ROOM_BYTES);
         let memory = Memory::keeping_free(memory_bytes, spill_directory, move || store.reserve_bytes())?;
         let memory = Arc::new(memory.full_while(is_overgrown));
         let (listing, cpu, metrics) = (Arc::<Listing>::default(), Cpu::new(threads), Metrics::default());

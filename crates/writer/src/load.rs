@@ -99,6 +99,13 @@ impl BulkLoad {
     }
 
     pub async fn append(&mut self, rows: Rows) -> Result<()> {
+        for piece in rows.into_pieces(self.fair_share.buffer_bytes().max(SMALL_BYTES_MAX)) {
+            self.append_piece(piece).await?;
+        }
+        Ok(())
+    }
+
+    async fn append_piece(&mut self, rows: Rows) -> Result<()> {
         while let Some(flushed) = self.flushes.try_join_next() {
             flushed.map_err(Error::internal)??;
         }

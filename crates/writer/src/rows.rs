@@ -8,6 +8,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch};
 use arrow::datatypes::{Field, Schema};
 use berth_catalog::Pinned;
+use berth_storage::segment::{cut_by_bytes, row_bytes};
 use berth_types::{Code, Column, ColumnType, Error, Result, Table};
 
 /// What an array costs besides its values, which is what counts when rows come one by one.
@@ -90,8 +91,29 @@ impl Rows {
         if batch.num_rows() == 0 {
             return Ok(Rows::default());
         }
+        Ok(Rows::of_batch(Run { table: table.clone(), write, statement, batches: Vec::new() }, batch))
+    }
+
+    fn of_batch(empty: Run, batch: RecordBatch) -> Rows {
         let bytes = bytes_of(&batch) + batch.num_columns() * ARRAY_BYTES;
-        Ok(Rows { runs: vec![Run { table: table.clone(), write, statement, batches: vec![batch] }], bytes })
+        Rows { runs: vec![Run { batches: vec![batch], ..empty }], bytes }
+    }
+
+    /// The same rows in the same order, each piece with about `bytes_max` at most, or with one row. Values that many rows
+    /// share, as a default is, count for each: they are spelled out when they are encoded.
+    pub fn into_pieces(self, bytes_max: usize) -> Vec<Rows> {
+        if self.bytes <= bytes_max {
+            return vec![self];
+        }
+        let mut pieces = Vec::new();
+        for mut run in self.runs {
+            for batch in std::mem::take(&mut run.batches) {
+                for rows in cut_by_bytes(row_bytes(batch.columns(), batch.num_rows()), bytes_max as u64) {
+                    pieces.push(Rows::of_batch(run.clone(), batch.slice(rows.start, rows.len())));
+                }
+            }
+        }
+        pieces
     }
 
     pub fn extend(&mut self, other: Rows) {

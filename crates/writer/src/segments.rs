@@ -20,7 +20,7 @@ use crate::rows::{Rows, Run, Write, bytes_of};
 
 const STRIPE_ROWS: usize = 32 << 10;
 /// Measured as Arrow arrays. It bounds a message, and lets one large bucket use every thread.
-const SEGMENT_BYTES_MAX: usize = 16 << 20;
+const SEGMENT_BYTES_MAX: u64 = 16 << 20;
 
 /// Some of one table's rows.
 pub(crate) struct Encoded {
@@ -115,10 +115,11 @@ fn encode_stripe(run: &Run, ordered: &[Ordered], first: Bucket, width: u32) -> R
         }
     }
     let stripe = compact(&concat_batches(&ordered[0].rows.schema(), &runs).map_err(Error::internal)?)?;
-    let segment_rows = (SEGMENT_BYTES_MAX * stripe.num_rows() / bytes_of(&stripe).max(1)).max(1);
-    let chunks = (first..).zip(&rows_by_bucket);
-    let chunks: Vec<_> =
-        chunks.flat_map(|(bucket, rows)| rows.chunks(segment_rows).map(move |rows| (bucket, rows))).collect();
+    let (row_bytes, mut chunks) = (segment::row_bytes(stripe.columns(), stripe.num_rows()), Vec::new());
+    for (bucket, rows) in (first..).zip(&rows_by_bucket) {
+        let cuts = segment::cut_by_bytes(rows.iter().map(|row| row_bytes[*row as usize]), SEGMENT_BYTES_MAX);
+        chunks.extend(cuts.into_iter().map(|cut| (bucket, &rows[cut])));
+    }
     let segments = chunks.into_par_iter().map(|(bucket, rows)| {
         // They ascend. In a large load a stripe is one bucket, whose rows need no picking.
         let batch = match (rows[rows.len() - 1] - rows[0]) as usize == rows.len() - 1 {
@@ -282,6 +283,15 @@ mod tests {
             Rows::appended(&table(Layout::Replicated), 0, &batch((0..40).collect(), Some(&body))).unwrap();
         let segments = Encoder::new(2).encode(rows).await.unwrap().remove(0).segments;
         assert_eq!(segments.iter().map(|segment| segment.rows).collect::<Vec<_>>(), [15, 15, 10]);
+    }
+
+    #[tokio::test]
+    async fn long_values_that_lie_together_make_no_large_segment() {
+        let (table, body) = (table(Layout::Replicated), "x".repeat(1 << 20));
+        let mut rows = Rows::appended(&table, 0, &batch((0..40).collect(), Some(&body))).unwrap();
+        rows.extend(Rows::appended(&table, 0, &batch((40..10_000).collect(), Some(""))).unwrap());
+        let segments = Encoder::new(2).encode(rows).await.unwrap().remove(0).segments;
+        assert_eq!(segments.iter().map(|segment| segment.rows).collect::<Vec<_>>(), [15, 15, 9970]);
     }
 
     #[test]

@@ -10,6 +10,7 @@ use arrow::datatypes::{DataType, Int64Type};
 use berth_types::{Error, Result};
 
 use super::lookup::column_of;
+use crate::select::Rows;
 use crate::stored::Segment;
 use crate::{Part, Store};
 
@@ -58,7 +59,8 @@ impl Store {
     }
 
     fn times(&self, segment: &Arc<Segment>, group: usize, column: usize) -> Result<Vec<Option<i64>>> {
-        let values = self.checked(segment, segment.read_columns(group, &[column]))?.remove(0);
+        let all = Rows::Run(0..segment.group(group).rows);
+        let values = self.checked(segment, segment.read_columns(group, &[column], &all))?.remove(0);
         Ok(cast(&values, &DataType::Int64)
             .map_err(Error::internal)?
             .as_primitive::<Int64Type>()

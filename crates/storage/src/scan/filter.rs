@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use berth_types::{Column, ColumnType, Error, Result, Scan, Test};
+use berth_types::{Column, ColumnType, Constant, Error, Result, Scan, Test};
 use smallvec::SmallVec;
 
 use super::top::Top;
@@ -169,6 +169,9 @@ impl Filter {
     /// Some rows of a column that is newer than their segment.
     pub fn missing(&self, column: usize, rows: Range<usize>) -> Result<Decoded> {
         let definition = self.definition(column);
+        if let Some(Constant::Text(text)) = &definition.missing {
+            return Ok(Decoded::of_one_text(text, rows));
+        }
         Ok(Decoded {
             rows: rows.clone(),
             ..Decoded::of(definition.kind, &definition.conform(None, rows.len())?)

@@ -2,20 +2,24 @@
 //!
 //! The tail is sorted a chunk at a time. Each chunk's rows are dealt to new files by partition, and those are merged
 //! on the way with the old files that [`plan`](super::plan) picks. So memory does not depend on the size of the bucket.
+//! Nor on its values: rows are read in [slices](crate::slices), and all the files of a merge share one chunk's worth.
 //!
 //! Invariant: the files have exactly the base's live rows. They are counted, since the tail will be deleted for them.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::io::{ErrorKind, Write};
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::{concat_batches, take_record_batch};
 use berth_types::{
-    Bucket, Code, Error, Head, Link, Manifest, ManifestId, ReplicaKey, Result, SealedFile, Seals, SegmentId,
-    Table,
+    Bucket, Code, ColumnType, Error, Head, Link, Manifest, ManifestId, ReplicaKey, Result, SealedFile, Seals,
+    SegmentId, Table,
 };
 use bytes::Bytes;
+use parking_lot::MutexGuard;
 
 use super::layout::{Layout, Times};
 use super::merge::{BATCH_ROWS, Run, merge};
@@ -25,14 +29,18 @@ use crate::log::disk_error;
 use crate::log::files::{id_of, twins};
 use crate::proof::Proof;
 use crate::replica::Replica;
-use crate::segment::{Writer, arrow_bytes};
-use crate::stored::Segment;
+use crate::segment::{GROUP_BYTES_MAX, Writer, arrow_bytes, row_bytes};
+use crate::select::Rows;
+use crate::stored::cache::Loan;
+use crate::stored::{Group, Segment};
 use crate::{Arrival, Contents, Part, Purpose, Store};
 
 /// A file is rewritten once one row in so many is deleted, so a deleted row costs the writing of four others at most.
 const PURGE_ONE_DELETED_IN: u64 = 5;
 /// A voter copies two seals for each that it builds, and has yet to free the tails of those before.
 const FREE_BYTES_PER_CANDIDATE_BYTE: u64 = 4;
+/// While it waits for its turn, a build asks this often whether it is still wanted.
+const TURN_WAIT: Duration = Duration::from_millis(100);
 
 /// A seal that is not recorded yet.
 pub struct Built {
@@ -52,13 +60,19 @@ struct Builder<'a> {
     limits: SealLimits,
     files: Vec<File>,
     is_wanted: &'a dyn Fn() -> bool,
+    loan: Loan,
+    overlong_turn: OnceCell<MutexGuard<'a, ()>>,
 }
 
 struct File {
     described: SealedFile,
-    /// Its size is that of its live rows.
+    /// Its size is that of its live rows, as they would be written now.
     span: Span,
+    /// As they are stored.
+    live_bytes: u64,
     live_rows: u64,
+    /// As it would be written now. None until it has been measured.
+    longest_row_bytes: Option<u64>,
     body: Body,
 }
 
@@ -105,8 +119,18 @@ impl Store {
         self.derive([key]);
         let (base, contents, before) = self.base(key, seals).ok_or_else(lacking)?;
         let layout = Layout::new(table, contents.parts().map(|part| &*part.segment.shape))?;
-        let mut builder =
-            Builder { store: self, key, base, layout: &layout, limits, files: Vec::new(), is_wanted };
+        let (files, loan, overlong_turn) = (Vec::new(), self.lend_cache(), OnceCell::new());
+        let mut builder = Builder {
+            store: self,
+            key,
+            base,
+            layout: &layout,
+            limits,
+            files,
+            is_wanted,
+            loan,
+            overlong_turn,
+        };
 
         let markers = self.seal_markers(&contents, before.as_ref().map_or(&[], |link| &link.segments))?;
         let before = before.iter().flat_map(|link| &link.manifest).flat_map(|manifest| &manifest.files);
@@ -170,11 +194,13 @@ impl<'a> Builder<'a> {
     fn carry(&mut self, part: &Part, described: &SealedFile) -> Result<()> {
         let outline = postcard::from_bytes(&described.outline).map_err(Error::internal)?;
         let (live_rows, rows) = (part.live_rows(), part.stored_rows());
-        let bytes = part.segment.arrow_bytes * live_rows / rows;
+        let live_bytes = part.segment.arrow_bytes * live_rows / rows;
+        let bytes = live_bytes + live_rows * part.added_bytes(&self.layout.columns);
         let span = Span { partitions: self.layout.partitions_of(&outline), bytes };
         let deleted = part.deleted.as_ref().map_or_else(Bytes::new, |deleted| deleted.encode());
         let described = SealedFile { deleted, ..described.clone() };
-        self.files.push(File { described, span, live_rows, body: Body::Old(part.clone()) });
+        let body = Body::Old(part.clone());
+        self.files.push(File { described, span, live_bytes, live_rows, longest_row_bytes: None, body });
         Ok(())
     }
 
@@ -187,15 +213,21 @@ impl<'a> Builder<'a> {
             }
             _ => false,
         };
-        Vec::from_iter(self.files.extract_if(.., is_due))
-            .into_iter()
-            .try_for_each(|file| self.write(vec![file], None))
+        let mut outgrown = Vec::new();
+        for file in Vec::from_iter(self.files.extract_if(.., is_due)) {
+            match file.body {
+                // The defaults of newer columns make it too large for one file.
+                Body::Old(part) if file.span.bytes > self.limits.file_bytes_max => outgrown.push(part),
+                _ => self.write(vec![file], None)?,
+            }
+        }
+        self.add_tail(&Vec::from_iter(&outgrown))
     }
 
     fn add_tail(&mut self, parts: &[&Part]) -> Result<()> {
         let (mut chunk, mut bytes) = (Vec::new(), 0);
         for part in parts {
-            for batch in self.read(Part::clone(part)) {
+            for batch in self.read(Part::clone(part), GROUP_BYTES_MAX)? {
                 let batch = self.check_wanted().and(batch)?;
                 bytes += batch.columns().iter().map(arrow_bytes).sum::<u64>();
                 chunk.push(batch);
@@ -223,7 +255,7 @@ impl<'a> Builder<'a> {
                 None => std::mem::take(&mut chunk),
             };
             for file in absorbed.drain(..count) {
-                rows.extend(self.open(file)?.collect::<Result<Vec<_>>>()?);
+                rows.extend(self.open(file, GROUP_BYTES_MAX)?.collect::<Result<Vec<_>>>()?);
             }
             self.deal(rows)?;
             if absorbed.is_empty() {
@@ -237,6 +269,9 @@ impl<'a> Builder<'a> {
         let new = self.spans_of(&chunk)?;
         let rows = concat_batches(&self.layout.schema, &chunk).map_err(Error::internal)?;
         drop(chunk);
+        self.loan.raise_to(SealLimits::COPIES * new.iter().map(|span| span.bytes).sum::<u64>());
+        let row_bytes = row_bytes(rows.columns(), rows.num_rows());
+        let is_long = Vec::from_iter(row_bytes.into_iter().map(|it| it > self.limits.merged_row_bytes_max()));
 
         let (files, file_of) = self.limits.deal(&new);
         let (partitions, mut picks) = (self.layout.partitions(&rows)?, vec![Vec::new(); files.len()]);
@@ -248,11 +283,61 @@ impl<'a> Builder<'a> {
             let take = |picks: &[u32]| {
                 take_record_batch(&rows, &UInt32Array::from(picks.to_vec())).map_err(Error::internal)
             };
-            let merged = self.limits.merged(&self.spans(), span);
-            let merged = self.take(merged);
+            let has_long_row = picks.iter().any(|row| is_long[*row as usize]);
+            let merged = if has_long_row { Vec::new() } else { self.take_merged(span)? };
             self.write(merged, Some((Box::new(picks.chunks(BATCH_ROWS).map(take)), picks.len() as u64)))?;
         }
         Ok(())
+    }
+
+    /// The files to merge with `new`. Only those that would be are measured.
+    fn take_merged(&mut self, new: &Span) -> Result<Vec<File>> {
+        let (spans, bytes_max) = (self.spans(), self.limits.merged_row_bytes_max());
+        loop {
+            let is_barred = |at: usize| self.files[at].longest_row_bytes.is_some_and(|it| it > bytes_max);
+            let merged = self.limits.merged(&spans, new, is_barred);
+            let Some(&at) = merged.iter().find(|at| self.files[**at].longest_row_bytes.is_none()) else {
+                return Ok(self.take(merged));
+            };
+            let Body::Old(part) = &self.files[at].body else { unreachable!("a new file was measured") };
+            let bytes = self.longest_row_bytes(part)? + part.added_bytes(&self.layout.columns);
+            self.files[at].longest_row_bytes = Some(bytes);
+        }
+    }
+
+    /// It reads the text of all rows, once in a run of the worker.
+    fn longest_row_bytes(&self, Part { segment, .. }: &Part) -> Result<u64> {
+        if let Some(bytes) = segment.longest_row_bytes.get() {
+            return Ok(*bytes);
+        }
+        let kinds = &segment.shape.kinds;
+        let texts = Vec::from_iter((0..kinds.len()).filter(|column| kinds[*column] == ColumnType::Text));
+        let mut longest = 0;
+        for (index, group) in self.await_turn(segment)?.iter().enumerate() {
+            self.check_wanted()?;
+            let columns = segment.read_columns(index, &texts, &Rows::Run(0..group.rows));
+            longest = match columns.inspect_err(|error| self.store.quarantine(segment, error)) {
+                Err(error) if error.code == Code::OutOfMemory => GROUP_BYTES_MAX,
+                columns => row_bytes(&columns?, group.rows).into_iter().fold(longest, u64::max),
+            };
+            if longest >= GROUP_BYTES_MAX {
+                break;
+            }
+        }
+        Ok(*segment.longest_row_bytes.get_or_init(|| longest))
+    }
+
+    /// No chunk bounds a row that is longer than a row group, so only one build at a time reads such rows.
+    fn await_turn<'b>(&self, segment: &'b Segment) -> Result<&'b [Group]> {
+        let groups = segment.groups().inspect_err(|error| self.store.quarantine(segment, error))?;
+        let needs_turn = groups.iter().any(|group| segment.may_be_overlong(group));
+        while needs_turn && self.overlong_turn.get().is_none() {
+            self.check_wanted()?;
+            if let Some(turn) = self.store.overlong_turn.try_lock_for(TURN_WAIT) {
+                self.overlong_turn.get_or_init(|| turn);
+            }
+        }
+        Ok(groups)
     }
 
     fn check_wanted(&self) -> Result<()> {
@@ -281,9 +366,9 @@ impl<'a> Builder<'a> {
         positions.into_iter().rev().map(|position| self.files.remove(position)).collect()
     }
 
-    fn open(&self, File { described, body, .. }: File) -> Result<Run<'a>> {
+    fn open(&self, File { described, body, .. }: File, bytes_max: u64) -> Result<Run<'a>> {
         let segment = match body {
-            Body::Old(part) => return Ok(self.read(part)),
+            Body::Old(part) => return self.read(part, bytes_max),
             Body::Large(segment) => segment,
             // Of an earlier chunk. No manifest will list it, so it goes with the next collection.
             Body::Small(bytes) => {
@@ -292,15 +377,16 @@ impl<'a> Builder<'a> {
                 self.store.keep_file(self.key, self.base.commit, &described, &temporary)?
             }
         };
-        Ok(self.read(Contents::default().with([segment].into_iter()).parts().next().unwrap().clone()))
+        self.read(Part::new(segment, None), bytes_max)
     }
 
-    /// Its live rows, in the layout's columns.
-    fn read(&self, part: Part) -> Run<'a> {
+    /// Its live rows, in the layout's columns, and in batches of `bytes_max` or one row.
+    fn read(&self, part: Part, bytes_max: u64) -> Result<Run<'a>> {
+        self.await_turn(&part.segment)?;
         let (store, layout) = (self.store, self.layout);
-        Box::new(part.live_batches().map(move |batch| {
+        Ok(Box::new(part.slices(&layout.columns, bytes_max).map(move |batch| {
             layout.conform(&batch.inspect_err(|error| store.quarantine(&part.segment, error))?)
-        }))
+        })))
     }
 
     /// Makes one file of `old` ones and of a `new` run, which comes with its number of rows.
@@ -308,7 +394,12 @@ impl<'a> Builder<'a> {
         let Layout { shape, schema, order, .. } = self.layout;
         let expected_rows =
             old.iter().map(|file| file.live_rows).chain(new.as_ref().map(|new| new.1)).sum::<u64>();
-        let mut runs: Vec<Run> = old.into_iter().map(|file| self.open(file)).collect::<Result<_>>()?;
+        let chunk_bytes = self.limits.chunk_bytes;
+        self.loan
+            .raise_to(SealLimits::COPIES * chunk_bytes.min(old.iter().map(|file| file.span.bytes).sum()));
+        let slice_bytes = GROUP_BYTES_MAX.min(chunk_bytes / old.len().max(1) as u64);
+        let mut runs: Vec<Run> =
+            old.into_iter().map(|file| self.open(file, slice_bytes)).collect::<Result<_>>()?;
         runs.extend(new.map(|(run, _)| run));
 
         let mut writer = Writer::new(shape, expected_rows, Output::new(self.store));
@@ -318,6 +409,7 @@ impl<'a> Builder<'a> {
             self.layout.add_times(&mut times, &batch);
             writer.write(batch.columns())
         })?;
+        let longest_row_bytes = writer.longest_row_bytes;
         let (output, mut outline) = writer.finish()?;
         self.layout.note_times(&mut outline, times);
         let (written, hash, length) = output.finish().map_err(disk_error)?;
@@ -329,11 +421,14 @@ impl<'a> Builder<'a> {
         let body = match written {
             Written::Small(bytes) => Body::Small(bytes),
             Written::Large(file) => {
-                Body::Large(self.store.keep_file(self.key, self.base.commit, &described, &file)?)
+                let segment = self.store.keep_file(self.key, self.base.commit, &described, &file)?;
+                segment.longest_row_bytes.get_or_init(|| longest_row_bytes);
+                Body::Large(segment)
             }
         };
         let span = Span { partitions: self.layout.partitions_of(&outline), bytes: outline.arrow_bytes };
-        self.files.push(File { described, span, live_rows: outline.rows, body });
+        let (live_bytes, live_rows, longest_row_bytes) = (span.bytes, outline.rows, Some(longest_row_bytes));
+        self.files.push(File { described, span, live_bytes, live_rows, longest_row_bytes, body });
         Ok(())
     }
 
@@ -343,7 +438,7 @@ impl<'a> Builder<'a> {
             return Err(Error::internal("a seal would not keep its bucket's rows"));
         }
         files.sort_by_key(|file| (*file.span.partitions.start(), file.described.id));
-        let bytes = files.iter().map(|file| file.span.bytes).sum();
+        let bytes = files.iter().map(|file| file.live_bytes).sum();
         let (mut described, mut small, mut large) = (Vec::new(), Vec::new(), Vec::new());
         for file in files {
             match file.body {

@@ -18,7 +18,7 @@ pub(super) struct Layout {
     pub schema: SchemaRef,
     /// The shape's order, and then the primary key's.
     pub order: Vec<usize>,
-    columns: Vec<Column>,
+    pub columns: Vec<Column>,
     partitioning: Option<TimePartitions>,
 }
 

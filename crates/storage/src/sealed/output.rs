@@ -37,13 +37,15 @@ impl Output<'_> {
 impl Write for Output<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.hasher.update(bytes);
-        self.buffer.extend(bytes);
-        if self.buffer.len() >= OWN_FILE_BYTES_MIN as usize {
-            if self.file.is_none() {
-                self.file = Some(self.store.create_temporary(Purpose::Replace)?);
-            }
-            self.flush()?;
+        if self.buffer.len() + bytes.len() < OWN_FILE_BYTES_MIN as usize {
+            self.buffer.extend(bytes);
+            return Ok(bytes.len());
         }
+        if self.file.is_none() {
+            self.file = Some(self.store.create_temporary(Purpose::Replace)?);
+        }
+        self.flush()?;
+        self.file.iter_mut().try_for_each(|file| file.write_all(bytes))?;
         Ok(bytes.len())
     }
 

@@ -17,8 +17,9 @@ use std::ops::RangeInclusive;
 /// journal/merge-policy.md compares other factors.
 const GROWTH: u64 = 16;
 const SMALL_GROWTH_DIVISOR: u64 = 3;
-/// A merge holds one row group of each of its files.
+/// A merge holds one slice of each of its files.
 const FAN_IN_MAX: usize = 32;
+const CHUNK_BYTES: RangeInclusive<u64> = 20 << 20..=128 << 20;
 /// Up to here a file is always rewritten: that costs less than every scan's visit to one more.
 const TINY_BYTES: u64 = 4 << 10;
 /// The partition of NULL, and the only one of a table that has none.
@@ -42,10 +43,20 @@ pub(super) struct Span {
 }
 
 impl SealLimits {
-    /// A build holds three copies of a chunk.
+    /// How many chunks' worth a build holds.
+    pub(super) const COPIES: u64 = 3;
+    /// What a build takes, however little it is given.
+    pub const MEMORY_BYTES_MIN: usize = (SealLimits::COPIES * *CHUNK_BYTES.start()) as usize;
+
     pub fn within(memory_bytes: usize) -> SealLimits {
-        let chunk_bytes = (memory_bytes as u64 / 3).clamp(20 << 20, 128 << 20);
+        let chunk_bytes =
+            (memory_bytes as u64 / SealLimits::COPIES).clamp(*CHUNK_BYTES.start(), *CHUNK_BYTES.end());
         SealLimits { chunk_bytes, shared_bytes: 1 << 20, file_bytes_max: 3 << 29 }
+    }
+
+    /// A slice has at least one row, so a file with a longer one is merged with no other.
+    pub(super) fn merged_row_bytes_max(&self) -> u64 {
+        self.chunk_bytes / GROWTH
     }
 
     pub(super) fn is_small(&self, file: &Span) -> bool {
@@ -106,9 +117,9 @@ impl SealLimits {
         (files, positions)
     }
 
-    /// The positions of the `files` to merge with `new`, which is not written yet.
-    pub(super) fn merged(&self, files: &[Span], new: &Span) -> Vec<usize> {
-        let is_alike = |index: &usize| files[*index].partitions == new.partitions;
+    /// The positions of the `files` to merge with `new`, which is not written yet. None is `barred`.
+    pub(super) fn merged(&self, files: &[Span], new: &Span, barred: impl Fn(usize) -> bool) -> Vec<usize> {
+        let is_alike = |index: &usize| files[*index].partitions == new.partitions && !barred(*index);
         let is_one_partition = new.partitions.start() == new.partitions.end();
         let mut alike = Vec::from_iter((0..files.len()).filter(|_| is_one_partition).filter(is_alike));
         alike.sort_by_key(|&index| files[index].bytes);

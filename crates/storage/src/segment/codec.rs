@@ -1,6 +1,7 @@
 //! General-purpose compression, for text and floats. Whole numbers are smaller and quicker without it.
 
 use std::cell::RefCell;
+use std::io::Write;
 
 use serde::{Deserialize, Serialize};
 use zstd::bulk::{Compressor, Decompressor};
@@ -29,6 +30,22 @@ pub fn compress(bytes: &[u8]) -> Option<Vec<u8>> {
     }
     let compressed = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(bytes)).ok()?;
     (compressed.len() <= bytes.len() - bytes.len() / 8).then_some(compressed)
+}
+
+/// Appends `pieces` as one, which is compressed if [`compress`] would. Says whether it is.
+pub fn compress_onto(pieces: &[&[u8]], out: &mut Vec<u8>) -> bool {
+    let (start, length) = (out.len(), pieces.iter().map(|piece| piece.len()).sum::<usize>());
+    let written = zstd::Encoder::new(&mut *out, ZSTD_LEVEL).and_then(|mut zstd| {
+        zstd.set_pledged_src_size(Some(length as u64))?;
+        pieces.iter().try_for_each(|piece| zstd.write_all(piece))?;
+        zstd.finish().map(drop)
+    });
+    let is_compressed = written.is_ok() && out.len() - start <= length - length / 8;
+    if !is_compressed {
+        out.truncate(start);
+        pieces.iter().for_each(|piece| out.extend_from_slice(piece));
+    }
+    is_compressed
 }
 
 impl Codec {

@@ -17,9 +17,10 @@ pub(crate) mod parquet;
 mod summary;
 mod writer;
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use arrow::array::{Array, ArrayRef, AsArray, MAX_INLINE_VIEW_LEN, RecordBatch};
 use arrow::compute::{SortColumn, SortOptions, lexsort_to_indices, take_arrays};
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use berth_types::{ColumnType, Effect, Error, Operation, Result, Table};
@@ -30,6 +31,7 @@ use self::directory::Directory;
 pub use self::mend::mend;
 pub use self::summary::damaged_ranges;
 pub(crate) use self::summary::{Extent, Form, GroupSummary, Located, Outline, Summary};
+pub use self::writer::GROUP_BYTES_MAX;
 pub(crate) use self::writer::Writer;
 use crate::zone::Zone;
 
@@ -110,4 +112,38 @@ pub fn arrow_bytes(column: &ArrayRef) -> u64 {
         None => column.data_type().primitive_width().unwrap_or(1) * column.len(),
     };
     bytes as u64
+}
+
+/// They add up to the columns' [`arrow_bytes`].
+pub fn row_bytes(columns: &[ArrayRef], rows: usize) -> Vec<u64> {
+    let width = |column: &ArrayRef| match column.as_string_view_opt() {
+        Some(_) => size_of::<u128>(),
+        None => column.data_type().primitive_width().unwrap_or(1),
+    };
+    let mut bytes = vec![columns.iter().map(width).sum::<usize>() as u64; rows];
+    let texts = columns.iter().filter_map(|column| column.as_string_view_opt());
+    for text in texts.filter(|text| !text.data_buffers().is_empty()) {
+        for (row, (bytes, view)) in bytes.iter_mut().zip(text.views()).enumerate() {
+            if *view as u32 > MAX_INLINE_VIEW_LEN && text.is_valid(row) {
+                *bytes += u64::from(*view as u32);
+            }
+        }
+    }
+    bytes
+}
+
+/// Divides rows of these sizes into runs, each of `bytes_max` at most or of one row.
+pub fn cut_by_bytes(rows: impl IntoIterator<Item = u64>, bytes_max: u64) -> Vec<Range<usize>> {
+    let (mut runs, mut run_bytes) = (Vec::<Range<usize>>::new(), 0);
+    for (row, bytes) in rows.into_iter().enumerate() {
+        run_bytes += bytes;
+        match runs.last_mut() {
+            Some(run) if run_bytes <= bytes_max => run.end += 1,
+            _ => {
+                runs.push(row..row + 1);
+                run_bytes = bytes;
+            }
+        }
+    }
+    runs
 }

@@ -5,11 +5,11 @@
 
 use std::io::Write;
 
-use arrow::array::{Array, ArrayRef, AsArray, MAX_INLINE_VIEW_LEN};
+use arrow::array::{Array, ArrayRef};
 use arrow::compute::concat;
 use berth_types::{ColumnType, Effect, Error, Result};
 
-use super::{Outline, Shape, packed, parquet};
+use super::{Outline, Shape, packed, parquet, row_bytes};
 use crate::log::disk_error;
 
 /// As Arrow. Up to here a range of sorted rows is quicker to get from one packed page than from a page of each column.
@@ -20,8 +20,8 @@ const UNSORTED_PACKED_BYTES_MAX: u64 = 64 << 10;
 const GROUPS: u64 = 8;
 const GROUP_ROWS_MIN: u64 = 4096;
 const GROUP_ROWS_MAX: u64 = 32_768;
-/// As Arrow. A scan holds a few copies of one, which no query has reserved.
-const GROUP_BYTES_MAX: u64 = 16 << 20;
+/// As Arrow. A scan holds a few copies of one, which no query has reserved. A longer row is a row group by itself.
+pub const GROUP_BYTES_MAX: u64 = 16 << 20;
 
 pub(crate) struct Writer<'a, W> {
     shape: &'a Shape,
@@ -34,6 +34,7 @@ pub(crate) struct Writer<'a, W> {
     group_bytes: u64,
     /// As Arrow, of all the row groups before it.
     earlier_bytes: u64,
+    pub longest_row_bytes: u64,
 }
 
 impl<'a, W: Write> Writer<'a, W> {
@@ -51,6 +52,7 @@ impl<'a, W: Write> Writer<'a, W> {
             rows,
             group_bytes,
             earlier_bytes,
+            longest_row_bytes: 0,
         }
     }
 
@@ -74,12 +76,14 @@ impl<'a, W: Write> Writer<'a, W> {
             }
             self.rows += 1;
             self.group_bytes += bytes;
+            self.longest_row_bytes = self.longest_row_bytes.max(bytes);
         }
         self.batches.push(match start {
             0 => columns.to_vec(),
             _ => columns.iter().map(|column| column.slice(start, rows - start)).collect(),
         });
-        Ok(())
+        // No row can join it, and it must not be held while the next is read.
+        if self.group_bytes > GROUP_BYTES_MAX { self.write_group() } else { Ok(()) }
     }
 
     /// Written so far.
@@ -96,7 +100,9 @@ impl<'a, W: Write> Writer<'a, W> {
             let mut out = self.file.into_inner();
             return out.write_all(&bytes).map(|()| (out, outline)).map_err(disk_error);
         }
-        self.write_group()?;
+        if self.rows > 0 {
+            self.write_group()?;
+        }
         self.file.finish(self.shape, self.earlier_bytes, self.effect)
     }
 
@@ -117,24 +123,6 @@ impl<'a, W: Write> Writer<'a, W> {
         let column = |column: usize| concat(&Vec::from_iter(batches.iter().map(|batch| &*batch[column])));
         (0..self.shape.kinds.len()).map(column).collect::<Result<_, _>>().map_err(Error::internal)
     }
-}
-
-/// As Arrow.
-fn row_bytes(columns: &[ArrayRef], rows: usize) -> Vec<u64> {
-    let width = |column: &ArrayRef| match column.as_string_view_opt() {
-        Some(_) => size_of::<u128>(),
-        None => column.data_type().primitive_width().unwrap_or(1),
-    };
-    let mut bytes = vec![columns.iter().map(width).sum::<usize>() as u64; rows];
-    let texts = columns.iter().filter_map(|column| column.as_string_view_opt());
-    for text in texts.filter(|text| !text.data_buffers().is_empty()) {
-        for (row, (bytes, view)) in bytes.iter_mut().zip(text.views()).enumerate() {
-            if *view as u32 > MAX_INLINE_VIEW_LEN && text.is_valid(row) {
-                *bytes += u64::from(*view as u32);
-            }
-        }
-    }
-    bytes
 }
 
 #[cfg(test)]

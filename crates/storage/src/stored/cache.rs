@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use berth_types::hash::mix;
+use berth_types::{Code, ReplicaKey, Result};
 use parking_lot::Mutex;
 
 use super::Segment;
@@ -28,6 +29,8 @@ pub(crate) struct Cache {
     pub capacity_bytes: usize,
     pub used_bytes: AtomicUsize,
     pub misses: AtomicU64,
+    /// The most that upkeep may take to read one row.
+    pub row_bytes_max: AtomicU64,
     /// Where a miss goes.
     pub disk: Arc<Disk>,
     readers: AtomicU64,
@@ -38,14 +41,54 @@ pub(crate) struct Cache {
 /// One reader's random numbers. No two have the same, or a scan that repeats could admit the same row groups every time.
 pub(crate) struct Draws(u64);
 
+/// Room that the cache gives up to a seal or a backup, until this is dropped.
+pub struct Loan {
+    cache: Arc<Cache>,
+    bytes: Mutex<usize>,
+}
+
+impl Loan {
+    pub(crate) fn of(cache: Arc<Cache>) -> Loan {
+        Loan { cache, bytes: Mutex::new(0) }
+    }
+
+    /// The most that it can be.
+    pub fn bytes_max(&self) -> u64 {
+        self.cache.capacity_bytes as u64 / 4
+    }
+
+    pub fn raise_to(&self, bytes: u64) {
+        let mut lent = self.bytes.lock();
+        let more = (bytes.min(self.bytes_max()) as usize).saturating_sub(*lent);
+        *lent += more;
+        self.cache.used_bytes.fetch_add(more, Relaxed);
+        self.cache.evict();
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        self.cache.uncharge(*self.bytes.get_mut());
+    }
+}
+
 impl Cache {
     pub fn new(capacity_bytes: usize) -> Cache {
         let (used_bytes, misses, disk, readers, ring) = Default::default();
-        Cache { capacity_bytes, used_bytes, misses, disk, readers, ring }
+        Cache { capacity_bytes, used_bytes, misses, row_bytes_max: u64::MAX.into(), disk, readers, ring }
     }
 
     pub fn has_room(&self, bytes: usize) -> bool {
         self.used_bytes.load(Relaxed) + bytes <= self.capacity_bytes
+    }
+
+    pub fn check_row_fits(&self, key: ReplicaKey, bytes: u64) -> Result<()> {
+        match bytes <= self.row_bytes_max.load(Relaxed) {
+            true => Ok(()),
+            false => {
+                Err(Code::OutOfMemory.error(format!("a row of {key} is too long for this worker's memory")))
+            }
+        }
     }
 
     pub fn draws(&self) -> Draws {

@@ -29,7 +29,7 @@ use crate::log::Place;
 use crate::log::frame::Label;
 use crate::prefetch::prefetch;
 use crate::segment::directory::Directory;
-use crate::segment::{Extent, Form, GroupSummary, Located, Outline, Shape, Summary};
+use crate::segment::{Extent, Form, GROUP_BYTES_MAX, GroupSummary, Located, Outline, Shape, Summary};
 use crate::select::Rows;
 use crate::zone::Zone;
 
@@ -55,6 +55,8 @@ pub(crate) struct Segment {
     /// It failed a check. It stays on disk until a good copy replaces it, but completes no link.
     pub damaged: AtomicBool,
     pub warmed: AtomicBool,
+    /// As Arrow, once a seal has written or measured it.
+    pub longest_row_bytes: OnceLock<u64>,
     sort_zone: Zone,
     dates: Box<[(usize, Zone)]>,
     charged_bytes: AtomicUsize,
@@ -131,6 +133,7 @@ impl Segment {
             place: Mutex::new(place),
             damaged: AtomicBool::new(false),
             warmed: AtomicBool::new(false),
+            longest_row_bytes: OnceLock::new(),
             sort_zone: outline.sort_zone,
             dates: outline.dates,
             charged_bytes: AtomicUsize::new(0),
@@ -289,23 +292,36 @@ impl Segment {
         Ok(directory)
     }
 
+    /// Whether it may be one row that is longer than a row group should be.
+    pub fn may_be_overlong(&self, group: &Group) -> bool {
+        group.rows == 1 && self.arrow_bytes > GROUP_BYTES_MAX
+    }
+
     /// Of one row group, in the cache's form.
     pub fn decode_columns(self: &Arc<Self>, group: usize, columns: &[usize]) -> Result<Vec<Decoded>> {
-        let (directory, pages) = self.fetch(group, columns)?;
-        let all = Rows::Run(0..self.group(group).rows);
+        let all = Rows::Run(0..self.groups()?[group].rows);
+        let (directory, pages) = self.fetch(group, columns, &all)?;
         columns.iter().map(|column| pages.decode(self, &directory, *column, &all)).collect()
     }
 
     /// Of one row group, with the segment's own types.
-    pub fn read_columns(self: &Arc<Self>, group: usize, columns: &[usize]) -> Result<Vec<ArrayRef>> {
-        let (directory, pages) = self.fetch(group, columns)?;
-        let rows = self.group(group).rows;
+    pub fn read_columns(
+        self: &Arc<Self>,
+        group: usize,
+        columns: &[usize],
+        rows: &Rows,
+    ) -> Result<Vec<ArrayRef>> {
+        let (directory, pages) = self.fetch(group, columns, rows)?;
         columns.iter().map(|column| pages.decode_to_arrow(self, &directory, *column, rows)).collect()
     }
 
-    pub fn read_group(self: &Arc<Self>, group: usize) -> Result<RecordBatch> {
-        let columns = self.read_columns(group, &Vec::from_iter(0..self.shape.kinds.len()))?;
+    pub fn read_rows(self: &Arc<Self>, group: usize, rows: &Rows) -> Result<RecordBatch> {
+        let columns = self.read_columns(group, &Vec::from_iter(0..self.shape.kinds.len()), rows)?;
         RecordBatch::try_new(self.shape.schema(), columns).map_err(Error::internal)
+    }
+
+    pub fn read_group(self: &Arc<Self>, group: usize) -> Result<RecordBatch> {
+        self.read_rows(group, &Rows::Run(0..self.groups()?[group].rows))
     }
 
     /// All its rows in order, a row group at a time.
@@ -314,11 +330,13 @@ impl Segment {
         (0..self.group_count as usize).map(move |group| segment.read_group(group))
     }
 
-    fn fetch(self: &Arc<Self>, group: usize, columns: &[usize]) -> Result<(Held<'_>, Pages)> {
+    fn fetch(self: &Arc<Self>, group: usize, columns: &[usize], rows: &Rows) -> Result<(Held<'_>, Pages)> {
         let (directory, mut pages) = (self.directory(group)?, Pages::default());
-        let all = Rows::Run(0..self.group(group).rows);
-        for run in pages.lacking(self.form, &directory, columns.iter().copied(), &all) {
+        for run in pages.lacking(self.form, &directory, columns.iter().copied(), rows) {
             pages.add(self, &directory, run.clone(), self.read(directory.bytes_of(run))?)?;
+        }
+        if self.form == Form::Parquet && self.may_be_overlong(self.group(group)) {
+            self.cache.check_row_fits(self.label.key, pages.bytes_while_decoded())?;
         }
         Ok((directory, pages))
     }

@@ -10,7 +10,6 @@ use smallvec::SmallVec;
 
 use super::Segment;
 use crate::decoded::Decoded;
-use crate::gather::Gather;
 use crate::segment::directory::Directory;
 use crate::segment::parquet::decode::Piece;
 use crate::segment::{Form, packed, parquet};
@@ -127,11 +126,14 @@ impl Pages {
         segment: &Segment,
         directory: &Directory,
         column: usize,
-        rows: usize,
+        rows: &Rows,
     ) -> Result<ArrayRef> {
-        let (all, mut gather) = (Rows::Run(0..rows), Gather::new(segment.shape.kinds[column], rows));
-        gather.push(&self.decode(segment, directory, column, &all)?, &all, 0);
-        Ok(gather.finish(rows))
+        Ok(self.decode(segment, directory, column, rows)?.into_arrow(segment.shape.kinds[column], rows))
+    }
+
+    /// Of Parquet: what they take as they are and decoded, together.
+    pub fn bytes_while_decoded(&self) -> u64 {
+        self.0.iter().map(|(_, run)| run.len() as u64 + parquet::decode::uncompressed_bytes(run)).sum()
     }
 
     /// One that has been read into, for another read.

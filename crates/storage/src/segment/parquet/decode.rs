@@ -83,6 +83,15 @@ pub(crate) fn decode<'a>(
     Some(Decoded { has_gaps, ..Decoded::new(kind, values, nulls, rows) })
 }
 
+/// About what these whole pages take once they are decoded.
+pub(crate) fn uncompressed_bytes(mut pages: &[u8]) -> u64 {
+    let next = || {
+        let header = Header::take(&mut pages)?;
+        pages.split_off(..header.stored_bytes).map(|_| header.uncompressed_bytes as u64)
+    };
+    std::iter::from_fn(next).sum()
+}
+
 impl<'a> Pages<'a> {
     fn add(&mut self, piece: Piece<'a>, codec: Codec) -> Option<()> {
         match piece {

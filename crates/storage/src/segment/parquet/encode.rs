@@ -20,11 +20,13 @@ use super::header::{DELTA_BINARY_PACKED, DELTA_LENGTH_BYTE_ARRAY, Header, Kind, 
 use crate::decoded::{as_numbers, long_in, string_in, views_of};
 use crate::dictionary::Dictionary;
 use crate::segment::bits::{pack, put_varint, width_of};
-use crate::segment::codec::{Codec, compress};
+use crate::segment::codec::{Codec, compress, compress_onto};
 
 const PAGE_ROWS: usize = 4096;
 /// Before compression. Smaller pages compress worse, and larger ones make one row dearer to read.
 const TEXT_PAGE_BYTES: usize = 64 << 10;
+/// A longer page is not copied on its way.
+const COPIED_PAGE_BYTES_MAX: usize = 1 << 20;
 /// All of it is decompressed to read any row.
 const DICTIONARY_BYTES_MAX: usize = 512 << 10;
 /// No dictionary is tried against deltas as small as this.
@@ -121,8 +123,16 @@ impl Encoded<'_> {
             if bytes >= TEXT_PAGE_BYTES || rows.len() == PAGE_ROWS || rows.end == self.rows {
                 page.clear();
                 put_deltas(&Vec::from_iter(own.clone().map(|at| length(at) as i64)), u32::BITS, &mut page);
-                views[own.clone()].iter().for_each(|view| page.extend_from_slice(string_in(text, view)));
-                self.data_page(rows.clone(), &page, true);
+                let strings = views[own.clone()].iter().map(|view| string_in(text, view));
+                if bytes <= COPIED_PAGE_BYTES_MAX {
+                    strings.for_each(|string| page.extend_from_slice(string));
+                    self.data_page(rows.clone(), &page, true);
+                } else {
+                    self.long_data_page(
+                        rows.clone(),
+                        &Vec::from_iter([&page[..]].into_iter().chain(strings)),
+                    );
+                }
                 (rows, own, bytes) = (rows.end..rows.end, own.end..own.end, 0);
             }
         }
@@ -170,6 +180,33 @@ impl Encoded<'_> {
     }
 
     fn data_page(&mut self, rows: Range<usize>, values: &[u8], compresses: bool) {
+        let (nulls, levels) = self.levels(&rows);
+        let compressed = compresses.then(|| compress(values)).flatten();
+        let kind = Kind::Data { nulls, level_bytes: levels.len(), is_compressed: compressed.is_some() };
+        self.page((kind, self.encoding), rows.len(), &levels, values, compressed);
+        self.ends.push((self.bytes.len(), rows.end));
+    }
+
+    /// Its values are `pieces`, which go straight to their place. The header has their size, and so is put in last.
+    fn long_data_page(&mut self, rows: Range<usize>, pieces: &[&[u8]]) {
+        let ((nulls, levels), start) = (self.levels(&rows), self.bytes.len());
+        let uncompressed_bytes = levels.len() + pieces.iter().map(|piece| piece.len()).sum::<usize>();
+        self.bytes.reserve(uncompressed_bytes + TEXT_PAGE_BYTES);
+        self.bytes.extend_from_slice(&levels);
+        let is_compressed = compress_onto(pieces, &mut self.bytes);
+        if is_compressed {
+            self.codec = Codec::Zstd;
+        }
+        let (kind, mut header) = (Kind::Data { nulls, level_bytes: levels.len(), is_compressed }, Vec::new());
+        let (count, encoding, stored_bytes) = (rows.len(), self.encoding, self.bytes.len() - start);
+        Header { kind, count, encoding, uncompressed_bytes, stored_bytes }.write(&mut header);
+        self.uncompressed_bytes += header.len() + uncompressed_bytes;
+        self.bytes.splice(start..start, header);
+        self.ends.push((self.bytes.len(), rows.end));
+    }
+
+    /// How many of the rows are NULL, and their definition levels.
+    fn levels(&self, rows: &Range<usize>) -> (usize, Vec<u8>) {
         let (own, mut levels) = (self.nulls.map(|nulls| nulls.slice(rows.start, rows.len())), Vec::new());
         let nulls = own.as_ref().map_or(0, NullBuffer::null_count);
         match own.filter(|_| 0 < nulls && nulls < rows.len()) {
@@ -182,10 +219,7 @@ impl Encoded<'_> {
             }
             None => put_repeated((nulls == 0).into(), rows.len(), 1, &mut levels),
         }
-        let compressed = compresses.then(|| compress(values)).flatten();
-        let kind = Kind::Data { nulls, level_bytes: levels.len(), is_compressed: compressed.is_some() };
-        self.page((kind, self.encoding), rows.len(), &levels, values, compressed);
-        self.ends.push((self.bytes.len(), rows.end));
+        (nulls, levels)
     }
 
     /// The chunk has a codec if any of its pages is compressed. A dictionary page cannot opt out of that, so either it

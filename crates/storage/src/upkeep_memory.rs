@@ -1,0 +1,22 @@
+//! What bounds the memory of the work that no query has reserved.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use berth_types::{ReplicaKey, Result};
+
+use crate::{Loan, Store};
+
+impl Store {
+    pub fn lend_cache(&self) -> Loan {
+        Loan::of(self.cache.clone())
+    }
+
+    /// From now on, upkeep fails with `OutOfMemory` where it would need more than this to read one row.
+    pub fn limit_rows(&self, bytes: usize) {
+        self.cache.row_bytes_max.store(bytes as u64, Relaxed);
+    }
+
+    pub fn check_row_fits(&self, key: ReplicaKey, bytes: u64) -> Result<()> {
+        self.cache.check_row_fits(key, bytes)
+    }
+}
