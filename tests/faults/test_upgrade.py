@@ -92,8 +92,9 @@ def earlier(tmp_path):
             cluster = stack.enter_context(clusters.Cluster(tmp_path, workers=3, coordinators=2))
         cluster.sql("CREATE TABLE t AS SELECT 1 AS k, 1 AS v")
 
-        def upgrade_half():
-            for node in cluster.workers[0], cluster.coordinators[1]:
+        def upgrade_half(workers=None):
+            first, *others = workers or cluster.workers[:1]
+            for node in first, cluster.coordinators[1], *others:
                 upgrade.replace(cluster, node, BERTH)
                 stack.callback(node.kill)
 
@@ -127,10 +128,14 @@ def test_no_migration_strands_the_open_rows_of_a_coordinator_without_premises(ha
     old.execute("COMMIT")
     upgrade.replace(cluster, cluster.coordinators[0], BERTH)
     try:
+        for worker in cluster.workers[1:]:
+            upgrade.replace(cluster, worker, BERTH)
+        new.execute("FINISH UPGRADE")
         assert [ask(new, migration) for migration in MIGRATIONS] == [None] * 2
         assert ask(new, "SELECT k, v FROM t ORDER BY k") == [(1, 1), (2, 2)]
     finally:
-        cluster.coordinators[0].kill()
+        for node in cluster.coordinators[0], *cluster.workers:
+            node.kill()
 
 
 @known_bug("t1: a migration that a coordinator of fcc8f3c runs loses the rows that are committed meanwhile")
@@ -143,10 +148,8 @@ def test_a_migration_through_a_coordinator_without_premises_loses_nothing(half_u
     expect(outcome == "40001" or ask(new, "SELECT count(*) FROM t") == [(2,)])
 
 
-@known_bug(
-    "t1: a migration loses the open rows of a coordinator of fcc8f3c that has been away since before the upgrade"
-)
-def test_no_migration_strands_the_open_rows_of_a_coordinator_that_no_later_build_has_seen(earlier):
+@pytest.mark.parametrize("is_finished", [False, True])
+def test_no_migration_strands_the_open_rows_of_a_coordinator_that_no_later_build_has_seen(earlier, is_finished):
     cluster, upgrade_half = earlier
     with cluster.connect(0) as old:
         old.execute("BEGIN; INSERT INTO t VALUES (2, 2)")
@@ -155,10 +158,12 @@ def test_no_migration_strands_the_open_rows_of_a_coordinator_that_no_later_build
             # Until its session has expired.
             time.sleep(20)
             with mock.patch.object(clusters.Cluster, "coordinators", cluster.coordinators[1:] * 2):
-                upgrade_half()
+                upgrade_half(cluster.workers if is_finished else None)
             with cluster.connect(1) as new:
-                ask(new, SWAP)
+                if is_finished:
+                    new.execute("FINISH UPGRADE")
+                assert ask(new, SWAP) == (None if is_finished else "58000")
         finally:
             cluster.coordinators[0].resume()
-        outcome = ask(old, "COMMIT")
-    expect(outcome is not None or cluster.sql("SELECT count(*) FROM t", coordinator=1) == [(2,)])
+        assert ask(old, "COMMIT") == ("58000" if is_finished else None)
+    assert cluster.sql("SELECT count(*) FROM t", coordinator=1) == [(1 if is_finished else 2,)]

@@ -28,8 +28,6 @@ const READ_WAIT_MAX: Duration = Duration::from_secs(5);
 const SLOW_READ_WAIT_MAX: Duration = Duration::from_secs(15);
 const CONFIRMATION_WAIT_MAX: Duration = Duration::from_secs(12);
 const RECENT_FOR: Duration = Duration::from_secs(1);
-/// Less than a coordinator takes from opening its session to its first client's rows.
-const SESSIONS_FRESH_FOR: Duration = Duration::from_millis(50);
 const CHANGE_TRIES: u32 = 100;
 /// A coordinator that starts replays this many at most, and the store keeps twice as many.
 const ENTRIES_BETWEEN_CHECKPOINTS: u64 = 1000;
@@ -100,7 +98,6 @@ impl Catalog {
             presence: None,
             unpinned: Vec::new(),
             reach: Reach::Unknown,
-            unchecked: Some(Vec::new()),
         };
         // Nothing is written until all has been found to be in a known format.
         read_sessions(&*store).await?;
@@ -203,13 +200,6 @@ impl Catalog {
     /// later one. After any error but [`Code::OutcomeUnknown`] it was not appended, and never will be.
     pub async fn append(&self, version: Version, change: &Change) -> Result<CasOutcome> {
         self.confirmed().await?;
-        let base = self.cached();
-        if base.admits_unchecked() && base.strands_open_rows(change) {
-            if self.shared.last_renewal_began.lock().elapsed() > SESSIONS_FRESH_FOR {
-                self.shared.renew_lease().await?;
-            }
-            self.sessions().require_all_checked()?;
-        }
         let (shared, change) = (self.shared.clone(), change.clone());
         // It runs to its end even if the caller leaves, or the cached snapshot could miss what was written.
         let append = tokio::spawn(async move { shared.log.append(version, &change).await });
@@ -382,8 +372,6 @@ impl Shared {
         session.oldest_pin = self.pins.oldest(&self.log);
         session.unpinned = self.pins.gaps(&self.log);
         session.oldest_load = self.loads.oldest(&self.log);
-        let unchecked = self.log.cached().admits_unchecked().then(|| self.sessions.load().unchecked.clone());
-        session.unchecked = Some(unchecked.unwrap_or_default());
         let writes = vec![Write::Put(self.id.key(), encode(&*session))];
         let renewal = Transaction { guard: None, writes, reads: vec![sessions::read_all()] };
         let (version, reply) = self.log.sync_with(renewal).await?;

@@ -13,7 +13,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 use berth_types::{Incarnation, Version, WorkerId};
-use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::store::Read;
@@ -58,10 +57,8 @@ pub(crate) struct Session {
     pub presence: Option<Presence>,
     /// Versions after `oldest_pin` that it has not pinned, and never will.
     pub unpinned: Vec<Range<Version>>,
-    /// This and the next come last, where earlier builds pass them over.
+    /// It comes last, where earlier builds pass it over. Those of feature version 4 put a list of their own after it.
     pub reach: Reach,
-    /// The [unchecked](crate::unchecked) coordinators that it knows of. None if it is one itself.
-    pub unchecked: Option<Vec<Presence>>,
 }
 
 /// A session as it was read.
@@ -78,8 +75,6 @@ pub(crate) struct ObservedSession {
 pub struct SessionList {
     pub version: Version,
     sessions: BTreeMap<SessionId, ObservedSession>,
-    /// Those whose sessions have expired too.
-    pub(crate) unchecked: Vec<Presence>,
 }
 
 impl SessionId {
@@ -100,20 +95,7 @@ impl SessionList {
             let missed_renewals = unchanged.map_or(0, |last| last.missed_renewals + 1);
             (session.id, ObservedSession { session, record, missed_renewals })
         };
-        let unchecked = self.next_unchecked(records.iter().map(|(session, _)| session));
-        SessionList { version, sessions: records.into_iter().map(observe).collect(), unchecked }
-    }
-
-    fn next_unchecked<'a>(&self, sessions: impl Iterator<Item = &'a Session> + Clone) -> Vec<Presence> {
-        let present = |is_checked: bool| {
-            let alike = sessions.clone().filter(move |it| it.unchecked.is_some() == is_checked);
-            alike.filter_map(|it| it.presence.as_ref())
-        };
-        let told = sessions.clone().flat_map(|it| it.unchecked.iter().flatten());
-        let mut all = Vec::from_iter(told.cloned().chain(self.unchecked.clone()));
-        all.retain(|old| !present(true).any(|new| new.name == old.name || new.address == old.address));
-        all.extend(present(false).cloned());
-        all.into_iter().unique_by(|it| (it.name.clone(), it.address)).collect()
+        SessionList { version, sessions: records.into_iter().map(observe).collect() }
     }
 
     pub fn contains(&self, session: SessionId) -> bool {
@@ -177,13 +159,13 @@ mod tests {
             presence: None,
             unpinned: vec![Version(5)..Version(6), Version(7)..Version(8)],
             reach,
-            unchecked: None,
         };
         let (mut earlier, later) =
             (encode(&session(Reach::Unsaid)), session(Reach::AllBut(vec![WorkerId(7)])));
-        earlier.truncate(earlier.len() - 2);
+        earlier.pop();
         assert_eq!(decode::<Session>(&earlier).unwrap(), session(Reach::Unsaid));
         assert!(encode(&later).starts_with(&earlier));
         assert_eq!(decode::<Session>(&encode(&later)).unwrap(), later);
+        assert_eq!(decode::<Session>(&[encode(&later), vec![1, 0]].concat()).unwrap(), later);
     }
 }

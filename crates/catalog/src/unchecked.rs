@@ -2,24 +2,29 @@
 //!
 //! Such a coordinator commits rows by the ids of their table and columns, whatever those are called by then, and the
 //! catalog shows nothing of a small transaction before its commit. So its open rows can be neither found nor made to
-//! fail. Instead, nobody else renames a table or takes a column away while one may still commit.
-//!
-//! One whose session has expired may only be paused. It counts until a later build has taken its name or its address,
-//! or the feature version shuts it out.
+//! fail. Nor can the coordinator itself: one that is paused or cut off loses its session, and may yet come back. So
+//! nobody else renames a table or takes a column away until the feature version has shut that build out.
 
 use berth_types::{Code, Column, Result, Table};
 
-use crate::{Change, Edit, SessionList, Snapshot};
+use crate::{Change, Edit, Snapshot};
 
 const SHUT_OUT_SINCE_FEATURE_VERSION: u32 = 3;
 
 impl Snapshot {
-    pub(crate) fn admits_unchecked(&self) -> bool {
-        self.feature_version < SHUT_OUT_SINCE_FEATURE_VERSION
+    /// For a catalog that other coordinators may have open.
+    pub(crate) fn check_unchecked_rows(&self, change: &Change) -> Result<()> {
+        if self.feature_version >= SHUT_OUT_SINCE_FEATURE_VERSION || !self.strands_open_rows(change) {
+            return Ok(());
+        }
+        Err(Code::Unavailable.error(
+            "a coordinator of an earlier build may still have open transactions, which would lose their rows if a table \
+             or a column were renamed, or a column dropped; nothing was committed, so try again after FINISH UPGRADE",
+        ))
     }
 
     /// Whether rows that were prepared before `change`, and are committed after it, could end up where nobody looks.
-    pub(crate) fn strands_open_rows(&self, change: &Change) -> bool {
+    fn strands_open_rows(&self, change: &Change) -> bool {
         let Change::Commit(commit) = change else { return false };
         let strands = |after: &Table| {
             let is_draft = self.drafts.contains_key(&after.id);
@@ -36,65 +41,14 @@ impl Snapshot {
     }
 }
 
-impl SessionList {
-    pub(crate) fn require_all_checked(&self) -> Result<()> {
-        let is_starting = self.all().any(|observed| observed.session.unchecked.is_none());
-        let name = self.unchecked.first().map(|presence| presence.name.as_str());
-        let Some(name) = name.or(is_starting.then_some("that is starting")) else { return Ok(()) };
-        Err(Code::Unavailable.error(format!(
-            "coordinator {name} runs an earlier build, whose open transactions would lose their rows if a table or a \
-             column were renamed, or a column dropped; nothing was committed, so try again once it is upgraded, or \
-             after FINISH UPGRADE if it is gone"
-        )))
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use std::net::SocketAddr;
     use std::sync::Arc;
 
-    use berth_types::{BucketMap, ColumnType, CommitId, GroupId, Incarnation, TableId, Version, WorkerId};
+    use berth_types::{BucketMap, ColumnType, CommitId, GroupId, TableId, WorkerId};
 
     use super::*;
-    use crate::format::{decode, encode};
-    use crate::sessions::Session;
-    use crate::{Commit, Group, Presence, SessionId};
-
-    fn session(id: u64, name: &str, port: u16, unchecked: Option<Vec<Presence>>) -> (Session, Vec<u8>) {
-        let address = SocketAddr::from(([127, 0, 0, 1], port));
-        let presence =
-            Presence { name: name.into(), incarnation: Incarnation(id), address, http: String::new() };
-        let is_old = unchecked.is_none();
-        let mut record = encode(&Session {
-            id: SessionId(id),
-            renewal: 0,
-            oldest_pin: Version(0),
-            oldest_load: Version(0),
-            presence: Some(presence),
-            unpinned: Vec::new(),
-            reach: crate::Reach::Unknown,
-            unchecked,
-        });
-        record.truncate(record.len() - 2 * usize::from(is_old));
-        (decode(&record).unwrap(), record)
-    }
-
-    #[test]
-    fn an_unchecked_coordinator_counts_until_it_is_replaced() {
-        let (old, new) = (session(0, "c0", 1, None), session(1, "c1", 2, Some(Vec::new())));
-        let both = SessionList::default().next(Version(1), vec![old, new.clone()]);
-        let expired = both.next(Version(2), vec![new.clone()]);
-        let told = session(1, "c1", 2, Some(expired.unchecked.clone()));
-        let restarted = SessionList::default().next(Version(3), vec![told.clone()]);
-        for list in [&both, &expired, &restarted] {
-            assert!(list.require_all_checked().unwrap_err().message.contains("c0"));
-        }
-        for (name, port) in [("c0", 3), ("c2", 1)] {
-            let successor = session(2, name, port, Some(Vec::new()));
-            restarted.next(Version(4), vec![told.clone(), successor]).require_all_checked().unwrap();
-        }
-    }
+    use crate::{Commit, Group};
 
     #[test]
     fn only_renames_and_dropped_columns_strand_rows() {

@@ -92,9 +92,9 @@ impl Stored for Session {
         Session::from_second_format(&[bytes, &[0]].concat())
     }
 
-    /// A record that ends before its last two fields gets their first variants.
+    /// A record that ends before its last field gets the first variant.
     fn from_second_format(body: &[u8]) -> Result<Session> {
-        first::with_empty_list(&[body, &[0]].concat()).map_err(damaged)
+        first::with_empty_list(body).map_err(damaged)
     }
 }
 
