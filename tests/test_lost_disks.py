@@ -208,17 +208,21 @@ def lose_a_merged_commit(cluster, coordinators):
         for coordinator in cluster.coordinators:
             (coordinator.data_dir / "spare-catalog").write_bytes(b"damaged")
     berth(*lost[0].argv[1:], "--vouch", "present")
-    if coordinators == "follow one without a spare":
+    if coordinators.endswith("one without a spare"):
         cluster.coordinators[0].wipe()
         for member in cluster.catalogs:
             member.start(wait=False)
         cluster.coordinators[0].start()
-        wait_until(lambda: answer(cluster, "CREATE TABLE IF NOT EXISTS other (x INT)") is None, "a commit")
+        if coordinators.startswith("follow"):
+            wait_until(lambda: answer(cluster, "CREATE TABLE IF NOT EXISTS other (x INT)") is None, "a commit")
+        else:
+            # Enough for the worker to join, and well within the other's lease.
+            time.sleep(3)
     cluster.up()
     wait_until(lambda: answer(cluster, "CREATE TABLE IF NOT EXISTS other (x INT)") is None, "a commit")
 
 
-@pytest.mark.parametrize("coordinators", ["run on", "restart"])
+@pytest.mark.parametrize("coordinators", ["run on", "restart", "start just after one without a spare"])
 def test_coordinators_bring_back_the_commits_that_etcd_has_lost(start_cluster, coordinators):
     cluster = start_cluster(workers=1, coordinators=2)
     lose_a_merged_commit(cluster, coordinators)

@@ -10,7 +10,7 @@ use arc_swap::ArcSwap;
 use berth_types::{Code, Epochs, Error, Result, Version};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::format::{self, decode, encode};
 use crate::log::{CasOutcome, Log};
@@ -299,9 +299,16 @@ impl Catalog {
     }
 
     async fn confirmed(&self) -> Result<()> {
+        let deadline = Instant::now() + CONFIRMATION_WAIT_MAX;
+        while let Err(error) = self.shared.check_era_is_settled() {
+            if Instant::now() >= deadline {
+                return Err(error);
+            }
+            sleep(RENEW_EVERY / 5).await;
+        }
         if self.trust() == Trust::Unconfirmed {
             let mut trust = self.shared.trust.subscribe();
-            let _ = timeout(CONFIRMATION_WAIT_MAX, trust.wait_for(|it| *it != Trust::Unconfirmed)).await;
+            let _ = timeout_at(deadline, trust.wait_for(|it| *it != Trust::Unconfirmed)).await;
         }
         self.trust().check()
     }
@@ -320,6 +327,10 @@ impl Trust {
 }
 
 impl Shared {
+    fn check_era_is_settled(&self) -> Result<()> {
+        self.log.cached().check_era_is_settled(&self.sessions.load())
+    }
+
     /// Each read answers those who asked before it began.
     async fn serve_readers(self: Arc<Self>, mut queue: mpsc::Receiver<oneshot::Sender<Result<()>>>) {
         let mut readers = Vec::new();

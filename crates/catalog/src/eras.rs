@@ -6,13 +6,15 @@
 //!
 //! The workers may have merged away the version that etcd is left with. So a coordinator that knows a later one, from its
 //! memory or its [spare](crate::spare), begins one more era from that. It may until the era has a change of its own. No
-//! worker has acted on it by then, since each must first join again.
+//! worker has acted on it by then, since each must first join again. So that the best spare wins, and not the first,
+//! an era is neither read nor changed until every coordinator with a session has met it, or has lost that session.
 
 use std::sync::Arc;
 
-use berth_types::Version;
+use berth_types::{Code, Result, Version};
 
-use crate::{Change, Snapshot};
+use crate::sessions::Session;
+use crate::{Change, SessionList, Snapshot};
 
 /// Thirty years at a thousand a second.
 const VERSIONS_PER_ERA: u64 = 1_000_000_000_000;
@@ -37,6 +39,18 @@ impl Snapshot {
     /// Whether nothing has followed the first change of its era.
     pub(crate) fn begins_era(&self) -> bool {
         self.era_follows.is_some() && self.version.0 % VERSIONS_PER_ERA == 1
+    }
+
+    /// Fails while some coordinator may yet bring back changes that this era has given up.
+    pub(crate) fn check_era_is_settled(&self, sessions: &SessionList) -> Result<()> {
+        let Some(kept) = self.era_follows.filter(|_| self.begins_era()) else { return Ok(()) };
+        let has_met_it = |session: &Session| is_of_later_era(session.newest(), kept);
+        if is_of_later_era(sessions.version, kept) && sessions.all().all(|it| has_met_it(&it.session)) {
+            return Ok(());
+        }
+        Err(Code::Unavailable.error(
+            "etcd has given up its last changes, and another coordinator may still have them; try again in a moment",
+        ))
     }
 
     /// Whether this has changes that the era of `tip` has given up.

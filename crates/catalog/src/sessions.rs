@@ -83,6 +83,13 @@ impl SessionId {
     }
 }
 
+impl Session {
+    /// Its coordinator has read this version, or a later one.
+    pub fn newest(&self) -> Version {
+        self.unpinned.iter().map(|gap| gap.end).fold(self.oldest_pin, Version::max)
+    }
+}
+
 pub(crate) fn read_all() -> Read {
     Read { keys: "session/".into().."session0".into(), limit: SESSIONS_MAX }
 }
