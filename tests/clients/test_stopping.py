@@ -129,7 +129,7 @@ def test_users_see_and_cancel_only_their_own_queries(cluster, access, endless):
         assert isinstance(readers.exception(), errors.QueryCanceled)
 
 
-def is_cancelled_despite_a_cut(cluster, endless, cut_from):
+def is_cancelled_despite_a_cut(cluster, endless, cut_from, meanwhile=lambda: None):
     (first, second), port = cluster.coordinators, urlsplit(cluster.url).port
     with socket.create_server(("127.0.0.1", 0)) as balancer, ThreadPoolExecutor() as pool:
         pool.submit(relay, balancer, first.host, port)
@@ -139,6 +139,7 @@ def is_cancelled_despite_a_cut(cluster, endless, cut_from):
             try:
                 with machines.cut([first], cut_from):
                     time.sleep(5)
+                    meanwhile()
                     assert not outcome.done()
                     pool.submit(relay, balancer, second.host, port)
                     db.cancel_safe()
@@ -155,10 +156,15 @@ def test_a_cancel_is_passed_on_to_a_coordinator_without_etcd(start_cluster, endl
 
 
 @pytest.mark.root
-@known_bug("a cancel through a balancer is lost between two coordinators that cannot reach each other")
 def test_a_cancel_is_passed_on_between_coordinators_that_are_cut_apart(start_cluster, endless):
     cluster = start_cluster(workers=1, coordinators=2)
-    expect(is_cancelled_despite_a_cut(cluster, endless, cluster.coordinators[1:]))
+    assert is_cancelled_despite_a_cut(cluster, endless, cluster.coordinators[1:])
+
+
+@pytest.mark.root
+def test_a_cancel_is_passed_on_to_a_coordinator_that_lost_etcd_before_the_other_started(start_cluster, endless):
+    cluster = start_cluster(workers=1, coordinators=2)
+    assert is_cancelled_despite_a_cut(cluster, endless, cluster.catalogs, cluster.coordinators[1].restart)
 
 
 def test_a_client_that_leaves_behind_a_long_pipeline(start_cluster, endless):

@@ -8,18 +8,24 @@ use std::time::Duration;
 use berth_catalog::Presence;
 use berth_protocol::coordinators::{
     Activity, Cancel, CancelSession, DescribeBuild, Detail, FindQueries, InFlight, ListDashboards,
-    ListLagging, ListQueries, ListSeconds, ListSessions, ListStatements, QueryRecord, SessionKey,
+    ListLagging, ListQueries, ListSeconds, ListSessions, ListStatements, QueryRecord, RelayCancel, RelayedCancel, SessionKey,
     SignalSession,
 };
 use berth_rpc::{Call, Router};
+use berth_scheduler::placement::Health;
 use berth_types::{ReplicaKey, Result, WorkerId};
+use futures::StreamExt;
 use futures::future::{join_all, ready};
+use futures::stream::FuturesUnordered;
+use rand::seq::SliceRandom;
 
 use crate::statistics::{Group, grouped};
 use crate::{Coordinator, Viewer};
 
 const TELL_EVERY: Duration = Duration::from_millis(100);
 const TIMEOUT: Duration = Duration::from_millis(700);
+/// How many workers are asked to pass a cancel on.
+const RELAYS: usize = 5;
 
 impl Coordinator {
     /// The queries of all coordinators that answer, newest first. `viewer` sees only their own; None sees all.
@@ -67,11 +73,18 @@ impl Coordinator {
         Ok(self.records.cancel(cancel.clone()) || self.ask_running(&cancel).await.any(|found| found))
     }
 
-    /// Behind a balancer, the session may be any coordinator's.
+    /// Behind a balancer, the session may be any coordinator's. If this one cannot reach that, or has never heard of it,
+    /// the workers can and have.
     pub async fn cancel_session(&self, key: SessionKey) {
-        if !self.sessions.cancel(key) {
-            let _ = self.ask_running(&CancelSession(key)).await;
+        if self.sessions.cancel(key) || self.ask_running(&CancelSession(key)).await.any(|found| found) {
+            return;
         }
+        let healths = Vec::from_iter(self.fleet.tracker().views().iter().map(|view| view.health));
+        let workers = (0..).map(WorkerId).zip(healths).filter(|(_, health)| *health != Health::Down);
+        let mut workers = Vec::from_iter(workers.map(|(worker, _)| worker));
+        let (relays, _) = workers.partial_shuffle(&mut rand::rng(), RELAYS);
+        let relay = |worker: &WorkerId| self.fleet.peer(*worker).call(&RelayCancel(key), TIMEOUT);
+        FuturesUnordered::from_iter(relays.iter().map(relay)).any(|reply| ready(reply == Ok(true))).await;
     }
 
     /// The sessions of all coordinators that answer. `viewer` sees only their own; None sees all.
@@ -106,6 +119,8 @@ impl Coordinator {
         router.on(move |list: ListStatements| ready(records.statistics.list(&list)));
         let sessions = self.sessions.clone();
         router.on(move |CancelSession(key)| ready(sessions.cancel(key)));
+        let sessions = self.sessions.clone();
+        router.on(move |RelayedCancel(key)| ready(sessions.cancel(key)));
         let sessions = self.sessions.clone();
         router.on(move |list: ListSessions| ready(sessions.list(&list)));
         let sessions = self.sessions.clone();

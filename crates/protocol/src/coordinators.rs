@@ -54,6 +54,16 @@ call!(12, Control, Cancel => bool);
 pub struct CancelSession(pub SessionKey);
 call!(16, Control, CancelSession => bool);
 
+/// Has a worker send a [`RelayedCancel`] to every coordinator that it knows of. The reply says whether one had the session.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct RelayCancel(pub SessionKey);
+call!(57, Control, RelayCancel => bool);
+
+/// A [`CancelSession`] from a worker. An earlier build declines it, but would hang up on a worker that sent the other.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct RelayedCancel(pub SessionKey);
+call!(58, Control, RelayedCancel => bool);
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ListSessions {
     /// Only this user's, if given.

@@ -24,6 +24,7 @@ const fn parties(number: u16) -> Parties {
         | proxied::Proxied::<data::FetchSegments>::NUMBER
         | proxied::Proxied::<seals::DescribeSeals>::NUMBER
         | proxied::Proxied::<seals::FetchRange>::NUMBER
+        | coordinators::RelayedCancel::NUMBER
         | members::Heartbeat::NUMBER
         | members::Locate::NUMBER
         | rollups::ListRollups::NUMBER

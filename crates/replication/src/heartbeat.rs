@@ -5,10 +5,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
+use berth_protocol::coordinators::{RelayCancel, RelayedCancel};
 use berth_protocol::members::{Heartbeat, HeartbeatReply, ReadClock, Remember};
 use berth_rpc::Router;
 use berth_storage::Owner;
 use berth_types::{ClusterId, Code, Error, FEATURE_VERSION, Mark, Result};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
 use crate::Replicas;
@@ -59,6 +62,15 @@ impl Replicas {
         all.sort_unstable();
         all.dedup();
         all
+    }
+
+    pub(crate) fn route_cancels(self: &Arc<Self>, router: &mut Router) {
+        let this = self.clone();
+        router.on(move |RelayCancel(key)| {
+            let relay = |coordinator| this.network.peer(coordinator).call(&RelayedCancel(key), TIMEOUT);
+            let replies = FuturesUnordered::from_iter(this.coordinators().into_iter().map(relay));
+            replies.any(|reply| std::future::ready(reply == Ok(true)))
+        });
     }
 
     pub(crate) fn route_versions(self: &Arc<Self>, router: &mut Router) {

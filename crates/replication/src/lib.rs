@@ -158,6 +158,7 @@ impl Replicas {
         self.route_transfers(router);
         self.route_seals(router);
         self.route_versions(router);
+        self.route_cancels(router);
     }
 
     /// Never returns.
