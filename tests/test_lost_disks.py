@@ -276,3 +276,19 @@ def test_the_only_replica_outlives_a_learner_that_loses_its_disk_before_its_prom
         time.sleep(12)
     learner.start()
     wait_until(lambda: answer(cluster, "SELECT count(DISTINCT x) FROM t") == [(1000,)], "the rows", 30)
+
+
+def test_a_second_worker_of_one_name_waits_until_the_first_is_gone(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    first, log = cluster.workers[0], tmp_path / "second.log"
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS x")
+    addresses = "SELECT address FROM system.workers"
+    before = cluster.sql(addresses)
+    log.touch()
+    flags = ["--data-dir", tmp_path / "second", "--node-port", 0, "--http-port", 0, "--log-file", log]
+    with by_hand(*first.argv[1:], *flags):
+        wait_until(lambda: "another worker named" in log.read_text() or cluster.sql(addresses) != before, "a verdict")
+        assert cluster.sql(addresses) == before
+        assert cluster.sql("SELECT x FROM t") == [(1,)]
+        first.kill()
+        wait_until(lambda: cluster.sql(addresses) != before, "the second to join")

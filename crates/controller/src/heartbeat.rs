@@ -83,6 +83,7 @@ impl Membership {
                 recent.feature_version
             )));
         }
+        self.check_name_is_free(&recent, &joiner).await?;
         // Joining would end its replacement. It still needs its desired state, to rewrite what its disk failed to sync.
         let stays_as_it_is = has_failed_disk && recent.member_named(&joiner.name).is_some()
             || self.is_still_lost(&recent, &joiner).await;
@@ -101,6 +102,18 @@ impl Membership {
             desired_state,
             epochs: self.catalog.epochs().recent(),
         })
+    }
+
+    /// A worker keeps its name for as long as it answers, or two would take it from each other with every heartbeat.
+    async fn check_name_is_free(&self, snapshot: &Snapshot, joiner: &Joiner) -> Result<()> {
+        let Some((worker, member)) = snapshot.member_named(&joiner.name) else { return Ok(()) };
+        if member.address == joiner.address || !passes_probe(&self.network, snapshot, worker, PROBE_TIMEOUT).await {
+            return Ok(());
+        }
+        Err(Code::Forbidden.error(format!(
+            "another worker named \"{}\" is running at {}: stop that one, or give this one another name",
+            member.name, member.address
+        )))
     }
 
     /// A worker that was given up must show that it can be called. One that has started again joins regardless, since
