@@ -164,7 +164,12 @@ def test_a_cancel_is_passed_on_between_coordinators_that_are_cut_apart(start_clu
 @pytest.mark.root
 def test_a_cancel_is_passed_on_to_a_coordinator_that_lost_etcd_before_the_other_started(start_cluster, endless):
     cluster = start_cluster(workers=1, coordinators=2)
-    assert is_cancelled_despite_a_cut(cluster, endless, cluster.catalogs, cluster.coordinators[1].restart)
+
+    def restart_once_its_session_has_expired():
+        time.sleep(13)
+        cluster.coordinators[1].restart()
+
+    assert is_cancelled_despite_a_cut(cluster, endless, cluster.catalogs, restart_once_its_session_has_expired)
 
 
 def test_a_client_that_leaves_behind_a_long_pipeline(start_cluster, endless):
