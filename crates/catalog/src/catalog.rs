@@ -10,7 +10,7 @@ use arc_swap::ArcSwap;
 use berth_types::{Code, Epochs, Error, Result, Version};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::format::{self, decode, encode};
 use crate::log::{CasOutcome, Log};
@@ -27,6 +27,8 @@ const READ_WAIT_MAX: Duration = Duration::from_secs(5);
 /// A further wait, if the store has failed no request meanwhile: then it, or this process, is only short of CPU.
 const SLOW_READ_WAIT_MAX: Duration = Duration::from_secs(15);
 const CONFIRMATION_WAIT_MAX: Duration = Duration::from_secs(12);
+/// Well over the time in which the session of a coordinator that stays away expires.
+const ERA_WAIT_MAX: Duration = Duration::from_secs(40);
 const RECENT_FOR: Duration = Duration::from_secs(1);
 const CHANGE_TRIES: u32 = 100;
 /// A coordinator that starts replays this many at most, and the store keeps twice as many.
@@ -299,16 +301,16 @@ impl Catalog {
     }
 
     async fn confirmed(&self) -> Result<()> {
-        let deadline = Instant::now() + CONFIRMATION_WAIT_MAX;
+        let began = Instant::now();
         while let Err(error) = self.shared.check_era_is_settled() {
-            if Instant::now() >= deadline {
+            if began.elapsed() >= ERA_WAIT_MAX {
                 return Err(error);
             }
             sleep(RENEW_EVERY / 5).await;
         }
         if self.trust() == Trust::Unconfirmed {
             let mut trust = self.shared.trust.subscribe();
-            let _ = timeout_at(deadline, trust.wait_for(|it| *it != Trust::Unconfirmed)).await;
+            let _ = timeout(CONFIRMATION_WAIT_MAX, trust.wait_for(|it| *it != Trust::Unconfirmed)).await;
         }
         self.trust().check()
     }

@@ -107,7 +107,9 @@ impl Membership {
     /// A worker keeps its name for as long as it answers, or two would take it from each other with every heartbeat.
     async fn check_name_is_free(&self, snapshot: &Snapshot, joiner: &Joiner) -> Result<()> {
         let Some((worker, member)) = snapshot.member_named(&joiner.name) else { return Ok(()) };
-        if member.address == joiner.address || !passes_probe(&self.network, snapshot, worker, PROBE_TIMEOUT).await {
+        if member.address == joiner.address
+            || !passes_probe(&self.network, snapshot, worker, PROBE_TIMEOUT).await
+        {
             return Ok(());
         }
         Err(Code::Forbidden.error(format!(

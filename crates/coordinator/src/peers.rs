@@ -8,8 +8,8 @@ use std::time::Duration;
 use berth_catalog::Presence;
 use berth_protocol::coordinators::{
     Activity, Cancel, CancelSession, DescribeBuild, Detail, FindQueries, InFlight, ListDashboards,
-    ListLagging, ListQueries, ListSeconds, ListSessions, ListStatements, QueryRecord, RelayCancel, RelayedCancel, SessionKey,
-    SignalSession,
+    ListLagging, ListQueries, ListSeconds, ListSessions, ListStatements, QueryRecord, RelayCancel,
+    RelayedCancel, SessionKey, SignalSession,
 };
 use berth_rpc::{Call, Router};
 use berth_scheduler::placement::Health;
