@@ -157,3 +157,14 @@ def test_a_row_that_a_worker_cannot_hold_is_left_in_the_tail(small):
         db.execute("INSERT INTO other VALUES (1)")
         db.execute("VACUUM other")
         assert one(db, "SELECT id FROM t") == (7,)
+
+
+def test_long_keys_are_looked_up_in_many_buckets_at_once_and_again_at_a_start(small):
+    with small(COORDINATOR.replace("1s", "1h") + " seal-bytes=64GiB") as (cluster, db):
+        db.execute("CREATE TABLE t (k TEXT PRIMARY KEY, n INTEGER) WITH (buckets = 32)")
+        for n in 1, 2:
+            with db.cursor().copy("COPY t FROM STDIN (MODE upsert)") as rows:
+                for key in range(16):
+                    rows.write(f"{key:08}{'k' * 20_000_000}\t{n}\n")
+        cluster.workers[0].restart()
+        assert one(db, "SELECT count(*), sum(n) FROM t") == (16, 32)

@@ -19,6 +19,7 @@ mod decoded;
 mod deleted;
 mod dictionary;
 mod disk;
+mod gate;
 mod gather;
 mod index;
 mod key_cache;

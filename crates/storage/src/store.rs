@@ -15,6 +15,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use crate::budget::Budget;
+use crate::gate::Gate;
 use crate::index::{IndexKey, IndexProgress, Indexes};
 use crate::key_cache::KeyCache;
 use crate::log::files::own_files;
@@ -47,6 +48,9 @@ pub struct Store {
     pub(crate) replicas: RwLock<FxHashMap<ReplicaKey, Replica>>,
     pub(crate) cache: Arc<Cache>,
     pub(crate) key_cache: KeyCache,
+    /// For the keys of the changes that are being looked up, and then for those of the row groups that they are looked for in.
+    pub(crate) probe_gate: Gate,
+    pub(crate) search_gate: Gate,
     pub(crate) derived: Budget,
     pub(crate) indexes: Indexes,
     pub(crate) seal_room: SealRoom,
@@ -130,6 +134,8 @@ impl Store {
             replicas: RwLock::default(),
             cache: Arc::new(Cache::new(cache_bytes)),
             key_cache: KeyCache::new(cache_bytes / LOOKUPS_SHARE),
+            probe_gate: Gate::new(cache_bytes / LOOKUPS_SHARE),
+            search_gate: Gate::new(cache_bytes / LOOKUPS_SHARE),
             derived: Budget::new(cache_bytes / DERIVED_SHARE),
             seal_room: SealRoom::default(),
             merges: AtomicU64::new(0),

@@ -25,8 +25,10 @@ use berth_types::{
 
 use crate::Store;
 use crate::check::{Check, Passes};
+use crate::gate::Pass;
 use crate::key_cache::{Cached, Match, Name};
 use crate::keys::{Comparison, Keys, Probe};
+use crate::segment::GROUP_BYTES_MAX;
 use crate::segment::directory::Directory;
 use crate::select::{Rows, Selection};
 use crate::stored::Segment;
@@ -41,8 +43,10 @@ const FEW_ROWS: usize = 32;
 const DENSE_ROWS_PER_KEY: usize = 128;
 /// The zone of text says little of how many values there are, so it counts as that of a column with this many.
 const TEXT_WIDTH: u128 = 1 << 10;
+/// About what a row takes in the hash table, and as its ranks.
+const PROBE_ROW_BYTES: u64 = 64;
 
-/// One change, as it is looked for in one target after another.
+/// One change, as it is looked for in one target after another. A thread has one at a time.
 pub(super) struct Lookup<'a> {
     store: &'a Store,
     change: &'a Arc<Segment>,
@@ -52,6 +56,7 @@ pub(super) struct Lookup<'a> {
     ranked: Vec<Ranked>,
     /// The distinct rows, in the order of the first of those.
     rows: Vec<u32>,
+    _pass: Option<Pass<'a>>,
 }
 
 struct Ranked {
@@ -72,6 +77,8 @@ impl<'a> Lookup<'a> {
         Effect { key, .. }: &'a Effect,
         sort_by: &[usize],
     ) -> Result<Lookup<'a>> {
+        let text_bytes = if has_text(change, key) { change.arrow_bytes } else { 0 };
+        let _pass = store.probe_gate.pass(change.rows * PROBE_ROW_BYTES + 2 * text_bytes);
         let name = Name::Probe { change: change.serial };
         let probe = match store.key_cache.get(&name) {
             Some(Cached::Probe(probe)) => probe,
@@ -95,7 +102,7 @@ impl<'a> Lookup<'a> {
         if let Some(first) = ranked.first() {
             rows.sort_unstable_by_key(|row| first.ranks[*row as usize]);
         }
-        Ok(Lookup { store, change, key, probe, ranked, rows })
+        Ok(Lookup { store, change, key, probe, ranked, rows, _pass })
     }
 
     /// With the target's deleted rows. The target may be tombstones too.
@@ -122,6 +129,13 @@ impl<'a> Lookup<'a> {
             if !self.may_be_in(target, |column| picking.directory.chunks[column].zone) {
                 continue;
             }
+            let text_bytes = match target.may_be_overlong(group) {
+                _ if !has_text(target, self.key) => 0,
+                true => target.arrow_bytes,
+                false => GROUP_BYTES_MAX.min(target.arrow_bytes * group.rows as u64 / target.rows),
+            };
+            // Its pages, decoded and gathered.
+            let _pass = self.store.search_gate.pass(3 * text_bytes);
             let mut picks = Vec::new();
             let rows = self.narrow(target, index, &mut picking, &mut picks)?;
             let rows = rows.rows(&picks);
@@ -243,6 +257,11 @@ impl<'a> Lookup<'a> {
         };
         values.get_or_init(|| set().map(Arc::new)).as_ref()
     }
+}
+
+fn has_text(segment: &Segment, key: &Key) -> bool {
+    let mut columns = key.positions().filter_map(|position| column_of(segment, position));
+    columns.any(|column| segment.shape.kinds[column] == ColumnType::Text)
 }
 
 /// Which of a segment's columns is the table's at `position`. None if the table gained that column later.
