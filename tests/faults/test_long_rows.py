@@ -146,7 +146,7 @@ def test_long_rows_are_backed_up_restored_and_sealed(small, tmp_path, length):
 
 
 def test_a_row_that_a_worker_cannot_hold_is_left_in_the_tail(small):
-    with small() as (cluster, db):
+    with small(COORDINATOR.replace("2GiB", "16GiB")) as (cluster, db):
         db.execute("CREATE TABLE t (id INTEGER, a TEXT, b TEXT) WITH (buckets = 1); CREATE TABLE other (id INTEGER)")
         copy_row = [b"PGCOPY\n\xff\r\n\0", bytes(8), b"\0\3\0\0\0\4\0\0\0\7"]
         copy_row += [(200_000_000).to_bytes(4, "big"), b"x" * 200_000_000] * 2 + [b"\xff\xff"]

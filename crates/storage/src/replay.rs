@@ -74,12 +74,28 @@ impl Store {
         for (key, link, pack) in links {
             let replica = replicas.entry(key).or_default();
             self.find_own_files(key, &link, replica);
+            self.check_rival(replica, &link);
             replica.add_link(link, pack);
         }
         replicas.values_mut().for_each(Replica::drop_superseded);
         drop(replicas);
         self.derive_at_start();
         foreign
+    }
+
+    /// A link that was written after a better one to its head may have replaced that for damage, which no summary shows.
+    fn check_rival(&self, replica: &mut Replica, later: &Link) {
+        let rival = replica.entry(later.head).filter(|it| !replica.improves(later, &it.link));
+        let own = rival.iter().flat_map(|it| &it.link.segments).filter(|id| !later.segments.contains(id));
+        let in_packs = own
+            .filter_map(|id| replica.segment(*id))
+            .filter(|it| matches!(*it.place.lock(), Place::Pack { .. }));
+        let damaged = Vec::from_iter(in_packs.filter(|segment| segment.checked_bytes().is_err()).cloned());
+        if !damaged.is_empty() {
+            damaged.iter().for_each(|segment| segment.damaged.store(true, SeqCst));
+            self.damaged_segments.fetch_add(damaged.len() as u64, SeqCst);
+            replica.prove();
+        }
     }
 
     /// A file that has its name is taken to be sound, until a read or a scrub finds otherwise.

@@ -184,7 +184,7 @@ impl Replica {
     }
 
     /// A later seal is better, and otherwise a link that is compacted or passes over more commits.
-    fn improves(&self, new: &Link, old: &Link) -> bool {
+    pub fn improves(&self, new: &Link, old: &Link) -> bool {
         let start = |link: &Link| self.entry(link.parent).map_or(0, |parent| parent.link.height);
         new.generation() > old.generation()
             || new.generation() == old.generation() && (new.compacted || start(new) < start(old))

@@ -65,7 +65,7 @@ pub struct Store {
     /// What [`Store::probe`] writes to.
     pub(crate) probe_file: Mutex<Option<File>>,
     shapes: Mutex<FxHashMap<TableId, Vec<Arc<Shape>>>>,
-    damaged_segments: AtomicU64,
+    pub(crate) damaged_segments: AtomicU64,
 }
 
 /// A segment on its way in.
