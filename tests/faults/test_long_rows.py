@@ -3,10 +3,12 @@
 import contextlib
 import random
 
+import psycopg
 import pyarrow.parquet as pq
 import pytest
 
 from cluster import berth, comes_true, memory_limit, settings
+from known_bugs import expect, known_bug
 
 WORKER, WORKER_MIB = "memory=64MiB cache=32MiB threads=16", 64 + 32 + 256
 COORDINATOR = "memory=2GiB load-memory=256MiB seal-after=1s"
@@ -145,14 +147,18 @@ def test_long_rows_are_backed_up_restored_and_sealed(small, tmp_path, length):
     assert sorted(row["c0"] for row in found if row["c1"] == f"{row['c0']:09}{text}") == list(range(rows))
 
 
+def copy_a_row_of_400_mb(db):
+    copy_row = [b"PGCOPY\n\xff\r\n\0", bytes(8), b"\0\3\0\0\0\4\0\0\0\7"]
+    copy_row += [(200_000_000).to_bytes(4, "big"), b"x" * 200_000_000] * 2 + [b"\xff\xff"]
+    with db.cursor().copy("COPY t FROM STDIN (FORMAT binary)") as rows:
+        for piece in copy_row:
+            rows.write(piece)
+
+
 def test_a_row_that_a_worker_cannot_hold_is_left_in_the_tail(small):
     with small(COORDINATOR.replace("2GiB", "16GiB")) as (cluster, db):
         db.execute("CREATE TABLE t (id INTEGER, a TEXT, b TEXT) WITH (buckets = 1); CREATE TABLE other (id INTEGER)")
-        copy_row = [b"PGCOPY\n\xff\r\n\0", bytes(8), b"\0\3\0\0\0\4\0\0\0\7"]
-        copy_row += [(200_000_000).to_bytes(4, "big"), b"x" * 200_000_000] * 2 + [b"\xff\xff"]
-        with db.cursor().copy("COPY t FROM STDIN (FORMAT binary)") as rows:
-            for piece in copy_row:
-                rows.write(piece)
+        copy_a_row_of_400_mb(db)
         assert comes_true(lambda: "too long for this worker" in cluster.workers[0].log.read_text(), 30)
         db.execute("INSERT INTO other VALUES (1)")
         db.execute("VACUUM other")
@@ -168,3 +174,14 @@ def test_long_keys_are_looked_up_in_many_buckets_at_once_and_again_at_a_start(sm
                     rows.write(f"{key:08}{'k' * 20_000_000}\t{n}\n")
         cluster.workers[0].restart()
         assert one(db, "SELECT count(*), sum(n) FROM t") == (16, 32)
+
+
+@known_bug("VACUUM waits for a bucket with a row that no voter can hold, where it should fail")
+def test_vacuum_tells_of_a_row_that_no_worker_can_hold(small):
+    with small(COORDINATOR.replace("2GiB", "16GiB")) as (cluster, db):
+        db.execute("CREATE TABLE t (id INTEGER, a TEXT, b TEXT) WITH (buckets = 1)")
+        copy_a_row_of_400_mb(db)
+        db.execute("SET statement_timeout = '5s'")
+        with pytest.raises(psycopg.Error) as raised:
+            db.execute("VACUUM t")
+        expect(raised.value.sqlstate == "53200", raised.value)
