@@ -15,4 +15,4 @@ conflicts with a write beside it. `count(DISTINCT t.*)` counts rows, and the cla
 **Cost.** The catalog and a backup's manifest gain a field, which needs feature version 4. Until `FINISH UPGRADE` a column is made without it, with a notice.
 Columns from earlier builds have none, and `ALTER ... TYPE` gives them one. Rollups are built again once, since their names digest the columns.
 
-**Open.** A `CHAR` is not padded when it is shown. `padded_values_miss_a_char.md` has what followed.
+`padded_values_miss_a_char.md` and `char_shown_without_padding.md` have what followed.

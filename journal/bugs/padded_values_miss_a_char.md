@@ -13,4 +13,4 @@ and it pads one for `LIKE`, regular expressions' operators, `concat` and `octet_
 **Cost.** `CREATE TABLE AS` describes its query too. A join of a `CHAR` with a `VARCHAR(n)` is on an expression, so it is not made within buckets. A `LIKE` on a `CHAR` skips rows
 only if its pattern ends in `%` and has no space or `_`.
 
-**Open.** A `CHAR` is shown without its padding, since results call it `text`. A `VARCHAR` column without a length is a `TEXT`, and keeps its spaces.
+[Showing the padding](char_shown_without_padding.md) came later.

@@ -12,4 +12,4 @@ and `array_cat` accept it as `coalesce` does. A `||` that turns out to join an a
 
 **Cost.** None.
 
-**What is left.** In `VALUES` and `ARRAY[...]`, or as the first arm of a `CASE` or a `UNION` that a function takes, the constant still needs a cast, and is an error without.
+**What is left.** [`VALUES` and `ARRAY[...]`](quoted_arrays_in_lists.md) came later. As the first arm of a `CASE` or a `UNION` that a function takes, the constant still needs a cast, and is an error without.

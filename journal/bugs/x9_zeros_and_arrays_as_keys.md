@@ -14,4 +14,4 @@ and carries no condition that calls a function over a join on floats.
 
 **Cost.** A sort by an array also holds its key, which is two to five times its size.
 
-**What is left.** A group whose floats are all -0 shows the equal 0, and so does `nullif`. [Subqueries](values_that_served_as_keys.md) have their own entry.
+**What is left.** [A group of -0](group_of_negative_zeros.md) was mended later. [Subqueries](values_that_served_as_keys.md) have their own entry.

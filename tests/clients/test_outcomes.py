@@ -205,6 +205,14 @@ def test_rollback_to_closes_just_the_cursors_and_portals_that_came_later(cluster
     wire.db.execute("ROLLBACK")
 
 
+def test_describe_of_a_portal_has_no_effect(cluster):
+    wire, described = Wire(cluster), bind("SELECT set_config('application_name', 'set', false)") + frame(b"D", b"P\0")
+    assert wire.send(described) == []
+    assert ask(wire.db, "SHOW application_name") != [("set",)]
+    assert wire.send(described + execute()) == ["set", "SELECT 1"]
+    assert ask(wire.db, "SHOW application_name") == [("set",)]
+
+
 def test_a_read_only_transaction_stays_so(cluster, db):
     for since in ("SELECT * FROM t", "SAVEPOINT s"):
         for lift in ("SET TRANSACTION READ WRITE", "BEGIN READ WRITE"):

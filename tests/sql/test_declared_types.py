@@ -14,7 +14,7 @@ from known_bugs import expect, known_bug
 
 COLUMNS = "code CHAR(5) PRIMARY KEY, name VARCHAR(4), at TIMESTAMP(0)"
 WRITTEN = ("OSL  ", "Oslo  ", datetime(2024, 1, 1, 10, 0, 0, 600_000))
-STORED = ("OSL", "Oslo", datetime(2024, 1, 1, 10, 0, 1))
+STORED = ("OSL  ", "Oslo", datetime(2024, 1, 1, 10, 0, 1))
 
 
 def copy(db, table, row, options):
@@ -70,12 +70,12 @@ def test_an_earlier_definition_means_the_same_to_all(db, tmp_path):
     expect(instants == 1)
 
 
-@known_bug("a view of an earlier build that appends a quoted item to an array no longer reads")
 def test_an_earlier_view_still_appends_its_item(db, tmp_path):
     """The backup is of `parcels`, and of `CREATE VIEW marked AS SELECT tags || 'x' AS tags FROM parcels`."""
     shutil.unpack_archive(ROOT / "tests/compat/backups/fcc8f3c-appending-view.tar.xz", tmp_path)
     db.execute(f"RESTORE FROM '{tmp_path}'")
-    expect((found := ask(db, "TABLE marked")) == [(["a", "x"],)], found)
+    assert ask(db, "TABLE marked") == [(["a", "x"],)]
+    assert ask(db, "CREATE VIEW marked_again AS SELECT tags || 'x' FROM parcels") == "22P02"
 
 
 def test_parameters_meet_chars_decimals_and_instants(db):
@@ -97,7 +97,7 @@ def test_parameters_meet_chars_decimals_and_instants(db):
 def test_a_materialized_view_has_its_tables_chars(db):
     db.execute("CREATE TABLE stop (code CHAR(5)); INSERT INTO stop VALUES ('OSL')")
     db.execute("CREATE MATERIALIZED VIEW stops AS SELECT code, count(*) AS n FROM stop GROUP BY 1")
-    assert ask(db, "SELECT n FROM stops WHERE code = 'OSL  '") == [(1,)]
+    assert ask(db, "SELECT * FROM stops WHERE code = 'OSL  '") == [("OSL  ", 1)]
     db.execute("ALTER TABLE stop ALTER code TYPE CHAR(9); INSERT INTO stop VALUES ('Trondheim')")
     assert ask(db, "SELECT n FROM stops WHERE code LIKE '%heim'") == [(1,)]
 

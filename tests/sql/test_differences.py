@@ -27,14 +27,15 @@ def compare(cluster, request):
     return compare
 
 
-@known_bug("a sum of over 292 years of hours has days, and a CHAR is not padded")
-def test_long_sums_and_padding(compare):
-    cases = {
-        "SELECT sum(interval '2000000 hours')::text FROM generate_series(1, 2)": [("4000000:00:00",)],
-        "SELECT 'OSL'::char(5)": [("OSL  ",)],
-        "SELECT 'OSL'::char(5) = name FROM port": [(True,)],
-    }
-    compare(["CREATE TABLE port (name VARCHAR); INSERT INTO port VALUES ('OSL  ')"], cases)
+@known_bug("a sum of over 292 years of hours has days")
+def test_long_sums(compare):
+    compare([], {"SELECT sum(interval '2000000 hours')::text FROM generate_series(1, 2)": [("4000000:00:00",)]})
+
+
+@known_bug("a group of CHARs of mixed lengths is not padded")
+def test_padding_of_mixed_lengths(compare):
+    grouped = "SELECT coalesce(code, 'none') FROM port GROUP BY 1"
+    compare(["CREATE TABLE port (code CHAR(5)); INSERT INTO port VALUES ('OSL')"], {grouped: [("OSL  ",)]})
 
 
 @known_bug("some calls refuse a quoted constant")
@@ -52,25 +53,11 @@ def test_recursion_that_needs_more_places(compare):
     compare([], {f"WITH RECURSIVE r(x, n) AS ({halves}) SELECT min(x)::float8 FROM r": [(900.0,)]})
 
 
-@known_bug("a RANGE of days is refused with hours or beside a change of the clocks")
-def test_ranges_of_days(compare):
-    count = "SET TIME ZONE 'Europe/Oslo'; SELECT count(*) OVER (ORDER BY timestamptz '{}' RANGE '{}' PRECEDING)"
-    cases = {count.format("2024-03-31 03:30", "1 day"): [(1,)], count.format("2024-01-01", "1 day 2 hours"): [(1,)]}
-    compare([], cases)
-
-
-@known_bug("a group of nothing but -0, and nullif, show 0")
+@known_bug("a sum of nothing but -0 is 0")
 def test_the_sign_of_zero(compare):
-    zero = "(VALUES ('-0'::float8)) v(f)"
-    grouped = f"SELECT f::text FROM (SELECT f FROM {zero} GROUP BY f) q"
-    compare([], {grouped: [("-0",)], f"SELECT nullif(f, 1)::text FROM {zero}": [("-0",)]})
+    compare([], {"SELECT sum(f)::text FROM (VALUES ('-0'::float8)) v(f)": [("-0",)]})
 
 
-@known_bug("a quoted array needs a cast in some places, and a float of 1e20 is no numeric")
-def test_quoted_arrays_and_large_floats(compare):
-    cases = {
-        "SELECT count(*) FROM (VALUES (ARRAY['a']), ('{b}')) v(a)": [(2,)],
-        "SELECT a IS DISTINCT FROM '{a}' FROM (VALUES (ARRAY['a'])) v(a)": [(False,)],
-        "SELECT f::numeric > 0 FROM (VALUES (1e25::float8), (1)) v(f)": [(True,), (True,)],
-    }
-    compare([], cases)
+@known_bug("a float of 1e20 is no numeric")
+def test_large_floats(compare):
+    compare([], {"SELECT f::numeric > 0 FROM (VALUES (1e25::float8), (1)) v(f)": [(True,), (True,)]})

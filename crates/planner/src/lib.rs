@@ -112,7 +112,8 @@ fn distributed(
     (tables, views): (&Tables, &[Candidate]),
     options: &Options,
 ) -> Result<Distributed> {
-    let mut bound = bind::bind(statement, parameters, options.provider(tables)).map_err(planning_error)?;
+    let mut bound =
+        bind::bind_result(statement, parameters, options.provider(tables)).map_err(planning_error)?;
     let mut columns = Columns::default();
     let Relation { tree, columns: result } =
         import(&bound, &mut columns, &|_, _| None, Some(tables)).map_err(planning_error)?;

@@ -79,9 +79,14 @@ impl Change {
         start..start + if self.kind == Kind::Delete { 0 } else { self.table.columns.len() }
     }
 
+    /// Where the columns of RETURNING start.
+    pub(crate) fn first_returned(&self) -> usize {
+        self.new_row().end
+    }
+
     /// The columns of RETURNING, among those of the `result`. None if the statement has no RETURNING.
     pub fn returned(&self, result: &Schema) -> SchemaRef {
-        Arc::new(Schema::new(result.fields()[self.new_row().end..].to_vec()))
+        Arc::new(Schema::new(result.fields()[self.first_returned()..].to_vec()))
     }
 
     pub fn split(&self, result: &RecordBatch) -> Result<Parts> {
@@ -102,7 +107,7 @@ impl Change {
         Ok(Parts {
             old_keys: unless(Action::Add, self.old_key())?,
             new_rows: unless(Action::Delete, self.new_row())?,
-            returned: project(self.new_row().end..result.num_columns())?,
+            returned: project(self.first_returned()..result.num_columns())?,
         })
     }
 }

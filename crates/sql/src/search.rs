@@ -2,12 +2,12 @@
 
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema};
+use datafusion::common::{Column, DFSchema, JoinType, NullEquality};
 use datafusion::datasource::source_as_provider;
 use datafusion::error::Result;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Expr, GroupingSet, LogicalPlan, WindowFrameUnits};
+use datafusion::logical_expr::{Expr, GroupingSet, Join, LogicalPlan, WindowFrameUnits};
 
 /// Whether any operator of the plan, or of a subquery in it, passes the test.
 pub fn any_operator(plan: &LogicalPlan, mut test: impl FnMut(&LogicalPlan) -> Result<bool>) -> Result<bool> {
@@ -44,6 +44,12 @@ pub(crate) fn rewrite_node(
         Expr::GroupingSet(_) => expr.map_children(named)?.transform_data(|sets| rewrite(sets, &schema)),
         _ => named(expr),
     })
+}
+
+/// Before the optimiser has run, only set operations let NULLs match.
+pub(crate) fn is_set_operation(join: &Join) -> bool {
+    join.null_equality == NullEquality::NullEqualsNull
+        && matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti)
 }
 
 /// Whether it reads the previous round of a recursive query.

@@ -15,7 +15,7 @@ use datafusion::prelude::SessionConfig;
 
 use crate::desugar::refusals;
 use crate::functions::{self, subscripts};
-use crate::rules::{bounding, checks, dependencies, optimiser, session_zone};
+use crate::rules::{bounding, checks, dependencies, optimiser, session_zone, zoned_frames};
 use crate::typing::{array_operators, common_type, merged, operators, tagged, type_planner};
 
 /// The session in which every statement is bound and optimised.
@@ -44,6 +44,7 @@ fn builder() -> SessionStateBuilder {
         ..0,
         [
             Arc::new(refusals::Refusals) as _,
+            Arc::new(array_operators::QuotedOperands) as _,
             Arc::new(tagged::TaggedOperators) as _,
             Arc::new(array_operators::ArrayOperators) as _,
             Arc::new(subscripts::Subscripts) as _,
@@ -58,6 +59,7 @@ fn builder() -> SessionStateBuilder {
     analyser.push(Arc::new(session_zone::SessionZone));
     analyser.push(Arc::new(checks::Checks));
     analyser.push(Arc::new(bounding::Bounds));
+    analyser.push(Arc::new(zoned_frames::ZonedFrames));
 
     // Unlike `with_default_features`, this leaves out file formats, table factories and functions of lambdas.
     SessionStateBuilder::new()

@@ -34,6 +34,7 @@ use datafusion::physical_plan::aggregates::order::GroupOrdering;
 
 use super::compact_views;
 use super::key_table::KeyTable;
+use super::negative_zeros::NegativeZeros;
 
 /// A string up to this long goes into its key whole, after four bytes for its length.
 const PACKED_BYTES_MAX: u32 = 44;
@@ -44,7 +45,7 @@ const INTERNED: Layout = Layout { bits: 32, has_null_bit: false, is_interned: tr
 
 pub(super) enum Groups {
     Packed(Packed),
-    Any(Box<dyn GroupValues>),
+    Any(Box<dyn GroupValues>, NegativeZeros),
 }
 
 pub(super) struct Packed {
@@ -81,7 +82,7 @@ impl Groups {
     pub fn new(keys: &[FieldRef]) -> Result<Groups> {
         match keys.iter().map(|key| Layout::least(key.data_type())).collect() {
             Some(layouts) => Ok(Groups::Packed(Packed::new(layouts))),
-            None => any(keys).map(Groups::Any),
+            None => Ok(Groups::Any(any(keys)?, NegativeZeros::new(keys))),
         }
     }
 
@@ -92,18 +93,22 @@ impl Groups {
                 packed.number(keys, numbers)?;
                 // The only column's numbers are the groups' too, so one table does.
                 if let [Column { interned: interned @ Some(_), .. }] = &mut packed.columns[..] {
-                    *self = Groups::Any(interned.take().expect("it is interned"));
+                    *self = Groups::Any(interned.take().expect("it is interned"), NegativeZeros::default());
                 }
                 Ok(())
             }
-            Groups::Any(any) => any.intern(&Vec::from_iter(keys.iter().map(masked)), numbers),
+            Groups::Any(any, zeros) => {
+                any.intern(&Vec::from_iter(keys.iter().map(masked)), numbers)?;
+                zeros.note(keys, numbers, any.len());
+                Ok(())
+            }
         }
     }
 
     pub fn count(&self) -> usize {
         match self {
             Groups::Packed(packed) => packed.table.count(),
-            Groups::Any(any) => any.len(),
+            Groups::Any(any, _) => any.len(),
         }
     }
 
@@ -112,7 +117,7 @@ impl Groups {
             Groups::Packed(packed) => {
                 packed.table.bytes() + packed.columns.iter().map(Column::bytes).sum::<usize>()
             }
-            Groups::Any(any) => any.size(),
+            Groups::Any(any, zeros) => any.size() + zeros.bytes(),
         }
     }
 
@@ -120,7 +125,9 @@ impl Groups {
     pub fn into_keys(self) -> Result<Vec<ArrayRef>> {
         match self {
             Groups::Packed(packed) => packed.keys(),
-            Groups::Any(mut any) => Ok(any.emit(EmitTo::All)?.iter().map(masked).collect()),
+            Groups::Any(mut any, zeros) => {
+                Ok(zeros.restore(any.emit(EmitTo::All)?.iter().map(masked).collect()))
+            }
         }
     }
 }

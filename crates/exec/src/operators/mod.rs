@@ -28,6 +28,7 @@ mod leaves;
 mod like;
 mod memoize;
 mod morsels;
+mod negative_zeros;
 mod partitioner;
 mod profiled;
 mod recursive;

@@ -24,7 +24,7 @@ pub fn text_column(column: &Column, zone: &Zone) -> Box<dyn TextColumn> {
             textual,
             zone: zone.clone(),
         }),
-        _ if let Some(modifier) = column.modifier => Box::new(Fitted {
+        _ if let Some(modifier) = column.modifier.filter(Modifier::limits) => Box::new(Fitted {
             values: text_column(&Column::new("", kind), zone),
             column: column.clone(),
             modifier,

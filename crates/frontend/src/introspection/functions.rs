@@ -35,7 +35,7 @@ const APART: &str = "\0";
 const OID: DataType = DataType::Int32;
 const BOOLEAN: DataType = DataType::Boolean;
 
-const WITH_EFFECTS: [&str; 3] = ["pg_cancel_backend", "pg_terminate_backend", "set_config"];
+pub(super) const WITH_EFFECTS: [&str; 3] = ["pg_cancel_backend", "pg_terminate_backend", "set_config"];
 const EFFECTS_MAX: usize = 10_000;
 /// They describe what Berth does not have.
 const ALWAYS_NULL: &str = "shobj_description pg_get_partkeydef pg_get_serial_sequence";

@@ -41,6 +41,12 @@ const WAIT_MAX: Duration = Duration::from_secs(20);
 /// An input is in memory by itself, and in the message that carries it.
 const COPIES_OF_AN_INPUT: usize = 2;
 
+/// Whether a query on the system's tables may do more than give rows.
+pub fn may_have_effects(sql: &str) -> bool {
+    skim::lexemes(sql)
+        .any(|(lexeme, _)| lexeme.name().is_some_and(|name| functions::WITH_EFFECTS.contains(&&*name)))
+}
+
 pub struct Introspection {
     coordinator: Arc<Coordinator>,
     users: Vec<Login>,

@@ -1,7 +1,10 @@
 //! PREPARE and EXECUTE as SQL. The arguments are written into the statement's text, which is then run like any other.
 
+use std::sync::OnceLock;
+
 use berth_coordinator::Charge;
 use berth_sql::parse::skim::{self, Lexeme};
+use berth_sql::values::{pg_type, sql_name};
 use berth_types::{Code, Result};
 
 use super::{Outcome, Session, done};
@@ -14,6 +17,8 @@ const FILLED_BYTES_MAX: usize = 16 << 20;
 pub struct Kept {
     types: Vec<String>,
     sql: String,
+    /// The types that its parameters take from where they stand.
+    inferred: OnceLock<Vec<Option<String>>>,
     _charge: Charge,
 }
 
@@ -31,7 +36,8 @@ impl Session {
         }
         let _charge =
             self.quota.charge(name.len() + types.concat().len() + size_of_val(types) + sql.len())?;
-        self.prepared.insert(name.to_owned(), Kept { types: types.to_vec(), sql: sql.to_owned(), _charge });
+        let kept = Kept { types: types.to_vec(), sql: sql.to_owned(), inferred: OnceLock::new(), _charge };
+        self.prepared.insert(name.to_owned(), kept);
         Ok(done("PREPARE"))
     }
 
@@ -45,7 +51,7 @@ impl Session {
     pub(super) async fn to_execute(&self, name: &str, arguments: &[String]) -> Result<Statement> {
         let missing =
             || Code::UndefinedStatement.error(format!("prepared statement \"{name}\" does not exist"));
-        let Kept { types, sql, .. } = self.prepared.get(name).ok_or_else(missing)?;
+        let kept @ Kept { types, sql, .. } = self.prepared.get(name).ok_or_else(missing)?;
         if arguments.len() != skim::parameter_count(sql).max(types.len()) {
             return Err(
                 Code::Syntax.error(format!("wrong number of parameters for prepared statement \"{name}\""))
@@ -60,19 +66,48 @@ impl Session {
         if checked.await?.contains(&true) {
             return Err(Code::Unsupported.error("an argument of EXECUTE must be a constant"));
         }
-        let (mut filled, mut copied) = (String::new(), 0);
-        for (lexeme, place) in skim::lexemes(sql) {
-            let Lexeme::Parameter(number @ 1..) = lexeme else { continue };
-            let (before, argument) = (&sql[copied..place.start], &arguments[number - 1]);
-            filled += &match types.get(number - 1) {
-                Some(kind) => format!("{before} CAST({argument} AS {kind}) "),
-                None => format!("{before} ({argument}) "),
-            };
-            copied = place.end;
-            if filled.len() > FILLED_BYTES_MAX {
-                return Err(Code::TooComplex.error("the statement is too long with these arguments"));
-            }
-        }
-        sql::parse_off_thread(&(filled + &sql[copied..])).await
+        // A quoted one takes its type by itself.
+        let is_open = |at: usize| at >= types.len() && !is_quoted(&arguments[at]);
+        let inferred = if (0..arguments.len()).any(is_open) { self.inferred(kept).await? } else { &[] };
+        let kind = |at: usize| types.get(at).or_else(|| inferred.get(at)?.as_ref().filter(|_| is_open(at)));
+        sql::parse_off_thread(&filled(sql, |at| (arguments[at].clone(), kind(at)))?).await
     }
+
+    /// None for a numeric, which keeps the digits that it is given.
+    async fn inferred<'a>(&self, kept: &'a Kept) -> Result<&'a [Option<String>]> {
+        if let Some(known) = kept.inferred.get() {
+            return Ok(known);
+        }
+        let declared = filled(&kept.sql, |at| (format!("${}", at + 1), kept.types.get(at)))?;
+        // What is wrong with it is reported when it runs, if its arguments do not mend that.
+        let Ok(statement) = sql::parse_off_thread(&declared).await else { return Ok(&[]) };
+        let Some(query) = statement.query() else { return Ok(&[]) };
+        let Ok(description) = self.describe(&query.text, query.reads).await else { return Ok(&[]) };
+        let names = description.parameters.iter().map(|kind| Some(sql_name(&pg_type(kind.as_ref()?))));
+        Ok(kept
+            .inferred
+            .get_or_init(|| names.map(|name| name.filter(|name| !name.starts_with("numeric"))).collect()))
+    }
+}
+
+fn is_quoted(argument: &str) -> bool {
+    argument.trim_end().ends_with('\'') && skim::lexemes(argument).count() == 1
+}
+
+/// With an `argument` in place of each parameter, by its index, and cast if it comes with a type.
+fn filled<'a>(sql: &str, argument: impl Fn(usize) -> (String, Option<&'a String>)) -> Result<String> {
+    let (mut filled, mut copied) = (String::new(), 0);
+    for (lexeme, place) in skim::lexemes(sql) {
+        let Lexeme::Parameter(number @ 1..) = lexeme else { continue };
+        let before = &sql[copied..place.start];
+        filled += &match argument(number - 1) {
+            (argument, Some(kind)) => format!("{before} CAST({argument} AS {kind}) "),
+            (argument, None) => format!("{before} ({argument}) "),
+        };
+        copied = place.end;
+        if filled.len() > FILLED_BYTES_MAX {
+            return Err(Code::TooComplex.error("the statement is too long with these arguments"));
+        }
+    }
+    Ok(filled + &sql[copied..])
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow::datatypes::{FieldRef, Schema};
 use berth_catalog::Snapshot;
 use berth_sql::suffix::check_name;
+use berth_sql::typing::ANY_CHAR;
 use berth_sql::values::{column_for, pg_type};
 use berth_types::{Code, Column, Modifier, Name, RelationKind, Result, Table};
 use berth_writer::TableSpec;
@@ -107,7 +108,7 @@ impl Session {
     /// While the cluster may go back to a build that knows no modifiers, a column is made as that would make it.
     pub(super) fn keep_to_features(&mut self, column: &mut Column, snapshot: &Snapshot) {
         if (1..Modifier::SINCE_FEATURE_VERSION).contains(&snapshot.feature_version)
-            && column.modifier.take().is_some()
+            && column.modifier.take().is_some_and(|modifier| modifier.limits())
         {
             self.notices.push(format!(
                 "column \"{}\" is made without its length or precision, since FINISH UPGRADE has not been run",
@@ -167,18 +168,20 @@ impl Session {
         let typed = with_casts(&query.text, &Vec::from_iter(types));
         let modifiers = self.describe(&typed, query.reads).await?.modifiers;
         let snapshot = self.newest().await?;
-        for (column, modifier) in spec.columns.iter_mut().zip(modifiers) {
-            column.modifier = modifier;
+        for (column, modifier) in spec.columns.iter_mut().zip(&modifiers) {
+            column.modifier = modifier.filter(|modifier| *modifier != ANY_CHAR);
             self.keep_to_features(column, &snapshot);
         }
         drop(snapshot);
         let Some(table) = self.create_table(&spec, if_not_exists).await? else {
             return Ok(done("CREATE TABLE AS"));
         };
-        let mut count = 0;
+        // A `char` comes with its padding, which it must lose even if its column keeps no modifier.
+        let (mut count, mut fitting) = (0, Table::clone(&table));
+        fitting.columns.iter_mut().zip(modifiers).for_each(|(column, modifier)| column.modifier = modifier);
         while let Some(batch) = rows.next(u64::MAX).await? {
             count += batch.num_rows() as u64;
-            let batch = self.stored(&table, batch.columns())?;
+            let batch = self.stored(&fitting, batch.columns())?;
             self.writes().append(&table, batch).await?;
         }
         Ok(Outcome::Done { tag: "SELECT", rows: Some(count) })

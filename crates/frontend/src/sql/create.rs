@@ -1,7 +1,7 @@
 //! CREATE TABLE.
 
 use berth_sql::literals::PLAIN_NUMERIC;
-use berth_types::{Code, Column, ColumnType, Name, Result, TEMPORARY, Textual};
+use berth_types::{Code, Column, ColumnType, Modifier, Name, Result, TEMPORARY, Textual};
 use berth_writer::TableSpec;
 use datafusion::sql::sqlparser::ast::{ArrayElemTypeDef, DataType, ExactNumberInfo, TimezoneInfo};
 use datafusion::sql::sqlparser::tokenizer::Token;
@@ -153,6 +153,12 @@ pub fn typed_column(name: String, reader: &mut Reader) -> Result<Column> {
         DataType::JSONB => Textual::Jsonb,
         DataType::Array(ArrayElemTypeDef::SquareBracket(item, _)) => Textual::Array(column_type(&item)?),
         item if reader.eat("array") => Textual::Array(column_type(&item)?),
+        DataType::Varchar(None) | DataType::CharacterVarying(None) | DataType::CharVarying(None) => {
+            return Ok(Column {
+                modifier: Some(Modifier::ANY_VARCHAR),
+                ..Column::new(name, ColumnType::Text)
+            });
+        }
         other => return Ok(Column { modifier, ..Column::new(name, column_type(&other)?) }),
     };
     Ok(Column { textual: Some(textual), modifier, ..Column::new(name, ColumnType::Text) })

@@ -64,7 +64,8 @@ pub fn build(position: usize, context: &Context) -> Result<(Fragment, Built), St
     };
     let outcome = match (&spec.sql, &spec.substrait) {
         (Some(text), None) => berth_sql::parse::with_statement(text, |statement| {
-            finish(bind::bind(statement, &[], provider).map_err(error)?)
+            let bind = if spec.is_result() { bind::bind_result } else { bind::bind };
+            finish(bind(statement, &[], provider).map_err(error)?)
         }),
         (None, Some(encoded)) => substrait::with_plan(encoded, provider, finish),
         _ => Err(refusal(r#"it needs one body: either "sql" or "substrait""#)),

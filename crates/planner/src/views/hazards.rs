@@ -13,10 +13,10 @@ use crate::tree::{Col, ColSet, Columns};
 /// They fail only by an overflow, and give equal results for 0 and -0.
 const ARITHMETIC: &str =
     "+ - * negate abs signum ceil floor round round_as_numeric round_to_even trunc cast_number
-    short_numeric try_cast_number to_plain_numeric coalesce nullif greatest least isnan";
+    short_numeric try_cast_number to_plain_numeric coalesce nullif nullif_by_key greatest least isnan";
 /// These fail only by an overflow too.
 const TOTAL: &str = "|| concat concat_ws as_text lower upper initcap character_length octet_length left right reverse btrim ltrim
-    rtrim replace strpos starts_with ends_with md5 age date_pli duration_in_days canonical nullif_by_key order_key interval_span interval_mul round_timestamp
+    rtrim replace strpos starts_with ends_with md5 age date_pli duration_in_days canonical order_key interval_span interval_mul round_timestamp
     time_mi_time cut_varchar cut_char";
 /// Whether these fail depends on their other arguments than the one at this position.
 const WITH_CONSTANTS: [(&str, usize); 11] = [
@@ -114,7 +114,9 @@ fn is_total<'e>(expr: &'e Expr, nonzero: &[&'e Expr], columns: &Columns) -> bool
 
 fn is_never_zero<'e>(divisor: &'e Expr, nonzero: &[&'e Expr], columns: &Columns) -> bool {
     match columns.unwidened(divisor) {
-        Expr::ScalarFunction(call) if let ("nullif", [_, other]) = (call.name(), &call.args[..]) => {
+        Expr::ScalarFunction(call)
+            if let ("nullif" | "nullif_by_key", [_, other]) = (call.name(), &call.args[..]) =>
+        {
             is_zero(other)
         }
         constant @ Expr::Literal(..) => !is_zero(constant),

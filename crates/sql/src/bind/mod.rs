@@ -55,9 +55,17 @@ pub struct Bound {
     pub passed_over: Vec<String>,
 }
 
+/// For rows that another plan reads.
 pub fn bind(statement: Statement, parameters: &[ScalarValue], provider: Provider) -> Result<Bound> {
     let (plan, change) = resolve(statement, parameters, &provider)?;
     optimise(complete(plan, parameters)?, change, provider)
+}
+
+/// For rows that go to a client, to whom a `char` is shown with its padding.
+pub fn bind_result(statement: Statement, parameters: &[ScalarValue], provider: Provider) -> Result<Bound> {
+    let (plan, change) = resolve(statement, parameters, &provider)?;
+    let first_shown = change.as_ref().map_or(0, Change::first_returned);
+    optimise(crate::typing::pad_outputs(complete(plan, parameters)?, first_shown)?, change, provider)
 }
 
 /// Binds a materialized view's query as it was meant, and calls `work` with it. What `work` returns must not be deep.

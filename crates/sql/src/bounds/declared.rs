@@ -30,7 +30,7 @@ const SCALARS: &[(CostBound, &str)] = &[
          empty array_min array_max array_sum array_avg array_product array_add array_subtract array_scale
          array_normalize array_distance cosine_distance inner_product map_keys map_values map_entries
          array_elements canonical nullif_by_key shift_left shift_right exclusive_or bytea_length text_to_bytea
-         fit_varchar fit_char cut_varchar cut_char round_timestamps items_at_zone
+         fit_varchar fit_char pad_chars cut_varchar cut_char round_timestamps items_at_zone
          exact_date_part cast_number try_cast_number as_numeric try_as_numeric as_numerics
          to_plain_numeric read_plain_numeric",
     ),
@@ -96,9 +96,9 @@ pub(super) fn is_declared_over_rows(function: &str) -> bool {
 mod tests {
     use super::*;
 
-    /// They make values of any type or size, or tell of Arrow and files.
+    /// They make values of any type or size, tell of Arrow and files, or trust the rule that calls them.
     const REFUSED: &str = "array_resize arrays_zip arrow_field arrow_metadata cast_to_type file_row_index
-        input_file_name try_cast_to_type union_extract union_tag with_metadata";
+        input_file_name try_cast_to_type union_extract union_tag with_metadata over_days_in_zone";
 
     #[test]
     fn no_function_is_refused_by_an_oversight() {

@@ -26,6 +26,7 @@ use crate::functions::datetime::extract;
 use crate::functions::modifiers::{fitting, modifier_of};
 use crate::functions::subscripts::IN_CHAIN;
 use crate::functions::text::regex::{SUBSTRING, TO_REGEX};
+use crate::typing::array_operators::{distinct_from_quoted, type_quoted_peers};
 
 pub use available::check_available;
 pub(crate) use calls::calls_made_for;
@@ -43,6 +44,9 @@ impl VisitorMut for Desugarer {
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
         if let SetExpr::Values(rows) = query.body.as_mut() {
             literals::type_quoted_cells(rows);
+            for column in 0..rows.rows.first().map_or(0, |row| row.len()) {
+                type_quoted_peers(rows.rows.iter_mut().filter_map(|row| row.get_mut(column)).collect());
+            }
         }
         ControlFlow::Continue(())
     }
@@ -124,8 +128,11 @@ fn desugared(expr: Expr) -> Expr {
         }
         Expr::Like { .. } | Expr::ILike { .. } => quantified::like(expr),
         Expr::AnyOp { .. } | Expr::AllOp { .. } => quantified::comparison(expr),
-        // Between its brackets DataFusion does not see the columns of outer queries.
-        Expr::Array(array) if has_part(&array, is_name) => call("make_array", array.elem),
+        Expr::Array(mut array) => {
+            type_quoted_peers(array.elem.iter_mut().collect());
+            // Between its brackets DataFusion does not see the columns of outer queries.
+            if has_part(&array, is_name) { call("make_array", array.elem) } else { Expr::Array(array) }
+        }
         // DataFusion would take it for a bytea.
         Expr::Value(ValueWithSpan { value: Value::HexStringLiteral(_), .. }) => {
             refusals::refusal("bit strings")
@@ -138,7 +145,7 @@ fn desugared(expr: Expr) -> Expr {
             Expr::CompoundFieldAccess { root, access_chain }
         }
         Expr::Function(function) => calls::desugared_call(function),
-        other => rows::field_by_field(&other).unwrap_or(other),
+        other => rows::field_by_field(&other).or_else(|| distinct_from_quoted(&other)).unwrap_or(other),
     }
 }
 

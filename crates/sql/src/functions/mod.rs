@@ -157,7 +157,8 @@ pub fn local_time(instant: Expr, session: &crate::literals::Zone) -> Expr {
 }
 
 pub(crate) fn aggregate_functions() -> Vec<Arc<AggregateUDF>> {
-    SessionStateDefaults::default_aggregate_functions().into_iter().map(aggregate::checked).collect()
+    let checked = SessionStateDefaults::default_aggregate_functions().into_iter().map(aggregate::checked);
+    checked.chain([aggregate::zoned_frame::function()]).collect()
 }
 
 pub(crate) fn window_functions() -> Vec<Arc<WindowUDF>> {

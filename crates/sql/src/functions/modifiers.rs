@@ -12,31 +12,37 @@ use datafusion::error::Result;
 use datafusion::logical_expr::{Expr, ScalarUDF, lit};
 use datafusion::sql::sqlparser::ast::{self, ArrayElemTypeDef, CharacterLength};
 
+use super::arrays::dimensions;
 use super::datetime::time::ROUND;
 use super::items::{Items, lists};
 use super::scalar::{Scalar, is_untyped};
 use crate::ast::{call, whole};
+use crate::bounds::meter;
 use crate::error::wrap;
 
 /// PostgreSQL's.
 const LENGTH_MAX: u64 = 10 << 20;
 
 /// Each takes a value and the modifier's number. A cast cuts what is too long, where a column refuses it.
-pub(crate) const FUNCTIONS: [Scalar; 5] = [FIT_VARCHAR, FIT_CHAR, CUT_VARCHAR, CUT_CHAR, FIT_PLACES];
+pub(crate) const FUNCTIONS: [Scalar; 6] =
+    [FIT_VARCHAR, FIT_CHAR, CUT_VARCHAR, CUT_CHAR, FIT_PLACES, PAD_ITEMS];
 
-const FIT_VARCHAR: Scalar = Scalar {
+pub(crate) const FIT_VARCHAR: Scalar = Scalar {
     name: "fit_varchar",
     takes: |kinds| match kinds {
-        [DataType::List(item), _] if is_untyped(item.data_type()) => {
-            Some(vec![DataType::new_list(DataType::Utf8View, true), DataType::Int64])
+        [text, _]
+            if let (count, item) = dimensions(text)
+                && is_untyped(item) =>
+        {
+            let kind = (0..count).fold(DataType::Utf8View, |item, _| DataType::new_list(item, true));
+            Some(vec![kind, DataType::Int64])
         }
-        [text, _] if is_untyped(text) => Some(vec![DataType::Utf8View, DataType::Int64]),
         _ => None,
     },
     gives: |kinds| kinds[0].clone(),
     compute: |arguments| by_number(arguments, Modifier::Varchar, false),
 };
-const FIT_CHAR: Scalar = Scalar {
+pub(crate) const FIT_CHAR: Scalar = Scalar {
     name: "fit_char",
     compute: |arguments| by_number(arguments, Modifier::Char, false),
     ..FIT_VARCHAR
@@ -49,6 +55,15 @@ pub(crate) const CUT_VARCHAR: Scalar = Scalar {
 pub(crate) const CUT_CHAR: Scalar = Scalar {
     name: "cut_char",
     compute: |arguments| by_number(arguments, Modifier::Char, true),
+    ..FIT_VARCHAR
+};
+/// As [`padded`] of each item of an array.
+pub(crate) const PAD_ITEMS: Scalar = Scalar {
+    name: "pad_chars",
+    compute: |arguments| {
+        let length = arguments[1].as_primitive::<Int64Type>().iter().flatten().next().unwrap_or(0);
+        pad_items(&arguments[0], length.clamp(0, LENGTH_MAX as i64) as usize)
+    },
     ..FIT_VARCHAR
 };
 const FIT_PLACES: Scalar = Scalar {
@@ -100,6 +115,17 @@ pub(crate) fn padded(value: Expr, length: u32) -> Expr {
     };
     let own = call("character_length", vec![value.clone()]);
     call("rpad", vec![value, call("greatest", vec![own, lit(i64::from(length))])])
+}
+
+fn pad_items(values: &ArrayRef, length: usize) -> Result<ArrayRef> {
+    if values.data_type().is_list() {
+        let items = Items::of(values);
+        return Ok(lists(items.offsets, pad_items(&items.values, length)?, values));
+    }
+    let added = values.len().saturating_mul(length);
+    meter::admit(added.saturating_mul(2), added as f64)?;
+    let pad = |text: &str| text.to_owned() + &" ".repeat(length.saturating_sub(text.chars().count()));
+    Ok(Arc::new(values.as_string_view().iter().map(|text| text.map(pad)).collect::<StringViewArray>()))
 }
 
 fn by_number(arguments: &[ArrayRef], modifier: fn(u32) -> Modifier, cuts: bool) -> Result<ArrayRef> {

@@ -10,6 +10,7 @@ mod nesting;
 mod relations;
 mod screen;
 pub mod skim;
+mod strings;
 mod tokens;
 
 pub use dialect::Postgres;

@@ -15,7 +15,7 @@ use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, Expr, GroupByExpr, ObjectName, Query, Select, SelectItem, SetExpr, Visit, Visitor,
 };
 use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::dialect::{OutOfSteps, Postgres};
 use super::screen;
@@ -76,8 +76,7 @@ pub(crate) fn with_expression<T>(sql: &str, work: impl FnOnce(Expr) -> Result<T>
 }
 
 pub(super) fn raw_tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
-    let tokens = Tokenizer::new(&Postgres::with_steps(usize::MAX), sql).tokenize_with_location();
-    tokens.map_err(|cause| Code::Syntax.error(format!("syntax error: {cause}")))
+    super::strings::tokens(sql).map_err(|cause| Code::Syntax.error(format!("syntax error: {cause}")))
 }
 
 fn tokenise(sql: &str) -> Result<Vec<TokenWithSpan>> {

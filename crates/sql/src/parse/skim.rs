@@ -33,12 +33,24 @@ impl<'a> Lexeme<'a> {
 
 /// Skips space and comments. What is unterminated runs to the end, for the parser to report.
 pub fn lexemes(sql: &str) -> impl Iterator<Item = (Lexeme<'_>, Range<usize>)> {
-    let mut at = 0;
+    with_continuations(sql).map(|(lexeme, place, _)| (lexeme, place))
+}
+
+/// The strings that go on with an `E'...'` of an earlier line, and so have its escapes.
+pub(super) fn escaped_continuations(sql: &str) -> impl Iterator<Item = Range<usize>> {
+    with_continuations(sql).filter_map(|(_, place, is_one)| is_one.then_some(place))
+}
+
+fn with_continuations(sql: &str) -> impl Iterator<Item = (Lexeme<'_>, Range<usize>, bool)> {
+    let (mut at, mut has_escapes) = (0, false);
     std::iter::from_fn(move || {
         let start = at + blank_len(&sql.as_bytes()[at..]);
-        let (lexeme, len) = first(&sql[start..])?;
-        at = start + len;
-        Some((lexeme, start..at))
+        let rest = &sql.as_bytes()[start..];
+        let continues = has_escapes && rest.first() == Some(&b'\'') && sql[at..start].contains('\n');
+        let (lexeme, len) =
+            if continues { (Lexeme::Literal, quoted_len(rest, Some(b'\\'))) } else { first(&sql[start..])? };
+        (at, has_escapes) = (start + len, continues || matches!(rest, [b'e' | b'E', b'\'', ..]));
+        Some((lexeme, start..at, continues))
     })
 }
 

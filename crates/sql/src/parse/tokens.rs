@@ -172,7 +172,11 @@ impl Done {
     fn continues_string(&mut self, token: &Token, span: Span) -> bool {
         let (Token::SingleQuotedString(more), Some(last)) = (token, self.0.last_mut()) else { return false };
         match &mut last.token {
-            Token::SingleQuotedString(text) if last.span.end.line < span.start.line => text.push_str(more),
+            Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text)
+                if last.span.end.line < span.start.line =>
+            {
+                text.push_str(more)
+            }
             _ => return false,
         }
         last.span.end = span.end;

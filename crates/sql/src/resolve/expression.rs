@@ -15,6 +15,7 @@ use super::scope::{Column, Origin, Relation, Resolver, exact, only, unsupported}
 use crate::ast::{call, cast, folded, plain_arguments, text};
 use crate::reference::has_type;
 use crate::suffix::NAME_SUFFIX;
+use crate::typing::array_operators::keep_quoted_item;
 
 /// Words that PostgreSQL reads as values, and the parser as columns.
 const VALUE_WORDS: [&str; 4] = ["current_catalog", "current_role", "current_schema", "default"];
@@ -216,6 +217,10 @@ impl VisitorMut for Names<'_, '_> {
             }) => Ok(cast(Expr::Value(value.clone()), kind.clone())),
             Expr::Cast { data_type, array, .. } => {
                 resolve_type(data_type, std::mem::take(array));
+                return ControlFlow::Continue(());
+            }
+            Expr::BinaryOp { .. } if self.resolver.is_view || !self.resolver.open_views.is_empty() => {
+                keep_quoted_item(expr);
                 return ControlFlow::Continue(());
             }
             _ => return ControlFlow::Continue(()),

@@ -9,7 +9,7 @@ use datafusion::optimizer::AnalyzerRule;
 use crate::bounds::{check, check_type, needs_bound, rewrite};
 use crate::search::{any_expression, rewrite_node};
 
-/// Runs last, when operands have their final types.
+/// Runs when operands have their final types.
 #[derive(Debug)]
 pub(crate) struct Bounds;
 

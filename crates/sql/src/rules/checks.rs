@@ -30,7 +30,9 @@ use super::{casts, large_constants, short_circuit};
 use crate::functions::aggregate::{SQL_SUM, SUM};
 use crate::functions::datetime::interval_order::{LONGEST, SHORTEST, has_fields};
 use crate::functions::datetime::intervals::{AS_DIFFERENCE, INTERVAL, SPAN, difference};
-use crate::functions::keys::{GREATEST, LEAST, NULLIF, has_parts, is_told_apart, shows_spellings};
+use crate::functions::keys::{
+    GREATEST, LEAST, NULLIF, has_parts, has_spellings, is_told_apart, shows_spellings,
+};
 use crate::functions::number::arithmetic::{Arithmetic, chain, decimal};
 use crate::functions::number::casts::{AS_NUMERIC, AS_NUMERIC_OR_NULL, AS_NUMERICS};
 use crate::functions::text::concatenation::CONCATENATE;
@@ -43,7 +45,7 @@ const ORDERED_AGGREGATES: [&str; 5] = ["array_agg", "first_value", "last_value",
 
 /// DataFusion's functions that compare their arguments, or the items of those.
 const COMPARING: &str =
-    "nullif array_has array_has_all array_has_any array_position array_positions array_min array_max
+    "array_has array_has_all array_has_any array_position array_positions array_min array_max
     array_sort array_distinct array_union array_intersect array_except array_remove_n array_remove_all";
 
 /// Runs after coercion, when operands have their final types.
@@ -161,7 +163,7 @@ fn scalar(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
         "least" if has_fields(&call.args[0], schema) => call.func = SHORTEST.function(),
         "greatest" if has_parts(&call.args[0].get_type(schema)?) => call.func = GREATEST.function(),
         "least" if has_parts(&call.args[0].get_type(schema)?) => call.func = LEAST.function(),
-        "nullif" if is_told_apart(&call.args[0].get_type(schema)?) => call.func = NULLIF.function(),
+        "nullif" if has_spellings(&call.args[0].get_type(schema)?) => call.func = NULLIF.function(),
         name if COMPARING.split_whitespace().any(|own| own == name) => for_equality(&mut call.args, schema)?,
         _ => {}
     }

@@ -17,7 +17,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::scalar::ScalarValue;
 
-use crate::functions::aggregate::MIN;
+use crate::functions::aggregate::{MAX, MIN};
 use crate::functions::keys::{
     CANONICAL, ORDER_KEY, has_parts, has_spellings, is_told_apart, shows_spellings,
 };
@@ -99,7 +99,7 @@ pub(super) fn regroup(plan: LogicalPlan) -> Result<LogicalPlan> {
             drawn.push(std::mem::replace(&mut value, ident(&once)).alias(once));
         }
         replaced.push((key.clone(), CANONICAL.call(vec![value.clone()]).alias(&same)));
-        let output = if shows_spellings(field.data_type()) {
+        let output = if shows_spellings(field.data_type()) || has_float_items(field.data_type()) {
             let (call, shown) = one_of_group(value, field.data_type(), &shown);
             calls.push(call);
             if has_sets { when(ident(same).is_not_null(), shown).end()? } else { shown }
@@ -128,6 +128,10 @@ pub(super) fn regroup(plan: LogicalPlan) -> Result<LogicalPlan> {
     Ok(LogicalPlan::Projection(Projection::try_new(outputs, Arc::new(grouped))?))
 }
 
+fn has_float_items(kind: &DataType) -> bool {
+    matches!(kind, DataType::List(item) if item.data_type().is_floating())
+}
+
 /// An aggregate of this `name` that picks a value, and what reads it.
 fn one_of_group(value: Expr, kind: &DataType, name: &str) -> (Expr, Expr) {
     match kind {
@@ -136,6 +140,8 @@ fn one_of_group(value: Expr, kind: &DataType, name: &str) -> (Expr, Expr) {
             let read = STORED.call(vec![ident(name), lit(ScalarValue::LargeBinary(None))]);
             (MIN.call(vec![AS_TEXT.call(vec![value])]).alias(name), read)
         }
+        // It has -0 only if all rows have, as a float has.
+        _ if has_float_items(kind) => (MAX.call(vec![value]).alias(name), ident(name)),
         _ if has_parts(kind) => (first_value(value, vec![]).alias(name), ident(name)),
         _ => (MIN.call(vec![value]).alias(name), ident(name)),
     }

@@ -2,7 +2,7 @@
 //!
 //! The *analyser* runs once and settles what a plan means. Its rules here run after type coercion, and never change a
 //! type: `session_zone`, then `checks` (with `casts`, `large_constants`, `short_circuit` and `keys`), then
-//! `bounding`. The *optimiser* must keep that meaning, and `optimiser`, `comparisons` and `dependencies` stop its rules
+//! `bounding` and `zoned_frames`. The *optimiser* must keep that meaning, and `optimiser`, `comparisons` and `dependencies` stop its rules
 //! where they would not.
 
 pub(crate) mod bounding;
@@ -16,6 +16,7 @@ pub(crate) mod optimiser;
 pub(crate) mod session_zone;
 mod short_circuit;
 mod volatile;
+pub(crate) mod zoned_frames;
 
 pub(crate) use comparisons::compares;
 pub use comparisons::other_zero;

@@ -8,16 +8,14 @@
 //!
 //! It runs after coercion, when every cast is written out. A session in UTC has its plan left as it is.
 
-use arrow::datatypes::{DataType, IntervalMonthDayNano};
+use arrow::datatypes::DataType;
 use berth_types::{ColumnType, UTC};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
-use datafusion::logical_expr::expr::{ScalarFunction, WindowFunctionParams};
-use datafusion::logical_expr::{
-    BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, WindowFrameBound,
-};
+use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast};
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::scalar::ScalarValue;
 
@@ -26,7 +24,7 @@ use crate::error::wrap;
 use crate::functions::arrays::dimensions;
 use crate::functions::datetime::extract::{EXACT, Part};
 use crate::functions::datetime::intervals::{INTERVAL, is_interval};
-use crate::functions::datetime::zone::{self, ADD, AT_ZONE, IN_ORDER, ITEMS_AT_ZONE, is_instant};
+use crate::functions::datetime::zone::{self, ADD, AT_ZONE, ITEMS_AT_ZONE, is_instant};
 use crate::functions::scalar::Scalar;
 use crate::functions::text::print::{AS_TEXT, ITEMS_AS_TEXT};
 use crate::functions::text::reading;
@@ -39,6 +37,11 @@ pub fn set_time_zone(config: &mut ConfigOptions, zone: &Zone) {
     config.execution.time_zone = Some(if is_plain { UTC } else { zone.name() }.into());
 }
 
+pub(super) fn other_than_utc(config: &ConfigOptions) -> Result<Option<Zone>> {
+    let name = config.execution.time_zone.as_deref().filter(|name| *name != UTC);
+    name.map(Zone::of_session).transpose().map_err(wrap)
+}
+
 #[derive(Debug)]
 pub(crate) struct SessionZone;
 
@@ -48,10 +51,7 @@ impl AnalyzerRule for SessionZone {
     }
 
     fn analyze(&self, plan: LogicalPlan, config: &ConfigOptions) -> Result<LogicalPlan> {
-        let Some(name) = config.execution.time_zone.as_deref().filter(|name| *name != UTC) else {
-            return Ok(plan);
-        };
-        let zone = Zone::of_session(name).map_err(wrap)?;
+        let Some(zone) = other_than_utc(config)? else { return Ok(plan) };
         plan.transform_up_with_subqueries(|node| {
             rewrite_node(node, |expr, schema| {
                 Rewriter { zone: &zone, schema }.expr(expr).map(Transformed::yes)
@@ -81,14 +81,6 @@ fn is_local(kind: &DataType) -> bool {
     }
 }
 
-fn offset(bound: &WindowFrameBound) -> Option<IntervalMonthDayNano> {
-    match bound {
-        WindowFrameBound::Preceding(ScalarValue::IntervalMonthDayNano(offset))
-        | WindowFrameBound::Following(ScalarValue::IntervalMonthDayNano(offset)) => *offset,
-        _ => None,
-    }
-}
-
 impl Rewriter<'_> {
     fn expr(&self, expr: Expr) -> Result<Expr> {
         match expr {
@@ -108,19 +100,6 @@ impl Rewriter<'_> {
             }
             Expr::BinaryExpr(sum @ BinaryExpr { op: Operator::Plus | Operator::Minus, .. }) => self.sum(sum),
             Expr::ScalarFunction(call) => self.call(call),
-            Expr::WindowFunction(mut call) if self.has_calendar_range(&call.params)? => {
-                let frame = &call.params.window_frame;
-                if [&frame.start_bound, &frame.end_bound]
-                    .into_iter()
-                    .filter_map(offset)
-                    .any(|it| it.nanoseconds != 0)
-                {
-                    return not_impl_err!("RANGE by both days and hours over a timestamptz outside UTC");
-                }
-                let key = &mut call.params.order_by[0].expr;
-                *key = self.zoned(IN_ORDER, vec![std::mem::take(key)])?;
-                Ok(Expr::WindowFunction(call))
-            }
             other => Ok(other),
         }
     }
@@ -236,18 +215,5 @@ impl Rewriter<'_> {
             _ => {}
         }
         Ok(Expr::ScalarFunction(call))
-    }
-
-    /// DataFusion finds a frame's ends by the calendar of UTC.
-    fn has_calendar_range(&self, window: &WindowFunctionParams) -> Result<bool> {
-        let differs = |bound| {
-            offset(bound).is_some_and(|offset| {
-                offset.months != 0 && !self.zone.is_utc() || offset.days != 0 && !self.zone.is_fixed()
-            })
-        };
-        let [key] = &window.order_by[..] else { return Ok(false) };
-        let frame = &window.window_frame;
-        Ok((differs(&frame.start_bound) || differs(&frame.end_bound))
-            && is_instant(&key.expr.get_type(self.schema)?))
     }
 }

@@ -6,16 +6,106 @@ use datafusion::error::Result;
 use datafusion::functions_nested::expr_fn::make_array;
 use datafusion::functions_nested::planner::NestedFunctionPlanner;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
-use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, Operator, cast};
+use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, Operator, binary_expr, cast};
 use datafusion::scalar::ScalarValue;
-use datafusion::sql::sqlparser::ast::BinaryOperator;
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 
-use super::quoted::typed;
+use super::quoted::{item_type, typed};
+use crate::ast::{binary, has_part, nested, quoted};
 use crate::functions::arrays::{CONTAINS, ELEMENTS, OVERLAPS};
 use crate::functions::scalar::is_untyped;
 
 /// Names the cast of a parameter beside `||` that has no type, or is text. The binder is not told which.
 const OPEN_OPERAND: &str = "item or array";
+
+/// Operators that no statement can spell, for what is written before types are known.
+const LIKE_ITS_PEER: &str = "as an array if this is one";
+const IS_DISTINCT: &str = "is distinct from what may be an array";
+const JOINED_IN_A_VIEW: &str = "|| of a stored view";
+
+fn custom(name: &str) -> BinaryOperator {
+    BinaryOperator::Custom(name.into())
+}
+
+fn looks_like_array(value: &ast::Expr) -> bool {
+    quoted(value).is_some_and(|text| text.trim_start().starts_with(['{', '[']))
+}
+
+/// For the items of an array or a column of VALUES, where the binder would refuse a quoted constant beside an array.
+pub(crate) fn type_quoted_peers(mut peers: Vec<&mut ast::Expr>) {
+    if !peers.iter().any(|peer| looks_like_array(peer)) {
+        return;
+    }
+    // One that holds such copies itself would double with each level.
+    let is_copy =
+        |part: &ast::Expr| matches!(part, ast::Expr::BinaryOp { op, .. } if *op == custom(LIKE_ITS_PEER));
+    let may_be_array = |peer: &ast::Expr| {
+        quoted(peer).is_none() && !matches!(peer, ast::Expr::Value(_)) && !has_part(peer, is_copy)
+    };
+    let Some(typed) = peers.iter().find(|peer| may_be_array(peer)).map(|peer| ast::Expr::clone(peer)) else {
+        return;
+    };
+    for peer in peers.iter_mut().filter(|peer| looks_like_array(peer)) {
+        **peer = binary(ast::Expr::clone(peer), custom(LIKE_ITS_PEER), typed.clone());
+    }
+}
+
+/// `IS DISTINCT FROM` as an operator, if a side may be a quoted array. The binder asks no planner about that form.
+pub(crate) fn distinct_from_quoted(test: &ast::Expr) -> Option<ast::Expr> {
+    let (ast::Expr::IsDistinctFrom(left, right) | ast::Expr::IsNotDistinctFrom(left, right)) = test else {
+        return None;
+    };
+    let differs = (looks_like_array(left) || looks_like_array(right))
+        .then(|| binary(*left.clone(), custom(IS_DISTINCT), *right.clone()))?;
+    Some(match test {
+        ast::Expr::IsDistinctFrom(..) => differs,
+        _ => ast::Expr::UnaryOp { op: UnaryOperator::Not, expr: nested(differs) },
+    })
+}
+
+/// Earlier builds took the constant of `tags || 'x'` for an item, and their views keep that meaning. No view can be made
+/// so any more, as it is no array.
+pub(crate) fn keep_quoted_item(expr: &mut ast::Expr) {
+    if let ast::Expr::BinaryOp { left, op: op @ BinaryOperator::StringConcat, right } = expr
+        && [left, right].iter().any(|side| quoted(side).is_some() && !looks_like_array(side))
+    {
+        *op = custom(JOINED_IN_A_VIEW);
+    }
+}
+
+/// Binds the operators above. It comes before the other planners, which see what it leaves.
+#[derive(Debug)]
+pub(crate) struct QuotedOperands;
+
+impl ExprPlanner for QuotedOperands {
+    fn plan_binary_op(
+        &self,
+        mut raw: RawBinaryExpr,
+        schema: &DFSchema,
+    ) -> Result<PlannerResult<RawBinaryExpr>> {
+        let BinaryOperator::Custom(operator) = &raw.op else { return Ok(PlannerResult::Original(raw)) };
+        Ok(match operator.as_str() {
+            LIKE_ITS_PEER => PlannerResult::Planned(compared(raw, schema)?.left),
+            IS_DISTINCT => {
+                let RawBinaryExpr { left, right, .. } = compared(raw, schema)?;
+                PlannerResult::Planned(binary_expr(left, Operator::IsDistinctFrom, right))
+            }
+            JOINED_IN_A_VIEW => {
+                raw.op = BinaryOperator::StringConcat;
+                let kinds = [raw.left.get_type(schema)?, raw.right.get_type(schema)?];
+                for operand in [&mut raw.left, &mut raw.right] {
+                    if let (Some(array), Expr::Literal(ScalarValue::Utf8(Some(text)), _)) =
+                        (kinds.iter().find(|kind| kind.is_list()), &*operand)
+                    {
+                        *operand = typed(text, item_type(array))?;
+                    }
+                }
+                PlannerResult::Original(raw)
+            }
+            _ => PlannerResult::Original(raw),
+        })
+    }
+}
 
 /// `@>`, `<@`, `&&`, and a comparison or `||` with a bare NULL or a quoted constant, which is an array where DataFusion takes it for an item.
 #[derive(Debug)]
@@ -34,7 +124,7 @@ impl ExprPlanner for ArrayOperators {
                 return Ok(PlannerResult::Planned(raw.right));
             }
             BinaryOperator::StringConcat => return joined(raw, schema),
-            Eq | NotEq | Lt | LtEq | Gt | GtEq => return compared(raw, schema),
+            Eq | NotEq | Lt | LtEq | Gt | GtEq => return compared(raw, schema).map(PlannerResult::Original),
             BinaryOperator::AtArrow => (CONTAINS, &raw.left, &raw.right),
             BinaryOperator::ArrowAt => (CONTAINS, &raw.right, &raw.left),
             BinaryOperator::PGOverlap => (OVERLAPS, &raw.left, &raw.right),
@@ -53,7 +143,7 @@ impl ExprPlanner for ArrayOperators {
 }
 
 /// The binder would refuse a quoted constant beside an array.
-fn compared(mut raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+fn compared(mut raw: RawBinaryExpr, schema: &DFSchema) -> Result<RawBinaryExpr> {
     for (array, constant) in [(0, 1), (1, 0)] {
         let operands = [&mut raw.left, &mut raw.right];
         if matches!(operands[constant], Expr::Literal(ScalarValue::Utf8(_), _))
@@ -62,7 +152,7 @@ fn compared(mut raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<R
             *operands[constant] = as_array(operands[constant], &kind)?;
         }
     }
-    Ok(PlannerResult::Original(raw))
+    Ok(raw)
 }
 
 fn joined(

@@ -26,4 +26,5 @@ pub use names::type_planner;
 pub use numbers::follow_numbers;
 pub(crate) use numbers::follow_numbers_to_result;
 pub(crate) use open_parameters::with_typed_parameters;
-pub use padding::{follow_chars, modifiers};
+pub(crate) use padding::pad_outputs;
+pub use padding::{ANY_CHAR, follow_chars, modifiers};

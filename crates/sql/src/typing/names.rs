@@ -13,6 +13,9 @@ use crate::ast::folded;
 use crate::error::wrap;
 use crate::reference::missing_type;
 
+/// Names a cast to a `varchar` without a length, which has the type of one to `text`.
+pub(super) const VARCHAR: &str = "varchar";
+
 /// A session does not give out its own.
 pub fn type_planner() -> Arc<dyn TypePlanner> {
     Arc::new(Types)
@@ -29,6 +32,9 @@ impl TypePlanner for Types {
             DataType::Timestamp(..) => ColumnType::Timestamp,
             DataType::Float(ExactNumberInfo::Precision(..=24)) => ColumnType::Real,
             DataType::Float(_) => ColumnType::Double,
+            DataType::Varchar(None) | DataType::CharacterVarying(None) | DataType::CharVarying(None) => {
+                return Ok(Some(Arc::new(Field::new(VARCHAR, ColumnType::Text.arrow(), true))));
+            }
             DataType::Character(_) | DataType::CharacterVarying(_) | DataType::CharVarying(_) => {
                 ColumnType::Text
             }

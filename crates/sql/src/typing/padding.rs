@@ -1,9 +1,10 @@
 //! Spaces at the end of a `char` mean nothing, and its values are kept without them. So what is compared with one
-//! loses its own, unless that is `text`, and it gets them back where PostgreSQL sees them, as in `LIKE`.
+//! loses its own, unless that is `text`, and it gets them back where PostgreSQL sees them, as in `LIKE` and in a result.
 //!
 //! Upstream gap: there is no such type, so a value is followed back to its column or its cast.
 
 use std::mem::take;
+use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use berth_types::Modifier::{self, Char, Places, Varchar};
@@ -11,40 +12,165 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema};
 use datafusion::error::Result;
 use datafusion::logical_expr::expr::{InSubquery, SetComparison};
-use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, Projection, cast, lit};
+use datafusion::logical_expr::utils::grouping_set_to_exprlist;
+use datafusion::logical_expr::{
+    Distinct, Expr, ExprSchemable, Limit, LogicalPlan, Projection, Sort, Union, cast, ident, lit,
+};
 use datafusion::scalar::ScalarValue;
 
+use super::names::VARCHAR;
 use crate::functions::arrays::dimensions;
 use crate::functions::datetime::time::ROUND;
-use crate::functions::modifiers::{CUT_CHAR, CUT_VARCHAR, padded};
+use crate::functions::modifiers::{CUT_CHAR, CUT_VARCHAR, FIT_CHAR, FIT_VARCHAR, PAD_ITEMS, padded};
 use crate::functions::text::regex;
 use crate::rules::compares;
-use crate::search::{any_expression, any_operator, rewrite_node};
+use crate::search::{any_expression, any_operator, is_set_operation, rewrite_node};
 use crate::source::Source;
+use crate::suffix::NAME_SUFFIX;
 
 /// The length of a `char` whose values may have any, as those of a `coalesce` do.
 const ANY_LENGTH: u32 = u32::MAX;
+/// No column has it.
+pub const ANY_CHAR: Modifier = Char(ANY_LENGTH);
+
+/// The functions over rows that give values of their first argument.
+const PICKING: [&str; 8] =
+    ["min", "max", "first_value", "last_value", "nth_value", "lag", "lead", "array_agg"];
+/// The same among the others. An array has the modifier of its items.
+const PASSING: [&str; 8] = [
+    "stored_as",
+    "array_element",
+    "array_slice",
+    "array_remove",
+    "array_elements",
+    "array_mode",
+    "array_percentile_disc",
+    "array_sorted_set",
+];
 
 /// Call this on a plan that was bound from SQL, when its parameters have been filled in.
 pub fn follow_chars(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let is_cast = |part: &Expr| matches!(part, Expr::ScalarFunction(call) if call.name() == CUT_CHAR.name);
-    let has_char = any_operator(&plan, |node| match node {
+    if has_char(&plan)? { in_plan(plan, &[]) } else { Ok(plan) }
+}
+
+fn has_char(plan: &LogicalPlan) -> Result<bool> {
+    let is_cast = |part: &Expr| matches!(part, Expr::ScalarFunction(call) if [CUT_CHAR.name, FIT_CHAR.name].contains(&call.name()));
+    any_operator(plan, |node| match node {
         LogicalPlan::TableScan(_) => {
             Ok((0..node.schema().fields().len()).any(|at| matches!(of_output(node, at), Some(Char(_)))))
         }
         _ => any_expression(node, is_cast),
-    })?;
-    if has_char { in_plan(plan, &[]) } else { Ok(plan) }
+    })
 }
 
-/// Those that the columns of a table get if it is made from this query.
+/// The query with its `char`s as a client is shown them, from the output at `first` on.
+pub(crate) fn pad_outputs(query: LogicalPlan, first: usize) -> Result<LogicalPlan> {
+    if !has_char(&query)? {
+        return Ok(query);
+    }
+    let (schema, mut rows, mut is_changed) = (query.schema().clone(), query, false);
+    let mut values = Vec::from_iter(schema.columns().into_iter().map(Expr::Column));
+    for (position, value) in values.iter_mut().enumerate().skip(first) {
+        let (table, field) = schema.qualified_field(position);
+        if matches!(of_output(&rows, position), Some(Char(_))) {
+            let shown = shown_output(&mut rows, position, &format!("padded{NAME_SUFFIX}{position}"))?;
+            (*value, is_changed) = (shown.alias_qualified(table.cloned(), field.name()), true);
+        }
+    }
+    if is_changed { Projection::try_new(values, rows.into()).map(LogicalPlan::Projection) } else { Ok(rows) }
+}
+
+/// An output of `plan` with its padding. If that differs from row to row, `plan` gains a column of this `name` for it.
+fn shown_output(plan: &mut LogicalPlan, position: usize, name: &str) -> Result<Expr> {
+    let own = Expr::from(plan.schema().qualified_field(position));
+    if of_output(plan, position) != Some(ANY_CHAR) {
+        return shown(own, Scope { inputs: &[plan], outer: &[] }, plan.schema());
+    }
+    let with_column = |mut rows: LogicalPlan, mut values: Vec<Expr>| {
+        let value = values[position].clone().unalias();
+        let value = match value.try_as_col().and_then(|column| rows.schema().maybe_index_of_column(column)) {
+            Some(position) => shown_output(&mut rows, position, &format!("{name}{NAME_SUFFIX}"))?,
+            None => shown(value, Scope { inputs: &[&rows], outer: &[] }, rows.schema())?,
+        };
+        values.push(value.alias(name));
+        Projection::try_new(values, rows.into()).map(LogicalPlan::Projection)
+    };
+    let beside_all = |rows: &Arc<LogicalPlan>| {
+        let values = rows.schema().columns().into_iter().map(Expr::Column).collect();
+        with_column(rows.as_ref().clone(), values).map(Arc::new)
+    };
+    match plan {
+        // A second copy would be another draw.
+        LogicalPlan::Projection(list) if !may_be_drawn(&list.expr[position]) => {
+            *plan = with_column(list.input.as_ref().clone(), list.expr.clone())?
+        }
+        LogicalPlan::Sort(Sort { input, .. }) | LogicalPlan::Limit(Limit { input, .. }) => {
+            return shown_output(Arc::make_mut(input), position, name);
+        }
+        LogicalPlan::Union(union) => {
+            let arms = union.inputs.iter().map(beside_all).collect::<Result<_>>()?;
+            *union = Union::try_new_with_loose_types(arms)?;
+        }
+        _ => return Ok(own),
+    }
+    Ok(ident(name))
+}
+
+fn may_be_drawn(value: &Expr) -> bool {
+    let is_subquery = |part: &Expr| {
+        matches!(
+            part,
+            Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_)
+        )
+    };
+    value.is_volatile() || value.exists(|part| Ok(is_subquery(part))).unwrap_or(true)
+}
+
+/// With its padding, if it is a `char` whose length is known here.
+fn shown(mut value: Expr, scope: Scope, schema: &DFSchema) -> Result<Expr> {
+    match (of_value(&value, scope), &mut value) {
+        (Some(ANY_CHAR), choice) => {
+            for arm in arms_mut(choice) {
+                *arm = shown(take(arm), scope, schema)?;
+            }
+        }
+        (Some(Char(length)), _) => match value.get_type(schema) {
+            Ok(kind) if kind.is_string() => value = cast(padded(value, length), kind),
+            Ok(kind) if dimensions(&kind).1.is_string() => {
+                value = PAD_ITEMS.call(vec![value, lit(i64::from(length))])
+            }
+            _ => {}
+        },
+        _ => {}
+    }
+    Ok(value)
+}
+
+/// The values that it chooses between, if it is a choice.
+fn arms_mut(choice: &mut Expr) -> Vec<&mut Expr> {
+    match choice {
+        Expr::Alias(alias) => vec![&mut alias.expr],
+        Expr::Case(case) => {
+            let results = case.when_then_expr.iter_mut().map(|(_, then)| then).chain(&mut case.else_expr);
+            results.map(Box::as_mut).collect()
+        }
+        Expr::ScalarFunction(call) => match call.func.name() {
+            "labelled" => vec![&mut call.args[0]],
+            "coalesce" | "make_array" | "array_concat" => call.args.iter_mut().collect(),
+            _ => Vec::new(),
+        },
+        _ => Vec::new(),
+    }
+}
+
+/// Those that the values of a table's columns are fitted to if it is made from this query.
 pub fn modifiers(query: &LogicalPlan) -> Vec<Option<Modifier>> {
     let each = |at| {
         of_output(query, at).filter(|modifier| match modifier {
             Places(_) => {
                 matches!(dimensions(query.schema().field(at).data_type()).1, DataType::Timestamp(..))
             }
-            Char(length) | Varchar(length) => *length != ANY_LENGTH,
+            Char(_) | Varchar(_) => true,
         })
     };
     (0..query.schema().fields().len()).map(each).collect()
@@ -63,13 +189,43 @@ fn in_plan(plan: LogicalPlan, outer: &[&LogicalPlan]) -> Result<LogicalPlan> {
         in_plan(input, &[left, outer].concat()).map(Transformed::yes)
     })?;
     let mut plan = plan.data.map_subqueries(|rows| in_plan(rows, &around).map(Transformed::yes))?.data;
-    if let LogicalPlan::Join(join) = &mut plan {
-        for (left, right) in &mut join.on {
-            let kinds = [of_value(left, scope.only(0)), of_value(right, scope.only(1))];
-            trim(vec![left, right], &kinds);
+    match &mut plan {
+        // In INTERSECT and EXCEPT the first arm decides the type, even beside `text`.
+        LogicalPlan::Join(join) if is_set_operation(join) => {
+            let kinds = |at| [&join.left, &join.right].map(|arm| of_output(arm, at));
+            let kinds = Vec::from_iter((0..join.on.len()).map(kinds));
+            let may_have_spaces = |own| !matches!(own, Some(Char(length)) if length != ANY_LENGTH);
+            let are_chars =
+                |at: usize| matches!(kinds[at], [Some(Char(_)), _] | [Some(Varchar(_)), Some(Char(_))]);
+            for (side, arm) in [&mut join.left, &mut join.right].into_iter().enumerate() {
+                trim_outputs(arm, |_, at| are_chars(at) && may_have_spaces(kinds[at][side]))?;
+            }
         }
+        LogicalPlan::Join(join) => {
+            for (left, right) in &mut join.on {
+                let kinds = [of_value(left, scope.only(0)), of_value(right, scope.only(1))];
+                trim(vec![left, right], &kinds);
+            }
+        }
+        // It may have come from a `text` or a constant, as in a UNION.
+        LogicalPlan::Distinct(Distinct::All(rows)) => {
+            trim_outputs(rows, |rows, at| of_output(rows, at) == Some(ANY_CHAR))?
+        }
+        _ => {}
     }
     Ok(rewrite_node(plan, |expr, schema| in_expression(expr, scope, schema).map(Transformed::yes))?.data)
+}
+
+fn trim_outputs(rows: &mut Arc<LogicalPlan>, is_wanted: impl Fn(&LogicalPlan, usize) -> bool) -> Result<()> {
+    let each = |(position, column): (usize, Column)| match is_wanted(rows, position) {
+        true => trimmed(column.clone().into()).alias_qualified(column.relation, column.name),
+        false => column.into(),
+    };
+    let values = Vec::from_iter(rows.schema().columns().into_iter().enumerate().map(each));
+    if values.iter().any(|value| value.try_as_col().is_none()) {
+        *rows = LogicalPlan::Projection(Projection::try_new(values, rows.clone())?).into();
+    }
+    Ok(())
 }
 
 #[derive(Clone, Copy)]
@@ -89,18 +245,11 @@ fn in_expression(mut expr: Expr, scope: Scope, schema: &DFSchema) -> Result<Expr
         let kinds = Vec::from_iter(peers.iter().map(|peer| of_value(peer, scope)));
         trim(peers, &kinds)
     };
-    let pad = |value: &mut Expr| {
-        if let Some(Char(length)) = of_value(value, scope)
-            && length != ANY_LENGTH
-            && value.get_type(schema).is_ok_and(|kind| kind.is_string())
-        {
-            *value = padded(take(value), length);
-        }
-    };
+    let pad = |value: &mut Expr| shown(take(value), scope, schema).map(|shown| *value = shown);
     match &mut expr {
         Expr::BinaryExpr(test) if compares(test.op) => compare(vec![&mut test.left, &mut test.right]),
-        Expr::BinaryExpr(test) if regex::is_operator(test.op) => pad(&mut test.left),
-        Expr::Like(test) if !ignores_padding(&test.pattern) => pad(&mut test.expr),
+        Expr::BinaryExpr(test) if regex::is_operator(test.op) => pad(&mut test.left)?,
+        Expr::Like(test) if !ignores_padding(&test.pattern) => pad(&mut test.expr)?,
         Expr::Between(test) => compare(vec![&mut test.expr, &mut test.low, &mut test.high]),
         Expr::InList(test) => compare(test.list.iter_mut().chain([test.expr.as_mut()]).collect()),
         Expr::Case(case) if case.expr.is_some() => {
@@ -121,11 +270,19 @@ fn in_expression(mut expr: Expr, scope: Scope, schema: &DFSchema) -> Result<Expr
         }
         Expr::ScalarFunction(call) => match (call.func.name(), &mut call.args[..]) {
             ("nullif", peers) => compare(peers.iter_mut().collect()),
-            ("concat" | "concat_ws" | "octet_length", values) => values.iter_mut().for_each(pad),
+            (
+                "concat" | "concat_ws" | "octet_length" | "as_json" | "as_json_key" | "format_identifier"
+                | "format_literal",
+                values,
+            ) => values.iter_mut().try_for_each(pad)?,
+            ("array_to_string", [items, ..]) => pad(items)?,
             ("array_has", [items, value])
                 if !items.any_column_refs() && matches!(of_value(value, scope), Some(Char(_))) =>
             {
                 *items = trimmed(cast(take(items), DataType::new_list(DataType::Utf8View, true)));
+            }
+            ("array_has" | "array_position" | "array_positions" | "array_remove", [items, value]) => {
+                compare(vec![items, value])
             }
             _ => {}
         },
@@ -150,7 +307,9 @@ fn trim(peers: Vec<&mut Expr>, kinds: &[Option<Modifier>]) {
         return;
     }
     for (peer, kind) in peers.into_iter().zip(kinds) {
-        if let Some(Varchar(_)) = kind {
+        let is_quoted_array =
+            matches!(&*peer, Expr::Cast(to) if is_quoted(&to.expr) && to.field.data_type().is_list());
+        if is_quoted_array || matches!(kind, Some(Varchar(_) | ANY_CHAR)) {
             *peer = trimmed(take(peer));
         } else if let Some(text) = constant(peer, true) {
             text.truncate(text.trim_end_matches(' ').len());
@@ -173,9 +332,17 @@ fn of_value(value: &Expr, scope: Scope) -> Option<Modifier> {
     let char_in = |value| of_value(value, scope).filter(|modifier| matches!(modifier, Char(_)));
     match value {
         Expr::Alias(alias) => of_value(&alias.expr, scope),
-        Expr::Column(column) => of_column(scope.inputs, column),
-        Expr::OuterReferenceColumn(_, column) => of_column(scope.outer, column),
-        Expr::ScalarSubquery(rows) => of_output(&rows.subquery, 0),
+        Expr::Column(column) => of_column(scope.inputs, column, scope.outer),
+        Expr::OuterReferenceColumn(_, column) => of_column(scope.outer, column, &[]),
+        Expr::ScalarSubquery(rows) => {
+            of_inner_output(&rows.subquery, 0, &[scope.inputs, scope.outer].concat())
+        }
+        Expr::Cast(to) if to.field.name() == VARCHAR => Some(Modifier::ANY_VARCHAR),
+        // The ELSE is the first to be asked for its type.
+        Expr::Case(case) => of_choice(
+            case.else_expr.iter().chain(case.when_then_expr.iter().map(|(_, then)| then)).map(Box::as_ref),
+            scope,
+        ),
         Expr::ScalarFunction(call) => {
             let number = || match call.args.get(1)?.as_literal()? {
                 ScalarValue::Int64(number) => u32::try_from((*number)?).ok(),
@@ -183,28 +350,76 @@ fn of_value(value: &Expr, scope: Scope) -> Option<Modifier> {
             };
             match call.name() {
                 "labelled" | "nullif" => of_value(&call.args[0], scope),
-                "coalesce" => char_in(&call.args[0]).map(|_| Char(ANY_LENGTH)),
-                name if name == CUT_CHAR.name => number().map(Char),
-                name if name == CUT_VARCHAR.name => number().map(Varchar),
+                name if PASSING.contains(&name) => char_in(&call.args[0]),
+                "make_array" | "array_concat" => {
+                    of_choice(call.args.iter(), scope).filter(|modifier| matches!(modifier, Char(_)))
+                }
+                "coalesce" | "greatest" | "least" => of_choice(call.args.iter(), scope),
+                name if name == CUT_CHAR.name || name == FIT_CHAR.name => number().map(Char),
+                name if name == CUT_VARCHAR.name || name == FIT_VARCHAR.name => number().map(Varchar),
                 name if name == ROUND.name => number().filter(|places| *places < 6).map(Places),
                 _ => None,
             }
         }
-        Expr::AggregateFunction(call) if ["min", "max"].contains(&call.func.name()) => {
-            char_in(&call.params.args[0])
+        Expr::AggregateFunction(call) if PICKING.contains(&call.func.name()) => char_in(&call.params.args[0]),
+        Expr::WindowFunction(call) if PICKING.contains(&call.fun.name()) && call.params.args.len() < 3 => {
+            char_in(call.params.args.first()?)
         }
         _ => None,
     }
 }
 
-fn of_column(plans: &[&LogicalPlan], column: &Column) -> Option<Modifier> {
+fn of_choice<'a>(values: impl Iterator<Item = &'a Expr>, scope: Scope) -> Option<Modifier> {
+    let values = values.filter(|value| !is_null(value));
+    let (quoted, typed): (Vec<_>, Vec<_>) = values.partition(|value| is_quoted(value));
+    match of_value(typed.first()?, scope)? {
+        Varchar(_) => Some(Modifier::ANY_VARCHAR),
+        first => common(first, typed[1..].iter().map(|value| of_value(value, scope)), !quoted.is_empty()),
+    }
+}
+
+fn is_null(value: &Expr) -> bool {
+    match value {
+        Expr::Alias(alias) => is_null(&alias.expr),
+        other => other.as_literal().is_some_and(ScalarValue::is_null),
+    }
+}
+
+fn is_quoted(value: &Expr) -> bool {
+    match value {
+        Expr::Alias(alias) => is_quoted(&alias.expr),
+        other => matches!(other, Expr::Literal(ScalarValue::Utf8(_), _)),
+    }
+}
+
+/// The `first` value that has a type gives it to all, and a modifier stays if all have it.
+fn common(
+    first: Modifier,
+    mut rest: impl Iterator<Item = Option<Modifier>>,
+    has_quoted: bool,
+) -> Option<Modifier> {
+    match first {
+        _ if !has_quoted && rest.all(|other| other == Some(first)) => Some(first),
+        Char(_) => Some(ANY_CHAR),
+        Varchar(_) => Some(Modifier::ANY_VARCHAR),
+        Places(_) => None,
+    }
+}
+
+fn of_column(plans: &[&LogicalPlan], column: &Column, outer: &[&LogicalPlan]) -> Option<Modifier> {
     let place = |plan: &LogicalPlan| plan.schema().maybe_index_of_column(column);
-    plans.iter().find_map(|plan| Some(of_output(plan, place(plan)?)))?
+    plans.iter().find_map(|plan| Some(of_inner_output(plan, place(plan)?, outer)))?
 }
 
 fn of_output(plan: &LogicalPlan, position: usize) -> Option<Modifier> {
+    of_inner_output(plan, position, &[])
+}
+
+fn of_inner_output(plan: &LogicalPlan, position: usize, outer: &[&LogicalPlan]) -> Option<Modifier> {
     let inputs = plan.inputs();
-    let scope = Scope { inputs: &inputs, outer: &[] };
+    let (scope, of_output) =
+        (Scope { inputs: &inputs, outer }, |input, at| of_inner_output(input, at, outer));
+    let column = || Column::from(plan.schema().qualified_field(position));
     match plan {
         LogicalPlan::TableScan(scan) => {
             let Source(state) = scan.source.downcast_ref()?;
@@ -213,20 +428,35 @@ fn of_output(plan: &LogicalPlan, position: usize) -> Option<Modifier> {
         }
         LogicalPlan::Projection(list) => of_value(&list.expr[position], scope),
         LogicalPlan::Distinct(Distinct::On(list)) => of_value(&list.select_expr[position], scope),
-        LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
-            inputs.iter().map(|input| of_output(input, position)).reduce(|one, other| match (one, other) {
-                _ if one == other => one,
-                (Some(Char(_)), Some(Char(_))) => Some(Char(ANY_LENGTH)),
-                _ => None,
-            })?
+        LogicalPlan::SubqueryAlias(alias) => of_output(&alias.input, position),
+        LogicalPlan::Union(_) => {
+            let is_constant = |arm: &LogicalPlan, test: fn(&Expr) -> bool| matches!(arm, LogicalPlan::Projection(list) if test(&list.expr[position]));
+            let arms = inputs.iter().copied().filter(|arm| !is_constant(arm, is_null));
+            let (quoted, typed): (Vec<_>, Vec<_>) = arms.partition(|arm| is_constant(arm, is_quoted));
+            let mut kinds = typed.into_iter().map(|arm| of_output(arm, position));
+            common(kinds.next()??, kinds, !quoted.is_empty())
         }
-        LogicalPlan::RecursiveQuery(_) => None,
+        LogicalPlan::Subquery(lateral) => of_output(&lateral.subquery, position),
+        LogicalPlan::Join(join) if !join.left.schema().has_column(&column()) => {
+            of_column(&inputs[1..], &column(), &[&inputs[..1], outer].concat())
+        }
+        LogicalPlan::Unnest(node) => of_output(&node.input, node.dependency_indices[position]),
+        LogicalPlan::RecursiveQuery(query) => of_output(&query.static_term, position),
+        LogicalPlan::Values(list) => of_choice(list.values.iter().map(|row| &row[position]), scope),
+        LogicalPlan::Window(node)
+            if let Some(after) = position.checked_sub(node.input.schema().fields().len()) =>
+        {
+            of_value(&node.window_expr[after], scope)
+        }
         LogicalPlan::Aggregate(node)
             if let Some(after) =
                 position.checked_sub(plan.schema().fields().len() - node.aggr_expr.len()) =>
         {
             of_value(&node.aggr_expr[after], scope)
         }
-        _ => of_column(&inputs, &Column::from(plan.schema().qualified_field(position))),
+        LogicalPlan::Aggregate(node) => {
+            of_value(grouping_set_to_exprlist(&node.group_expr).ok()?.get(position)?, scope)
+        }
+        _ => of_column(&inputs, &column(), outer),
     }
 }

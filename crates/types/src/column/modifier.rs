@@ -18,9 +18,20 @@ impl Modifier {
     /// Builds of an earlier feature version would pass over it.
     pub const SINCE_FEATURE_VERSION: u32 = 4;
 
+    /// A `varchar` without a length, which unlike `text` loses its last spaces beside a `char`. No text is so long, and
+    /// PostgreSQL's `typmod`, which is four more, comes to its -1 for none. So earlier builds read it rightly.
+    pub const ANY_VARCHAR: Modifier = Modifier::Varchar((-5i32).cast_unsigned());
+
+    /// Whether there is a value that it refuses or changes.
+    pub fn limits(&self) -> bool {
+        *self != Modifier::ANY_VARCHAR
+    }
+
     /// Whether some value that fits `earlier` would be refused or changed by `later`.
     pub fn narrows(earlier: Option<Modifier>, later: Option<Modifier>) -> bool {
-        later.is_some_and(|later| !earlier.is_some_and(|earlier| later.holds(earlier)))
+        later
+            .filter(Modifier::limits)
+            .is_some_and(|later| !earlier.is_some_and(|earlier| later.holds(earlier)))
     }
 
     fn holds(self, earlier: Modifier) -> bool {

@@ -17,6 +17,7 @@ use pgwire::messages::response::EmptyQueryResponse;
 use super::results::{Formats, row_tag};
 use super::{Connection, Started};
 use crate::interrupt::Interrupt;
+use crate::introspection::may_have_effects;
 use crate::postgres::statements::NamedStatement;
 use crate::rows::Rows;
 use crate::session::{Block, Prepared, charged_parameter};
@@ -161,16 +162,18 @@ impl Connection {
         self.tell_columns(&named, columns, &Formats::default())
     }
 
-    /// An Execute nearly always follows, so a query is started here instead of being planned twice.
+    /// An Execute nearly always follows, so a query is started here instead of being planned twice, unless it
+    /// would have an effect.
     async fn describe_portal(&mut self, name: String) -> Result<()> {
         if let Some(schema) = self.session.cursor_schema(&name) {
             return self.send_columns(&schema, &Formats::default());
         }
         let mut portal = self.portals.take(&name)?;
         let interrupt = self.interrupt();
-        if let (State::Bound(parameters), Some(query @ Statement::Query(_))) =
+        if let (State::Bound(parameters), Some(statement @ Statement::Query(query))) =
             (&portal.state, &portal.named.prepared.statement)
-            && let Started::Rows(rows) = self.start(query, parameters, false, &interrupt).await?
+            && !(query.reads == Reads::SystemTables && may_have_effects(&query.text))
+            && let Started::Rows(rows) = self.start(statement, parameters, false, &interrupt).await?
         {
             portal.state = State::Described(rows, interrupt.clone());
         }

@@ -8,6 +8,7 @@ mod frames;
 mod interval_totals;
 mod statistics;
 mod sum;
+pub(crate) mod zoned_frame;
 
 use std::cmp::Ordering;
 use std::sync::{Arc, LazyLock};
@@ -18,7 +19,7 @@ use arrow::datatypes::{
 };
 use datafusion::common::plan_err;
 use datafusion::error::Result;
-use datafusion::functions_aggregate::min_max::min_udaf;
+use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
 use datafusion::functions_aggregate::sum::sum_udaf;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::AggregateOrderSensitivity;
@@ -41,6 +42,7 @@ pub(crate) static SUM: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Aggregate:
 pub(crate) static SQL_SUM: LazyLock<Arc<AggregateUDF>> =
     LazyLock::new(|| Aggregate::of(Kind::SqlSum, sum_udaf()));
 pub(crate) static MIN: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Aggregate::of(Kind::Min, min_udaf()));
+pub(crate) static MAX: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Aggregate::of(Kind::Max, max_udaf()));
 
 static OWN_COERCION: LazyLock<Signature> = LazyLock::new(|| Signature::user_defined(Volatility::Immutable));
 
@@ -53,7 +55,7 @@ pub(crate) fn checked(builtin: Arc<AggregateUDF>) -> Arc<AggregateUDF> {
         "sum" => return SUM.clone(),
         "min" => return MIN.clone(),
         "avg" => Kind::Avg,
-        "max" => Kind::Max,
+        "max" => return MAX.clone(),
         "bool_and" | "bool_or" => Kind::Recomputed,
         name if name.starts_with("bit_") => Kind::Recomputed,
         _ => return builtin,

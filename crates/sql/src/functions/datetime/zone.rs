@@ -88,8 +88,8 @@ pub(crate) const ADD: Scalar = Scalar {
     },
 };
 
-/// As [`AT_ZONE`] of an instant, for the key of a frame that goes by days. Local times are in the order of their instants,
-/// but for those beside a change of the clocks.
+/// As [`AT_ZONE`] of an instant, unless it is beside a change of the clocks. Only coordinators of earlier builds call it,
+/// for the key of a frame that goes by days.
 pub(crate) const IN_ORDER: Scalar = Scalar {
     name: "local_in_order",
     takes: |kinds| (kinds.len() == 2).then(|| vec![ColumnType::TimestampTz.arrow(), DataType::Utf8View]),

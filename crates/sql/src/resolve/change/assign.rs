@@ -1,18 +1,16 @@
 //! The values that a statement gives to columns: SET lists, column lists and DEFAULT.
 
-use std::ops::ControlFlow;
-
 use berth_types::{Code, Column, ColumnType, Result};
 use datafusion::sql::sqlparser::ast::{
-    Assignment, AssignmentTarget, Distinct, Expr, FunctionArguments, ObjectName, Query, Select, Value, Visit,
-    Visitor,
+    Assignment, AssignmentTarget, Expr, FunctionArguments, ObjectName, Query, Value,
 };
 
+use super::rows::{Rows, derived};
 use super::{Lowering, syntax};
-use crate::ast::{cast, folded, has_part, is_name, plain_arguments, query_over, sql_type};
+use crate::ast::{call, cast, folded, has_part, is_name, plain_arguments, sql_type, whole};
 use crate::desugar::refusals::if_assignable;
-use crate::resolve::calls::{check_one_value_per_row, is_volatile};
-use crate::resolve::scope::{Scope, unsupported};
+use crate::resolve::calls::check_one_value_per_row;
+use crate::resolve::scope::{Output, Scope, exact, unsupported};
 use crate::resolve::standalone::stored_default;
 
 impl Lowering<'_, '_> {
@@ -71,6 +69,11 @@ impl Lowering<'_, '_> {
         }
         check_one_value_per_row(&value, "the value of a column")?;
         self.resolver.within(scope, |resolver| resolver.expressions(&mut value, &[]))?;
+        Ok(self.checked(position, value))
+    }
+
+    /// A resolved value, as the column stores it.
+    fn checked(&self, position: usize, mut value: Expr) -> Expr {
         let column = &self.table.columns[position];
         // A constant of the right family stays bare, as a long VALUES list must be cheap to plan.
         let may_misfit = |part: &Expr| match part {
@@ -84,110 +87,111 @@ impl Lowering<'_, '_> {
         if has_part(&value, may_misfit) {
             value = if_assignable(value, column);
         }
-        Ok(stored(value, column))
+        stored(value, column)
     }
 
-    /// A whole row: `old` after a SET list.
+    /// A whole row: `old` after a SET list. If that [has a row's subquery](has_row_subquery), `rows` must be nested.
     pub(super) fn updated(
         &mut self,
-        old: Vec<Option<Expr>>,
+        mut values: Vec<Option<Expr>>,
         assignments: Vec<Assignment>,
-        scope: &mut Scope,
+        rows: &mut Rows,
     ) -> Result<Vec<Expr>> {
-        let (mut values, mut from_copies) = (old, Vec::new());
-        for assignment in &assignments {
-            if let (AssignmentTarget::Tuple(names), Expr::Subquery(_)) =
-                (&assignment.target, &assignment.value)
-                && let [first, _, ..] = &names[..]
-            {
-                from_copies.push(self.position(first)?);
+        for (positions, value) in self.set_list(assignments)? {
+            self.sets_key |= positions.iter().any(|position| self.table.primary_key.contains(position));
+            match (&positions[..], value) {
+                (&[position], value) => {
+                    values[position] = Some(self.assigned(position, value, &mut rows.scope)?)
+                }
+                (_, Expr::Subquery(subquery)) => {
+                    for (&position, value) in
+                        positions.iter().zip(self.only_row(subquery, positions.len(), rows)?)
+                    {
+                        values[position] = Some(self.checked(position, value));
+                    }
+                }
+                _ => unreachable!("only a subquery sets several columns"),
             }
-        }
-        for (position, value) in self.set_list(assignments)? {
-            self.sets_key |= self.table.primary_key.contains(&position);
-            let value = self.assigned(position, value, scope)?;
-            if from_copies.contains(&position) && may_differ(&value) {
-                return Err(unsupported(
-                    "SET (a, b) = (SELECT ...) with LIMIT, DISTINCT ON, a window or random()",
-                ));
-            }
-            values[position] = Some(value);
         }
         self.with_defaults(
             values.into_iter().enumerate().filter_map(|(position, value)| Some((position, value?))),
         )
     }
 
-    /// Each column with its value, as it was written.
-    pub(super) fn set_list(&self, assignments: Vec<Assignment>) -> Result<Vec<(usize, Expr)>> {
-        let mut list: Vec<(usize, Expr)> = Vec::new();
+    /// The values of a subquery's one row, or NULLs. It is joined to `rows`, so that all are of one evaluation.
+    fn only_row(&mut self, mut subquery: Box<Query>, width: usize, rows: &mut Rows) -> Result<Vec<Expr>> {
+        let outputs = self.resolver.within(&mut rows.scope, |resolver| resolver.query(&mut subquery))?;
+        if outputs.len() != width {
+            return Err(other_width());
+        }
+        let (inner, outer) = (self.fields.named("found").into_name(), self.fields.named("row").into_name());
+        let first = |Output { name, field }| {
+            let value = Expr::CompoundIdentifier(vec![inner.clone(), exact(field)]);
+            (self.fields.named(&name), call("first_value", [value]))
+        };
+        let mut totals = Vec::from_iter(outputs.into_iter().map(first));
+        totals.push((self.fields.named("count"), call("count", [whole(1)])));
+        let names = totals.iter().map(|(slot, _)| vec![outer.clone(), slot.clone().into_name()]);
+        let mut values = Vec::from_iter(names.map(Expr::CompoundIdentifier));
+        let count = values.pop().expect("it was pushed above");
+        let row = Rows::new(vec![derived(subquery, Some(inner))], Scope::default()).select(totals);
+        rows.join_lateral(row, outer);
+        Ok(values.into_iter().map(|value| call("only_row", [count.clone(), value])).collect())
+    }
+
+    /// Each column with its value, as it was written. Several that one subquery sets stay together.
+    pub(super) fn set_list(&self, assignments: Vec<Assignment>) -> Result<Vec<(Vec<usize>, Expr)>> {
+        let (mut list, mut set) = (Vec::new(), Vec::new());
         for Assignment { target, value } in assignments {
-            let (names, values) = match target {
-                AssignmentTarget::ColumnName(name) => (vec![name], vec![value]),
-                AssignmentTarget::Tuple(names) => {
-                    let values = fields_of(value, names.len())?;
-                    (names, values)
-                }
+            let (names, is_row) = match target {
+                AssignmentTarget::ColumnName(name) => (vec![name], false),
+                AssignmentTarget::Tuple(names) => (names, true),
             };
-            if names.len() != values.len() {
-                return Err(syntax("number of columns does not match number of values"));
-            }
-            for (name, value) in names.iter().zip(values) {
+            let first = set.len();
+            for name in &names {
                 let position = self.position(name)?;
-                if list.iter().any(|(earlier, _)| *earlier == position) {
+                if set.contains(&position) {
                     return Err(syntax(format!("multiple assignments to same column {name}")));
                 }
-                list.push((position, value));
+                set.push(position);
             }
+            if !is_row || matches!(value, Expr::Subquery(_)) {
+                list.push((set[first..].to_vec(), value));
+                continue;
+            }
+            let values = fields_of(value)?;
+            if values.len() != names.len() {
+                return Err(other_width());
+            }
+            list.extend(set[first..].iter().map(|position| vec![*position]).zip(values));
         }
         Ok(list)
     }
 }
 
+/// Whether it has a `SET (a, b) = (SELECT ...)`.
+pub(super) fn has_row_subquery(assignments: &[Assignment]) -> bool {
+    let is_one = |each: &Assignment| {
+        matches!((&each.target, &each.value), (AssignmentTarget::Tuple(_), Expr::Subquery(_)))
+    };
+    assignments.iter().any(is_one)
+}
+
+fn other_width() -> berth_types::Error {
+    syntax("number of columns does not match number of values")
+}
+
 /// The values of `SET (a, b) = row`.
-fn fields_of(row: Expr, count: usize) -> Result<Vec<Expr>> {
+fn fields_of(row: Expr) -> Result<Vec<Expr>> {
     match row {
         Expr::Tuple(values) => Ok(values),
         Expr::Function(call) if call.name.to_string().eq_ignore_ascii_case("row") => match &call.args {
             FunctionArguments::List(list) => plain_arguments(&list.args).ok_or_else(|| unsupported(&call)),
             _ => Err(unsupported(&call)),
         },
-        Expr::Subquery(rows) => {
-            // The names of its columns are checked against their number as any list of aliases is.
-            let names = (0..count).map(|index| format!("c{index}")).collect::<Vec<_>>().join(", ");
-            let field = |index| {
-                let sql = format!("SELECT c{index} FROM (SELECT 1) AS fields ({names})");
-                Expr::Subquery(query_over(&sql, rows.clone()))
-            };
-            Ok((0..count).map(field).collect())
-        }
         _ => Err(Code::Unsupported
             .error("source for a multiple-column UPDATE item must be a sub-SELECT or ROW() expression")),
     }
-}
-
-/// Whether two copies of a subquery might give different rows. It is resolved, and so has its views written out.
-fn may_differ(subquery: &Expr) -> bool {
-    struct Choices;
-    fn stop_if(is_found: bool) -> ControlFlow<()> {
-        if is_found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-    }
-    impl Visitor for Choices {
-        type Break = ();
-
-        fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
-            stop_if(query.limit_clause.is_some() || query.fetch.is_some())
-        }
-
-        fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
-            stop_if(matches!(select.distinct, Some(Distinct::On(_))))
-        }
-
-        fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
-            stop_if(matches!(expr, Expr::Function(call) if call.over.is_some()))
-        }
-    }
-    subquery.visit(&mut Choices).is_break() || is_volatile(subquery)
 }
 
 fn is_default(value: &Expr) -> bool {

@@ -9,6 +9,7 @@ use datafusion::sql::sqlparser::ast::{
     OnInsert, Query, SetExpr, TableAlias, TableObject, Value, Values,
 };
 
+use super::assign::has_row_subquery;
 use super::assign::stored;
 use super::rows::{Rows, Slot, alias, case, derived, row_number};
 use super::{Lowered, Lowering, code, syntax};
@@ -188,11 +189,11 @@ impl Lowering<'_, '_> {
     /// Whether the row that results is always the proposed one, so that the table need not be read.
     fn only_overwrites(&self, update: &DoUpdate) -> Result<bool> {
         let set = self.set_list(update.assignments.clone())?;
-        let is_proposed = |(position, value): &(usize, Expr)| {
+        let is_proposed = |(positions, value): &(Vec<usize>, Expr)| {
             matches!(value, Expr::CompoundIdentifier(words)
-                if words.iter().map(folded).eq([EXCLUDED, &self.table.columns[*position].name]))
+                if words.iter().map(folded).eq([EXCLUDED, &self.table.columns[positions[0]].name]))
         };
-        let is_set = |position| set.iter().any(|(own, _)| *own == position);
+        let is_set = |position| set.iter().any(|(own, _)| own.contains(&position));
         let mut columns = self.table.visible_columns();
         Ok(update.selection.is_none()
             // The writer's upsert would leave a newer row alone.
@@ -253,7 +254,10 @@ impl Lowering<'_, '_> {
             rows.filter =
                 Some(case(vec![(rows.value(&is_matched), condition)], Expr::value(Value::Boolean(true))));
         }
-        let updated = self.updated(target.values(&rows), assignments, &mut rows.scope)?;
+        if has_row_subquery(&assignments) {
+            rows.nest(&mut self.fields);
+        }
+        let updated = self.updated(target.values(&rows), assignments, &mut rows)?;
         let either =
             |(updated, proposed)| case(vec![(rows.value(&is_matched), updated)], rows.value(proposed));
         let new_row = updated.into_iter().zip(&row).map(either).collect();

@@ -139,9 +139,7 @@ impl Lowering<'_, '_> {
                 update_predicate: None,
                 delete_predicate: None,
                 ..
-            }) => {
-                Ok((Action::Replace, Some(self.updated(target.values(rows), assignments, &mut rows.scope)?)))
-            }
+            }) => Ok((Action::Replace, Some(self.updated(target.values(rows), assignments, rows)?))),
             MergeAction::Insert(insert) if is_marked(&insert, DEFAULT_VALUES) => {
                 Ok((Action::Add, Some(self.with_defaults([].into_iter())?)))
             }

@@ -44,6 +44,10 @@ impl Slot {
         column_name(&self.0.value)
     }
 
+    pub fn into_name(self) -> Ident {
+        self.0
+    }
+
     pub fn naming(self, expr: Expr) -> SelectItem {
         SelectItem::ExprWithAlias { expr, alias: self.0 }
     }
@@ -103,6 +107,13 @@ impl Rows {
         self.from.extend(other.from);
         self.values.extend(other.values);
         self.scope.extend(other.scope)
+    }
+
+    /// Puts beside each row those of a subquery that may refer to it.
+    pub fn join_lateral(&mut self, subquery: Box<Query>, name: Ident) {
+        let relation =
+            TableFactor::Derived { lateral: true, subquery, alias: Some(alias(name)), sample: None };
+        self.from.push(TableWithJoins { relation, joins: Vec::new() });
     }
 
     /// Joins the two items of the FROM clause. Every row of the second is kept if `is_outer`.

@@ -5,6 +5,7 @@ use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Delete, Expr, FromTable, Query, TableAlias, TableWithJoins, Update, UpdateTableFromKind,
 };
 
+use super::assign::has_row_subquery;
 use super::rows::{Rows, row_number};
 use super::{Lowered, Lowering, Target, code, syntax};
 use crate::ast::{binary, whole};
@@ -23,7 +24,10 @@ pub(super) fn lower_update(resolver: &mut Resolver, update: Update) -> Result<(B
     let (mut lowering, alias) = Lowering::of(resolver, update.table.relation)?;
     lowering.needs.update = true;
     let (mut rows, target) = lowering.chosen(alias, others, update.selection)?;
-    let new_row = lowering.updated(target.values(&rows), update.assignments, &mut rows.scope)?;
+    if has_row_subquery(&update.assignments) {
+        rows.nest(&mut lowering.fields);
+    }
+    let new_row = lowering.updated(target.values(&rows), update.assignments, &mut rows)?;
     let (old_key, new_row) = (target.old_key, lowering.add_row(&mut rows, new_row));
     let lowered = Lowered { rows, kind: Kind::Replace, action: code(Action::Replace), old_key, new_row };
     lowering.finish(lowered, update.returning)
