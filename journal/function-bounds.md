@@ -102,7 +102,7 @@ We had guessed that the first was all of it. With pages given back at once it wa
 
 What is left: rows that wait between two operators are charged to nobody, so they grow with the number of drivers. Five of the 500
 concatenations at once, under a top N, peaked at 1,149 MiB, and at 1,045 once a select list's slice was cut from 24 MiB to a portion. The limit with its
-room is 1,088 MiB, so more such statements at once may pass it.
+room is 1,088 MiB, so more such statements at once could pass it. [They are counted now.](bugs/r10_worker_memory_grows_with_queries.md)
 
 ## Two deaths
 

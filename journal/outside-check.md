@@ -4,7 +4,7 @@ Berth's own fault tests were written beside the code, and can share its blind sp
 was written from the requirements, the README and `docs/`, without reading the code or its tests. Only the idea of killing
 one etcd member while another returns came from elsewhere. **Under faults it has found no wrong or stale row and no lost commit,** but on `fcc8f3c`, once it had been taught that build's bugs.
 [The latest check](#the-third-repeat) and [the longer one before it](#the-second-repeat) give the verdicts of the [list of promises](../docs/promises.md). They repeat [one](#the-repeat-after-the-fixes) that added other recorders and aimed cases.
-[The one before those](#keys-seals-views-and-caches) covers rows that change, and left one breach open:
+[The one before those](#keys-seals-views-and-caches) covers rows that change, and left one breach, [since mended](bugs/r10_worker_memory_grows_with_queries.md):
 [five statements at once that make values of tens of megabytes take a worker past its memory's room](#memory-again), by 150 MiB.
 [The two before that](#ddl-disks-and-a-hostile-reader) found three breaches by aimed cases, and the earlier ones [four needless errors](#what-was-found).
 

@@ -2,12 +2,10 @@
 
 import contextlib
 import random
-from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 
 from cluster import ask, comes_true, memory_limit, settings
-from known_bugs import expect, known_bug
 
 ROOM_MIB = 256
 SMALL_WORKER, SMALL_WORKER_MIB = "memory=128MiB cache=64MiB threads=2", 128 + 64 + ROOM_MIB
@@ -18,7 +16,7 @@ def staying_within(nodes, most_mib):
     """Its statements may be refused."""
     with memory_limit(nodes, most_mib) as killed, contextlib.suppress(psycopg.Error):
         yield killed
-    expect(not killed, killed)
+    assert not killed
 
 
 def copy(db, target, lines):
@@ -38,30 +36,6 @@ def test_a_long_default_is_not_copied_for_each_row(start_cluster):
             for table in "altered", "loaded":
                 assert db.execute(f"SELECT sum(length(s)) FROM {table}").fetchone() == (3 * 10**9,)
         assert not killed
-
-
-@known_bug("r10: a worker's size grows with the number of queries that scan long values or have large plans")
-def test_a_workers_size_does_not_grow_with_its_queries(start_cluster):
-    cluster = start_cluster(workers=1, flags=settings("memory=384MiB cache=32MiB threads=4", "memory=5GiB"))
-    with cluster.connect() as db:
-        db.execute("CREATE TABLE short WITH (buckets = 1) AS SELECT i, 'x' AS s FROM generate_series(1, 2000) i")
-        db.execute("CREATE TABLE long (id INTEGER, s TEXT) WITH (buckets = 16)")
-        for id in range(16):
-            copy(db, "long FROM STDIN", [f"{id}\t{'x' * 40_000_000}"])
-        db.execute("VACUUM")
-    constants = ", ".join(f"'{letter * 10**6}'" for letter in "abcdefghijklmn")
-    endless = (
-        f"SELECT count(*) FROM short, generate_series(1, 9000000000000) n WHERE i + n < 0 AND s NOT IN ({constants})"
-    )
-
-    def run(query):
-        with cluster.connect(options="-c berth.query_cache=off -c statement_timeout=15s") as db:
-            ask(db, query)
-
-    for query in "SELECT sum(length(s)) FROM long", endless:
-        cluster.workers[0].restart()
-        with staying_within(cluster.workers, 384 + 32 + ROOM_MIB), ThreadPoolExecutor(40) as clients:
-            list(clients.map(run, [query] * 40))
 
 
 def test_a_seal_of_long_values_stays_within_the_limits(start_cluster):

@@ -86,8 +86,19 @@ impl Buffer {
     /// From cursor zero on, pages give each selected row once; unrouted rows come in the order given.
     /// A page ends with the block that takes it past `bytes_max`.
     pub fn page(&self, selection: Option<&Selection>, cursor: u32, bytes_max: usize) -> Result<Page> {
+        self.page_within(selection, cursor, bytes_max, |_| Ok(()))
+    }
+
+    /// Tells `hold` how much the page is about to hold in all, beside the buffer's own memory.
+    pub fn page_within(
+        &self,
+        selection: Option<&Selection>,
+        cursor: u32,
+        bytes_max: usize,
+        mut hold: impl FnMut(usize) -> Result<()>,
+    ) -> Result<Page> {
         let mut found = Vec::new();
-        let mut bytes = 0;
+        let (mut bytes, mut loaded_bytes) = (0, 0);
         let mut next = None;
         for (index, block) in self.blocks.iter().enumerate().skip(cursor as usize) {
             if let Some(selection) = selection {
@@ -100,15 +111,20 @@ impl Buffer {
                 next = Some(index as u32);
                 break;
             }
+            let own_bytes = if let Location::Disk(_) = block.location { block.bytes } else { 0 };
+            // As it was written, and as Arrow.
+            hold(loaded_bytes + 2 * own_bytes)?;
             let mut batch = self.load(block)?;
             if let Some(selection) = selection {
                 batch = selection.apply(&batch)?;
             }
             if batch.num_rows() > 0 {
                 bytes += if selection.is_some() { batch_bytes(&batch) } else { block.bytes };
+                loaded_bytes += own_bytes;
                 found.push(batch);
             }
         }
+        hold(loaded_bytes)?;
         let rows = if found.is_empty() { None } else { Some(rows::concat(&found)?) };
         Ok(Page { rows, next })
     }
@@ -117,10 +133,19 @@ impl Buffer {
         self: Arc<Self>,
         selection: Option<Selection>,
     ) -> impl Iterator<Item = Result<RecordBatch>> + Send {
+        self.read_within(selection, |_| Ok(()))
+    }
+
+    /// See [`Buffer::page_within`].
+    pub fn read_within(
+        self: Arc<Self>,
+        selection: Option<Selection>,
+        mut hold: impl FnMut(usize) -> Result<()> + Send,
+    ) -> impl Iterator<Item = Result<RecordBatch>> + Send {
         const BATCH_BYTES: usize = 64 << 10;
         let mut cursor = Some(0);
         std::iter::from_fn(move || {
-            let page = self.page(selection.as_ref(), cursor.take()?, BATCH_BYTES);
+            let page = self.page_within(selection.as_ref(), cursor.take()?, BATCH_BYTES, &mut hold);
             page.map(|page| {
                 cursor = page.next;
                 page.rows

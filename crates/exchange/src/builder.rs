@@ -67,6 +67,16 @@ impl Builder {
         }
     }
 
+    /// What it holds that its budget has not granted.
+    pub fn unbudgeted_bytes(&self) -> usize {
+        self.run_bytes + self.run_keeps_alive_bytes.min(RUN_KEEPS_ALIVE_BYTES_MAX)
+    }
+
+    /// The most of that while it takes in a batch, which is copied to be kept and again to be spilled.
+    pub fn unbudgeted_bytes_with(&self, batch_bytes: usize) -> usize {
+        self.unbudgeted_bytes() + 2 * batch_bytes
+    }
+
     /// `batch` comes from a [`Router`](crate::Router), or from another buffer.
     pub fn push(&mut self, batch: RecordBatch) -> Result<()> {
         if self.is_routed && batch.num_rows() >= BLOCK_ROWS {
@@ -86,7 +96,9 @@ impl Builder {
             // Rows without columns take no room, but the list of their batches does.
             self.run_bytes += bytes + size_of::<RecordBatch>();
             self.run_keeps_alive_bytes += rows::text_kept_alive_bytes(&batch);
-            let must_copy = self.run_keeps_alive_bytes > RUN_KEEPS_ALIVE_BYTES_MAX;
+            // A run that ends is copied anyway.
+            let must_copy =
+                self.run_keeps_alive_bytes > RUN_KEEPS_ALIVE_BYTES_MAX && self.run_bytes < RUN_BYTES;
             self.run.push(if must_copy { rows::compact(&batch)? } else { batch });
         }
         if self.run_bytes >= RUN_BYTES { self.end_run() } else { Ok(()) }

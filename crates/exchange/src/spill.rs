@@ -4,8 +4,8 @@ use std::fmt;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock, mpsc};
 
 use arrow::array::RecordBatch;
 use berth_types::{Code, Result};
@@ -17,6 +17,16 @@ const FILE_BYTES_MAX: u64 = 256 << 30;
 /// The disk is asked how much it can spare once for each so many bytes.
 const CHECKED_EVERY_BYTES: u64 = 256 << 10;
 
+/// To close a file frees its blocks, which takes seconds for gigabytes. So a thread of its own closes one of this size.
+const CLOSED_APART_BYTES: u64 = 4 << 20;
+
+static CLOSER: LazyLock<mpsc::Sender<Open>> = LazyLock::new(|| {
+    let (closer, files) = mpsc::channel::<Open>();
+    // Without that thread, a file that is sent comes back, and is closed where it is.
+    _ = std::thread::Builder::new().name("spill-closer".into()).spawn(|| files.into_iter().for_each(drop));
+    closer
+});
+
 /// The room that all of a node's spill files share.
 pub struct SpillDisk {
     directory: PathBuf,
@@ -27,10 +37,15 @@ pub struct SpillDisk {
 
 /// The file has no name, so a crash leaves nothing behind.
 pub struct SpillFile {
+    /// Until it is dropped.
+    open: Option<Open>,
+    read_bytes: AtomicU64,
+}
+
+struct Open {
     file: File,
     disk: Arc<SpillDisk>,
     length: u64,
-    read_bytes: AtomicU64,
 }
 
 #[derive(Clone, Copy)]
@@ -90,38 +105,52 @@ impl SpillFile {
     pub fn create(disk: Arc<SpillDisk>) -> Result<SpillFile> {
         let directory = &disk.directory;
         let file = std::fs::create_dir_all(directory).and_then(|()| tempfile::tempfile_in(directory));
-        Ok(SpillFile { file: file.map_err(cannot_spill)?, disk, length: 0, read_bytes: AtomicU64::new(0) })
+        let open = Some(Open { file: file.map_err(cannot_spill)?, disk, length: 0 });
+        Ok(SpillFile { open, read_bytes: AtomicU64::new(0) })
     }
 
     pub fn append(&mut self, batch: &RecordBatch) -> Result<Extent> {
-        if self.length > FILE_BYTES_MAX {
+        let Open { file, disk, length } = self.open.as_mut().expect("it has not been dropped");
+        if *length > FILE_BYTES_MAX {
             return Err(Code::OutOfMemory.error("one instance's rows pass 256 GiB: filter or aggregate more"));
         }
         let bytes = wire::encode(batch)?;
-        let extent = Extent { offset: self.length, length: bytes.len(), checksum: crc32fast::hash(&bytes) };
-        self.disk.take(extent.bytes())?;
-        let written = self.file.write_all_at(&bytes, extent.offset);
-        written.inspect_err(|_| self.disk.give_back(extent.bytes())).map_err(cannot_spill)?;
-        self.length += bytes.len() as u64;
+        let extent = Extent { offset: *length, length: bytes.len(), checksum: crc32fast::hash(&bytes) };
+        disk.take(extent.bytes())?;
+        let written = file.write_all_at(&bytes, extent.offset);
+        written.inspect_err(|_| disk.give_back(extent.bytes())).map_err(cannot_spill)?;
+        *length += bytes.len() as u64;
         Ok(extent)
     }
 
     pub fn written_and_read_bytes(&self) -> (u64, u64) {
-        (self.length, self.read_bytes.load(Relaxed))
+        (self.open().length, self.read_bytes.load(Relaxed))
     }
 
     pub fn read(&self, extent: Extent) -> Result<RecordBatch> {
         self.read_bytes.fetch_add(extent.length as u64, Relaxed);
         let mut bytes = vec![0; extent.length];
-        match self.file.read_exact_at(&mut bytes, extent.offset) {
+        match self.open().file.read_exact_at(&mut bytes, extent.offset) {
             Ok(()) if crc32fast::hash(&bytes) == extent.checksum => wire::decode(bytes.into()),
             Ok(()) => Err(Code::Unavailable.error("spilled rows were damaged on disk")),
             Err(error) => Err(Code::Unavailable.error(format!("cannot read spilled rows: {error}"))),
         }
     }
+
+    fn open(&self) -> &Open {
+        self.open.as_ref().expect("it has not been dropped")
+    }
 }
 
 impl Drop for SpillFile {
+    fn drop(&mut self) {
+        if let Some(large) = self.open.take_if(|open| open.length >= CLOSED_APART_BYTES) {
+            _ = CLOSER.send(large);
+        }
+    }
+}
+
+impl Drop for Open {
     fn drop(&mut self) {
         self.disk.give_back(self.length);
     }

@@ -36,6 +36,11 @@ pub(crate) const LEVELS_MAX: usize = 200;
 pub(crate) type Functions = Arc<TaskContext>;
 pub(crate) static FUNCTIONS: LazyLock<Functions> = LazyLock::new(|| SESSION.task_ctx());
 
+thread_local! {
+    /// The parts of expressions, and the columns, that this thread has decoded.
+    pub(crate) static DECODED_PARTS: Cell<usize> = const { Cell::new(0) };
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct EncodedExpr(Bytes);
 
@@ -72,7 +77,9 @@ impl EncodedSchema {
     }
 
     pub fn decode(&self) -> Result<SchemaRef> {
-        Ok(Arc::new(Schema::try_from(&unpack::<protobuf::Schema>(&self.0)?)?))
+        let schema = Schema::try_from(&unpack::<protobuf::Schema>(&self.0)?)?;
+        DECODED_PARTS.set(DECODED_PARTS.get() + schema.fields().len());
+        Ok(Arc::new(schema))
     }
 }
 
@@ -149,6 +156,7 @@ impl PhysicalProtoConverterExtension for Converter {
                 self.proto_to_physical_expr(&unpack(&carried.expr)?, schema, context)
             }
             (Converter::Decoder { is_operand }, Some(kind)) => {
+                DECODED_PARTS.set(DECODED_PARTS.get() + 1);
                 let for_children = Converter::Decoder { is_operand: expression::takes_constants(kind) };
                 let decoded = for_children.default_proto_to_physical_expr(expr, schema, context)?;
                 Ok(expression::charged(decoded, kind, *is_operand, schema))

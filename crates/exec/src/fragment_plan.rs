@@ -12,12 +12,16 @@ use futures::{FutureExt, StreamExt, stream};
 use tokio_util::sync::CancellationToken;
 
 use crate::bounds::expansion::portions;
-use crate::encoding::FUNCTIONS;
+use crate::encoding::{DECODED_PARTS, FUNCTIONS};
 use crate::operators::{self, BatchStream, Operator};
 use crate::quantum::Quantum;
 use crate::run::{Batches, Partitions, Request, Run, StateSource};
 use crate::steps::Step;
+use crate::waiting::Waiting;
 use crate::{Profile, QueryMemory};
+
+/// About what a decoded part of an expression takes, with its field.
+const PART_BYTES: usize = 256;
 
 #[derive(Debug, Clone)]
 pub struct RunContext {
@@ -26,20 +30,29 @@ pub struct RunContext {
 }
 
 /// May be run any number of times, also at once.
-pub struct FragmentPlan(pub(crate) Arc<dyn Operator>);
+pub struct FragmentPlan {
+    pub(crate) root: Arc<dyn Operator>,
+    pub(crate) parts: usize,
+}
 
 impl FragmentPlan {
     pub fn decode(bytes: &Bytes) -> Result<FragmentPlan> {
         let steps: Vec<Step> = postcard::from_bytes(bytes).map_err(Error::internal)?;
         let decode = || {
-            let mut operators = Vec::new();
+            let (mut operators, parts_before) = (Vec::new(), DECODED_PARTS.get());
             for step in &steps {
                 let inputs = operators.split_off(operators.len() - step.inputs());
                 operators.push(operators::compile(step, inputs, &FUNCTIONS).map_err(error)?);
             }
-            Ok(FragmentPlan(operators.pop().expect("a plan has a step")))
+            let root = operators.pop().expect("a plan has a step");
+            Ok(FragmentPlan { root, parts: steps.len() + DECODED_PARTS.get() - parts_before })
         };
         contain(|| meter::folding(decode))
+    }
+
+    /// About what it takes, without the values of its constants.
+    pub fn structure_bytes(&self) -> usize {
+        self.parts * PART_BYTES
     }
 
     /// The batches that `open` gives must have the right types; names and nullability are put on here.
@@ -70,17 +83,19 @@ impl FragmentPlan {
             partitions: partitions.map(Arc::new),
             states,
             memory: context.memory.clone(),
+            waiting: Waiting::default(),
             line: profile.map(Profile::first_line),
             work_tables: Vec::new(),
         };
-        let start = || Ok(self.0.clone().start(&run, Vec::new()));
-        Ok(supervised(contain(|| meter::folding(start))?, context))
+        let start = || Ok(self.root.clone().start(&run, Vec::new()));
+        Ok(supervised(contain(|| meter::folding(start))?, run.waiting, context))
     }
 }
 
-fn supervised(output: BatchStream, context: &RunContext) -> Batches {
+fn supervised(output: BatchStream, waiting: Waiting, context: &RunContext) -> Batches {
     let mut output = Some(portions(output));
     let mut meter = Some(Meter::new(context.memory.reserve(), context.cancel.clone()));
+    let mut transit = context.memory.transit();
     let mut quantum = Quantum::default();
     let mut cancel = Box::pin(context.cancel.clone().cancelled_owned());
     let batches = stream::poll_fn(move |cx| {
@@ -91,12 +106,18 @@ fn supervised(output: BatchStream, context: &RunContext) -> Batches {
                 contain(|| Ok(meter::during(&mut meter, || quantum.poll(|| running.poll_next_unpin(cx)))))
             }
         };
+        // The meter counts only during a poll.
+        let polled = polled.and_then(|polled| match polled {
+            Poll::Ready(None | Some(Err(_))) => Ok(polled),
+            _ => transit.resize(waiting.bytes()).map(|()| polled),
+        });
         let next = match polled {
             Ok(next) => std::task::ready!(next).map(|batch| batch.map_err(error)),
             Err(cause) => Some(Err(cause)),
         };
         if !matches!(next, Some(Ok(_))) {
             output = None;
+            transit.shrink_to(0);
         }
         Poll::Ready(next)
     });

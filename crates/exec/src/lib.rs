@@ -21,11 +21,12 @@ mod session;
 mod slicing;
 mod spill;
 mod steps;
+mod waiting;
 
 pub use berth_sql::bounds::meter::on_long_poll;
 pub use fragment_plan::{FragmentPlan, RunContext};
 pub use local::run_locally;
-pub use memory::{Memory, QueryMemory, Reservation};
+pub use memory::{FirstInLine, MEMORY_WAIT_MAX, Memory, QueryMemory, Reservation, Transit};
 pub use plan::{Aggregation, JoinOn, Plan};
 pub use profile::Profile;
 pub use run::{Batches, Open, Partitions, Request, StateSource, Steps};

@@ -12,6 +12,7 @@ use futures::stream::BoxStream;
 use crate::memory::{QueryMemory, Share};
 use crate::profile::Line;
 use crate::spill::SpillFile;
+use crate::waiting::Waiting;
 
 pub type Batches = BoxStream<'static, Result<RecordBatch>>;
 
@@ -59,6 +60,7 @@ pub(crate) struct Run {
     pub partitions: Option<Arc<Partitions>>,
     pub states: Option<Arc<StateSource>>,
     pub memory: QueryMemory,
+    pub waiting: Waiting,
     /// Where the operator that is given this is profiled, if it is.
     pub line: Option<Line>,
     /// Of the recursive queries that the operator is part of, by name.
@@ -71,6 +73,6 @@ impl Run {
     }
 
     pub fn spill_file(&self, schema: &SchemaRef) -> datafusion::error::Result<Arc<SpillFile>> {
-        SpillFile::create(self.memory.disk(), schema.clone(), self.line.clone())
+        SpillFile::create(self.memory.clone(), schema.clone(), self.line.clone())
     }
 }

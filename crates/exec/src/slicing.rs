@@ -18,8 +18,7 @@ use futures::{Stream, StreamExt, stream};
 use crate::bounds::expansion::PORTION_BYTES_MAX;
 use crate::quantum::quantum_is_over;
 
-/// For the results of one slice, which nothing charges while they wait for their reader. A single row may take all
-/// the query's memory.
+/// For the results of one slice. A single row may take all the query's memory.
 const RESULTS_BYTES_MAX: usize = PORTION_BYTES_MAX;
 
 /// What `compute` gives for each batch, or for each slice of it.

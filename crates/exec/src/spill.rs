@@ -2,27 +2,27 @@
 //!
 //! An operator's [`SpillFile`] has no name, and is gone with the last [`Spilled`] that has a block in it.
 
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::vec::IntoIter;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;
-use berth_exchange::{Extent, SpillDisk};
+use berth_exchange::Extent;
 use berth_sql::error::wrap;
-use berth_types::{Code, batch_bytes};
+use berth_types::batch_bytes;
 use datafusion::error::Result;
 use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
+use crate::bounds::expansion::PORTION_BYTES_MAX;
+use crate::memory::{QueryMemory, Transit};
 use crate::profile::Line;
 use crate::quantum::pause;
 
-/// The limit on spills is half of the disk that is free at the start, and at least this much.
-const DISK_BYTES_MIN: u64 = 1 << 30;
-
 pub(crate) struct SpillFile {
     file: Mutex<berth_exchange::SpillFile>,
+    memory: QueryMemory,
     schema: SchemaRef,
     line: Option<Line>,
 }
@@ -37,31 +37,20 @@ pub(crate) struct Spilled {
     pub largest_block_bytes: usize,
 }
 
-/// `kept_bytes` says how much of the disk must stay free.
-pub(crate) fn disk(
-    directory: PathBuf,
-    kept_bytes: impl Fn() -> u64 + Send + Sync + 'static,
-) -> berth_types::Result<Arc<SpillDisk>> {
-    let free = |directory: &Path| rustix::fs::statvfs(directory).map(|disk| disk.f_bavail * disk.f_frsize);
-    let at_start = std::fs::create_dir_all(&directory).and_then(|()| Ok(free(&directory)?));
-    let at_start = at_start.map_err(|cause| {
-        Code::Unavailable.error(format!("cannot spill to {}: {cause}", directory.display()))
-    })?;
-    // A disk that does not say fails the write, if anything.
-    Ok(SpillDisk::new(directory.clone(), (at_start / 2).max(DISK_BYTES_MIN), move || {
-        free(&directory).map_or(u64::MAX, |free| free.saturating_sub(kept_bytes()))
-    }))
-}
-
 impl SpillFile {
-    pub fn create(
-        disk: berth_types::Result<Arc<SpillDisk>>,
-        schema: SchemaRef,
-        line: Option<Line>,
-    ) -> Result<Arc<SpillFile>> {
-        let disk = disk.map_err(wrap)?;
+    pub fn create(memory: QueryMemory, schema: SchemaRef, line: Option<Line>) -> Result<Arc<SpillFile>> {
+        let disk = memory.disk().map_err(wrap)?;
         let file = Mutex::new(berth_exchange::SpillFile::create(disk).map_err(wrap)?);
-        Ok(Arc::new(SpillFile { file, schema, line }))
+        Ok(Arc::new(SpillFile { file, memory, schema, line }))
+    }
+
+    /// For `copies` of a block. Spilling is what frees memory, so one of ordinary rows needs none.
+    fn room_for(&self, copies: usize, block_bytes: usize) -> Result<Transit> {
+        let mut transit = self.memory.transit();
+        if block_bytes > PORTION_BYTES_MAX {
+            transit.resize(copies * block_bytes).map_err(wrap)?;
+        }
+        Ok(transit)
     }
 
     fn append(&self, rows: &RecordBatch) -> Result<Extent> {
@@ -84,8 +73,9 @@ impl Spilled {
     }
 
     pub fn push(&mut self, block: &RecordBatch) -> Result<()> {
-        self.blocks.push(self.file.append(block)?);
         let bytes = batch_bytes(block);
+        let _encoded = self.file.room_for(1, bytes)?;
+        self.blocks.push(self.file.append(block)?);
         self.rows += block.num_rows();
         self.bytes += bytes;
         self.largest_block_bytes = self.largest_block_bytes.max(bytes);
@@ -93,14 +83,16 @@ impl Spilled {
     }
 
     pub fn read(&self) -> BoxStream<'static, Result<RecordBatch>> {
-        let file = self.file.clone();
-        let read = move |extent| {
-            let file = file.clone();
-            async move {
-                pause().await;
-                file.read(extent)
-            }
+        let read = async |(file, mut blocks, last): (Arc<SpillFile>, IntoIter<Extent>, Option<Transit>)| {
+            drop(last);
+            let Some(extent) = blocks.next() else { return Ok(None) };
+            pause().await;
+            let mut transit = file.room_for(2, extent.bytes() as usize)?;
+            let rows = file.read(extent)?;
+            // An operator has planned for the blocks that it has cut to size, which a single row cannot be.
+            transit.shrink_to(if rows.num_rows() == 1 { extent.bytes() as usize } else { 0 });
+            Ok(Some((rows, (file, blocks, Some(transit)))))
         };
-        stream::iter(self.blocks.clone()).then(read).boxed()
+        stream::try_unfold((self.file.clone(), self.blocks.clone().into_iter(), None), read).boxed()
     }
 }

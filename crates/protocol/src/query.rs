@@ -172,6 +172,8 @@ pub struct Fetch {
     /// All rows, if none.
     pub part: Option<(Assignment, SplitBy)>,
     pub cursor: u32,
+    /// The reader has reserved this much. Of a larger page it is told only the size.
+    pub room_bytes: u32,
 }
 // No page means that the output is gone, which is never the same as empty.
 call!(2, Bulk, Fetch => Option<Page>);
@@ -187,9 +189,12 @@ call!(6, Bulk, ProxyFetch => Option<Page>);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Page {
-    pub rows: Option<Bytes>,
     /// The next page's cursor, unless this is the last.
     pub next: Option<u32>,
+    /// As Arrow. If the reader has no room for that, the rows are left out and the next cursor is this page's own.
+    pub bytes: u32,
+    /// Last, so that a frame need not grow again after them.
+    pub rows: Option<Bytes>,
 }
 
 /// Stops one attempt and drops its output.

@@ -9,9 +9,11 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 
+use crate::backlog::Unsent;
+
 const LENGTH_BYTES: usize = 4;
 const HEADER_BYTES: usize = 1 + 2 + 8;
-const FRAME_BYTES_MAX: usize = 512 << 20;
+pub const FRAME_BYTES_MAX: usize = 512 << 20;
 /// Small, because a worker may have a thousand connections that are nearly always idle.
 const READ_BYTES_MIN: usize = 4 << 10;
 /// Memory follows the bytes that arrive, not the length that a frame claims.
@@ -149,26 +151,46 @@ impl Traffic {
     }
 }
 
+/// A frame that waits to be written.
+pub struct Outgoing {
+    pub frame: Vec<u8>,
+    pub _unsent: Option<Unsent>,
+}
+
+impl From<Vec<u8>> for Outgoing {
+    fn from(frame: Vec<u8>) -> Outgoing {
+        Outgoing { frame, _unsent: None }
+    }
+}
+
 /// Writes frames until the queue closes. Frames that wait together share one system call, which is how
 /// messages of different queries are batched.
 pub async fn write_all(
     mut sink: impl AsyncWrite + Unpin,
-    queue: &mut mpsc::UnboundedReceiver<Vec<u8>>,
+    queue: &mut mpsc::UnboundedReceiver<impl Into<Outgoing>>,
     written: impl Fn(usize),
 ) -> io::Result<()> {
-    while let Some(mut batch) = queue.recv().await {
-        let mut messages = 1;
-        while batch.len() < WRITE_BYTES_MAX
-            && let Ok(frame) = queue.try_recv()
+    while let Some(first) = queue.recv().await {
+        let (mut batch, mut large, mut messages): (Outgoing, _, _) = (first.into(), None, 1);
+        while large.is_none()
+            && batch.frame.len() < WRITE_BYTES_MAX
+            && let Ok(next) = queue.try_recv().map(Into::<Outgoing>::into)
         {
-            batch.extend_from_slice(&frame);
+            match next.frame.len() < WRITE_BYTES_MAX {
+                true => batch.frame.extend_from_slice(&next.frame),
+                false => large = Some(next),
+            }
             messages += 1;
         }
-        sink.write_all(&batch).await?;
+        let mut bytes = 0;
+        for outgoing in std::iter::once(batch).chain(large) {
+            sink.write_all(&outgoing.frame).await?;
+            bytes += outgoing.frame.len();
+        }
         sink.flush().await?;
-        written(batch.len());
+        written(bytes);
         MESSAGES_SENT.fetch_add(messages, Relaxed);
-        BYTES_SENT.fetch_add(batch.len() as u64, Relaxed);
+        BYTES_SENT.fetch_add(bytes as u64, Relaxed);
     }
     Ok(())
 }

@@ -7,6 +7,7 @@
 //! During an upgrade, nodes of two builds talk. A *portable* call is then sent with its fields' names, and any other
 //! is refused. Between nodes of one build, every call is sent in the short form.
 
+mod backlog;
 mod client;
 mod connection;
 mod frame;
@@ -18,8 +19,9 @@ mod unauthenticated;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use backlog::{Backlog, Unsent};
 pub use client::{Network, Peer};
-pub use frame::Traffic;
+pub use frame::{FRAME_BYTES_MAX, Traffic};
 pub use identity::{AnyError, Derived, Identity, Renewable};
 pub use server::{Router, Server};
 pub use stream::{Greeted, Security, Stream, connect};

@@ -14,9 +14,9 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use crate::frame::{self, Encoding, Frame, Kind};
+use crate::frame::{self, Encoding, Frame, Kind, Outgoing};
 use crate::stream::Greeted;
-use crate::{Call, Parties, Pending, Security, Unauthenticated};
+use crate::{Backlog, Call, Parties, Pending, Security, Unauthenticated, Unsent};
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 /// Callers probe while they wait and hang up when idle, so a connection this quiet has lost its caller.
@@ -24,7 +24,7 @@ const QUIET_MAX: Duration = Duration::from_secs(720);
 /// On a slow link a caller's probe waits behind its calls. So it is answered unasked while those keep arriving.
 const PROBE_WHILE_READING_EVERY: Duration = Duration::from_millis(100);
 
-type Handler = Box<dyn Fn(&Frame) -> Result<BoxFuture<'static, Vec<u8>>, String> + Send + Sync>;
+type Handler = Box<dyn Fn(&Frame, &Backlog) -> Result<BoxFuture<'static, Outgoing>, String> + Send + Sync>;
 
 #[derive(Default)]
 pub struct Router {
@@ -39,10 +39,22 @@ impl Router {
         C: Call,
         F: Future<Output = C::Reply> + Send + 'static,
     {
-        let handler: Handler = Box::new(move |call| {
+        self.on_large(move |call, _| handler(call).map(|reply| (reply, None)));
+    }
+
+    /// For replies that may be large. `handler` waits for the connection's backlog before it makes one.
+    pub fn on_large<C, F>(&mut self, handler: impl Fn(C, &Backlog) -> F + Send + Sync + 'static)
+    where
+        C: Call,
+        F: Future<Output = (C::Reply, Option<Unsent>)> + Send + 'static,
+    {
+        let handler: Handler = Box::new(move |call, backlog| {
             let (id, encoding) = (call.id, call.encoding);
-            let reply = handler(call.decode()?);
-            Ok(reply.map(move |reply| frame::encode(Kind::Reply, encoding, C::NUMBER, id, &reply)).boxed())
+            let framed = move |(reply, _unsent)| Outgoing {
+                frame: frame::encode(Kind::Reply, encoding, C::NUMBER, id, &reply),
+                _unsent,
+            };
+            Ok(handler(call.decode()?, backlog).map(framed).boxed())
         });
         assert!(
             self.handlers.insert(C::NUMBER, (C::PARTIES, handler)).is_none(),
@@ -53,7 +65,12 @@ impl Router {
 
     /// Gives the frame of its reply. Between builds, a call that cannot be run is declined and the connection stays,
     /// for those that both know.
-    fn begin(&self, call: &Frame, caller: Caller) -> io::Result<BoxFuture<'static, Vec<u8>>> {
+    fn begin(
+        &self,
+        call: &Frame,
+        caller: Caller,
+        backlog: &Backlog,
+    ) -> io::Result<BoxFuture<'static, Outgoing>> {
         let invalid =
             |reason| io::Error::new(io::ErrorKind::InvalidData, format!("call {}: {reason}", call.number));
         let begun = match self.handlers.get(&call.number) {
@@ -65,14 +82,14 @@ impl Router {
             _ if !caller.is_same_build && call.encoding == Encoding::Positional => {
                 Err("a query keeps to one".into())
             }
-            Some((_, handler)) => handler(call),
+            Some((_, handler)) => handler(call, backlog),
             None => Err("it has no such call".into()),
         };
         match begun {
             Err(reason) if !caller.is_same_build => {
                 let reason = format!("it is of another build, and {reason}");
-                Ok(ready(frame::encode(Kind::Refusal, Encoding::Tagged, call.number, call.id, &reason))
-                    .boxed())
+                let refusal = frame::encode(Kind::Refusal, Encoding::Tagged, call.number, call.id, &reason);
+                Ok(ready(refusal.into()).boxed())
             }
             begun => begun.map_err(invalid),
         }
@@ -159,17 +176,17 @@ async fn answer(
     mut reader: frame::Reader<impl tokio::io::AsyncRead + Unpin>,
     router: &Router,
     caller: Caller,
-    replies: mpsc::UnboundedSender<Vec<u8>>,
+    replies: mpsc::UnboundedSender<Outgoing>,
     heard: &AtomicBool,
 ) -> io::Result<()> {
-    let mut running = JoinSet::new();
+    let (mut running, backlog) = (JoinSet::new(), Backlog::default());
     let mut reading_since = None;
     loop {
         let hear = || {
             heard.store(true, Relaxed);
             if reading_since.get_or_insert_with(Instant::now).elapsed() >= PROBE_WHILE_READING_EVERY {
                 reading_since = Some(Instant::now());
-                let _ = replies.send(frame::probe());
+                let _ = replies.send(frame::probe().into());
             }
         };
         let call = tokio::select! {
@@ -185,10 +202,10 @@ async fn answer(
             reading_since = None;
         }
         if call.kind == Kind::Probe {
-            let _ = replies.send(frame::probe());
+            let _ = replies.send(frame::probe().into());
             continue;
         }
-        let reply = router.begin(&call, caller)?;
+        let reply = router.begin(&call, caller, &backlog)?;
         let replies = (call.kind == Kind::Call).then(|| replies.clone());
         running.spawn(async move {
             let reply = reply.await;

@@ -124,3 +124,16 @@ async fn another_build_answers_the_portable_calls_that_it_knows_and_declines_the
         assert_eq!(peer.call(&echo(0, 1), PATIENT).await.unwrap_err().symptom, Symptom::Declined);
     }
 }
+
+#[tokio::test]
+async fn no_more_large_replies_are_made_while_many_are_unsent() {
+    use futures::FutureExt;
+
+    let (backlog, held) = (berth_rpc::Backlog::default(), std::sync::Arc::new(()));
+    let unsent = backlog.add(100 << 20, held.clone());
+    let mut short = std::pin::pin!(backlog.short());
+    assert!(short.as_mut().now_or_never().is_none());
+    drop(unsent);
+    short.await;
+    assert_eq!(std::sync::Arc::strong_count(&held), 1);
+}

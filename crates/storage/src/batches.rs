@@ -7,10 +7,12 @@ use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;
 use berth_types::{ColumnType, Error, Result};
 
+use crate::decoded::Values;
 use crate::gather::Gather;
 use crate::segment::schema_of;
 use crate::select::Rows;
 use crate::stored::slots::Columns;
+use crate::tally::Tally;
 
 const BATCH_ROWS: usize = 8192;
 /// A batch of long strings ends early. A top N keeps many whole batches alive, and reserves none of them.
@@ -26,7 +28,11 @@ pub(crate) struct Batches {
     rows_hint: usize,
     gathers: Vec<Gather>,
     gathered_rows: usize,
-    ready: VecDeque<Result<RecordBatch>>,
+    gathered_text_bytes: usize,
+    /// Each with its size.
+    ready: VecDeque<(Result<RecordBatch>, usize)>,
+    /// Of a row, without its text.
+    slots_bytes: usize,
     scratch: Vec<u32>,
 }
 
@@ -37,10 +43,12 @@ impl Batches {
         Batches {
             schema: schema_of(columns.iter().copied()),
             row_bytes: (!has_text).then_some(NUMBER_BYTES * columns.len().max(1) as u64),
+            slots_bytes: columns.iter().map(|(_, kind)| slot_bytes(*kind)).sum(),
             columns,
             rows_hint: rows_hint.min(BATCH_ROWS),
             gathers: Vec::new(),
             gathered_rows: 0,
+            gathered_text_bytes: 0,
             ready: VecDeque::new(),
             scratch: Vec::new(),
         }
@@ -50,7 +58,13 @@ impl Batches {
         self.columns.iter().for_each(|&(column, _)| columns.get(column).prefetch(rows));
     }
 
-    pub fn push(&mut self, columns: &Columns, mut rows: Rows) {
+    pub fn push(&mut self, columns: &Columns, mut rows: Rows, tally: &mut Tally) -> Result<()> {
+        // As if all strings were as long. A large one is alone in its row group.
+        let text_bytes = self.columns().map(|column| columns.get(column)).map(|it| match &it.values {
+            Values::Text { data, .. } => data.len() * rows.len() / it.rows.len().max(1),
+            _ => 0,
+        });
+        tally.add(text_bytes.sum::<usize>() + rows.len() * self.slots_bytes)?;
         while rows.len() > 0 {
             if self.gathered_rows == 0 {
                 self.gathers.extend(self.columns.iter().map(|&(_, kind)| Gather::new(kind, self.rows_hint)));
@@ -70,10 +84,21 @@ impl Batches {
             }
             rows = later;
             self.gathered_rows += count;
+            self.gathered_text_bytes = text_bytes;
             if self.gathered_rows == BATCH_ROWS || text_bytes >= BATCH_TEXT_BYTES {
                 self.finish();
             }
         }
+        Ok(())
+    }
+
+    /// Of all the rows that have not been taken.
+    pub fn bytes(&self) -> usize {
+        self.gathered_bytes() + self.ready.iter().map(|(_, bytes)| bytes).sum::<usize>()
+    }
+
+    fn gathered_bytes(&self) -> usize {
+        self.gathered_rows * self.slots_bytes + self.gathered_text_bytes
     }
 
     /// By their positions in the table.
@@ -100,15 +125,22 @@ impl Batches {
         if self.ready.is_empty() && self.gathered_rows > 0 {
             self.finish();
         }
-        self.ready.pop_front()
+        self.ready.pop_front().map(|(batch, _)| batch)
     }
 
     fn finish(&mut self) {
-        let rows = take(&mut self.gathered_rows);
-        self.rows_hint = rows;
+        let (bytes, rows) = (self.gathered_bytes(), take(&mut self.gathered_rows));
+        (self.rows_hint, self.gathered_text_bytes) = (rows, 0);
         let columns = self.gathers.drain(..).map(|gather| gather.finish(rows)).collect();
         let options = RecordBatchOptions::new().with_row_count(Some(rows));
         let batch = RecordBatch::try_new_with_options(self.schema.clone(), columns, &options);
-        self.ready.push_back(batch.map_err(Error::internal));
+        self.ready.push_back((batch.map_err(Error::internal), bytes));
+    }
+}
+
+fn slot_bytes(kind: ColumnType) -> usize {
+    match kind {
+        ColumnType::Text | ColumnType::Decimal { .. } => size_of::<u128>(),
+        _ => NUMBER_BYTES as usize,
     }
 }

@@ -48,6 +48,7 @@ mod slices;
 mod store;
 mod stored;
 mod sweep;
+mod tally;
 mod upkeep_memory;
 mod zone;
 

@@ -3,25 +3,42 @@
 //! If a producer is slow to answer, the reader also asks the query's coordinator to get the page for it: a *proxy
 //! fetch*. A page is named by its cursor, so asking twice is harmless.
 //!
+//! A reader reserves *room* for a page before it asks. If the page is larger it is told so, and asks again with more.
+//!
 //! Invariant: an input is complete only when every producer has sent its last page. Silence is never the end.
 
 use std::net::SocketAddr;
 use std::pin::pin;
+use std::sync::Weak;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use berth_exchange::{Buffer, Builder, Selection};
+use berth_exec::{FirstInLine, MEMORY_WAIT_MAX, QueryMemory, Transit};
 use berth_protocol::query::{Failure, Fetch, Page, ProxyFetch, Source};
-use berth_types::{Assignment, QueryId, SplitBy};
+use berth_rpc::{Backlog, Unsent};
+use berth_types::{Assignment, QueryId, Result, SplitBy, batch_bytes};
 use bytes::Bytes;
 use futures::future::{Either, select};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use tokio::sync::MutexGuard;
+use tokio::time::timeout;
 
+use crate::queries::Materialized;
 use crate::resources::Resources;
 
 /// Together these bound the rows that are on their way to one reader.
 pub const PAGE_BYTES: usize = 512 << 10;
 const SOURCES_AT_ONCE: usize = 24;
+/// Until it has seen larger pages, a reader divides this much room among its sources.
+const FIRST_ROOMS_BYTES: usize = 8 << 20;
+/// A page ends with the block that takes it past its size. Only a very long row makes it larger than this.
+const LIKELY_ROOM_BYTES_MAX: usize = 3 << 20;
+const ROOM_STEP_BYTES: usize = 256 << 10;
+/// With many sources, or on a node with nothing to spare. It does for a small query.
+const UNRESERVED_ROOM_BYTES: usize = 32 << 10;
+/// A page that is served is held in two forms at once: as Arrow, encoded, or in a frame.
+const PAGE_COPIES: usize = 2;
 /// When a producer has not answered for this long, the coordinator is asked as well. The first to bring the page wins.
 const PROXY_FETCH_AFTER: Duration = Duration::from_millis(600);
 /// After so many sources needed a proxy fetch, the trouble is at this end: it is cut off, or too starved to dial.
@@ -30,6 +47,7 @@ const PROXY_FETCHES_BEFORE_SUSPECTING_SELF: usize = 8;
 /// What one reader wants of one exchange.
 pub struct ReadRequest<'a> {
     pub query: QueryId,
+    pub memory: &'a QueryMemory,
     pub coordinator: SocketAddr,
     pub part: Option<(Assignment, SplitBy)>,
     pub materialized: &'a [Source],
@@ -38,10 +56,25 @@ pub struct ReadRequest<'a> {
     pub timeout: Duration,
 }
 
+/// Fills the buffer of one input. It cannot start again as a driver can, so it waits for memory.
+pub struct Intake {
+    builder: Builder,
+    held: Transit,
+}
+
+/// What a page holds from before it is asked for until it has been taken in.
+struct Room<'a> {
+    bytes: usize,
+    _held: Transit,
+    _turn: Option<(MutexGuard<'a, ()>, FirstInLine)>,
+}
+
 struct Reader<'a> {
     worker: &'a Resources,
     wanted: ReadRequest<'a>,
     proxied_sources: AtomicUsize,
+    /// The room that a page is likely to need.
+    likely_bytes: AtomicUsize,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -53,32 +86,80 @@ enum Path {
 }
 
 /// Succeeds only when every source has sent its last page.
-pub async fn collect(worker: &Resources, wanted: ReadRequest<'_>, into: &mut Builder) -> Result<(), Failure> {
+pub async fn collect(worker: &Resources, wanted: ReadRequest<'_>, into: &mut Intake) -> Result<(), Failure> {
     let (later, sooner) = wanted.materialized.split_at(wanted.first_source % wanted.materialized.len());
     let sources: Vec<Source> = [sooner, later].concat();
-    let reader = Reader { worker, wanted, proxied_sources: AtomicUsize::new(0) };
+    let likely_bytes = match FIRST_ROOMS_BYTES / sources.len() / ROOM_STEP_BYTES {
+        0 => UNRESERVED_ROOM_BYTES,
+        steps => LIKELY_ROOM_BYTES_MAX.min(steps * ROOM_STEP_BYTES),
+    };
+    let reader = Reader { worker, wanted, proxied_sources: 0.into(), likely_bytes: likely_bytes.into() };
     let mut pages =
         stream::iter(sources).flat_map_unordered(SOURCES_AT_ONCE, |source| reader.pages(source).boxed());
-    while let Some(page) = pages.try_next().await? {
-        if let Some(rows) = page {
-            into.push(berth_exchange::decode(rows)?)?;
+    while let Some((rows, _room)) = pages.try_next().await? {
+        if let Some(rows) = rows {
+            into.push(rows).await?;
         }
     }
     Ok(())
 }
 
-impl Reader<'_> {
-    fn pages(&self, source: Source) -> impl Stream<Item = Result<Option<Bytes>, Failure>> {
+impl Intake {
+    pub fn new(builder: Builder, memory: &QueryMemory) -> Intake {
+        Intake { builder, held: memory.transit() }
+    }
+
+    pub async fn push(&mut self, encoded: Bytes) -> Result<()> {
+        self.held.wait_for(self.builder.unbudgeted_bytes_with(encoded.len())).await?;
+        self.builder.push(berth_exchange::decode(encoded)?)?;
+        self.held.wait_for(self.builder.unbudgeted_bytes()).await
+    }
+
+    pub fn finish(self) -> Result<Buffer> {
+        self.builder.finish()
+    }
+}
+
+impl<'a> Reader<'a> {
+    fn pages(&self, source: Source) -> impl Stream<Item = Result<(Option<Bytes>, Room<'a>), Failure>> {
         let ReadRequest { query, ref part, .. } = self.wanted;
-        let first = Fetch { query, attempt: source.attempt, part: part.clone(), cursor: 0 };
+        let first = Fetch { query, attempt: source.attempt, part: part.clone(), cursor: 0, room_bytes: 0 };
         let suspects_itself = self.proxied_sources.load(Relaxed) >= PROXY_FETCHES_BEFORE_SUSPECTING_SELF;
         let path = if suspects_itself { Path::ProxyFetchOnce } else { Path::Direct };
         stream::try_unfold(Some((first, path)), move |next| async move {
-            let Some((fetch, path)) = next else { return Ok(None) };
-            let (page, path) =
-                self.page(source, &fetch, path).await.ok_or(Failure::Source(source.attempt))?;
-            Ok(Some((page.rows, page.next.map(|cursor| (Fetch { cursor, ..fetch }, path)))))
+            let Some((mut fetch, mut path)) = next else { return Ok(None) };
+            let mut room = self.likely_room();
+            loop {
+                fetch.room_bytes = room.bytes as u32;
+                let page;
+                (page, path) =
+                    self.page(source, &fetch, path).await.ok_or(Failure::Source(source.attempt))?;
+                if page.bytes <= fetch.room_bytes {
+                    let next = page.next.map(|cursor| (Fetch { cursor, ..fetch }, path));
+                    return Ok(Some(((page.rows, room), next)));
+                }
+                drop(room);
+                room = self.room_for(page.bytes as usize).await?;
+            }
         })
+    }
+
+    fn likely_room(&self) -> Room<'a> {
+        let (mut held, bytes) = (self.wanted.memory.transit(), self.likely_bytes.load(Relaxed));
+        let bytes = if held.resize_if_spare(bytes) { bytes } else { UNRESERVED_ROOM_BYTES };
+        Room { bytes, _held: held, _turn: None }
+    }
+
+    async fn room_for(&self, page_bytes: usize) -> Result<Room<'a>> {
+        let (mut held, bytes) = (self.wanted.memory.transit(), page_bytes.next_multiple_of(ROOM_STEP_BYTES));
+        self.likely_bytes.fetch_max(bytes.min(LIKELY_ROOM_BYTES_MAX), Relaxed);
+        if held.resize_if_spare(bytes) {
+            return Ok(Room { bytes, _held: held, _turn: None });
+        }
+        let turn = timeout(MEMORY_WAIT_MAX, self.worker.page_queue.lock()).await;
+        let turn = (turn.map_err(|_| held.refusal(bytes))?, self.wanted.memory.first_in_line());
+        held.wait_for(bytes).await?;
+        Ok(Room { bytes, _held: held, _turn: Some(turn) })
     }
 
     /// Also says which path to try first for the next page. It gives up only when both have failed.
@@ -116,8 +197,46 @@ impl Reader<'_> {
     }
 }
 
-pub fn serve(buffer: &Buffer, fetch: &Fetch) -> berth_types::Result<Page> {
+/// `None` if the output is gone. The page keeps its memory until it has been sent.
+pub async fn serve(
+    output: Weak<Materialized>,
+    fetch: Fetch,
+    memory: QueryMemory,
+    backlog: Backlog,
+) -> Result<Option<(Page, Unsent)>> {
+    // It gives its memory back sooner than anything that it could wait behind.
+    let (_first, mut held, mut wanted_bytes) = (memory.first_in_line(), memory.transit(), 0);
+    loop {
+        backlog.short().await;
+        if output.strong_count() > 0 {
+            held.wait_for(wanted_bytes).await?;
+        }
+        let Some(output) = output.upgrade() else { return Ok(None) };
+        let mut is_refused = false;
+        let hold = |bytes: usize| {
+            wanted_bytes = wanted_bytes.max(bytes);
+            is_refused = !held.try_resize(wanted_bytes);
+            if is_refused { Err(held.refusal(wanted_bytes)) } else { Ok(()) }
+        };
+        match page(&output.buffer, &fetch, hold) {
+            Err(_) if is_refused => held.shrink_to(0),
+            page => {
+                let page = page?;
+                let bytes = page.rows.as_ref().map_or(0, Bytes::len);
+                held.shrink_to(PAGE_COPIES * bytes);
+                return Ok(Some((page, backlog.add(bytes, held))));
+            }
+        }
+    }
+}
+
+fn page(buffer: &Buffer, fetch: &Fetch, mut hold: impl FnMut(usize) -> Result<()>) -> Result<Page> {
     let selection = fetch.part.as_ref().map(|(assignment, split_by)| Selection::new(assignment, split_by));
-    let page = buffer.page(selection.as_ref(), fetch.cursor, PAGE_BYTES)?;
-    Ok(Page { rows: page.rows.as_ref().map(berth_exchange::encode).transpose()?, next: page.next })
+    let page = buffer.page_within(selection.as_ref(), fetch.cursor, PAGE_BYTES, &mut hold)?;
+    let bytes = page.rows.as_ref().map_or(0, batch_bytes) as u32;
+    if bytes > fetch.room_bytes {
+        return Ok(Page { next: Some(fetch.cursor), bytes, rows: None });
+    }
+    hold(PAGE_COPIES * bytes as usize)?;
+    Ok(Page { next: page.next, bytes, rows: page.rows.as_ref().map(berth_exchange::encode).transpose()? })
 }

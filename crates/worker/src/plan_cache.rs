@@ -8,9 +8,12 @@ use std::sync::Arc;
 use berth_exec::FragmentPlan;
 use berth_types::{Error, Program, Result};
 use bytes::Bytes;
+use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
 const PLANS_MAX: usize = 512;
+/// No query counts these.
+const CACHED_BYTES_MAX: usize = 16 << 20;
 /// Larger ones carry their data with them, as `VALUES` does, and are not seen twice.
 const PLAN_BYTES_MAX: usize = 64 << 10;
 
@@ -20,11 +23,20 @@ pub struct Prepared {
 }
 
 /// Keyed by the whole encoding, so that no collision can run the wrong plan.
-pub struct PlanCache(Cache<Bytes, Arc<FragmentPlan>>);
+pub struct PlanCache(Cache<Bytes, Arc<FragmentPlan>, Size>);
+
+#[derive(Clone)]
+struct Size;
+
+impl Weighter<Bytes, Arc<FragmentPlan>> for Size {
+    fn weight(&self, encoded: &Bytes, plan: &Arc<FragmentPlan>) -> u64 {
+        (2 * encoded.len() + plan.structure_bytes()) as u64
+    }
+}
 
 impl PlanCache {
     pub fn new() -> PlanCache {
-        PlanCache(Cache::new(PLANS_MAX))
+        PlanCache(Cache::with_weighter(PLANS_MAX, CACHED_BYTES_MAX as u64, Size))
     }
 
     pub fn prepare(&self, encoded_program: &[u8]) -> Result<Prepared> {

@@ -1,4 +1,5 @@
-//! What each query has on this worker, under its coordinator's lease. Dropping it stops and frees it all.
+//! What each query has on this worker, under its coordinator's lease. Dropping it stops and frees it all, which
+//! is never done under the lock.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -98,24 +99,26 @@ impl Queries {
     pub fn abort(&self, query: QueryId, attempt: AttemptId) {
         let mut leases = self.leases.lock();
         let Some(entered) = leases.get(query) else { return };
-        entered.attempts.remove(&attempt);
+        let _ended = entered.attempts.remove(&attempt);
         // So that a query whose outputs all went back in replies needs no message to release it.
         if entered.attempts.is_empty() {
             leases.vacate(query);
         }
+        drop(leases);
     }
 
     pub fn release(&self, query: QueryId) {
-        self.leases.lock().release(self.began.elapsed(), query);
+        let _ended = self.leases.lock().release(self.began.elapsed(), query);
     }
 
     pub fn renew(&self, renew: Renew) {
-        self.leases.lock().renew(self.began.elapsed(), renew);
+        let _ended = self.leases.lock().renew(self.began.elapsed(), renew);
     }
 
     /// How many queries were freed.
     pub fn expire(&self) -> usize {
-        self.leases.lock().expire(self.began.elapsed()).len()
+        let ended = self.leases.lock().expire(self.began.elapsed());
+        ended.len()
     }
 }
 

@@ -21,6 +21,8 @@ pub struct Resources {
     pub metrics: Metrics,
     /// Drivers that wait for other queries to give memory back queue on this.
     pub memory_queue: tokio::sync::Mutex<()>,
+    /// Pages for which there is no memory to spare are fetched one at a time, so that some is left to serve them.
+    pub page_queue: tokio::sync::Mutex<()>,
     /// Whether the process has grown well past its limits, by what the kernel says.
     pub is_overgrown: fn() -> bool,
 }

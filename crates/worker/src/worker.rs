@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use berth_exec::{Memory, Profile};
+use berth_exec::{Memory, Profile, Transit};
 use berth_protocol::members::ListViews;
 use berth_protocol::query::{
     Abort, Done, Failure, Fetch, Page, Release, Renewal, Report, Run, Usage, WorkerLoad,
 };
 use berth_replication::Replicas;
-use berth_rpc::{Network, Router, Server};
+use berth_rpc::{Backlog, Network, Router, Server, Unsent};
 use berth_scheduler::tuning::lease::RENEW_EVERY;
 use berth_storage::DiskAccount;
 use berth_telemetry::gauge;
@@ -20,7 +20,7 @@ use berth_types::{Code, Incarnation, Result};
 use prometheus_client::registry::Registry;
 use tokio::sync::watch;
 
-use crate::attempt::{Attempt, AttemptOutput, Finished};
+use crate::attempt::{self, Attempt, AttemptOutput, Finished};
 use crate::cpu::Cpu;
 use crate::fetch;
 use crate::listing::{Entry, Kind, Listing};
@@ -141,6 +141,13 @@ impl Worker {
         gauge(&mut registry, "berth_query_memory_bytes", "Memory reserved by queries", move || {
             used.used_bytes().saturating_sub(cached.bytes()) as f64
         });
+        let used = memory.clone();
+        gauge(
+            &mut registry,
+            "berth_transit_bytes",
+            "Memory of queries' plans, and of rows on their way",
+            move || used.transit_bytes() as f64,
+        );
         let cached = partials.clone();
         gauge(&mut registry, "berth_partials_bytes", "Memory of cached partial aggregates", move || {
             cached.bytes() as f64
@@ -159,6 +166,7 @@ impl Worker {
             spill_disk,
             metrics,
             memory_queue: Default::default(),
+            page_queue: Default::default(),
             is_overgrown,
         };
         Ok(Worker {
@@ -179,7 +187,7 @@ impl Worker {
         let worker = self.clone();
         router.on(move |run: Run| worker.run(run));
         let worker = self.clone();
-        router.on(move |fetch: Fetch| worker.clone().fetch(fetch));
+        router.on_large(move |fetch: Fetch, backlog| worker.clone().fetch(fetch, backlog.clone()));
         let queries = self.queries.clone();
         router.on(move |Abort { query, attempt }| {
             queries.abort(query, attempt);
@@ -219,12 +227,18 @@ impl Worker {
             }
             false => None,
         };
-        let worker = self.clone();
+        let (worker, coordinator) = (self.clone(), run.query.coordinator);
+        let admitted = registration
+            .ok_or_else(|| self.refusal("has too many instances, or the query has ended"))
+            .and_then(|registration| {
+                Ok((attempt::admit(&run, &registration.shared.memory)?, run, registration))
+            });
         async move {
-            let coordinator = run.query.coordinator;
-            let outcome = match registration {
-                Some(registration) => worker.attempt(run, registration, memory_bytes_max).await,
-                None => Err(worker.refusal("has too many instances, or the query has ended")),
+            let outcome = match admitted {
+                Ok((orders, run, registration)) => {
+                    worker.attempt(run, orders, registration, memory_bytes_max).await
+                }
+                Err(refusal) => Err(refusal),
             };
             Report { outcome, load: worker.load(coordinator) }
         }
@@ -233,6 +247,7 @@ impl Worker {
     async fn attempt(
         self: &Arc<Self>,
         run: Run,
+        orders: Transit,
         registration: Registration,
         memory_bytes_max: u64,
     ) -> Result<Done, Failure> {
@@ -257,6 +272,7 @@ impl Worker {
             streams_us: AtomicU64::new(0),
             partials: Default::default(),
             _listed: self.listing.add(entry),
+            orders: orders.into(),
             run,
         });
         let ended = attempt
@@ -299,14 +315,18 @@ impl Worker {
         Ok(Done { output_stats, inline, cursors, usage, operators })
     }
 
-    async fn fetch(self: Arc<Self>, fetch: Fetch) -> Option<Page> {
-        let materialized = self.queries.materialized(fetch.query, fetch.attempt)?;
-        let page = self
-            .resources
-            .cpu
-            .spawn(materialized.account.clone(), async move { fetch::serve(&materialized.buffer, &fetch) })
-            .await;
-        page.ok()?.inspect_err(|error| tracing::warn!(%error, "a materialized output cannot be read")).ok()
+    async fn fetch(self: Arc<Self>, fetch: Fetch, backlog: Backlog) -> (Option<Page>, Option<Unsent>) {
+        let Some(materialized) = self.queries.materialized(fetch.query, fetch.attempt) else {
+            return (None, None);
+        };
+        // A page that waits must not keep the output of a query that has ended.
+        let (account, output) = (materialized.account.clone(), Arc::downgrade(&materialized));
+        drop(materialized);
+        let serving = fetch::serve(output, fetch, self.memory.query(0), backlog);
+        let served = self.resources.cpu.spawn(account, serving).await.flatten();
+        let served =
+            served.inspect_err(|error| tracing::warn!(%error, "a materialized output cannot be read"));
+        served.ok().flatten().unzip()
     }
 
     fn refusal(&self, why: &str) -> Failure {

@@ -118,7 +118,7 @@ impl QueryExecution {
             page_bytes = page_bytes.max(mean_bytes);
             for &cursor in cursors {
                 let (holder, compute) = (coordinator.fleet.peer(holder), coordinator.compute.clone());
-                let fetch = Fetch { query: self.live.id, attempt, part: None, cursor };
+                let fetch = Fetch { query: self.live.id, attempt, part: None, cursor, room_bytes: u32::MAX };
                 let (inexact, mut charge) = (inexact.clone(), self.quota.empty_charge());
                 let fetching = async move {
                     charge.grow(excess(mean_bytes))?;

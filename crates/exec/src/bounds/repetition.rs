@@ -11,7 +11,7 @@ use berth_sql::bounds::sizes::{self, SLOT_BYTES};
 use datafusion::error::Result;
 use datafusion::physical_expr::PhysicalExpr;
 
-use super::expansion::{PORTION_BYTES_MAX, copy_bytes};
+use super::expansion::{LONG_TEXT_BYTES, PORTION_BYTES_MAX, copy_bytes};
 
 /// Whether any of `values` could fill so many rows, and be small beside a portion.
 pub(crate) fn are_cheap_to_repeat(values: &ArrayRef, rows: usize) -> bool {
@@ -35,7 +35,17 @@ pub(crate) fn take(column: &ArrayRef, picked: &UInt32Array) -> Result<ArrayRef> 
     if !sizes::is_copied_whole(column.data_type()) {
         return Ok(arrow::compute::take(column, picked, None)?);
     }
-    let bytes = picked.iter().flatten().map(|row| sizes::bytes(column, row as usize..row as usize + 1)).sum();
+    // To measure an array takes as long as it has items.
+    let (mut bytes, mut last) = (0, (None, 0));
+    for row in picked.iter().flatten() {
+        if last.0 != Some(row) {
+            last = (Some(row), sizes::bytes(column, row as usize..row as usize + 1));
+            if last.1 > LONG_TEXT_BYTES {
+                meter::check()?;
+            }
+        }
+        bytes += last.1;
+    }
     meter::admit(bytes, bytes as f64)?;
     let copies = arrow::compute::take(&compacted(column)?, picked, None)?;
     meter::hold(Some(&copies), bytes, 0)?;

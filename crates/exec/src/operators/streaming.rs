@@ -9,6 +9,7 @@ use arrow::datatypes::{Schema, SchemaRef};
 use berth_types::RuntimeFilter;
 use datafusion::common::cast::as_boolean_array;
 use datafusion::error::Result;
+use datafusion::physical_expr::expressions::Column;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::fast_paths::with_fast_paths;
@@ -20,6 +21,7 @@ use super::{
 use crate::bounds::expansion::portions;
 use crate::encoding::{EncodedExpr, Functions, nameless};
 use crate::slicing::{in_slices, repeats_columns};
+use crate::waiting::computed_bytes;
 
 struct Filter {
     input: Arc<dyn Operator>,
@@ -84,7 +86,8 @@ impl Operator for Filter {
             [self.runtime_filters.clone(), push_down(&runtime_filters, |column| Some(self.kept[column]))]
                 .concat();
         let input = self.input.clone().start(run, runtime_filters);
-        in_slices(input, move |rows| self.apply(rows)).try_filter_map(|rows| ready(Ok(rows))).boxed()
+        let kept = in_slices(input, move |rows| self.apply(rows)).try_filter_map(|rows| ready(Ok(rows)));
+        run.waiting.count_picked(kept).boxed()
     }
 }
 
@@ -113,9 +116,13 @@ impl Operator for Projection {
             push_down(&runtime_filters, |column| column_of(&self.values[column], self.input.schema()));
         let input = self.input.clone().start(run, runtime_filters);
         let repeats_columns = self.repeats_columns;
-        let apply =
-            move |rows: &RecordBatch| batch(&self.schema, evaluate_all(&self.values, rows)?, rows.num_rows());
-        let output = in_slices(input, apply);
+        let apply = move |rows: &RecordBatch| {
+            let columns = evaluate_all(&self.values, rows)?;
+            let computed = columns.iter().zip(&self.values).filter(|(_, value)| !value.is::<Column>());
+            let bytes = computed_bytes(computed.map(|(column, _)| column), rows);
+            Ok((batch(&self.schema, columns, rows.num_rows())?, bytes))
+        };
+        let output = run.waiting.count(in_slices(input, apply));
         if repeats_columns { portions(output).boxed() } else { output.boxed() }
     }
 }

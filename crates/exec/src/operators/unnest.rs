@@ -69,7 +69,7 @@ impl Operator for Unnest {
             }
             Ok(())
         });
-        portions(rows).boxed()
+        portions(run.waiting.count_picked(rows)).boxed()
     }
 }
 

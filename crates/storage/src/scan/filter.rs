@@ -24,6 +24,7 @@ use crate::segment::directory::Directory;
 use crate::select::{Rows, Selection, overlap};
 use crate::stored::slots::{Columns, Wanted};
 use crate::stored::{Group, Segment};
+use crate::tally::Tally;
 use crate::zone::Zone;
 
 /// The search looks this far to each side of its guess first.
@@ -266,7 +267,12 @@ impl Filter {
     }
 
     /// Reads the row groups that are all in the cache, and returns the others.
-    pub fn read_cached<'a>(&mut self, mut window: Window<'a>, batches: &mut Batches) -> Window<'a> {
+    pub fn read_cached<'a>(
+        &mut self,
+        mut window: Window<'a>,
+        batches: &mut Batches,
+        tally: &mut Tally,
+    ) -> Result<Window<'a>> {
         for &(part, index) in &window {
             let chunks = part.segment.group(index).resident_directory().map_or(&[][..], |it| &it.chunks);
             self.limits.iter().filter_map(|(column, _)| chunks.get(*column)).for_each(prefetch);
@@ -300,8 +306,8 @@ impl Filter {
                 }
             }
         }
-        self.gather(&mut visits, batches);
-        misses
+        self.gather(&mut visits, batches, tally)?;
+        Ok(misses)
     }
 
     /// Its rows are a guess until they are narrowed.
@@ -323,7 +329,7 @@ impl Filter {
         self.checks.sort_by_key(Check::turn);
     }
 
-    fn gather(&mut self, visits: &mut [Visit], batches: &mut Batches) {
+    fn gather(&mut self, visits: &mut [Visit], batches: &mut Batches, tally: &mut Tally) -> Result<()> {
         self.begin_window();
         for visit in visits.iter_mut() {
             self.narrow(visit, Some(0..visit.group.rows));
@@ -339,7 +345,7 @@ impl Filter {
             }
         }
         visits.iter_mut().for_each(|visit| visit.drop_deleted(&mut self.picks));
-        visits.iter().for_each(|visit| batches.push(&visit.columns, visit.rows.rows(&self.picks)));
+        visits.iter().try_for_each(|visit| batches.push(&visit.columns, visit.rows.rows(&self.picks), tally))
     }
 
     /// What the check whose turn it is will read, or after the last one, what is copied.

@@ -36,6 +36,7 @@ use crate::select::{Rows, Selection, overlap};
 use crate::stored::Segment;
 use crate::stored::cache::{Cache, Draws};
 use crate::stored::pages::Pages;
+use crate::tally::Tally;
 
 type OwnColumns = Vec<(usize, Decoded)>;
 
@@ -43,6 +44,7 @@ type OwnColumns = Vec<(usize, Decoded)>;
 pub(super) struct Reader {
     pub cache: Arc<Cache>,
     pub account: Arc<DiskAccount>,
+    pub tally: Tally,
     last_opened: LastOpened,
     draws: Draws,
     /// These two spare each miss an allocation.
@@ -55,6 +57,8 @@ pub(super) struct Reader {
 
 #[derive(Default)]
 pub(super) struct Miss {
+    /// Its pages, those that it has asked for, and its columns.
+    pub held_bytes: usize,
     group: usize,
     /// Those of its rows that indexes leave.
     indexed_rows: Range<usize>,
@@ -96,6 +100,7 @@ impl Reader {
             spare_bytes: Vec::new(),
             cache,
             account: Arc::default(),
+            tally: Tally::default(),
             last_opened: LastOpened::default(),
             read_bytes: 0,
             decoded_columns: 0,
@@ -274,7 +279,7 @@ impl Step<'_> {
         visit.drop_deleted(&mut filter.picks);
         if visit.rows.len() > 0 {
             ready!(self.load(visit, filter, batches.columns()))?;
-            batches.push(&visit.columns, visit.rows.rows(&filter.picks));
+            batches.push(&visit.columns, visit.rows.rows(&filter.picks), &mut self.reader.tally)?;
         }
         Poll::Ready(Ok(None))
     }
@@ -293,7 +298,9 @@ impl Step<'_> {
         let lacking =
             columns.clone().filter(|column| is_stored(*column) && visit.columns.find(*column).is_none());
         for run in self.pages.lacking(segment.form, directory, lacking, &rows) {
-            let read = self.reader.read(&segment.place.lock(), directory.bytes_of(run.clone()));
+            let range = directory.bytes_of(run.clone());
+            self.reader.tally.add((range.end - range.start) as usize)?;
+            let read = self.reader.read(&segment.place.lock(), range);
             match read {
                 Ok(bytes) => self.pages.add(segment, directory, run, bytes)?,
                 Err(reply) => self.replies.push((Some(run), reply)),
@@ -305,10 +312,17 @@ impl Step<'_> {
         for column in columns {
             if visit.columns.find(column).is_none() {
                 self.reader.decoded_columns += u64::from(is_stored(column));
+                let text_bytes = if is_stored(column) {
+                    self.pages.text_bytes(segment, directory, column, &rows)
+                } else {
+                    0
+                };
+                self.reader.tally.add(text_bytes)?;
                 let decoded = match is_stored(column) {
                     true => self.pages.decode(segment, directory, column, &rows)?,
                     false => filter.missing(column, rows.span())?,
                 };
+                self.reader.tally.add(decoded.bytes().saturating_sub(text_bytes))?;
                 visit.columns.add(column, decoded);
             }
             if self.is_admitted || visit.columns.is_cached(column) {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use arrow::array::RecordBatch;
-use berth_types::{Result, RuntimeFilter, Scan, SkewSplit, TableId};
+use berth_types::{Code, Result, RuntimeFilter, Scan, SkewSplit, TableId};
 use smallvec::SmallVec;
 
 use self::filter::Filter;
@@ -29,13 +29,15 @@ use crate::prefetch::prefetch;
 use crate::{Contents, DiskAccount, Part, Store};
 
 const WINDOW_GROUPS: usize = 16;
-/// A window of large row groups ends early. Its batches wait to be taken, and no query has reserved them.
+/// A window of large row groups ends early.
 const WINDOW_BYTES: u64 = 3 << 20;
 /// Until a top N has a cutoff, all that is read is copied out.
 const FIRST_WINDOW_BYTES: u64 = 64 << 10;
-/// No window is begun while this much waits for the disk. Nobody has reserved that either.
+/// No window is begun while this much waits for the disk.
 const WAITING_GROUPS_MAX: usize = 32;
 const WAITING_BYTES_MAX: u64 = 4 << 20;
+/// Those sizes are guessed from means. While a scan really holds more than this, it begins no further miss.
+const HELD_BYTES_MAX: usize = 12 << 20;
 /// With more, an index is not asked.
 const LOOKUP_KEYS_MAX: usize = 1024;
 /// A scan that finds no rows gives its thread back after it has decoded from this many.
@@ -64,6 +66,8 @@ struct Reading {
     listings: Vec<Listing>,
     /// Oldest first, each with about what it reads.
     waiting: VecDeque<(Part, Miss, u64)>,
+    /// Those of the last window that have not been begun.
+    deferred: VecDeque<(Part, Miss)>,
 }
 
 /// Those to read, of a list that scans share: counting a reference to each would be a cache miss for each.
@@ -106,6 +110,7 @@ impl Store {
                 is_looked_up: false,
                 listings: Vec::new(),
                 waiting: VecDeque::new(),
+                deferred: VecDeque::new(),
             }
         });
         Scanner {
@@ -128,6 +133,15 @@ impl Scanner {
     pub fn charged_to(mut self, account: Arc<DiskAccount>) -> Scanner {
         if let Some(reading) = &mut self.reading {
             reading.reader.account = account;
+        }
+        self
+    }
+
+    /// Tells `hold` how much the scan is about to hold in all, with the last batch that it gave. A refusal is out of
+    /// memory, and ends the scan.
+    pub fn within(mut self, hold: impl FnMut(usize) -> Result<()> + Send + 'static) -> Scanner {
+        if let Some(reading) = &mut self.reading {
+            reading.reader.tally.hold = Some(Box::new(hold));
         }
         self
     }
@@ -200,6 +214,7 @@ impl Reading {
         position: &mut Position,
         context: &mut Context,
     ) -> Poll<Result<()>> {
+        self.settle()?;
         if !self.is_looked_up {
             ready!(self.look_up(store, buckets, context));
         }
@@ -213,7 +228,11 @@ impl Reading {
             }
             let waiting_bytes: u64 = self.waiting.iter().map(|(.., bytes)| bytes).sum();
             let may_go_ahead = self.waiting.len() < WAITING_GROUPS_MAX && waiting_bytes < WAITING_BYTES_MAX;
-            if may_go_ahead && buckets.get(position.bucket).is_some() {
+            let may_begin = self.reader.tally.bytes() <= HELD_BYTES_MAX || self.waiting.is_empty();
+            if may_begin && let Some((part, miss)) = self.deferred.pop_front() {
+                self.run(store, &part, miss)?;
+                rows_decoded += (part.rows / part.groups) as usize;
+            } else if may_begin && may_go_ahead && buckets.get(position.bucket).is_some() {
                 ready!(self.poll_listings(store, context))?;
                 let Some(window) = position.advance(buckets, self) else {
                     let parts = buckets.parts_from(position.bucket);
@@ -224,13 +243,16 @@ impl Reading {
                     continue;
                 };
                 window.iter().try_for_each(|(part, _)| self.filter.check_types(&part.segment))?;
-                for (part, group) in self.filter.read_cached(window, &mut self.batches) {
+                let misses = self.filter.read_cached(window, &mut self.batches, &mut self.reader.tally)?;
+                self.settle()?;
+                for (part, group) in misses {
                     let lookups = self.lookups.as_deref().unwrap_or_default();
-                    self.run(
-                        store,
-                        part,
-                        Miss::new(group, rows_left(lookups, part, part.segment.group(group))),
-                    )?;
+                    let miss = Miss::new(group, rows_left(lookups, part, part.segment.group(group)));
+                    if self.reader.tally.bytes() > HELD_BYTES_MAX {
+                        self.deferred.push_back((part.clone(), miss));
+                        continue;
+                    }
+                    self.run(store, part, miss)?;
                     rows_decoded += (part.rows / part.groups) as usize;
                 }
             } else if self.waiting.is_empty() {
@@ -282,14 +304,23 @@ impl Reading {
     }
 
     fn run(&mut self, store: &Store, part: &Part, mut miss: Miss) -> Result<()> {
+        let bytes_before = self.reader.tally.bytes();
         match miss.run(part, &mut self.filter, &mut self.batches, &mut self.reader) {
-            Poll::Ready(outcome) => outcome.inspect_err(|error| store.quarantine(&part.segment, error)),
+            Poll::Ready(Err(error)) if error.code == Code::OutOfMemory => return Err(error),
+            Poll::Ready(outcome) => outcome.inspect_err(|error| store.quarantine(&part.segment, error))?,
             Poll::Pending => {
+                miss.held_bytes += self.reader.tally.bytes() - bytes_before;
                 let bytes = self.filter.share_of(&part.segment, part.segment.length());
                 self.waiting.push_back((part.clone(), miss, bytes));
-                Ok(())
             }
         }
+        self.settle()
+    }
+
+    /// Gives back what was held only for a step, or for a batch that has been taken.
+    fn settle(&mut self) -> Result<()> {
+        let waiting_bytes: usize = self.waiting.iter().map(|(_, miss, _)| miss.held_bytes).sum();
+        self.reader.tally.set(self.batches.bytes() + waiting_bytes)
     }
 
     /// The oldest miss that has all that it asked the disk for.

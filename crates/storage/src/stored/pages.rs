@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use arrow::array::ArrayRef;
-use berth_types::{Error, Result};
+use berth_types::{ColumnType, Error, Result};
 use smallvec::SmallVec;
 
 use super::Segment;
@@ -119,6 +119,17 @@ impl Pages {
             }
         };
         decoded.ok_or_else(|| Error::internal("a column is not encoded as this build would have"))
+    }
+
+    /// The text that [`Pages::decode`] will make. Only a Parquet file can have much.
+    pub fn text_bytes(&self, segment: &Segment, directory: &Directory, column: usize, rows: &Rows) -> usize {
+        if segment.form != Form::Parquet || segment.shape.kinds[column] != ColumnType::Text {
+            return 0;
+        }
+        let data = directory.data_pages(column, rows.span()).filter(|(_, own)| rows.has_any_of(own));
+        let pages = directory.dictionary_page(column).into_iter().chain(data.map(|(page, _)| page));
+        let pages = pages.filter_map(|page| self.find(directory, page));
+        pages.map(parquet::decode::uncompressed_bytes).sum::<u64>() as usize
     }
 
     pub fn decode_to_arrow(

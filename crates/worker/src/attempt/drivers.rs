@@ -17,8 +17,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use arrow::array::RecordBatch;
 use berth_exchange::{Buffer, Builder, Router, Selection};
-use berth_exec::{Batches, Partitions, Request, RunContext};
+use berth_exec::{Batches, MEMORY_WAIT_MAX, Partitions, Request, RunContext, Transit};
 use berth_types::{
     Assignment, Bucket, Code, Input, Result, RuntimeFilter, Scan, SkewSplit, SplitBy, batch_bytes,
 };
@@ -34,8 +35,8 @@ use crate::plan_cache::Prepared;
 const FIRST_MORSEL_BYTES: u64 = 1 << 20;
 /// So a scan that has a range is taken to keep one row in this many.
 const ROWS_FOR_EACH_IN_RANGE: u64 = 8;
-/// How long an attempt waits for other queries to give memory back, before its query is refused as busy.
-const MEMORY_WAIT_MAX: Duration = Duration::from_secs(20);
+/// A row must fit in one message, with the rest of its page.
+const ROW_BYTES_MAX: usize = berth_rpc::FRAME_BYTES_MAX - (12 << 20);
 /// The attempt at the head of the queue may run for long, so the others try again this often.
 const MEMORY_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 const MEMORY_RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -48,7 +49,8 @@ pub(super) struct Drivers {
     is_only_driver: bool,
     partitions_in_first_morsel: usize,
     router: Arc<Router>,
-    output: Mutex<Option<Builder>>,
+    /// With what it holds beyond its budget.
+    output: Mutex<Option<(Builder, Transit)>>,
     output_rows: AtomicU64,
     /// Drivers that are stopped end a little later, and until then their memory is not free.
     _beside_others: Option<OwnedRwLockReadGuard<()>>,
@@ -82,7 +84,10 @@ pub(super) async fn run(
             partitions_in_first_morsel,
             router: router.clone(),
             output_rows: AtomicU64::new(0),
-            output: Mutex::new(Some(attempt.builder(program.output.partitions().is_some()))),
+            output: Mutex::new(Some((
+                attempt.builder(program.output.partitions().is_some()),
+                attempt.memory.transit(),
+            ))),
             _beside_others,
         })
     };
@@ -111,7 +116,8 @@ async fn run_alone<F: Future<Output = Result<Buffer>>>(
         }
         match first_in_queue {
             None => {
-                first_in_queue = timeout(MEMORY_QUEUE_TIMEOUT, attempt.worker.memory_queue.lock()).await.ok()
+                let turn = timeout(MEMORY_QUEUE_TIMEOUT, attempt.worker.memory_queue.lock()).await;
+                first_in_queue = turn.ok().map(|turn| (attempt.memory.first_in_line(), turn));
             }
             Some(_) => sleep(MEMORY_RETRY_PAUSE.max(began.elapsed() / 8)).await,
         }
@@ -130,7 +136,7 @@ impl Drivers {
                 .map(|assignment| worker.cpu.spawn(account.clone(), self.clone().run(assignment)));
             running.buffer_unordered(threads).map(Result::flatten).try_collect::<()>().await?;
         }
-        let output = self.output.lock().take().expect("the output is taken once");
+        let (output, _held) = self.output.lock().take().expect("the output is taken once");
         output.finish()
     }
 
@@ -169,11 +175,28 @@ impl Drivers {
         while self.output_rows.load(Relaxed) < rows_max
             && let Some(batch) = batches.try_next().await?
         {
-            let routed = self.router.route(&batch)?;
-            self.output_rows.fetch_add(batch.num_rows() as u64, Relaxed);
-            self.output.lock().as_mut().expect("drivers end before the output is taken").push(routed)?;
+            self.write(&batch)?;
         }
         Ok(())
+    }
+
+    fn write(&self, batch: &RecordBatch) -> Result<()> {
+        // A plan gives so much at once only in a single row.
+        let bytes = batch_bytes(batch);
+        if bytes > ROW_BYTES_MAX {
+            return Err(Code::OutOfMemory.error(format!(
+                "a row of {} MiB is more than the {} MiB that can pass between nodes: select fewer columns",
+                bytes >> 20,
+                ROW_BYTES_MAX >> 20
+            )));
+        }
+        let routed = self.router.route(batch)?;
+        self.output_rows.fetch_add(batch.num_rows() as u64, Relaxed);
+        let mut output = self.output.lock();
+        let (builder, held) = output.as_mut().expect("drivers end before the output is taken");
+        held.resize(builder.unbudgeted_bytes_with(bytes))?;
+        builder.push(routed)?;
+        held.resize(builder.unbudgeted_bytes())
     }
 
     pub fn input(
@@ -231,9 +254,13 @@ impl Drivers {
                     false => &SplitBy::Repeat,
                 };
                 let selection = (!is_everything).then(|| Selection::new(assignment, split_by));
-                stream::iter(rows.clone().read(selection)).map_ok(berth_exchange::without_partitions).boxed()
+                stream::iter(rows.clone().read_within(selection, self.attempt.hold()))
+                    .map_ok(berth_exchange::without_partitions)
+                    .boxed()
             }
-            (LocalInput::Rows(rows), _) => stream::iter(rows.clone().read(None)).boxed(),
+            (LocalInput::Rows(rows), _) => {
+                stream::iter(rows.clone().read_within(None, self.attempt.hold())).boxed()
+            }
             (LocalInput::Buckets(..) | LocalInput::View(_), _) => {
                 unreachable!("buckets are read for scans alone")
             }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use berth_exchange::{Budget, Buffer, Builder, Storage};
-use berth_exec::{Profile, QueryMemory, Reservation};
+use berth_exec::{Profile, QueryMemory, Reservation, Transit};
 use berth_protocol::query::{Failure, InputSource, Job, OutputStats, Run};
 use berth_storage::{Contents, DiskAccount, Scanner};
 use berth_telemetry::thread_cpu_time;
@@ -42,6 +42,8 @@ const DRIVER_MEMORY_BYTES_MIN: u64 = 16 << 20;
 const BYTES_FOR_EACH_VALUE: u64 = 12;
 /// A reader takes in full pages at about this rate. CPU time beyond that is put down to the number of streams.
 const COLLECTED_BYTES_A_US: u64 = 500;
+/// Of a plan's constants: in the message, in the program, as literals, and as the set that an `IN` searches.
+const PLAN_COPIES: usize = 4;
 
 /// One run of a fragment over an assignment, from the coordinator's [`Run`] until its output is complete.
 pub struct Attempt {
@@ -58,6 +60,8 @@ pub struct Attempt {
     pub streams_us: AtomicU64,
     pub partials: Mutex<PartialCounts>,
     pub _listed: Listed,
+    /// For `run`, and the plan that is made of it.
+    pub orders: tokio::sync::Mutex<Transit>,
 }
 
 pub struct Finished {
@@ -80,12 +84,31 @@ enum LocalInput {
     Rows(Arc<Buffer>),
 }
 
+/// Reserves for a message that has arrived. If its plan must wait for memory, the message may wait only in memory that
+/// is spare, or those that wait would hold all that they wait for.
+pub fn admit(run: &Run, memory: &QueryMemory) -> Result<Transit> {
+    let (mut orders, bytes) = (memory.transit(), orders_bytes(run, PLAN_COPIES));
+    match orders.try_resize(bytes) || orders.resize_if_spare(orders_bytes(run, 1)) {
+        true => Ok(orders),
+        false => Err(orders.refusal(bytes)),
+    }
+}
+
+fn orders_bytes(run: &Run, plan_copies: usize) -> usize {
+    let input_bytes = run.input_sources.iter().map(|source| match source {
+        InputSource::Heads(heads) => size_of_val(&heads[..]),
+        InputSource::Rows { inline, .. } => inline.iter().map(Bytes::len).sum(),
+    });
+    let plan_bytes = if let Job::Fragment(program) = &run.job { program.len() } else { 0 };
+    plan_copies * plan_bytes + input_bytes.sum::<usize>()
+}
+
 impl Attempt {
     pub async fn finish(self: Arc<Self>) -> Result<Finished, Failure> {
         let mut is_result = false;
         let (buffer, received, drivers) = match &self.run.job {
             Job::Fragment(program) => {
-                let prepared = Arc::new(self.worker.plan_cache.prepare(program)?);
+                let prepared = Arc::new(self.prepare(program).await?);
                 is_result = prepared.program.output == Output::Result;
                 self.run_plan(prepared).await?
             }
@@ -112,6 +135,24 @@ impl Attempt {
             ),
         };
         Ok(Finished { output_stats, output, drivers, is_result })
+    }
+
+    async fn prepare(&self, program: &[u8]) -> Result<Prepared> {
+        let (mut orders, mut structure_bytes) = (self.orders.lock().await, 0);
+        let bytes = orders_bytes(&self.run, PLAN_COPIES);
+        loop {
+            if !orders.try_resize(bytes + structure_bytes) {
+                let message_bytes = orders_bytes(&self.run, 1);
+                orders.shrink_to(message_bytes);
+                orders.wait_for(bytes + structure_bytes).await?;
+            }
+            // Only decoding tells its size. If that does not fit, it is dropped and made again.
+            let prepared = self.worker.plan_cache.prepare(program)?;
+            structure_bytes = prepared.plan.structure_bytes();
+            if orders.try_resize(bytes + structure_bytes) {
+                return Ok(prepared);
+            }
+        }
     }
 
     async fn run_plan(
@@ -193,29 +234,37 @@ impl Attempt {
         let InputSource::Rows { inline, materialized } = input_source else {
             return Err(Error::internal("buckets for an exchange").into());
         };
-        let mut builder = self.builder(split_by.is_some());
+        let mut intake = fetch::Intake::new(self.builder(split_by.is_some()), &self.memory);
         for rows in inline {
-            builder.push(berth_exchange::decode(rows.clone())?)?;
+            intake.push(rows.clone()).await?;
         }
         if !materialized.is_empty() {
             self.worker.metrics.streams.inc_by(materialized.len() as u64);
             let part = split_by.map(|split_by| (self.run.assignment.clone(), split_by.clone()));
             let wanted = fetch::ReadRequest {
                 query: self.run.query,
+                memory: &self.memory,
                 coordinator: self.run.coordinator,
                 part,
                 materialized,
                 first_source: self.run.attempt.0 as usize,
                 timeout: self.run.limits.timeout,
             };
-            fetch::collect(&self.worker, wanted, &mut builder).await?;
+            fetch::collect(&self.worker, wanted, &mut intake).await?;
         }
-        Ok(builder.finish()?)
+        Ok(intake.finish()?)
     }
 
-    /// Counts the scan's rows, its reads and its waits for the disk.
+    /// For a scan, or a reader of a buffer, to tell what it holds.
+    fn hold(&self) -> impl FnMut(usize) -> Result<()> + Send + use<> {
+        let mut transit = self.memory.transit();
+        move |bytes| transit.resize(bytes)
+    }
+
+    /// Counts the scan's rows, its memory, its reads and its waits for the disk.
     fn batches_of(self: &Arc<Self>, scanner: Scanner) -> impl Stream<Item = Result<RecordBatch>> + use<> {
-        let (attempt, mut scanner, mut wait) = (self.clone(), scanner.charged_to(self.disk.clone()), None);
+        let mut scanner = scanner.charged_to(self.disk.clone()).within(self.hold());
+        let (attempt, mut wait) = (self.clone(), None);
         stream::poll_fn(move |context| {
             drop(wait.take());
             let polled = scanner.poll_next(context);

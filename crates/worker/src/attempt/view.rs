@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use berth_exec::{Batches, FragmentPlan, Request, RunContext};
 use berth_storage::Contents;
-use berth_types::{Bucket, Result, RuntimeFilter, Scan, ViewScan};
+use berth_types::{Bucket, Code, Result, RuntimeFilter, Scan, ViewScan};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Attempt;
@@ -77,7 +77,9 @@ impl ViewInput {
         };
         let has_lost_rollup = self.has_lost_rollup.clone();
         let stored = read(attempt, &self.stored, &view.stored, with_rollups, runtime_filters);
-        let stored = stored.inspect_err(move |_| has_lost_rollup.store(true, Relaxed)).boxed();
+        let stored = stored
+            .inspect_err(move |error| _ = has_lost_rollup.fetch_or(error.code != Code::OutOfMemory, Relaxed))
+            .boxed();
         if positions.iter().all(|&position| others[position].rows() == 0) {
             return stored;
         }

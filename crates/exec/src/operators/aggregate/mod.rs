@@ -137,6 +137,10 @@ impl Operator for Aggregate {
 }
 
 impl Table {
+    fn bytes(&self) -> usize {
+        self.groups.bytes() + self.accumulators.iter().map(|each| each.size()).sum::<usize>()
+    }
+
     fn is_futile(&self) -> bool {
         self.groups.count() >= PARTIAL_FLUSH_GROUPS.max(self.rows_read / 10 * 9)
     }
@@ -181,10 +185,12 @@ impl Aggregate {
             let mut spilled: Option<Box<Partitioner>> = None;
             while input.has_more().await? {
                 let table = self.fill(&mut input, form, level, &mut share).await?;
+                let overrun = share.overrun(table.bytes())?;
                 if self.gives == Form::States || spilled.is_none() && !input.has_more().await? {
                     let bypasses = self.gives == Form::States && table.is_futile();
                     let rows_to_bypass = if bypasses { BYPASSED_FOR_EACH_ROW * table.rows_read } else { 0 };
                     output.give(self.finish(table, self.gives)?).await;
+                    drop(overrun);
                     self.bypass(&mut input, rows_to_bypass, &output).await?;
                     continue;
                 }
@@ -248,10 +254,10 @@ impl Aggregate {
             }
             *rows_read += rows.num_rows();
             // The table is copied when it grows, and when it is emitted.
-            let bytes = 2 * (groups.bytes() + accumulators.iter().map(|each| each.size()).sum::<usize>());
+            let bytes = 2 * table.bytes();
             let is_full = if self.gives == Form::States {
                 !share.fits(bytes).unwrap_or(false) || table.is_futile()
-            } else if level == LEVELS_MAX || level > 0 && groups.count() == 1 {
+            } else if level == LEVELS_MAX || level > 0 && table.groups.count() == 1 {
                 share.require(bytes).map(|()| false)?
             } else {
                 !share.fits(bytes)?

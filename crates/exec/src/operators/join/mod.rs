@@ -153,8 +153,9 @@ impl Operator for Join {
 
     fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> BatchStream {
         morsels::start(&self, run, &runtime_filters).unwrap_or_else(|| {
-            let run = run.clone();
-            portions(generate(async move |output| self.join(&run, &runtime_filters, &output).await)).boxed()
+            let own = run.clone();
+            let rows = generate(async move |output| self.join(&own, &runtime_filters, &output).await);
+            portions(run.waiting.count_picked(rows)).boxed()
         })
     }
 }

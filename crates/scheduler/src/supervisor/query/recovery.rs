@@ -105,7 +105,7 @@ impl Supervisor {
                 Err(error)
             }
             _ if failing_for > FAILING_FOR_MAX => {
-                Err(self.give_up(self.attempts[id].task.fragment, "its attempts keep failing"))
+                Err(self.stop_trying(self.attempts[id].task.fragment, "its attempts keep failing"))
             }
             Failure::Worker(error) => {
                 self.recovery.last_error = Some(error);
@@ -185,7 +185,7 @@ impl Supervisor {
     fn retry(&mut self, id: AttemptId, avoid: &[WorkerId], cluster: &mut dyn Cluster) -> Result<()> {
         let fragment = self.attempts[id].task.fragment;
         if !self.has_tries_left(id) {
-            return Err(self.give_up(fragment, "every worker that was tried has failed it"));
+            return Err(self.stop_trying(fragment, "every worker that was tried has failed it"));
         }
         let Some(input_sources) = self.current_input_sources(id) else {
             self.recovery.unplaced.push((id, self.now));
@@ -284,6 +284,12 @@ impl Supervisor {
             ),
             None => self.give_up(fragment, "no worker is within reach"),
         })
+    }
+
+    /// Workers that only lack memory are busy, and not unavailable.
+    fn stop_trying(&self, fragment: FragmentId, why: &str) -> Error {
+        let busy = self.recovery.last_error.clone().filter(|error| error.code == Code::Busy);
+        busy.unwrap_or_else(|| self.give_up(fragment, why))
     }
 
     pub(super) fn give_up(&self, fragment: FragmentId, why: &str) -> Error {

@@ -1,4 +1,8 @@
 //! Memory limits: one for the process, within it one for each query, and within that a [`Share`] for each operator.
+//! What lies outside the operators is in [transit].
+
+mod disk;
+mod transit;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -8,8 +12,8 @@ use berth_exchange::SpillDisk;
 use berth_sql::error::wrap;
 use berth_types::{Code, Error, Result};
 
+pub use self::transit::{FirstInLine, MEMORY_WAIT_MAX, Transit};
 use crate::profile::Line;
-use crate::spill;
 
 /// An operator that holds less has nothing worth spilling.
 const SHARE_BYTES_MIN: usize = 1 << 20;
@@ -20,6 +24,7 @@ const SMALL_QUERY_PARTS: usize = 32;
 #[derive(Debug, Clone)]
 pub struct Memory {
     budget: Arc<Budget>,
+    transit_bytes: Arc<AtomicUsize>,
     disk: Option<Arc<SpillDisk>>,
     is_overgrown: fn() -> bool,
 }
@@ -56,6 +61,11 @@ struct Pool {
     disk: Option<Arc<SpillDisk>>,
     is_overgrown: fn() -> bool,
     shares: AtomicUsize,
+    /// The query's, and the node's.
+    transit_bytes: AtomicUsize,
+    all_transit_bytes: Arc<AtomicUsize>,
+    /// How many of its attempts are [`FirstInLine`].
+    firsts: AtomicUsize,
     /// The last refusal came from the node's limit, while the query was within its own.
     is_crowded_out: AtomicBool,
 }
@@ -71,7 +81,7 @@ impl Memory {
         spill_dir: PathBuf,
         kept_bytes: impl Fn() -> u64 + Send + Sync + 'static,
     ) -> Result<Memory> {
-        Ok(Memory { disk: Some(spill::disk(spill_dir, kept_bytes)?), ..Memory::without_disk(limit_bytes) })
+        Ok(Memory { disk: Some(disk::open(spill_dir, kept_bytes)?), ..Memory::without_disk(limit_bytes) })
     }
 
     /// For exchange buffers, which share it with the operators.
@@ -81,7 +91,12 @@ impl Memory {
 
     /// For a process that has nowhere to spill.
     pub fn without_disk(limit_bytes: usize) -> Memory {
-        Memory { budget: Arc::new(Budget::new(limit_bytes)), disk: None, is_overgrown: || false }
+        Memory {
+            budget: Arc::new(Budget::new(limit_bytes)),
+            transit_bytes: Arc::default(),
+            disk: None,
+            is_overgrown: || false,
+        }
     }
 
     /// Each running step holds a little that it has not reserved, and there may be many. While `is_overgrown` says that
@@ -94,6 +109,10 @@ impl Memory {
         self.budget.used_bytes.load(Relaxed)
     }
 
+    pub fn transit_bytes(&self) -> usize {
+        self.transit_bytes.load(Relaxed)
+    }
+
     pub fn query(&self, query_limit_bytes: usize) -> QueryMemory {
         let pool = Arc::new(Pool {
             query: Budget::new(query_limit_bytes),
@@ -101,6 +120,9 @@ impl Memory {
             disk: self.disk.clone(),
             is_overgrown: self.is_overgrown,
             shares: AtomicUsize::new(0),
+            transit_bytes: AtomicUsize::new(0),
+            all_transit_bytes: self.transit_bytes.clone(),
+            firsts: AtomicUsize::new(0),
             is_crowded_out: AtomicBool::new(false),
         });
         QueryMemory { pool }
@@ -160,6 +182,13 @@ impl Share {
             return self.require(bytes).map(|()| true);
         }
         Ok(self.reservation.pool.can_spare(bytes, more) && self.require(bytes).is_ok())
+    }
+
+    /// For the last step of an operator that was told to spill, until it has. That step was a portion or two.
+    pub fn overrun(&self, bytes: usize) -> datafusion::error::Result<Transit> {
+        let mut transit = QueryMemory { pool: self.reservation.pool.clone() }.transit();
+        let over_bytes = bytes.saturating_sub(self.reservation.bytes).min(transit::LARGE_BYTES);
+        transit.resize(over_bytes).map(|()| transit).map_err(wrap)
     }
 
     pub fn free(&mut self) {
@@ -229,28 +258,35 @@ impl Budget {
         }
     }
 
-    fn take(&self, bytes: usize) -> bool {
-        let grown = |used: usize| used.checked_add(bytes).filter(|total| *total <= self.limit_bytes);
+    fn take(&self, bytes: usize, beside_bytes: usize) -> bool {
+        let limit_bytes = self.limit_bytes.saturating_sub(beside_bytes);
+        let grown = |used: usize| used.checked_add(bytes).filter(|total| *total <= limit_bytes || bytes == 0);
         self.used_bytes.fetch_update(Relaxed, Relaxed, grown).is_ok()
     }
 }
 
 impl Pool {
     fn take(&self, bytes: usize) -> Result<(), String> {
-        if !self.query.take(bytes) {
+        if !self.query.take(bytes, 0) {
             self.is_crowded_out.store(false, Relaxed);
             return Err(self.over_limit());
         }
         let is_large = self.query.used_bytes.load(Relaxed) > self.worker.limit_bytes / SMALL_QUERY_PARTS;
-        if is_large && (self.is_overgrown)() || !self.worker.take(bytes) {
+        if is_large && (self.is_overgrown)() || !self.worker.take(bytes, self.past_allowance_bytes()) {
             self.query.used_bytes.fetch_sub(bytes, Relaxed);
             self.is_crowded_out.store(true, Relaxed);
-            return Err(format!(
-                "this query and others have used up a node's {}: try again when fewer are running",
-                self.worker.limit()
-            ));
+            return Err(self.crowded_out());
         }
         Ok(())
+    }
+
+    fn past_allowance_bytes(&self) -> usize {
+        self.all_transit_bytes.load(Relaxed).saturating_sub(transit::ALLOWANCE_BYTES)
+    }
+
+    fn crowded_out(&self) -> String {
+        let limit = self.worker.limit();
+        format!("this query and others have used up a node's {limit}: try again when fewer are running")
     }
 
     fn over_limit(&self) -> String {
@@ -267,9 +303,11 @@ impl Pool {
     fn can_spare(&self, bytes: usize, more: usize) -> bool {
         let limit_bytes = self.query.limit_bytes.min(self.worker.limit_bytes);
         let stays_within = |budget: &Budget, bytes_max| budget.used_bytes.load(Relaxed) + more <= bytes_max;
-        stays_within(&self.worker, self.worker.limit_bytes / 4 * 3)
-            && (stays_within(&self.query, limit_bytes / 8 * 5)
-                || bytes <= limit_bytes / 4 / self.shares.load(Relaxed).max(1))
+        stays_within(
+            &self.worker,
+            (self.worker.limit_bytes / 4 * 3).saturating_sub(self.past_allowance_bytes()),
+        ) && (stays_within(&self.query, limit_bytes / 8 * 5)
+            || bytes <= limit_bytes / 4 / self.shares.load(Relaxed).max(1))
     }
 
     fn give_back(&self, bytes: usize) {

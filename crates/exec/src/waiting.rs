@@ -1,0 +1,88 @@
+//! Counts the batches that wait between a run's operators, so that a run which has paused can reserve them.
+//!
+//! A batch waits from when its operator gives it until that operator is asked for the next. By then its reader has
+//! dropped it, or reserved memory for it.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use berth_sql::bounds::sizes::{self, SLOT_BYTES};
+use datafusion::error::Result;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+
+/// With less text than this, it is not worth finding out whose it is.
+const LITTLE_TEXT_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Default)]
+pub(crate) struct Waiting(Arc<AtomicUsize>);
+
+struct Counted(Waiting, usize);
+
+impl Waiting {
+    pub fn bytes(&self) -> usize {
+        self.0.load(Relaxed)
+    }
+
+    /// Each of `batches` comes with the bytes that were made for it.
+    pub fn count<S: Stream<Item = Result<(RecordBatch, usize)>> + Unpin>(
+        &self,
+        mut batches: S,
+    ) -> impl Stream<Item = Result<RecordBatch>> + use<S> {
+        let mut counted = Counted(self.clone(), 0);
+        stream::poll_fn(move |context| {
+            counted.set(0);
+            batches.poll_next_unpin(context).map_ok(|(rows, bytes)| {
+                counted.set(bytes);
+                rows
+            })
+        })
+    }
+
+    /// For rows that were picked from others, whose text they share.
+    pub fn count_picked<S: Stream<Item = Result<RecordBatch>> + Unpin>(
+        &self,
+        batches: S,
+    ) -> impl Stream<Item = Result<RecordBatch>> + use<S> {
+        self.count(batches.map_ok(|rows| {
+            let bytes = rows.columns().iter().map(bytes_beside_text).sum();
+            (rows, bytes)
+        }))
+    }
+}
+
+impl Counted {
+    fn set(&mut self, bytes: usize) {
+        self.0.0.fetch_add(bytes.wrapping_sub(std::mem::replace(&mut self.1, bytes)), Relaxed);
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}
+
+/// What `columns` keep alive and `input` does not. A few short views may keep a long text.
+pub(crate) fn computed_bytes<'a>(
+    columns: impl Iterator<Item = &'a ArrayRef> + Clone,
+    input: &'a RecordBatch,
+) -> usize {
+    let texts = |column: &'a ArrayRef| column.as_string_view_opt().map_or(&[][..], |it| it.data_buffers());
+    let own = || columns.clone().flat_map(texts);
+    let mut text_bytes: usize = own().map(|text| text.len()).sum();
+    if text_bytes > LITTLE_TEXT_BYTES {
+        let mut seen: HashSet<_> = input.columns().iter().flat_map(texts).map(|it| it.data_ptr()).collect();
+        text_bytes = own().filter(|text| seen.insert(text.data_ptr())).map(|text| text.len()).sum();
+    }
+    text_bytes + columns.map(bytes_beside_text).sum::<usize>()
+}
+
+fn bytes_beside_text(column: &ArrayRef) -> usize {
+    let slots = column.len() * column.data_type().primitive_width().unwrap_or(SLOT_BYTES);
+    match sizes::is_copied_whole(column.data_type()) {
+        true => column.get_buffer_memory_size().min(slots + sizes::all_bytes(column)),
+        false => slots,
+    }
+}
