@@ -53,6 +53,11 @@ def test_recursion_that_needs_more_places(compare):
     compare([], {f"WITH RECURSIVE r(x, n) AS ({halves}) SELECT min(x)::float8 FROM r": [(900.0,)]})
 
 
+@known_bug("the constants of an ARRAY lose their spaces beside a CHAR")
+def test_an_array_of_constants_is_text(compare):
+    compare([], {"SELECT 'OSL'::char(5) = ANY(ARRAY['OSL '])": [(False,)]})
+
+
 @known_bug("a sum of nothing but -0 is 0")
 def test_the_sign_of_zero(compare):
     compare([], {"SELECT sum(f)::text FROM (VALUES ('-0'::float8)) v(f)": [("-0",)]})
