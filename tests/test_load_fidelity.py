@@ -55,7 +55,7 @@ STORED = {
     "floats as decimals with no scale": (
         "a DECIMAL",
         {"1.parquet": parquet(a=[98765432101.0, 123456789012345.0])},
-        ["123456789012345.0000000000", "98765432101.0000000000"],
+        ["123456789012345", "98765432101"],
     ),
     "a decimal as a double": (
         "a FLOAT8",

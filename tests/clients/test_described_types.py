@@ -9,8 +9,6 @@ from decimal import Decimal
 import psycopg
 import pytest
 
-from known_bugs import expect, known_bug
-
 INTEGER_OIDS = (20, 21, 23)
 TEXT_OID = 25
 
@@ -114,7 +112,7 @@ def test_a_parameter_takes_the_final_type_of_its_neighbour(db):
 
 
 DESCRIBED = {
-    "SELECT extract(hour FROM ts) / $1, extract(hour FROM ts) = ANY($2), round(l) > $3 FROM m": "numeric _float8 numeric",
+    "SELECT extract(hour FROM ts) / $1, extract(hour FROM ts) = ANY($2), round(l) > $3 FROM m": "numeric _numeric numeric",
     "SELECT power(d, $1), power(i, $2), log(2, $3), width_bucket(i, $4, 9, $5) FROM m": "numeric float8 numeric float8 int4",
     "SELECT age(dt, $1), age(ts, $2), $3 AT TIME ZONE 'UTC' FROM m": "timestamptz timestamp timestamptz",
     "SELECT CASE WHEN $1 THEN dt ELSE tz END - $2, lag(i, 1, 0.5) OVER () * $3 FROM m": "bool timestamptz numeric",
@@ -151,8 +149,16 @@ def test_a_parameter_that_is_declared_as_text_makes_no_text_of_numbers(db, rows)
     assert db.pgconn.exec_params(sql, [b"9"], [TEXT_OID]).error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"42804"
 
 
-@known_bug("a number is not looked for in an array of wider decimals")
 def test_a_decimal_is_looked_for_in_a_parameter(db):
     db.execute("CREATE TABLE prices (d DECIMAL(10,2))")
-    db.pgconn.prepare(b"", b"SELECT d = ANY($1) FROM prices")
-    expect(db.pgconn.describe_prepared(b"").nparams == 1)
+    db.execute("INSERT INTO prices VALUES (1.25), (2)")
+    for test in [
+        "d = ANY($1)",
+        "NOT (NOT (d = ANY($1)))",
+        "d = ANY($1::numeric[])",
+        "array_position($1, d) IS NOT NULL",
+    ]:
+        db.pgconn.prepare(b"", f"SELECT {test} FROM prices ORDER BY d".encode())
+        assert db.pgconn.describe_prepared(b"").nparams == 1, test
+        rows = db.pgconn.exec_prepared(b"", [b"{1.25,2.001}"])
+        assert [rows.get_value(row, 0) for row in range(rows.ntuples)] == [b"t", b"f"], test

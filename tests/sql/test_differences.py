@@ -38,21 +38,6 @@ def test_padding_of_mixed_lengths(compare):
     compare(["CREATE TABLE port (code CHAR(5)); INSERT INTO port VALUES ('OSL')"], {grouped: [("OSL  ",)]})
 
 
-@known_bug("some calls refuse a quoted constant")
-def test_quoted_arguments(compare):
-    cases = {
-        "SELECT power(2.25, '0.5') = 1.5": [(True,)],
-        "SELECT h > '5.5' FROM (SELECT extract(hour FROM timestamp '2024-01-01 06:00') AS h) t": [(True,)],
-    }
-    compare([], cases)
-
-
-@known_bug("a recursive query that divides an exact first term is refused")
-def test_recursion_that_needs_more_places(compare):
-    halves = "SELECT extract(epoch FROM interval '1 hour'), 0 UNION ALL SELECT x / 2, n + 1 FROM r WHERE n < 2"
-    compare([], {f"WITH RECURSIVE r(x, n) AS ({halves}) SELECT min(x)::float8 FROM r": [(900.0,)]})
-
-
 @known_bug("the constants of an ARRAY lose their spaces beside a CHAR")
 def test_an_array_of_constants_is_text(compare):
     compare([], {"SELECT 'OSL'::char(5) = ANY(ARRAY['OSL '])": [(False,)]})
@@ -61,8 +46,3 @@ def test_an_array_of_constants_is_text(compare):
 @known_bug("a sum of nothing but -0 is 0")
 def test_the_sign_of_zero(compare):
     compare([], {"SELECT sum(f)::text FROM (VALUES ('-0'::float8)) v(f)": [("-0",)]})
-
-
-@known_bug("a float of 1e20 is no numeric")
-def test_large_floats(compare):
-    compare([], {"SELECT f::numeric > 0 FROM (VALUES (1e25::float8), (1)) v(f)": [(True,), (True,)]})

@@ -1,9 +1,11 @@
 """A value that is stored reads back as itself, and its row can be deleted. Any other is refused."""
 
 import struct
-from decimal import ROUND_HALF_UP, Decimal
+from decimal import ROUND_HALF_UP, Context, Decimal
 
 import psycopg
+import pyarrow
+import pyarrow.parquet
 import pytest
 
 from cluster import ask
@@ -81,7 +83,7 @@ def test_the_text_of_nested_arrays_does_not_double_with_each_level(db, form, len
 def test_a_plain_numeric_drops_no_digit_that_was_written(db):
     db.execute("CREATE TEMP TABLE tiny (k INTEGER, v NUMERIC, many NUMERIC[], declared NUMERIC(38, 18))")
     db.execute("INSERT INTO tiny (k, v) VALUES (0, 1)")
-    for value in ["1e-20", "-1e-20", "1.0000000000000000001", "1.234567890123e-8"]:
+    for value in ["1e-40", "-1e-40", "1." + "0" * 38 + "1", "1.234567890123e-28", "1e38"]:
         for sql in [
             f"INSERT INTO tiny (v) SELECT {value}",
             f"INSERT INTO tiny (v) VALUES ({value})",
@@ -91,9 +93,9 @@ def test_a_plain_numeric_drops_no_digit_that_was_written(db):
             f"UPDATE tiny SET v = {value}",
             f"ALTER TABLE tiny ADD more NUMERIC DEFAULT {value}",
         ]:
-            assert ask(db, sql) == "22003", sql
+            assert ask(db, sql) in ("22003", "0A000"), sql
         for sql in ["INSERT INTO tiny (v) VALUES (%b)", "UPDATE tiny SET v = %t"]:
-            with pytest.raises(psycopg.errors.NumericValueOutOfRange):
+            with pytest.raises((psycopg.errors.NumericValueOutOfRange, psycopg.errors.FeatureNotSupported)):
                 db.execute(sql, [Decimal(value)])
         for form in ["text", "binary"]:
             with pytest.raises(psycopg.errors.NumericValueOutOfRange):
@@ -104,13 +106,13 @@ def test_a_plain_numeric_drops_no_digit_that_was_written(db):
     assert ask(db, "SELECT v, declared FROM tiny") == [(Decimal("1e18"), 0)]
 
 
-def test_a_plain_numeric_takes_18_places_and_the_doubles_that_drivers_write(db):
+def test_a_plain_numeric_takes_the_doubles_that_drivers_write(db):
     db.execute("CREATE TEMP TABLE rate (v NUMERIC, declared DECIMAL(38, 17), wei DECIMAL(38, 18))")
-    doubles = [1 / 300, 1 / 7e4, -1 / 3e5]
+    doubles = [1 / 300, 1 / 7e4, -1 / 3e5, 1 / 3e24]
     db.execute("INSERT INTO rate (v) VALUES " + ", ".join(f"({double!r})" for double in doubles))
     with db.cursor().copy("COPY rate (v) FROM STDIN") as rows:
         rows.write("".join(f"{double!r}\n" for double in doubles))
-    rounded = sorted(Decimal(repr(double)).quantize(Decimal("1e-18"), ROUND_HALF_UP) for double in doubles)
+    rounded = sorted(Decimal(repr(double)).quantize(Decimal("1e-38"), ROUND_HALF_UP, Context(76)) for double in doubles)
     assert ask(db, "SELECT v, count(*) FROM rate GROUP BY v ORDER BY v") == [(value, 2) for value in rounded]
     db.execute("INSERT INTO rate (declared, wei) VALUES (1e-20, 1.000000000000000001)")
     db.execute("UPDATE rate SET v = wei")
@@ -118,29 +120,73 @@ def test_a_plain_numeric_takes_18_places_and_the_doubles_that_drivers_write(db):
 
 
 def test_nothing_becomes_zero_as_a_plain_numeric(db):
-    db.execute("CREATE TEMP TABLE small AS SELECT 1e-20 AS exact, 1e-20::float8 AS f, '1e-20'::text AS t")
+    db.execute("CREATE TEMP TABLE small AS SELECT 1e-20 AS exact, 1e-40::float8 AS f, '1e-40'::text AS t")
     db.execute("CREATE TEMP TABLE kept (v NUMERIC, many NUMERIC[])")
     for sql in [
-        *(f"INSERT INTO kept (v) SELECT {value} FROM small" for value in ["exact", "f", "exact * 2"]),
-        *(f"INSERT INTO kept (many) SELECT ARRAY[0, {value}] FROM small" for value in ["exact", "f"]),
+        *(f"INSERT INTO kept (v) SELECT {value} FROM small" for value in ["f", "exact / 1e20"]),
+        "INSERT INTO kept (many) SELECT ARRAY[0, f] FROM small",
         *(f"SELECT {value}::numeric FROM small" for value in ["f", "t", "t::jsonb"]),
     ]:
         assert ask(db, sql) == "22003", sql
-    db.execute("INSERT INTO kept (v) SELECT f * 0 FROM small UNION ALL SELECT f * 1e8 FROM small")
-    db.execute("INSERT INTO kept (v) VALUES (1.5), (1 / 3.0 * 0.01)")
-    texts = ["0.0000000000", "0.000000000001", "0.003333333333333333", "1.5000000000"]
+    db.execute("INSERT INTO kept (v) SELECT f * 0 FROM small UNION ALL SELECT f * 1e28 FROM small")
+    db.execute("INSERT INTO kept (v) VALUES (1.5), (1 / 3.0 * 0.01); INSERT INTO kept (v) SELECT exact * 2 FROM small")
+    texts = ["0", "0.00000000000000000002", "0.000000000001", "0.003333333333333333", "1.5"]
     assert ask(db, "SELECT v::text FROM kept ORDER BY kept.v") == [(text,) for text in texts]
-    assert [str(v) for (v,) in ask(db, "SELECT v FROM kept WHERE v > 1")] == texts[-1:]
 
 
-@known_bug("a plain NUMERIC column has 19 digits before its point and 18 after it")
-def test_a_plain_numeric_holds_any_number(db):
-    db.execute("CREATE TEMP TABLE wide (v NUMERIC)")
-    values = ["1.0000000000000000001", "1e25"]
-    for value in values:
-        ask(db, f"INSERT INTO wide SELECT {value}")
-    found = ask(db, "SELECT v FROM wide ORDER BY v")
-    expect(found == [(Decimal(value),) for value in values], found)
+def test_the_decimal_that_was_a_plain_numeric_stays_strict(db):
+    db.execute("CREATE TEMP TABLE earlier (v DECIMAL(37, 18))")
+    for value in ["1e-20", "1.0000000000000000001", "1e19", "1e-20::float8"]:
+        assert ask(db, f"INSERT INTO earlier SELECT {value}") == "22003", value
+    db.execute("ALTER TABLE earlier ALTER v TYPE NUMERIC; INSERT INTO earlier VALUES (1.5)")
+    assert ask(db, "SELECT v::text FROM earlier") == [("1.5000000000",)]
+
+
+WIDE = ["-" + "9" * 38, "0.00333333333333333333333333333333", "1.00000000000000000001", "18446744073709551615"]
+WIDE += ["1234567890123456789012345678.123456789012345678901234567"]
+
+
+@pytest.mark.parametrize("way", ["values", "select", "%t", "%b", "text", "binary", "parquet"])
+def test_a_plain_numeric_takes_wide_numbers_by_every_door(cluster, db, tmp_path, way):
+    table, values = f"wide_by_{way.strip('%')}", [Decimal(value) for value in WIDE]
+    db.execute(f"CREATE TABLE {table} (v NUMERIC PRIMARY KEY)")
+    for at, value in enumerate(values):
+        if way in ("values", "select"):
+            db.execute(f"INSERT INTO {table} {way} ({value:f})")
+        elif way.startswith("%"):
+            db.execute(f"INSERT INTO {table} VALUES ({way})", [value])
+        elif way == "parquet":
+            column = pyarrow.array([int(value)], pyarrow.uint64()) if at == 3 else pyarrow.array([value])
+            pyarrow.parquet.write_table(pyarrow.table({"v": column}), tmp_path / f"{at}.parquet")
+            cluster.load(table, tmp_path / f"{at}.parquet")
+        else:
+            with db.cursor().copy(f"COPY {table} FROM STDIN (FORMAT {way})") as rows:
+                rows.set_types(["numeric"])
+                rows.write_row([value])
+    for binary in (False, True):
+        assert db.execute(f"SELECT v FROM {table} ORDER BY v", binary=binary).fetchall() == [(v,) for v in values]
+    assert db.execute(f"SELECT count(*) FROM {table} WHERE v = ANY(%s)", [values]).fetchall() == [(len(values),)]
+
+
+def test_a_materialized_view_adds_up_plain_numerics(db):
+    db.execute(
+        "CREATE TABLE ledger AS SELECT n % 2 AS k, (n || '.00000000000000000001')::numeric AS v FROM generate_series(1, 20000) n"
+    )
+    totals = "SELECT k, sum(v) AS s, avg(v) AS a, min(-v) AS least, max(v) AS most FROM ledger GROUP BY k"
+    wanted = sorted(db.execute(totals))
+    db.execute(f"CREATE MATERIALIZED VIEW totals AS {totals}")
+    assert wanted[0][1] == Decimal("100010000.0000000000000001")
+    for _ in range(2):
+        assert sorted(db.execute("TABLE totals")) == sorted(db.execute(totals)) == wanted
+        db.execute("VACUUM ledger")
+
+
+def test_versions_that_are_plain_numerics_compare_as_numbers(db):
+    db.execute("CREATE TABLE versioned (k INT PRIMARY KEY, at NUMERIC) WITH (version_by = 'at')")
+    for at in [9, 10, 2]:
+        with db.cursor().copy("COPY versioned FROM STDIN (MODE upsert)") as rows:
+            rows.write_row([1, at])
+    assert ask(db, "SELECT at FROM versioned") == [(10,)]
 
 
 def test_a_materialized_view_groups_equal_jsonb_values(db):
@@ -150,9 +196,28 @@ def test_a_materialized_view_groups_equal_jsonb_values(db):
     assert db.execute("SELECT j::text, n FROM by_document ORDER BY n").fetchall() == [("2.50", 1), ("1", 2)]
 
 
-@known_bug("a numeric power or a multiple of an average ends at 1e22, and a quotient has 16 places")
 def test_a_computed_numeric_has_any_size(db):
     db.execute("CREATE TEMP TABLE sizes AS SELECT 100 AS n, 9e18::bigint AS big")
     values = {"power(2.0, max(n))": 2.0**100, "avg(big) * 100000": 9e23, "avg(n) / max(big)": 100 / 9e18}
     found = [ask(db, f"SELECT ({value})::float8 FROM sizes") for value in values]
-    expect(found == [[(pytest.approx(value, abs=0),)] for value in values.values()], found)
+    assert found == [[(pytest.approx(value, rel=1e-15, abs=0),)] for value in values.values()]
+
+
+def test_a_materialized_view_has_a_tiny_quotient(db):
+    db.execute("CREATE TABLE specks AS SELECT 1.0 AS part, 9e18::bigint AS whole")
+    db.execute("CREATE MATERIALIZED VIEW share AS SELECT sum(part) / sum(whole) AS ratio FROM specks")
+    assert ask(db, "SELECT ratio::float8 FROM share") == [(pytest.approx(1 / 9e18, rel=1e-15, abs=0),)]
+
+
+@known_bug("a statement is not run again with more digits once it has sent rows", race=True)
+def test_a_tiny_quotient_comes_late_in_a_large_result(db):
+    ratio = "1.0 / CASE WHEN n < 1000000 THEN 1 ELSE 9000000000000000000 END"
+    db.execute("CREATE TEMP TABLE long AS SELECT n FROM generate_series(1, 1000000) n")
+    rows = f"SELECT {ratio}, repeat('x', 100) FROM long"
+    expect((found := ask(db, rows)) != "22003", found)
+
+
+@known_bug("a plain NUMERIC does not keep the zeros at a value's end")
+def test_a_plain_numeric_shows_the_places_that_were_written(db):
+    db.execute("CREATE TEMP TABLE tariff (v NUMERIC); INSERT INTO tariff VALUES (2.50)")
+    expect((found := ask(db, "SELECT v::text FROM tariff")) == [("2.50",)], found)

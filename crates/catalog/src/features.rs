@@ -2,7 +2,7 @@
 //! build before its own could not read. It is asked before an append and never in a replay, since a log that was
 //! accepted must stay so.
 
-use berth_types::{Code, Modifier, Result, Table};
+use berth_types::{Code, Column, Modifier, Result, Table, Textual};
 
 use crate::{Change, Edit, Snapshot};
 
@@ -41,6 +41,9 @@ fn needed_by_edit(edit: &Edit) -> u32 {
 }
 
 fn needed_by_table(table: &Table) -> u32 {
+    if table.columns.iter().any(Column::is_plain_numeric) {
+        return Textual::NUMERIC_SINCE_FEATURE_VERSION;
+    }
     if table.columns.iter().any(|column| column.modifier.is_some()) {
         return Modifier::SINCE_FEATURE_VERSION;
     }

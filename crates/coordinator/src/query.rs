@@ -12,6 +12,7 @@ use berth_protocol::coordinators::QueryState;
 use berth_scheduler::admission::Estimate;
 use berth_scheduler::tuning::FIXED_COST_US;
 use berth_sql::change::Kind;
+use berth_sql::functions::needs_more_digits;
 use berth_types::{Code, Error, PlainView, Result, batch_bytes};
 use berth_writer::Transaction;
 use bytes::Bytes;
@@ -71,8 +72,25 @@ impl Coordinator {
     /// The query sees the `writes` of its transaction. A statement that changes rows must be given them.
     pub async fn query(
         self: &Arc<Self>,
-        request: Request,
+        mut request: Request,
+        mut writes: Option<&mut Transaction>,
+    ) -> Result<Answer> {
+        let began = Instant::now();
+        match self.attempt(&request, writes.as_deref_mut(), began).await {
+            // Few queries need more digits, and all would be slower with them.
+            Err(error) if needs_more_digits(&error) && matches!(request.source, Source::Sql { .. }) => {
+                request.settings.planner.wide_numbers = true;
+                self.attempt(&request, writes, began).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn attempt(
+        self: &Arc<Self>,
+        request: &Request,
         writes: Option<&mut Transaction>,
+        began: Instant,
     ) -> Result<Answer> {
         let limits = &self.limits;
         let timeout = match request.settings.statement_timeout.unwrap_or(limits.statement_timeout) {
@@ -80,29 +98,28 @@ impl Coordinator {
             asked => asked.min(limits.statement_timeout_max),
         };
         // A child token, so that cancelling the query by its id leaves its session alone.
-        let bounds =
-            Bounds { cancel: request.cancel.child_token(), timeout, deadline: Instant::now() + timeout };
-        let live = Arc::new(self.records.begin(&request, bounds.cancel.clone()));
+        let bounds = Bounds { cancel: request.cancel.child_token(), timeout, deadline: began + timeout };
+        let live = Arc::new(self.records.begin(request, bounds.cancel.clone()));
         let answering = async {
             if matches!(request.mode, Mode::Explain | Mode::Export) {
-                return Ok((self.explain(&request).await?, None));
+                return Ok((self.explain(request).await?, None));
             }
-            let planned = self.plan(&request, &live).await?;
+            let planned = self.plan(request, &live).await?;
             let role = match writes {
                 Some(_) => Role::Alone,
-                None => self.flights.join(&request, &planned.0, &self.catalog).await?,
+                None => self.flights.join(request, &planned.0, &self.catalog).await?,
             };
             let flight = match role {
                 Role::Leader(flight) => Some(flight),
                 Role::Served(shared) => {
                     // The cached version is no older than the one that the rows are of.
-                    self.check_grants(&request, &planned.0, &self.catalog.cached()).await?;
+                    self.check_grants(request, &planned.0, &self.catalog.cached()).await?;
                     let tables = planned.0.read_tables();
-                    return Ok((Answer { tables, ..self.served(shared, &request, &live)? }, None));
+                    return Ok((Answer { tables, ..self.served(shared, request, &live)? }, None));
                 }
                 Role::Alone => None,
             };
-            let mut admitted = self.admit(&request, writes, &live, planned, flight.as_ref()).await?;
+            let mut admitted = self.admit(request, writes, &live, planned, flight.as_ref()).await?;
             let (first, charge) = admitted.execution.run().await?;
             let view = match &admitted.pinned {
                 Some(Pin::View(view)) if admitted.execution.planned.change.is_some() => Some(view.clone()),
@@ -121,7 +138,7 @@ impl Coordinator {
                 return Ok((explain::analysis(planned, graph, &live, snapshot, caller), None));
             }
             if planned.names_tables() && planned.change.is_none() {
-                self.dashboards.count(&request, planned.shape, live.record().totals.cpu_us);
+                self.dashboards.count(request, planned.shape, live.record().totals.cpu_us);
             }
             if let Some(flight) = flight.filter(|_| admitted.execution.outbox.is_finished()) {
                 flight.share(first.clone(), planned, snapshot);

@@ -24,6 +24,8 @@ pub struct Options {
     pub for_export: bool,
     /// Whether materialized views may answer a query that does not name them.
     pub view_rewrite: bool,
+    /// Do arithmetic on decimals with 76 digits, since 38 have been found too few.
+    pub wide_numbers: bool,
     /// The session's.
     pub time_zone: Zone,
     pub search_path: SearchPath,
@@ -41,6 +43,7 @@ impl Default for Options {
             join_filters: None,
             for_export: false,
             view_rewrite: true,
+            wide_numbers: false,
             time_zone: Zone::default(),
             search_path: SearchPath::default(),
             session: SessionValues::default(),
@@ -54,6 +57,7 @@ impl Options {
         Provider::new(tables)
             .in_zone(&self.time_zone)
             .in_session(&self.search_path, &self.session)
+            .with_wide_numbers(self.wide_numbers)
             .at(self.times)
     }
 }

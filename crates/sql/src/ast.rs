@@ -117,6 +117,14 @@ pub fn cast(value: Expr, data_type: DataType) -> Expr {
     Expr::Cast { kind: CastKind::Cast, expr: Box::new(value), data_type, array: false, format: None }
 }
 
+pub fn is_plain_numeric(kind: &DataType) -> bool {
+    use DataType::{Dec, Decimal, Numeric};
+    matches!(kind, Numeric(digits) | Decimal(digits) | Dec(digits) if *digits == ExactNumberInfo::None)
+}
+
+/// Names [`berth_types::NUMERIC`]. A cast to a plain `numeric` leaves an exact number in a narrower type.
+pub(crate) const WIDE_NUMERIC: DataType = DataType::BigNumeric(ExactNumberInfo::None);
+
 pub fn sql_type(column: &Column) -> DataType {
     match column.textual {
         None => stored_type(column.kind),
@@ -126,6 +134,10 @@ pub fn sql_type(column: &Column) -> DataType {
         Some(Textual::Uuid) => DataType::Uuid,
         Some(Textual::Json) => DataType::JSON,
         Some(Textual::Jsonb) => DataType::JSONB,
+        Some(Textual::Numeric) => WIDE_NUMERIC,
+        Some(Textual::NumericArray) => {
+            DataType::Array(ArrayElemTypeDef::SquareBracket(WIDE_NUMERIC.into(), None))
+        }
         Some(Textual::Array(item)) => {
             DataType::Array(ArrayElemTypeDef::SquareBracket(stored_type(item).into(), None))
         }

@@ -100,6 +100,11 @@ impl Column {
         self.textual.map_or_else(|| self.kind.arrow(), Textual::arrow)
     }
 
+    /// Whether it is a `NUMERIC` with no precision, or an array of them.
+    pub fn is_plain_numeric(&self) -> bool {
+        matches!(self.textual, Some(Textual::Numeric | Textual::NumericArray))
+    }
+
     pub fn not_null(self) -> Column {
         Column { nullable: false, ..self }
     }

@@ -83,6 +83,7 @@ fn add_column(column: &ArrayRef, hashes: &mut [u64]) -> Result<()> {
         DataType::Float32 => each!(Float32Type, |value| float(f64::from(value))),
         DataType::Float64 => each!(Float64Type, float),
         DataType::Decimal128(_, scale) => each!(Decimal128Type, |value| decimal(value, *scale)),
+        DataType::Decimal256(_, scale) => each!(Decimal256Type, |value| wide_decimal(value, *scale)),
         DataType::Date32 => each!(Date32Type, |days| instant(i64::from(days), 86_400_000_000_000)),
         DataType::Date64 => each!(Date64Type, |value| instant(value, 1_000_000)),
         DataType::Timestamp(precision, _) => match precision {
@@ -186,6 +187,19 @@ fn decimal(mut unscaled: i128, mut scale: i8) -> u64 {
     }
     // `powi` may round differently from one platform to the next.
     float(unscaled as f64 / 10i128.pow(scale as u32) as f64)
+}
+
+fn wide_decimal(mut unscaled: i256, mut scale: i8) -> u64 {
+    for zeros in [32, 16, 8, 4, 2, 1] {
+        let power = i256::from_i128(10i128.pow(zeros as u32));
+        while scale >= zeros && unscaled % power == i256::ZERO {
+            (unscaled, scale) = (unscaled / power, scale - zeros);
+        }
+    }
+    match unscaled.to_i128() {
+        Some(narrow) if scale <= DECIMAL128_MAX_SCALE => decimal(narrow, scale),
+        _ => bytes(&unscaled.to_le_bytes()),
+    }
 }
 
 #[cfg(test)]

@@ -28,7 +28,7 @@ pub use assignment::{Assignment, Partition, SkewSplit};
 pub use batch::batch_bytes;
 pub use bucket_map::{BucketMap, is_quorum};
 pub use column::modifier::Modifier;
-pub use column::textual::{JSON, JSONB, Textual, UUID};
+pub use column::textual::{JSON, JSONB, NUMERIC, Textual, UUID};
 pub use column::{Column, ColumnType, Constant, UTC};
 pub use effect::{Effect, Key, KeyColumn, Operation, Step, Unseen, Violation};
 pub use epochs::{Epochs, Mark};
@@ -64,4 +64,5 @@ pub use text::{fingerprint, same_bytes, text_hash, text_hashes};
 /// | 2 | roles and grants |
 /// | 3 | what the fixes after fcc8f3c store and send |
 /// | 4 | what the fixes after 33dacdf store and send |
-pub const FEATURE_VERSION: u32 = 4;
+/// | 5 | what the fixes after 864d94a store and send |
+pub const FEATURE_VERSION: u32 = 5;

@@ -105,6 +105,7 @@ fn is_within(kind: &DataType, column: &DataType) -> bool {
     match (kind, column) {
         (List(item), List(column)) => is_within(item.data_type(), column.data_type()),
         (Decimal128(_, scale), Decimal128(_, most)) => scale <= most,
+        (Decimal128(..), Decimal256(..)) => true,
         (Null, _) | (Int16 | Int32 | Float32, Float64) | (Date32, Timestamp(..)) => true,
         (_, Null) => kind.is_string(),
         _ => kind == column || kind.is_integer() && (column.is_integer() || column.is_decimal()),

@@ -182,9 +182,9 @@ SELECT current_database() AS table_catalog, r.schema_name AS table_schema, r.nam
        CASE WHEN t.typcategory = 'A' THEN 'ARRAY' ELSE format_type(a.type_oid, NULL) END AS data_type,
        CASE WHEN t.typname IN ('varchar', 'bpchar') THEN a.modifier - 4 END::int AS character_maximum_length,
        CASE t.typname WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64 WHEN 'float4' THEN 24
-            WHEN 'float8' THEN 53 WHEN 'numeric' THEN (a.modifier - 4) / 65536 END::int AS numeric_precision,
+            WHEN 'float8' THEN 53 WHEN 'numeric' THEN (nullif(a.modifier, -1) - 4) / 65536 END::int AS numeric_precision,
        CASE WHEN t.typname = 'numeric' THEN 10 WHEN t.typcategory = 'N' THEN 2 END::int AS numeric_precision_radix,
-       CASE WHEN t.typname = 'numeric' THEN (a.modifier - 4) % 65536
+       CASE WHEN t.typname = 'numeric' THEN (nullif(a.modifier, -1) - 4) % 65536
             WHEN t.typname IN ('int2', 'int4', 'int8') THEN 0 END::int AS numeric_scale,
        CASE WHEN t.typname = 'date' THEN 0 WHEN t.typcategory = 'D' THEN coalesce(nullif(a.modifier, -1), 6) END::int AS datetime_precision,
        NULL::text AS collation_name, NULL::text AS domain_name, 'pg_catalog' AS udt_schema,

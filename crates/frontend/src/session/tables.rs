@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use arrow::datatypes::{FieldRef, Schema};
 use berth_catalog::Snapshot;
+use berth_sql::literals::PLAIN_NUMERIC;
 use berth_sql::suffix::check_name;
 use berth_sql::typing::ANY_CHAR;
 use berth_sql::values::{column_for, pg_type};
-use berth_types::{Code, Column, Modifier, Name, RelationKind, Result, Table};
+use berth_types::{Code, Column, Modifier, Name, RelationKind, Result, Table, Textual};
 use berth_writer::TableSpec;
 use datafusion::scalar::ScalarValue;
 use tokio_util::sync::CancellationToken;
@@ -40,6 +41,20 @@ pub(super) fn named_columns<'a>(
     }
     columns.iter_mut().zip(names).for_each(|(column, name)| column.name.clone_from(name));
     Ok(columns)
+}
+
+pub(super) fn lacks_numerics(snapshot: &Snapshot) -> bool {
+    (1..Textual::NUMERIC_SINCE_FEATURE_VERSION).contains(&snapshot.feature_version)
+}
+
+/// Makes a decimal of a plain numeric, and tells whether it was one.
+pub(super) fn narrow_numeric(column: &mut Column) -> bool {
+    match column.textual {
+        Some(Textual::Numeric) => (column.kind, column.textual) = (PLAIN_NUMERIC, None),
+        Some(Textual::NumericArray) => column.textual = Some(Textual::Array(PLAIN_NUMERIC)),
+        _ => return false,
+    }
+    true
 }
 
 impl Session {
@@ -105,13 +120,19 @@ impl Session {
         self.create_table(&spec, if_not_exists).await.map(|_| done("CREATE TABLE"))
     }
 
-    /// While the cluster may go back to a build that knows no modifiers, a column is made as that would make it.
+    /// While the cluster may go back to a build that knows no modifiers or plain numerics, a column is made as that would make it.
     pub(super) fn keep_to_features(&mut self, column: &mut Column, snapshot: &Snapshot) {
         if (1..Modifier::SINCE_FEATURE_VERSION).contains(&snapshot.feature_version)
             && column.modifier.take().is_some_and(|modifier| modifier.limits())
         {
             self.notices.push(format!(
                 "column \"{}\" is made without its length or precision, since FINISH UPGRADE has not been run",
+                column.name
+            ));
+        }
+        if lacks_numerics(snapshot) && narrow_numeric(column) {
+            self.notices.push(format!(
+                "column \"{}\" is made with 19 digits before its point and 18 after it, since FINISH UPGRADE has not been run",
                 column.name
             ));
         }
@@ -124,11 +145,18 @@ impl Session {
         if_not_exists: bool,
     ) -> Result<Option<Arc<Table>>> {
         let snapshot = self.newest().await?;
-        let spec = &TableSpec {
+        let mut spec = TableSpec {
             schema: Some(self.schema_for_new(spec.schema.as_deref(), &snapshot)?),
             owner: self.login.principal.as_ref().map(|principal| principal.name.to_string()),
             ..spec.clone()
         };
+        for column in &mut spec.columns {
+            // Versions are compared as they are stored, and the texts of numbers are in another order.
+            if lacks_numerics(&snapshot) || spec.version_by.as_ref() == Some(&column.name) {
+                narrow_numeric(column);
+            }
+        }
+        let spec = &spec;
         spec.columns
             .iter()
             .map(|column| &column.name)

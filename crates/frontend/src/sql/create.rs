@@ -1,6 +1,6 @@
 //! CREATE TABLE.
 
-use berth_sql::literals::PLAIN_NUMERIC;
+use berth_sql::ast::is_plain_numeric;
 use berth_types::{Code, Column, ColumnType, Modifier, Name, Result, TEMPORARY, Textual};
 use berth_writer::TableSpec;
 use datafusion::sql::sqlparser::ast::{ArrayElemTypeDef, DataType, ExactNumberInfo, TimezoneInfo};
@@ -151,8 +151,9 @@ pub fn typed_column(name: String, reader: &mut Reader) -> Result<Column> {
         DataType::Uuid => Textual::Uuid,
         DataType::JSON => Textual::Json,
         DataType::JSONB => Textual::Jsonb,
-        DataType::Array(ArrayElemTypeDef::SquareBracket(item, _)) => Textual::Array(column_type(&item)?),
-        item if reader.eat("array") => Textual::Array(column_type(&item)?),
+        DataType::Array(ArrayElemTypeDef::SquareBracket(item, _)) => array_of(&item)?,
+        item if reader.eat("array") => array_of(&item)?,
+        plain if is_plain_numeric(&plain) => Textual::Numeric,
         DataType::Varchar(None) | DataType::CharacterVarying(None) | DataType::CharVarying(None) => {
             return Ok(Column {
                 modifier: Some(Modifier::ANY_VARCHAR),
@@ -162,6 +163,10 @@ pub fn typed_column(name: String, reader: &mut Reader) -> Result<Column> {
         other => return Ok(Column { modifier, ..Column::new(name, column_type(&other)?) }),
     };
     Ok(Column { textual: Some(textual), modifier, ..Column::new(name, ColumnType::Text) })
+}
+
+fn array_of(item: &DataType) -> Result<Textual> {
+    if is_plain_numeric(item) { Ok(Textual::NumericArray) } else { column_type(item).map(Textual::Array) }
 }
 
 fn column_type(declared: &DataType) -> Result<ColumnType> {
@@ -175,7 +180,7 @@ fn column_type(declared: &DataType) -> Result<ColumnType> {
         T::DoublePrecision | T::Float8 | T::Double(ExactNumberInfo::None) => ColumnType::Double,
         T::Float(ExactNumberInfo::None | ExactNumberInfo::Precision(25..=53)) => ColumnType::Double,
         T::Decimal(digits) | T::Numeric(digits) | T::Dec(digits) => match *digits {
-            ExactNumberInfo::None => PLAIN_NUMERIC,
+            ExactNumberInfo::None => unreachable!("a plain numeric is stored as text"),
             ExactNumberInfo::Precision(precision) => decimal(precision, 0)?,
             ExactNumberInfo::PrecisionAndScale(precision, scale) => decimal(precision, scale)?,
         },

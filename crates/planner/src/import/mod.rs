@@ -55,6 +55,7 @@ pub fn import(
         other_leaf,
         tables,
         repeated,
+        is_wide: bound.is_wide,
         shared: Vec::new(),
         shared_uses: once::count_uses(bound)?,
         evaluated: HashSet::new(),
@@ -72,6 +73,7 @@ struct Importer<'a> {
     other_leaf: OtherLeaf<'a>,
     /// As they are now. A view is bound to its tables as they once were.
     tables: Option<&'a Tables>,
+    is_wide: bool,
     shared: Vec<Relation>,
     /// How often each of those is read, at most.
     shared_uses: Vec<usize>,
@@ -257,8 +259,9 @@ impl Importer<'_> {
         let Some(tables) = self.tables else {
             return not_impl_err!("a materialized view in a fragmented plan");
         };
-        let imported =
-            bind::with_view(view, |bound| Ok(import(&bound, self.columns, self.other_leaf, Some(tables))));
+        let imported = bind::with_view(view, self.is_wide, |bound| {
+            Ok(import(&bound, self.columns, self.other_leaf, Some(tables)))
+        });
         let Relation { tree, columns } =
             imported.map_err(|error| DataFusionError::External(error.into()))??;
         let zone =

@@ -241,7 +241,7 @@ pub fn hash_alike(left: &[&DataType], right: &[&DataType], zone: &Zone) -> bool 
     use DataType::*;
     let is_utc = ["UTC", "Etc/UTC", "GMT", "Etc/GMT"].contains(&zone.name());
     let is_zoned = |kind: &DataType| matches!(kind, Timestamp(_, Some(_)));
-    let exact = |kind: &DataType| kind.is_integer() || matches!(kind, Decimal128(..));
+    let exact = |kind: &DataType| kind.is_integer() || matches!(kind, Decimal128(..) | Decimal256(..));
     let alike = |(a, b): (&&DataType, &&DataType)| match (a, b) {
         (Null, _) | (_, Null) => true,
         (Float32 | Float64, Float32 | Float64) | (Interval(_) | Duration(_), Interval(_) | Duration(_)) => {

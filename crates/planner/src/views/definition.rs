@@ -117,19 +117,23 @@ fn recipe(derived: &Derived, scan: &Scan, mut columns: Columns) -> Result<Recipe
     let scan = Node::new(Op::Scan(scan.clone()), vec![]);
     let mut result = Vec::new();
     for (index, Column { name, kind, .. }) in derived.columns.iter().enumerate() {
-        let value = columns.add(name, &kind.arrow());
-        result.push((value, rollup.of_one_row(index, &columns)));
+        let measure = index.checked_sub(rollup.keys.len()).map(|at| &rollup.measures[at]);
+        result.push(match measure.filter(|measure| measure.is_of_numerics(&columns)) {
+            Some(measure) => (columns.add(name, &berth_types::NUMERIC), measure.argument.clone()),
+            None => (columns.add(name, &kind.arrow()), rollup.of_one_row(index, &columns)),
+        });
     }
     let rows = Node::compute(prune::filter(scan, rollup.filters.clone(), &columns), result.clone());
     let mut aggregate =
         Aggregate::new(result[..rollup.keys.len()].iter().map(|(key, _)| *key).collect(), vec![]);
     let mut stored = Vec::new();
-    for (measure, (column, _)) in rollup.measures.iter().zip(&mut result[rollup.keys.len()..]) {
+    let measured = result.iter_mut().zip(&derived.columns).skip(rollup.keys.len());
+    for (measure, ((column, _), Column { name, kind, .. })) in rollup.measures.iter().zip(measured) {
         let merge = if measure.function == Function::Count { Function::Sum } else { measure.function };
-        let (call, kind) = (merge.call(column.expr()), columns.kind(*column).clone());
+        let (call, kind) = (merge.call(column.expr()), kind.arrow());
         let merged = columns.add_for(&call).map_err(planning_error)?;
         aggregate.calls.push((merged, call));
-        *column = columns.add_copy(*column);
+        *column = columns.add(name, &kind);
         stored.push((*column, columns.cast(merged.expr(), &kind)));
     }
     // Without keys, an aggregate of no rows would give one.
@@ -148,7 +152,7 @@ fn refused(reason: impl std::fmt::Display) -> Error {
 }
 
 fn with_tree<T>(view: &View, work: impl FnOnce(&Bound, &Tree, &Columns) -> Result<T>) -> Result<T> {
-    bind::with_view(view, |bound| {
+    bind::with_view(view, false, |bound| {
         let mut columns = Columns::default();
         let relation = import(&bound, &mut columns, &|_, _| None, None).map_err(planning_error)?;
         work(&bound, &relation.tree, &columns)

@@ -17,7 +17,7 @@ const ARITHMETIC: &str =
 /// These fail only by an overflow too.
 const TOTAL: &str = "|| concat concat_ws as_text lower upper initcap character_length octet_length left right reverse btrim ltrim
     rtrim replace strpos starts_with ends_with md5 age date_pli duration_in_days canonical order_key interval_span interval_mul round_timestamp
-    time_mi_time cut_varchar cut_char";
+    time_mi_time stored_as cut_varchar cut_char";
 /// Whether these fail depends on their other arguments than the one at this position.
 const WITH_CONSTANTS: [(&str, usize); 11] = [
     ("date_trunc", 1),

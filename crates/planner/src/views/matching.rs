@@ -173,7 +173,9 @@ impl Matcher<'_> {
             known.function == function && self.stands_for(&known.argument, &measure.argument)
         };
         if let Some(index) = self.rollup.measures.iter().position(is_stored) {
-            return Ok(stored[index].expr());
+            let value = stored[index].expr();
+            let is_text = measure.is_of_numerics(self.columns);
+            return Ok(if is_text { self.columns.cast(value, &berth_types::NUMERIC) } else { value });
         }
         let rows = stored[0].expr();
         if function == Function::Count

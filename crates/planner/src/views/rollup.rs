@@ -3,7 +3,7 @@
 use arrow::datatypes::DataType;
 use berth_sql::literals::Unit;
 use berth_sql::session::SESSION;
-use berth_types::{Column, ColumnType};
+use berth_types::{Column, ColumnType, NUMERIC};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Expr, lit, when};
@@ -105,10 +105,16 @@ impl Measure {
     /// None if no column can hold it.
     pub fn kind(&self, columns: &Columns) -> Option<ColumnType> {
         match self.function {
+            _ if self.is_of_numerics(columns) => Some(ColumnType::Text),
             Function::Count => Some(ColumnType::BigInt),
             Function::Sum => ColumnType::from_arrow(&sum_kind(&columns.kind_of(&self.argument)?)?),
             _ => stored_kind(&columns.kind_of(&self.argument)?),
         }
+    }
+
+    /// Whether its value is a plain numeric, which is stored as text.
+    pub fn is_of_numerics(&self, columns: &Columns) -> bool {
+        self.function != Function::Count && columns.kind_of(&self.argument) == Some(NUMERIC)
     }
 
     /// Its value for a group of one row.
@@ -310,6 +316,7 @@ pub fn sum_kind(kind: &DataType) -> Option<DataType> {
         DataType::Int16 | DataType::Int32 => DataType::Int64,
         DataType::Int64 => DataType::Decimal128(30, 0),
         DataType::Decimal128(precision, scale) => DataType::Decimal128((precision + 10).min(38), scale),
+        NUMERIC => NUMERIC,
         DataType::Float32 | DataType::Float64 => DataType::Float64,
         _ => return None,
     })

@@ -50,6 +50,8 @@ pub struct Bound {
     /// What the rows of `plan` mean, unless the statement is a query.
     pub change: Option<Change>,
     pub reusable: bool,
+    /// See [`Provider::with_wide_numbers`].
+    pub is_wide: bool,
     pub bindings: Vec<Binding>,
     /// The plan is wrong once a table has one of these keys.
     pub passed_over: Vec<String>,
@@ -58,14 +60,18 @@ pub struct Bound {
 /// For rows that another plan reads.
 pub fn bind(statement: Statement, parameters: &[ScalarValue], provider: Provider) -> Result<Bound> {
     let (plan, change) = resolve(statement, parameters, &provider)?;
-    optimise(complete(plan, parameters)?, change, provider)
+    optimise(complete(plan, parameters, provider.is_wide)?, change, provider)
 }
 
 /// For rows that go to a client, to whom a `char` is shown with its padding.
 pub fn bind_result(statement: Statement, parameters: &[ScalarValue], provider: Provider) -> Result<Bound> {
     let (plan, change) = resolve(statement, parameters, &provider)?;
     let first_shown = change.as_ref().map_or(0, Change::first_returned);
-    optimise(crate::typing::pad_outputs(complete(plan, parameters)?, first_shown)?, change, provider)
+    optimise(
+        crate::typing::pad_outputs(complete(plan, parameters, provider.is_wide)?, first_shown)?,
+        change,
+        provider,
+    )
 }
 
 /// Binds a materialized view's query as it was meant, and calls `work` with it. What `work` returns must not be deep.
@@ -73,13 +79,15 @@ pub fn bind_result(statement: Statement, parameters: &[ScalarValue], provider: P
 /// Its tables have no rows, and the columns that they had when it was created. Any of those may be NULL by now.
 pub fn with_view<T>(
     view: &View,
+    is_wide: bool,
     work: impl FnOnce(Bound) -> berth_types::Result<T>,
 ) -> berth_types::Result<T> {
-    over_sources(view, |statement, provider| bind(statement, &[], provider), work)
+    over_sources(view, is_wide, |statement, provider| bind(statement, &[], provider), work)
 }
 
 fn over_sources<Found, T>(
     view: &View,
+    is_wide: bool,
     find: impl FnOnce(Statement, Provider) -> Result<Found>,
     work: impl FnOnce(Found) -> berth_types::Result<T>,
 ) -> berth_types::Result<T> {
@@ -90,7 +98,8 @@ fn over_sources<Found, T>(
     };
     let (tables, zone) = (view.sources.iter().map(as_it_was).collect(), Zone::of_session(&view.time_zone)?);
     crate::parse::with_statement(&view.sql, |statement| {
-        let provider = Provider::new(&tables).in_zone(&zone).with_bindings(view.bindings());
+        let provider =
+            Provider::new(&tables).in_zone(&zone).with_bindings(view.bindings()).with_wide_numbers(is_wide);
         work(find(statement, provider).map_err(crate::planning_error)?)
     })
 }
@@ -111,7 +120,16 @@ pub fn optimise(plan: LogicalPlan, change: Option<Change>, provider: Provider) -
     let plan = chain::as_calls(plan)?;
     let shared = shared.into_iter().map(chain::as_calls).collect::<Result<_>>()?;
     let (passed_over, bindings) = (provider.passed_over(), provider.bindings.take());
-    Ok(Bound { plan, shared, bindings, passed_over, tables: provider.into_tables(), change, reusable })
+    Ok(Bound {
+        plan,
+        shared,
+        is_wide: provider.is_wide,
+        bindings,
+        passed_over,
+        tables: provider.into_tables(),
+        change,
+        reusable,
+    })
 }
 
 /// What the catalog is to keep of `sql` as a plain view.
@@ -164,7 +182,7 @@ pub fn with_offsets<'a>(
 fn analysed(plan: LogicalPlan, provider: &Provider) -> Result<(LogicalPlan, Vec<Option<DataType>>)> {
     let parameters = parameter_types(&plan)?;
     let null = |kind: &Option<DataType>| ScalarValue::try_from(kind.as_ref().unwrap_or(&DataType::Null));
-    let plan = complete(plan, &parameters.iter().map(null).collect::<Result<Vec<_>>>()?)?;
+    let plan = complete(plan, &parameters.iter().map(null).collect::<Result<Vec<_>>>()?, provider.is_wide)?;
     let plan = prepare(plan, &Draws::default())?;
     let analyse = |plan| {
         let plan = analyse(plan, SESSION.config_options())?;
@@ -221,7 +239,7 @@ fn resolve(
 }
 
 /// Fills in the parameters, and settles what depends on their types.
-fn complete(plan: LogicalPlan, parameters: &[ScalarValue]) -> Result<LogicalPlan> {
+fn complete(plan: LogicalPlan, parameters: &[ScalarValue], is_wide: bool) -> Result<LogicalPlan> {
     if any_operator(&plan, |operator| Ok(grouping::has_key_beside_its_cast(operator)))? {
         return not_impl_err!("{}", grouping::TWIN_KEYS);
     }
@@ -232,7 +250,10 @@ fn complete(plan: LogicalPlan, parameters: &[ScalarValue]) -> Result<LogicalPlan
     }
     let plan = crate::typing::follow_chars(plan)?;
     let plan = set_operations::widen(sort_inputs::pass_on(plan)?, set_operations::other_kind)?;
-    set_operations::widen(crate::typing::follow_numbers_to_result(plan)?, set_operations::wider_integer)
+    set_operations::widen(
+        crate::typing::follow_numbers_to_result(plan, is_wide)?,
+        set_operations::wider_integer,
+    )
 }
 
 /// Whether planning will compute a value that the next run must compute again.

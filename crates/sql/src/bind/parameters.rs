@@ -43,28 +43,16 @@ pub fn fill_in(plan: LogicalPlan, values: &[ScalarValue]) -> Result<LogicalPlan>
 pub fn parameter_types(plan: &LogicalPlan) -> Result<Vec<Option<DataType>>> {
     let names = plan.get_parameter_names()?;
     let count = names.iter().try_fold(0, |count, name| number(name).map(|own| own.max(count)))?;
-    let mut types = vec![None; count];
+    let mut types: Vec<Option<DataType>> = vec![None; count];
     if count > 0 {
         let widened = widen(plan.clone(), other_kind);
         for typed in with_typed_parameters(widened.as_ref().unwrap_or(plan))? {
             let mut own = vec![None; count];
             note_types(&typed, &mut own)?;
-            types = types.into_iter().zip(own).map(either).collect();
+            types = types.into_iter().zip(own).map(|(first, second)| first.or(second)).collect();
         }
     }
     Ok(types)
-}
-
-/// DataFusion cannot look for an integer in an array of decimals, and one of floats keeps a fraction too.
-fn either(kinds: (Option<DataType>, Option<DataType>)) -> Option<DataType> {
-    match kinds {
-        (Some(DataType::List(first)), Some(DataType::List(second)))
-            if first.data_type().is_decimal() && second.data_type().is_integer() =>
-        {
-            Some(DataType::new_list(DataType::Float64, true))
-        }
-        (first, second) => first.or(second),
-    }
 }
 
 fn number(name: &str) -> Result<usize> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use crate::SessionValues;
 use arrow::datatypes::{DataType, SchemaRef};
-use berth_types::{Binding, ColumnType, Modifier, Name, SearchPath, Table, TableState};
+use berth_types::{Binding, ColumnType, Modifier, NUMERIC, Name, SearchPath, Table, TableState, Textual};
 use datafusion::catalog::TableFunctionArgs;
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::tree_node::TreeNode;
@@ -55,6 +55,7 @@ pub struct Provider<'a> {
     pub(super) instants: RefCell<HashSet<i64>>,
     /// For the analyser, with the session's time zone.
     pub(super) analysis: Arc<ConfigOptions>,
+    pub(super) is_wide: bool,
 }
 
 impl<'a> Provider<'a> {
@@ -72,6 +73,7 @@ impl<'a> Provider<'a> {
             folded_time: Cell::new(false),
             instants: RefCell::default(),
             analysis: SESSION.config_options().clone(),
+            is_wide: false,
         }
     }
 
@@ -88,6 +90,11 @@ impl<'a> Provider<'a> {
 
     pub fn in_session(self, search_path: &SearchPath, session: &SessionValues) -> Provider<'a> {
         Provider { search_path: search_path.clone(), session: session.clone(), ..self }
+    }
+
+    /// Whether arithmetic on decimals is done on plain numerics, which are slower and have more digits.
+    pub fn with_wide_numbers(self, is_wide: bool) -> Provider<'a> {
+        Provider { is_wide, ..self }
     }
 
     /// Without them, the statement is a transaction that begins now.
@@ -175,22 +182,25 @@ impl<'a> Provider<'a> {
 }
 
 /// A materialized view keeps the types that the build which created it gave its query, such as a float for an average.
-/// Nor does it keep which of its columns are `char`s.
-fn with_present_types(state: &Arc<TableState>) -> Arc<TableState> {
+/// Nor does it keep which of its columns are `char`s, or are wider for this once.
+fn with_present_types(state: &Arc<TableState>, is_wide: bool) -> Arc<TableState> {
     let is_cheaper = |kind| matches!(kind, ColumnType::Integer | ColumnType::BigInt | ColumnType::Double);
     let is_char = |modifier: &Option<Modifier>| matches!(modifier, Some(Modifier::Char(_)));
     let view = state.table.view.as_ref().filter(|view| {
-        state.table.columns.iter().any(|it| is_cheaper(it.kind))
+        is_wide
+            || state.table.columns.iter().any(|it| is_cheaper(it.kind))
             || view.sources.iter().flat_map(|source| &source.table.columns).any(|it| is_char(&it.modifier))
     });
     // Whatever is wrong with the view is reported when it is read.
-    let Some(Ok(now)) = view.map(|view| super::over_sources(view, super::describe, Ok)) else {
+    let Some(Ok(now)) = view.map(|view| super::over_sources(view, is_wide, super::describe, Ok)) else {
         return state.clone();
     };
     let mut table = Table::clone(&state.table);
     for ((column, field), modifier) in table.columns.iter_mut().zip(now.schema.fields()).zip(now.modifiers) {
         column.modifier = Some(modifier).filter(is_char).flatten();
-        if is_cheaper(column.kind) && field.data_type().is_numeric() {
+        if is_wide && *field.data_type() == NUMERIC {
+            (column.kind, column.textual) = (ColumnType::Text, Some(Textual::Numeric));
+        } else if is_cheaper(column.kind) && field.data_type().is_numeric() {
             column.kind = ColumnType::from_arrow(field.data_type()).unwrap_or(column.kind);
         }
     }
@@ -206,7 +216,7 @@ impl ContextProvider for Provider<'_> {
             return Err(DataFusionError::External(missing_table(&name).into()));
         };
         self.used.borrow_mut().push(state.table.clone());
-        Ok(Arc::new(Source(with_present_types(state))))
+        Ok(Arc::new(Source(with_present_types(state, self.is_wide))))
     }
 
     fn get_table_function_source(&self, name: &str, args: Vec<Expr>) -> Result<Arc<dyn TableSource>> {

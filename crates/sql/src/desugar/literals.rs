@@ -9,19 +9,18 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::refusals::refusal;
-use crate::ast::{call, cast, nested, plain_arguments, quoted, text};
-use crate::functions::number::casts::{
-    AS_NUMERIC, AS_NUMERIC_OR_NULL, AS_NUMERICS, CAST_SCALE, PLAIN_SCALE_MIN,
-};
+use crate::ast::{WIDE_NUMERIC, call, cast, is_plain_numeric, nested, plain_arguments, quoted, text};
+use crate::functions::number::casts::{AS_NUMERIC, AS_NUMERIC_OR_NULL, AS_NUMERICS, PLAIN_SCALE_MIN};
 use crate::functions::text::reading::WIDE_NUMBER;
 use crate::functions::text::{array_text, print};
-use crate::literals::{Decimal, Interval, Qualifier, Unit, exact_decimal, float as float_of, interval};
+use crate::literals::{Decimal, Interval, Qualifier, Unit, exact_decimal, exact_numeric, interval};
 
 /// Its operands have been desugared.
 pub(super) fn desugared(expr: Expr) -> Expr {
     match expr {
         Expr::Value(ValueWithSpan { value: Value::Number(number, long), span }) => match in_full(&number) {
             Some(plain) => Expr::Value(Value::Number(plain, long).with_span(span)),
+            None if exact_numeric(&number).is_some() => cast(text(number), WIDE_NUMERIC),
             None => call(WIDE_NUMBER.name, [text(number)]),
         },
         Expr::Interval(written) => desugared_interval(written),
@@ -70,19 +69,19 @@ pub(super) fn desugared(expr: Expr) -> Expr {
     }
 }
 
-fn is_plain_numeric(kind: &DataType) -> bool {
-    use DataType::{Dec, Decimal, Numeric};
-    matches!(kind, Numeric(digits) | Decimal(digits) | Dec(digits) if *digits == ExactNumberInfo::None)
-}
-
 /// A cast to `numeric[]`. That of a constant stays a cast, in which `ANY` finds the items.
 fn plain_numerics(value: Expr) -> Expr {
     let Some(items) = quoted(&value).and_then(array_text::items) else {
         return call(AS_NUMERICS.name, [value]);
     };
-    let places = items.iter().flatten().filter_map(|item| exact_decimal(&String::from_utf8_lossy(item)).ok());
-    let scale = places.map(|number| number.scale).fold(PLAIN_SCALE_MIN, i8::max);
-    let item = DataType::Numeric(ExactNumberInfo::PrecisionAndScale(38, scale.into()));
+    let numbers =
+        Vec::from_iter(items.iter().flatten().map(|item| exact_decimal(&String::from_utf8_lossy(item))));
+    let scale = numbers.iter().flatten().map(|number| number.scale).fold(PLAIN_SCALE_MIN, i8::max);
+    let fits = |number: &Decimal| number.precision as i8 - number.scale + scale <= 38;
+    let item = match numbers.iter().all(|number| number.as_ref().is_ok_and(fits)) {
+        true => DataType::Numeric(ExactNumberInfo::PrecisionAndScale(38, scale.into())),
+        false => WIDE_NUMERIC,
+    };
     cast(value, DataType::Array(ArrayElemTypeDef::SquareBracket(item.into(), None)))
 }
 
@@ -199,19 +198,21 @@ fn constant_cast(value: &Expr, to: &DataType) -> Option<Expr> {
         _ if is_plain_numeric(to) => {
             let number = match value {
                 Expr::Value(ValueWithSpan { value: Value::Number(number, _), .. }) => number,
-                other if let Some(digits) = sure_digits(other) => {
-                    return Some(desugared(cast(text(digits), to.clone())));
-                }
                 other => quoted(other)?,
             };
             let Ok(Decimal { scale, precision, .. }) = exact_decimal(number) else {
-                return Some(call(WIDE_NUMBER.name, [text(number)]));
+                return Some(match exact_numeric(number) {
+                    Some(_) => cast(text(number), WIDE_NUMERIC),
+                    None => call(WIDE_NUMBER.name, [text(number)]),
+                });
             };
             let own = ExactNumberInfo::PrecisionAndScale(precision.into(), scale.into());
             (scale > PLAIN_SCALE_MIN || precision as i8 - scale > 38 - PLAIN_SCALE_MIN)
                 .then(|| cast(text(number), DataType::Numeric(own)))
         }
-        DataType::Numeric(_) | DataType::Decimal(_) => Some(cast(text(wide_number(value)?), to.clone())),
+        DataType::Numeric(_) | DataType::Decimal(_) | &WIDE_NUMERIC => {
+            Some(cast(text(wide_number(value)?), to.clone()))
+        }
         DataType::Interval { fields, precision } if fields.is_some() || precision.is_some() => {
             let units = fields.map_or("YEAR TO SECOND".into(), |fields| fields.to_string());
             let (first, last) = units.split_once(" TO ").unwrap_or((&units, &units));
@@ -219,30 +220,6 @@ fn constant_cast(value: &Expr, to: &DataType) -> Option<Expr> {
         }
         _ => None,
     }
-}
-
-/// Those of a constant that is cast to a float, if a plain numeric's usual scale would not hold them.
-fn sure_digits(float: &Expr) -> Option<String> {
-    let (constant, kind) = match float {
-        Expr::Nested(inner) => return sure_digits(inner),
-        Expr::Cast { expr, data_type, .. } => (expr.as_ref(), data_type),
-        _ => return None,
-    };
-    let written = match constant {
-        Expr::Value(ValueWithSpan { value: Value::Number(number, _), .. }) => number,
-        other => quoted(other)?,
-    };
-    let (value, digits) = match kind {
-        DataType::Float8 | DataType::DoublePrecision | DataType::Float(ExactNumberInfo::None) => {
-            (float_of::<f64>("double precision", written).ok()?, f64::DIGITS)
-        }
-        DataType::Float4 | DataType::Real => (float_of::<f32>("real", written).ok()?.into(), f32::DIGITS),
-        _ => return None,
-    };
-    let sure: f64 = format!("{value:.*e}", digits as usize - 1).parse().ok()?;
-    let digits = format!("{sure:e}");
-    let Decimal { precision, scale, .. } = exact_decimal(&digits).ok()?;
-    (scale > CAST_SCALE || precision as i8 - scale > 38 - CAST_SCALE).then_some(digits)
 }
 
 fn qualifier(first: &str, last: &str, digits: Option<u64>) -> Option<Qualifier> {

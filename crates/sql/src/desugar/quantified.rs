@@ -37,7 +37,7 @@ pub(super) fn comparison(test: Expr) -> Expr {
         // A constant array becomes a list, which is right and by which scans skip. Beside a constant it is
         // folded first.
         Eq if !has_part(right, is_name) && !is_drawn(right) && has_part(&test, is_variable) => {
-            return test;
+            return call("array_has", [*right.clone(), *left.clone()]);
         }
         Eq => NotEq,
         NotEq => Eq,

@@ -36,6 +36,7 @@ pub(super) fn unless_bytea(value: Expr, feature: &str) -> Expr {
 /// yet tell it from a quoted constant.
 pub(crate) fn if_assignable(value: Expr, column: &Column) -> Expr {
     let operator = match column.kind {
+        _ if column.data_type().is_numeric() => UNLESS_NUMBER,
         ColumnType::Text => return value,
         ColumnType::Boolean => UNLESS_BOOLEAN,
         ColumnType::Date | ColumnType::Timestamp | ColumnType::TimestampTz => UNLESS_TIME,

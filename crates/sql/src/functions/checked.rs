@@ -9,6 +9,8 @@ use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Int3
 use berth_types::{Code, UTC};
 use datafusion::common::{not_impl_err, plan_datafusion_err, plan_err};
 use datafusion::error::{DataFusionError, Result};
+use datafusion::logical_expr::binary::binary_numeric_coercion;
+use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::type_coercion::functions::fields_with_udf;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
@@ -26,6 +28,8 @@ use crate::error::wrap;
 enum Check {
     /// It has a domain, or can overflow.
     Finite,
+    /// The same, and it takes a quoted constant for a float.
+    Powers,
     /// The second argument is the result's length.
     Pads,
     /// It lists the values from the first argument to the second.
@@ -36,6 +40,8 @@ enum Check {
     Dates,
     /// It reports as an internal error some arguments that its signature lets through, such as nested arrays.
     Lax,
+    /// It looks for a value in an array. DataFusion casts no array of decimals to one of others.
+    Seeks,
     /// Its arguments have one type, which a quoted constant takes from an array or an interval beside it.
     Peers,
 }
@@ -46,7 +52,9 @@ struct Checked(Arc<ScalarUDF>, Check);
 
 pub(crate) fn checked(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
     let check = match function.name() {
-        "acos" | "acosh" | "asin" | "exp" | "ln" | "log" | "log2" | "log10" | "power" => Check::Finite,
+        "acos" | "acosh" | "asin" | "exp" | "ln" | "log2" => Check::Finite,
+        "log" | "log10" | "power" => Check::Powers,
+        "array_has" | "array_position" | "array_positions" => Check::Seeks,
         "lpad" | "rpad" => Check::Pads,
         "ceil" | "floor" => Check::Carries,
         "make_date" => Check::Dates,
@@ -76,7 +84,7 @@ impl ScalarUDFImpl for Checked {
 
     fn signature(&self) -> &Signature {
         static OWN: LazyLock<Signature> = LazyLock::new(|| Signature::user_defined(Volatility::Immutable));
-        if matches!(self.1, Check::Carries | Check::Counts | Check::Peers) {
+        if matches!(self.1, Check::Carries | Check::Counts | Check::Peers | Check::Powers | Check::Seeks) {
             &OWN
         } else {
             self.0.signature()
@@ -89,10 +97,24 @@ impl ScalarUDFImpl for Checked {
                 plan_datafusion_err!("{} takes integers, or two instants and an interval", self.name())
             }),
             _ if self.1 == Check::Peers => peer_types(&self.0, kinds),
+            [DataType::List(item), value, start @ ..]
+                if self.1 == Check::Seeks
+                    && let Some(common) = common_number(item.data_type(), value) =>
+            {
+                let start = start.iter().map(|_| DataType::Int64);
+                Ok([DataType::new_list(common.clone(), true), common].into_iter().chain(start).collect())
+            }
+            _ if self.1 == Check::Seeks => own_types(&self.0, kinds.iter().cloned()),
+            _ if self.1 == Check::Powers => {
+                let read =
+                    |kind: &DataType| if *kind == DataType::Utf8 { DataType::Float64 } else { kind.clone() };
+                own_types(&self.0, kinds.iter().map(read))
+            }
             _ if self.1 != Check::Carries => self.0.coerce_types(kinds),
             [DataType::Decimal128(_, scale)] => {
                 Ok(vec![DataType::Decimal128(DECIMAL128_MAX_PRECISION, *scale)])
             }
+            [DataType::Decimal256(..)] => Ok(vec![berth_types::NUMERIC]),
             [kind] if kind.is_numeric() || kind.is_null() => Ok(vec![DataType::Float64]),
             _ => plan_err!("{} takes one number", self.name()),
         }
@@ -104,6 +126,14 @@ impl ScalarUDFImpl for Checked {
 
     fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
         self.0.return_field_from_args(call)
+    }
+
+    fn simplify(&self, arguments: Vec<Expr>, context: &SimplifyContext) -> Result<ExprSimplifyResult> {
+        match self.1 {
+            // A constant array becomes a list, by which scans skip.
+            Check::Seeks => self.0.simplify(arguments, context),
+            _ => Ok(ExprSimplifyResult::Original(arguments)),
+        }
     }
 
     fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
@@ -120,7 +150,7 @@ impl ScalarUDFImpl for Checked {
             ("make_date", [years, ..]) => *years = with_year_zero(&years.to_array(call.number_rows)?)?.into(),
             _ => {}
         }
-        if self.1 == Check::Finite {
+        if matches!(self.1, Check::Finite | Check::Powers) {
             let (operands, rows) = (call.args.clone(), call.number_rows);
             let result = self.0.invoke_with_args(call)?.into_array(rows)?;
             return Ok(ColumnarValue::Array(floats::check(result, &operands, self.name(), false)?));
@@ -137,6 +167,16 @@ impl ScalarUDFImpl for Checked {
 fn peer_types(function: &ScalarUDF, kinds: &[DataType]) -> Result<Vec<DataType>> {
     let typed = kinds.iter().find(|kind| kind.is_list() || **kind == INTERVAL);
     let kinds = kinds.iter().map(|kind| typed.filter(|_| kind.is_string()).unwrap_or(kind).clone());
+    own_types(function, kinds)
+}
+
+/// The type in which two different kinds of number are compared, if one is a decimal.
+pub(crate) fn common_number(a: &DataType, b: &DataType) -> Option<DataType> {
+    (a != b && a.is_numeric() && b.is_numeric() && (a.is_decimal() || b.is_decimal())).then_some(())?;
+    if a.is_floating() || b.is_floating() { Some(DataType::Float64) } else { binary_numeric_coercion(a, b) }
+}
+
+fn own_types(function: &ScalarUDF, kinds: impl Iterator<Item = DataType>) -> Result<Vec<DataType>> {
     if function.signature().type_signature == TypeSignature::UserDefined {
         return function.coerce_types(&Vec::from_iter(kinds));
     }

@@ -40,7 +40,7 @@ pub use datetime::extract::period_of_part;
 pub use datetime::time::period_around;
 pub use keys::canonical;
 pub use modifiers::{fitted_text, fitting, modifier_of};
-pub use number::arithmetic::decimal::{QUOTIENT_SCALE, add_small};
+pub use number::arithmetic::decimal::{QUOTIENT_SCALE, add_small, needs_more_digits};
 pub use number::floats::with_one_nan;
 pub use only_row::only_row;
 

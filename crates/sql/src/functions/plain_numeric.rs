@@ -1,4 +1,4 @@
-//! Casts to a plain `numeric`. PostgreSQL's keeps any digit, so what is not zero must not become zero here.
+//! Casts to a decimal that stands for a plain `numeric`. PostgreSQL's keeps any digit, so what is not zero must not become zero here.
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
@@ -6,6 +6,7 @@ use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, Float
 use berth_types::Code;
 use datafusion::error::Result;
 
+use super::number::arithmetic::decimal::TOO_SMALL;
 use super::number::casts::{convert, is_between_numbers};
 use crate::error::wrap;
 use crate::functions::items::Items;
@@ -71,7 +72,7 @@ fn check_not_zeroed(values: &ArrayRef, decimals: &ArrayRef) -> Result<()> {
     };
     let value = excerpt(printed(&[values.slice(row, 1)])?.as_string_view().value(0));
     Err(wrap(Code::OutOfRange.error(format!(
-        "{value} is too small for a plain numeric, which has {} places: round it, or name a precision and a scale",
+        "{value} {TOO_SMALL}, which has {} places: round it, or name a precision and a scale",
         decimals.scale()
     ))))
 }

@@ -15,13 +15,17 @@ mod keyword;
 mod number;
 pub(crate) mod printed;
 mod unit;
+pub(crate) mod units;
 mod zone;
 
 use berth_types::{Code, Error};
 
 pub use datetime::{date, time, timestamp, timestamptz};
 pub use interval::{Interval, Qualifier, interval};
-pub use number::{Decimal, PLAIN_NUMERIC, boolean, decimal, exact_decimal, float, integer, rounded_decimal};
+pub use number::{
+    Decimal, PLAIN_NUMERIC, boolean, decimal, exact, exact_decimal, exact_numeric, float, integer, numeric,
+    rounded_decimal, rounded_numeric, type_with,
+};
 pub use unit::Unit;
 pub use zone::Zone;
 

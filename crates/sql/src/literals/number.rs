@@ -3,14 +3,17 @@
 use std::num::{IntErrorKind, ParseIntError};
 use std::str::FromStr;
 
-use berth_types::{Code, ColumnType, Error, Result};
+use arrow::datatypes::{DataType, i256};
+use berth_types::{Code, ColumnType, Error, NUMERIC, Result};
+use datafusion::scalar::ScalarValue;
 
+use super::units::{PLACES, widened};
 use super::{excerpt, invalid};
 
 const DIGITS_MAX: u8 = 38;
 
-/// The type of a column that is declared `NUMERIC` with no precision. PostgreSQL's keeps any digits, so this one refuses
-/// those that it has no place for. It is known by a precision that is hardly ever declared or computed, so dumps and copies stay plain.
+/// What stands in for a [`NUMERIC`] column where that cannot be had, as in builds of feature version 4. It refuses
+/// the digits that it has no place for, and is known by a precision that is hardly ever declared or computed.
 pub const PLAIN_NUMERIC: ColumnType = ColumnType::Decimal { precision: DIGITS_MAX - 1, scale: 18 };
 /// Drivers write a double with up to these many digits, of which the last two are noise.
 const DOUBLE_DIGITS_MAX: usize = 17;
@@ -111,12 +114,61 @@ fn to_scale(text: &str, precision: u8, scale: i8, plain_may_round: fn(i128, usiz
         && dropped.any(|digit| digit != b'0')
         && !plain_may_round(units, [whole, fraction].concat().trim_matches('0').len())
     {
-        return Err(Code::OutOfRange.error(format!(
-            "value \"{}\" has more than the {scale} places of a plain numeric: round it, or name a precision and a scale",
-            excerpt(text)
-        )));
+        return Err(too_many_places(text, scale));
     }
     Ok(units)
+}
+
+fn too_many_places(text: &str, most: i8) -> Error {
+    let text = excerpt(text);
+    Code::OutOfRange
+        .error(format!("value \"{text}\" has more than the {most} places of a plain numeric: round it"))
+}
+
+/// In units of a [`NUMERIC`]. It drops no digit but a double's last few.
+pub fn numeric(text: &str) -> Result<i256> {
+    to_numeric(text, |units, digits| {
+        digits <= DOUBLE_DIGITS_MAX && units.wrapping_abs() >= i256::from_i128(DOUBLE_UNITS_MIN)
+    })
+}
+
+/// For the digits of a float, which are rounded, though never to zero.
+pub fn rounded_numeric(text: &str) -> Result<i256> {
+    to_numeric(text, |units, _| units != i256::ZERO)
+}
+
+/// `None` unless it holds all the digits.
+pub fn exact_numeric(text: &str) -> Option<i256> {
+    to_numeric(text, |_, _| false).ok()
+}
+
+fn to_numeric(text: &str, may_round: fn(i256, usize) -> bool) -> Result<i256> {
+    let Written { negative, whole, fraction, scale } = written(text)?;
+    // Every stored value is read, and most are short.
+    if scale == fraction.len() as i64 && whole.len() + fraction.len() <= u64::MAX.ilog10() as usize {
+        let units = i128::from(
+            whole.bytes().chain(fraction.bytes()).fold(0, |sum, digit| sum * 10 + u64::from(digit - b'0')),
+        );
+        return Ok(widened(if negative { -units } else { units }, scale as i8));
+    }
+    let (mut before, mut after, mut rounds_up, mut drops) = (0i128, 0i128, false, false);
+    // The first place after the point is 1.
+    let first_place = scale + 1 - (whole.len() + fraction.len()) as i64;
+    let places = i64::from(PLACES);
+    for (digit, place) in whole.bytes().chain(fraction.bytes()).zip(first_place..) {
+        match i128::from(digit - b'0') {
+            0 => {}
+            _ if place <= -places => return Err(out_of_range("numeric", text)),
+            digit if place <= 0 => before += digit * 10i128.pow(-place as u32),
+            digit if place <= places => after += digit * 10i128.pow((places - place) as u32),
+            digit => (rounds_up, drops) = (rounds_up || place == places + 1 && digit >= 5, true),
+        }
+    }
+    let units = widened(before, 0) + i256::from_i128(after + i128::from(rounds_up));
+    if drops && !may_round(units, [whole, fraction].concat().trim_matches('0').len()) {
+        return Err(too_many_places(text, PLACES));
+    }
+    Ok(if negative { -units } else { units })
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -144,6 +196,26 @@ pub fn exact_decimal(text: &str) -> Result<Decimal> {
     let scale = scale.clamp(0, room) as i8;
     let precision = (before_point as u8 + scale as u8).max(1);
     Ok(Decimal { unscaled: decimal(text, precision, scale)?, precision, scale })
+}
+
+/// The number with all its digits, in the smallest type that holds it.
+pub fn exact(text: &str) -> Result<ScalarValue> {
+    match exact_decimal(text) {
+        Ok(Decimal { unscaled, precision, scale }) => {
+            Ok(ScalarValue::Decimal128(Some(unscaled), precision, scale))
+        }
+        Err(error) => {
+            Ok(ScalarValue::Decimal256(Some(exact_numeric(text).ok_or(error)?), 2 * DIGITS_MAX, PLACES))
+        }
+    }
+}
+
+/// One that has so many digits before its point and after it.
+pub fn type_with(whole: u8, places: i8) -> DataType {
+    match whole + places as u8 {
+        digits @ ..=DIGITS_MAX => DataType::Decimal128(digits, places),
+        _ => NUMERIC,
+    }
 }
 
 #[cfg(test)]

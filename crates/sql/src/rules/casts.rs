@@ -7,17 +7,17 @@ use crate::functions::json;
 use crate::functions::scalar::{is_tagged, is_untyped};
 use crate::values::{pg_type, sql_name};
 use arrow::datatypes::{DataType, Field, FieldRef};
-use berth_types::{JSON, JSONB};
+use berth_types::{JSON, JSONB, NUMERIC};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::error::Result;
 use datafusion::functions::math::expr_fn::round;
-use datafusion::functions::string::expr_fn::rtrim;
 use datafusion::logical_expr::{Cast, Expr, ExprSchemable, TryCast, cast, lit};
 use datafusion::scalar::ScalarValue;
 
 use crate::functions::datetime::intervals::{DURATION, IN_DAYS};
 use crate::functions::number::arithmetic::Arithmetic;
+use crate::functions::number::arithmetic::wide::is_wide;
 use crate::functions::number::casts::{AS_NUMERIC, CAST, CAST_OR_NULL, is_between_numbers, is_needed};
 use crate::functions::number::digits::TO_DECIMAL;
 use crate::functions::plain_numeric::{READ_PLAIN, TO_PLAIN, item};
@@ -35,11 +35,14 @@ pub(crate) fn checked(value: Expr, field: FieldRef, schema: &DFSchema) -> Result
 
 /// A cast to a plain `numeric` or an array of them, which is of the type `to`.
 pub(super) fn to_plain(value: Expr, to: DataType, schema: &DFSchema) -> Result<Expr> {
+    if *item(&to) == NUMERIC {
+        return rounding(value, Field::new("", to, true).into(), schema);
+    }
     let (from, null) = (value.get_type(schema)?, lit(ScalarValue::try_from(&to)?));
     let may_round = is_between_numbers(&from, &to)
         && match (item(&from), item(&to)) {
             (DataType::Decimal128(_, places), DataType::Decimal128(_, fewer)) => fewer < places,
-            (own, _) => own.is_floating(),
+            (own, _) => own.is_floating() || is_wide(own),
         };
     match written(&value) {
         // Its digits are read, so that none is dropped.
@@ -124,7 +127,7 @@ pub(crate) fn prepared(
         _ if from.is_floating() && to.is_integer() => {
             Arithmetic::RoundToEven.call(vec![value.cast_to(&DataType::Float64, schema)?])
         }
-        _ if (to.is_floating() || to.is_list()) && is_needed(&from, to) => {
+        _ if (to.is_floating() || to.is_list() || is_wide(&from) || is_wide(to)) && is_needed(&from, to) => {
             let null = ScalarValue::try_from(to)?;
             // An INSERT has thousands of constants, and a call would be folded for each.
             let fold = |constant: &ScalarValue| {
@@ -197,11 +200,12 @@ pub(super) fn without_added_zeros(expr: Expr, schema: &DFSchema) -> Result<Trans
     let Some(number) = under_plain_cast(value).filter(|_| field.data_type().is_string()) else {
         return Ok(Transformed::no(expr));
     };
-    let shown = match number.get_type(schema)? {
-        kind if kind.is_integer() || kind.is_decimal() => number.clone(),
-        _ => rtrim(vec![rtrim(vec![cast(*value.clone(), DataType::Utf8), lit("0")]), lit(".")]),
-    };
-    Ok(Transformed::yes(cast(shown, field.data_type().clone())))
+    match number.get_type(schema)? {
+        kind if kind.is_integer() || kind.is_decimal() => {
+            Ok(Transformed::yes(cast(number.clone(), field.data_type().clone())))
+        }
+        _ => Ok(Transformed::no(expr)),
+    }
 }
 
 /// A cast would round too, but DataFusion takes it out of a comparison with a constant.

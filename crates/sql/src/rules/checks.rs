@@ -6,7 +6,7 @@
 //! Upstream difference: a RANGE frame's offset is added in the key's own type, so a date drops its hours.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field};
-use berth_types::{ColumnType, JSONB};
+use berth_types::{ColumnType, JSONB, NUMERIC};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::config::ConfigOptions;
@@ -33,6 +33,7 @@ use crate::functions::datetime::intervals::{AS_DIFFERENCE, INTERVAL, SPAN, diffe
 use crate::functions::keys::{
     GREATEST, LEAST, NULLIF, has_parts, has_spellings, is_told_apart, shows_spellings,
 };
+use crate::functions::number::arithmetic::wide;
 use crate::functions::number::arithmetic::{Arithmetic, chain, decimal};
 use crate::functions::number::casts::{AS_NUMERIC, AS_NUMERIC_OR_NULL, AS_NUMERICS};
 use crate::functions::text::concatenation::CONCATENATE;
@@ -262,6 +263,11 @@ fn widen_range(window: &mut WindowFunctionParams, schema: &DFSchema) -> Result<(
 fn checked(binary: BinaryExpr, operation: Arithmetic, schema: &DFSchema) -> Result<Expr> {
     let operands = [binary.left.get_type(schema)?, binary.right.get_type(schema)?];
     let kind = BinaryTypeCoercer::new(&operands[0], &binary.op, &operands[1]).get_result_type()?;
+    if wide::meet(&operands) {
+        let [left, right] = [binary.left, binary.right].map(|side| side.cast_to(&NUMERIC, schema));
+        let call = chain::extended(left?, operation, right?);
+        return Ok(if kind == NUMERIC { call } else { cast(call, kind) });
+    }
     let is_decimal = |kind: &DataType| decimal::holding(kind).as_ref() == Some(kind);
     let unchecked = match kind {
         DataType::Decimal128(DECIMAL128_MAX_PRECISION, _) => operands.iter().all(is_decimal),

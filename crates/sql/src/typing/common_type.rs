@@ -23,6 +23,7 @@ use datafusion::scalar::ScalarValue;
 
 use super::{array_operators, final_types, operators, quoted, rows, tagged};
 use crate::functions::arrays::dimensions;
+use crate::functions::checked::common_number;
 use crate::functions::datetime::interval_order::measure_range;
 use crate::functions::datetime::intervals::SPAN;
 use crate::functions::datetime::zone::is_instant;
@@ -76,7 +77,8 @@ pub(crate) fn final_schema(plan: &LogicalPlan) -> DFSchemaRef {
 pub(super) fn typed_and_rewritten(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     let changed = operators::guess_again(&mut expr, schema)?
         | quoted::in_expression(&mut expr, schema)?
-        | tagged::in_expression(&mut expr, schema)?;
+        | tagged::in_expression(&mut expr, schema)?
+        | super::wide::in_expression(&mut expr, schema)?;
     Transformed::new_transformed(expr, changed)
         .transform_data(|expr| rewrite(expr, schema))?
         .transform_data(|expr| final_types::of_case(expr, schema))
@@ -197,11 +199,8 @@ fn unify_sought(arguments: &mut [Expr], schema: &DFSchema) -> bool {
     let is_moment = |kind: &&DataType| matches!(kind, DataType::Date32 | DataType::Timestamp(..));
     let common = if kinds.iter().all(is_moment) {
         common_timestamp(kinds.into_iter()).cloned()
-    } else if kinds.iter().any(|kind| kind.is_decimal()) && kinds.iter().all(|kind| kind.is_numeric()) {
-        let [item, kind] = kinds;
-        wider(item, kind).or_else(|| wider(kind, item)).or_else(|| binary_numeric_coercion(item, kind))
     } else {
-        None
+        common_number(kinds[0], kinds[1])
     };
     let Some(common) = common.filter(|_| kinds[0] != kinds[1]) else { return false };
     *items = cast(std::mem::take(items), DataType::new_list(common.clone(), true));
@@ -263,7 +262,7 @@ fn make_room_for_default(arguments: &mut [Expr], schema: &DFSchema) -> Result<bo
         (_, DataType::Int64) if default.as_literal().is_some_and(|value| value.cast_to(&kind).is_err()) => {
             binary_numeric_coercion(&kind, &other)
         }
-        (_, DataType::Decimal128(..)) => binary_numeric_coercion(&kind, &other),
+        (_, DataType::Decimal128(..) | DataType::Decimal256(..)) => binary_numeric_coercion(&kind, &other),
         _ => None,
     };
     let Some(wider) = wider.filter(|wider| *wider != kind) else { return Ok(false) };
@@ -361,7 +360,10 @@ fn unify(peers: Vec<&mut Expr>, kinds: &[DataType], has_one_type: bool) -> bool 
             _ if !has_one_type && kinds.contains(&DataType::Float32) && may_pass_a_real(peer, kind) => {
                 DataType::Float64
             }
-            _ if has_float && let (count @ 1.., DataType::Decimal128(..)) = dimensions(kind) => {
+            _ if has_float
+                && let (count @ 1.., DataType::Decimal128(..) | DataType::Decimal256(..)) =
+                    dimensions(kind) =>
+            {
                 (0..count).fold(DataType::Float64, |item, _| DataType::new_list(item, true))
             }
             _ => continue,

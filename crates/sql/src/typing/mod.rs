@@ -21,6 +21,7 @@ mod padding;
 mod quoted;
 mod rows;
 pub(crate) mod tagged;
+mod wide;
 
 pub use names::type_planner;
 pub use numbers::follow_numbers;

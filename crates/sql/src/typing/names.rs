@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, FieldRef};
-use berth_types::{ColumnType, JSON, JSONB, Textual, UUID};
+use berth_types::{ColumnType, JSON, JSONB, NUMERIC, Textual, UUID};
 use datafusion::common::not_impl_err;
 use datafusion::error::Result;
 use datafusion::logical_expr::planner::TypePlanner;
 use datafusion::sql::sqlparser::ast::{ArrayElemTypeDef, DataType, ExactNumberInfo, TimezoneInfo};
 
-use crate::ast::folded;
+use crate::ast::{WIDE_NUMERIC, folded};
 use crate::error::wrap;
 use crate::reference::missing_type;
 
@@ -38,6 +38,7 @@ impl TypePlanner for Types {
             DataType::Character(_) | DataType::CharacterVarying(_) | DataType::CharVarying(_) => {
                 ColumnType::Text
             }
+            &WIDE_NUMERIC => return field(NUMERIC),
             DataType::Uuid => return field(UUID),
             DataType::JSON => return field(JSON),
             DataType::JSONB => return field(JSONB),

@@ -76,7 +76,7 @@ impl ExprPlanner for Operators {
         {
             return Ok(PlannerResult::Planned(IN_DAYS.call(vec![left - right])));
         }
-        let exact = |kind: &DataType| kind.is_integer() || matches!(kind, DataType::Decimal128(..));
+        let exact = |kind: &DataType| kind.is_integer() || kind.is_decimal();
         let on_decimals =
             exact(&left_type) && exact(&right_type) && (left_type.is_decimal() || right_type.is_decimal());
         if on_decimals && matches!(operation, Arithmetic::Multiply | Arithmetic::Divide) {
@@ -182,12 +182,14 @@ fn operand(expr: Expr, kind: DataType, other: &DataType, operation: Arithmetic) 
         }
         (_, DataType::Float32, _) if other.is_numeric() && *other != kind => DataType::Float64,
         // A quoted constant is what the other operand calls for.
-        (Expr::Literal(ScalarValue::Utf8(Some(text)), _), _, DataType::Decimal128(..)) => {
-            match quoted::numeric(text) {
-                Ok(number) => return (lit(number.clone()), number.data_type()),
-                Err(_) => return (WIDE_NUMBER.call(vec![expr]), (WIDE_NUMBER.gives)(&[])),
-            }
-        }
+        (
+            Expr::Literal(ScalarValue::Utf8(Some(text)), _),
+            _,
+            DataType::Decimal128(..) | DataType::Decimal256(..),
+        ) => match quoted::numeric(text) {
+            Ok(number) => return (lit(number.clone()), number.data_type()),
+            Err(_) => return (WIDE_NUMBER.call(vec![expr]), (WIDE_NUMBER.gives)(&[])),
+        },
         (Expr::Literal(ScalarValue::Utf8(_), _), _, DataType::Interval(_) | DataType::Duration(_)) => {
             INTERVAL
         }
@@ -213,6 +215,13 @@ fn operand(expr: Expr, kind: DataType, other: &DataType, operation: Arithmetic) 
         _ => return (expr, kind),
     };
     (Expr::Cast(Cast::new_from_field(expr.into(), Field::new(GUESSED, to.clone(), true).into())), to)
+}
+
+pub(super) fn without_guess(operand: &Expr) -> &Expr {
+    match operand {
+        Expr::Cast(guess) if guess.field.name() == GUESSED => &guess.expr,
+        other => other,
+    }
 }
 
 /// The binder chose each [`operand`]'s type when a CASE or a UNION still claimed that of its first arm. Says whether

@@ -21,7 +21,7 @@ use crate::error::wrap;
 use crate::functions::datetime::intervals::INTERVAL;
 use crate::functions::scalar::is_tagged;
 use crate::functions::text::array_text;
-use crate::literals::{Decimal, Interval, Qualifier, exact_decimal, interval};
+use crate::literals::{Decimal, Interval, Qualifier, exact, exact_decimal, interval, type_with};
 
 /// All their arguments have one type, or are arrays of it.
 pub(super) const WITH_PEERS: [&str; 10] = [
@@ -39,7 +39,7 @@ pub(super) const WITH_PEERS: [&str; 10] = [
 
 /// A parameter that was declared as text is a `Utf8View`. It must not change the type of a result, which was
 /// described without its value.
-fn quoted(expr: &Expr, is_compared: bool) -> Option<&str> {
+pub(super) fn quoted(expr: &Expr, is_compared: bool) -> Option<&str> {
     match expr {
         Expr::Alias(alias) => quoted(&alias.expr, is_compared),
         Expr::Literal(ScalarValue::Utf8(text), _) => text.as_deref(),
@@ -50,8 +50,7 @@ fn quoted(expr: &Expr, is_compared: bool) -> Option<&str> {
 
 /// With all its digits.
 pub(crate) fn numeric(text: &str) -> Result<ScalarValue> {
-    let Decimal { unscaled, precision, scale } = exact_decimal(text).map_err(wrap)?;
-    Ok(ScalarValue::Decimal128(Some(unscaled), precision, scale))
+    exact(text).map_err(wrap)
 }
 
 /// `'{1.5,2.25}'`, in the smallest type that holds all its items. `None` if it is no array.
@@ -59,10 +58,14 @@ pub(super) fn numerics(text: &str) -> Result<Option<Expr>> {
     let Some(items) = array_text::items(text) else { return Ok(None) };
     let (mut whole, mut places) = (1, 0);
     for item in items.iter().flatten() {
-        let Decimal { precision, scale, .. } = exact_decimal(&String::from_utf8_lossy(item)).map_err(wrap)?;
+        let (ScalarValue::Decimal128(_, precision, scale) | ScalarValue::Decimal256(_, precision, scale)) =
+            numeric(&String::from_utf8_lossy(item))?
+        else {
+            unreachable!("a numeric is a decimal")
+        };
         (whole, places) = (whole.max(precision - scale as u8), places.max(scale));
     }
-    let item = DataType::Decimal128((whole + places as u8).min(DECIMAL128_MAX_PRECISION), places);
+    let item = type_with(whole, places);
     Ok(Some(cast(lit(text), DataType::new_list(item, true))))
 }
 

@@ -14,8 +14,8 @@ use super::types::{canonical, pg_type};
 use super::{DAY_US, EPOCH_DAYS, EPOCH_US, Form, JSONB_VERSION, numeric};
 use crate::functions::text::array_text;
 use crate::functions::text::print::{
-    clock, date, decimal, decimal128, double, duration, integer, interval, plain_numeric, printed, real,
-    show, timestamp, timestamptz,
+    self, clock, date, decimal, decimal128, double, duration, integer, interval, plain_numeric, printed,
+    real, show, timestamp, timestamptz,
 };
 use crate::literals::{PLAIN_NUMERIC, Zone};
 
@@ -91,6 +91,7 @@ fn text_form(column: &ArrayRef, zone: &Zone) -> Result<WriteValue> {
         DataType::Decimal128(_, scale) => {
             each::<Decimal128Type>(column, move |value, out| decimal128(value, scale, out))
         }
+        berth_types::NUMERIC => each::<Decimal256Type>(column, print::numeric),
         DataType::Decimal256(_, scale) => {
             each::<Decimal256Type>(column, move |value, out| decimal(value, scale, out))
         }

@@ -4,8 +4,8 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BinaryArray, StringViewArray};
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use berth_types::{Code, Error, JSON, JSONB, Result, UTC};
+use arrow::datatypes::DataType;
+use berth_types::{Code, Error, JSON, JSONB, NUMERIC, Result, UTC};
 use bytes::Buf;
 use datafusion::scalar::ScalarValue;
 use postgres_types::{Kind, Type};
@@ -13,7 +13,7 @@ use postgres_types::{Kind, Type};
 use super::types::{arrow_type, item_type};
 use super::{DAY_US, EPOCH_DAYS, EPOCH_US, Form, JSONB_VERSION, numeric, utf8};
 use crate::functions::text::array_text::{self, ITEMS_MAX};
-use crate::literals::{self, Decimal, Interval, Qualifier, Zone};
+use crate::literals::{self, Interval, Qualifier, Zone};
 
 /// A `timestamptz` in text without an offset is in `zone`.
 pub fn parameter(pg: &Type, bytes: Option<&[u8]>, form: Form, zone: &Zone) -> Result<ScalarValue> {
@@ -95,10 +95,7 @@ fn from_text(pg: &Type, value: &str, zone: &Zone) -> Result<ScalarValue> {
         Type::INT8 | Type::OID => literals::integer::<i64>("bigint", value)?.into(),
         Type::FLOAT4 => literals::float::<f32>("real", value)?.into(),
         Type::FLOAT8 => literals::float::<f64>("double precision", value)?.into(),
-        Type::NUMERIC => {
-            let Decimal { unscaled, precision, scale } = literals::exact_decimal(value)?;
-            ScalarValue::Decimal128(Some(unscaled), precision, scale)
-        }
+        Type::NUMERIC => literals::exact(value)?,
         Type::BYTEA => {
             ScalarValue::Binary(Some(hex(value).ok_or_else(|| literals::invalid("bytea", value))?))
         }
@@ -165,6 +162,7 @@ fn array(item: &Type, bytes: &[u8], form: Form, zone: &Zone) -> Result<ScalarVal
         .map(|bytes| parameter(item, bytes.as_deref(), form, zone))
         .collect::<Result<Vec<_>>>()?;
     let data_type = match parameter(item, None, form, zone)?.data_type() {
+        _ if values.iter().any(|value| value.data_type() == NUMERIC) => NUMERIC,
         DataType::Decimal128(..) => narrowest_decimal(&values),
         other => other,
     };
@@ -181,7 +179,7 @@ fn narrowest_decimal(values: &[ScalarValue]) -> DataType {
         _ => (whole, places),
     };
     let (whole, places) = values.iter().fold((1, 0), widest);
-    DataType::Decimal128((whole + places as u8).min(DECIMAL128_MAX_PRECISION), places)
+    literals::type_with(whole, places)
 }
 
 fn binary_items(mut bytes: &[u8]) -> Option<Vec<Option<Vec<u8>>>> {

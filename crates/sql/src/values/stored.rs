@@ -44,12 +44,19 @@ pub fn stored_text(values: &ArrayRef, kind: Textual, zone: &Zone) -> Result<Arra
             read(strictly(&strictly(values, &DataType::LargeUtf8)?, &Utf8View)?)?
         }
         (_, Textual::Bytea | Textual::Uuid) if from.is_binary() => strictly(values, &to)?,
-        (Duration(_), Textual::Interval) => read(printed(std::slice::from_ref(values)).map_err(error)?)?,
-        // Through text, so that items are rounded and checked as they are anywhere else.
-        (List(_), Textual::Array(_)) if *from != to => {
+        (DataType::Dictionary(_, plain), _) => return stored_text(&strictly(values, plain)?, kind, zone),
+        (_, Textual::Numeric) if from.is_numeric() && *from != to => {
             read(printed(std::slice::from_ref(values)).map_err(error)?)?
         }
-        (DataType::LargeList(item) | DataType::FixedSizeList(item, _), Textual::Array(_)) => {
+        (Duration(_), Textual::Interval) => read(printed(std::slice::from_ref(values)).map_err(error)?)?,
+        // Through text, so that items are rounded and checked as they are anywhere else.
+        (List(_), Textual::Array(_) | Textual::NumericArray) if *from != to => {
+            read(printed(std::slice::from_ref(values)).map_err(error)?)?
+        }
+        (
+            DataType::LargeList(item) | DataType::FixedSizeList(item, _),
+            Textual::Array(_) | Textual::NumericArray,
+        ) => {
             return stored_text(&strictly(values, &List(item.clone()))?, kind, zone);
         }
         _ if pg_type(from) == pg_type(&to) => strictly(values, &to)?,
@@ -69,7 +76,7 @@ pub fn stored_text(values: &ArrayRef, kind: Textual, zone: &Zone) -> Result<Arra
         return Err(Code::TooComplex.error(format!("a value's text may have {} MiB", BYTES_MAX >> 20)));
     }
     // Only these have values that no literal stands for.
-    if matches!(kind, Textual::Interval | Textual::Array(_)) {
+    if matches!(kind, Textual::Interval | Textual::Array(_) | Textual::Numeric | Textual::NumericArray) {
         read(texts.clone())?;
     }
     Ok(texts)

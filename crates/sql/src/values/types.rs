@@ -144,6 +144,8 @@ pub fn column_for(name: &str, data_type: &DataType) -> Option<Column> {
         UUID => Textual::Uuid,
         JSON => Textual::Json,
         JSONB => Textual::Jsonb,
+        DataType::Decimal256(..) => Textual::Numeric,
+        DataType::List(item) if matches!(item.data_type(), DataType::Decimal256(..)) => Textual::NumericArray,
         DataType::List(item) => Textual::Array(column_type(item.data_type())?),
         _ => return Some(Column::new(name, column_type(data_type)?)),
     };

@@ -16,6 +16,8 @@ pub const UUID: DataType = DataType::FixedSizeBinary(16);
 pub const JSON: DataType = DataType::BinaryView;
 /// The text as PostgreSQL would print it.
 pub const JSONB: DataType = DataType::LargeBinary;
+/// A `NUMERIC` with no precision. It holds every value of every `DECIMAL(p,s)`, and its text has no zeros to spare.
+pub const NUMERIC: DataType = DataType::Decimal256(76, 38);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Textual {
@@ -27,9 +29,14 @@ pub enum Textual {
     Jsonb,
     /// Of one dimension.
     Array(ColumnType),
+    Numeric,
+    NumericArray,
 }
 
 impl Textual {
+    /// Builds of an earlier feature version know neither of the numerics.
+    pub const NUMERIC_SINCE_FEATURE_VERSION: u32 = 5;
+
     pub fn arrow(self) -> DataType {
         match self {
             Textual::Time => DataType::Time64(TimeUnit::Microsecond),
@@ -39,11 +46,13 @@ impl Textual {
             Textual::Json => JSON,
             Textual::Jsonb => JSONB,
             Textual::Array(item) => DataType::new_list(item.arrow(), true),
+            Textual::Numeric => NUMERIC,
+            Textual::NumericArray => DataType::new_list(NUMERIC, true),
         }
     }
 
     /// Whether equal values have equal texts, as a key needs. `1 day` equals `24:00:00`, and `[1.0]` equals `[1.00]`.
     pub fn has_one_spelling(self) -> bool {
-        matches!(self, Textual::Time | Textual::Bytea | Textual::Uuid)
+        matches!(self, Textual::Time | Textual::Bytea | Textual::Uuid | Textual::Numeric)
     }
 }

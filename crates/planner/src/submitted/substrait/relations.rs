@@ -129,9 +129,14 @@ fn column(source: &Arc<dyn TableSource>, table: &TableReference, declared: &Fiel
     if stored.is_nullable() && !declared.is_nullable() {
         return plan_err!("column \"{name}\" of {table} is nullable, but is read as if it were not");
     }
-    // The texts of intervals and arrays do not compare as their values do.
-    let as_text =
-        |kind: &Textual| wanted.is_string() && !matches!(kind, Textual::Interval | Textual::Array(_));
+    // The texts of intervals, arrays and numerics do not compare as their values do.
+    let as_text = |kind: &Textual| {
+        wanted.is_string()
+            && !matches!(
+                kind,
+                Textual::Interval | Textual::Array(_) | Textual::Numeric | Textual::NumericArray
+            )
+    };
     let typed = textual.filter(|kind| !as_text(kind)).map(Textual::arrow);
     let kind = typed.as_ref().unwrap_or(stored.data_type());
     let are_intervals = matches!((kind, wanted), (DataType::Interval(_), DataType::Interval(_)));

@@ -11,8 +11,8 @@ use arrow::array::{
 };
 use arrow::compute::{SortOptions, cast, concat, partition, sort_to_indices, take};
 use arrow::datatypes::{
-    ArrowNativeTypeOp, DataType, Decimal128Type, DurationMicrosecondType, Float64Type, Int32Type,
-    IntervalMonthDayNanoType, i256,
+    ArrowNativeTypeOp, DataType, Decimal128Type, Decimal256Type, DurationMicrosecondType, Float64Type,
+    Int32Type, IntervalMonthDayNanoType, i256,
 };
 use berth_types::Code;
 use datafusion::common::not_impl_err;
@@ -21,6 +21,7 @@ use datafusion::error::Result;
 use crate::error::wrap;
 use crate::functions::datetime::intervals::{DURATION, IN_DAYS, INTERVAL, SPAN, is_interval, parts, scaled};
 use crate::functions::keys::sortable;
+use crate::functions::number::arithmetic::wide::is_wide;
 use crate::functions::scalar::Scalar;
 
 /// Takes the values, whether their order is descending, and the fraction.
@@ -72,6 +73,7 @@ pub(crate) const WIDTH_BUCKET: Scalar = Scalar {
         let scale = |kind: &DataType| if let DataType::Decimal128(_, scale) = kind { *scale } else { 0 };
         let kind = match bounds.iter().any(DataType::is_floating) {
             true => DataType::Float64,
+            false if bounds.iter().any(is_wide) => berth_types::NUMERIC,
             false => DataType::Decimal128(38, bounds.iter().map(scale).max()?),
         };
         (bounds.len() == 3
@@ -152,9 +154,12 @@ fn width_bucket(arguments: &[ArrayRef], row: usize) -> Option<i32> {
         let place = f64::from(count) * (value - start) / (end - start);
         Some(place.floor()).filter(|place| start != end && !place.is_nan())?
     } else {
-        let exact = |at: usize| i256::from_i128(arguments[at].as_primitive::<Decimal128Type>().value(row));
+        let exact = |at: usize| match arguments[at].as_primitive_opt::<Decimal256Type>() {
+            Some(wide) => wide.value(row),
+            None => i256::from_i128(arguments[at].as_primitive::<Decimal128Type>().value(row)),
+        };
         let (offset, width) = (exact(0) - exact(1), exact(2) - exact(1));
-        let place = (offset * i256::from(count)).checked_div(width)?;
+        let place = offset.checked_mul(i256::from(count))?.checked_div(width)?;
         let is_before = offset.signum() == -width.signum();
         if is_before { -1.0 } else { place.min(count.into()).as_i128() as f64 }
     };

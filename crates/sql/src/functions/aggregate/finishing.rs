@@ -15,7 +15,8 @@ use datafusion::error::Result;
 use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
 use datafusion::scalar::ScalarValue;
 
-use crate::functions::number::arithmetic::decimal::{divide_rounding, power_of_ten};
+use crate::functions::number::arithmetic::decimal::{divide_rounding, power_of_ten, too_large};
+use crate::functions::number::arithmetic::wide;
 use crate::functions::number::floats::{one_nan, with_one_nan};
 
 #[derive(Debug)]
@@ -55,7 +56,7 @@ impl Accumulator for Finished<Box<dyn Accumulator>> {
             }
             [ScalarValue::List(distinct)] => {
                 let values = widened(&distinct.value(0))?;
-                let sum = arrow::compute::sum(values.as_primitive::<Decimal256Type>());
+                let sum = arrow::compute::sum_checked(values.as_primitive::<Decimal256Type>())?;
                 let sum = ScalarValue::new_primitive::<Decimal256Type>(sum, values.data_type())?;
                 quotients(&UInt64Array::from(vec![values.len() as u64]), &sum.to_array()?, &self.kind)?
             }
@@ -116,8 +117,14 @@ fn widened(decimals: &ArrayRef) -> Result<ArrayRef> {
 }
 
 fn quotients(counts: &UInt64Array, sums: &ArrayRef, kind: &DataType) -> Result<ArrayRef> {
-    let DataType::Decimal128(precision, scale) = *kind else { return internal_err!("{kind} is no decimal") };
     let sums = sums.as_primitive::<Decimal256Type>();
+    let DataType::Decimal128(precision, scale) = *kind else {
+        let quotient = |(sum, count): (Option<i256>, Option<u64>)| {
+            let both = sum.zip(count.filter(|count| *count > 0));
+            both.map(|(sum, count)| wide::quotient(sum, wide::widened(count.into(), 0))).transpose()
+        };
+        return Ok(wide::checked(sums.iter().zip(counts).map(quotient).collect::<Result<_, _>>()?)?);
+    };
     let shift = power_of_ten(scale - sums.scale())?;
     let quotient = |(sum, count): (Option<i256>, Option<u64>)| {
         let both = sum.zip(count.filter(|count| *count > 0));
@@ -126,6 +133,6 @@ fn quotients(counts: &UInt64Array, sums: &ArrayRef, kind: &DataType) -> Result<A
     };
     let averages = sums.iter().zip(counts).map(quotient).collect::<Result<Decimal128Array, _>>()?;
     let averages = averages.with_precision_and_scale(precision, scale)?;
-    averages.validate_decimal_precision(precision)?;
+    averages.validate_decimal_precision(precision).map_err(|_| too_large())?;
     Ok(Arc::new(averages))
 }

@@ -14,9 +14,10 @@ use std::cmp::Ordering;
 use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{
-    ArrowNativeTypeOp, ArrowPrimitiveType, DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, FieldRef,
-    Float32Type, Float64Type, Int64Type, UInt64Type,
+    ArrowNativeTypeOp, ArrowPrimitiveType, DECIMAL128_MAX_PRECISION, DataType, Decimal128Type,
+    Decimal256Type, FieldRef, Float32Type, Float64Type, Int64Type, UInt64Type,
 };
+use berth_types::NUMERIC;
 use datafusion::common::plan_err;
 use datafusion::error::Result;
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
@@ -34,7 +35,7 @@ use super::number::arithmetic::decimal::{QUOTIENT_SCALE, holding};
 use finishing::Finished;
 use frames::{FloatTotal, Recomputed};
 use interval_totals::{IntervalTotal, IntervalTotals};
-use sum::{DistinctSum, GroupSums, Sum};
+use sum::{Counted, DistinctSum, GroupSums, Sum};
 
 /// The sum of bigints is a bigint, so that optimisers may put one sum on top of another.
 pub(crate) static SUM: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Aggregate::of(Kind::Sum, sum_udaf()));
@@ -92,6 +93,7 @@ macro_rules! return_if_checked {
             DataType::Decimal128(DECIMAL128_MAX_PRECISION, _) => {
                 return Ok(Box::new($accumulator::<Decimal128Type>::new(kind, $($extra)?)));
             }
+            DataType::Decimal256(..) => return Ok(Box::new($accumulator::<Decimal256Type>::new(kind, $($extra)?))),
             _ => {}
         }
     };
@@ -107,13 +109,18 @@ impl Aggregate {
         let kind = call.return_field.data_type();
         match (&self.kind, kind) {
             (Kind::Min | Kind::Max, _) => None,
-            (Kind::Avg, DataType::Decimal128(..)) | (_, DataType::Float64) => Some(kind.clone()),
+            (Kind::Avg, DataType::Decimal128(..) | &NUMERIC) | (_, DataType::Float64) => Some(kind.clone()),
             _ => None,
         }
     }
 
     fn adds_intervals(&self, result: &FieldRef) -> bool {
         matches!(self.kind, Kind::Sum | Kind::SqlSum | Kind::Avg) && *result.data_type() == INTERVAL
+    }
+
+    /// DataFusion's sum of these would wrap around.
+    fn averages_numerics(&self, call: &AccumulatorArgs) -> bool {
+        self.kind == Kind::Avg && *call.return_field.data_type() == NUMERIC && !call.is_distinct
     }
 
     fn compares_intervals(&self, call: &AccumulatorArgs) -> bool {
@@ -140,6 +147,7 @@ impl AggregateUDFImpl for Aggregate {
                 [kind] if kind.is_floating() || kind.is_null() => DataType::Float64,
                 [kind] if kind.is_integer() => holding(kind).expect("a decimal holds any integer"),
                 [DataType::Interval(_)] => INTERVAL,
+                [DataType::Decimal256(..)] => NUMERIC,
                 [kind] if kind.is_decimal() || matches!(kind, DataType::Duration(_)) => kind.clone(),
                 _ => {
                     let kinds: Vec<String> = kinds.iter().map(DataType::to_string).collect();
@@ -166,7 +174,7 @@ impl AggregateUDFImpl for Aggregate {
             (Kind::Avg, [DataType::Decimal128(_, scale)]) => {
                 Ok(DataType::Decimal128(DECIMAL128_MAX_PRECISION, QUOTIENT_SCALE.max(*scale)))
             }
-            (Kind::Avg, [INTERVAL]) => Ok(INTERVAL),
+            (Kind::Avg, [kind @ (INTERVAL | NUMERIC)]) => Ok(kind.clone()),
             (Kind::SqlSum, [kind]) if kind.is_integer() => Ok(DataType::Int64),
             _ => self.builtin.return_type(kinds),
         }
@@ -183,6 +191,10 @@ impl AggregateUDFImpl for Aggregate {
         if self.adds_intervals(&call.return_field) {
             return Ok(Box::new(IntervalTotal::new(self.kind == Kind::Avg, call.is_distinct)));
         }
+        if self.averages_numerics(&call) {
+            let sums = Counted { counts: Sum::new(DataType::UInt64), sums: Sum::new(NUMERIC) };
+            return Ok(Box::new(Finished { sums: Box::new(sums) as Box<dyn Accumulator>, kind: NUMERIC }));
+        }
         if self.compares_intervals(&call) {
             return Ok(Box::new(Extreme::new(self.kind == Kind::Max, false)));
         }
@@ -198,7 +210,7 @@ impl AggregateUDFImpl for Aggregate {
     }
 
     fn create_sliding_accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        if self.adds_intervals(&call.return_field) {
+        if self.adds_intervals(&call.return_field) || self.averages_numerics(&call) {
             return self.accumulator(call);
         }
         if self.compares_intervals(&call) {
@@ -233,6 +245,13 @@ impl AggregateUDFImpl for Aggregate {
     fn create_groups_accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
         if self.adds_intervals(&call.return_field) {
             return Ok(Box::new(IntervalTotals::new(self.kind == Kind::Avg)));
+        }
+        if self.averages_numerics(&call) {
+            let sums = Counted { counts: GroupSums::new(DataType::UInt64), sums: GroupSums::new(NUMERIC) };
+            return Ok(Box::new(Finished {
+                sums: Box::new(sums) as Box<dyn GroupsAccumulator>,
+                kind: NUMERIC,
+            }));
         }
         return_if_checked!(self, call, GroupSums());
         if let Some(kind) = self.to_finish(&call) {

@@ -3,22 +3,26 @@
 //! Upstream difference: Arrow divides a decimal's digits as a float, which rounds twice. It makes an infinity of a double
 //! that is too large for a real, and cuts the fraction off what becomes an integer.
 
+use std::fmt::Display;
 use std::str::FromStr;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, ListArray, new_null_array};
 use arrow::compute::{CastOptions, cast_with_options, concat};
 use arrow::datatypes::{
-    ArrowPrimitiveType, DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, Float32Type, Float64Type,
+    ArrowPrimitiveType, DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, Decimal256Type, DecimalType,
+    Float32Type, Float64Type,
 };
-use berth_types::Code;
+use berth_types::{Code, NUMERIC};
 use datafusion::error::Result;
 
+use super::arithmetic::wide;
 use super::digits::TO_DECIMAL;
 use super::floats::round_to_even;
 use crate::error::wrap;
 use crate::functions::items::Items;
 use crate::functions::scalar::Scalar;
+use crate::literals::rounded_numeric;
 
 /// Takes a value that Arrow [would cast otherwise](is_needed), and a NULL of the type that is wanted.
 pub(crate) const CAST: Scalar = Scalar {
@@ -64,14 +68,12 @@ pub(crate) const AS_NUMERICS: Scalar = Scalar {
 
 /// A plain `numeric` has at least these places, as room for the later rows of a recursive query or a new table.
 pub(crate) const PLAIN_SCALE_MIN: i8 = 10;
-/// Those of a cast to a plain `numeric` whose operand may have any. They leave room for a bigint.
-pub(crate) const CAST_SCALE: i8 = 18;
 
 fn plain_numeric(from: &DataType) -> DataType {
     let scale = match from {
         DataType::Decimal128(_, scale) => PLAIN_SCALE_MIN.max(*scale),
         _ if from.is_integer() || from.is_null() => PLAIN_SCALE_MIN,
-        _ => CAST_SCALE,
+        _ => return NUMERIC,
     };
     DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale)
 }
@@ -83,6 +85,8 @@ pub(crate) fn is_needed(from: &DataType, to: &DataType) -> bool {
         // One division is right if the float holds both the digits and the power of ten.
         (Decimal128(digits, places), Float64) => *places > 0 && (*digits > 15 || *places > 22),
         (Decimal128(digits, places), Float32) => *places >= 0 && (*digits > 7 || *places > 10),
+        (Decimal256(..), _) => to.is_floating() || to.is_integer(),
+        (Float32 | Float64, &NUMERIC) => true,
         (Float64, Float32) | (Float32 | Float64, Decimal128(..)) => true,
         (Float32 | Float64 | Decimal128(_, 1..), _) => to.is_integer(),
         _ => false,
@@ -126,10 +130,21 @@ pub(crate) fn convert(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
         (&Decimal128(_, places), Float64) => {
             let divisor = 10f64.powi(places.into());
             let is_exact = |units: i128| units.unsigned_abs() < 1 << f64::MANTISSA_DIGITS && places <= 22;
-            Ok(nearest::<Float64Type>(values, |units| is_exact(units).then(|| units as i64 as f64 / divisor)))
+            Ok(nearest::<Decimal128Type, Float64Type>(values, |units| {
+                is_exact(units).then(|| units as i64 as f64 / divisor)
+            }))
         }
-        (Decimal128(..), Float32) => Ok(nearest::<Float32Type>(values, |_| None)),
-        (Decimal128(..), _) => strictly(&strictly(values, &Decimal128(DECIMAL128_MAX_PRECISION, 0))?, to),
+        (Decimal128(..), Float32) => Ok(nearest::<Decimal128Type, Float32Type>(values, |_| None)),
+        (Decimal256(..), Float32) => Ok(nearest::<Decimal256Type, Float32Type>(values, |_| None)),
+        (Decimal256(..), Float64) => Ok(nearest::<Decimal256Type, Float64Type>(values, |_| None)),
+        (from, &NUMERIC) => {
+            let sure = if *from == Float32 { f32::DIGITS } else { f64::DIGITS } as usize;
+            let read = |float: f64| rounded_numeric(&format!("{float:.*e}", sure - 1)).map_err(wrap);
+            Ok(wide::checked(strictly(values, &Float64)?.as_primitive::<Float64Type>().try_unary(read)?)?)
+        }
+        (Decimal128(..) | Decimal256(..), _) => {
+            strictly(&strictly(values, &Decimal128(DECIMAL128_MAX_PRECISION, 0))?, to)
+        }
         (_, Float32) => {
             Ok(Arc::new(values.as_primitive::<Float64Type>().try_unary::<_, Float32Type, _>(real)?))
         }
@@ -139,12 +154,12 @@ pub(crate) fn convert(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
 }
 
 /// Through their digits, unless `quickly` gives the float.
-fn nearest<T: ArrowPrimitiveType<Native: FromStr>>(
+fn nearest<D: DecimalType<Native: Display>, T: ArrowPrimitiveType<Native: FromStr>>(
     decimals: &ArrayRef,
-    quickly: impl Fn(i128) -> Option<T::Native>,
+    quickly: impl Fn(D::Native) -> Option<T::Native>,
 ) -> ArrayRef {
-    let decimals = decimals.as_primitive::<Decimal128Type>();
-    let read = |units: i128| format!("{units}e{}", -decimals.scale()).parse().ok();
+    let decimals = decimals.as_primitive::<D>();
+    let read = |units: D::Native| format!("{units}e{}", -decimals.scale()).parse().ok();
     let float = |units| quickly(units).or_else(|| read(units)).expect("a decimal's digits are a float's");
     Arc::new(decimals.unary::<_, T>(float))
 }

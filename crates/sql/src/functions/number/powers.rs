@@ -6,16 +6,21 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Decimal128Array, new_null_array};
 use arrow::compute::try_binary;
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION as DIGITS_MAX, DataType, Decimal128Type, i256};
+use arrow::datatypes::{
+    DECIMAL128_MAX_PRECISION as DIGITS_MAX, DataType, Decimal128Type, Decimal256Type, i256,
+};
 use arrow::error::ArrowError;
-use berth_types::Code;
+use berth_types::{Code, NUMERIC};
 use datafusion::error::Result;
 
 use super::arithmetic::decimal::{QUOTIENT_SCALE, divide_rounding, holding, power_of_ten, too_large};
-use super::casts::CAST_SCALE;
+use super::arithmetic::wide;
 use super::double_double::DoubleDouble;
 use crate::error::wrap;
 use crate::functions::scalar::Scalar;
+
+/// A result keeps no more of its operands' places, and so has room for a bigint.
+const SCALE_MAX: i8 = 18;
 
 pub(crate) const SQRT: Scalar = Scalar {
     name: "numeric_sqrt",
@@ -82,15 +87,21 @@ fn squared(kinds: &[DataType]) -> DataType {
 }
 
 fn decimals(kinds: &[DataType]) -> Option<Vec<DataType>> {
-    let of_float = DataType::Decimal128(DIGITS_MAX, CAST_SCALE);
+    if wide::meet(kinds) {
+        return Some(vec![NUMERIC; kinds.len()]);
+    }
+    let of_float = DataType::Decimal128(DIGITS_MAX, SCALE_MAX);
     kinds.iter().map(|kind| if kind.is_floating() { Some(of_float.clone()) } else { holding(kind) }).collect()
 }
 
 fn rounded(kinds: &[DataType]) -> DataType {
+    if wide::meet(kinds) {
+        return NUMERIC;
+    }
     let scale = |kind: &DataType| if let DataType::Decimal128(_, scale) = kind { *scale } else { 0 };
     let scale = match kinds {
         [_, _, wanted] => scale(wanted),
-        _ => kinds.iter().map(scale).fold(QUOTIENT_SCALE, i8::max).min(CAST_SCALE),
+        _ => kinds.iter().map(scale).fold(QUOTIENT_SCALE, i8::max).min(SCALE_MAX),
     };
     DataType::Decimal128(DIGITS_MAX, scale)
 }
@@ -129,12 +140,35 @@ impl Operand {
 /// `compute` is given the first two arguments, or the only one twice, and the result's scale.
 fn each(arguments: &[ArrayRef], compute: fn(Operand, Operand, i8) -> Result<i128>) -> Result<ArrayRef> {
     let kind = rounded(&Vec::from_iter(arguments.iter().map(|values| values.data_type().clone())));
-    let DataType::Decimal128(_, scale) = kind else { unreachable!("{kind} is no decimal") };
+    let DataType::Decimal128(_, scale) = kind else { return each_wide(arguments, compute) };
     let [a, b] = [0, 1].map(|at| arguments.get(at).unwrap_or(&arguments[0]).as_primitive::<Decimal128Type>());
     let operand = |units, of: &Decimal128Array| Operand { units, scale: of.scale() };
     let results: Decimal128Array =
         try_binary(a, b, |x, y| Ok(compute(operand(x, a), operand(y, b), scale)?))?;
     Ok(Arc::new(results.with_data_type(kind)))
+}
+
+/// A result has 16 places, or as many as its operands use. It has more if it is small, and fewer if it is large.
+fn each_wide(arguments: &[ArrayRef], compute: fn(Operand, Operand, i8) -> Result<i128>) -> Result<ArrayRef> {
+    let [a, b] = [0, 1].map(|at| arguments.get(at).unwrap_or(&arguments[0]).as_primitive::<Decimal256Type>());
+    let one = |a: i256, b: i256| -> Result<i256> {
+        let [a, b] =
+            [a, b].map(wide::narrowed).map(|(units, scale)| Operand { units, scale }.without_zeros());
+        let digits = |units: i128| units.unsigned_abs().checked_ilog10().map_or(0, |log| log as i8 + 1);
+        let mut scale = QUOTIENT_SCALE.max(a.scale).max(b.scale);
+        let mut units = compute(a, b, scale);
+        if units.is_err() {
+            scale = scale.min(DIGITS_MAX as i8 - 1 - digits(compute(a, b, 0)?)).max(0);
+            units = compute(a, b, scale);
+        }
+        let mut units = units?;
+        while digits(units) < QUOTIENT_SCALE && scale < wide::PLACES {
+            scale = wide::PLACES.min(scale + QUOTIENT_SCALE - digits(units));
+            units = compute(a, b, scale)?;
+        }
+        Ok(wide::widened(units, scale))
+    };
+    Ok(wide::checked(try_binary(a, b, |a, b| Ok(one(a, b)?))?)?)
 }
 
 fn power(base: Operand, exponent: Operand, scale: i8) -> Result<i128> {

@@ -9,12 +9,12 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, StringViewArray, StringViewBuilder};
 use arrow::compute::cast;
 use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, DurationMicrosecondType, Float32Type,
-    Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, Time64MicrosecondType, TimeUnit,
-    TimestampMicrosecondType,
+    ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Decimal256Type, DurationMicrosecondType,
+    Float32Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, Time64MicrosecondType,
+    TimeUnit, TimestampMicrosecondType, i256,
 };
 use arrow::temporal_conversions::MICROSECONDS_IN_DAY as DAY_US;
-use berth_types::{ColumnType, JSON, JSONB, UUID};
+use berth_types::{ColumnType, JSON, JSONB, NUMERIC, UUID};
 use chrono::{Datelike, NaiveDate, TimeDelta};
 use datafusion::error::Result;
 
@@ -22,6 +22,7 @@ use super::{array_text, bytea};
 use crate::functions::datetime::intervals::{DURATION, INTERVAL};
 use crate::functions::datetime::zone;
 use crate::functions::items::{Items, lists};
+use crate::functions::number::arithmetic::wide;
 use crate::functions::number::casts::PLAIN_SCALE_MIN;
 use crate::functions::scalar::Scalar;
 use crate::literals::{PLAIN_NUMERIC, Zone};
@@ -33,7 +34,7 @@ pub(crate) const AS_TEXT: Scalar = Scalar {
         let (kinds, zone) = zone::optional(kinds, 1)?;
         let own = match kinds {
             [kind @ (DataType::Float32 | DataType::Float64 | DataType::Date32)] => kind.clone(),
-            [kind] if *kind == PLAIN_NUMERIC.arrow() => kind.clone(),
+            [kind] if *kind == PLAIN_NUMERIC.arrow() || *kind == NUMERIC => kind.clone(),
             [DataType::Time64(_)] => DataType::Time64(TimeUnit::Microsecond),
             [DataType::Timestamp(_, None)] => ColumnType::Timestamp.arrow(),
             [DataType::Timestamp(..)] => ColumnType::TimestampTz.arrow(),
@@ -55,6 +56,7 @@ pub(crate) const AS_TEXT: Scalar = Scalar {
             &DataType::Decimal128(_, scale) => {
                 texts::<Decimal128Type>(column, |units, out| plain_numeric(units, scale, out))
             }
+            &NUMERIC => texts::<Decimal256Type>(column, numeric),
             DataType::Date32 => texts::<Date32Type>(column, date),
             DataType::Time64(_) => {
                 texts::<Time64MicrosecondType>(column, |us, out| clock(us.unsigned_abs(), out))
@@ -190,6 +192,25 @@ pub fn plain_numeric(unscaled: i128, scale: i8, out: &mut Vec<u8>) {
     decimal128(unscaled, scale, out);
     let zeros = out.iter().rev().take((scale - PLAIN_SCALE_MIN) as usize).take_while(|digit| **digit == b'0');
     out.truncate(out.len() - zeros.count());
+}
+
+/// A [`NUMERIC`] shows the places that it uses.
+pub fn numeric(units: i256, out: &mut Vec<u8>) {
+    let (size, one) = (units.wrapping_abs(), wide::ten_to(wide::PLACES));
+    let whole = size / one;
+    out.extend(units.is_negative().then_some(b'-'));
+    match whole.to_i128() {
+        Some(whole) => decimal128(whole, 0, out),
+        None => show(whole, out),
+    }
+    let fraction = (size - whole * one).as_i128();
+    if fraction != 0 {
+        // The leading 1 keeps the zeros, and its place is the point's.
+        let point = out.len();
+        integer(one.as_i128().unsigned_abs() + fraction.unsigned_abs(), out);
+        out[point] = b'.';
+        out.truncate(out.len() - out.iter().rev().take_while(|digit| **digit == b'0').count());
+    }
 }
 
 /// Among the digits from `start` on.

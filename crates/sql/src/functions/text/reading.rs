@@ -10,7 +10,7 @@ use arrow::array::{
     PrimitiveArray, StringViewArray, StringViewBuilder,
 };
 use arrow::datatypes::*;
-use berth_types::{Code, ColumnType, JSON, JSONB, UUID};
+use berth_types::{Code, ColumnType, JSON, JSONB, NUMERIC, UUID};
 use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::error::Result;
 use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
@@ -113,7 +113,7 @@ fn types(from: &DataType, to: &DataType) -> Option<(DataType, DataType)> {
         (_, Timestamp(..)) => ColumnType::TimestampTz.arrow(),
         (_, Time32(_) | Time64(_)) => Time64(TimeUnit::Microsecond),
         (_, Interval(_)) => INTERVAL,
-        (_, &UUID | &JSON | &JSONB) => to.clone(),
+        (_, &UUID | &JSON | &JSONB | &NUMERIC) => to.clone(),
         (_, List(item)) if item.data_type().is_string() => DataType::new_list(Utf8View, true),
         (_, List(item)) if !item.data_type().is_list() => {
             DataType::new_list(types(from, item.data_type())?.1, true)
@@ -218,6 +218,7 @@ pub(crate) fn column(
         DataType::Decimal128(precision, scale) => {
             source.each::<Decimal128Type>(|text| literals::decimal(text, precision, scale))
         }
+        NUMERIC => source.each::<Decimal256Type>(literals::numeric),
         DataType::Date32 => source.each::<Date32Type>(literals::date),
         DataType::Timestamp(_, None) => source.each::<TimestampMicrosecondType>(literals::timestamp),
         DataType::Timestamp(..) => {

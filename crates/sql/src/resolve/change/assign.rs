@@ -79,7 +79,7 @@ impl Lowering<'_, '_> {
         let may_misfit = |part: &Expr| match part {
             Expr::Value(constant) => match constant.value {
                 Value::Boolean(_) => column.kind != ColumnType::Boolean,
-                Value::Number(..) => !column.kind.arrow().is_numeric(),
+                Value::Number(..) => !column.data_type().is_numeric(),
                 _ => false,
             },
             other => is_name(other) || matches!(other, Expr::Function(_)),

@@ -118,7 +118,10 @@ fn keep_floats(cells: Vec<&mut Expr>) -> bool {
 /// The table of a recursive query has been bound with its first term's types.
 pub(super) fn with_types_kept(mut query: RecursiveQuery) -> Result<LogicalPlan> {
     let mut types = query.static_term.schema().fields().iter().zip(query.schema.fields());
-    if types.any(|(now, before)| before.data_type().is_integer() != now.data_type().is_integer()) {
+    if types.any(|(now, before)| {
+        *before.data_type() != berth_types::NUMERIC
+            && before.data_type().is_integer() != now.data_type().is_integer()
+    }) {
         return not_impl_err!("a recursive query that starts with a sum or a quotient of this kind; cast it");
     }
     for term in [&mut query.static_term, &mut query.recursive_term] {
@@ -131,7 +134,7 @@ pub(super) fn with_types_kept(mut query: RecursiveQuery) -> Result<LogicalPlan> 
 pub(super) fn check_digits_kept(query: &RecursiveQuery) -> Result<()> {
     let LogicalPlan::Projection(list) = query.recursive_term.as_ref() else { return Ok(()) };
     let scale = |kind: &DataType| match kind {
-        DataType::Decimal128(_, scale) => *scale,
+        DataType::Decimal128(_, scale) | DataType::Decimal256(_, scale) => *scale,
         _ if kind.is_integer() => 0,
         _ => i8::MAX,
     };

@@ -9,6 +9,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::scalar::ScalarValue;
 
+use crate::functions::number::arithmetic::wide::is_wide;
 use crate::functions::number::powers::{LN, LOG, POWER, SQRT, SQUARE};
 use crate::rules::casts::under_plain_cast;
 
@@ -36,7 +37,10 @@ pub(super) fn of_numerics(call: &ScalarFunction, schema: &DFSchema) -> Option<Ex
     {
         (room >= 0.0).then_some(())?;
         arguments.push(lit(ScalarValue::Decimal128(None, DIGITS_MAX, room as i8)));
-    } else if function == POWER && constant(&arguments[1]) == Some(2.0) {
+    } else if function == POWER
+        && constant(&arguments[1]) == Some(2.0)
+        && !is_wide(&arguments[0].get_type(schema).ok()?)
+    {
         // Without the places that a cast has only added.
         let base = under_plain_cast(&arguments[0]).filter(|value| is_exact(value));
         return Some(SQUARE.call(vec![base.unwrap_or(&arguments[0]).clone()]));

@@ -11,6 +11,7 @@ mod early_types;
 mod exact;
 mod places;
 mod range;
+mod recursion;
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -22,18 +23,21 @@ use datafusion::common::{Column, DFSchema, DFSchemaRef, NullEquality};
 use datafusion::error::Result;
 use datafusion::functions::math::{log10, round};
 use datafusion::logical_expr::{
-    BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Subquery,
+    BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Projection, RecursiveQuery, Subquery,
     WindowFunctionDefinition, cast, lit,
 };
 use datafusion::scalar::ScalarValue;
 
 use super::common_type::final_schema;
+use super::operators::without_guess;
 use super::quoted;
 use crate::functions::aggregate::{SQL_SUM, SUM};
 use crate::functions::datetime::extract;
 use crate::functions::number::arithmetic::Arithmetic;
+use crate::functions::number::arithmetic::wide::is_wide;
 use crate::functions::number::bits;
 use crate::functions::number::digits::ROUND_AS_NUMERIC;
+use crate::rules::compares;
 use crate::search::rewrite_node;
 use crate::suffix::as_written;
 use early_types::{check_digits_kept, with_types_found, with_types_kept, without_early_casts};
@@ -72,8 +76,9 @@ pub fn follow_numbers(plan: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 /// The same, and the result's columns get the types of their kinds: a client or a new table knows of nothing else.
-pub(crate) fn follow_numbers_to_result(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let (Transformed { data: plan, .. }, numbers) = Follower::default().plan(plan)?;
+/// If it `is_wide`, arithmetic on decimals is done on plain numerics.
+pub(crate) fn follow_numbers_to_result(plan: LogicalPlan, is_wide: bool) -> Result<LogicalPlan> {
+    let (Transformed { data: plan, .. }, numbers) = Follower { is_wide, ..Follower::default() }.plan(plan)?;
     let typed = |(column, number): (Column, Number)| {
         let mut value = Expr::Column(column.clone());
         match take_own_type(&mut value, number, plan.schema()) {
@@ -98,6 +103,37 @@ fn take_own_type(value: &mut Expr, number: Number, schema: &DFSchema) -> bool {
     };
     *value = cast(std::mem::take(value), kind);
     true
+}
+
+/// A quoted constant beside a numeric is one too, whatever type we have for that numeric.
+fn type_quoted(expr: &mut Expr, parts: &mut [Number]) -> bool {
+    use Number::{Double, Numeric, Whole};
+    let has = |wanted: &[Number]| parts.iter().any(|part| wanted.contains(&part.general()));
+    let (operands, takes_wholes): (Vec<&mut Expr>, bool) = match expr {
+        Expr::ScalarFunction(call)
+            if call.name() == "log" && parts.len() == 2
+                || call.name() == "power" && has(&[Whole, Numeric]) =>
+        {
+            (call.args.iter_mut().collect(), true)
+        }
+        _ if !has(&[Whole, Double]) => return false,
+        Expr::BinaryExpr(pair) if compares(pair.op) || Arithmetic::of(pair.op).is_some() => {
+            (vec![&mut pair.left, &mut pair.right], false)
+        }
+        Expr::Between(test) => (vec![&mut test.expr, &mut test.low, &mut test.high], false),
+        Expr::InList(test) => ([test.expr.as_mut()].into_iter().chain(&mut test.list).collect(), false),
+        _ => return false,
+    };
+    let mut changed = false;
+    for (operand, part) in operands.into_iter().zip(parts) {
+        if let Some(text) = quoted::quoted(without_guess(operand), false)
+            && (takes_wholes || text.trim().parse::<i32>().is_err())
+            && let Ok(number) = quoted::numeric(text)
+        {
+            (*operand, *part, changed) = (lit(number), Numeric, true);
+        }
+    }
+    changed
 }
 
 /// For an operation that would compute something else in the cheaper type.
@@ -148,6 +184,7 @@ struct Follower {
     schemas: Vec<DFSchemaRef>,
     /// Of the expressions that have been visited, and whose parents have not.
     pending: Vec<Number>,
+    is_wide: bool,
 }
 
 impl Follower {
@@ -156,13 +193,21 @@ impl Follower {
         let (mut inputs, first) = (Vec::new(), self.pending.len());
         let outer_schemas = self.schemas.len();
         self.scopes.push(Scope::new());
-        let plan = plan.map_children(|input| {
+        let bound_term = match &plan {
+            LogicalPlan::RecursiveQuery(query) => Some(query.recursive_term.clone()),
+            _ => None,
+        };
+        let mut plan = plan.map_children(|input| {
             let (input, numbers) = self.plan(input)?;
             self.scope().extend(input.data.schema().columns().into_iter().zip(numbers.iter().copied()));
             self.schemas.push(input.data.schema().clone());
             inputs.push(numbers);
             Ok(input)
         })?;
+        if let (LogicalPlan::RecursiveQuery(query), Some(term)) = (&mut plan.data, bound_term) {
+            self.schemas.truncate(outer_schemas);
+            plan.transformed |= self.make_room_for_rounds(query, term, &inputs[0])?;
+        }
         let plan = plan
             .transform_data(without_early_casts)?
             .transform_data(|plan| quoted::in_set_operation(plan, final_schema))?;
@@ -184,6 +229,23 @@ impl Follower {
         self.scopes.pop();
         self.schemas.truncate(outer_schemas);
         Ok((plan, numbers))
+    }
+
+    /// `term` is the recursive term as it was bound. Tells whether `query` has changed.
+    #[inline(never)]
+    fn make_room_for_rounds(
+        &mut self,
+        query: &mut RecursiveQuery,
+        mut term: Arc<LogicalPlan>,
+        first: &[Number],
+    ) -> Result<bool> {
+        let mut changed = false;
+        // One column's places may pass to another in the next round.
+        while let columns @ [_, ..] = &recursion::too_narrow(query, first)[..] {
+            term = Arc::new(recursion::widen(query, columns, Arc::unwrap_or_clone(term))?);
+            (query.recursive_term, changed) = (Arc::new(self.plan(term.as_ref().clone())?.0.data), true);
+        }
+        Ok(changed)
     }
 
     fn scope(&mut self) -> &mut Scope {
@@ -246,6 +308,7 @@ impl Follower {
             return Ok(Transformed::new_transformed(expr, plan.transformed || was_quoted));
         }
         let was_typed = self.type_outer_column(&mut expr, schema)
+            | type_quoted(&mut expr, &mut parts)
             | type_operands(&mut expr, &mut parts, schema)
             | range::make_room(&mut expr, &parts, schema);
         let number = match &expr {
@@ -280,7 +343,10 @@ impl Follower {
                     false => rewrite(expr, &general, schema),
                 },
             )?;
-        if is_numeric { expr.transform_data(|expr| Ok(range::kept_short(expr, schema))) } else { Ok(expr) }
+        let mut expr =
+            if is_numeric { expr.transform_data(|expr| Ok(range::kept_short(expr, schema)))? } else { expr };
+        expr.transformed |= self.is_wide && range::widen(&mut expr.data, schema);
+        Ok(expr)
     }
 
     /// A subquery is planned before the query around it, so it must know what type a number there has come to have.
@@ -400,6 +466,12 @@ fn rewrite(mut expr: Expr, parts: &[Number], schema: &DFSchema) -> Result<Transf
                 && let Some(exact) = exact::of_numerics(call, schema) =>
         {
             expr = exact;
+        }
+        (Expr::ScalarFunction(call), _)
+            if ["round", "trunc", "ceil", "floor"].contains(&call.name())
+                && has_type(&call.args[0], is_wide) =>
+        {
+            expr = places::of_wide(call, schema)?;
         }
         // DataFusion divides two logarithms, so that of 1000 is less than 3.
         (Expr::ScalarFunction(call), [_]) if call.name() == "log" => {

@@ -4,6 +4,7 @@
 //! Upstream difference: the result keeps its argument's type: a float, an integer, or a decimal with fewer places.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use berth_types::NUMERIC;
 use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::error::Result;
 use datafusion::logical_expr::expr::ScalarFunction;
@@ -17,6 +18,24 @@ use crate::typing::common_type::fold_digits;
 
 /// More would leave a decimal too few digits before its point for a bigint.
 const PLACES_MAX: i8 = 19;
+
+/// `round`, `trunc`, `ceil` or `floor` of a plain numeric. With few places it is a decimal, which shows them all.
+pub(super) fn of_wide(call: &ScalarFunction, schema: &DFSchema) -> Result<Expr> {
+    let mut call = call.clone();
+    call.args.get_mut(1).map(|places| fold_digits(places, schema)).transpose()?;
+    let count = match call.args.get(1).map(Expr::as_literal) {
+        None => Some(0),
+        Some(Some(ScalarValue::Int32(count))) => count.filter(|count| *count <= PLACES_MAX.into()),
+        Some(_) => None,
+    };
+    let Some(count) = count else { return Ok(cast(Expr::ScalarFunction(call), NUMERIC)) };
+    let rounded = match call.name() == "round" && count >= 0 {
+        // The cast rounds, and needs no step between.
+        true => under_plain_cast(&call.args[0]).unwrap_or(&call.args[0]).clone(),
+        false => Expr::ScalarFunction(call),
+    };
+    Ok(cast(rounded, DataType::Decimal128(DECIMAL128_MAX_PRECISION, count.max(0) as i8)))
+}
 
 /// The call as a decimal with its places, unless it is one already. Its first argument is no float in PostgreSQL.
 pub(super) fn with_all_places(call: &ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>> {

@@ -4,14 +4,20 @@
 //! milliseconds pass that. They are rounded numbers anyway, so they are floats, which [`SHORT`] keeps on short decimals.
 
 use arrow::datatypes::DataType;
+use berth_types::NUMERIC;
 use datafusion::common::DFSchema;
 use datafusion::common::tree_node::Transformed;
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, cast};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, cast, lit};
 
 use super::Number;
 use super::exact::constant;
+use crate::functions::number::arithmetic::Arithmetic;
 use crate::functions::number::arithmetic::decimal::QUOTIENT_SCALE;
+use crate::functions::number::casts::AS_NUMERIC;
 use crate::functions::number::digits::SHORT;
+use crate::functions::number::powers::{POWER, SQUARE};
+
+const SPREADS: [&str; 4] = ["stddev", "stddev_pop", "var", "var_pop"];
 
 /// Casts the operands that decide whether `expr` is a decimal or a float, and tells whether it did.
 pub(super) fn make_room(expr: &mut Expr, parts: &[Number], schema: &DFSchema) -> bool {
@@ -45,6 +51,47 @@ pub(super) fn make_room(expr: &mut Expr, parts: &[Number], schema: &DFSchema) ->
         arguments[0] = cast(std::mem::take(&mut arguments[0]), DataType::Decimal128(10, 0));
     }
     is_narrowed
+}
+
+/// Casts the operands of arithmetic on decimals, and of their comparisons, to plain numerics, and tells whether it did.
+pub(super) fn widen(expr: &mut Expr, schema: &DFSchema) -> bool {
+    let is_decimal = |value: &Expr| matches!(value.get_type(schema), Ok(DataType::Decimal128(..)));
+    let operands: Vec<&mut Expr> = match expr {
+        Expr::BinaryExpr(pair) if Arithmetic::of(pair.op).is_some() || crate::rules::compares(pair.op) => {
+            vec![&mut pair.left, &mut pair.right]
+        }
+        Expr::ScalarFunction(call) if ["*", "/", AS_NUMERIC.name].contains(&call.name()) => {
+            call.args.iter_mut().collect()
+        }
+        Expr::ScalarFunction(call) if [POWER.name, SQUARE.name].contains(&call.name()) => {
+            let exponent = call.args.get(1).cloned().unwrap_or(lit(2));
+            *expr = POWER.call(vec![cast(call.args.swap_remove(0), NUMERIC), exponent]);
+            return true;
+        }
+        Expr::AggregateFunction(call) if SPREADS.contains(&call.func.name()) => {
+            return as_float(&mut call.params.args[0], schema);
+        }
+        Expr::WindowFunction(call) if SPREADS.contains(&call.fun.name()) => {
+            return as_float(&mut call.params.args[0], schema);
+        }
+        Expr::AggregateFunction(call) if ["sum", "avg"].contains(&call.func.name()) => {
+            call.params.args.iter_mut().collect()
+        }
+        Expr::WindowFunction(call) if ["sum", "avg"].contains(&call.fun.name()) => {
+            call.params.args.iter_mut().collect()
+        }
+        _ => return false,
+    };
+    let decimals = operands.into_iter().filter(|operand| is_decimal(operand));
+    decimals.map(|operand| *operand = cast(std::mem::take(operand), NUMERIC)).count() > 0
+}
+
+fn as_float(value: &mut Expr, schema: &DFSchema) -> bool {
+    let is_wide = value.get_type(schema).is_ok_and(|kind| kind == NUMERIC);
+    if is_wide {
+        *value = cast(std::mem::take(value), DataType::Float64);
+    }
+    is_wide
 }
 
 /// As `power(x - mean, 4)` is.

@@ -149,7 +149,13 @@ impl<'a> Writer<'a> {
                 .map(|column| (self.name(column), self.columns.label(column).into())),
         );
         let schema = table.schema.as_ref().map_or(String::new(), |schema| quoted(schema) + ".");
-        let mut select = self.relation(&(schema + &quoted(table.local_name())), read);
+        let mut select = self.relation(&(schema + &quoted(table.local_name())), read.clone());
+        // The plan reads such a column's text, and SQL would give its value.
+        for ((_, name), (_, value)) in read.iter().zip(&mut select.values) {
+            if table.position(name).is_some_and(|at| table.columns[at].is_plain_numeric()) {
+                *value = format!("CAST({value} AS TEXT)");
+            }
+        }
         select.conditions =
             scan.enforced.iter().map(|condition| self.sql(condition, &select)).collect::<Result<_>>()?;
         select.values.truncate(passed_on);

@@ -98,6 +98,8 @@ impl AggregateUDFImpl for Statistic {
         }
         Ok(match kinds {
             [decimal @ DataType::Decimal128(..)] => vec![decimal.clone()],
+            // Its squares would not fit. If this is too narrow, the statement is run again with floats.
+            [DataType::Decimal256(..)] => vec![crate::literals::PLAIN_NUMERIC.arrow()],
             [kind] if kind.is_integer() => Vec::from_iter(holding(kind)),
             _ => vec![DataType::Float64; self.arity],
         })

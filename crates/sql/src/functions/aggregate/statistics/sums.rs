@@ -121,7 +121,7 @@ impl Sums for Exact {
     }
 
     fn add(&mut self, other: Exact) -> Result<()> {
-        let add = |a, b| wide(a).checked_add(wide(b)).map(i256::to_parts).ok_or_else(overflow);
+        let add = |a, b| wide(a).checked_add(wide(b)).map(i256::to_parts).ok_or_else(too_large);
         let (sum, squares) = (add(self.sum, other.sum)?, add(self.squares, other.squares)?);
         *self = Exact { count: self.count + other.count, sum, squares };
         Ok(())

@@ -1,13 +1,15 @@
 //! Decimal arithmetic in 38 digits. A result is exact, or rounded far behind the point, or an error.
+//! A quotient is never rounded to zero.
 //!
 //! Upstream difference: a quotient is cut off, four digits after its dividend's.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Datum, Decimal128Array};
+use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray, Datum, Decimal128Array, PrimitiveArray};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION as DIGITS_MAX, DataType, Decimal128Type, i256};
 use arrow::error::ArrowError;
+use berth_types::{Code, Error};
 
 use super::Arithmetic;
 
@@ -15,6 +17,9 @@ use super::Arithmetic;
 pub const QUOTIENT_SCALE: i8 = 16;
 /// A product that might not fit is rounded to this, so that quotients can be multiplied.
 const PRODUCT_SCALE: i8 = 20;
+
+pub(crate) const TOO_SMALL: &str = "is too small for a plain numeric";
+const MORE_DIGITS: &str = "a decimal needs more than 38 digits";
 
 /// The decimal type that holds every value of `kind`, if there is one.
 pub fn holding(kind: &DataType) -> Option<DataType> {
@@ -59,18 +64,29 @@ pub fn compute(
     let result = match operation {
         Arithmetic::Divide => {
             let shift = power_of_ten(scale - s1 + s2)?;
-            pairwise(left, right, |a, b| divide_rounding(a.checked_mul(shift).ok_or_else(too_large)?, b))?
+            pairwise::<Decimal128Type>(left, right, |a, b| {
+                let dividend = i256::from_i128(a).checked_mul(shift).ok_or_else(too_large)?;
+                match divide_rounding(dividend, i256::from_i128(b))? {
+                    0 if a != 0 => Err(too_large()),
+                    quotient => Ok(quotient),
+                }
+            })?
         }
         Arithmetic::Multiply if scale < s1 + s2 => {
             let shift = power_of_ten(s1 + s2 - scale)?;
-            pairwise(left, right, |a, b| divide_rounding(a.wrapping_mul(b), shift))?
+            pairwise::<Decimal128Type>(left, right, |a, b| {
+                divide_rounding(i256::from_i128(a).wrapping_mul(i256::from_i128(b)), shift)
+            })?
         }
-        _ => operation.kernel(left, right)?.as_primitive::<Decimal128Type>().clone(),
+        _ => match operation.kernel(left, right) {
+            Err(ArrowError::ArithmeticOverflow(_)) => return Err(too_large()),
+            outcome => outcome?.as_primitive::<Decimal128Type>().clone(),
+        },
     };
     let result = result.with_precision_and_scale(precision, scale)?;
     // An i128 holds some numbers of 39 digits, which Arrow would print without the last.
     if precision == DIGITS_MAX {
-        result.validate_decimal_precision(precision)?;
+        result.validate_decimal_precision(precision).map_err(|_| too_large())?;
     }
     Ok(Arc::new(result))
 }
@@ -143,13 +159,13 @@ impl Small<'_> {
     }
 }
 
-fn pairwise(
+pub(crate) fn pairwise<T: ArrowPrimitiveType>(
     left: &dyn Datum,
     right: &dyn Datum,
-    operation: impl Fn(i256, i256) -> Result<i128, ArrowError>,
-) -> Result<Decimal128Array, ArrowError> {
+    operation: impl Fn(T::Native, T::Native) -> Result<T::Native, ArrowError>,
+) -> Result<PrimitiveArray<T>, ArrowError> {
     let ((left, left_is_scalar), (right, right_is_scalar)) = (left.get(), right.get());
-    let at = |array: &Decimal128Array, row| array.is_valid(row).then(|| i256::from_i128(array.value(row)));
+    let at = |array: &PrimitiveArray<T>, row| array.is_valid(row).then(|| array.value(row));
     let (left, right) = (left.as_primitive(), right.as_primitive());
     let rows = if left_is_scalar { right.len() } else { left.len() };
     (0..rows)
@@ -174,7 +190,15 @@ pub fn power_of_ten(exponent: i8) -> Result<i256, ArrowError> {
 }
 
 pub fn too_large() -> ArrowError {
-    ArrowError::ArithmeticOverflow("a decimal needs more than 38 digits; cast it to double precision".into())
+    ArrowError::ArithmeticOverflow(format!("{MORE_DIGITS}; cast it to double precision"))
+}
+
+/// Whether a statement that has failed so may succeed if it computes with plain numerics.
+pub fn needs_more_digits(error: &Error) -> bool {
+    // The others are of casts that coercion has added, and of sums. Those in Arrow's words are of 30 digits or more.
+    let phrases =
+        [MORE_DIGITS, TOO_SMALL, "Cannot cast to Decimal128(3", "to store in a Decimal128 of precision 3"];
+    error.code == Code::OutOfRange && phrases.iter().any(|phrase| error.message.contains(phrase))
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@
 
 pub(crate) mod chain;
 pub(crate) mod decimal;
+pub(crate) mod wide;
 
 use std::sync::{Arc, LazyLock};
 
@@ -11,6 +12,7 @@ use arrow::array::{ArrayRef, Datum, Scalar};
 use arrow::compute::kernels::numeric;
 use arrow::datatypes::{DataType, Field, FieldRef};
 use arrow::error::ArrowError;
+use berth_types::NUMERIC;
 use datafusion::common::plan_err;
 use datafusion::error::Result;
 use datafusion::logical_expr::binary::binary_numeric_coercion;
@@ -84,6 +86,12 @@ impl Arithmetic {
         let (left, right) = (datum(&operands[0])?, datum(&operands[operands.len() - 1])?);
         let result = match kind {
             DataType::Decimal128(..) => decimal::compute(self, left.as_ref(), right.as_ref(), kind)?,
+            // The planner's own calls have not been coerced.
+            &NUMERIC => {
+                let [left, right] =
+                    [0, operands.len() - 1].map(|at| datum(&operands[at].cast_to(kind, None)?));
+                wide::compute(self, left?.as_ref(), right?.as_ref())?
+            }
             _ => {
                 let divides = matches!(self, Arithmetic::Divide | Arithmetic::Remainder);
                 floats::check(self.kernel(left.as_ref(), right.as_ref())?, operands, self.name(), divides)?
@@ -126,6 +134,9 @@ impl ScalarUDFImpl for Arithmetic {
         if *self == Arithmetic::RoundToEven || is_real_and_integer {
             return Ok(vec![DataType::Float64; kinds.len()]);
         }
+        if wide::meet(kinds) {
+            return Ok(vec![NUMERIC; kinds.len()]);
+        }
         if kinds.iter().any(DataType::is_decimal) {
             let decimals: Option<Vec<_>> = kinds.iter().map(decimal::holding).collect();
             return Ok(decimals.unwrap_or_else(|| vec![DataType::Float64; kinds.len()]));
@@ -139,6 +150,7 @@ impl ScalarUDFImpl for Arithmetic {
             [DataType::Decimal128(p1, s1), DataType::Decimal128(p2, s2)] => {
                 decimal::result_type(*self, (*p1, *s1), (*p2, *s2))
             }
+            _ if wide::meet(kinds) => NUMERIC,
             _ => kinds[0].clone(),
         })
     }

@@ -8,8 +8,8 @@ mod time;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, StringViewBuilder, TimestampMicrosecondArray};
-use arrow::datatypes::{DataType, Decimal128Type, Float64Type, TimestampMicrosecondType};
-use berth_types::{Code, ColumnType};
+use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, Float64Type, TimestampMicrosecondType};
+use berth_types::{Code, ColumnType, NUMERIC};
 use datafusion::error::Result;
 
 use super::print;
@@ -29,6 +29,7 @@ pub(crate) const TO_CHAR: Scalar = Scalar {
             [DataType::Timestamp(_, None) | DataType::Null, _] => ColumnType::Timestamp.arrow(),
             [DataType::Timestamp(..) | DataType::Date32, _] => ColumnType::TimestampTz.arrow(),
             [kind, _] if kind.is_floating() => DataType::Float64,
+            [DataType::Decimal256(..), _] => NUMERIC,
             [kind, _] => decimal::holding(kind)?,
             _ => return None,
         };
@@ -94,6 +95,14 @@ fn to_char(arguments: &[ArrayRef]) -> Result<ArrayRef> {
             format(numbers, templates, number::Template::new, |unscaled, template, out| {
                 let mut digits = Vec::new();
                 print::decimal(unscaled, scale, &mut digits);
+                template.format(&String::from_utf8_lossy(&digits), out)
+            })
+        }
+        NUMERIC => {
+            let numbers = values.as_primitive::<Decimal256Type>().iter();
+            format(numbers, templates, number::Template::new, |units, template, out| {
+                let mut digits = Vec::new();
+                print::numeric(units, &mut digits);
                 template.format(&String::from_utf8_lossy(&digits), out)
             })
         }
