@@ -113,4 +113,4 @@ closes an open connection, and a second dial is then refused. A machine that los
 Counting every death would fail all queries in flight when a zone goes down. So deaths in one zone within a second count once,
 but only for attempts that were sent before the first: otherwise a query could work its way through a cluster of one zone. The price
 is that a long query fails if two workers are killed under it for reasons of their own. It also cannot save the workers that got its first attempts.
-The guard has since been made to [ask for evidence](bugs/p1_two_restarts_fail_a_query.md).
+The guard has since been made to [ask for evidence](bugs/p1_two_restarts_fail_a_query.md), and [for more](bugs/zone_outage_blamed_on_a_query.md).

@@ -138,6 +138,22 @@ def test_a_load_outlives_the_drain_of_all_its_holders(start_cluster):
     assert cluster.sql("SELECT count(*), count(DISTINCT id) FROM big") == [(4_000_000, 4_000_000)]
 
 
+def test_a_drained_worker_keeps_the_outputs_that_it_holds(start_cluster):
+    """The query reads no table, so its version does not hold up the removal."""
+    cluster = start_cluster(workers=4)
+    drawn = "SELECT n, repeat(md5(n::TEXT), 10), random() FROM generate_series(1, 200000) s(n)"
+    with cluster.connect(autocommit=False) as db:
+        db.execute(f"DECLARE c CURSOR FOR {drawn}")
+        rows = db.execute("FETCH 1000 FROM c").fetchall()
+        holder = next(node for node in cluster.workers if node.instances())
+        cluster.sql(f"DRAIN WORKER '{holder.name}'")
+        wait_until(lambda: state_of(cluster, holder.name) == "removed", "it to be drained")
+        time.sleep(6)
+        rows += db.execute("FETCH ALL FROM c").fetchall()
+    assert sorted(row[0] for row in rows) == list(range(1, 200001))
+    wait_until(lambda: not holder.instances(), "it to let go")
+
+
 def test_another_coordinator_takes_over_the_upkeep(start_cluster):
     cluster = start_cluster(workers=4, coordinators=2)
     Batches(cluster)

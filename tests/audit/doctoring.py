@@ -126,7 +126,15 @@ def blame_deaths_that_never_were(record):
     record["fault"] = [{"how": "kill", "nodes": [["worker", "another"]], "began": query["began"]}]
 
 
+def blame_deaths_in_turn(record):
+    query = next(query for query in record["query"] if query["name"].endswith("/late"))
+    query.update(error="58000", message="4 workers died in turn")
+    times = [query["began"] + n * (query["ended"] - query["began"]) / 5 for n in range(1, 5)]
+    record["fault"] = [{"how": "kill", "nodes": [["worker", "another"]], "began": at, "ended": at} for at in times]
+
+
 DOCTORED = [
+    (blame_deaths_in_turn, verdict.old_versions_stay_readable),
     (blame_deaths_that_never_were, verdict.old_versions_stay_readable),
     (glance(lambda old, _: old), verdict.transactional_ddl),
     (glance(lambda _, new: part_of(new, "version", "lids")), verdict.transactional_ddl),

@@ -269,16 +269,12 @@ def old_versions_stay_readable(record):
 
 
 def looked_like_a_killer(record, event):
-    """Such a query is given up. The record must show a death while another worker was dead, or four in turn."""
-    if event.get("error") != "58000":
+    """Only two faults at once excuse that: a death while another worker was dead. A zone's loss is one fault."""
+    if event.get("error") != "58000" or "two workers died" not in event["message"]:
         return False
     deaths = [fault for fault in during(record, event) if fault["nodes"][0][0] == "worker" and fault["how"] in DEATHS]
-    if "two workers died" in event["message"]:
-        return any(
-            first["how"] == "lost for good" or second["began"] < first.get("ended", float("inf"))
-            for first, second in itertools.combinations(sorted(deaths, key=lambda fault: fault["began"]), 2)
-        )
-    return "workers died in turn" in event["message"] and len(deaths) >= 4
+    pairs = itertools.combinations(sorted(deaths, key=lambda fault: fault["began"]), 2)
+    return any(second["began"] < first.get("ended", float("inf")) for first, second in pairs)
 
 
 def planned_changes(record):

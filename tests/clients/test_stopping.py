@@ -202,7 +202,6 @@ def test_a_client_that_stays_behind_a_long_pipeline(cluster, endless):
         assert b"timeout" in timed_out.error_message and length.get_value(0, 0) == b"330000"
 
 
-@known_bug("r14: a few idle cursors have everyone's costly queries refused", race=True)
 def test_idle_cursors_do_not_count_as_work(start_cluster):
     cluster = start_cluster(workers=1, flags=settings("threads=2", "memory=2GiB wait-max=5s"))
     costly = "SELECT i, s, md5(md5(md5(s))) FROM t"
@@ -211,6 +210,7 @@ def test_idle_cursors_do_not_count_as_work(start_cluster):
         for _ in range(2):
             db.execute(f"EXPLAIN ANALYZE {costly}")
         for n in range(5):
-            ask(reader, f"DECLARE c{n} CURSOR WITH HOLD FOR {costly}")
+            reader.execute(f"DECLARE c{n} CURSOR WITH HOLD FOR {costly}")
         wait_until(lambda: all(each["kind"] != "instance" for each in cluster.workers[0].instances()), "rest")
-        expect(ask(db, f"EXPLAIN ANALYZE {costly}") != "53000")
+        db.execute(f"EXPLAIN ANALYZE {costly}")
+        assert reader.execute("MOVE ALL IN c0").statusmessage == "MOVE 4000000"

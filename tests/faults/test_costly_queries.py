@@ -13,7 +13,6 @@ import pytest
 
 from check import FREED_WITHIN_S
 from cluster import Cluster, wait_until
-from known_bugs import expect, known_bug
 
 MEMORY_MIB, CACHE_MIB, SLACK_MIB = 256, 64, 256
 COORDINATOR_PEAK_MIB = 512 + SLACK_MIB
@@ -289,7 +288,6 @@ def test_a_zone_that_goes_down_is_one_death(everywhere):
     assert len(zone) == 2 and not outcome.done(), outcome.result()
 
 
-@known_bug("a zone whose workers die a moment apart has a harmless query taken for their killer", race=True)
 def test_a_zone_whose_workers_die_a_moment_apart_is_one_death(everywhere):
     cluster, outcome = everywhere
     zone = cluster.workers[::3]
@@ -297,7 +295,7 @@ def test_a_zone_whose_workers_die_a_moment_apart_is_one_death(everywhere):
         os.kill(node.pid, signal.SIGKILL)
         time.sleep(1.5)
     until_given_up(cluster, zone)
-    expect(not outcome.done())
+    assert not outcome.done(), outcome.result()
 
 
 @pytest.mark.parametrize("way", ["pause", "stop", pytest.param("cut_off", marks=pytest.mark.root)])

@@ -1,5 +1,6 @@
 """A large result is made as it is read, and outlives the workers that hold it."""
 
+import itertools
 import signal
 import time
 from pathlib import Path
@@ -182,15 +183,38 @@ def test_an_input_that_does_differ_adds_no_row(cluster, db, sql):
     assert len({row[0] for row in rows}) == len(rows)
 
 
-@known_bug("one kill fails a large result that is sorted by a sum of floats, or by long keys", race=True)
 @pytest.mark.parametrize("order", ["sum(sqrt(n::FLOAT8))", "min(body)"])
 def test_any_sorted_groups_are_made_again(cluster, db, order):
     sql = f"SELECT n % 60000, repeat(min(body), 4), {order} FROM notes GROUP BY 1 ORDER BY 3"
+    read_through_a_lost_input(cluster, db, sql, rows := [])
+    assert sorted(row[0] for row in rows) == list(range(60000))
+    assert all(one[2] <= other[2] for one, other in itertools.pairwise(rows))
+
+
+def test_a_sort_by_long_keys_leaves_its_sample_on_no_worker(cluster, db):
+    """So the result outlives each of them."""
+    db.execute("SET berth.always_split = on")
+    with db.transaction():
+        db.execute("DECLARE c CURSOR FOR SELECT n, body FROM notes ORDER BY body")
+        rows = []
+        for victim in cluster.workers:
+            rows += db.execute("FETCH 20001 FROM c").fetchall()
+            victim.restart()
+            wait_until(lambda: cluster.sql("SELECT bool_and(state = 'up') FROM system.workers")[0][0], "all to be up")
+        rows += db.execute("FETCH ALL FROM c").fetchall()
+    assert sorted(n for n, _ in rows) == NUMBERS
+    assert all(one[1] <= other[1] for one, other in itertools.pairwise(rows))
+
+
+@known_bug("one kill fails a large result that depends on ties, or on a sum of floats in a subquery", race=True)
+def test_a_subquerys_sums_of_floats_are_made_again(cluster, db):
+    sql = """SELECT k, repeat(body, 4), total FROM notes
+        JOIN (SELECT n % 60000 AS k, sum(sqrt(n::FLOAT8)) AS total FROM notes GROUP BY 1) sums ON n = k ORDER BY k"""
     try:
         read_through_a_lost_input(cluster, db, sql, rows := [])
     except psycopg.errors.SystemError as error:
         expect(False, error)
-    assert sorted(row[0] for row in rows) == list(range(60000))
+    assert [row[0] for row in rows] == list(range(60000))
 
 
 @pytest.mark.parametrize("order", ["n", "n * 2"], ids=["shown", "hidden"])

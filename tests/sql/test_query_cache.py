@@ -13,7 +13,7 @@ ROWS_A_YEAR = 40_000
 TREND = """SELECT date_trunc('year', s.at), i.brand, count(*), sum(s.units), count(DISTINCT s.item)
     FROM sales s JOIN items i USING (item) WHERE s.at >= {since} GROUP BY 1, 2 ORDER BY 1, 2"""
 
-# For exact counts: under load a bucket is sometimes split, and then misses where it had hit.
+# For exact counts. After two runs that mostly missed, a fragment may be split for a while, and splits use no partials.
 KEEP_WHOLE = "SET berth.skew_splitting = 'off'"
 
 
@@ -104,6 +104,19 @@ def test_a_delete_costs_only_its_own_file(db, sales):
     db.execute("DELETE FROM sales WHERE id = 1 AND at < '2020-01-01'")
     assert analyse(db, sql)[:2] == (hits - 1, 1)
     assert assert_exact(db, sql) != before
+
+
+def test_skew_splits_neither_take_partials_nor_leave_any(db, sales):
+    sql = "SELECT item, count(*), sum(units), max(id) FROM sales WHERE units < 6 GROUP BY 1 ORDER BY 1"
+    expected = db.execute(sql).fetchall()
+    for turn, splitting in enumerate(["always", "off", "always", "auto", "off"]):
+        db.execute(f"SET berth.skew_splitting = '{splitting}'")
+        if splitting == "off":
+            warm(db, sql)
+        # Each with a text of its own, so that no result is kept.
+        for n in range(3):
+            assert db.execute(f"{sql} LIMIT {100 + 3 * turn + n}").fetchall() == expected
+            assert splitting != "always" or analyse(db, sql)[:2] == (0, 0)
 
 
 def test_groups_that_hardly_shrink_the_rows_are_not_kept(db, sales):

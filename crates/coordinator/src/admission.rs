@@ -28,6 +28,7 @@ pub struct Permit {
     admission: Arc<Admission>,
     ticket: Ticket,
     priority: Priority,
+    resumption: Option<oneshot::Receiver<Result<()>>>,
 }
 
 impl Admission {
@@ -43,7 +44,7 @@ impl Admission {
             state.waiters.insert(ticket, waiter);
             let (priority, verdicts) = state.queue.arrive(self.began.elapsed(), ticket, user, estimate);
             state.announce(verdicts);
-            Permit { admission: self.clone(), ticket, priority }
+            Permit { admission: self.clone(), ticket, priority, resumption: None }
         };
         verdict.await.expect("a waiter is kept until its verdict").map(|()| permit)
     }
@@ -84,6 +85,28 @@ impl State {
 impl Permit {
     pub fn urgency(&self) -> Urgency {
         self.priority.urgency(self.admission.began.elapsed())
+    }
+
+    /// Takes the query out of the work in flight.
+    pub fn rest(&self) {
+        self.admission.step(|state, _| state.queue.rest(self.ticket));
+    }
+
+    /// Asks for room again, after a rest.
+    pub fn resume(&mut self) {
+        let (waiter, verdict) = oneshot::channel();
+        self.resumption = Some(verdict);
+        self.admission.step(|state, _| {
+            state.waiters.insert(self.ticket, waiter);
+            state.queue.resume(self.ticket)
+        });
+    }
+
+    /// Ends once for each [`resume`](Self::resume), when there is room. Nothing is lost if the future is dropped.
+    pub async fn resumed(&mut self) {
+        let Some(verdict) = &mut self.resumption else { return std::future::pending().await };
+        verdict.await.expect("a waiter is kept until its verdict").expect("what has begun is not refused");
+        self.resumption = None;
     }
 
     /// Notes that this much of the query's estimated work has finished.

@@ -90,6 +90,9 @@ impl Fleet {
     ) -> Result<Solution, Unplaceable> {
         // A copy, so that queries are placed side by side.
         let mut workers = self.tracker().views_for(demand.work, policy);
+        if demand.group.is_none() {
+            self.spare_the_drained(&mut workers);
+        }
         unreserved.iter().for_each(|(worker, cost_us)| workers[worker.index()].backlog_us += cost_us);
         let map = |group| &snapshot.groups[&group].map;
         let solution = demand.place(map, &self.read_replicas.read(), &workers, policy, rand::random());
@@ -97,6 +100,16 @@ impl Fleet {
             self.read_replicas.write().observe(group, demand.work, workers.len(), FIXED_COST_US);
         }
         solution
+    }
+
+    /// They may be stopped as soon as their buckets are gone, with whatever outputs they hold.
+    fn spare_the_drained(&self, workers: &mut [WorkerView]) {
+        let members = self.state.lock().members.clone();
+        for (view, member) in workers.iter_mut().zip(members.iter()) {
+            if member.state == MemberState::Draining && view.health == Health::Up {
+                view.health = Health::Suspect;
+            }
+        }
     }
 
     pub fn reserve(self: &Arc<Self>, worker: WorkerId, cost_us: u64, cause: Cause) -> Reservation {

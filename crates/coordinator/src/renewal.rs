@@ -34,7 +34,10 @@ impl Coordinator {
             let began = tokio::time::Instant::now();
             let snapshot = self.catalog.cached();
             let member = &snapshot.workers[worker.index()];
-            if member.state != MemberState::Removed {
+            let is_removed = member.state == MemberState::Removed;
+            // One that was drained may still hold queries' outputs, until it is stopped.
+            if !is_removed || !self.fleet.tracker().may_have_lapsed(self.fleet.now(), worker, Duration::ZERO)
+            {
                 let renewal = Renewal {
                     cluster: snapshot.cluster,
                     worker: member.name.clone(),
@@ -46,6 +49,7 @@ impl Coordinator {
                     .map_err(|error| error.to_string())
                     .and_then(|load| load.ok_or_else(|| "another worker has its address".into()));
                 match (&reply, std::mem::replace(&mut was_reachable, reply.is_ok())) {
+                    _ if is_removed => {}
                     (Err(error), true) => tracing::warn!(worker = member.name, %error, "a worker is down"),
                     (Ok(_), false) => tracing::info!(worker = member.name, "a worker is back"),
                     _ => {}

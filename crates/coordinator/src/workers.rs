@@ -6,7 +6,7 @@ use std::time::Duration;
 use berth_catalog::Snapshot;
 use berth_scheduler::placement::{Solution, Unplaceable};
 use berth_scheduler::supervisor::{Cluster, HedgeReason, PlacementRequest};
-use berth_types::WorkerId;
+use berth_types::{WorkerId, Zone};
 
 use crate::{Coordinator, Settings};
 
@@ -21,6 +21,10 @@ pub struct Workers {
 impl Cluster for Workers {
     fn workers(&self) -> usize {
         self.coordinator.fleet.workers()
+    }
+
+    fn reachable(&self) -> Vec<(WorkerId, Zone)> {
+        self.coordinator.fleet.tracker().reachable()
     }
 
     fn is_suspected(&self, worker: WorkerId) -> bool {

@@ -22,6 +22,9 @@ pub(crate) mod admission {
     pub const HEAVY_COST_US_MIN: f64 = 1e6;
     /// A coordinator reports ten times a second. One that has not for this long is taken to have nothing in flight.
     pub const REPORT_LIFE: Duration = Duration::from_secs(3);
+    /// A query whose workers have had nothing to do for so long is no work in flight. A client that reads without a
+    /// break asks for the next wave sooner.
+    pub const REST_AFTER: Duration = Duration::from_millis(200);
 
     /// The least part of the pacing window that a coordinator may fill, so that an idle one has room for a burst.
     pub const OWN_PART_MIN: f64 = 0.2;
@@ -179,6 +182,8 @@ pub(crate) mod read_replicas {
 pub(crate) mod exchange {
     /// One reply shares a connection with leases and cancels, and must not hold them up.
     pub const REPLY_BYTES_MAX: u32 = 512 << 10;
+    /// A sample of ranges comes back in its reply up to this size, since no other sample could take its place.
+    pub const SAMPLE_REPLY_BYTES_MAX: u32 = 8 << 20;
     /// CPU time at both ends for one stream with few rows, for one more byte, and for one more instance. The first
     /// two are guesses that a fit to 60 machines nearly confirmed: it gave 85 us and 2.2 ns.
     pub const STREAM_US: f64 = 100.0;
@@ -224,6 +229,11 @@ pub mod waves {
     pub const BROADCAST_OVER_WAVE_MAX: u64 = 4;
     /// ...but by no more than this, since the workers hold several waves for a slow client.
     pub const GROWTH_FOR_BROADCAST_MAX: u64 = 8;
+    /// Every wave and every delivery costs round trips. So both grow by their first size each time that the client has
+    /// had this many waves' worth...
+    pub const GROW_EVERY: f64 = 128.0;
+    /// ...up to this many times it. The fewest waves that the workers keep ahead are then just as far ahead.
+    pub const GROWTH_FOR_LENGTH_MAX: u32 = 4;
     /// A client's first few fetches.
     pub const PREVIEW_ROWS: u64 = 8192;
 }
@@ -257,8 +267,6 @@ pub(crate) mod recovery {
     /// of `FAILURE_FREE_MIN` between failures.
     pub const FAILING_FOR_MAX: Duration = Duration::from_secs(30);
     pub const FAILURE_FREE_MIN: Duration = Duration::from_secs(10);
-    /// Deaths in one zone that come this close together have one cause, such as its power.
-    pub const DEATHS_TOGETHER: Duration = Duration::from_secs(1);
     /// Each of three replicas may be restarted in turn under a long query.
     pub const DEATHS_OF_ONE_PARTITION_MAX: usize = 4;
     /// A worker that is back has answered a renewal by then.

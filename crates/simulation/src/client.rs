@@ -138,7 +138,7 @@ impl Client {
         }
         network.counts.note("deliveries before the last");
         // Mostly at once, and now and then so slowly that the workers have to wait.
-        let pause_ms = if network.random.random_bool(0.01) { 300 } else { 1 };
+        let pause_ms = if network.random.random_bool(network.scenario.pause_chance) { 300 } else { 1 };
         network.after(Duration::from_millis(pause_ms), self.node, Message::Read(self.query, self.making));
         Progress::Reading
     }

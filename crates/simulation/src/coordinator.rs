@@ -10,7 +10,7 @@ use berth_scheduler::admission::{
     AdmissionLimits, AdmissionQueue, Estimate, Occupancy, ResourceGroup, Verdict,
 };
 use berth_scheduler::supervisor::{
-    Action, Cause, Delivery, Event, InputSources, Order, Role, Sizes, Sources, Supervisor,
+    Action, Activity, Cause, Delivery, Event, InputSources, Order, Role, Sizes, Sources, Step, Supervisor,
 };
 use berth_types::{AttemptId, FragmentId, Incarnation, Output, QueryId, WorkerId};
 use rand::prelude::*;
@@ -41,7 +41,8 @@ pub struct Coordinator {
 struct Query {
     position: usize,
     supervisor: Supervisor,
-    is_admitted: bool,
+    /// None until it is admitted.
+    activity: Option<Activity>,
     attempts: u64,
     calls: BTreeMap<AttemptId, Call>,
     inline: BTreeMap<AttemptId, Vec<Row>>,
@@ -66,6 +67,7 @@ impl Coordinator {
         };
         let limits = AdmissionLimits {
             running_max: network.scenario.running_max,
+            work_in_flight: network.scenario.work_in_flight,
             waiting_max: 3,
             wait_max: Duration::from_secs(2),
             groups: vec![dashboards],
@@ -154,7 +156,7 @@ impl Coordinator {
         let query = Query {
             position,
             supervisor,
-            is_admitted: false,
+            activity: None,
             attempts: 0,
             calls,
             inline,
@@ -178,11 +180,19 @@ impl Coordinator {
         for (sequence, verdict) in verdicts {
             let id = QueryId { coordinator: self.incarnation, sequence };
             let query = self.queries.get_mut(&id).expect("only a query that waits gets a verdict");
-            assert!(!std::mem::replace(&mut query.is_admitted, true), "a query gets one verdict");
-            match verdict {
-                Ok(()) => self.supervise(id, Event::Tick, network),
-                Err(busy) => self.end(id, Outcome::Error(busy), network),
-            }
+            let event = match (verdict, &mut query.activity) {
+                (Ok(()), Some(activity)) => activity.resume(network.now),
+                (Ok(()), activity) => {
+                    *activity = Some(Activity::working(network.now));
+                    Event::Tick
+                }
+                (Err(busy), activity) => {
+                    assert!(activity.is_none(), "a query that has begun is not refused");
+                    self.end(id, Outcome::Error(busy), network);
+                    continue;
+                }
+            };
+            self.supervise(id, event, network);
         }
     }
 
@@ -202,7 +212,7 @@ impl Coordinator {
         for message in self.failed_calls(network) {
             self.handle(message, network);
         }
-        let admitted = self.queries.iter().filter(|(_, query)| query.is_admitted);
+        let admitted = self.queries.iter().filter(|(_, query)| query.activity.is_some());
         for id in admitted.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.supervise(id, Event::Tick, network);
         }
@@ -232,6 +242,24 @@ impl Coordinator {
 
     fn supervise(&mut self, id: QueryId, event: Event, network: &mut Network) {
         let Some(query) = self.queries.get_mut(&id) else { return };
+        let activity = query.activity.as_mut().expect("it is admitted");
+        let verdicts = match activity.hear(network.now, event, &query.supervisor) {
+            Step::Supervise(event) => return self.act(id, event, network),
+            Step::Rest => self.admission.rest(id.sequence),
+            Step::Resume => {
+                network.counts.note("rests");
+                self.admission.resume(id.sequence)
+            }
+            Step::Nothing => return,
+        };
+        self.obey(verdicts, network);
+    }
+
+    fn act(&mut self, id: QueryId, event: Event, network: &mut Network) {
+        let query = self.queries.get_mut(&id).expect("it has had an event");
+        if matches!(event, Event::Delivered) && query.supervisor.room_to_grow().is_some() {
+            query.supervisor.grow();
+        }
         let (now, policy) = (network.now, network.scenario.queries[query.position].policy);
         let mut workers = Workers { fleet: &mut self.fleet, policy, network };
         let mut outcome = None;

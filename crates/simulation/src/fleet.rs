@@ -9,7 +9,7 @@ use berth_scheduler::placement::{Policy, ReadReplicas, Solution, Unplaceable};
 use berth_scheduler::supervisor::{Cluster, HedgeReason, PlacementRequest};
 use berth_scheduler::tuning::FIXED_COST_US;
 use berth_scheduler::tuning::lease::{RENEW_EVERY, RENEWAL_TIMEOUT, RETRY_EVERY};
-use berth_types::WorkerId;
+use berth_types::{WorkerId, Zone};
 use rand::prelude::*;
 
 use crate::Bug;
@@ -100,6 +100,10 @@ pub struct Workers<'a> {
 impl Cluster for Workers<'_> {
     fn workers(&self) -> usize {
         self.fleet.renewals.len()
+    }
+
+    fn reachable(&self) -> Vec<(WorkerId, Zone)> {
+        self.fleet.tracker.reachable()
     }
 
     fn is_suspected(&self, worker: WorkerId) -> bool {

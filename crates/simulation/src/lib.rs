@@ -39,9 +39,19 @@ pub enum Bug {
     UnreleasedCharge,
 }
 
+/// A hardship that is laid over what a seed draws.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Stress {
+    /// A burst of further queries meets little room, and clients are slow.
+    Overload,
+    /// The only fault is that a zone's workers fail, at once or one by one. Every query must be answered.
+    Zone,
+}
+
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Setup {
     pub seed: u64,
+    pub stress: Option<Stress>,
     pub bug: Option<Bug>,
     /// Prints every event.
     pub trace: bool,

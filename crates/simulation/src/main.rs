@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use berth_simulation::{Bug, Counts, Setup, run};
+use berth_simulation::{Bug, Counts, Setup, Stress, run};
 use clap::Parser;
 use rayon::prelude::*;
 
@@ -18,12 +18,14 @@ struct Arguments {
     replay: Option<u64>,
     #[arg(long)]
     plant: Option<Bug>,
+    #[arg(long)]
+    stress: Option<Stress>,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, first, replay, plant } = Arguments::parse();
+    let Arguments { seeds, first, replay, plant, stress } = Arguments::parse();
     let seeds = replay.map_or(first..first + seeds, |seed| seed..seed + 1);
-    let simulate = |seed| (seed, run(Setup { seed, bug: plant, trace: replay.is_some() }));
+    let simulate = |seed| (seed, run(Setup { seed, stress, bug: plant, trace: replay.is_some() }));
     let (mut total, mut failed) = (Counts::default(), 0);
     for (seed, outcome) in seeds.clone().into_par_iter().map(simulate).collect::<Vec<_>>() {
         match outcome {

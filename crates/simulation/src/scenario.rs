@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use berth_scheduler::admission::AdmissionLimits;
 use berth_scheduler::placement::layout::Member;
 use berth_types::*;
 use rand::prelude::*;
@@ -22,6 +23,9 @@ pub struct Scenario {
     /// Of each: that a message is lost, that it is late, and that it is repeated.
     pub mishap_chance: f64,
     pub running_max: usize,
+    pub work_in_flight: Duration,
+    /// That a client takes a break after a delivery.
+    pub pause_chance: f64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -29,6 +33,8 @@ pub enum FaultMode {
     Calm,
     /// One worker fails, perhaps for good, and every query must still be answered.
     OneFault,
+    /// Likewise for all the workers of one zone in three.
+    OneZone,
     /// Anything goes, and a query may end in an error.
     Storm,
 }
@@ -86,7 +92,7 @@ impl Scenario {
         let queries = random.random_range(2..if is_large { 5 } else { 16 });
         let faults = match fault_mode {
             FaultMode::Calm => 0,
-            FaultMode::OneFault => 1,
+            FaultMode::OneFault | FaultMode::OneZone => 1,
             FaultMode::Storm => random.random_range(0..if is_large { 30 } else { 12 }),
         };
         let mishap_chance = match fault_mode {
@@ -97,12 +103,44 @@ impl Scenario {
             queries: (0..queries).map(|_| Query::draw(&data, coordinators, is_large, random)).collect(),
             faults: (0..faults).map(|_| Fault::draw(fault_mode, workers, coordinators, random)).collect(),
             running_max: if random.random_bool(0.15) { 2 } else { 100 },
+            work_in_flight: AdmissionLimits::default().work_in_flight,
+            pause_chance: 0.01,
             fault_mode,
             members,
             coordinators,
             data,
             mishap_chance,
         }
+    }
+
+    pub fn overload(&mut self, random: &mut StdRng) {
+        let is_large = self.members.len() > 100;
+        for _ in 0..if is_large { 3 } else { 24 } {
+            let query = Query::draw(&self.data, 1, is_large, random);
+            self.queries.push(Query { arrives: query.arrives / 10, ..query });
+        }
+        self.running_max = *[2, 8, 100].choose(random).expect("a count");
+        self.work_in_flight = Duration::from_millis(random.random_range(0..100));
+        self.pause_chance *= if is_large { 1.0 } else { 5.0 };
+    }
+
+    pub fn fail_a_zone(&mut self, random: &mut StdRng) {
+        use FaultKind::*;
+        (self.fault_mode, self.mishap_chance) = (FaultMode::OneZone, 0.0);
+        let first = Fault::draw(self.fault_mode, self.members.len() as u32, self.coordinators, random);
+        let harm = *[Kill, Kill, Kill, PowerLoss, Pause, Isolate].choose(random).expect("a harm");
+        let (zone, spread) = (Zone(random.random_range(0..3)), 10f64.powf(random.random_range(-3.0..0.5)));
+        let fault = |member: &Member| {
+            let delay = Duration::from_secs_f64(random.random_range(0.0..spread));
+            Fault {
+                node: Node::Worker(member.id),
+                harm,
+                from: first.from + delay,
+                until: first.until + delay,
+            }
+        };
+        let victims = self.members.iter().filter(|member| member.zone == zone && self.members.len() >= 3);
+        self.faults = victims.map(fault).collect();
     }
 }
 

@@ -6,12 +6,12 @@ use std::time::Duration;
 use berth_types::Code;
 use rand::prelude::*;
 
-use crate::Setup;
 use crate::checks::{self, Counts, ENDED_WITHIN, FREED_WITHIN, Outcome, Violation};
 use crate::coordinator::{self, Coordinator};
 use crate::network::{Envelope, Message, Network};
 use crate::scenario::{FaultKind, FaultMode, Node, Scenario};
 use crate::worker::Worker;
+use crate::{Setup, Stress};
 
 const CHECK_EVERY: Duration = Duration::from_millis(500);
 
@@ -24,9 +24,15 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(Setup { seed, bug, trace }: Setup) -> World {
+    pub fn new(Setup { seed, stress, bug, trace }: Setup) -> World {
         let mut random = StdRng::seed_from_u64(seed);
-        let scenario = Rc::new(Scenario::draw(seed, &mut random));
+        let mut scenario = Scenario::draw(seed, &mut random);
+        match stress {
+            Some(Stress::Overload) => scenario.overload(&mut random),
+            Some(Stress::Zone) => scenario.fail_a_zone(&mut random),
+            None => {}
+        }
+        let scenario = Rc::new(scenario);
         let mut network = Network::new(scenario.clone(), random, bug);
         let coordinators: Vec<_> = (0..scenario.coordinators).map(Node::Coordinator).collect();
         for node in scenario.members.iter().map(|member| Node::Worker(member.id)).chain(coordinators.clone())

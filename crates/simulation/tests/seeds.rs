@@ -1,20 +1,24 @@
 //! A slice of the seeds, and proof that the checks can fail.
 
-use berth_simulation::{Bug, Counts, Setup, Violation, run};
+use berth_simulation::{Bug, Counts, Setup, Stress, Violation, run};
 use rayon::prelude::*;
 
 fn simulate(seed: u64, bug: Option<Bug>) -> Result<Counts, Violation> {
-    run(Setup { seed, bug, trace: false })
+    run(Setup { seed, bug, ..Setup::default() })
+}
+
+fn total_of(seeds: impl IntoParallelIterator<Item = u64>, stress: Option<Stress>) -> Counts {
+    let mut total = Counts::default();
+    let outcomes = seeds.into_par_iter().map(|seed| (seed, run(Setup { seed, stress, ..Setup::default() })));
+    for (seed, outcome) in outcomes.collect::<Vec<_>>() {
+        total.add(outcome.unwrap_or_else(|violation| panic!("seed {seed}, {stress:?}: {violation:?}")));
+    }
+    total
 }
 
 #[test]
 fn the_promises_hold() {
-    let mut total = Counts::default();
-    for (seed, outcome) in
-        (0..1000).into_par_iter().map(|seed| (seed, simulate(seed, None))).collect::<Vec<_>>()
-    {
-        total.add(outcome.unwrap_or_else(|violation| panic!("seed {seed}: {violation:?}")));
-    }
+    let total = total_of(0..1000, None);
     let hard = [
         "redos",
         "hedges",
@@ -30,11 +34,30 @@ fn the_promises_hold() {
         "messages lost",
         "queries failed",
     ];
-    for what in hard.into_iter().chain(["messages repeated", "queries refused as busy", "queries abandoned"])
+    for what in
+        hard.into_iter().chain(["messages repeated", "queries refused as busy", "queries abandoned", "rests"])
     {
-        assert!(total.of(what) >= 20, "too few {what}:\n{total}");
+        assert!(total.of(what) >= 40, "too few {what}:\n{total}");
     }
-    assert!(total.of("queries answered") > 2_000, "{total}");
+    assert!(total.of("queries answered") > 4_000, "{total}");
+}
+
+#[test]
+fn they_hold_under_overload() {
+    let total = total_of(0..98, Some(Stress::Overload));
+    assert!(total.of("queries refused as busy") >= 200 && total.of("rests") >= 20, "{total}");
+    assert!(total.of("queries answered") > 1_000, "{total}");
+}
+
+#[test]
+fn the_loss_of_a_zone_fails_no_query() {
+    let total = total_of(0..300, Some(Stress::Zone));
+    assert!(total.of("redos") >= 400, "{total}");
+}
+
+#[test]
+fn a_result_does_not_go_out_in_thousands_of_waves() {
+    total_of([7018649, 7019149], None);
 }
 
 #[test]

@@ -321,6 +321,11 @@ impl Graph {
         only_samples.into_iter().map(|only_samples| only_samples == Some(true)).collect()
     }
 
+    /// Whether the result is sorted by one of its `inexact` columns.
+    pub fn is_sorted_inexactly(&self) -> bool {
+        self.tied_by.iter().any(|column| self.inexact.contains(column))
+    }
+
     pub fn result(&self) -> &Fragment {
         self.fragments.last().expect("a graph has a result fragment")
     }

@@ -38,6 +38,7 @@ pub struct Outbox {
     delivered: Delivered,
     /// Every making of the result gives the same rows, so none needs to be checked.
     is_repeatable: bool,
+    is_sorted_inexactly: bool,
     tied_by: Vec<usize>,
     /// The digest of those columns in the last row that was released.
     last_key: Option<Digest>,
@@ -80,6 +81,7 @@ impl Outbox {
             schema,
             assembly: graph.assembly,
             is_repeatable: result.is_repeatable,
+            is_sorted_inexactly: graph.is_sorted_inexactly(),
             tied_by: graph.tied_by.clone(),
             last_key: None,
             tally: may_replay.then(Tally::default),
@@ -208,6 +210,10 @@ impl Outbox {
         }
         let is_passed_on = is_passed_on(outputs);
         if let Some(digests) = &mut digests {
+            // No bound lies between the sent part of a delivery and its rest, so only the very same values keep the order.
+            if self.is_sorted_inexactly && (is_passed_on || !self.delivered.is_empty()) {
+                *digests = super::delivered::digests(&rows, &[])?;
+            }
             let early;
             (rows, early) = self.delivered.without_repeats(rows, digests)?;
             if self.keys(&rows.slice(0, early))?.into_iter().any(|key| Some(key) != self.last_key) {
@@ -340,6 +346,11 @@ impl QueryExecution {
                 for output in outputs.outputs {
                     self.forwarder.forget(output.attempt);
                     self.pagings.remove(&output.attempt);
+                }
+                if let Some(held_bytes) = self.supervisor.room_to_grow()
+                    && outbox.charge.grow_to(READY_BYTES_MAX + held_bytes).is_ok()
+                {
+                    self.supervisor.grow();
                 }
                 Ok((!outbox.is_finished).then_some(Event::Delivered))
             }

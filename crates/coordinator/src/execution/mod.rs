@@ -18,7 +18,7 @@ use berth_protocol::query::{
 use berth_rpc::{Peer, Symptom, Unreachable};
 use berth_scheduler::load::SpeedSample;
 use berth_scheduler::supervisor::{
-    Action, Cause, Event, HedgeReason, Order, Role, Sizes, Sources, Supervisor, Task,
+    Action, Activity, Cause, Event, HedgeReason, Order, Role, Sizes, Sources, Step, Supervisor, Task,
 };
 use berth_scheduler::tuning::FIXED_COST_US;
 use berth_types::{
@@ -89,6 +89,7 @@ pub struct QueryExecution {
     is_profiled: bool,
     /// Kept until the last row has been read.
     permit: Permit,
+    activity: Activity,
     admitted: Instant,
     calls: FuturesUnordered<BoxFuture<'static, (AttemptId, Result<Report, Lost>)>>,
     reservations: FxHashMap<AttemptId, Reservation>,
@@ -112,6 +113,7 @@ impl QueryExecution {
         QueryExecution {
             outbox: Outbox::new(planned.schema.clone(), &planned.graph, &quota),
             pagings: FxHashMap::default(),
+            activity: Activity::working(Duration::from_micros(live.elapsed_us())),
             ticks,
             supervisor: Supervisor::new(planned.graph.clone(), sizes.clone(), workers.settings.supervisor),
             workers,
@@ -144,13 +146,21 @@ impl QueryExecution {
         let event = tokio::select! {
             Some((attempt, reply)) = self.calls.next() => Some(self.hear(attempt, reply)?),
             page = self.outbox.next_page() => self.read(page)?,
+            () = self.permit.resumed() => Some(self.activity.resume(self.now())),
             _ = self.ticks.tick() => Some(Event::Tick),
         };
         if self.outbox.is_finished() {
             self.learn();
+            self.permit.rest();
             return Ok(());
         }
-        event.map_or(Ok(()), |event| self.supervise(event))
+        match event.map_or(Step::Nothing, |event| self.activity.hear(self.now(), event, &self.supervisor)) {
+            Step::Supervise(event) => self.supervise(event)?,
+            Step::Rest => self.permit.rest(),
+            Step::Resume => self.permit.resume(),
+            Step::Nothing => {}
+        }
+        Ok(())
     }
 
     /// As it is being run, which may differ from how it was planned.
@@ -163,11 +173,14 @@ impl QueryExecution {
         self.supervisor.is_result_made()
     }
 
+    fn now(&self) -> Duration {
+        Duration::from_micros(self.live.elapsed_us())
+    }
+
     fn supervise(&mut self, event: Event) -> Result<()> {
-        let now = Duration::from_micros(self.live.elapsed_us());
         let mut placed = None;
         self.workers.just_split.clear();
-        for action in self.supervisor.handle(now, event, &mut self.workers) {
+        for action in self.supervisor.handle(self.now(), event, &mut self.workers) {
             match action {
                 Action::Run(order) => {
                     if placed.replace(order.task.fragment) != Some(order.task.fragment) {

@@ -31,6 +31,10 @@ use crate::tree::{Aggregate, Col, ColSet, Join, Node, Op, Route, SortKey, Tree, 
 pub const SORTED_IN_ONE_RUN_ROWS_MAX: f64 = 250_000.0;
 /// A few for each range. An instance gets many ranges, so that their errors even out.
 const SAMPLE_ROWS: usize = 3 * HASH_PARTITIONS as usize;
+/// Of a text key. The coordinator keeps the sample, so that no worker's loss changes the ranges.
+const SAMPLED_CHARACTERS_MAX: i64 = 256;
+/// Moves a bound further from the float that it was drawn from than that one's last digits can.
+const JUST_UNDER_ONE: f64 = 1.0 - 1e-11;
 
 /// Rows in ranges of their `groups`, and within those of `order`.
 #[derive(Clone)]
@@ -95,7 +99,7 @@ impl Distributor<'_> {
         let keys: Vec<SortKey> = keys.filter(|key| seen.insert(key.column)).collect();
         // A scan is placed anew, so that it reads only the keys. Anything else would repeat its exchanges.
         let sampled = if is_scan(tree) { self.place(tree, &seen, &[]) } else { input.clone() };
-        let sample = self.sample(sampled, &keys);
+        let sample = self.sample(sampled, &keys, &tree.varying(self.columns).unwrap_or_default());
         let range = self.columns.add("range", &DataType::Int32);
         let route = Route::Ranges { order: keys, number: range };
         let arms = input.arms().into_iter().map(|arm| {
@@ -106,11 +110,13 @@ impl Distributor<'_> {
         Ranged { rows, range, groups: groups.to_vec(), order: order.to_vec() }
     }
 
-    /// A broadcast of exactly the `keys` of the rows that draw the lowest lots.
-    fn sample(&mut self, input: Placed, keys: &[SortKey]) -> Tree {
+    /// A broadcast of one value for each of the `keys`, from the rows that draw the lowest lots.
+    fn sample(&mut self, input: Placed, keys: &[SortKey], varying: &ColSet) -> Tree {
         let lot = self.columns.add("lot", &DataType::Float64);
-        let copies: Vec<_> =
-            keys.iter().map(|key| (self.columns.add_copy(key.column), key.column.expr())).collect();
+        let copies: Vec<_> = keys
+            .iter()
+            .map(|key| (self.columns.add_copy(key.column), self.bound(key.column, varying)))
+            .collect();
         let copied: ColSet = copies.iter().map(|(copy, _)| *copy).collect();
         let values = [copies, vec![(lot, SESSION.scalar_functions()["random"].call(vec![]))]].concat();
         let from_each = (4.0 * SAMPLE_ROWS as f64 / self.costs.runs(&input.distribution)) as usize;
@@ -118,6 +124,19 @@ impl Distributor<'_> {
         let drawn = self.compute(input, &values).each(|arm| arm.keep(&(&copied | &ColSet::from([lot]))));
         let sample = self.gather_after(drawn, Some(lowest(from_each.clamp(1, SAMPLE_ROWS), true)));
         self.send(sample.then(lowest(SAMPLE_ROWS, false)).keep(&copied), &Route::Broadcast).tree
+    }
+
+    /// Any value near a row's key will do for a bound.
+    fn bound(&self, key: Col, varying: &ColSet) -> Expr {
+        match self.columns.kind(key) {
+            kind if kind.is_string() => {
+                let start =
+                    SESSION.scalar_functions()["left"].call(vec![key.expr(), lit(SAMPLED_CHARACTERS_MAX)]);
+                cast(start, kind.clone())
+            }
+            DataType::Float64 if varying.contains(&key) => key.expr() * lit(JUST_UNDER_ONE),
+            _ => key.expr(),
+        }
     }
 
     /// `calls` are aggregates of `rows`, which are those of `ranged`.

@@ -2,14 +2,15 @@
 //!
 //! A group's sum of floats depends on the order of its terms, and its `string_agg` on that of its rows. Any run's value is
 //! as right as another's, whatever the other groups got. So where the result has one row for a group and shows its
-//! keys, a row that is made again is known by its other columns.
+//! keys, a row that is made again is known by its other columns. If such a column sorts the result, the rows of two runs
+//! are still in one order as long as they come from different ranges with the same bounds.
 
 use berth_sql::search::ignores_order;
 
 use super::{Col, ColSet, Columns, Node, Op};
 
 impl Node {
-    /// Positions in `result`. Empty unless the other columns tell the rows apart, and decide their order.
+    /// Positions in `result`. Empty unless the other columns tell the rows apart, and decide every order but the last.
     pub fn inexact_columns(&self, result: &[Col], columns: &Columns) -> Vec<usize> {
         let inexact = self.inexact(result, columns).unwrap_or_default();
         (0..result.len()).filter(|at| inexact.contains(&result[*at])).collect()
@@ -37,8 +38,10 @@ impl Node {
         let mut inexact: ColSet = calls.map(|(column, _)| *column).collect();
         // Each with its copies.
         let mut keys: Vec<_> = aggregate.keys().into_iter().map(|key| ColSet::from([key])).collect();
-        for op in above.into_iter().rev() {
+        let last_sort = above.iter().position(|op| matches!(op, Op::Sort { .. }));
+        for (at, op) in above.into_iter().enumerate().rev() {
             match op {
+                Op::Sort { .. } if Some(at) == last_sort => {}
                 Op::Sort { order, .. } if order.iter().any(|key| inexact.contains(&key.column)) => {
                     return None;
                 }

@@ -36,7 +36,7 @@ impl Node {
     }
 
     /// The columns in which two runs may differ. None if they may not even have the same rows.
-    fn varying(&self, columns: &Columns) -> Option<ColSet> {
+    pub fn varying(&self, columns: &Columns) -> Option<ColSet> {
         let (mut above, mut node) = (Vec::new(), self);
         while matches!(node.op, Op::Filter(_) | Op::Compute(_) | Op::Window(_) | Op::Aggregate(_)) {
             above.push(&node.op);

@@ -3,6 +3,9 @@
 //! The cluster can have so much estimated work in flight. Each coordinator may use what the others leave,
 //! and always its equal part. Within that, each class has its own queue and its own ceiling, so that
 //! heavy queries leave room for dashboards, and neither holds up a lookup.
+//!
+//! A query that waits for its client *rests*: it keeps its place among the running, but is no work in flight. To *resume*
+//! it needs room again. Such queries have as much again above each ceiling, so that new ones never keep them out.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -48,6 +51,9 @@ pub struct CapacityQueue {
     rules: Rules,
     capacity: Capacity,
     running: BTreeMap<Ticket, Claim>,
+    resting: BTreeMap<Ticket, Claim>,
+    /// Those of the resting that wait for room, oldest first.
+    resuming: Vec<Ticket>,
     in_flight_us: BTreeMap<(Class, usize), u64>,
     waiting: BTreeMap<(Class, usize), VecDeque<Waiter>>,
 }
@@ -65,6 +71,8 @@ impl CapacityQueue {
             rules,
             capacity,
             running: BTreeMap::new(),
+            resting: BTreeMap::new(),
+            resuming: Vec::new(),
             in_flight_us: BTreeMap::new(),
             waiting: BTreeMap::new(),
         }
@@ -75,7 +83,7 @@ impl CapacityQueue {
     }
 
     pub fn running(&self) -> usize {
-        self.running.len()
+        self.running.len() + self.resting.len()
     }
 
     pub fn waiting(&self) -> usize {
@@ -95,13 +103,26 @@ impl CapacityQueue {
         self.admit()
     }
 
-    /// Forgets a query, whether it was running, waiting or refused.
+    pub fn rest(&mut self, ticket: Ticket) -> Vec<Verdict> {
+        if let Some(claim) = self.stop(ticket) {
+            self.resting.insert(ticket, claim);
+        }
+        self.admit()
+    }
+
+    /// It gets one more verdict, which is never a refusal.
+    pub fn resume(&mut self, ticket: Ticket) -> Vec<Verdict> {
+        assert!(self.resting.contains_key(&ticket) && !self.resuming.contains(&ticket));
+        self.resuming.push(ticket);
+        self.admit()
+    }
+
+    /// Forgets a query, whether it was running, resting, waiting or refused.
     pub fn leave(&mut self, ticket: Ticket) -> Vec<Verdict> {
-        match self.running.remove(&ticket) {
-            Some(claim) => *self.in_flight_us.entry((claim.class, claim.group)).or_default() -= claim.cost_us,
-            None => {
-                self.waiting.values_mut().for_each(|queue| queue.retain(|waiter| waiter.ticket != ticket))
-            }
+        if self.stop(ticket).is_none() {
+            self.resting.remove(&ticket);
+            self.resuming.retain(|other| *other != ticket);
+            self.waiting.values_mut().for_each(|queue| queue.retain(|waiter| waiter.ticket != ticket))
         }
         self.admit()
     }
@@ -123,16 +144,33 @@ impl CapacityQueue {
 
     fn admit(&mut self) -> Vec<Verdict> {
         let mut verdicts = Vec::new();
+        while let Some(at) =
+            self.resuming.iter().position(|ticket| self.may_resume(self.resting[ticket].class))
+        {
+            let ticket = self.resuming.remove(at);
+            let claim = self.resting.remove(&ticket).expect("it was resting");
+            verdicts.push(self.start(ticket, claim));
+        }
         while let Some(key) = self.next_queue() {
             let Waiter { ticket, mut claim, .. } =
                 self.waiting.get_mut(&key).and_then(VecDeque::pop_front).expect("it has a waiter");
             // One enormous query must not shut out its class, since workers share their time among all.
             claim.cost_us = claim.cost_us.clamp(1, (self.limit_us() / 16).max(1));
-            *self.in_flight_us.entry(key).or_default() += claim.cost_us;
-            self.running.insert(ticket, claim);
-            verdicts.push((ticket, Ok(())));
+            verdicts.push(self.start(ticket, claim));
         }
         verdicts
+    }
+
+    fn start(&mut self, ticket: Ticket, claim: Claim) -> Verdict {
+        *self.in_flight_us.entry((claim.class, claim.group)).or_default() += claim.cost_us;
+        self.running.insert(ticket, claim);
+        (ticket, Ok(()))
+    }
+
+    fn stop(&mut self, ticket: Ticket) -> Option<Claim> {
+        let claim = self.running.remove(&ticket)?;
+        *self.in_flight_us.entry((claim.class, claim.group)).or_default() -= claim.cost_us;
+        Some(claim)
     }
 
     /// Of the queues whose class has room, that of the group that is furthest below its weight.
@@ -145,13 +183,25 @@ impl CapacityQueue {
     }
 
     fn has_room(&self, class: Class) -> bool {
-        let (limit_us, running_max) = (self.limit_us(), self.rules.running_max);
-        let (ceiling_us, running_max) = match class {
-            Class::Light => (limit_us / 2, running_max),
-            Class::Normal => (limit_us, running_max - running_max / 8),
-            Class::Heavy => (limit_us / 4, running_max.div_ceil(2)),
+        let running_max = self.rules.running_max;
+        let running_max = match class {
+            Class::Light => running_max,
+            Class::Normal => running_max - running_max / 8,
+            Class::Heavy => running_max.div_ceil(2),
         };
-        self.running.len() < running_max && self.used_us(|(other, _)| *other == class) <= ceiling_us
+        self.running() < running_max && self.used_us(|(other, _)| *other == class) <= self.ceiling_us(class)
+    }
+
+    fn may_resume(&self, class: Class) -> bool {
+        self.used_us(|(other, _)| *other == class) <= 2 * self.ceiling_us(class)
+    }
+
+    fn ceiling_us(&self, class: Class) -> u64 {
+        match class {
+            Class::Light => self.limit_us() / 2,
+            Class::Normal => self.limit_us(),
+            Class::Heavy => self.limit_us() / 4,
+        }
     }
 
     fn used_us(&self, counts: impl Fn(&(Class, usize)) -> bool) -> u64 {
@@ -211,6 +261,24 @@ mod tests {
         flood(&mut admission, 0..40, Class::Heavy, 0);
         assert_eq!(admission.running(), 9);
         assert_eq!(flood(&mut admission, 40..50, Class::Normal, 0).len(), 10);
+    }
+
+    #[test]
+    fn resting_queries_make_room_and_resume_a_few_at_a_time() {
+        let mut admission = admission(ALONE);
+        for ticket in 0..40 {
+            assert_eq!(flood(&mut admission, ticket..ticket + 1, Class::Heavy, 0).len(), 1);
+            admission.rest(ticket);
+        }
+        assert_eq!((admission.running(), admission.in_flight_us()), (40, 0));
+        assert_eq!(flood(&mut admission, 100..120, Class::Heavy, 0).len(), 9);
+        assert_eq!((0..40).flat_map(|ticket| admission.resume(ticket)).count(), 8, "new ones keep none out");
+        assert!(admission.leave(8).is_empty());
+        assert!(matches!(admission.rest(0)[..], [(9, Ok(()))]));
+        let refused = admission.tick(Duration::from_secs(60), ALONE);
+        assert!(refused.iter().all(|(ticket, _)| *ticket >= 100), "one that has begun is never refused");
+        (0..120).for_each(|ticket| _ = admission.leave(ticket));
+        assert_eq!((admission.running(), admission.in_flight_us()), (0, 0));
     }
 
     #[test]

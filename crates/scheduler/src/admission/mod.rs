@@ -7,7 +7,8 @@
 //! ```
 //!
 //! The pacer only orders queries, and keeps workers' queues short. Capacity is the hard bound. Every query that
-//! arrives gets exactly one verdict within `wait_max`, unless it leaves first.
+//! arrives gets exactly one verdict within `wait_max`, unless it leaves first. One that has rested gets another
+//! each time it resumes.
 
 mod capacity;
 mod deadlines;
@@ -168,6 +169,16 @@ impl AdmissionQueue {
     pub fn progress(&mut self, now: Duration, ticket: Ticket, cost_us: u64) -> Vec<Verdict> {
         let released = self.pacer.progress(now, ticket, cost_us);
         self.pass_on(released)
+    }
+
+    /// A running query has nothing for the workers to do until its client reads on.
+    pub fn rest(&mut self, ticket: Ticket) -> Vec<Verdict> {
+        self.capacity.rest(ticket)
+    }
+
+    /// It is to start no work until its next verdict, which is never a refusal.
+    pub fn resume(&mut self, ticket: Ticket) -> Vec<Verdict> {
+        self.capacity.resume(ticket)
     }
 
     /// Must be called for every query that has arrived, whether it was running, waiting or refused.

@@ -158,6 +158,12 @@ impl LoadTracker {
         &self.views
     }
 
+    /// The workers that are not known to be down.
+    pub fn reachable(&self) -> Vec<(WorkerId, Zone)> {
+        let views = (0..).map(WorkerId).zip(&self.views).filter(|(_, view)| view.health != Health::Down);
+        views.map(|(worker, view)| (worker, view.zone)).collect()
+    }
+
     /// The workers as placement should see them for this `work`.
     pub fn views_for(&self, work: &[Work], policy: Policy) -> Vec<WorkerView> {
         // A light fragment's time goes in fixed costs and queues, of which speed factors say nothing.

@@ -7,6 +7,7 @@ mod grid;
 mod interface;
 mod preview;
 mod query;
+mod rest;
 mod stage;
 mod wave_sizes;
 
@@ -17,4 +18,5 @@ pub use interface::{
 };
 pub use preview::{Preview, estimate_us, preview};
 pub use query::Supervisor;
+pub use rest::{Activity, Step};
 pub use stage::Summary;

@@ -43,6 +43,10 @@ impl WaveSizes {
         }
     }
 
+    pub fn scale(&mut self, factor: f64) {
+        self.wave_bytes *= factor;
+    }
+
     pub fn is_exhausted(&self) -> bool {
         self.rest.is_empty()
     }

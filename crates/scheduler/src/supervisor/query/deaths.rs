@@ -1,11 +1,11 @@
 //! A query that may be what kills its workers is not sent to one after another.
 //!
-//! A **death** is the end of a worker's process while it ran an attempt. A zone that goes down takes many workers at
-//! once, which is one death too. It is held against the query only until the work that met it has succeeded. The query
-//! is given up on either of two signs:
+//! A **death** is the end of a worker's process while it ran an attempt. A zone that goes down takes many workers, at
+//! once or one by one, which is one death too. It is held against the work that met it until that has succeeded, and the
+//! work goes to another zone if it can. The query is given up only if death follows the same work:
 //!
-//! - a worker dies while the last one is still away, so that a killer takes no third;
-//! - one partition keeps meeting deaths, though the workers come back in between.
+//! - into another zone, while the first worker is still away, so that a killer takes no third;
+//! - again and again, though the workers come back in between.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -15,14 +15,15 @@ use berth_types::{AttemptId, Code, Error, FragmentId, Partition, Result, WorkerI
 
 use crate::supervisor::attempts::State;
 use crate::supervisor::{Cluster, Role, Supervisor, Task};
-use crate::tuning::recovery::{DEATHS_OF_ONE_PARTITION_MAX, DEATHS_TOGETHER, RETURN_NOTICED_WITHIN};
+use crate::tuning::recovery::{DEATHS_OF_ONE_PARTITION_MAX, RETURN_NOTICED_WITHIN};
 
 #[derive(Default)]
 pub(super) struct Deaths {
     /// Oldest first.
     met: Vec<Death>,
-    /// The attempts that died while an earlier worker seemed to be away. They are not retried until it is back.
-    held: Vec<AttemptId>,
+    /// The attempts that died and have not been retried yet, each with the position of its death.
+    held: Vec<(AttemptId, usize)>,
+    last_at: Duration,
 }
 
 struct Death {
@@ -41,26 +42,34 @@ impl Deaths {
             }
         }
     }
+
+    /// The workers in the zones where some of this fragment has met a death.
+    pub fn neighbours(&self, fragment: FragmentId, cluster: &dyn Cluster) -> Vec<WorkerId> {
+        let met = self.met.iter().filter(|death| death.work.iter().any(|(of, _)| *of == fragment));
+        let zones: BTreeSet<Zone> = met.map(|death| death.zone).collect();
+        if zones.is_empty() {
+            return Vec::new();
+        }
+        let there = cluster.reachable().into_iter().filter(|(_, zone)| zones.contains(zone));
+        there.map(|(worker, _)| worker).collect()
+    }
 }
 
 impl Supervisor {
     pub(super) fn count_death(&mut self, id: AttemptId, zone: Zone, cluster: &mut dyn Cluster) -> Result<()> {
-        let (attempt, now, Deaths { met, held }) = (&self.attempts[id], self.now, &mut self.recovery.deaths);
+        let (attempt, Deaths { met, held, last_at }) = (&self.attempts[id], &mut self.recovery.deaths);
         // An attempt that was sent afterwards, as a retry is, met a death of its own.
-        let is_same = |death: &Death| {
-            attempt.started < death.at
-                && (death.workers.contains(&attempt.worker)
-                    || zone == death.zone && now - death.at < DEATHS_TOGETHER)
-        };
+        let is_same = |death: &Death| death.zone == zone && attempt.started < death.at;
         let index = met.iter().position(is_same).unwrap_or_else(|| {
-            met.push(Death { workers: Vec::new(), zone, at: now, work: BTreeSet::new() });
+            met.push(Death { workers: Vec::new(), zone, at: self.now, work: BTreeSet::new() });
             met.len() - 1
         });
         let partitions = attempt.task.assignment.partitions();
         let work = partitions.iter().copied().map(Some).chain(partitions.is_empty().then_some(None));
         met[index].work.extend(work.map(|partition| (attempt.task.fragment, partition)));
         met[index].workers.push(attempt.worker);
-        held.push(id);
+        held.push((id, index));
+        *last_at = self.now;
         let deaths_of = |work| met.iter().filter(|death| death.work.contains(work)).count();
         if met[index].work.iter().any(|work| deaths_of(work) >= DEATHS_OF_ONE_PARTITION_MAX) {
             let what = format!(
@@ -71,18 +80,30 @@ impl Supervisor {
         self.judge_deaths(cluster).map(drop)
     }
 
-    /// Retries the attempts that died, or gives the query up. False while it is too early to say.
+    /// Retries the attempts that died, or gives the query up. False while it is too early to say: the worker's other
+    /// attempts have yet to fail, and an earlier worker may be back unnoticed.
     pub(super) fn judge_deaths(&mut self, cluster: &mut dyn Cluster) -> Result<bool> {
-        let Deaths { met, held } = &self.recovery.deaths;
-        let (Some(&id), Some((last, earlier))) = (held.first(), met.split_last()) else { return Ok(true) };
-        let is_away = |worker: &WorkerId| !last.workers.contains(worker) && cluster.is_suspected(*worker);
-        if earlier.iter().any(|death| !death.work.is_empty() && death.workers.iter().any(is_away)) {
-            return match self.now - last.at < RETURN_NOTICED_WITHIN {
-                true => Ok(false),
-                false => Err(self.blame_query(id, "two workers died while they ran this query")),
-            };
+        let Deaths { met, held, last_at } = &self.recovery.deaths;
+        let is_only = |zone| cluster.reachable().iter().all(|(_, other)| *other == zone);
+        for &(id, index) in held {
+            let death = &met[index];
+            let is_away =
+                |worker: &WorkerId| !death.workers.contains(worker) && cluster.is_suspected(*worker);
+            let is_open = |other: &&Death| !other.work.is_empty() && other.workers.iter().any(is_away);
+            for other in
+                met.iter().filter(is_open).filter(|other| other.zone != death.zone || is_only(death.zone))
+            {
+                if self.now - *last_at < RETURN_NOTICED_WITHIN {
+                    return Ok(false);
+                }
+                if !other.work.is_disjoint(&death.work) {
+                    return Err(
+                        self.blame_query(id, "two workers died while they ran one part of this query")
+                    );
+                }
+            }
         }
-        for id in std::mem::take(&mut self.recovery.deaths.held) {
+        for (id, _) in std::mem::take(&mut self.recovery.deaths.held) {
             if self.attempts[id].state == State::Running {
                 let error = Code::Unavailable.error("a worker died while it ran the query");
                 self.recover(id, Failure::Worker(error), cluster)?;

@@ -164,6 +164,9 @@ impl Supervisor {
     }
 
     fn reset_readers(&mut self, of: FragmentId) -> Result<()> {
+        if self.is_sample(of) {
+            self.lose_ranges()?;
+        }
         let mut stale = vec![of];
         let (graph, samplers) = (self.graph.clone(), self.graph.samplers());
         for (id, fragment) in (0..).map(FragmentId).zip(&graph.fragments) {

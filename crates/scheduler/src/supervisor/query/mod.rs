@@ -27,7 +27,7 @@ use crate::supervisor::cost::{self, Shuffled};
 use crate::supervisor::grid::Exchange;
 use crate::supervisor::stage::{Phase, Progress, Stage};
 use crate::supervisor::*;
-use crate::tuning::exchange::REPLY_BYTES_MAX;
+use crate::tuning::exchange::{REPLY_BYTES_MAX, SAMPLE_REPLY_BYTES_MAX};
 use crate::tuning::waves::AHEAD_WAVES;
 
 /// Decides what one query runs, where and when. It is given [`Event`]s, and returns [`Action`]s.
@@ -210,10 +210,11 @@ impl Supervisor {
         let demand =
             PlacementRequest { avoid, ..demand(self.graph.fragment(id), id, &self.sizes, work, prefer) };
         if id != self.result_fragment() || !self.graph.assembly.is_sorted {
-            return self.place(&demand, cluster);
+            return self.place_away_from_deaths(id, &demand, cluster);
         }
         // Only one instance keeps a wave in order.
-        let mut solution = self.place(&PlacementRequest { work: &[], ..demand }, cluster)?;
+        let mut solution =
+            self.place_away_from_deaths(id, &PlacementRequest { work: &[], ..demand }, cluster)?;
         solution.instances[0].assignment = Assignment::of(work.iter().map(|work| work.partition));
         solution.instances[0].cost_us += work.iter().map(|work| work.cost_us).sum::<f32>() as u64;
         Ok(Solution { reason: Reason::Sorted, ..solution })
@@ -240,6 +241,22 @@ impl Supervisor {
         widest.sort_unstable();
         widest.dedup();
         (shuffled, widest)
+    }
+
+    /// The rest of a zone may be about to follow, and then only a death elsewhere says anything of the query.
+    fn place_away_from_deaths(
+        &self,
+        id: FragmentId,
+        demand: &PlacementRequest,
+        cluster: &mut dyn Cluster,
+    ) -> Result<Solution, Unplaceable> {
+        let neighbours = self.recovery.deaths.neighbours(id, cluster);
+        if neighbours.is_empty() {
+            return self.place(demand, cluster);
+        }
+        let avoid = [demand.avoid, &neighbours].concat();
+        self.place(&PlacementRequest { avoid: &avoid, ..*demand }, cluster)
+            .or_else(|_| self.place(demand, cluster))
     }
 
     /// Keeps away from workers that this query has excluded, unless there is no other way.
@@ -296,9 +313,20 @@ impl Supervisor {
         sources
     }
 
+    /// Whether its rows set the bounds of some ranges.
+    fn is_sample(&self, id: FragmentId) -> bool {
+        let fragment = self.graph.fragment(id);
+        let is_sampled_by = |reader: &Fragment| {
+            matches!(reader.program.output, Output::Ranges { .. })
+                && matches!(reader.program.inputs.last(), Some(Input::Exchange { from, .. }) if *from == id)
+        };
+        fragment.runs_once() && self.graph.fragments.iter().any(is_sampled_by)
+    }
+
     fn run(&mut self, task: Task, worker: WorkerId, cause: Cause) -> AttemptId {
         let inline_bytes_max = match task.role {
             Role::Relay { .. } => 0,
+            Role::Fragment if self.is_sample(task.fragment) => SAMPLE_REPLY_BYTES_MAX,
             Role::Fragment => {
                 let stage = &self.stages[task.stage];
                 // Later waves wait for the client, and had better do so on the workers.

@@ -63,6 +63,13 @@ struct Streak {
 }
 
 impl Supervisor {
+    /// Whether no attempt runs or waits to, so that only the client's reading can bring more work.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.recovery.stuck.is_none()
+            && self.recovery.unplaced.is_empty()
+            && self.attempts.ids().all(|id| self.attempts[id].state != State::Running)
+    }
+
     pub(super) fn tick(&mut self, cluster: &mut dyn Cluster) -> Result<()> {
         if !self.judge_deaths(cluster)? {
             return Ok(());
@@ -249,7 +256,7 @@ impl Supervisor {
         let prefer = &stage.summary.grids[input].expect("a relay's input has a grid").crossing(row, column);
         let anywhere =
             PlacementRequest { work: &[], group: None, prefer, avoid, reread: None, affinity: None };
-        let worker = self.place(&anywhere, cluster)?.instances[0].worker;
+        let worker = self.place_away_from_deaths(task.fragment, &anywhere, cluster)?.instances[0].worker;
         Ok(vec![Instance { worker, assignment: task.assignment.clone(), cost_us: task.cost_us }])
     }
 

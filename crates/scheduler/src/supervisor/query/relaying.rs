@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use berth_types::{Assignment, AttemptId, WorkerId};
+use berth_types::{Assignment, AttemptId, FragmentId, WorkerId};
 
 use crate::placement::Instance;
 use crate::supervisor::grid::Grid;
@@ -44,8 +44,9 @@ impl Supervisor {
             for (column, members) in columns {
                 let assignment = if partitioned { partitions_of(&members) } else { Assignment::default() };
                 for (row, input_sources) in &rows {
-                    let worker =
-                        self.relay_site(&grid.crossing(*row, column), cluster).unwrap_or(members[0].worker);
+                    let worker = self
+                        .relay_site(id, &grid.crossing(*row, column), cluster)
+                        .unwrap_or(members[0].worker);
                     let role = Role::Relay { input, row: *row, column, partitioned };
                     let task = Task {
                         fragment: id,
@@ -68,10 +69,10 @@ impl Supervisor {
         !stage.relays.is_empty()
     }
 
-    fn relay_site(&self, prefer: &[WorkerId], cluster: &mut dyn Cluster) -> Option<WorkerId> {
+    fn relay_site(&self, id: FragmentId, prefer: &[WorkerId], cluster: &mut dyn Cluster) -> Option<WorkerId> {
         let anywhere =
             PlacementRequest { work: &[], group: None, prefer, avoid: &[], reread: None, affinity: None };
-        Some(self.place(&anywhere, cluster).ok()?.instances[0].worker)
+        Some(self.place_away_from_deaths(id, &anywhere, cluster).ok()?.instances[0].worker)
     }
 
     /// For each input, its grid and what each column has collected, or `None` if it is not relayed.

@@ -19,7 +19,7 @@
 
 use std::ops::Range;
 
-use berth_types::{AttemptId, Code, FragmentId, Result};
+use berth_types::{AttemptId, Code, Error, FragmentId, Result};
 
 use crate::placement::Work;
 use crate::supervisor::stage::{Phase, Stage, Summary, Wave};
@@ -27,7 +27,10 @@ use crate::supervisor::wave_sizes::{self, WaveSizes, Yield};
 use crate::supervisor::{
     Action, Cluster, Delivery, InputSources, Outputs, ResultOutput, Sequel, Supervisor, cost, query,
 };
-use crate::tuning::waves::{AHEAD_MIN, AHEAD_WAVES, HELD_BACK_WAVES, PREVIEW_ROWS, STARTED_AT_ONCE_MAX};
+use crate::tuning::waves::{
+    AHEAD_MIN, AHEAD_WAVES, GROW_EVERY, GROWTH_FOR_LENGTH_MAX, HELD_BACK_WAVES, PREVIEW_ROWS,
+    STARTED_AT_ONCE_MAX,
+};
 
 #[derive(Default)]
 pub(super) struct Waves {
@@ -43,6 +46,9 @@ pub(super) struct Waves {
     is_being_read: bool,
     has_reached_client: bool,
     delivered_rows: u64,
+    delivered_bytes: f64,
+    /// How often waves and deliveries have grown by their first size.
+    growths: u32,
     /// The rows that the delivered waves got of each input. None once they were not all of one making.
     received: Option<Vec<u64>>,
     pub summary: Summary,
@@ -52,6 +58,25 @@ impl Supervisor {
     /// Whether the workers have nothing left to do but hand out rows, unless one is lost.
     pub fn is_result_made(&self) -> bool {
         self.is_last_wave_open() && self.undelivered().all(|stage| self.is_complete(stage))
+    }
+
+    /// Some, if the result has gone on for so long that its waves should [`grow`](Self::grow). The coordinator would then
+    /// have to hold back this many bytes.
+    pub fn room_to_grow(&self) -> Option<usize> {
+        let Waves { delivered_bytes, growths, .. } = self.waves;
+        let wave_bytes = f64::from(self.options.wave_bytes);
+        let is_due = delivered_bytes > f64::from(growths + 1) * GROW_EVERY * wave_bytes;
+        (is_due && growths + 1 < GROWTH_FOR_LENGTH_MAX).then(|| self.held_back_bytes(growths + 1) as usize)
+    }
+
+    pub fn grow(&mut self) {
+        self.waves.growths += 1;
+        let growths = f64::from(self.waves.growths);
+        self.waves.sizes.as_mut().expect("waves were delivered").scale((growths + 1.0) / growths);
+    }
+
+    fn held_back_bytes(&self, growths: u32) -> f64 {
+        HELD_BACK_WAVES * f64::from(self.options.wave_bytes) * f64::from(growths + 1)
     }
 
     pub(super) fn result_fragment(&self) -> FragmentId {
@@ -83,6 +108,7 @@ impl Supervisor {
         for stage in self.undelivered().take(std::mem::take(&mut self.waves.offered)) {
             if !self.is_preview(stage) {
                 self.waves.delivered_rows += self.made(stage).rows as u64;
+                self.waves.delivered_bytes += self.made(stage).bytes;
                 let received = self.received(stage);
                 self.waves.received.iter_mut().flatten().zip(received).for_each(|(all, rows)| *all += rows);
             }
@@ -135,17 +161,23 @@ impl Supervisor {
         Ok(())
     }
 
+    /// Where two makings may sort by different values, only the ranges keep the rows of both in one order.
+    pub(super) fn lose_ranges(&self) -> Result<()> {
+        let has_begun = self.waves.has_reached_client || self.waves.is_being_read;
+        if has_begun && self.graph.is_sorted_inexactly() { Err(cannot_go_on()) } else { Ok(()) }
+    }
+
     fn replay(&mut self) -> Result<()> {
         if self.waves.sizes.is_none() || self.is_preview(self.waves.first) {
-            return Err(Code::Unavailable
-                .error("a worker was lost with rows for the rest of the result: run the query again"));
+            return Err(cannot_go_on());
         }
         self.undelivered().for_each(|stage| self.reset(stage));
-        let Waves { first, next, offered, .. } = self.waves;
+        let Waves { first, next, offered, growths, .. } = self.waves;
         self.waves = Waves {
             sizes: self.waves.sizes.take(),
             resumed: Some(self.waves.resumed.take().unwrap_or(next..next + offered)),
             has_reached_client: true,
+            growths,
             received: Some(vec![0; self.graph.result().program.inputs.len()]),
             summary: std::mem::take(&mut self.waves.summary),
             ..Waves::starting_at(first)
@@ -248,7 +280,7 @@ impl Supervisor {
             return Ok(());
         }
         let next = self.waves.next;
-        let held_back_bytes = HELD_BACK_WAVES * f64::from(self.options.wave_bytes);
+        let held_back_bytes = self.held_back_bytes(self.waves.growths);
         let is_large =
             |count| (next..next + count).map(|stage| self.made(stage).bytes).sum::<f64>() > held_back_bytes;
         let (_, inputs) = self.graph.fragments.split_last().expect("a graph has a result fragment");
@@ -324,6 +356,10 @@ impl Supervisor {
         let bytes = sources.inline_bytes + sources.materialized_bytes;
         Yield { cost_us: 0.0, rows: sources.rows as f64, bytes: bytes as f64 }
     }
+}
+
+fn cannot_go_on() -> Error {
+    Code::Unavailable.error("a worker was lost with rows for the rest of the result: run the query again")
 }
 
 impl Waves {
