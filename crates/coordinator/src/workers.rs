@@ -23,6 +23,10 @@ impl Cluster for Workers {
         self.coordinator.fleet.workers()
     }
 
+    fn zone(&self, worker: WorkerId) -> Zone {
+        self.coordinator.fleet.tracker().views()[worker.index()].zone
+    }
+
     fn reachable(&self) -> Vec<(WorkerId, Zone)> {
         self.coordinator.fleet.tracker().reachable()
     }

@@ -267,6 +267,8 @@ pub(crate) mod recovery {
     /// of `FAILURE_FREE_MIN` between failures.
     pub const FAILING_FOR_MAX: Duration = Duration::from_secs(30);
     pub const FAILURE_FREE_MIN: Duration = Duration::from_secs(10);
+    /// So many failed workers in one zone are no chance, and few enough to leave a query most of its tries.
+    pub const FAILED_IN_AN_OUTAGE_MIN: usize = 3;
     /// Each of three replicas may be restarted in turn under a long query.
     pub const DEATHS_OF_ONE_PARTITION_MAX: usize = 4;
     /// A worker that is back has answered a renewal by then.

@@ -102,6 +102,10 @@ impl Cluster for Workers<'_> {
         self.fleet.renewals.len()
     }
 
+    fn zone(&self, worker: WorkerId) -> Zone {
+        self.fleet.tracker.views()[worker.index()].zone
+    }
+
     fn reachable(&self) -> Vec<(WorkerId, Zone)> {
         self.fleet.tracker.reachable()
     }

@@ -56,6 +56,11 @@ fn the_loss_of_a_zone_fails_no_query() {
 }
 
 #[test]
+fn two_hundred_workers_that_fail_in_turn_use_up_no_bound() {
+    total_of([8100049, 8100449, 8100699, 8103749, 8103899, 8106249], Some(Stress::Zone));
+}
+
+#[test]
 fn a_result_does_not_go_out_in_thousands_of_waves() {
     total_of([7018649, 7019149], None);
 }

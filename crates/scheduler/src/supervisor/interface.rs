@@ -16,6 +16,7 @@ use crate::tuning::FIXED_COST_US;
 /// The workers as they are now, with every other query's load.
 pub trait Cluster {
     fn workers(&self) -> usize;
+    fn zone(&self, worker: WorkerId) -> Zone;
     /// Those that are not known to be down.
     fn reachable(&self) -> Vec<(WorkerId, Zone)>;
     /// It has not answered even a probe for a while. A worker that is only busy still does.

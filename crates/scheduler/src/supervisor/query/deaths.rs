@@ -13,6 +13,7 @@ use std::time::Duration;
 use berth_protocol::query::Failure;
 use berth_types::{AttemptId, Code, Error, FragmentId, Partition, Result, WorkerId, Zone};
 
+use super::outage::is_only_zone;
 use crate::supervisor::attempts::State;
 use crate::supervisor::{Cluster, Role, Supervisor, Task};
 use crate::tuning::recovery::{DEATHS_OF_ONE_PARTITION_MAX, RETURN_NOTICED_WITHIN};
@@ -43,15 +44,10 @@ impl Deaths {
         }
     }
 
-    /// The workers in the zones where some of this fragment has met a death.
-    pub fn neighbours(&self, fragment: FragmentId, cluster: &dyn Cluster) -> Vec<WorkerId> {
-        let met = self.met.iter().filter(|death| death.work.iter().any(|(of, _)| *of == fragment));
-        let zones: BTreeSet<Zone> = met.map(|death| death.zone).collect();
-        if zones.is_empty() {
-            return Vec::new();
-        }
-        let there = cluster.reachable().into_iter().filter(|(_, zone)| zones.contains(zone));
-        there.map(|(worker, _)| worker).collect()
+    /// Where some of this fragment has met a death.
+    pub fn zones(&self, fragment: FragmentId) -> impl Iterator<Item = Zone> {
+        let met = self.met.iter().filter(move |death| death.work.iter().any(|(of, _)| *of == fragment));
+        met.map(|death| death.zone)
     }
 }
 
@@ -84,14 +80,13 @@ impl Supervisor {
     /// attempts have yet to fail, and an earlier worker may be back unnoticed.
     pub(super) fn judge_deaths(&mut self, cluster: &mut dyn Cluster) -> Result<bool> {
         let Deaths { met, held, last_at } = &self.recovery.deaths;
-        let is_only = |zone| cluster.reachable().iter().all(|(_, other)| *other == zone);
         for &(id, index) in held {
             let death = &met[index];
             let is_away =
                 |worker: &WorkerId| !death.workers.contains(worker) && cluster.is_suspected(*worker);
             let is_open = |other: &&Death| !other.work.is_empty() && other.workers.iter().any(is_away);
             for other in
-                met.iter().filter(is_open).filter(|other| other.zone != death.zone || is_only(death.zone))
+                met.iter().filter(is_open).filter(|other| other.zone != death.zone || is_only_zone(death.zone, cluster))
             {
                 if self.now - *last_at < RETURN_NOTICED_WITHIN {
                     return Ok(false);

@@ -47,9 +47,10 @@ impl Supervisor {
             return self.replace(reader, cluster);
         }
         let (here, producer) = (self.attempts[reader].worker, self.attempts[source].worker);
-        let is_witness = |(other, about): &(AttemptId, WorkerId)| {
-            *about == producer
-                && (self.attempts[*other].worker != here || self.attempts[reader].parent == Some(*other))
+        // Where a zone has lost its outputs, each retry may stumble on another of its workers first.
+        let is_witness = |(other, about): &(AttemptId, WorkerId)| match self.attempts[reader].parent {
+            Some(parent) if parent == *other => cluster.zone(*about) == cluster.zone(producer),
+            _ => *about == producer && self.attempts[*other].worker != here,
         };
         let is_suspect = cluster.is_suspected(producer) || self.may_have_lapsed(source, cluster);
         if here == producer || is_suspect || self.recovery.complaints.iter().any(is_witness) {
@@ -78,7 +79,7 @@ impl Supervisor {
         self.attempts.ids().find(is_gone).map_or(Ok(()), |id| self.lose_output(id, cluster))
     }
 
-    /// Gives up the output, and with it all that is still needed on its worker or under a lapsed lease:
+    /// Gives up the output, and with it all that is still needed on its worker, in an outage or under a lapsed lease:
     /// finding those one by one would cost a wait and a rerun of the readers for each.
     pub(super) fn lose_output(&mut self, id: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
         if !self.is_accepted(id) {
@@ -96,9 +97,12 @@ impl Supervisor {
             self.recovery.excluded.swap_remove(position.expect("each complaint excluded its reader"));
         }
         self.recovery.excluded.push(producer);
+        self.recovery.outage.note_failure(producer, cluster);
+        let outage = self.recovery.outage.covers(producer, cluster).then(|| cluster.zone(producer));
+        let has_failed = |worker, cluster: &dyn Cluster| worker == producer || outage == Some(cluster.zone(worker));
         let is_suspect = |id: &AttemptId| {
             self.is_accepted(*id)
-                && (self.attempts[*id].worker == producer || self.may_have_lapsed(*id, cluster))
+                && (has_failed(self.attempts[*id].worker, cluster) || self.may_have_lapsed(*id, cluster))
         };
         let suspects = self.attempts.ids().filter(is_suspect).collect::<Vec<_>>();
         let mut lost = Some(id);
@@ -109,7 +113,7 @@ impl Supervisor {
                 self.reset(stage);
             } else {
                 self.invalidate_readers(id)?;
-                match self.attempts[id].worker == producer {
+                match has_failed(self.attempts[id].worker, cluster) {
                     true => self.replace(id, cluster)?,
                     false => self.repeat(id, cluster)?,
                 }

@@ -4,6 +4,7 @@
 mod audit;
 mod deaths;
 mod lost_output;
+mod outage;
 mod recovery;
 mod relaying;
 mod result;
@@ -210,11 +211,11 @@ impl Supervisor {
         let demand =
             PlacementRequest { avoid, ..demand(self.graph.fragment(id), id, &self.sizes, work, prefer) };
         if id != self.result_fragment() || !self.graph.assembly.is_sorted {
-            return self.place_away_from_deaths(id, &demand, cluster);
+            return self.place_in_sound_zones(id, &demand, cluster);
         }
         // Only one instance keeps a wave in order.
         let mut solution =
-            self.place_away_from_deaths(id, &PlacementRequest { work: &[], ..demand }, cluster)?;
+            self.place_in_sound_zones(id, &PlacementRequest { work: &[], ..demand }, cluster)?;
         solution.instances[0].assignment = Assignment::of(work.iter().map(|work| work.partition));
         solution.instances[0].cost_us += work.iter().map(|work| work.cost_us).sum::<f32>() as u64;
         Ok(Solution { reason: Reason::Sorted, ..solution })
@@ -244,17 +245,18 @@ impl Supervisor {
     }
 
     /// The rest of a zone may be about to follow, and then only a death elsewhere says anything of the query.
-    fn place_away_from_deaths(
+    fn place_in_sound_zones(
         &self,
         id: FragmentId,
         demand: &PlacementRequest,
         cluster: &mut dyn Cluster,
     ) -> Result<Solution, Unplaceable> {
-        let neighbours = self.recovery.deaths.neighbours(id, cluster);
-        if neighbours.is_empty() {
+        let zones: Vec<_> = self.recovery.deaths.zones(id).chain(self.recovery.outage.zone).collect();
+        if zones.is_empty() {
             return self.place(demand, cluster);
         }
-        let avoid = [demand.avoid, &neighbours].concat();
+        let there = cluster.reachable().into_iter().filter(|(_, zone)| zones.contains(zone));
+        let avoid: Vec<_> = there.map(|(worker, _)| worker).chain(demand.avoid.iter().copied()).collect();
         self.place(&PlacementRequest { avoid: &avoid, ..*demand }, cluster)
             .or_else(|_| self.place(demand, cluster))
     }

@@ -21,6 +21,7 @@ use berth_protocol::query::Failure;
 use berth_types::{AttemptId, Code, Error, FragmentId, Result, WorkerId};
 
 use super::deaths::Deaths;
+use super::outage::Outage;
 use crate::placement::{Instance, Unplaceable};
 use crate::supervisor::attempts::{Attempt, State};
 use crate::supervisor::{
@@ -52,6 +53,7 @@ pub(super) struct RecoveryState {
     pub losses: u32,
     pub has_met_another_seal: bool,
     pub deaths: Deaths,
+    pub outage: Outage,
     last_error: Option<Error>,
 }
 
@@ -116,6 +118,9 @@ impl Supervisor {
             }
             Failure::Worker(error) => {
                 self.recovery.last_error = Some(error);
+                if cluster.is_suspected(self.attempts[id].worker) {
+                    self.recovery.outage.note_failure(self.attempts[id].worker, cluster);
+                }
                 match self.may_have_lapsed(id, cluster) {
                     true => self.repeat(id, cluster),
                     false => self.replace(id, cluster),
@@ -256,7 +261,7 @@ impl Supervisor {
         let prefer = &stage.summary.grids[input].expect("a relay's input has a grid").crossing(row, column);
         let anywhere =
             PlacementRequest { work: &[], group: None, prefer, avoid, reread: None, affinity: None };
-        let worker = self.place_away_from_deaths(task.fragment, &anywhere, cluster)?.instances[0].worker;
+        let worker = self.place_in_sound_zones(task.fragment, &anywhere, cluster)?.instances[0].worker;
         Ok(vec![Instance { worker, assignment: task.assignment.clone(), cost_us: task.cost_us }])
     }
 

@@ -72,7 +72,7 @@ impl Supervisor {
     fn relay_site(&self, id: FragmentId, prefer: &[WorkerId], cluster: &mut dyn Cluster) -> Option<WorkerId> {
         let anywhere =
             PlacementRequest { work: &[], group: None, prefer, avoid: &[], reread: None, affinity: None };
-        Some(self.place_away_from_deaths(id, &anywhere, cluster).ok()?.instances[0].worker)
+        Some(self.place_in_sound_zones(id, &anywhere, cluster).ok()?.instances[0].worker)
     }
 
     /// For each input, its grid and what each column has collected, or `None` if it is not relayed.
