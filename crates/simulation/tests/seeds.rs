@@ -61,6 +61,11 @@ fn two_hundred_workers_that_fail_in_turn_use_up_no_bound() {
 }
 
 #[test]
+fn two_lost_messages_far_apart_lose_no_output() {
+    total_of([8028299], None);
+}
+
+#[test]
 fn a_result_does_not_go_out_in_thousands_of_waves() {
     total_of([7018649, 7019149], None);
 }

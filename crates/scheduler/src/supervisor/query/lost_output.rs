@@ -67,6 +67,12 @@ impl Supervisor {
         self.replace(reader, cluster)
     }
 
+    /// A retry that has read the output shows that its producer was sound. The reader that could not stays excluded.
+    pub(super) fn settle_complaints(&mut self, done: AttemptId) {
+        let lineage = std::iter::successors(Some(done), |id| self.attempts[*id].parent);
+        self.recovery.complaints.retain(|(reader, _)| lineage.clone().all(|id| id != *reader));
+    }
+
     /// A reader that has yet to start would find such an output gone. By then its other readers may have worked for
     /// long, and all of that is thrown away with it.
     pub(super) fn lose_lapsed_outputs(&mut self, cluster: &mut dyn Cluster) -> Result<()> {

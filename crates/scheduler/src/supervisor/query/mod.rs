@@ -355,6 +355,7 @@ impl Supervisor {
         cluster: &mut dyn Cluster,
     ) -> Result<()> {
         self.recovery.deaths.note_success(&self.attempts[attempt].task);
+        self.settle_complaints(attempt);
         let index = self.attempts[attempt].task.stage;
         let stage = &mut self.stages[index];
         let replaces_a_relay = stage.has_lost_a_relay && self.attempts[attempt].task.role != Role::Fragment;
