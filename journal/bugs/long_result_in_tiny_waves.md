@@ -6,7 +6,8 @@
 
 **Fix.** Both grow by their first size for every 128 waves' worth that the client has had, up to four times. The coordinator first reserves the room to hold such a delivery back; without it they stay as they are.
 
-**Test.** Both seeds are in `simulation/tests/seeds.rs`, and end within 30 s.
+**Test.** Both seeds are in `simulation/tests/seeds.rs`, and end within 30 s. The floors on hard events there are doubled, to suit 1,000 seeds. To meet them, half the storms also take
+outputs from under a result that has begun, and `--stress overload` adds bursts of queries.
 
 **Cost.** A result of over 1.5 GiB holds 72 MiB of the coordinator's memory, and not 24.
 

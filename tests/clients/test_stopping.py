@@ -13,7 +13,6 @@ from psycopg import errors
 
 from cluster import ask, comes_true, settings, wait_until
 from faults import machines
-from known_bugs import expect, known_bug
 
 
 @pytest.fixture(scope="module")

@@ -12,7 +12,7 @@ use rand::prelude::*;
 use crate::checks::Outcome;
 use crate::network::{Message, Network, Read};
 use crate::rows::{self, Number, Row};
-use crate::scenario::Node;
+use crate::scenario::{FaultKind, Node};
 
 pub struct Client {
     query: QueryId,
@@ -137,6 +137,10 @@ impl Client {
             Sequel::Superset => network.counts.note("previews"),
         }
         network.counts.note("deliveries before the last");
+        if network.scenario.aims_at_results && self.deliveries <= 3 {
+            let victim = network.scenario.members.choose(&mut network.random).expect("a worker").id;
+            network.after(Duration::ZERO, Node::Worker(victim), Message::FaultKind(FaultKind::LoseOutputs));
+        }
         // Mostly at once, and now and then so slowly that the workers have to wait.
         let pause_ms = if network.random.random_bool(network.scenario.pause_chance) { 300 } else { 1 };
         network.after(Duration::from_millis(pause_ms), self.node, Message::Read(self.query, self.making));

@@ -26,6 +26,8 @@ pub struct Scenario {
     pub work_in_flight: Duration,
     /// That a client takes a break after a delivery.
     pub pause_chance: f64,
+    /// Workers lose their outputs just as a result has begun to go out, which a fault at a random time seldom hits.
+    pub aims_at_results: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -105,6 +107,7 @@ impl Scenario {
             running_max: if random.random_bool(0.15) { 2 } else { 100 },
             work_in_flight: AdmissionLimits::default().work_in_flight,
             pause_chance: 0.01,
+            aims_at_results: fault_mode == FaultMode::Storm && seed.is_multiple_of(2),
             fault_mode,
             members,
             coordinators,
@@ -126,7 +129,7 @@ impl Scenario {
 
     pub fn fail_a_zone(&mut self, random: &mut StdRng) {
         use FaultKind::*;
-        (self.fault_mode, self.mishap_chance) = (FaultMode::OneZone, 0.0);
+        (self.fault_mode, self.mishap_chance, self.aims_at_results) = (FaultMode::OneZone, 0.0, false);
         let first = Fault::draw(self.fault_mode, self.members.len() as u32, self.coordinators, random);
         let harm = *[Kill, Kill, Kill, PowerLoss, Pause, Isolate].choose(random).expect("a harm");
         let (zone, spread) = (Zone(random.random_range(0..3)), 10f64.powf(random.random_range(-3.0..0.5)));

@@ -85,8 +85,10 @@ impl Supervisor {
             let is_away =
                 |worker: &WorkerId| !death.workers.contains(worker) && cluster.is_suspected(*worker);
             let is_open = |other: &&Death| !other.work.is_empty() && other.workers.iter().any(is_away);
-            for other in
-                met.iter().filter(is_open).filter(|other| other.zone != death.zone || is_only_zone(death.zone, cluster))
+            for other in met
+                .iter()
+                .filter(is_open)
+                .filter(|other| other.zone != death.zone || is_only_zone(death.zone, cluster))
             {
                 if self.now - *last_at < RETURN_NOTICED_WITHIN {
                     return Ok(false);

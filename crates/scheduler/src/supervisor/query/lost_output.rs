@@ -105,7 +105,8 @@ impl Supervisor {
         self.recovery.excluded.push(producer);
         self.recovery.outage.note_failure(producer, cluster);
         let outage = self.recovery.outage.covers(producer, cluster).then(|| cluster.zone(producer));
-        let has_failed = |worker, cluster: &dyn Cluster| worker == producer || outage == Some(cluster.zone(worker));
+        let has_failed =
+            |worker, cluster: &dyn Cluster| worker == producer || outage == Some(cluster.zone(worker));
         let is_suspect = |id: &AttemptId| {
             self.is_accepted(*id)
                 && (has_failed(self.attempts[*id].worker, cluster) || self.may_have_lapsed(*id, cluster))
