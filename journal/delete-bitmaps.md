@@ -54,7 +54,7 @@ test took 0.86, 1.00 and 1.12, and the list 0.23, 0.46 and 0.82. That is too lit
 
 ## How it is checked
 
-`crates/storage/tests/changes.rs` holds three replicas against a model, under restarts, damage and seals. The commit's simulation has a bank on five real
+`crates/storage/tests/changes` holds three replicas against a model, under restarts, damage and seals. The commit's simulation has a bank on five real
 stores, with moves and lost disks, and the fault harness has one on real processes. Six runs of 1,066 faults in all, of every kind, with 55,630 reads
 of changing rows, broke no promise.
 

@@ -7,6 +7,6 @@
 **Fix.** Derived contents are a cache of an eighth of `cache` (`storage/src/budget.rs`). Past that, a replica evicts those that were used longest ago, but for six and
 its seals'. An evicted head stays proved, by its links and segments, and whoever reads it derives it again from the nearest head below that is in memory.
 
-**Test.** `faults/test_uncounted_memory.py`. The models of `storage/tests/changes.rs` have a replica with no cache, which evicts all that it may.
+**Test.** `faults/test_uncounted_memory.py`. The models of `storage/tests/changes` have a replica with no cache, which evicts all that it may.
 
 **Cost.** A read of an evicted head waits for its derivation. Tables that are only appended to have nothing derived. No format has changed.

@@ -12,4 +12,4 @@ has had such transactions at once. This also frees loads that were rolled back m
 **Test.** `faults/test_room_on_disks.py`, where the idle transaction commits in the end.
 
 **Cost.** A change of the catalog for each new writer, and an entry in every desired state.
-No format has changed. A `REPEATABLE READ` transaction still keeps every version from its own on, which is a known issue.
+No format has changed. A `REPEATABLE READ` transaction kept every version from its own on, until [a later fix](snapshot_keeps_later_versions.md).

@@ -9,7 +9,7 @@ was that of no serial order.
 transaction added itself are nobody else's. A transaction also keeps its oldest read pinned until it ends, or the replicas would forget those commits.
 
 **Test.** `test_changes.py` has the conflict, the rows that are none, and a large block beside later commits. The model in
-`crates/storage/tests/changes.rs` now has the rule.
+`crates/storage/tests/changes` now has the rule.
 
 **Cost.** It takes effect at feature version 3, since earlier workers could not check it. As with a key, a transaction now gets `40001` if most of a
 bucket's voters have been refilled since its read. A block that has changed rows holds the watermark back until it ends.

@@ -206,11 +206,8 @@ def test_restarts_in_turn_do_not_fail_an_open_update(start_cluster):
     assert commit_after_restarts(start_cluster(workers=3), 2) is None
 
 
-@known_bug("an open UPDATE gets 40001 with no rival, after all of its bucket's workers have restarted", race=True)
 def test_restarts_of_every_replica_do_not_fail_an_open_update(start_cluster):
-    outcome = commit_after_restarts(start_cluster(workers=3), 3)
-    assert outcome in (None, "40001")
-    expect(outcome is None)
+    assert commit_after_restarts(start_cluster(workers=3), 3) is None
 
 
 @known_bug("two zones: with one worker down, commits fail where it has a bucket's only replica in its zone")

@@ -187,7 +187,6 @@ def test_hundreds_of_open_transactions_keep_no_garbage_of_others(start_cluster):
         assert ask(db, "SELECT count(*) FROM other, own") == [(len(idle),)]
 
 
-@known_bug("a REPEATABLE READ transaction keeps all later versions on the disks, which nobody can read")
 def test_a_snapshot_keeps_only_its_own_version(start_cluster):
     cluster, dice = start_cluster(workers=1), random.Random(1)
     with cluster.connect() as db, cluster.connect() as reader:
@@ -198,7 +197,7 @@ def test_a_snapshot_keeps_only_its_own_version(start_cluster):
             db.execute("VACUUM t")
         is_freed = comes_true(lambda: cluster.workers[0].metric("berth_disk_bytes") < 8 << 20, 30)
         assert ask(reader, "SELECT count(*) FROM t") == [(0,)]
-        expect(is_freed)
+        assert is_freed
 
 
 def test_deleted_rows_leave_every_disk_after_a_vacuum(start_cluster):

@@ -407,6 +407,11 @@ impl Shared {
 }
 
 impl Pinned {
+    /// Keeps the version pinned, without the memory of its snapshot.
+    pub fn guard(&self) -> Arc<VersionGuard> {
+        self.guard.clone()
+    }
+
     pub fn snapshot(&self) -> &Arc<Snapshot> {
         &self.snapshot
     }

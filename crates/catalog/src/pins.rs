@@ -10,7 +10,7 @@
 //! ```
 //!
 //! A table that was created at 11 and dropped at 13 lies within a gap, so it can be deleted while the watermark is
-//! still at 10. Bulk loads are counted in a second set of the same kind, for which moves wait.
+//! still at 10. So can the heads of 11 to 13. Bulk loads are counted in a second set of the same kind, for which moves wait.
 //!
 //! Invariant: no pin is taken below an oldest pin, or within a gap, that was already published. A pin is always of the
 //! cached version, which is read under the lock and only rises.

@@ -13,6 +13,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use berth_types::{Incarnation, Version, WorkerId};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::store::Read;
@@ -121,6 +122,17 @@ impl SessionList {
             versions.end <= session.oldest_pin || session.unpinned.iter().any(covers)
         };
         versions.end <= self.version && self.all().all(spares)
+    }
+
+    /// The runs of versions that no live coordinator has pinned, or will.
+    pub fn unpinned(&self) -> Vec<Range<Version>> {
+        let mut common = Vec::from([Version(0)..self.version]);
+        for ObservedSession { session, .. } in self.all() {
+            let own = session.unpinned.iter().cloned().chain([Version(0)..session.oldest_pin]);
+            let both = own.cartesian_product(&common).map(|(a, b)| a.start.max(b.start)..a.end.min(b.end));
+            common = both.filter(|gap| !gap.is_empty()).collect();
+        }
+        common
     }
 
     /// No load that is under way, or yet to come, stages by a bucket map older than this.

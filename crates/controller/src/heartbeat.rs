@@ -15,6 +15,8 @@ use crate::desired_state::DesiredStates;
 use crate::failure_detector::passes_probe;
 use crate::witnesses::Witnesses;
 
+/// Earlier coordinators pin only the oldest of the versions that a transaction's changes were read at.
+const UNPINNED_SINCE_FEATURE_VERSION: u32 = 5;
 const JOINERS_MAX: usize = 2048;
 const NAME_BYTES_MAX: usize = 255;
 const REPORT_LIFE: Duration = Duration::from_secs(10);
@@ -101,6 +103,10 @@ impl Membership {
             worker,
             desired_state,
             epochs: self.catalog.epochs().recent(),
+            unpinned: match snapshot.feature_version >= UNPINNED_SINCE_FEATURE_VERSION {
+                true => self.catalog.sessions().unpinned(),
+                false => Vec::new(),
+            },
         })
     }
 

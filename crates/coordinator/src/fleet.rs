@@ -81,20 +81,23 @@ impl Fleet {
     }
 
     /// Places a fragment by the present load. `unreserved` is work that has been placed, but not yet reserved.
+    /// The voters of the `newest` version hold every pinned one, whose own voters may all have been replaced.
     pub fn place(
         &self,
         demand: &PlacementRequest,
         snapshot: &Snapshot,
+        newest: &Snapshot,
         policy: Policy,
         unreserved: &[(WorkerId, u64)],
     ) -> Result<Solution, Unplaceable> {
+        self.follow(newest);
         // A copy, so that queries are placed side by side.
         let mut workers = self.tracker().views_for(demand.work, policy);
         if demand.group.is_none() {
             self.spare_the_drained(&mut workers);
         }
         unreserved.iter().for_each(|(worker, cost_us)| workers[worker.index()].backlog_us += cost_us);
-        let map = |group| &snapshot.groups[&group].map;
+        let map = |group| &newest.groups.get(&group).unwrap_or_else(|| &snapshot.groups[&group]).map;
         let solution = demand.place(map, &self.read_replicas.read(), &workers, policy, rand::random());
         if let Some(group) = demand.group {
             self.read_replicas.write().observe(group, demand.work, workers.len(), FIXED_COST_US);

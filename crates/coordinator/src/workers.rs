@@ -1,4 +1,4 @@
-//! The workers as one query sees them: its own version's bucket maps, and everyone's load.
+//! The workers as one query sees them: the bucket maps, and everyone's load.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -44,6 +44,7 @@ impl Cluster for Workers {
         let solution = self.coordinator.fleet.place(
             demand,
             &self.snapshot,
+            &self.coordinator.catalog.cached(),
             self.settings.placement,
             &self.just_split,
         )?;

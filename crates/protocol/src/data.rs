@@ -1,7 +1,7 @@
 //! Commits, from a coordinator to workers, and repair, between workers.
 
 use berth_types::{
-    ClusterId, CommitId, Depth, Head, ReplicaKey, Result, SegmentId, Step, Violation, WorkerId,
+    ClusterId, CommitId, Depth, Head, ReplicaKey, Result, SegmentId, Step, Version, Violation, WorkerId,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,9 @@ pub struct StagedSegment {
 pub struct Link {
     pub stage: Stage,
     pub links: Vec<BucketLink>,
+    /// If the commit wins, it makes a later version than this.
+    #[serde(default)]
+    pub follows: Version,
 }
 call!(21, Bulk, Link => Result<Linked>);
 
@@ -120,6 +123,9 @@ pub struct Describe {
     /// Asks for all the links of those replicas instead, proved or not. Earlier builds pass this over.
     #[serde(default)]
     pub even_unproved: bool,
+    /// Asks for the records of what recent commits wrote too, which earlier builds would take for links.
+    #[serde(default)]
+    pub with_records: bool,
 }
 call!(23, Bulk, Describe => Result<Vec<Option<Vec<berth_types::Link>>>>);
 

@@ -1,6 +1,7 @@
 //! What a worker asks of any coordinator: who it is, and what it should hold.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::SystemTime;
 
 use berth_types::{
@@ -51,6 +52,9 @@ pub struct HeartbeatReply {
     pub desired_state: Option<DesiredState>,
     #[serde(default)]
     pub epochs: Epochs,
+    /// Versions that no query reads, and none will. They become more without a new version.
+    #[serde(default)]
+    pub unpinned: Vec<Range<Version>>,
 }
 
 /// The intended state of one worker's disk, as of one version.
@@ -94,7 +98,8 @@ pub struct DesiredTable {
 pub struct DesiredReplica {
     pub bucket: Bucket,
     pub head: Head,
-    /// The head at the watermark. Commits up to it may be compacted; each later one must stay readable.
+    /// The head at the watermark. Commits up to it may be compacted; each later one must stay readable, unless
+    /// its versions are [unpinned](HeartbeatReply::unpinned).
     pub watermark: Head,
     pub seals: Seals,
 }

@@ -64,10 +64,11 @@ impl Replicas {
             }
         });
         let this = self.clone();
-        router.on(move |Link { stage, links }: Link| {
+        router.on(move |Link { stage, links, follows }: Link| {
             let (cluster, commit, to_make) = (stage.to.cluster, stage.commit, appended(&links));
             let checked = this.check_addressee(stage.to);
             let written = checked.map(|()| {
+                this.store.note_commit(commit, follows);
                 this.write(size(&stage), move |store| store.link(commit, arrivals(stage), &to_make))
             });
             let (this, check) = (this.clone(), this.checks.begin(commit));
@@ -175,6 +176,7 @@ impl Replicas {
         if heads.is_empty() {
             return Ok(Vec::new());
         }
+        self.store.expect_votes(heads.iter().map(|(key, _)| *key));
         let sweeper = self.sweeper.clone();
         self.on_disk(move |_| sweeper.lock().caught_up_at = Some(Instant::now())).await?;
         let _ = tokio::time::timeout(CATCH_UP_WAIT, self.obtain_in_background(&heads)).await;

@@ -1,11 +1,12 @@
 //! The newest desired state, indexed for the questions that repair, compaction and garbage collection ask.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use berth_protocol::members::DesiredState;
-use berth_storage::{IndexKey, Intent, Vote};
-use berth_types::{CommitId, Head, Layout, ReplicaKey, TableId};
+use berth_storage::{IndexKey, Intent, Versions, Vote};
+use berth_types::{CommitId, Head, Layout, ReplicaKey, TableId, Version};
 
 /// Much longer than a desired state can be out of date, so that one which predates a move never drops the learner's
 /// copy.
@@ -17,6 +18,8 @@ pub(crate) struct Current {
     pub desired_state: Arc<DesiredState>,
     /// When the heartbeat was sent that last found it current.
     pub confirmed_at: Instant,
+    /// As of that heartbeat.
+    pub unpinned: Arc<[Range<Version>]>,
     /// Then idle copies of replicated tables go too, since they may have taken the reserve.
     pub is_short_of_room: bool,
 }
@@ -34,7 +37,12 @@ impl Current {
                     last[at.expect("a definition is left out only once it was sent")].table.clone();
             }
         }
-        Current { desired_state: Arc::new(desired_state), confirmed_at, is_short_of_room: false }
+        Current {
+            desired_state: Arc::new(desired_state),
+            confirmed_at,
+            unpinned: Arc::default(),
+            is_short_of_room: false,
+        }
     }
 
     pub fn heads(&self) -> Vec<(ReplicaKey, Head)> {
@@ -87,6 +95,11 @@ impl Intent for Current {
 
     fn may_still_win(&self, commit: CommitId) -> bool {
         self.desired_state.fences.may_still_win(commit)
+    }
+
+    fn versions(&self) -> Option<Versions<'_>> {
+        let DesiredState { version, watermark, .. } = *self.desired_state;
+        Some(Versions { newest: version, watermark, unpinned: &self.unpinned })
     }
 
     fn read_replica_lifetime(&self, table: TableId) -> Option<Duration> {

@@ -138,7 +138,7 @@ impl Replicas {
             feature_version: FEATURE_VERSION,
         };
         let sent_at = Instant::now();
-        let HeartbeatReply { cluster, worker, desired_state, epochs } =
+        let HeartbeatReply { cluster, worker, desired_state, epochs, unpinned } =
             self.call_within(coordinator, &heartbeat, TIMEOUT, DEADLINE).await?;
 
         let version = desired_state.as_ref().map(|desired_state| desired_state.version);
@@ -158,10 +158,11 @@ impl Replicas {
         }
         self.store.set_owner(Owner::new(cluster, &self.config.name));
         *self.coordinator.lock() = Some(coordinator);
-        self.current.send_replace(match desired_state {
+        let current = match desired_state {
             Some(desired_state) => Some(Current::new(desired_state, sent_at, held.as_ref())),
             None => held.map(|held| Current { confirmed_at: sent_at, ..held }),
-        });
+        };
+        self.current.send_replace(current.map(|current| Current { unpinned: unpinned.into(), ..current }));
         Ok(())
     }
 }

@@ -30,7 +30,13 @@ impl Replicas {
             let peers = self.locate(coordinator, heads.keys().copied().collect()).await?;
             let ask = peers.into_iter().map(async |(peer, keys)| {
                 let heads = keys.iter().map(|key| (*key, heads[key])).collect();
-                let describe = Describe { cluster, heads, depth: Depth::Watermark, even_unproved: false };
+                let describe = Describe {
+                    cluster,
+                    heads,
+                    depth: Depth::Watermark,
+                    even_unproved: false,
+                    with_records: false,
+                };
                 keys.into_iter().zip(self.call(peer, &describe).await.unwrap_or_default())
             });
             let mut proofs = FxHashMap::<ReplicaKey, Vec<Vec<Link>>>::default();

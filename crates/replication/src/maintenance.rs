@@ -25,15 +25,15 @@ const INDEX_IDLE_PAUSE: Duration = Duration::from_secs(2);
 impl Replicas {
     pub(crate) async fn keep_compacting(self: &Arc<Self>) {
         let mut desired_states = self.current.subscribe();
-        let (mut done_at, mut last_error) = (None::<(u64, Instant)>, None);
+        let (mut done_at, mut last_error) = (None::<(_, Instant)>, None);
         while desired_states.changed().await.is_ok() {
             let Some(current) = desired_states.borrow_and_update().clone() else { continue };
-            let stamp = current.desired_state.stamp;
+            let stamp = (current.desired_state.stamp, current.unpinned.clone());
             let is_urgent = self.store.set_aside_bytes() > 0
                 || self.store.check_syncs().is_err()
                 || self.store.has_rotten_listings();
             if !is_urgent
-                && done_at.is_some_and(|(done_stamp, at)| done_stamp == stamp && at.elapsed() < IDLE_INTERVAL)
+                && done_at.as_ref().is_some_and(|(done, at)| *done == stamp && at.elapsed() < IDLE_INTERVAL)
             {
                 continue;
             }
@@ -57,10 +57,10 @@ impl Replicas {
         let sweeper = self.sweeper.clone();
         let reclaimed = self.on_disk(move |store| {
             let current = Current { is_short_of_room: store.is_nearly_full(), ..current };
-            store.collect(&current, current.confirmed_at);
+            let is_thinning = store.collect(&current, current.confirmed_at);
             store.release_set_aside(current.votes(), current.confirmed_at);
             let is_sweeping = sweeper.lock().sweep(store, &current);
-            store.reclaim().map(|()| is_sweeping)
+            store.reclaim().map(|()| is_sweeping || is_thinning)
         });
         let reclaimed = reclaimed.await?;
         self.in_jobs(&votes, |store, votes| {

@@ -60,7 +60,13 @@ impl Replicas {
     async fn offers(&self, cluster: ClusterId, peers: &Peers, heads: &[(ReplicaKey, Head)]) -> Offers {
         let ask = peers.iter().map(async |(peer, keys)| {
             let heads = heads.iter().filter(|(key, _)| keys.contains(key)).copied().collect();
-            let describe = Describe { cluster, heads, depth: Depth::Watermark, even_unproved: true };
+            let describe = Describe {
+                cluster,
+                heads,
+                depth: Depth::Watermark,
+                even_unproved: true,
+                with_records: false,
+            };
             let chains = self.call(*peer, &describe).await.unwrap_or_default();
             describe.heads.into_iter().zip(chains)
         });

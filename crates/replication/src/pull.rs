@@ -7,7 +7,7 @@ use std::time::Instant;
 use berth_protocol::data::{Describe, ListStalls, Stall};
 use berth_protocol::members::Locate;
 use berth_rpc::Router;
-use berth_storage::Intent;
+use berth_storage::{Intent, is_record};
 use berth_types::{Code, Depth, Head, ReplicaKey, Result};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
@@ -67,10 +67,13 @@ impl Replicas {
         let this = self.clone();
         router.on(move |ListStalls| std::future::ready(this.stalls.lock().list(Instant::now())));
         let this = self.clone();
-        router.on(move |Describe { cluster, heads, depth, even_unproved }| {
+        router.on(move |Describe { cluster, heads, depth, even_unproved, with_records }| {
             let chain = |&(key, head)| match even_unproved {
                 true => this.store.links(key),
-                false => this.store.chain(key, head, depth),
+                false => this.store.chain(key, head, depth).map(|mut links| {
+                    links.retain(|link| with_records || !is_record(link));
+                    links
+                }),
             };
             let chains = || heads.iter().map(chain).collect();
             std::future::ready(this.check_cluster(cluster).and(this.check_disk_answers()).map(|()| chains()))
@@ -189,7 +192,10 @@ impl Pull {
         };
         let asks = self.replicas.locate(coordinator, lacking.keys().copied().collect()).await?;
         let sources = Sources::new(cluster, &asks);
-        let is_read_replica = |current: &Current| lacking.keys().all(|key| current.vote(*key).is_none());
+        // A learner may be asked to catch up before it has heard of its move.
+        let is_read_replica = |current: &Current| {
+            matches!(self.urgency, Urgency::Awaited) && lacking.keys().all(|key| current.vote(*key).is_none())
+        };
         let depth = if self.replicas.current.borrow().as_ref().is_some_and(is_read_replica) {
             Depth::Head
         } else {
@@ -197,7 +203,7 @@ impl Pull {
         };
         let ask = |(peer, keys): (_, Vec<_>)| {
             let heads = keys.into_iter().map(|key| (key, lacking[&key])).collect();
-            let describe = Describe { cluster, heads, depth, even_unproved: false };
+            let describe = Describe { cluster, heads, depth, even_unproved: false, with_records: true };
             async move { (peer, self.replicas.call(peer, &describe).await, describe.heads) }
         };
         let mut replies: FuturesUnordered<_> = asks.into_iter().map(ask).collect();

@@ -1,9 +1,10 @@
 //! Forgets the links, segments and replicas that nobody can need again.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use berth_types::{CommitId, Head, Link, ReplicaKey, Seals, TableId};
+use berth_types::{CommitId, Head, Link, ReplicaKey, Seals, TableId, Version};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Store;
@@ -13,6 +14,8 @@ use crate::store::CHANGES_PER_LOCK;
 
 /// How long fetched segments wait for their link.
 const PULL_GRACE: Duration = Duration::from_secs(600);
+/// How long a learner's intents may take to tell of its move.
+const INVITATION_LIFETIME: Duration = Duration::from_secs(30);
 /// A read replica has no watermark. If a query does read further back than this, it fetches that head again.
 const READ_REPLICA_LINKS: usize = 32;
 
@@ -25,6 +28,10 @@ pub trait Intent {
     fn may_still_win(&self, commit: CommitId) -> bool;
     /// How long a read replica copy outlives its last use; None for ever.
     fn read_replica_lifetime(&self, table: TableId) -> Option<Duration>;
+    /// Without them, every head from the watermark on is kept.
+    fn versions(&self) -> Option<Versions<'_>> {
+        None
+    }
 }
 
 /// What a worker must keep of a bucket whose commits it votes on.
@@ -36,23 +43,46 @@ pub struct Vote {
     pub seals: Seals,
 }
 
+/// Which of the catalog's versions may be read.
+#[derive(Clone, Copy)]
+pub struct Versions<'a> {
+    /// The one whose heads the votes name.
+    pub newest: Version,
+    pub watermark: Version,
+    /// None of these is pinned, or ever will be.
+    pub unpinned: &'a [Range<Version>],
+}
+
 impl Store {
     /// Their bytes stay on disk until [`Store::reclaim`]. `intent` was known to be current at `now`.
-    pub fn collect(&self, intent: &impl Intent, now: Instant) {
+    /// Says whether there will be more to compact or collect, even if nothing changes.
+    pub fn collect(&self, intent: &impl Intent, now: Instant) -> bool {
+        let (mut is_thinning, follows) = (false, self.take_follows(intent));
         let keys: Vec<ReplicaKey> = self.replicas.read().keys().copied().collect();
         for keys in keys.chunks(CHANGES_PER_LOCK) {
             let _tail = self.log.tail();
             let mut replicas = self.replicas.write();
             for key in keys {
-                if replicas.get_mut(key).is_some_and(|replica| !replica.collect(*key, intent, now)) {
+                let Some(replica) = replicas.get_mut(key) else { continue };
+                if let Some(vote) = intent.vote(*key).filter(|vote| replica.holds(vote.head)) {
+                    is_thinning |= replica.thin(&vote, intent, &follows, now);
+                }
+                replica.evict_over(&self.derived);
+                if !replica.collect(*key, intent, now) {
                     replicas.remove(key);
                 }
-                replicas.entry(*key).and_modify(|replica| replica.evict_over(&self.derived));
             }
         }
         self.forget_shapes(|table| intent.is_dropped(table));
         self.cache.forget_dropped();
         self.doom_files(intent);
+        is_thinning
+    }
+
+    /// These are about to get votes, and keep their older heads meanwhile. Never waits for the disk.
+    pub fn expect_votes(&self, keys: impl Iterator<Item = ReplicaKey>) {
+        let (mut replicas, now) = (self.replicas.write(), Instant::now());
+        keys.for_each(|key| replicas.entry(key).or_default().invited_at = Some(now));
     }
 
     /// Collects what a replica that lacks its head has of commits that are over. Each of `proofs` is a peer's
@@ -88,8 +118,8 @@ impl Store {
             private.contains(&link.head) || won.get(&link.height).is_some_and(|won| *won != link.head)
         };
         replica.entries.retain(|entry| !has_lost(&entry.link) || intent.may_still_win(entry.link.commit));
-        // They keep deleted packs open, until a watermark that it does not have. Without them it abstains from checks.
-        replica.entries.iter_mut().for_each(|entry| entry.written = None);
+        // They keep segments, until a watermark that it does not have. The peers' come with the head.
+        replica.written.retain(|_| false);
         replica.prove();
         replica.drop_lost_candidates(&vote.seals);
         replica
@@ -128,6 +158,7 @@ impl Replica {
                 // First, since a link that the catalog has lost may be compacted, and higher than the head.
                 self.drop_lost_links(vote.head, intent);
                 self.drop_superseded();
+                self.drop_old_records(&vote, intent);
                 self.drop_lost_candidates(&vote.seals);
                 let has_older =
                     self.entries.first().is_some_and(|it| it.link.generation() < vote.seals.generation);
@@ -136,9 +167,11 @@ impl Replica {
             }
             None if self.is_abandoned(key, intent, now) => return false,
             None if self.pulled_at.is_some_and(|at| now < at + PULL_GRACE) => return true,
+            None if self.invited_at.is_some_and(|at| now < at + INVITATION_LIFETIME) => return true,
             None => {
                 self.candidates.clear();
                 self.drop_old_links();
+                self.written.retain(|record| intent.may_still_win(record.commit));
             }
         }
         self.drop_loose_segments(intent);
@@ -207,7 +240,7 @@ impl Replica {
     }
 
     fn drop_unlisted(&mut self, must_stay: impl Fn(&Label) -> bool) {
-        let listed: FxHashSet<_> = self.links().flat_map(|link| &link.segments).copied().collect();
+        let listed: FxHashSet<_> = self.listed_segments().copied().collect();
         self.segments.retain(|id, segment| listed.contains(id) || must_stay(&segment.label));
     }
 

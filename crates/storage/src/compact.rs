@@ -55,7 +55,7 @@ impl Store {
             )
         };
         // A full disk needs the links all the more, since they let old versions go.
-        let merged_any = match fold(!self.is_nearly_full()) {
+        let mut merged_any = match fold(!self.is_nearly_full()) {
             Err(error) if error.code == Code::DiskFull => fold(false),
             outcome => outcome,
         }?;
@@ -63,6 +63,9 @@ impl Store {
             if let Some(memtables) = self.next_memtables(key, vote) {
                 self.replicas.write().entry(key).and_modify(|replica| replica.set_memtables(memtables));
             }
+        }
+        for (key, vote) in votes {
+            merged_any |= self.join_records(*key, vote)?;
         }
         Ok(merged_any)
     }
@@ -266,10 +269,9 @@ impl Store {
         for fold in folds.iter().filter(|fold| !fold.sources.is_empty()) {
             let mut replicas = self.replicas.write();
             let Some(replica) = replicas.get_mut(&fold.key) else { continue };
-            for id in &fold.sources {
-                if !replica.entries.iter().flat_map(|entry| &entry.link.segments).any(|listed| listed == id) {
-                    replica.segments.remove(id);
-                }
+            let listed = FxHashSet::from_iter(replica.listed_segments().copied());
+            for id in fold.sources.iter().filter(|id| !listed.contains(id)) {
+                replica.segments.remove(id);
             }
         }
         Ok(())

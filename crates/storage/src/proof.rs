@@ -8,8 +8,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
-use berth_types::{Head, Link};
+use berth_types::{Link, Version};
 
 use crate::Contents;
 use crate::contents::Digest;
@@ -28,8 +29,7 @@ pub(crate) struct Entry {
     pub proof: Proof,
     /// What `contents` were derived from: see [`Digest::basis`].
     pub basis: Option<u64>,
-    /// From when the commit's own link was seen until the watermark passes it.
-    pub written: Option<Box<Written>>,
+    pub reign: Reign,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,6 +41,14 @@ pub(crate) enum Proof {
     Current,
 }
 
+/// Bounds on the versions at which a head was its bucket's newest.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Reign {
+    pub from: Option<Version>,
+    /// With the time of the intent that told.
+    pub before: Option<(Version, Instant)>,
+}
+
 /// What a link needs of its parent's entry.
 pub(crate) struct Below {
     pub proof: Proof,
@@ -48,24 +56,10 @@ pub(crate) struct Below {
     pub digest: Option<Digest>,
 }
 
-/// What one commit wrote, which a later one's keys are checked against.
-pub(crate) struct Written {
-    pub parent: Head,
-    /// None of them, if they only add rows without keys.
-    pub segments: Vec<Arc<Segment>>,
-}
-
 impl Entry {
-    /// `segments` are those that the link lists, if all are here and sound.
-    pub fn new(link: Link, pack: u64, segments: Option<&[Arc<Segment>]>) -> Entry {
-        let is_one_commit = link.parent.then(link.commit) == link.head;
-        let written = segments.filter(|_| is_one_commit).map(|segments| {
-            let has_effects = segments.iter().any(|segment| segment.effect.is_some());
-            let segments = if has_effects { segments.to_vec() } else { Vec::new() };
-            Box::new(Written { parent: link.parent, segments })
-        });
-        let (used_at, proof) = (AtomicU64::new(0), Proof::Incomplete);
-        Entry { contents: None, evicted: None, used_at, link, pack, proof, basis: None, written }
+    pub fn new(link: Link, pack: u64) -> Entry {
+        let (used_at, proof, reign) = (AtomicU64::new(0), Proof::Incomplete, Reign::default());
+        Entry { contents: None, evicted: None, used_at, link, pack, proof, basis: None, reign }
     }
 
     pub fn is_readable(&self) -> bool {
@@ -89,7 +83,7 @@ impl Entry {
 
     /// Takes over what is known of the head from another link to it.
     pub fn inherit(&mut self, other: &mut Entry) {
-        self.written = other.written.take().or(self.written.take());
+        self.reign = other.reign;
         if !self.is_readable() && self.proof == Proof::Waiting {
             (self.contents, self.evicted, self.basis) = (other.contents.take(), other.evicted, other.basis);
         }

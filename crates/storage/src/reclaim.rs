@@ -137,7 +137,11 @@ impl Store {
                 segments.map(|segment| (cursor(segment).0, RECORD_BYTES + u64::from(segment.label.length)));
             let links = replica.entries.iter().map(|entry| (entry.pack, record_bytes(&entry.link)));
             let candidates = replica.candidates.iter().map(|(link, pack)| (*pack, record_bytes(link)));
-            for (pack, bytes) in segments.chain(links).chain(candidates) {
+            let records = replica
+                .written
+                .iter()
+                .map(|it| (*it.packs.end(), RECORD_BYTES * (1 + it.segments.len() as u64)));
+            for (pack, bytes) in segments.chain(links).chain(candidates).chain(records) {
                 let live = live.entry(pack).or_default();
                 live.all += bytes;
                 live.passing += if is_passing { bytes } else { 0 };
@@ -228,6 +232,8 @@ impl Store {
         for (&key, replica) in self.replicas.read().iter() {
             let entries = replica.entries.iter().filter(|entry| entry.pack == pack);
             listing.links.extend(entries.map(|entry| (key, entry.link.clone())));
+            let records = replica.written.iter().filter(|record| record.packs.contains(&pack));
+            listing.links.extend(records.map(|record| (key, record.to_link())));
             let candidates = replica.candidates.iter().filter(|(_, own)| *own == pack);
             listing.candidates.extend(candidates.map(|(link, _)| (key, link.clone())));
         }
@@ -236,8 +242,11 @@ impl Store {
         }
         let (new, _) = self.log.append(&mut tail, &mut listing, &[]).map_err(disk_error)?;
         let mut replicas = self.replicas.write();
-        for (key, _) in listing.links.iter().chain(&listing.candidates) {
-            let Some(Replica { entries, candidates, .. }) = replicas.get_mut(key) else { continue };
+        for key in FxHashSet::from_iter(listing.links.iter().chain(&listing.candidates).map(|(key, _)| key)) {
+            let Some(Replica { entries, candidates, written, .. }) = replicas.get_mut(key) else { continue };
+            for record in written.iter_mut().filter(|record| record.packs.contains(&pack)) {
+                record.packs = new.number..=new.number;
+            }
             let packs = entries
                 .iter_mut()
                 .map(|entry| &mut entry.pack)

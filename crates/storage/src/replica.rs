@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
-use berth_types::{Head, Link, Seals, SegmentId};
+use berth_types::{CommitId, Head, Link, Seals, SegmentId, Version};
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
@@ -15,6 +15,7 @@ use crate::contents::Digest;
 use crate::memtable::{Memtable, substitute};
 use crate::proof::{Below, Entry, Proof};
 use crate::stored::Segment;
+use crate::written::{Record, Written, is_record};
 
 /// Queries read the newest few heads. Older ones would keep old memtables in memory.
 const HEADS_WITH_MEMTABLES: usize = 8;
@@ -29,6 +30,13 @@ pub(crate) struct Replica {
     /// Seals that may be published, each with the pack that records it.
     pub candidates: Vec<(Link, u64)>,
     pub memtables: Vec<Memtable>,
+    pub written: Written,
+    /// The last intent whose head it held: its version, and that head's height.
+    pub last_voted: Option<(Version, u64)>,
+    /// Of the highest head that it has [dropped as unread](crate::thin).
+    pub thinned_height: u64,
+    /// When it was last asked to catch up, and so to become a voter.
+    pub invited_at: Option<Instant>,
     /// Counts the links that it has been given, and the derivations.
     pub clock: u64,
     /// Read or written since the collector last looked.
@@ -109,6 +117,11 @@ impl Replica {
         self.entries.iter().map(|entry| &entry.link).chain(self.candidates.iter().map(|(link, _)| link))
     }
 
+    /// What its links, candidates and records list.
+    pub fn listed_segments(&self) -> impl Iterator<Item = &SegmentId> {
+        self.links().flat_map(|link| &link.segments).chain(self.written.segments())
+    }
+
     /// Of the files that only a candidate lists, whether they are here yet or not.
     pub fn candidate_bytes(&self) -> u64 {
         if self.candidates.is_empty() {
@@ -154,8 +167,15 @@ impl Replica {
 
     /// Of two links to one head it keeps the better.
     pub fn add_link(&mut self, link: Link, pack: u64) {
+        if is_record(&link) {
+            return self.written.insert(Record::stored(&link, pack));
+        }
         let segments = self.listed(&link);
-        let mut entry = Entry::new(link, pack, segments.as_deref());
+        let own = segments.as_deref().filter(|_| !self.written.has(link.head));
+        if let Some(record) = own.and_then(|segments| Record::of_commit(&link, pack, segments)) {
+            self.written.insert(record);
+        }
+        let mut entry = Entry::new(link, pack);
         self.clock += 1;
         entry.touch(self.clock);
         entry.prove(self.proved(entry.link.parent), segments.as_deref());
@@ -170,9 +190,7 @@ impl Replica {
                 };
                 entry.link.compacted |= old.link.compacted;
                 if !is_better {
-                    let old = &mut self.entries[position];
-                    (old.link.compacted, old.written) =
-                        (entry.link.compacted, old.written.take().or(entry.written));
+                    self.entries[position].link.compacted = entry.link.compacted;
                     return;
                 }
                 entry.inherit(&mut self.entries.remove(position));
@@ -195,7 +213,9 @@ impl Replica {
         if let Some(watermark) =
             self.entries.iter().rposition(|entry| entry.link.compacted && entry.proof != Proof::Incomplete)
         {
-            self.entries[..=watermark].iter_mut().for_each(|entry| entry.written = None);
+            let Link { height, commit, .. } = self.entries[watermark].link;
+            let is_later = |other: CommitId| other.writer.era() > commit.writer.era();
+            self.written.retain(|record| record.height > height || is_later(record.commit));
             self.keep_from(watermark);
         }
     }

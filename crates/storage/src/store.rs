@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use berth_types::{
     Bucket, Code, CommitId, Depth, Error, Head, Link, Operation, ReplicaKey, Result, SealedFile, SegmentId,
-    TableId,
+    TableId, Version,
 };
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -28,6 +28,7 @@ use crate::reserve::{Purpose, SealRoom};
 use crate::segment::{Outline, Shape, Summary};
 use crate::stored::Segment;
 use crate::stored::cache::Cache;
+use crate::written::{RECORD, is_record};
 use crate::{Contents, DiskLoad, Owner};
 
 const READ_TOGETHER: usize = 32;
@@ -41,6 +42,9 @@ const LOOKUPS_SHARE: usize = 8;
 /// And so much may derived contents take.
 const DERIVED_SHARE: usize = 8;
 
+/// For recent commits, a version that each comes after.
+pub(crate) type Follows = FxHashMap<CommitId, Version>;
+
 /// An index in memory of every replica, over the log on disk that holds them.
 pub struct Store {
     pub(crate) log: Log,
@@ -52,6 +56,7 @@ pub struct Store {
     pub(crate) probe_gate: Gate,
     pub(crate) search_gate: Gate,
     pub(crate) derived: Budget,
+    pub(crate) follows: Mutex<Follows>,
     pub(crate) indexes: Indexes,
     pub(crate) seal_room: SealRoom,
     /// Held by the one seal that may read rows longer than a row group.
@@ -93,7 +98,7 @@ pub struct Shortfall {
 impl Shortfall {
     pub(crate) fn of(replica: &Replica, links: Vec<Link>) -> Shortfall {
         let (mut seen, mut segments, mut files) = (FxHashSet::default(), Vec::new(), Vec::new());
-        let mut is_missing = |id| replica.segment(id).is_none() && seen.insert(id);
+        let mut is_missing = |id| id != RECORD && replica.segment(id).is_none() && seen.insert(id);
         for link in &links {
             files.extend(
                 own_files(link).filter(|file| is_missing(file.id)).map(|file| (link.commit, file.clone())),
@@ -137,6 +142,7 @@ impl Store {
             probe_gate: Gate::new(cache_bytes / LOOKUPS_SHARE),
             search_gate: Gate::new(cache_bytes / LOOKUPS_SHARE),
             derived: Budget::new(cache_bytes / DERIVED_SHARE),
+            follows: Mutex::default(),
             seal_room: SealRoom::default(),
             merges: AtomicU64::new(0),
             seals_installed: AtomicU64::new(0),
@@ -413,7 +419,7 @@ impl Store {
         Ok(())
     }
 
-    /// The links up to `head`, newest first, for a peer.
+    /// The links up to `head`, newest first, for a peer. A voter gets the [records](is_record) after them.
     pub fn chain(&self, key: ReplicaKey, head: Head, depth: Depth) -> Option<Vec<Link>> {
         let replicas = self.replicas.read();
         let replica = replicas.get(&key).filter(|replica| replica.holds(head))?;
@@ -422,7 +428,10 @@ impl Store {
             Depth::Head => replica.chain(head).map(link).collect(),
             Depth::Watermark => {
                 let older = replica.entries.iter().rev().skip_while(|entry| entry.link.head != head);
-                older.filter(|entry| entry.is_readable()).map(link).collect()
+                let is_sound = |id: &SegmentId| replica.segment(*id).is_some();
+                let records = replica.written.iter().filter(|record| record.segments.iter().all(is_sound));
+                let links = older.filter(|entry| entry.is_readable()).map(link);
+                links.chain(records.map(|record| record.to_link())).collect()
             }
         })
     }
@@ -433,7 +442,16 @@ impl Store {
         let replica = replicas.get(&key).unwrap_or(&absent);
         let may_take_reserve = replica.shrinks_with(&chain);
         if depth == Depth::Watermark {
-            chain.retain(|link| !replica.holds(link.head));
+            let records = Vec::from_iter(chain.extract_if(.., |link| is_record(link)));
+            // Not those that it has dropped as unread, a moment before the peer does.
+            let mut wanted = FxHashSet::from_iter(chain.first().map(|link| link.head));
+            chain.retain(|link| {
+                let is_new = link.height > replica.thinned_height || replica.entry(link.head).is_some();
+                let is_lacking = !replica.holds(link.head) && (is_new || wanted.contains(&link.head));
+                wanted.extend(is_lacking.then_some(link.parent));
+                is_lacking
+            });
+            chain.extend(replica.written.lacking(&records, chain.iter().map(|link| link.head)));
         } else if let Some(shared) = chain.iter().position(|link| replica.holds(link.head))
             && replica.chain(chain[shared].head).count() <= chain.len() + CHAIN_SLACK
         {

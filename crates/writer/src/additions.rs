@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use berth_catalog::{BucketDelta, ColumnSummary, Pinned, Snapshot, TableDelta};
+use berth_catalog::{BucketDelta, ColumnSummary, Snapshot, TableDelta, VersionGuard};
 use berth_protocol::data::StagedSegment;
-use berth_types::{Bucket, Head, ReplicaKey, TableId};
+use berth_types::{Bucket, Head, ReplicaKey, TableId, Version};
 
 use crate::commit::{BucketWrite, OrderedSegment};
 use crate::rows::Write;
@@ -18,8 +18,8 @@ const KEYLESS_READS_SINCE_FEATURE_VERSION: u32 = 3;
 #[derive(Default)]
 pub(crate) struct Additions {
     tables: BTreeMap<TableId, TableAdditions>,
-    /// The oldest that its tombstones were read at. Replicas remember the later commits only while it is pinned.
-    read: Option<Arc<Pinned>>,
+    /// Those that its tombstones were read at. Replicas can tell what was written since only while they are pinned.
+    reads: BTreeMap<Version, Arc<VersionGuard>>,
 }
 
 /// Rows that a table's replicas have staged themselves, as for a restore.
@@ -78,7 +78,7 @@ impl Additions {
             let read =
                 read.filter(|read| has_key || read.feature_version >= KEYLESS_READS_SINCE_FEATURE_VERSION);
             let read_state = read.and_then(|read| read.table(table.id));
-            self.read = self.read.take().into_iter().chain(read.cloned()).min_by_key(|read| read.version);
+            self.reads.extend(read.map(|read| (read.version, read.guard())));
             for segment in segments {
                 let key = ReplicaKey { table: table.id, bucket: segment.bucket };
                 let bucket = additions.buckets.entry(key.bucket).or_default();

@@ -116,6 +116,7 @@ impl Catalog {
             cluster: self.cluster,
             worker: WorkerId(worker as u32),
             desired_state,
+            unpinned: Vec::new(),
             epochs: Epochs::default(),
         }
     }
@@ -232,6 +233,7 @@ impl Cluster {
         let bytes = berth_storage::segment::encode(&table(), &rows).unwrap();
         let segments = keys().map(|key| StagedSegment { key, ordinal: 0, bytes: bytes.clone() }).collect();
         Link {
+            follows: Version::default(),
             stage: Stage { to: addressee(worker), commit: self.next_commit(), segments },
             links: keys()
                 .map(|key| BucketLink { key, parent: head, segments: LinkedSegments::Appended(1) })

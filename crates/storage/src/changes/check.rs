@@ -6,8 +6,8 @@
 //! | tombstones that were computed from a read | a commit after that read has written one of the keys, or expired it |
 //! | those of a table without a key | such a commit has deleted or expired an equal row, or no equal row is live |
 //!
-//! That takes those commits' own segments, which a replica remembers from when it linked them until the watermark
-//! passes. One that has only a peer's shortcut for a commit cannot tell, and *abstains*: the other replicas decide.
+//! That takes those commits' [records](crate::written). A replica that lacks one cannot tell, and *abstains*: the other
+//! replicas decide.
 
 use std::sync::Arc;
 
@@ -192,21 +192,23 @@ impl Missed {
     /// None unless the replica knows all of these commits.
     fn of(replica: &Replica, Unseen { read, newest }: Unseen, has_key: bool) -> Option<Missed> {
         let (mut missed, mut head) = (Missed::default(), newest);
+        let mut records = replica.written.path(newest);
         while head != read {
-            let written = replica.entry(head)?.written.as_ref()?;
-            // Only a merge leaves a commit's keys out.
-            if has_key && written.segments.is_empty() {
+            let record = records.next()?;
+            // As a restore's, whose files have no effects.
+            if has_key && record.segments.is_empty() {
                 return None;
             }
-            for segment in written.segments.iter().filter(|segment| has_key || segment.deletes_rows()) {
+            for id in &record.segments {
+                let segment = replica.segment(*id)?;
                 let kind = match segment.is_expiry() {
                     true => &mut missed.expiries,
                     false if has_key => &mut missed.unseen,
                     false => &mut missed.tombstones,
                 };
-                kind.push(segment.is_sound().then(|| segment.clone())?);
+                kind.push(segment.clone());
             }
-            head = written.parent;
+            head = record.parent;
         }
         Some(missed)
     }

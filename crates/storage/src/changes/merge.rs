@@ -88,7 +88,12 @@ fn place(segment: &Segment) -> Option<u8> {
 
 /// The columns that a segment deletes by, and their types.
 fn deleting_key(segment: &Segment) -> Option<(Key, Shape)> {
-    let effect = segment.effect.as_ref().filter(|_| segment.deletes_rows() && !segment.is_expiry())?;
+    key_of(segment).filter(|_| segment.deletes_rows())
+}
+
+/// The same of inserts too.
+pub(super) fn key_of(segment: &Segment) -> Option<(Key, Shape)> {
+    let effect = segment.effect.as_ref().filter(|_| !segment.is_expiry())?;
     let key = Key { version: None, ..effect.key.clone() };
     let kind =
         |position| segment.shape.kinds[column_of(segment, position).expect("a change has its own key")];

@@ -20,6 +20,7 @@
 //! | `check` | a commit's duplicates and conflicts, found as it is linked |
 //! | `markers` | the tombstones that outlive their rows, so that a late upsert is ignored |
 //! | `merge` | the newest segments of a tail as one of tombstones and one of rows |
+//! | `join` | the keys that many commits wrote as one segment, for the checks of old transactions |
 //!
 //! Invariant: bitmaps are a function of the links and segments, and are kept only in memory, beside the very segments
 //! that they index. So no restart, repair or merge can leave a bitmap with rows that it was not made for, and a head is
@@ -29,6 +30,7 @@ mod apply;
 mod check;
 mod derive;
 mod expire;
+mod join;
 mod lookup;
 mod markers;
 mod merge;

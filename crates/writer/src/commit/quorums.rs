@@ -211,6 +211,7 @@ impl Quorums {
                 segments,
             },
             links: quorums().map(|quorum| quorum.link(self.commit)).collect(),
+            follows: snapshot.version,
         };
         let call = CallId(self.next_call);
         self.next_call += 1;

@@ -74,7 +74,7 @@ impl Workers {
         holds()
     }
 
-    pub fn link(&self, worker: WorkerId, Link { stage, links }: Link, may_pull: bool) -> Linked {
+    pub fn link(&self, worker: WorkerId, Link { stage, links, .. }: Link, may_pull: bool) -> Linked {
         let (store, commit, mut linked) = (self.store(worker), stage.commit, Linked::default());
         let arrivals = stage.segments.into_iter().map(|staged| {
             let id = SegmentId::staged(commit, staged.ordinal);

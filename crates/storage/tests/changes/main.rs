@@ -1,8 +1,8 @@
 //! Three replicas of a bucket whose rows change, under restarts, damage, repair, seals and upkeep at different moments,
 //! against a model of what each head holds and of which commits must be refused.
 
-#[path = "changes/cases.rs"]
 mod cases;
+mod catalog;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -13,8 +13,7 @@ use std::time::{Duration, Instant};
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, StringViewArray};
 use arrow::datatypes::Int64Type;
 use berth_storage::{
-    Arrival, Contents, Intent, Purpose::Growth, ScrubCursor, SealLimits, Shortfall, Store, Verdict, Vote,
-    segment,
+    Arrival, Contents, Purpose::Growth, ScrubCursor, SealLimits, Shortfall, Store, Verdict, segment,
 };
 use berth_types::*;
 use proptest::prelude::*;
@@ -22,6 +21,8 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
+
+use crate::catalog::Catalog;
 
 const KEY: ReplicaKey = ReplicaKey { table: TableId(0), bucket: 0 };
 /// It gets every commit, and no fault.
@@ -51,6 +52,8 @@ enum Write {
 
 #[derive(Default)]
 struct Version {
+    number: u64,
+    is_unpinned: bool,
     head: Head,
     /// Ascending.
     rows: Vec<Row>,
@@ -61,27 +64,6 @@ struct Version {
 
 /// By id, the highest version that a tombstone has had.
 type Markers = BTreeMap<i64, i64>;
-
-#[derive(Clone, Copy, Default)]
-struct Catalog {
-    vote: Vote,
-    lowest_open: u64,
-}
-
-impl Intent for Catalog {
-    fn is_dropped(&self, _: TableId) -> bool {
-        false
-    }
-    fn vote(&self, _: ReplicaKey) -> Option<Vote> {
-        Some(self.vote)
-    }
-    fn may_still_win(&self, commit: CommitId) -> bool {
-        commit.sequence >= self.lowest_open
-    }
-    fn read_replica_lifetime(&self, _: TableId) -> Option<Duration> {
-        None
-    }
-}
 
 struct Node {
     store: Arc<Store>,
@@ -101,6 +83,9 @@ struct World {
     /// From the watermark on.
     history: Vec<Version>,
     is_sealed: bool,
+    has_long_pins: bool,
+    /// No disk is damaged, and every repair is a voter's. So no replica may abstain.
+    is_all_known: bool,
     seals: Seals,
     next_sequence: u64,
     ids: i64,
@@ -165,6 +150,8 @@ impl World {
         World {
             ids: *[8, 300, 300, 100_000].choose(&mut random).unwrap(),
             is_sealed: random.random_bool(0.7),
+            has_long_pins: false,
+            is_all_known: false,
             random,
             kind,
             table: table(kind, sort_by),
@@ -177,11 +164,6 @@ impl World {
 
     fn newest(&self) -> &Version {
         self.history.last().unwrap()
-    }
-
-    fn catalog(&self) -> Catalog {
-        let vote = Vote { head: self.newest().head, watermark: self.history[0].head, seals: self.seals };
-        Catalog { vote, lowest_open: self.next_sequence }
     }
 
     /// With distinct ids, as the writer makes them, unless the table has no key.
@@ -204,6 +186,7 @@ impl World {
         let mut rows = self.random_rows();
         let write = match self.random.random_range(0..if self.kind == Kind::Keyless { 4 } else { 9 }) {
             0 | 1 => Write::Append,
+            2 | 3 if self.has_long_pins => Write::Delete(self.random_pin()),
             2 | 3 => {
                 Write::Delete(self.history.len() - 1 - self.random.random_range(0..self.history.len().min(3)))
             }
@@ -301,7 +284,8 @@ impl World {
         let (mut expected, mut written, mut markers) =
             (Ok(()), BTreeSet::new(), self.newest().markers.clone());
         let (mut arrivals, mut steps, mut tombstones) = (Vec::new(), Vec::new(), BTreeSet::new());
-        for ordinal in 0..self.random.random_range(1..4) {
+        for _ in 0..self.random.random_range(1..4) {
+            let ordinal = steps.len() as u32;
             let (write, rows) = self.random_write(&live);
             if rows.is_empty() || expected.is_err() {
                 continue;
@@ -326,6 +310,9 @@ impl World {
                 continue;
             }
             node.store.stage(arrivals.clone()).unwrap();
+            if !(commit.sequence + index as u64).is_multiple_of(3) {
+                node.store.note_commit(commit, berth_types::Version(commit.sequence));
+            }
             let outcome = match node.store.check_link(commit, KEY, parent, head, &steps, || true) {
                 Verdict::Passed(link) => {
                     if node.store.link_checked(vec![link]).unwrap().is_empty() && !node.is_damaged {
@@ -336,6 +323,7 @@ impl World {
                 Verdict::Failed(Violation::Conflict) => Err("conflict"),
                 Verdict::Failed(Violation::Duplicate(_)) => Err("duplicate"),
                 Verdict::Held => panic!("it holds a head that nobody has made"),
+                Verdict::Abstains if self.is_all_known => panic!("{index} has forgotten a commit"),
                 Verdict::Incomplete | Verdict::Abstains => {
                     assert_ne!(index, SOUND, "a replica that has missed nothing cannot check a commit");
                     continue;
@@ -345,7 +333,16 @@ impl World {
         }
         // Otherwise it has lost its compare-and-swap, and gives up.
         if expected.is_ok() && self.random.random_bool(0.9) {
-            self.history.push(Version { head, rows: live, written, tombstones, markers });
+            let (number, is_unpinned) = (self.next_sequence, false);
+            self.history.push(Version {
+                number,
+                is_unpinned,
+                head,
+                rows: live,
+                written,
+                tombstones,
+                markers,
+            });
         }
     }
 
@@ -357,7 +354,7 @@ impl World {
         }
         store.install_seals(&votes).unwrap();
         store.compact(&votes).unwrap();
-        store.collect(heard, Instant::now());
+        store.collect(heard, Instant::now() + Duration::from_secs(4 * self.next_sequence));
         store.release_set_aside(votes.into_iter(), Instant::now() + Duration::from_secs(3600));
         store.reclaim().unwrap();
     }
@@ -365,7 +362,8 @@ impl World {
     /// From whichever peer has it, merged in that peer's own way.
     fn pull(&mut self, index: usize) {
         let (store, head) = (&self.nodes[index].store, self.newest().head);
-        let depth = if self.random.random_bool(0.8) { Depth::Watermark } else { Depth::Head };
+        let depth =
+            if self.is_all_known || self.random.random_bool(0.8) { Depth::Watermark } else { Depth::Head };
         for peer in [3 - index, SOUND].map(|peer| &self.nodes[peer].store) {
             let chain = peer.chain(KEY, head, depth).filter(|_| !store.lacking([(KEY, head)]).is_empty());
             let Some(shortfall) = chain.map(|chain| store.shortfall(KEY, chain, depth)) else { continue };
@@ -467,7 +465,8 @@ impl World {
     fn check(&mut self, index: usize) {
         let start = self.random.random_range(0..self.ids);
         let range = if self.random.random() { 0..self.ids } else { start..start + 1 + self.ids / 10 };
-        let older = self.history.sample(&mut self.random, 2);
+        let pinned = self.pinned();
+        let older = pinned.sample(&mut self.random, 2).map(|at| &self.history[*at]);
         for Version { head, rows, .. } in older.chain(self.history.last()) {
             let expected = rows.iter().filter(|row| range.contains(&row.0));
             match self.rows(index, *head, range.clone()) {
@@ -484,7 +483,8 @@ impl World {
     fn check_splits(&mut self) {
         let (of, range) =
             (self.random.random_range(2..5), self.random.random_range(0..self.ids) / 2..self.ids);
-        let Version { head, rows, .. } = self.history.choose(&mut self.random).unwrap();
+        let pin = *self.pinned().choose(&mut self.random).unwrap();
+        let Version { head, rows, .. } = &self.history[pin];
         let splits_on = |Node { store, .. }: &Node| {
             let contents = store.read_on_seal(KEY, *head, self.seals.manifest)?;
             let split = |index| Some(SkewSplit { partition: KEY.bucket, index, of });
@@ -503,7 +503,8 @@ impl World {
         let (any, faulty) = (self.random.random_range(0..3), self.random.random_range(1..3));
         match self.random.random_range(0..26) {
             0..=7 => self.commit(),
-            8 => drop(self.history.drain(..self.random.random_range(0..self.history.len()))),
+            8 => self.unpin(),
+            23 if self.has_long_pins => self.unpin(),
             9..=12 => {
                 if self.random.random_bool(0.7) {
                     self.nodes[any].heard = self.catalog();
@@ -546,7 +547,10 @@ impl World {
 }
 
 fn run(seed: u64, may_damage: bool) {
-    let mut world = World::new(seed);
+    run_world(World::new(seed), may_damage)
+}
+
+fn run_world(mut world: World, may_damage: bool) {
     (0..200).for_each(|_| world.step(may_damage));
     world.settle();
     // A seal that purges leaves no deleted row in any part.
@@ -572,5 +576,10 @@ proptest! {
     #[test]
     fn damage_and_empty_disks_bring_no_row_back(seed: u64) {
         run(seed, true);
+    }
+
+    #[test]
+    fn old_pins_are_read_and_checked_after_the_heads_between_have_gone(seed: u64, may_damage: bool) {
+        run_world(World { has_long_pins: true, is_all_known: !may_damage, ..World::new(seed) }, may_damage);
     }
 }

@@ -1,0 +1,118 @@
+//! Joins the [records](crate::written) of commits whose heads nobody reads, and keeps only their keys, each once.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, UInt32Array};
+use arrow::compute::{concat, take_arrays};
+use berth_types::{Effect, Error, Key, Operation, ReplicaKey, Result, SegmentId, hash};
+use bytes::Bytes;
+use rustc_hash::FxHashSet;
+
+use super::lookup::column_of;
+use super::merge::key_of;
+use crate::keys::{Keys, Probe};
+use crate::segment::{Shape, arrow_bytes};
+use crate::stored::Segment;
+use crate::written::Record;
+use crate::{Arrival, Purpose, Store, Vote};
+
+/// As Arrow. A merge takes no more segments once it holds this much, and keys of half this size are not merged again.
+const KEY_BYTES_MAX: u64 = 16 << 20;
+/// So few keys are always merged again.
+const FEW_ROWS: u64 = 1024;
+
+impl Store {
+    /// Says whether it joined or merged any.
+    pub(crate) fn join_records(&self, key: ReplicaKey, vote: &Vote) -> Result<bool> {
+        let mut has_joined = false;
+        for (mut record, mut is_new, segments) in self.runs(key, vote) {
+            let mut arrivals = Vec::new();
+            let merged = self.merge_keys(segments);
+            let merged = merged.inspect_err(|error| tracing::warn!(%error, "cannot compact {key}"));
+            if let Ok(Some((sources, bytes))) = merged {
+                let id =
+                    SegmentId::merged(sources.iter().copied().chain([SegmentId(hash::bytes(&bytes).into())]));
+                record.segments.retain(|id| !sources.contains(id));
+                record.segments.push(id);
+                arrivals.push(Arrival { key, id, commit: record.commit, bytes });
+                is_new = true;
+            }
+            if is_new {
+                self.add(Purpose::Replace, arrivals, vec![(key, record.to_link())])?;
+                has_joined = true;
+            }
+        }
+        Ok(has_joined)
+    }
+
+    /// For each run of commits within which no head is read: its record, whether that is new, and its segments.
+    fn runs(&self, key: ReplicaKey, vote: &Vote) -> Vec<(Record, bool, Vec<Arc<Segment>>)> {
+        let replicas = self.replicas.read();
+        let Some(replica) = replicas.get(&key) else { return Vec::new() };
+        let path = Vec::from_iter(replica.written.path(vote.head).take_while(|it| it.head != vote.watermark));
+        let runs = path
+            .chunk_by(|_, earlier| earlier.is_unread)
+            .filter(|run| run.len() > 1 || !run[0].is_of_one_commit());
+        let join = |run: &[&Record]| {
+            let ids = Vec::from_iter(run.iter().flat_map(|record| &record.segments).copied());
+            let segments = ids.iter().map(|id| replica.segment(*id).cloned()).collect::<Option<_>>()?;
+            let record = Record { parent: run.last()?.parent, segments: ids, ..run[0].clone() };
+            Some((record, run.len() > 1, segments))
+        };
+        runs.filter_map(join).collect()
+    }
+
+    /// One segment of keys in the place of some of these, if that is worth it. Older keys join once the newer are half
+    /// as many, so each is rewritten O(log n) times.
+    fn merge_keys(&self, mut segments: Vec<Arc<Segment>>) -> Result<Option<(FxHashSet<SegmentId>, Bytes)>> {
+        segments.retain(|it| !it.is_expiry() && (it.adds_rows() || it.arrow_bytes <= KEY_BYTES_MAX / 2));
+        segments.sort_by_key(|segment| (!segment.adds_rows(), segment.rows));
+        let mut kinds: Vec<(_, Vec<_>)> = Vec::new();
+        for segment in segments {
+            let Some(own) = key_of(&segment) else { continue };
+            match kinds.iter_mut().find(|(kind, _)| *kind == own) {
+                Some((_, alike)) => alike.push(segment),
+                None => kinds.push((own, vec![segment])),
+            }
+        }
+        for ((key, shape), alike) in kinds {
+            let mut rows = 0;
+            let joins = |segment: &&Arc<Segment>| {
+                let joins = rows == 0 || segment.adds_rows() || segment.rows <= FEW_ROWS.max(2 * rows);
+                rows += segment.rows;
+                joins
+            };
+            let lot = &alike[..alike.iter().take_while(joins).count()];
+            if lot.len() > 1 || lot[0].adds_rows() {
+                return self.distinct_keys(key, &shape, lot).map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Of as many of `lot` as fit, which it names.
+    fn distinct_keys(
+        &self,
+        key: Key,
+        shape: &Shape,
+        lot: &[Arc<Segment>],
+    ) -> Result<(FxHashSet<SegmentId>, Bytes)> {
+        let (mut sources, mut pieces, mut bytes) = (FxHashSet::default(), Vec::new(), 0);
+        for segment in lot {
+            let own = key.positions().map(|at| column_of(segment, at).expect("it has its own key"));
+            let columns = self.whole_columns(segment, &Vec::from_iter(own))?;
+            bytes += columns.iter().map(arrow_bytes).sum::<u64>();
+            sources.insert(segment.label.id);
+            pieces.push(columns);
+            if bytes >= KEY_BYTES_MAX && (segment.adds_rows() || sources.len() > 1) {
+                break;
+            }
+        }
+        let whole = |at: usize| concat(&Vec::from_iter(pieces.iter().map(|it| &*it[at] as &dyn Array)));
+        let columns = (0..shape.kinds.len()).map(whole).collect::<Result<Vec<ArrayRef>, _>>();
+        let columns = columns.map_err(Error::internal)?;
+        let distinct = UInt32Array::from(Probe::new(Keys::new(&key, columns.clone())?)?.distinct);
+        let columns = take_arrays(&columns, &distinct, None).map_err(Error::internal)?;
+        Ok((sources, shape.encode_sorted(&columns, Some(Effect { operation: Operation::Delete, key }))?))
+    }
+}
