@@ -344,6 +344,7 @@ Each of these was mended after a run had failed on it. The runs are counted abov
 
 - **A coordinator has a limit besides `memory`.** Large changes took one to 3,188 MiB, where the check allowed 1,216. `load-memory` was at its default of 3 GiB, which only `--help`
   mentioned. The check now adds that setting if it is given. At 256 MiB, the peak under five at once was 1,018 MiB.
+  That weakened the check. [Loads now fit within `memory`](bugs/loads_lay_outside_memory.md), and the bound is what it was.
 - **A kept result needs no replica.** Thirteen lookups that had been answered before got their right rows while all their bucket's replicas were away, where the check demanded `58000`.
   Lookups now switch the cache off, which also keeps a kept result from standing in for a refilled replica.
 - **A `MERGE` that races a rival's insert gets `23505`,** as documented. That is now allowed where the record shows the rival's commit, and nowhere else.

@@ -17,6 +17,7 @@ long errors, prepared INSERTs, idle cursors, one `jsonb`, and 800 comments.
 | Savepoints | Charged, with their copies of the settings. Their names and cursors' may have 1 KiB |
 | Comments | One that follows an edit of the same table is merged into it, unless a savepoint lies between |
 | Also charged now | A running query's plan, a transaction's first rows, described columns, Flight's dictionaries, HTTP's notices, and a connection's buffers over 8 KiB |
+| And | The copies that running a prepared statement makes, those of a large plan in messages and of a large batch as Arrow, an unread EXPLAIN, and a COPY's defaults and builders |
 
 **Test.** `faults/test_coordinator_memory.py`.
 
@@ -24,3 +25,4 @@ long errors, prepared INSERTs, idle cursors, one `jsonb`, and 800 comments.
 Kept plans have a sixteenth of `memory`, where they had 256 MiB. Arrow and binary batches have 8 MiB, as those of text do.
 
 **What is left.** A page's size is known only as its output's mean until it arrives. So one long row among many short ones is refused just after it has come, and not before.
+Charges are estimates: under floods of up to 9,000 connections, a coordinator of 512 MiB had 256 charged at most and peaked at 515, loads included.

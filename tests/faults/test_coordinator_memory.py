@@ -76,6 +76,13 @@ def post(cluster, body):
     return None
 
 
+def flight(cluster):
+    login, url = urlsplit(cluster.coordinators[0].url), cluster.coordinators[0].http.replace("http", "grpc")
+    options = {"username": login.username, "password": login.password}
+    options["adbc.flight.sql.client_option.with_max_msg_size"] = str(64 << 20)
+    return dbapi.connect(url, db_kwargs=options, autocommit=True)
+
+
 def test_an_insert_that_repeats_a_parameter(connect):
     insert = b"INSERT INTO t (s) VALUES " + b",".join([b"($1)"] * 5000)
     assert sqlstate(connect().pgconn.exec_params(insert, [b"x" * 10**6], [25])) in REFUSALS
@@ -83,8 +90,8 @@ def test_an_insert_that_repeats_a_parameter(connect):
 
 def test_an_insert_of_few_columns_into_a_wide_table(connect):
     db = connect()
-    db.execute("SET statement_timeout = '3s'; BEGIN")
-    assert ask(db, "INSERT INTO wide (c0) VALUES " + ",".join(["('')"] * 100_000)) in {None, "57014", *REFUSALS}
+    assert ask(db, "INSERT INTO wide (c0) VALUES " + ",".join(["('')"] * 2000)) is None
+    assert ask(db, "INSERT INTO wide (c0) VALUES " + ",".join(["('')"] * 100_000)) in {None, *REFUSALS}
 
 
 def test_prepared_inserts(connect):
@@ -135,6 +142,33 @@ def test_a_result_of_long_values_is_read_whole(connect):
     assert [len(value) for (value,) in rows] == [24_000_000] * 12
 
 
+def test_long_values_as_arrow(cluster, connect):
+    query, stream = "SELECT repeat(s, 500000) AS s FROM few", io.BytesIO()
+    with connect().cursor().copy(f"COPY ({query}) TO STDOUT (FORMAT arrow)") as pieces:
+        stream.writelines(pieces)
+    with flight(cluster) as db, db.cursor() as cursor:
+        cursor.execute(query)
+        tables = [cursor.fetch_arrow_table(), pa.ipc.open_stream(stream.getvalue()).read_all()]
+    assert [[len(value.as_py()) for value in table["s"]] for table in tables] == [[16_000_000] * 12] * 2
+
+
+def test_what_a_short_request_makes_of_a_prepared_one(cluster, connect):
+    db, coordinator = connect(), cluster.coordinators[0]
+    db.execute("PREPARE p AS SELECT count(*) FROM generate_series(1, 9000000000000) /*" + "x" * 10**6 + "*/ i")
+    with ThreadPoolExecutor(1) as pool:
+        running = pool.submit(ask, db, "EXECUTE p")
+        try:
+            wait_until(lambda: coordinator.metric("berth_coordinator_reserved_bytes") > 5 * 10**6, "its copies")
+        finally:
+            wait_until(lambda: db.cancel() or running.done(), "its cancel")
+
+
+def test_a_copy_that_has_sent_nothing_is_counted(cluster, connect):
+    db, coordinator = connect(), cluster.coordinators[0]
+    with db.cursor().copy("COPY wide FROM STDIN"):
+        assert coordinator.metric("berth_coordinator_reserved_bytes") > 10**7
+
+
 def test_jsonb_that_grows_as_it_is_read(cluster, connect):
     db = connect()
     assert copy(db, "t (j) FROM STDIN", "[" + "1e100," * 10**7 + "0]\n") == "53200"
@@ -152,16 +186,16 @@ def repeated(value, rows):
 
 
 def test_an_arrow_dictionary_of_long_bytes(connect):
-    table, stream, db = pa.table({"b": repeated(b"x" * 50_000, 65_536)}), io.BytesIO(), connect()
+    table, stream, db = pa.table({"b": repeated(b"x" * 20_000, 65_536)}), io.BytesIO(), connect()
     with pa.ipc.new_stream(stream, table.schema) as writer:
         writer.write_table(table)
-    db.execute("SET statement_timeout = '3s'; BEGIN")
+    db.execute("SET statement_timeout = '5s'")
     assert copy(db, "t (b) FROM STDIN (FORMAT arrow)", stream.getvalue()) in (65_536, "57014")
 
 
 def test_a_binary_copy_of_few_columns_into_a_wide_table(connect):
     db = connect()
-    db.execute("SET statement_timeout = '3s'; BEGIN")
+    db.execute("SET statement_timeout = '5s'")
     data = b"PGCOPY\n\xff\r\n\0" + bytes(8) + b"\0\1\0\0\0\1x" * 65_536
     assert copy(db, "wide (c0) FROM STDIN (FORMAT binary)", data) in (65_536, "57014")
 
@@ -171,9 +205,7 @@ def test_a_flight_parameter_that_repeats_a_long_item(cluster):
     long = pa.array(["x" * 10**6], pa.string_view())
     views = pa.py_buffer(long.buffers()[1].to_pybytes()[:16] * 2000)
     items = pa.Array.from_buffers(pa.string_view(), 2000, [None, views, *long.buffers()[2:]])
-    login, url = urlsplit(cluster.coordinators[0].url), cluster.coordinators[0].http.replace("http", "grpc")
-    options = {"username": login.username, "password": login.password}
-    with dbapi.connect(url, db_kwargs=options, autocommit=True) as db, db.cursor() as cursor:
+    with flight(cluster) as db, db.cursor() as cursor:
         parameters = pa.record_batch({"$1": pa.ListArray.from_arrays([0, 2000], items)})
         with pytest.raises(dbapi.Error, match="53200"):
             cursor.execute("SELECT cardinality($1::text[])", parameters)

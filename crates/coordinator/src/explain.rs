@@ -10,20 +10,20 @@ use berth_protocol::coordinators::{AttemptCause, AttemptRecord, AttemptState, Fr
 use berth_scheduler::placement::{Reason, Solution};
 use berth_scheduler::supervisor::{Preview, Supervisor};
 use berth_types::{
-    Fragment, FragmentId, Graph, OperatorStats, Output, PartialCounts, Purpose, Version, WorkerId,
+    Fragment, FragmentId, Graph, OperatorStats, Output, PartialCounts, Purpose, Result, Version, WorkerId,
 };
 use futures::{StreamExt, stream};
 
 use crate::plans::Planned;
 use crate::records::Live;
 use crate::workers::Workers;
-use crate::{Answer, Caller};
+use crate::{Answer, Caller, Quota};
 
 const ON_DEMAND: &str = "no instances, unless a join that reads its input turns out to have a hot key";
 const WORKERS_NAMED_MAX: usize = 12;
 const MERGED: &str = "1 instance, on the coordinator: it only merges, and its input is small";
 
-pub fn preview(planned: &Planned, workers: &mut Workers, caller: Option<&Caller>) -> Answer {
+pub fn preview(planned: &Planned, workers: &mut Workers, caller: Option<&Caller>) -> Vec<String> {
     let snapshot = workers.snapshot.clone();
     let sizes = planned.sizes(&snapshot, planned.costs.ns_per_row());
     let previews = berth_scheduler::supervisor::preview(&planned.graph, &sizes, workers);
@@ -45,7 +45,7 @@ pub fn preview(planned: &Planned, workers: &mut Workers, caller: Option<&Caller>
         lines.extend(operators(fragment));
     }
     lines.extend(notes(planned, &snapshot, caller));
-    answer(lines, snapshot.version)
+    lines
 }
 
 /// Without those on unused views that `caller` has no privilege on.
@@ -66,7 +66,7 @@ pub fn analysis(
     live: &Live,
     snapshot: &Snapshot,
     caller: Option<&Caller>,
-) -> Answer {
+) -> Vec<String> {
     let record = live.record();
     let mut lines = Vec::new();
     for (index, (fragment, noted)) in graph.fragments.iter().zip(&record.fragments).enumerate() {
@@ -95,7 +95,7 @@ pub fn analysis(
         time(record.queued_us),
         time(record.totals.cpu_us),
     ));
-    answer(lines, snapshot.version)
+    lines
 }
 
 pub fn fragments(graph: &Graph) -> Vec<FragmentRecord> {
@@ -238,12 +238,13 @@ fn time(microseconds: u64) -> String {
     format!("{:.1} ms", Duration::from_micros(microseconds).as_secs_f64() * 1000.0)
 }
 
-pub fn answer(lines: Vec<String>, version: Version) -> Answer {
+pub fn answer(lines: Vec<String>, version: Version, quota: &Quota) -> Result<Answer> {
+    let charge = quota.charge(lines.iter().map(String::len).sum())?;
     let schema = Arc::new(Schema::new(vec![Field::new("QUERY PLAN", DataType::Utf8, false)]));
     let batch = RecordBatch::try_new(schema.clone(), vec![Arc::new(StringArray::from(lines))])
         .expect("one text column");
-    Answer {
-        charge: None,
+    Ok(Answer {
+        charge: Some(charge),
         schema,
         batches: stream::iter([Ok(batch)]).boxed(),
         reading: Default::default(),
@@ -251,5 +252,5 @@ pub fn answer(lines: Vec<String>, version: Version) -> Answer {
         view: None,
         tables: Vec::new(),
         version,
-    }
+    })
 }

@@ -135,7 +135,8 @@ impl Coordinator {
             let (planned, snapshot) = (&admitted.execution.planned, &admitted.execution.workers.snapshot);
             if request.mode == Mode::Analyze {
                 let (graph, caller) = (admitted.execution.graph(), request.caller.as_ref());
-                return Ok((explain::analysis(planned, graph, &live, snapshot, caller), None));
+                let lines = explain::analysis(planned, graph, &live, snapshot, caller);
+                return Ok((explain::answer(lines, snapshot.version, &self.quota(&request.user))?, None));
             }
             if planned.names_tables() && planned.change.is_none() {
                 self.dashboards.count(request, planned.shape, live.record().totals.cpu_us);
@@ -278,10 +279,13 @@ impl Coordinator {
         }
         if *mode == Mode::Export {
             let json = self.plans.export(user, source, &settings.planner, snapshot.clone()).await?;
-            return Ok(explain::answer(vec![json], snapshot.version));
+            return explain::answer(vec![json], snapshot.version, &self.quota(user));
         }
         let planned = self.planned(request, snapshot.clone()).await?;
-        Ok(explain::preview(&planned, &mut self.workers(snapshot, settings), request.caller.as_ref()))
+        let version = snapshot.version;
+        let lines =
+            explain::preview(&planned, &mut self.workers(snapshot, settings), request.caller.as_ref());
+        explain::answer(lines, version, &self.quota(user))
     }
 
     async fn planned(&self, request: &Request, snapshot: Arc<Snapshot>) -> Result<Arc<Planned>> {

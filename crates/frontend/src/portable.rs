@@ -5,7 +5,8 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use berth_types::{Error, JSON, JSONB, Result};
+use berth_coordinator::{Charge, Quota};
+use berth_types::{Error, JSON, JSONB, Result, batch_bytes};
 
 pub fn portable_schema(schema: &Schema) -> SchemaRef {
     let fields =
@@ -21,6 +22,12 @@ fn portable_type(data_type: &DataType) -> DataType {
         DataType::List(item) => DataType::new_list(portable_type(item.data_type()), true),
         other => other.clone(),
     }
+}
+
+/// For the copies that it takes to send a batch as Arrow. A result's own charge covers those of the usual size.
+pub fn charge_copies(batch: &RecordBatch, quota: &Quota) -> Result<Charge> {
+    const USUAL_BYTES: usize = 2 << 20;
+    quota.charge(2 * batch_bytes(batch).saturating_sub(USUAL_BYTES))
 }
 
 pub fn portable(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {

@@ -89,7 +89,8 @@ impl Transaction {
 
     /// Of the rows that it keeps outside the loads' memory.
     pub fn kept_bytes(&self) -> usize {
-        self.first_bytes
+        // Rows that came one by one take more than they count, for the schema of each.
+        2 * self.first_bytes
     }
 
     /// The tables that it has added rows to, and not dropped since.

@@ -45,6 +45,7 @@ use crate::{Charge, Quota, explain};
 const TICK: Duration = Duration::from_millis(50);
 /// A smaller result is whole before its first row goes out, however many waves it takes.
 const FIRST_BYTES: usize = 64 << 10;
+const UNCHARGED_PROGRAM_BYTES: usize = 256 << 10;
 /// How long a worker may be silent before its attempt fails. It is hedged long before, unless the budget for
 /// hedges is spent.
 const TIMEOUT: Duration = Duration::from_millis(2500);
@@ -203,6 +204,9 @@ impl QueryExecution {
         let coordinator = self.workers.coordinator.clone();
         let reservation = coordinator.fleet.reserve(worker, task.cost_us, cause);
         let (job, input_sources) = self.job(&task, &program)?;
+        // Each message has a copy of its own, and there may be hundreds.
+        let program_bytes = if let Job::Fragment(encoded) = &job { encoded.len() } else { 0 };
+        let charge = self.quota.charge(program_bytes.saturating_sub(UNCHARGED_PROGRAM_BYTES))?;
         let graph = &self.planned.graph;
         let run = Run {
             query: self.live.id,
@@ -228,6 +232,7 @@ impl QueryExecution {
         let reply = reservation.peer.call(&run, self.timeout(TIMEOUT));
         let (peer, abort) = (reservation.peer.clone(), Abort { query: self.live.id, attempt });
         self.calls.push(Box::pin(async move {
+            let _charge = charge;
             match reply.await {
                 Ok(report) => (attempt, Ok(report)),
                 Err(cause) => (attempt, Err(Box::pin(Lost::examine(cause, peer, abort)).await)),

@@ -15,6 +15,7 @@ use arrow_flight::flight_service_server::FlightServiceServer;
 use arrow_flight::sql::server::{FlightSqlService, PeekableFlightDataStream};
 use arrow_flight::sql::*;
 use arrow_flight::*;
+use berth_coordinator::Quota;
 use berth_types::{Error, Result};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -23,7 +24,7 @@ use tonic::{Request, Response, Status, Streaming};
 
 use crate::Frontend;
 use crate::http::{REQUEST_BYTES_MAX, grpc_status as status};
-use crate::portable::{portable, portable_schema};
+use crate::portable::{charge_copies, portable, portable_schema};
 use crate::rows::Rows;
 use crate::session::Session;
 use crate::users::Login;
@@ -78,13 +79,15 @@ impl Flight {
     }
 }
 
-fn send(rows: Rows) -> Replies<FlightData> {
+fn send(rows: Rows, quota: Quota) -> Replies<FlightData> {
     let schema = portable_schema(&rows.schema);
     let encoder = FlightDataEncoderBuilder::new().with_schema(schema.clone());
     let batches =
-        stream::try_unfold((rows, schema), async |(mut rows, schema)| match rows.next(u64::MAX).await? {
-            Some(batch) => Ok(Some((portable(&batch, &schema)?, (rows, schema)))),
-            None => Ok(None),
+        stream::try_unfold((rows, schema, quota, None), async |(mut rows, schema, quota, last_charge)| {
+            drop(last_charge);
+            let Some(batch) = rows.next(u64::MAX).await? else { return Ok(None) };
+            let charge = charge_copies(&batch, &quota)?;
+            Ok(Some((portable(&batch, &schema)?, (rows, schema, quota, Some(charge)))))
         });
     encoder.build(batches.map_err(|error| status(error).into())).map_err(Status::from).boxed()
 }
@@ -135,8 +138,9 @@ impl FlightSqlService for Flight {
         request: Request<Ticket>,
     ) -> Reply<Replies<FlightData>> {
         let session = self.session(&request)?;
+        let quota = session.quota.clone();
         let rows = async { Handle::decode(&ticket.statement_handle)?.query(session).await };
-        Ok(Response::new(send(rows.await.map_err(status)?)))
+        Ok(Response::new(send(rows.await.map_err(status)?, quota)))
     }
 
     async fn do_put_statement_update(

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use berth_catalog::Label;
+use berth_coordinator::Charge;
 use berth_sql::values::Form;
-use berth_types::{Column, Error, Name, Result, Table};
+use berth_types::{Column, Constant, Error, Name, Result, Table};
 use tokio_util::sync::CancellationToken;
 
 use super::{Block, Session};
@@ -13,6 +14,8 @@ use crate::copy::{Decoder, Format, Load, Mode, Peak, Target, decoder};
 
 /// Clients send as little as a row at a time, which is not worth a trip to another thread.
 const GATHER_BYTES: usize = 1 << 20;
+/// Of the buffers that a column's builder starts with.
+const COLUMN_BYTES: usize = 8 << 10;
 
 pub struct CopyIn {
     table: Arc<Table>,
@@ -33,6 +36,8 @@ pub struct CopyIn {
     /// What the decoder has been given since its last batch, as when one record is very long.
     undecoded_bytes: usize,
     peak: Peak,
+    /// For its defaults, and what its decoder has before any row.
+    _setup: Charge,
 }
 
 impl Session {
@@ -51,6 +56,10 @@ impl Session {
         let target = Target::new(input.clone(), columns, self.settings.time_zone().clone(), peak.clone())?;
         let left_out: Vec<&Column> = target.left_out().map(|position| &input.columns[position]).collect();
         let defaults = self.defaults(&left_out, cancel).await?;
+        let values = defaults.iter().filter_map(|default| default.value.as_ref());
+        let values_bytes: usize =
+            values.map(|value| if let Constant::Text(text) = value { text.len() } else { 0 }).sum();
+        let _setup = self.quota.charge(values_bytes + COLUMN_BYTES * input.columns.len())?;
         let drawn = target.left_out().zip(&defaults).filter(|(_, default)| default.is_volatile);
         let drawn = drawn.map(|(position, _)| (position, input.columns[position].clone())).collect();
         let target = target.with_defaults(defaults.into_iter().map(|default| default.value).collect())?;
@@ -78,6 +87,7 @@ impl Session {
             rows: 0,
             undecoded_bytes: 0,
             peak,
+            _setup,
         })
     }
 }

@@ -33,8 +33,9 @@ impl Session {
         let texts = columns.iter().map(|column| text_of(column).to_owned()).collect();
         let volatile =
             self.frontend.coordinator.check_standalone(&self.login.name, texts, "a DEFAULT").await?;
-        let row = self.draw_defaults(columns, 1, cancel).await?.next(u64::MAX).await?;
-        let row = row.ok_or_else(|| Error::internal("a default has no value"))?;
+        // Kept, for its charge.
+        let mut rows = self.draw_defaults(columns, 1, cancel).await?;
+        let row = rows.next(u64::MAX).await?.ok_or_else(|| Error::internal("a default has no value"))?;
         let computed = |((values, column), is_volatile): ((_, &&Column), _)| {
             let stored = convert(
                 values,

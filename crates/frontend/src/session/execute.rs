@@ -8,6 +8,7 @@ use berth_sql::values::{pg_type, sql_name};
 use berth_types::{Code, Result};
 
 use super::{Outcome, Session, done};
+use crate::COPIES_OF_A_REQUEST;
 use crate::sql::{self, Statement};
 
 const KEPT_MAX: usize = 1000;
@@ -48,7 +49,8 @@ impl Session {
         self.prepared.len() < before
     }
 
-    pub(super) async fn to_execute(&self, name: &str, arguments: &[String]) -> Result<Statement> {
+    /// With a charge as for a request of its length.
+    pub(super) async fn to_execute(&self, name: &str, arguments: &[String]) -> Result<(Statement, Charge)> {
         let missing =
             || Code::UndefinedStatement.error(format!("prepared statement \"{name}\" does not exist"));
         let kept @ Kept { types, sql, .. } = self.prepared.get(name).ok_or_else(missing)?;
@@ -70,7 +72,10 @@ impl Session {
         let is_open = |at: usize| at >= types.len() && !is_quoted(&arguments[at]);
         let inferred = if (0..arguments.len()).any(is_open) { self.inferred(kept).await? } else { &[] };
         let kind = |at: usize| types.get(at).or_else(|| inferred.get(at)?.as_ref().filter(|_| is_open(at)));
-        sql::parse_off_thread(&filled(sql, |at| (arguments[at].clone(), kind(at)))?).await
+        let filled = filled(sql, |at| (arguments[at].clone(), kind(at)))?;
+        let mut charge = self.quota.charge(COPIES_OF_A_REQUEST * filled.len())?;
+        let statement = sql::parse_off_thread(&filled).await?;
+        charge.grow(statement.cells_bytes()).map(|()| (statement, charge))
     }
 
     /// None for a numeric, which keeps the digits that it is given.

@@ -158,6 +158,8 @@ impl Session {
         interrupt: &Interrupt,
     ) -> Result<Outcome> {
         self.transaction.seen.clear();
+        let _cells =
+            (statement.cells_bytes() > 0).then(|| self.quota.charge(statement.cells_bytes())).transpose()?;
         if !matches!(statement, Statement::Control(_)) {
             self.refresh_login(statement.operation().is_some() || matches!(statement, Statement::Access(_)))
                 .await?;
@@ -247,7 +249,7 @@ impl Session {
             Statement::Idle(tag) => done(tag),
             Statement::Prepare { name, types, sql } => self.prepare(name, types, sql)?,
             Statement::Execute { name, arguments } => {
-                let statement = self.to_execute(name, arguments).await?;
+                let (statement, _charge) = self.to_execute(name, arguments).await?;
                 Box::pin(self.dispatch(&statement, &[], interrupt)).await?
             }
             Statement::Deallocate(name) => done(if name.is_some() { "DEALLOCATE" } else { "DEALLOCATE ALL" }),
@@ -287,7 +289,7 @@ impl Session {
                 Some(self.describe(sql, query.reads).await?.schema)
             }
             Statement::Execute { name, arguments } => {
-                let statement = self.to_execute(name, arguments).await?;
+                let (statement, _charge) = self.to_execute(name, arguments).await?;
                 Box::pin(self.columns(&statement, statement.query().map_or("", |query| &query.text))).await?
             }
             Statement::Show(name) => Some(self.show(name)?.schema()),

@@ -31,7 +31,6 @@ impl Session {
         insert: &PlainInsert,
         parameters: &[ScalarValue],
     ) -> Result<Option<Outcome>> {
-        let mut charge = self.quota.charge(insert.bytes())?;
         let table = match &self.transaction.batch_table {
             Some((name, table)) if *name == insert.table => table.clone(),
             _ => self.table_to_fill(&insert.table, Privileges::INSERT).await?,
@@ -40,7 +39,7 @@ impl Session {
         if bytes > ROWS_BYTES_MAX {
             return Ok(None);
         }
-        charge.grow(bytes)?;
+        let _charge = self.quota.charge(bytes)?;
         let Some(rows) = rows_of(insert, &table, parameters, self.settings.time_zone()) else {
             return Ok(None);
         };

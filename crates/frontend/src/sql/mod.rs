@@ -255,6 +255,14 @@ impl Statement {
         )
     }
 
+    /// What it takes as a plain INSERT, which is many times its text.
+    pub fn cells_bytes(&self) -> usize {
+        match self {
+            Statement::Change(Change { plain: Some(insert), .. }) => insert.bytes(),
+            _ => 0,
+        }
+    }
+
     /// The memory that it takes, roughly, if it was parsed from `text`.
     pub fn bytes(&self, text: &str) -> usize {
         /// Outside a query, each word may have become a name or a column of its own.

@@ -1,10 +1,12 @@
 //! The messages of COPY, to the client and from it.
 
 use std::pin::pin;
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use arrow::ipc::writer::StreamWriter;
+use berth_coordinator::Charge;
 use berth_sql::values::Encoder;
 use berth_types::{Code, Error, Result, batch_bytes};
 use futures::{TryStreamExt, stream};
@@ -12,13 +14,14 @@ use pgwire::messages::PgWireFrontendMessage as Received;
 use pgwire::messages::copy::{
     CopyDone, CopyInResponse, CopyOutResponse, MESSAGE_TYPE_BYTE_COPY_DATA as COPY_DATA,
 };
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Connection;
 use super::results::{Formats, column_count, format_code};
 use crate::copy::{DelimitedWriter, Format, binary};
 use crate::interrupt::Interrupt;
-use crate::portable::{portable, portable_schema};
+use crate::portable::{charge_copies, portable, portable_schema};
 use crate::postgres::wire::close_frame;
 use crate::rows::Rows;
 use crate::session::CopyIn;
@@ -68,17 +71,28 @@ impl Connection {
         let schema = portable_schema(&rows.schema);
         let mut writer = StreamWriter::try_new(Vec::new(), &schema).map_err(Error::internal)?;
         self.wire.send_with(COPY_DATA, |out| out.append(writer.get_mut()))?;
-        let batches = stream::try_unfold(rows, async |mut rows| {
-            Ok(rows.next(u64::MAX).await?.map(|batch| (batch, rows)))
+        let start = (rows, self.session.quota.clone(), Arc::new(Semaphore::new(BATCHES_AT_ONCE)));
+        let batches = stream::try_unfold(start, async |(mut rows, quota, turns)| {
+            let mut turn = turns.clone().acquire_owned().await.map_err(Error::internal)?;
+            let Some(batch) = rows.next(u64::MAX).await? else { return Ok(None) };
+            let charge = charge_copies(&batch, &quota)?;
+            // One that needs a charge of its own is sent before the next is taken.
+            if charge.bytes() > 0 {
+                let others = turns.clone().acquire_many_owned(BATCHES_AT_ONCE as u32 - 1);
+                turn.merge(others.await.map_err(Error::internal)?);
+            }
+            Ok(Some(((batch, charge, turn), (rows, quota, turns))))
         });
-        let encode = |batch: RecordBatch| {
+        let encode = |(batch, charge, turn): (RecordBatch, Charge, OwnedSemaphorePermit)| {
             let schema = schema.clone();
-            let encoding =
-                tokio::spawn(async move { Ok((arrow_message(&batch, &schema)?, batch.num_rows() as u64)) });
+            let encoding = tokio::spawn(async move {
+                Ok((arrow_message(&batch, &schema)?, batch.num_rows() as u64, charge, turn))
+            });
             async move { AbortOnDropHandle::new(encoding).await.map_err(Error::internal)? }
         };
         let (mut messages, mut sent) = (pin!(batches.map_ok(encode).try_buffered(BATCHES_AT_ONCE)), 0);
-        while let Some((message, rows)) = self.wire.watch(messages.try_next()).await? {
+        while let Some((message, rows, charge, _turn)) = self.wire.watch(messages.try_next()).await? {
+            drop(charge);
             sent += rows;
             self.wire.send_framed(message)?;
             self.flush().await?;

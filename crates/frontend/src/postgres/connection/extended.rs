@@ -16,6 +16,7 @@ use pgwire::messages::response::EmptyQueryResponse;
 
 use super::results::{Formats, row_tag};
 use super::{Connection, Started};
+use crate::COPIES_OF_A_REQUEST;
 use crate::interrupt::Interrupt;
 use crate::introspection::may_have_effects;
 use crate::postgres::statements::NamedStatement;
@@ -104,6 +105,7 @@ impl Connection {
         let named = self.statements.get(&bind.statement_name.unwrap_or_default())?;
         let prepared = &named.prepared;
         self.check_allowed(prepared)?;
+        self.make_room_for(prepared)?;
         self.registration.begins(&prepared.excerpt);
         let interrupt = self.interrupt();
         let types = self.wire.watch(interrupt.guard(prepared.parameter_types(&self.session))).await?;
@@ -155,6 +157,7 @@ impl Connection {
         let named = self.statements.get(name)?;
         let prepared = &named.prepared;
         self.check_allowed(prepared)?;
+        self.make_room_for(prepared)?;
         let interrupt = self.interrupt();
         let types = self.wire.watch(interrupt.guard(prepared.parameter_types(&self.session))).await?;
         let columns = self.wire.watch(interrupt.guard(prepared.columns(&self.session))).await?;
@@ -169,6 +172,7 @@ impl Connection {
             return self.send_columns(&schema, &Formats::default());
         }
         let mut portal = self.portals.take(&name)?;
+        self.make_room_for(&portal.named.prepared)?;
         let interrupt = self.interrupt();
         if let (State::Bound(parameters), Some(statement @ Statement::Query(query))) =
             (&portal.state, &portal.named.prepared.statement)
@@ -208,6 +212,9 @@ impl Connection {
         };
         if self.session.block() == Block::Failed {
             self.session.check_allowed(statement)?;
+        }
+        if let State::Bound(_) = state {
+            self.make_room_for(&named.prepared)?;
         }
         self.note_fetch(statement);
         let ends_request = self.session.may_commit_early(statement) && self.wire.next_is_sync().await?;
@@ -251,6 +258,12 @@ impl Connection {
         }
         self.wire.send(CloseComplete::new());
         Ok(())
+    }
+
+    /// To run or describe a prepared statement copies its text, as if it had just been sent.
+    fn make_room_for(&mut self, prepared: &Prepared) -> Result<()> {
+        let query = prepared.statement.as_ref().and_then(Statement::query);
+        self.wire.make_room((COPIES_OF_A_REQUEST - 1) * query.map_or(0, |query| query.text.len()))
     }
 
     fn check_allowed(&self, prepared: &Prepared) -> Result<()> {

@@ -23,6 +23,8 @@ const PIECE_ROWS: u64 = 2048;
 /// Together these bound the rows that are being printed, within what the result is charged. Wider ones go one by one.
 const PIECE_BYTES_MAX: usize = 1 << 20;
 const PIECES_AT_ONCE: usize = 6;
+/// Even a NULL has its length.
+const FIELD_BYTES: usize = 4;
 
 type Encoding = AbortOnDropHandle<Result<Vec<u8>>>;
 
@@ -134,7 +136,8 @@ impl Connection {
             let (columns, count) =
                 (encoders(&batch, formats, self.session.settings.time_zone())?, batch.num_rows());
             sent += count as u64;
-            if sent > PIECE_ROWS && batch_bytes(&batch) <= PIECE_BYTES_MAX {
+            let bytes = batch_bytes(&batch) + FIELD_BYTES * count * columns.len();
+            if sent > PIECE_ROWS && bytes <= PIECE_BYTES_MAX {
                 let mut body = body.clone();
                 encoding.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
                     let mut messages = Vec::new();
@@ -147,6 +150,7 @@ impl Connection {
             while !encoding.is_empty() {
                 self.send_first(&mut encoding, interrupt).await?;
             }
+            self.wire.make_room(bytes / count)?;
             for row in 0..count {
                 self.wire.send_with(kind, |out| body(&columns, row, out))?;
                 if self.wire.is_full() {
