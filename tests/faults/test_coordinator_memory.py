@@ -116,9 +116,11 @@ def test_long_names(connect, statement):
 def test_savepoints_and_first_rows_of_open_transactions_are_counted(cluster, connect):
     db, coordinator = connect(), cluster.coordinators[0]
     db.execute(f"BEGIN; SET application_name = '{'x' * 1000}';" + "SAVEPOINT s;" * 1000)
-    assert coordinator.metric("berth_coordinator_reserved_bytes") > 1_000_000
+    assert (before := coordinator.metric("berth_coordinator_reserved_bytes")) > 1_000_000
     db.execute(f"INSERT INTO t (s) VALUES ('{'x' * 900_000}')")
-    wait_until(lambda: 1_900_000 < coordinator.metric("berth_coordinator_reserved_bytes") < 4_000_000, "both")
+    # Once this is answered, the long request is no longer charged.
+    db.execute("SET application_name = ''")
+    assert coordinator.metric("berth_coordinator_reserved_bytes") > before + 800_000
 
 
 def test_long_errors(connect):

@@ -31,11 +31,14 @@ def test_a_long_default_is_not_copied_for_each_row(start_cluster):
         db.execute(f"CREATE TABLE loaded (id INTEGER, {column}) WITH (buckets = 1)")
         db.execute("CREATE TABLE altered WITH (buckets = 1) AS SELECT generate_series(1, 30000) AS id")
         db.execute(f"ALTER TABLE altered ADD {column}")
-        with memory_limit(cluster.nodes, 256 + 64 + ROOM_MIB) as killed:
+        with (
+            memory_limit(cluster.workers, 256 + 64 + ROOM_MIB) as killed,
+            memory_limit(cluster.coordinators, 256 + ROOM_MIB) as killed_coordinators,
+        ):
             copy(db, "loaded (id) FROM STDIN", range(30_000))
             for table in "altered", "loaded":
                 assert db.execute(f"SELECT sum(length(s)) FROM {table}").fetchone() == (3 * 10**9,)
-        assert not killed
+        assert not killed and not killed_coordinators
 
 
 def test_a_seal_of_long_values_stays_within_the_limits(start_cluster):

@@ -78,7 +78,12 @@ impl Connection {
         let mut result = self.ready().await;
         let terminated = self.registration.terminated().clone();
         while !self.wire.broken {
-            let received = terminated.run_until_cancelled(self.receive(stopping)).await;
+            // A statement that has come by the time that this task runs must not outrun the termination.
+            let received = tokio::select! {
+                biased;
+                () = terminated.cancelled() => None,
+                received = self.receive(stopping) => Some(received),
+            };
             result = match received.unwrap_or_else(|| self.receive_when_terminated()) {
                 Ok(Received::Terminate(_)) => return,
                 // Boxed, so that an idle connection does not hold a running statement's memory.
