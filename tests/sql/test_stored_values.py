@@ -221,3 +221,9 @@ def test_a_tiny_quotient_comes_late_in_a_large_result(db):
 def test_a_plain_numeric_shows_the_places_that_were_written(db):
     db.execute("CREATE TEMP TABLE tariff (v NUMERIC); INSERT INTO tariff VALUES (2.50)")
     expect((found := ask(db, "SELECT v::text FROM tariff")) == [("2.50",)], found)
+
+
+@known_bug("a product is rounded to its type's last place, even to zero")
+def test_a_tiny_product_is_not_zero(db):
+    db.execute("CREATE TEMP TABLE motes (wide DECIMAL(38, 18), plain NUMERIC); INSERT INTO motes VALUES (1e-12, 1e-20)")
+    expect((found := ask(db, "SELECT wide * wide > 0, plain * plain > 0 FROM motes")) == [(True, True)], found)
