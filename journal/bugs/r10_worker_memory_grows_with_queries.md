@@ -27,7 +27,7 @@ at once, where no frame could carry it and it was tried twelve times. Large spil
 | 20 `count(DISTINCT ...)` of values of 29 MB | 728 | 405 |
 | 20 sorts of them | 762 | 416 |
 
-In `hostile` (seed 517) and `hostile_writer` (610), workers held 765 MiB at most of the 1,024 allowed.
+In `hostile` (seed 517) and `hostile_writer` (610), workers held 769 MiB at most of the 1,024 allowed.
 
 **Cost.** `Fetch` and `Page` have one more field each; they never pass between builds. A page that is larger than its reader expected is made twice and takes another round trip.
 To read and send on a value takes three times its size of `memory`, so a small worker now refuses some that it used to overshoot for. Queries over long values take turns.

@@ -19,6 +19,8 @@ def cluster(tmp_path_factory):
         with cluster.connect() as db:
             short = "SELECT i, 'x' AS s, md5(i::text) AS body FROM generate_series(1, 2000) i"
             db.execute(f"CREATE TABLE short WITH (buckets = 1) AS {short}")
+            many = "SELECT i, md5(i::text) AS body FROM generate_series(1, 400000) i"
+            db.execute(f"CREATE TABLE many WITH (buckets = 16) AS {many}")
             db.execute("CREATE TABLE long (id INTEGER, s TEXT) WITH (buckets = 16)")
             for id in range(8):
                 with db.cursor().copy("COPY long FROM STDIN") as rows:
@@ -63,18 +65,18 @@ def test_large_plans(cluster):
     assert set(at_once(cluster, 40, endless, timeout="15s")) <= {"53000", "57014"}
 
 
-MADE = "(SELECT repeat(max(body), 900000) AS long FROM short) l"
+MADE = "(SELECT repeat(max(body), 900000) AS long FROM many) l"
 ENDLESS = {
     "unnested": "SELECT count(*) FROM (SELECT long, unnest(range(0, 100000)) AS n FROM"
     " (SELECT repeat(body, 900000) AS long FROM short WHERE i = 1 OFFSET 0) l) u WHERE strpos(long, 'y' || n) > 0",
-    "distinct": f"SELECT count(DISTINCT long || i) FROM short, {MADE}",
-    "sorted": f"SELECT long, i FROM short, {MADE} ORDER BY body",
+    "distinct": f"SELECT count(DISTINCT long || i) FROM many, {MADE}",
+    "sorted": f"SELECT long, i FROM many, {MADE} ORDER BY body LIMIT 5000",
 }
 
 
 @pytest.mark.parametrize("case", ENDLESS)
 def test_long_values_that_queries_make(cluster, case):
-    assert set(at_once(cluster, 60, ENDLESS[case], timeout="5s")) <= {"53000", "53100", "53200", "57014"}
+    assert set(at_once(cluster, 30, ENDLESS[case], timeout="8s")) <= {"53000", "53100", "53200", "57014"}
 
 
 def test_results_of_long_rows(cluster):
