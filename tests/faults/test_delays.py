@@ -1,13 +1,16 @@
 """One fault at a time, or none, may delay a statement. It does not fail it, or keep it waiting for long."""
 
 import base64
+import contextlib
 import http.client
 import json
 import os
+import select
 import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 from urllib.parse import urlsplit
 
 import psycopg
@@ -174,6 +177,48 @@ def test_a_coordinator_that_stops_finishes_its_replies(start_cluster):
     assert len(json.load(reply)["results"][0]["rows"]) == rows
     wait_until(lambda: "stopped" in coordinator.log.read_text(), "the stop")
     assert "work unfinished" not in coordinator.log.read_text()
+
+
+def read_by_flight(coordinator, sql, begun):
+    def field(tag, value):
+        return bytes([tag, len(value)]) + value
+
+    kind = b"type.googleapis.com/arrow.flight.protocol.sql.CommandStatementQuery"
+    command = flight.FlightDescriptor.for_command(field(10, kind) + field(18, field(10, sql)))
+    login, address = urlsplit(coordinator.url), urlsplit(coordinator.http).netloc
+    with flight.connect(f"grpc://{address}", generic_options=[("grpc.enable_http_proxy", 0)]) as client:
+        options = flight.FlightCallOptions(headers=[client.authenticate_basic_token(login.username, login.password)])
+        batches = client.do_get(client.get_flight_info(command, options).endpoints[0].ticket, options)
+        begun()
+        return sum(chunk.data.num_rows for chunk in batches)
+
+
+def read_while_pipelining(coordinator, sql, begun):
+    with contextlib.closing(coordinator.connect()) as db:
+        wire = db.pgconn
+        wire.enter_pipeline_mode()
+        wire.send_query_params(sql, None)
+        wire.pipeline_sync()
+        select.select([wire.socket], [], [])
+        begun()
+        while wire.is_busy():
+            wire.send_query_params(b"SELECT 1", None)
+            wire.pipeline_sync()
+            select.select([wire.socket], [], [])
+            wire.consume_input()
+        return wire.get_result().ntuples
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("read", [read_by_flight, read_while_pipelining])
+def test_a_coordinator_that_stops_finishes_its_replies_over_a_slow_link(tmp_path, read):
+    with machines.own_network(), Cluster(tmp_path / "cluster", workers=1) as cluster:
+        coordinator, rows = cluster.coordinators[0], 50_000
+        cluster.sql(f"CREATE TABLE t AS SELECT n, repeat('x', 80) || n AS note FROM generate_series(1, {rows}) n")
+        machines.throttle(coordinator, [SimpleNamespace(host="127.0.0.1")], "20mbit")
+        assert read(coordinator, b"TABLE t", lambda: os.kill(coordinator.pid, signal.SIGTERM)) == rows
+        wait_until(lambda: "stopped" in coordinator.log.read_text(), "the stop")
+        assert "work unfinished" not in coordinator.log.read_text()
 
 
 def commit_after_restarts(cluster, count):

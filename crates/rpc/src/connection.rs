@@ -232,8 +232,9 @@ impl Connection {
     }
 }
 
+/// What has been written to a TCP socket, and its peer's kernel has yet to take.
 #[expect(unsafe_code)]
-fn unacknowledged_bytes(socket: RawFd) -> Option<libc::c_int> {
+pub fn unacknowledged_bytes(socket: RawFd) -> Option<libc::c_int> {
     let mut bytes: libc::c_int = 0;
     // SAFETY: this request writes one int, and changes nothing.
     (unsafe { libc::ioctl(socket, libc::TIOCOUTQ, &raw mut bytes) } == 0).then_some(bytes)

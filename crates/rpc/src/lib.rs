@@ -21,6 +21,7 @@ use serde::de::DeserializeOwned;
 
 pub use backlog::{Backlog, Unsent};
 pub use client::{Network, Peer};
+pub use connection::unacknowledged_bytes;
 pub use frame::{FRAME_BYTES_MAX, Traffic};
 pub use identity::{AnyError, Derived, Identity, Renewable};
 pub use server::{Router, Server};

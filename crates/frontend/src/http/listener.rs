@@ -20,7 +20,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
-use crate::socket::{GREETING_TIMEOUT, Socket, accept, is_on_this_machine};
+use crate::socket::{GREETING_TIMEOUT, Loan, Socket, accept, is_on_this_machine, lend};
 use crate::users::Login;
 use crate::{Frontend, audit};
 
@@ -103,7 +103,7 @@ impl Frontend {
     ) {
         let pending = Arc::new(pending);
         let serving = async {
-            if let Ok(Ok((socket, is_exposed))) = timeout(GREETING_TIMEOUT, self.open(socket, address)).await
+            if let Ok(Ok((socket, loan, is_exposed))) = timeout(GREETING_TIMEOUT, self.open(socket, address)).await
             {
                 let client = Arc::new(Client {
                     is_exposed,
@@ -120,17 +120,21 @@ impl Frontend {
                     client.awaited_by_drain.lock().is_some()
                 };
                 serve(socket, routes.layer(Extension(client.clone())), must_close).await;
+                if self.stopping.is_cancelled() && client.awaited_by_drain.lock().is_some() {
+                    loan.linger().await;
+                }
             }
         };
         pending.unless_evicted(serving).await;
     }
 
-    async fn open(&self, socket: TcpStream, client: IpAddr) -> std::io::Result<(Box<dyn Socket>, bool)> {
+    async fn open(&self, socket: TcpStream, client: IpAddr) -> std::io::Result<(Box<dyn Socket>, Loan, bool)> {
         let mut first = [0];
         socket.peek(&mut first).await?;
+        let (socket, loan) = lend(socket);
         Ok(match &self.http_tls {
-            Some(tls) if first == [TLS_HANDSHAKE] => (Box::new(tls.get().accept(socket).await?), false),
-            tls => (Box::new(socket), tls.is_some() && !is_on_this_machine(client)),
+            Some(tls) if first == [TLS_HANDSHAKE] => (Box::new(tls.get().accept(socket).await?), loan, false),
+            tls => (Box::new(socket), loan, tls.is_some() && !is_on_this_machine(client)),
         })
     }
 }

@@ -13,7 +13,7 @@ use berth_rpc::{Pending, Unauthenticated};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::Frontend;
-use crate::socket::accept;
+use crate::socket::{accept, lend};
 
 pub use startup::Security;
 
@@ -33,10 +33,14 @@ impl Frontend {
         pending: Pending,
     ) {
         let stopping = self.stopping.child_token();
+        let (socket, loan) = lend(socket);
         let greeting = Box::pin(startup::greet(self, Box::new(socket), client));
         if let Some(connection) = pending.unless_evicted(greeting).await.flatten() {
             drop(pending);
             connection.serve(&stopping).await;
+            if stopping.is_cancelled() {
+                loan.linger().await;
+            }
         }
     }
 }
