@@ -154,35 +154,50 @@ impl Catalog {
 
     /// A version with every change that was appended before the call. Concurrent callers share one read.
     pub async fn sync(&self) -> Result<Arc<Snapshot>> {
-        self.confirmed().await?;
-        if !self.is_embedded() {
-            let (reader, outcome) = oneshot::channel();
-            let mut read = std::pin::pin!(async {
-                self.readers.send(reader).await.map_err(Error::internal)?;
-                outcome.await.map_err(Error::internal)?
-            });
-            let began = Instant::now();
-            let mut ended = timeout(READ_WAIT_MAX, &mut read).await;
-            if ended.is_err() && *self.shared.last_failed.lock() < began {
-                ended = timeout(SLOW_READ_WAIT_MAX, read).await;
+        loop {
+            self.confirmed().await?;
+            if !self.is_embedded() {
+                self.read().await?;
             }
-            let late = "the catalog is out of reach; a majority of etcd's members must be running";
-            ended.map_err(|_| Code::Unavailable.error(late))??;
+            // That very read may have met a new era.
+            let snapshot = self.cached();
+            if self.is_settled(&snapshot) {
+                return Ok(snapshot);
+            }
         }
-        Ok(self.cached())
+    }
+
+    async fn read(&self) -> Result<()> {
+        let (reader, outcome) = oneshot::channel();
+        let mut read = std::pin::pin!(async {
+            self.readers.send(reader).await.map_err(Error::internal)?;
+            outcome.await.map_err(Error::internal)?
+        });
+        let began = Instant::now();
+        let mut ended = timeout(READ_WAIT_MAX, &mut read).await;
+        if ended.is_err() && *self.shared.last_failed.lock() < began {
+            ended = timeout(SLOW_READ_WAIT_MAX, read).await;
+        }
+        let late = "the catalog is out of reach; a majority of etcd's members must be running";
+        ended.map_err(|_| Code::Unavailable.error(late))?
     }
 
     /// The cached version if it was read from the store a moment ago, and otherwise [`Catalog::sync`].
     pub async fn recent(&self) -> Result<Arc<Snapshot>> {
         let is_recent = self.shared.last_renewal_began.lock().elapsed() < RECENT_FOR;
-        if is_recent { Ok(self.cached()) } else { self.sync().await }
+        let cached = self.cached();
+        if is_recent && self.is_settled(&cached) { Ok(cached) } else { self.sync().await }
     }
 
     /// Like [`Catalog::sync`], and the watermark stays at or below it for as long as it is held.
     pub async fn pin(&self) -> Result<Pinned> {
-        self.sync().await?;
-        let (snapshot, guard) = self.shared.pins.take(&self.shared.log);
-        Ok(Pinned { snapshot, guard: Arc::new(guard) })
+        loop {
+            self.sync().await?;
+            let (snapshot, guard) = self.shared.pins.take(&self.shared.log);
+            if self.is_settled(&snapshot) {
+                return Ok(Pinned { snapshot, guard: Arc::new(guard) });
+            }
+        }
     }
 
     /// The same version, with the drafts that were made since. A transaction that reads an old version still sees the
@@ -300,11 +315,17 @@ impl Catalog {
         self.shared.log.store.reclaim().await
     }
 
+    fn is_settled(&self, snapshot: &Snapshot) -> bool {
+        snapshot.is_era_settled(&self.shared.sessions.load())
+    }
+
     async fn confirmed(&self) -> Result<()> {
         let began = Instant::now();
-        while let Err(error) = self.shared.check_era_is_settled() {
+        while !self.is_settled(&self.cached()) {
             if began.elapsed() >= ERA_WAIT_MAX {
-                return Err(error);
+                return Err(Code::Unavailable.error(
+                    "etcd has given up its last changes, and another coordinator may still have them; try again in a moment",
+                ));
             }
             sleep(RENEW_EVERY / 5).await;
         }
@@ -329,10 +350,6 @@ impl Trust {
 }
 
 impl Shared {
-    fn check_era_is_settled(&self) -> Result<()> {
-        self.log.cached().check_era_is_settled(&self.sessions.load())
-    }
-
     /// Each read answers those who asked before it began.
     async fn serve_readers(self: Arc<Self>, mut queue: mpsc::Receiver<oneshot::Sender<Result<()>>>) {
         let mut readers = Vec::new();

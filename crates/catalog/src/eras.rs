@@ -11,9 +11,8 @@
 
 use std::sync::Arc;
 
-use berth_types::{Code, Result, Version};
+use berth_types::Version;
 
-use crate::sessions::Session;
 use crate::{Change, SessionList, Snapshot};
 
 /// Thirty years at a thousand a second.
@@ -41,16 +40,14 @@ impl Snapshot {
         self.era_follows.is_some() && self.version.0 % VERSIONS_PER_ERA == 1
     }
 
-    /// Fails while some coordinator may yet bring back changes that this era has given up.
-    pub(crate) fn check_era_is_settled(&self, sessions: &SessionList) -> Result<()> {
-        let Some(kept) = self.era_follows.filter(|_| self.begins_era()) else { return Ok(()) };
-        let has_met_it = |session: &Session| is_of_later_era(session.newest(), kept);
-        if is_of_later_era(sessions.version, kept) && sessions.all().all(|it| has_met_it(&it.session)) {
-            return Ok(());
-        }
-        Err(Code::Unavailable.error(
-            "etcd has given up its last changes, and another coordinator may still have them; try again in a moment",
-        ))
+    /// False while some coordinator may yet bring back changes that this era has given up.
+    pub(crate) fn is_era_settled(&self, sessions: &SessionList) -> bool {
+        let Some(kept) = self.era_follows.filter(|_| self.has_only_skipped()) else { return true };
+        // A reader passes the era's checkpoint before it has decided whether to begin one more.
+        let is_met = |at: Version| is_of_later_era(at, kept) && !at.0.is_multiple_of(VERSIONS_PER_ERA);
+        is_met(self.version)
+            && is_met(sessions.version)
+            && sessions.all().all(|it| is_met(it.session.newest()))
     }
 
     /// Whether this has changes that the era of `tip` has given up.
@@ -62,6 +59,10 @@ impl Snapshot {
 
     /// Its version, unless that has only skipped ahead.
     pub(crate) fn reached(&self) -> Version {
-        self.era_follows.filter(|_| self.version.0 % VERSIONS_PER_ERA <= 1).unwrap_or(self.version)
+        self.era_follows.filter(|_| self.has_only_skipped()).unwrap_or(self.version)
+    }
+
+    fn has_only_skipped(&self) -> bool {
+        self.version.0 % VERSIONS_PER_ERA <= 1
     }
 }

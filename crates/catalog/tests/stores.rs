@@ -356,3 +356,17 @@ async fn a_rename_waits_until_no_coordinator_without_premises_can_come_back() {
         append(&catalog, [rename]).await;
     }
 }
+
+#[tokio::test]
+async fn the_read_that_meets_a_new_era_waits_for_the_other_coordinators_too() {
+    let members = Members::start();
+    let (away, catalog) = (members.open().await, members.open().await);
+    append(&away, set_up(1)).await;
+    let session = away.session();
+    drop(away);
+    eventually(async || begin_era(members.config()).await.ok()).await;
+    let wait = Duration::from_secs(2);
+    let is_pinned = matches!(tokio::time::timeout(wait, catalog.pin()).await, Ok(Ok(_)));
+    let is_read = matches!(tokio::time::timeout(wait, catalog.recent()).await, Ok(Ok(_)));
+    assert!(!(is_pinned || is_read) || !catalog.sessions().contains(session));
+}

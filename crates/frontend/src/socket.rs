@@ -99,7 +99,11 @@ impl Drop for Lent {
 }
 
 impl AsyncRead for Lent {
-    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        into: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
         self.socket().poll_read(context, into)
     }
 }

@@ -103,7 +103,8 @@ impl Frontend {
     ) {
         let pending = Arc::new(pending);
         let serving = async {
-            if let Ok(Ok((socket, loan, is_exposed))) = timeout(GREETING_TIMEOUT, self.open(socket, address)).await
+            if let Ok(Ok((socket, loan, is_exposed))) =
+                timeout(GREETING_TIMEOUT, self.open(socket, address)).await
             {
                 let client = Arc::new(Client {
                     is_exposed,
@@ -128,7 +129,11 @@ impl Frontend {
         pending.unless_evicted(serving).await;
     }
 
-    async fn open(&self, socket: TcpStream, client: IpAddr) -> std::io::Result<(Box<dyn Socket>, Loan, bool)> {
+    async fn open(
+        &self,
+        socket: TcpStream,
+        client: IpAddr,
+    ) -> std::io::Result<(Box<dyn Socket>, Loan, bool)> {
         let mut first = [0];
         socket.peek(&mut first).await?;
         let (socket, loan) = lend(socket);
