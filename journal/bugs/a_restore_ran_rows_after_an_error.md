@@ -7,9 +7,12 @@
 
 **Cause.** Options listed names without quotes, and psql reads rows as SQL whenever their `COPY` fails. The parser takes any token in `OPERATOR()`, and an unused window or a table's hint is never bound.
 
-**Fix.** Such names are quoted. For a client named `pg_dump`, a row that could be SQL starts with an octal escape: `COPY` reads the same value, and psql drops the line as an unknown command.
+**Fix.** Such names are quoted. For pg_dump, a row that could be SQL starts with an octal escape: `COPY` reads the same value, and psql drops the line as an unknown command.
 No statement may have a backslash outside quotes and comments, and no view an unknown `OPERATOR()`.
+
+**What failed.** pg_dump was first told by its `application_name`. Under `PGAPPNAME=nightly` a role became an admin again, with a default that fails from some time on, and so fails its table's restore.
+It is now told by `SET synchronize_seqscans TO off`, which it always sends.
 
 **Test.** `test_no_row_is_run_as_a_statement_when_its_copy_fails` and `test_a_role_stores_nothing_that_a_dump_would_garble`.
 
-**Cost.** Such rows are encoded twice, and are less easy to read in a dump. A dump under another `application_name` has no such escapes. A stored view with such a backslash fails `pg_dump` until it is dropped.
+**Cost.** Such rows are encoded twice, and are less easy to read in a dump. A stored view with such a backslash fails `pg_dump` until it is dropped.

@@ -113,10 +113,21 @@ def test_no_row_is_run_as_a_statement_when_its_copy_fails(cluster, ann, url, run
         ann.execute(f"INSERT INTO feed.t{n} VALUES (%s, %s)", row)
     for n, *row in rows:
         dump = tmp_path / f"{n}.sql"
-        run("pg_dump", url, f"--table=feed.t{n}", "--data-only", "--file", dump)
+        run("pg_dump", url, f"--table=feed.t{n}", "--data-only", "--file", dump, PGAPPNAME="nightly")
         run("pg_dump", url, f"--table=feed.t{n}", "--file", tmp_path / "whole.sql")
         cluster.sql(f"DROP TABLE feed.t{n}")
         subprocess.run(["psql", url, "--file", dump], capture_output=True, timeout=60)
         assert ask(ann, "CREATE ROLE other") == "42501"
         run("psql", url, "--set=ON_ERROR_STOP=1", "--file", tmp_path / "whole.sql")
         assert cluster.sql(f"SELECT * FROM feed.t{n}") == [tuple(row)]
+
+
+def test_no_part_of_a_roles_default_is_restored_as_a_statement(cluster, ann, url, run, tmp_path):
+    cluster.sql("CREATE SCHEMA slices AUTHORIZATION ann")
+    bound = r"e'1\']);ALTER ROLE ann SUPERUSER;--'::char(1)::int"
+    ann.execute(f"CREATE TABLE slices.t (x TEXT DEFAULT (ARRAY['a'])[1:{bound}]::text)")
+    run("pg_dump", url, "--schema=slices", "--file", tmp_path / "dump.sql")
+    cluster.sql("DROP SCHEMA slices CASCADE")
+    subprocess.run(["psql", url, "--file", tmp_path / "dump.sql"], capture_output=True, timeout=60)
+    assert ask(ann, "CREATE ROLE other") == "42501"
+    assert ask(ann, "INSERT INTO slices.t DEFAULT VALUES RETURNING x") == [("{a}",)]

@@ -19,8 +19,17 @@ pub struct Rights<'a> {
 impl Snapshot {
     /// Without the tables and views that are not listed for `principal`. None sees all.
     pub fn as_seen_by(self: Arc<Self>, principal: Option<&Principal>) -> Result<Arc<Snapshot>> {
+        self.clone().as_seen_under(&self.access, principal)
+    }
+
+    /// The same by the grants of a later version.
+    pub fn as_seen_under(
+        self: Arc<Self>,
+        access: &Access,
+        principal: Option<&Principal>,
+    ) -> Result<Arc<Snapshot>> {
         let Some(principal) = principal else { return Ok(self) };
-        let (rights, mut seen) = (self.access.rights(principal)?, Snapshot::clone(&self));
+        let (rights, mut seen) = (access.rights(principal)?, Snapshot::clone(&self));
         seen.tables.retain(|_, state| rights.sees(&state.table));
         Ok(Arc::new(seen))
     }

@@ -14,6 +14,7 @@ pub const READ_ONLY: &str = "default_transaction_read_only";
 pub const ISOLATION: &str = "default_transaction_isolation";
 /// Lasts until its transaction ends.
 pub const TRANSACTION_ISOLATION: &str = "transaction_isolation";
+const SYNCHRONIZE_SCANS: &str = "synchronize_seqscans";
 /// A session may lower it, but nobody can keep staged rows or a query alive for longer by doing nothing.
 pub const IDLE_MAX: Duration = Duration::from_secs(600);
 const IDLE_MIN: Duration = Duration::from_millis(1);
@@ -85,7 +86,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("server_version_num", "150000", Accepts::Nothing),
     reported("session_authorization", "", Accepts::Nothing),
     reported("standard_conforming_strings", "on", Accepts::Only(&["on", "true", "yes", "1"])),
-    setting("synchronize_seqscans", "on", Accepts::Anything),
+    setting(SYNCHRONIZE_SCANS, "on", Accepts::Boolean),
     reported("TimeZone", "UTC", Accepts::TimeZone),
     setting(TRANSACTION_ISOLATION, "read committed", Accepts::Isolation),
     setting("xmloption", "content", Accepts::Anything),
@@ -251,6 +252,11 @@ impl Settings {
 
     pub fn application_name(&self) -> &str {
         self.changed.get("application_name").map_or("", String::as_str)
+    }
+
+    /// pg_dump may go by any name, but always asks for rows in a stable order.
+    pub fn is_dumping(&self) -> bool {
+        self.changed.get(SYNCHRONIZE_SCANS).is_some_and(|value| value == "off")
     }
 
     pub fn time_zone(&self) -> &Zone {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use arrow::array::{AsArray, BooleanArray, RecordBatch};
 use arrow::compute::{filter_record_batch, nullif};
-use berth_catalog::{Object, Privileges, Snapshot};
+use berth_catalog::{Access, Object, Privileges, Snapshot};
 use berth_types::{Error, Name, Result};
 use serde::{Deserialize, Serialize};
 
@@ -36,9 +36,9 @@ pub fn roles(of_file: &[Login], snapshot: &Snapshot) -> Vec<RoleFacts> {
 }
 
 impl Held {
-    pub fn by(login: &Login, snapshot: &Snapshot) -> Result<Option<Held>> {
+    pub fn by(login: &Login, snapshot: &Snapshot, access: &Access) -> Result<Option<Held>> {
         let Some(principal) = &login.principal else { return Ok(None) };
-        let rights = snapshot.access.rights(principal)?;
+        let rights = access.rights(principal)?;
         let schemas = snapshot.objects().filter_map(|object| match &object {
             Object::Schema(name) => Some((name.clone(), rights.on(&object))),
             _ => None,

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::access::{Held, RoleFacts};
 use super::indexes::Index;
+use super::shown;
 use crate::settings::Settings;
 use crate::users::Login;
 
@@ -134,9 +135,9 @@ pub fn schemas(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Namespace> {
         .filter(|(name, schema)| schema.temporary_of.is_none() || temporary == Some(name));
     let made = made.map(|(name, schema)| Namespace {
         oid: FIRST_SCHEMA_OID.wrapping_add(schema.id as i32),
-        name: name.clone(),
+        name: shown(name),
         owner: owner(name),
-        comment: schema.comment.clone(),
+        comment: schema.comment.as_deref().map(shown),
         is_open: is_open(name),
     });
     fixed.chain(made).collect()
@@ -164,8 +165,8 @@ pub fn relations(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Relation> 
         let bindings = plain.chain(table.view.iter().flat_map(|view| view.bindings()));
         Relation {
             oid: oid(table),
-            schema: table.schema_name().to_owned(),
-            name: table.local_name().to_owned(),
+            schema: shown(table.schema_name()),
+            name: shown(table.local_name()),
             columns: visible_schema(table),
             rows: state.rows,
             bytes: state.bytes,
@@ -181,7 +182,7 @@ pub fn relations(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Relation> 
                 RelationKind::MaterializedView => 'm',
             },
             owner: snapshot.access.table(table.id).owner.clone(),
-            comment: table.comment.clone(),
+            comment: table.comment.as_deref().map(shown),
             indexes: Index::all_of(table),
             sources: sources.into_iter().collect(),
             bindings: bindings
@@ -216,14 +217,12 @@ pub fn relations(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Relation> 
 /// Each field has its column's default, comment and declared type as metadata.
 fn visible_schema(table: &Table) -> SchemaRef {
     let field = |(position, column): (usize, &Column)| {
-        // Earlier builds took a zero byte, at which a client would end the text inside its quotes.
-        let default = column.default.iter().map(|it| (DEFAULT.to_owned(), it.replace('\0', "\u{fffd}")));
-        let comment =
-            table.column_comments.get(&position).map(|comment| (COMMENT.to_owned(), comment.clone()));
+        let default = column.default.iter().map(|it| (DEFAULT.to_owned(), shown(it)));
+        let comment = table.column_comments.get(&position).map(|it| (COMMENT.to_owned(), shown(it)));
         let (pg, modifier) = declared_type(column);
         let declared =
             [(TYPE_OID.to_owned(), pg.oid().to_string()), (MODIFIER.to_owned(), modifier.to_string())];
-        Field::new(&column.name, column.data_type(), column.nullable)
+        Field::new(shown(&column.name), column.data_type(), column.nullable)
             .with_metadata(default.chain(comment).chain(declared).collect())
     };
     Arc::new(Schema::new(Vec::from_iter(table.visible_columns().map(field))))
@@ -260,7 +259,7 @@ fn options(table: &Table, snapshot: &Snapshot) -> Vec<String> {
         (!table.primary_key.is_empty()).then(|| format!("primary_key={}", names(&table.primary_key))),
     );
     options.extend(table.version_by.map(|column| format!("version_by={}", names(&[column]))));
-    options
+    options.iter().map(|option| shown(option)).collect()
 }
 
 impl Facts {

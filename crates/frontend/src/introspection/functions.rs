@@ -10,7 +10,7 @@ use arrow::datatypes::{DataType, Int32Type};
 use berth_catalog::Privileges;
 use berth_protocol::coordinators::SignalSession;
 use berth_sql::functions::text::quoting::identifier;
-use berth_sql::parse::{for_dump, skim};
+use berth_sql::parse::{default_for_dump, for_dump, skim};
 use berth_sql::values::type_name;
 use berth_types::{Code, DATABASE, Name, Result};
 use datafusion::error::DataFusionError;
@@ -142,7 +142,7 @@ const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
     ("pg_size_pretty", TEXT, 1, |_, arguments| Ok(arguments[0].parse().ok().map(pretty_size))),
     (ALWAYS_NULL, TEXT, 1, |_, _| Ok(None)),
     // The catalog holds a default as SQL already.
-    ("pg_get_expr", TEXT, 1, |_, arguments| some(arguments[0])),
+    ("pg_get_expr", TEXT, 1, |_, arguments| default_for_dump(arguments[0]).map(Some)),
     ("pg_get_constraintdef", TEXT, 1, |facts, arguments| {
         Ok(index(facts, arguments[0]).and_then(Index::constraint))
     }),

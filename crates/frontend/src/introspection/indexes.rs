@@ -4,6 +4,8 @@ use berth_sql::functions::text::quoting::identifier;
 use berth_types::Table;
 use serde::{Deserialize, Serialize};
 
+use super::shown;
+
 /// Between the ids of tables and those of schemas.
 const FIRST_OID: i32 = 1 << 29;
 const OIDS_OF_A_TABLE: i32 = 128;
@@ -27,17 +29,18 @@ impl Index {
         let all = [(&key_name, &table.primary_key)].into_iter().chain(others).zip(0..);
         let column = |&position: &usize| {
             let number = table.visible_columns().filter(|(at, _)| *at <= position).count();
-            (number as i32, table.columns[position].name.clone())
+            (number as i32, shown(&table.columns[position].name))
         };
         let index = |((name, positions), place): ((&String, &Vec<usize>), i32)| {
             let columns: Vec<_> = positions.iter().map(column).collect();
-            let [own, schema, on] = [name, table.schema_name(), table.local_name()].map(identifier);
+            let [own, schema, on] =
+                [name, table.schema_name(), table.local_name()].map(|it| identifier(&shown(it)));
             let unique = if place == 0 { "UNIQUE " } else { "" };
             Index {
                 oid: FIRST_OID
                     .wrapping_add((table.id.0 as i32).wrapping_mul(OIDS_OF_A_TABLE))
                     .wrapping_add(place),
-                name: name.clone(),
+                name: shown(name),
                 is_primary: place == 0,
                 definition: format!(
                     "CREATE {unique}INDEX {own} ON {schema}.{on} USING btree ({})",

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::run::Input;
-use berth_catalog::Edit;
+use berth_catalog::{Edit, Pinned};
 use berth_coordinator::{Charge, Coordinator, system_schema};
 use berth_planner::Description;
 use berth_sql::parse::skim::{self, Lexeme};
@@ -54,11 +54,12 @@ pub struct Introspection {
 }
 
 /// The session that a query comes from.
-#[derive(Clone, Copy)]
 pub struct Asker<'a> {
     pub login: &'a Login,
     pub settings: &'a Settings,
     pub edits: &'a [Edit],
+    /// That of its REPEATABLE READ transaction.
+    pub version: Option<Arc<Pinned>>,
     pub pid: i32,
     pub times: Option<Times>,
 }
@@ -95,6 +96,26 @@ pub fn is_table_function(table: &TableReference) -> bool {
     .contains(&table.table())
 }
 
+/// Whether its answer depends on which tables, schemas and roles there are.
+pub fn lists_tables(sql: &str) -> bool {
+    skim::lexemes(sql).filter_map(|(lexeme, _)| lexeme.name()).any(|name| tables::lists_tables(&name))
+}
+
+/// Whether an admin would see what others are doing, or could stop them.
+pub fn concerns_others(sql: &str) -> bool {
+    lists_sessions(sql) || !system_tables_in(sql).is_empty()
+}
+
+fn lists_sessions(sql: &str) -> bool {
+    skim::lexemes(sql).any(|(lexeme, _)| lexeme.name().is_some_and(|name| OF_SESSIONS.contains(&&*name)))
+}
+
+/// A client ends a text at a zero byte: inside its quotes, or so that it is another table's name. Earlier builds took
+/// one almost anywhere.
+fn shown(text: &str) -> String {
+    text.replace('\0', "\u{fffd}")
+}
+
 impl Introspection {
     pub fn new(coordinator: Arc<Coordinator>, mut users: Vec<Login>) -> Introspection {
         users.sort_by(|left, right| left.name.cmp(&right.name));
@@ -102,7 +123,7 @@ impl Introspection {
     }
 
     pub async fn describe(&self, sql: &str, asker: Asker<'_>) -> Result<Description> {
-        let (input, _charge) = self.input(sql, asker).await?;
+        let (input, _charge) = self.input(sql, &asker).await?;
         self.coordinator.describe_introspection(&asker.login.name, sql, input).await
     }
 
@@ -112,7 +133,7 @@ impl Introspection {
         parameters: &[ScalarValue],
         asker: Asker<'_>,
     ) -> Result<(Rows, Vec<Effect>)> {
-        let (input, mut charge) = self.input(sql, asker).await?;
+        let (input, mut charge) = self.input(sql, &asker).await?;
         let rows = self.coordinator.introspect(&asker.login.name, sql, parameters, input).await?;
         charge.grow(rows.len().saturating_sub(charge.bytes()))?;
         let (effects, rows) = postcard::take_from_bytes(&rows).map_err(Error::internal)?;
@@ -121,18 +142,18 @@ impl Introspection {
     }
 
     /// An encoded [`Input`], and what it costs the user.
-    async fn input(&self, sql: &str, asker: Asker<'_>) -> Result<(Bytes, Charge)> {
-        let Asker { login, settings, edits, pid, times } = asker;
-        // A table that was just made through another coordinator must be listed.
-        let lists_tables = skim::lexemes(sql)
-            .filter_map(|(lexeme, _)| lexeme.name())
-            .any(|name| tables::lists_tables(&name));
+    async fn input(&self, sql: &str, asker: &Asker<'_>) -> Result<(Bytes, Charge)> {
+        let &Asker { login, settings, edits, ref version, pid, times } = asker;
         let catalog = self.coordinator.catalog();
-        let snapshot = if lists_tables { catalog.latest().await? } else { catalog.cached() };
-        let (snapshot, temporary) = (
-            snapshot.as_edited(edits)?.as_seen_by(login.principal.as_ref())?,
-            settings.query.search_path().temporary.clone(),
-        );
+        // A table that was just made through another coordinator must be listed.
+        let newest = if lists_tables(sql) { catalog.latest().await? } else { catalog.cached() };
+        let newest = newest.as_edited(edits)?;
+        // A dump takes many queries, between which a role must not come, go or change its number.
+        let read =
+            version.as_ref().map_or(Ok(newest.clone()), |version| version.snapshot().as_edited(edits))?;
+        let newest = newest.with_grants_for(&read);
+        let snapshot = read.as_seen_under(&newest.access, login.principal.as_ref())?;
+        let temporary = settings.query.search_path().temporary.clone();
         let mut input = Input {
             relations: relations(&snapshot, temporary.as_deref()),
             schemas: schemas(&snapshot, temporary.as_deref()),
@@ -140,15 +161,13 @@ impl Introspection {
             pid,
             times: times.unwrap_or_else(Times::now),
             users: access::roles(&self.users, &snapshot),
-            held: access::Held::by(login, &snapshot)?,
+            held: access::Held::by(login, &snapshot, &newest.access)?,
             login: login.clone(),
             settings: settings.all().map(|(name, value)| (name.to_owned(), value)).collect(),
             sessions: Vec::new(),
             system_tables: Vec::new(),
         };
-        if skim::lexemes(sql)
-            .any(|(lexeme, _)| lexeme.name().is_some_and(|name| OF_SESSIONS.contains(&&*name)))
-        {
+        if lists_sessions(sql) {
             input.sessions = self.coordinator.activity(login.viewer()).await;
         }
         for name in system_tables_in(sql) {

@@ -52,6 +52,12 @@ impl Session {
         Ok(())
     }
 
+    /// Before an admin looks at others' work or stops it: a coordinator that was paused or is cut off may not have heard
+    /// that the role is one no more. Other roles reach only their own, and need no catalog for that.
+    pub(super) async fn confirm_admin(&mut self) -> Result<()> {
+        self.refresh_login(self.login.role == Role::Admin).await
+    }
+
     /// For the coordinator to check a plan by.
     pub(super) fn caller(&self) -> Option<Caller> {
         self.login.principal.clone().map(|principal| Caller { principal })

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use berth_catalog::Snapshot;
+use berth_sql::suffix::check_name;
 use berth_types::{Code, Index, Name, Result, Table};
 
 use super::{Outcome, Session, done};
@@ -59,7 +60,7 @@ impl Session {
                 let taken = Code::DuplicateTable.error(format!("relation \"{name}\" already exists"));
                 return self.skip_if(if_not_exists, taken);
             }
-            Some(name) => name.to_owned(),
+            Some(name) => check_name(name).map(|()| name.to_owned())?,
             None => {
                 let stem = format!("{}_{}_idx", table.table, columns.join("_"));
                 let mut names =

@@ -39,7 +39,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::interrupt::Interrupt;
-use crate::introspection::{Asker, Effect};
+use crate::introspection::{Asker, Effect, concerns_others, lists_tables};
 use crate::rows::Rows;
 use crate::settings::Settings;
 use crate::sql::{Change, Control, Query, Reads, Statement};
@@ -269,6 +269,7 @@ impl Session {
                 done("FINISH UPGRADE")
             }
             Statement::CancelQuery(id) => {
+                self.confirm_admin().await?;
                 if !self.frontend.coordinator.cancel(id, self.login.viewer()).await? {
                     return Err(
                         Code::UndefinedObject.error(format!("no query {id} that you can see is running"))
@@ -374,6 +375,7 @@ impl Session {
             login: &self.login,
             settings: &self.settings,
             edits: self.edits(),
+            version: self.pinned_version(),
             pid: self.pid,
             times: self.transaction.times,
         }
@@ -386,6 +388,12 @@ impl Session {
         cancel: &CancellationToken,
     ) -> Result<Rows> {
         if query.reads == Reads::SystemTables {
+            if self.settings.is_repeatable() && lists_tables(&query.text) {
+                self.repeatable_version().await?;
+            }
+            if concerns_others(&query.text) {
+                self.confirm_admin().await?;
+            }
             let (rows, effects) =
                 self.frontend.introspection.query(&query.text, parameters, self.asker()).await?;
             for effect in effects {

@@ -157,11 +157,12 @@ impl Session {
             }
         }
         let spec = &spec;
-        spec.columns
-            .iter()
-            .map(|column| &column.name)
-            .chain([&spec.name])
-            .try_for_each(|name| check_name(name))?;
+        let names = || spec.columns.iter().map(|column| &column.name).chain([&spec.name]);
+        names().chain(&spec.colocate_with).try_for_each(|name| check_name(name))?;
+        // Flight SQL or a query's alias can give one, and no statement of a dump could name it.
+        if names().any(String::is_empty) {
+            return Err(Code::Syntax.error("the name of a table or a column cannot be empty"));
+        }
         self.check_create(spec, &snapshot)?;
         match self.writes().create_table(spec).await {
             Ok((table, notices)) => {

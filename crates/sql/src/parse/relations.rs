@@ -1,4 +1,4 @@
-//! The text of a view in a dump: other names of its tables, and the rest as it was written.
+//! The text of a view or a default in a dump: other names of its tables, and the rest as it was written.
 //!
 //! Any role may have written it, and an admin restores it. So no part of it may reach psql as a statement of its own.
 
@@ -17,6 +17,12 @@ use crate::functions::text::quoting::identifier;
 /// A view's query for a dump, which psql must read as Berth does. `renamed` gives `None` for a name that is to stay.
 pub fn for_dump(sql: &str, renamed: impl Fn(&Name) -> Option<Name>) -> Result<String> {
     spaced(&with_tables_renamed(sql, renamed)?)
+}
+
+/// The same for a default. One that an earlier build stored may never have been screened.
+pub fn default_for_dump(sql: &str) -> Result<String> {
+    screen::check(sql, &raw_tokens(sql)?)?;
+    spaced(sql)
 }
 
 /// The parser takes a string for a table's name, and keeps no place for it. So no dump could give it a schema.
@@ -64,14 +70,21 @@ fn with_tables_renamed(sql: &str, renamed: impl Fn(&Name) -> Option<Name>) -> Re
         let (start, end) = place
             .filter(|(start, _)| *start >= copied)
             .ok_or_else(|| Error::internal(format!("{written} has lost its place in a query")))?;
-        out += &sql[copied..start];
+        // A name in quotes needed no space around it.
+        let gap = |neighbour: Option<char>| if neighbour.is_some_and(is_of_word) { " " } else { "" };
+        out.extend([&sql[copied..start], gap(sql[..start].chars().next_back())]);
         out += &Vec::from_iter(now.schema.iter().chain([&now.table]).map(|part| identifier(part))).join(".");
         if now.table != written.table && !has_alias {
             out += &format!(" AS {}", identifier(&written.table));
         }
+        out += gap(sql[end..].chars().next());
         copied = end;
     }
     Ok(out + &sql[copied..])
+}
+
+fn is_of_word(it: char) -> bool {
+    !it.is_ascii() || it.is_ascii_alphanumeric() || "_$\"".contains(it)
 }
 
 /// Lines and columns count from one, and columns by characters.

@@ -50,9 +50,9 @@ impl Connection {
                 sent
             }
             Format::Delimited(dialect) => {
-                let mut output = match self.session.settings.application_name() {
-                    "pg_dump" => DelimitedWriter::for_script(dialect.clone()),
-                    _ => DelimitedWriter::new(dialect.clone()),
+                let mut output = match self.session.settings.is_dumping() {
+                    true => DelimitedWriter::for_script(dialect.clone()),
+                    false => DelimitedWriter::new(dialect.clone()),
                 };
                 if output.has_header() {
                     self.wire.send_with(COPY_DATA, |out| output.header(&rows.schema, out))?;
