@@ -24,7 +24,7 @@ buckets with a long row each, a tail whose rows were nearly all deleted, and a b
 
 **Cost.** No format changes. A row group that is larger than its slice, or has deleted rows, is decoded twice, and a file that another
 voter built once more to measure it. Tables of long rows keep more files. A worker with under 480 MiB of cache builds one seal at a
-time, and restores one large file at a time. A bucket with a row that no voter can hold stays unsealed.
+time, and restores one large file at a time. A bucket with a row that no voter could hold stayed unsealed, until [a later fix](vacuum_waits_for_a_long_row.md).
 
 **What failed.** On paper: bounding the sum of the files' largest row groups. A small worker would then never merge files of ordinary
 wide rows, whose row groups have 16 MiB.

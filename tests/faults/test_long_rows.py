@@ -3,12 +3,10 @@
 import contextlib
 import random
 
-import psycopg
 import pyarrow.parquet as pq
 import pytest
 
 from cluster import berth, comes_true, memory_limit, settings
-from known_bugs import expect, known_bug
 
 WORKER, WORKER_MIB = "memory=64MiB cache=32MiB threads=16", 64 + 32 + 256
 COORDINATOR = "memory=2GiB load-memory=256MiB seal-after=1s"
@@ -155,14 +153,21 @@ def copy_a_row_of_400_mb(db):
             rows.write(piece)
 
 
-def test_a_row_that_a_worker_cannot_hold_is_left_in_the_tail(small):
+@pytest.mark.parametrize("key", ["", "PRIMARY KEY"])
+def test_a_row_that_a_worker_cannot_hold_is_sealed_and_purged(small, key):
     with small(COORDINATOR.replace("2GiB", "16GiB")) as (cluster, db):
-        db.execute("CREATE TABLE t (id INTEGER, a TEXT, b TEXT) WITH (buckets = 1); CREATE TABLE other (id INTEGER)")
+        db.execute(f"CREATE TABLE t (id INTEGER {key}, a TEXT, b TEXT) WITH (buckets = 1)")
         copy_a_row_of_400_mb(db)
-        assert comes_true(lambda: "too long for this worker" in cluster.workers[0].log.read_text(), 30)
-        db.execute("INSERT INTO other VALUES (1)")
-        db.execute("VACUUM other")
-        assert one(db, "SELECT id FROM t") == (7,)
+        db.execute("SET statement_timeout = '60s'; INSERT INTO t (id) VALUES (1), (2)")
+        db.execute("VACUUM t")
+        db.execute("DELETE FROM t WHERE id = 1" if key else "INSERT INTO t (id) VALUES (3)")
+        db.execute("VACUUM t")
+        cluster.workers[0].restart()
+        assert one(db, "SELECT sum(id) FROM t") == (9 if key else 13,)
+        if key:
+            db.execute("DELETE FROM t WHERE id = 7")
+            db.execute("VACUUM t")
+            assert db.execute("SELECT * FROM t").fetchall() == [(2, None, None)]
 
 
 def test_long_keys_are_looked_up_in_many_buckets_at_once_and_again_at_a_start(small):
@@ -174,14 +179,3 @@ def test_long_keys_are_looked_up_in_many_buckets_at_once_and_again_at_a_start(sm
                     rows.write(f"{key:08}{'k' * 20_000_000}\t{n}\n")
         cluster.workers[0].restart()
         assert one(db, "SELECT count(*), sum(n) FROM t") == (16, 32)
-
-
-@known_bug("VACUUM waits for a bucket with a row that no voter can hold, where it should fail")
-def test_vacuum_tells_of_a_row_that_no_worker_can_hold(small):
-    with small(COORDINATOR.replace("2GiB", "16GiB")) as (cluster, db):
-        db.execute("CREATE TABLE t (id INTEGER, a TEXT, b TEXT) WITH (buckets = 1)")
-        copy_a_row_of_400_mb(db)
-        db.execute("SET statement_timeout = '5s'")
-        with pytest.raises(psycopg.Error) as raised:
-            db.execute("VACUUM t")
-        expect(raised.value.sqlstate == "53200", raised.value)

@@ -59,8 +59,6 @@ pub struct Store {
     pub(crate) follows: Mutex<Follows>,
     pub(crate) indexes: Indexes,
     pub(crate) seal_room: SealRoom,
-    /// Held by the one seal that may read rows longer than a row group.
-    pub(crate) overlong_turn: Mutex<()>,
     pub(crate) merges: AtomicU64,
     pub(crate) seals_installed: AtomicU64,
     /// When a pack was last set aside, or else when the store was opened.
@@ -146,7 +144,6 @@ impl Store {
             seal_room: SealRoom::default(),
             merges: AtomicU64::new(0),
             seals_installed: AtomicU64::new(0),
-            overlong_turn: Mutex::default(),
             set_aside_at: Mutex::new(Instant::now()),
             remnants: Mutex::default(),
             probe_file: Mutex::default(),

@@ -458,3 +458,35 @@ fn files_with_a_row_longer_than_a_slice_are_not_merged() {
     assert_eq!(files_of_texts(5, 150_000), 16);
     assert!(files_of_texts(2, 1_200_000) >= 16);
 }
+
+#[test]
+fn rows_longer_than_a_row_group_get_their_own_files_without_being_read() {
+    let mut bucket = Bucket::new();
+    bucket.table.columns.push(Column::new("text", ColumnType::Text));
+    let days = [Some(0), Some(7), Some(7), None, Some(70), Some(7)];
+    let text = |n: i64| format!("{n}{}", "x".repeat(if [1, 3, 4].contains(&n) { 17 << 20 } else { 20 }));
+    bucket.commit_columns(vec![
+        Arc::new(Date32Array::from_iter(days)),
+        Arc::new(Int64Array::from_iter_values(0..6)),
+        Arc::new(StringViewArray::from_iter_values((0..6).map(text))),
+    ]);
+    bucket.store.limit_rows(1 << 20);
+    assert_eq!(bucket.seal().files.len(), 4);
+    bucket.expire(7);
+    assert_eq!(bucket.seal().rows, 5);
+    bucket.expire(14);
+    let manifest = bucket.seal();
+    bucket.store.limit_rows(usize::MAX);
+
+    let whole = |batch: &RecordBatch| {
+        let n = rows_in(batch)[0].1;
+        assert!(arrow::compute::cast(batch.column(2), &arrow::datatypes::DataType::Utf8View).unwrap().as_string_view().value(0) == text(n));
+        rows_in(batch)
+    };
+    let expected = BTreeSet::from([(None, 3), (Some(70), 4)]);
+    let scanned = bucket.scan(bucket.contents(), Vec::new()).unwrap();
+    assert_eq!(BTreeSet::from_iter(scanned.iter().flat_map(rows_in)), expected);
+    let files = manifest.files.iter().map(|file| bucket.store.export(KEY, file.id).unwrap());
+    let batches = files.flat_map(|file| ParquetRecordBatchReaderBuilder::try_new(file).unwrap().build().unwrap());
+    assert_eq!(BTreeSet::from_iter(batches.flat_map(|batch| whole(&batch.unwrap()))), expected);
+}

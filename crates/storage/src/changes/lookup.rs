@@ -287,7 +287,7 @@ impl Store {
     }
 
     /// A segment that could not be read is set aside for repair.
-    pub(super) fn checked<T>(&self, segment: &Segment, read: Result<T>) -> Result<T> {
+    pub(crate) fn checked<T>(&self, segment: &Segment, read: Result<T>) -> Result<T> {
         read.inspect_err(|error| self.quarantine(segment, error))
     }
 }

@@ -3,14 +3,13 @@
 //! The tail is sorted a chunk at a time. Each chunk's rows are dealt to new files by partition, and those are merged
 //! on the way with the old files that [`plan`](super::plan) picks. So memory does not depend on the size of the bucket.
 //! Nor on its values: rows are read in [slices](crate::slices), and all the files of a merge share one chunk's worth.
+//! A row that is longer than a row group is not read at all: its pages become a file of their own.
 //!
 //! Invariant: the files have exactly the base's live rows. They are counted, since the tail will be deleted for them.
 
-use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::io::{ErrorKind, Write};
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::{concat_batches, take_record_batch};
@@ -19,7 +18,6 @@ use berth_types::{
     SegmentId, Table,
 };
 use bytes::Bytes;
-use parking_lot::MutexGuard;
 
 use super::layout::{Layout, Times};
 use super::merge::{BATCH_ROWS, Run, merge};
@@ -29,18 +27,16 @@ use crate::log::disk_error;
 use crate::log::files::{id_of, twins};
 use crate::proof::Proof;
 use crate::replica::Replica;
-use crate::segment::{GROUP_BYTES_MAX, Writer, arrow_bytes, row_bytes};
+use crate::segment::{GROUP_BYTES_MAX, Outline, Writer, arrow_bytes, row_bytes};
 use crate::select::Rows;
 use crate::stored::cache::Loan;
-use crate::stored::{Group, Segment};
+use crate::stored::Segment;
 use crate::{Arrival, Contents, Part, Purpose, Store};
 
 /// A file is rewritten once one row in so many is deleted, so a deleted row costs the writing of four others at most.
 const PURGE_ONE_DELETED_IN: u64 = 5;
 /// A voter copies two seals for each that it builds, and has yet to free the tails of those before.
 const FREE_BYTES_PER_CANDIDATE_BYTE: u64 = 4;
-/// While it waits for its turn, a build asks this often whether it is still wanted.
-const TURN_WAIT: Duration = Duration::from_millis(100);
 
 /// A seal that is not recorded yet.
 pub struct Built {
@@ -61,7 +57,6 @@ struct Builder<'a> {
     files: Vec<File>,
     is_wanted: &'a dyn Fn() -> bool,
     loan: Loan,
-    overlong_turn: OnceCell<MutexGuard<'a, ()>>,
 }
 
 struct File {
@@ -119,18 +114,8 @@ impl Store {
         self.derive([key]);
         let (base, contents, before) = self.base(key, seals).ok_or_else(lacking)?;
         let layout = Layout::new(table, contents.parts().map(|part| &*part.segment.shape))?;
-        let (files, loan, overlong_turn) = (Vec::new(), self.lend_cache(), OnceCell::new());
-        let mut builder = Builder {
-            store: self,
-            key,
-            base,
-            layout: &layout,
-            limits,
-            files,
-            is_wanted,
-            loan,
-            overlong_turn,
-        };
+        let (files, loan) = (Vec::new(), self.lend_cache());
+        let mut builder = Builder { store: self, key, base, layout: &layout, limits, files, is_wanted, loan };
 
         let markers = self.seal_markers(&contents, before.as_ref().map_or(&[], |link| &link.segments))?;
         let before = before.iter().flat_map(|link| &link.manifest).flat_map(|manifest| &manifest.files);
@@ -213,21 +198,47 @@ impl<'a> Builder<'a> {
             }
             _ => false,
         };
-        let mut outgrown = Vec::new();
+        let mut divided = Vec::new();
         for file in Vec::from_iter(self.files.extract_if(.., is_due)) {
             match file.body {
-                // The defaults of newer columns make it too large for one file.
-                Body::Old(part) if file.span.bytes > self.limits.file_bytes_max => outgrown.push(part),
+                // The defaults of newer columns make it too large for one file, or a row needs its own.
+                Body::Old(part) if file.span.bytes > self.limits.file_bytes_max || self.has_overlong_row(&part)? => {
+                    divided.push(part)
+                }
                 _ => self.write(vec![file], None)?,
             }
         }
-        self.add_tail(&Vec::from_iter(&outgrown))
+        self.add_tail(&Vec::from_iter(&divided))
+    }
+
+    fn has_overlong_row(&self, Part { segment, .. }: &Part) -> Result<bool> {
+        Ok(!self.store.checked(segment, segment.overlong_rows())?.is_empty())
+    }
+
+    /// Gives each its own file, and returns the other rows.
+    fn copy_overlong_rows(&mut self, part: &Part) -> Result<Part> {
+        let (store, segment, mut rest) = (self.store, &part.segment, part.clone());
+        for row in store.checked(segment, segment.overlong_rows())? {
+            let position = segment.group(row.group).first_row as u32;
+            if !part.is_live(position) {
+                continue;
+            }
+            let directory = store.checked(segment, segment.directory(row.group))?;
+            let read = |range| self.check_wanted().and_then(|()| store.read_file(part, range));
+            let on_damage = |error: &Error| store.quarantine(segment, error);
+            let (output, outline) = row.copy(segment, &directory, read, on_damage, Output::new(store))?;
+            let bytes = outline.arrow_bytes;
+            self.add_file(output, outline, self.layout.times_of(&directory), bytes)?;
+            Arc::make_mut(rest.deleted.get_or_insert_default()).insert(position);
+        }
+        Ok(rest)
     }
 
     fn add_tail(&mut self, parts: &[&Part]) -> Result<()> {
         let (mut chunk, mut bytes) = (Vec::new(), 0);
         for part in parts {
-            for batch in self.read(Part::clone(part), GROUP_BYTES_MAX)? {
+            let rest = self.copy_overlong_rows(part)?;
+            for batch in self.read(rest, GROUP_BYTES_MAX) {
                 let batch = self.check_wanted().and(batch)?;
                 bytes += batch.columns().iter().map(arrow_bytes).sum::<u64>();
                 chunk.push(batch);
@@ -306,38 +317,25 @@ impl<'a> Builder<'a> {
     }
 
     /// It reads the text of all rows, once in a run of the worker.
-    fn longest_row_bytes(&self, Part { segment, .. }: &Part) -> Result<u64> {
+    fn longest_row_bytes(&self, part @ Part { segment, .. }: &Part) -> Result<u64> {
         if let Some(bytes) = segment.longest_row_bytes.get() {
             return Ok(*bytes);
+        }
+        if self.has_overlong_row(part)? {
+            return Ok(*segment.longest_row_bytes.get_or_init(|| GROUP_BYTES_MAX));
         }
         let kinds = &segment.shape.kinds;
         let texts = Vec::from_iter((0..kinds.len()).filter(|column| kinds[*column] == ColumnType::Text));
         let mut longest = 0;
-        for (index, group) in self.await_turn(segment)?.iter().enumerate() {
+        for (index, group) in self.store.checked(segment, segment.groups())?.iter().enumerate() {
             self.check_wanted()?;
-            let columns = segment.read_columns(index, &texts, &Rows::Run(0..group.rows));
-            longest = match columns.inspect_err(|error| self.store.quarantine(segment, error)) {
-                Err(error) if error.code == Code::OutOfMemory => GROUP_BYTES_MAX,
-                columns => row_bytes(&columns?, group.rows).into_iter().fold(longest, u64::max),
-            };
+            let columns = self.store.checked(segment, segment.read_columns(index, &texts, &Rows::Run(0..group.rows)))?;
+            longest = row_bytes(&columns, group.rows).into_iter().fold(longest, u64::max);
             if longest >= GROUP_BYTES_MAX {
                 break;
             }
         }
         Ok(*segment.longest_row_bytes.get_or_init(|| longest))
-    }
-
-    /// No chunk bounds a row that is longer than a row group, so only one build at a time reads such rows.
-    fn await_turn<'b>(&self, segment: &'b Segment) -> Result<&'b [Group]> {
-        let groups = segment.groups().inspect_err(|error| self.store.quarantine(segment, error))?;
-        let needs_turn = groups.iter().any(|group| segment.may_be_overlong(group));
-        while needs_turn && self.overlong_turn.get().is_none() {
-            self.check_wanted()?;
-            if let Some(turn) = self.store.overlong_turn.try_lock_for(TURN_WAIT) {
-                self.overlong_turn.get_or_init(|| turn);
-            }
-        }
-        Ok(groups)
     }
 
     fn check_wanted(&self) -> Result<()> {
@@ -368,7 +366,7 @@ impl<'a> Builder<'a> {
 
     fn open(&self, File { described, body, .. }: File, bytes_max: u64) -> Result<Run<'a>> {
         let segment = match body {
-            Body::Old(part) => return self.read(part, bytes_max),
+            Body::Old(part) => return Ok(self.read(part, bytes_max)),
             Body::Large(segment) => segment,
             // Of an earlier chunk. No manifest will list it, so it goes with the next collection.
             Body::Small(bytes) => {
@@ -377,16 +375,15 @@ impl<'a> Builder<'a> {
                 self.store.keep_file(self.key, self.base.commit, &described, &temporary)?
             }
         };
-        self.read(Part::new(segment, None), bytes_max)
+        Ok(self.read(Part::new(segment, None), bytes_max))
     }
 
     /// Its live rows, in the layout's columns, and in batches of `bytes_max` or one row.
-    fn read(&self, part: Part, bytes_max: u64) -> Result<Run<'a>> {
-        self.await_turn(&part.segment)?;
+    fn read(&self, part: Part, bytes_max: u64) -> Run<'a> {
         let (store, layout) = (self.store, self.layout);
-        Ok(Box::new(part.slices(&layout.columns, bytes_max).map(move |batch| {
+        Box::new(part.slices(&layout.columns, bytes_max).map(move |batch| {
             layout.conform(&batch.inspect_err(|error| store.quarantine(&part.segment, error))?)
-        })))
+        }))
     }
 
     /// Makes one file of `old` ones and of a `new` run, which comes with its number of rows.
@@ -410,7 +407,11 @@ impl<'a> Builder<'a> {
             writer.write(batch.columns())
         })?;
         let longest_row_bytes = writer.longest_row_bytes;
-        let (output, mut outline) = writer.finish()?;
+        let (output, outline) = writer.finish()?;
+        self.add_file(output, outline, times, longest_row_bytes)
+    }
+
+    fn add_file(&mut self, output: Output, mut outline: Outline, times: Times, longest_row_bytes: u64) -> Result<()> {
         self.layout.note_times(&mut outline, times);
         let (written, hash, length) = output.finish().map_err(disk_error)?;
         let id = twins(hash).find(|id| self.files.iter().all(|file| file.described.id != *id));

@@ -10,6 +10,7 @@ use berth_types::{Column, Error, Result, Table, TimePartitions};
 
 use super::merge::ORDER;
 use super::plan::NO_TIME;
+use crate::segment::directory::Directory;
 use crate::segment::{Outline, Shape};
 use crate::zone::Zone;
 
@@ -119,6 +120,11 @@ impl Layout {
             times.zone = times.zone.join(Zone::of(self.shape.kinds[column], rows.column(column)));
             times.has_null |= rows.column(column).null_count() > 0;
         }
+    }
+
+    pub fn times_of(&self, group: &Directory) -> Times {
+        let chunk = self.partitioning.map(|it| &group.chunks[it.column]);
+        chunk.map_or(Times::NONE, |it| Times { zone: it.zone, has_null: it.may_have_nulls })
     }
 
     pub fn note_times(&self, outline: &mut Outline, times: Times) {

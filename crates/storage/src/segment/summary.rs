@@ -32,7 +32,7 @@ pub(crate) struct Summary {
     pub form: Form,
     pub arrow_bytes: u64,
     pub groups: Vec<GroupSummary>,
-    /// Parquet's, which only other programs read.
+    /// Parquet's, which no query reads.
     pub footer: Option<Extent>,
     /// The zones of its first few columns of dates and times, each with its column, if its directories are paged.
     pub dates: Box<[(usize, Zone)]>,

@@ -234,7 +234,7 @@ impl Segment {
         self.cache.used_bytes.fetch_add(bytes, Relaxed);
     }
 
-    fn summary<B: AsRef<[u8]>>(&self, read: impl Fn(Range<u64>) -> Option<B>) -> Result<Summary> {
+    pub fn summary<B: AsRef<[u8]>>(&self, read: impl Fn(Range<u64>) -> Option<B>) -> Result<Summary> {
         let summary = Summary::read(self.length(), read).filter(|summary| summary.digest() == self.digest);
         summary.ok_or_else(|| self.damage(0..self.length(), "its summary cannot be read"))
     }

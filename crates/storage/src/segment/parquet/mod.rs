@@ -7,6 +7,7 @@ pub(crate) mod decode;
 mod encode;
 mod encodings;
 mod header;
+mod overlong;
 
 use std::io::Write;
 use std::sync::Arc;
