@@ -89,3 +89,32 @@ def test_a_snapshot_outlives_all_of_its_voters(start_cluster):
         assert ask(reader, "SELECT k FROM t") == [(0,)]
         assert ask(reader, "UPDATE t SET v = 1; COMMIT") is None
         assert ask(db, "SELECT count(*), sum(v) FROM t") == [(50, 1)]
+
+
+@pytest.mark.usefixtures("uncached")
+def test_a_snapshot_outlives_voters_whose_places_read_replicas_take(start_cluster):
+    cluster = start_cluster(workers=6, flags=settings("threads=1", "replace-after=2s"))
+
+    def voters():
+        return {name for (name,) in cluster.sql("SELECT worker FROM system.replicas WHERE table_name = 't'")}
+
+    with cluster.connect() as db, contextlib.ExitStack() as stack:
+        db.execute("CREATE TABLE t (k int PRIMARY KEY, v int) WITH (replicated); INSERT INTO t VALUES (0, 0), (1, 0)")
+        db.execute("CREATE TABLE facts WITH (buckets = 24) AS SELECT generate_series(0, 300000)::int AS k")
+        readers = [stack.enter_context(contextlib.closing(cluster.connect())) for _ in range(2)]
+        for reader in readers:
+            reader.execute(f"{SNAPSHOT}; SELECT count(*) FROM t")
+        db.execute("UPDATE t SET v = 0 WHERE k = 1")
+        for k in range(2, 50):
+            db.execute("INSERT INTO t VALUES (%s, 0)", [k])
+        # Until the newest head has its shortcut, which is all that a read replica then fetches.
+        time.sleep(2)
+        for _ in range(10):
+            db.execute("SELECT count(*) FROM facts JOIN t ON facts.k % 7 = t.k")
+        for name in sorted(voters()):
+            cluster.node(name).kill()
+            wait_until(lambda: not cluster.sql("SELECT 1 FROM system.replicas WHERE worker = %s", [name]), name)
+        for k, (reader, error) in enumerate(zip(readers, [None, "40001"], strict=True)):
+            assert ask(reader, "SELECT k FROM t ORDER BY k") == [(0,), (1,)]
+            assert ask(reader, f"UPDATE t SET v = 1 WHERE k = {k}; COMMIT") == error
+        assert ask(db, "SELECT count(*), sum(v) FROM t") == [(50, 1)]

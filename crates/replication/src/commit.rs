@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use berth_protocol::data::{BucketLink, CatchUp, Link, Linked, LinkedSegments, Stage, StopChecks};
 use berth_rpc::Router;
-use berth_storage::{Arrival, Store};
+use berth_storage::{Arrival, Intent, Store};
 use berth_types::{ClusterId, Code, Error, Head, ReplicaKey, Result, SegmentId};
 use tokio::sync::{Mutex, Semaphore, oneshot};
 
@@ -176,12 +176,13 @@ impl Replicas {
         if heads.is_empty() {
             return Ok(Vec::new());
         }
-        self.store.expect_votes(heads.iter().map(|(key, _)| *key));
+        let current = self.current.borrow().clone();
+        self.store.expect_votes(&heads, |key| current.as_ref()?.vote(key));
         let sweeper = self.sweeper.clone();
         self.on_disk(move |_| sweeper.lock().caught_up_at = Some(Instant::now())).await?;
-        let _ = tokio::time::timeout(CATCH_UP_WAIT, self.obtain_in_background(&heads)).await;
+        let _ = tokio::time::timeout(CATCH_UP_WAIT, self.learn(&heads)).await;
         // Before the sync, which then covers all that was found.
-        let lacking = self.store.lacking(heads);
+        let lacking = self.store.unlearned(heads);
         self.sync().await?;
         Ok(lacking.into_iter().map(|(key, _)| key).collect())
     }

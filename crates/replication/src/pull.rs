@@ -7,7 +7,7 @@ use std::time::Instant;
 use berth_protocol::data::{Describe, ListStalls, Stall};
 use berth_protocol::members::Locate;
 use berth_rpc::Router;
-use berth_storage::{Intent, is_record};
+use berth_storage::{Intent, Store, is_record};
 use berth_types::{Code, Depth, Head, ReplicaKey, Result};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
@@ -26,11 +26,26 @@ pub(crate) const KEYS_PER_PULL: usize = 256;
 const ROUNDS: usize = 3;
 const AWAITED_PULLS_MAX: usize = 4;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Urgency {
     /// A query or a commit waits for it.
     Awaited,
     Background,
+    /// As that, for one that is to become a voter.
+    Learning,
+}
+
+impl Urgency {
+    fn wanted(
+        self,
+        store: &Store,
+        heads: impl IntoIterator<Item = (ReplicaKey, Head)>,
+    ) -> Vec<(ReplicaKey, Head)> {
+        match self {
+            Urgency::Awaited | Urgency::Background => store.lacking(heads),
+            Urgency::Learning => store.unlearned(heads),
+        }
+    }
 }
 
 pub(crate) struct Pulls {
@@ -93,13 +108,22 @@ impl Replicas {
         Ok(peers)
     }
 
-    /// Claims only what it is fetching right now, so that a query or a commit can get a replica ahead of the rest.
     pub(crate) async fn obtain_in_background(self: &Arc<Self>, heads: &[(ReplicaKey, Head)]) {
+        self.pull_in_chunks(heads, Urgency::Background).await
+    }
+
+    /// The same, and the history below them, even of those that it holds.
+    pub(crate) async fn learn(self: &Arc<Self>, heads: &[(ReplicaKey, Head)]) {
+        self.pull_in_chunks(heads, Urgency::Learning).await
+    }
+
+    /// Claims only what it is fetching right now, so that a query or a commit can get a replica ahead of the rest.
+    async fn pull_in_chunks(self: &Arc<Self>, heads: &[(ReplicaKey, Head)], urgency: Urgency) {
         let mut chunks: Vec<_> = heads.chunks(KEYS_PER_PULL).collect();
         // A caller that gives up and starts over must not meet the same unobtainable replicas first each time.
         chunks.shuffle(&mut rand::rng());
         for heads in chunks {
-            self.pull(None, heads.to_vec(), Urgency::Background).await;
+            self.pull(None, heads.to_vec(), urgency).await;
         }
     }
 
@@ -123,7 +147,7 @@ impl Replicas {
         let mut tried = FxHashSet::default();
         loop {
             let progress = self.pulls.progress.notified();
-            heads = self.store.lacking(heads);
+            heads = urgency.wanted(&self.store, heads);
             let mut ours = Vec::new();
             {
                 let mut claimed = self.pulls.claimed.lock();
@@ -151,15 +175,19 @@ impl Pull {
         let pulls = &self.replicas.pulls;
         let _permit = match self.urgency {
             Urgency::Awaited => pulls.awaited.acquire().await,
-            Urgency::Background => pulls.background.acquire().await,
+            Urgency::Background | Urgency::Learning => pulls.background.acquire().await,
         };
         let outcome =
             self.rounds().await.inspect_err(|error| tracing::debug!(%error, "cannot fetch from peers"));
-        let lacking = self.replicas.store.lacking(self.heads.iter().copied());
+        // A history that no peer gives must not keep the bucket short of a voter.
+        if self.urgency == Urgency::Learning && outcome.is_ok() {
+            self.replicas.store.note_learned(self.heads.iter().copied());
+        }
+        let lacking = self.urgency.wanted(&self.replicas.store, self.heads.iter().copied());
         let lacking: FxHashSet<_> = lacking.into_iter().map(|(key, _)| key).collect();
         let mut stalls = self.replicas.stalls.lock();
         stalls.note_progress(self.heads.iter().map(|(key, _)| *key).filter(|key| !lacking.contains(key)));
-        if matches!(self.urgency, Urgency::Background) {
+        if self.urgency != Urgency::Awaited {
             let is_full = outcome.is_err_and(|error| error.code == Code::DiskFull);
             let why = if is_full { Stall::DiskFull } else { Stall::NoSource };
             stalls.note_failure(lacking.into_iter(), why, Instant::now());
@@ -184,7 +212,7 @@ impl Pull {
     async fn round(&self) -> Result<bool> {
         let Replicas { store, identity, .. } = &*self.replicas;
         self.derive().await?;
-        let mut lacking: FxHashMap<_, _> = store.lacking(self.heads.iter().copied()).into_iter().collect();
+        let mut lacking = FxHashMap::from_iter(self.urgency.wanted(store, self.heads.iter().copied()));
         let coordinator = self.coordinator.or(*self.replicas.coordinator.lock());
         let (Some(cluster), Some(coordinator), false) = (identity.cluster(), coordinator, lacking.is_empty())
         else {
@@ -232,6 +260,7 @@ impl Pull {
                         .is_some_and(|it| it.is_replicated(key.table) && it.vote(key).is_none());
                 (key, shortfall)
             };
+            let histories = if self.urgency == Urgency::Learning { offers.clone() } else { Vec::new() };
             let shortfalls = offers.into_iter().map(shortfall).collect();
             match self.replicas.transfer(&sources, peer).copy(shortfalls).await {
                 Err(error) if error.code == Code::DiskFull => return Err(error),
@@ -239,11 +268,16 @@ impl Pull {
                 Ok(()) => {}
             }
             self.derive().await?;
-            lacking = store.lacking(lacking).into_iter().collect();
+            let copied = histories.into_iter().filter_map(|(key, chain)| {
+                store.shortfall(key, chain, depth).links.is_empty().then(|| (key, lacking[&key]))
+            });
+            store.note_learned(Vec::from_iter(copied));
+            lacking = self.urgency.wanted(store, lacking).into_iter().collect();
         }
         // No peer can prove these heads, but between them they may have every piece.
-        if !lacking.is_empty() && !answered.is_empty() {
-            self.replicas.mend(cluster, &answered, Vec::from_iter(lacking.clone())).await?;
+        let unproved = store.lacking(lacking.clone());
+        if !unproved.is_empty() && !answered.is_empty() {
+            self.replicas.mend(cluster, &answered, unproved).await?;
         }
         Ok(may_get_more && !lacking.is_empty())
     }

@@ -14,8 +14,6 @@ use crate::store::CHANGES_PER_LOCK;
 
 /// How long fetched segments wait for their link.
 const PULL_GRACE: Duration = Duration::from_secs(600);
-/// How long a learner's intents may take to tell of its move.
-const INVITATION_LIFETIME: Duration = Duration::from_secs(30);
 /// A read replica has no watermark. If a query does read further back than this, it fetches that head again.
 const READ_REPLICA_LINKS: usize = 32;
 
@@ -77,12 +75,6 @@ impl Store {
         self.cache.forget_dropped();
         self.doom_files(intent);
         is_thinning
-    }
-
-    /// These are about to get votes, and keep their older heads meanwhile. Never waits for the disk.
-    pub fn expect_votes(&self, keys: impl Iterator<Item = ReplicaKey>) {
-        let (mut replicas, now) = (self.replicas.write(), Instant::now());
-        keys.for_each(|key| replicas.entry(key).or_default().invited_at = Some(now));
     }
 
     /// Collects what a replica that lacks its head has of commits that are over. Each of `proofs` is a peer's
@@ -148,8 +140,8 @@ impl Replica {
             return false;
         }
         match intent.vote(key) {
-            // What looks like garbage may be the only copy of what the head lacks.
-            Some(vote) if !self.holds(vote.head) => {
+            // What looks like garbage may be the only copy of what the head lacks, or be waiting for its link.
+            Some(vote) if !self.holds(vote.head) || self.awaits_history(now) => {
                 self.idle_since = None;
                 return true;
             }
@@ -167,7 +159,7 @@ impl Replica {
             }
             None if self.is_abandoned(key, intent, now) => return false,
             None if self.pulled_at.is_some_and(|at| now < at + PULL_GRACE) => return true,
-            None if self.invited_at.is_some_and(|at| now < at + INVITATION_LIFETIME) => return true,
+            None if self.invitation_at(now).is_some() => return true,
             None => {
                 self.candidates.clear();
                 self.drop_old_links();

@@ -24,6 +24,7 @@ mod gather;
 mod index;
 mod key_cache;
 mod keys;
+mod learner;
 mod log;
 mod memtable;
 mod merging;

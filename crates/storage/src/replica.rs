@@ -35,8 +35,8 @@ pub(crate) struct Replica {
     pub last_voted: Option<(Version, u64)>,
     /// Of the highest head that it has [dropped as unread](crate::thin).
     pub thinned_height: u64,
-    /// When it was last asked to catch up, and so to become a voter.
-    pub invited_at: Option<Instant>,
+    /// To become a voter.
+    pub invitation: Option<Invitation>,
     /// Counts the links that it has been given, and the derivations.
     pub clock: u64,
     /// Read or written since the collector last looked.
@@ -46,6 +46,14 @@ pub(crate) struct Replica {
     pub sealing_since: Option<Instant>,
     /// When a peer's segment last arrived, whose link may be yet to come.
     pub pulled_at: Option<Instant>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Invitation {
+    /// When it was last asked to catch up.
+    pub at: Instant,
+    /// See [`crate::learner`].
+    pub awaits_history: bool,
 }
 
 impl Replica {

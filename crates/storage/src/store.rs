@@ -439,16 +439,27 @@ impl Store {
         let replica = replicas.get(&key).unwrap_or(&absent);
         let may_take_reserve = replica.shrinks_with(&chain);
         if depth == Depth::Watermark {
+            let top = chain.first().map(|link| link.head);
+            let held_top = top.filter(|top| replica.holds(*top));
+            // A learner that asks for history wants none from before its own watermark.
+            if held_top.is_some()
+                && let Some(own) = replica.entries.iter().rfind(|it| it.link.compacted)
+            {
+                chain.retain(|link| link.height > own.link.height);
+            }
             let records = Vec::from_iter(chain.extract_if(.., |link| is_record(link)));
             // Not those that it has dropped as unread, a moment before the peer does.
-            let mut wanted = FxHashSet::from_iter(chain.first().map(|link| link.head));
+            let mut wanted = FxHashSet::from_iter(top);
             chain.retain(|link| {
                 let is_new = link.height > replica.thinned_height || replica.entry(link.head).is_some();
                 let is_lacking = !replica.holds(link.head) && (is_new || wanted.contains(&link.head));
                 wanted.extend(is_lacking.then_some(link.parent));
                 is_lacking
             });
-            chain.extend(replica.written.lacking(&records, chain.iter().map(|link| link.head)));
+            chain.extend(match held_top {
+                Some(top) => replica.written.lacking_below(&records, top),
+                None => replica.written.lacking(&records, chain.iter().map(|link| link.head)),
+            });
         } else if let Some(shared) = chain.iter().position(|link| replica.holds(link.head))
             && replica.chain(chain[shared].head).count() <= chain.len() + CHAIN_SLACK
         {

@@ -142,6 +142,10 @@ impl Written {
         std::iter::successors(self.0.get(&head), |record| self.0.get(&record.parent))
     }
 
+    pub fn leads(&self, from: Head, down_to: Head) -> bool {
+        self.path(from).any(|record| record.parent == down_to)
+    }
+
     pub fn retain(&mut self, mut keep: impl FnMut(&mut Record) -> bool) {
         self.0.retain(|_, record| keep(record));
         self.0.shrink_to(2 * self.0.len());
@@ -159,5 +163,17 @@ impl Written {
             is_lacking
         });
         offered.into_iter().cloned().collect()
+    }
+
+    /// The same for a head that it holds, unless its own lead as far down. They may be joined at other heads.
+    pub fn lacking_below(&self, offered: &[Link], head: Head) -> Vec<Link> {
+        let offered = FxHashMap::from_iter(offered.iter().map(|link| (Head(!link.head.0), link)));
+        let mut path =
+            Vec::from_iter(std::iter::successors(offered.get(&head), |it| offered.get(&it.parent)));
+        if path.last().is_some_and(|lowest| self.leads(head, lowest.parent)) {
+            path.clear();
+        }
+        path.retain(|link| self.0.get(&Head(!link.head.0)).is_none_or(|own| own.parent != link.parent));
+        path.into_iter().map(|link| Link::clone(link)).collect()
     }
 }

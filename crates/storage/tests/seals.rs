@@ -480,13 +480,20 @@ fn rows_longer_than_a_row_group_get_their_own_files_without_being_read() {
 
     let whole = |batch: &RecordBatch| {
         let n = rows_in(batch)[0].1;
-        assert!(arrow::compute::cast(batch.column(2), &arrow::datatypes::DataType::Utf8View).unwrap().as_string_view().value(0) == text(n));
+        assert!(
+            arrow::compute::cast(batch.column(2), &arrow::datatypes::DataType::Utf8View)
+                .unwrap()
+                .as_string_view()
+                .value(0)
+                == text(n)
+        );
         rows_in(batch)
     };
     let expected = BTreeSet::from([(None, 3), (Some(70), 4)]);
     let scanned = bucket.scan(bucket.contents(), Vec::new()).unwrap();
     assert_eq!(BTreeSet::from_iter(scanned.iter().flat_map(rows_in)), expected);
     let files = manifest.files.iter().map(|file| bucket.store.export(KEY, file.id).unwrap());
-    let batches = files.flat_map(|file| ParquetRecordBatchReaderBuilder::try_new(file).unwrap().build().unwrap());
+    let batches =
+        files.flat_map(|file| ParquetRecordBatchReaderBuilder::try_new(file).unwrap().build().unwrap());
     assert_eq!(BTreeSet::from_iter(batches.flat_map(|batch| whole(&batch.unwrap()))), expected);
 }

@@ -29,8 +29,8 @@ use crate::proof::Proof;
 use crate::replica::Replica;
 use crate::segment::{GROUP_BYTES_MAX, Outline, Writer, arrow_bytes, row_bytes};
 use crate::select::Rows;
-use crate::stored::cache::Loan;
 use crate::stored::Segment;
+use crate::stored::cache::Loan;
 use crate::{Arrival, Contents, Part, Purpose, Store};
 
 /// A file is rewritten once one row in so many is deleted, so a deleted row costs the writing of four others at most.
@@ -202,7 +202,9 @@ impl<'a> Builder<'a> {
         for file in Vec::from_iter(self.files.extract_if(.., is_due)) {
             match file.body {
                 // The defaults of newer columns make it too large for one file, or a row needs its own.
-                Body::Old(part) if file.span.bytes > self.limits.file_bytes_max || self.has_overlong_row(&part)? => {
+                Body::Old(part)
+                    if file.span.bytes > self.limits.file_bytes_max || self.has_overlong_row(&part)? =>
+                {
                     divided.push(part)
                 }
                 _ => self.write(vec![file], None)?,
@@ -329,7 +331,9 @@ impl<'a> Builder<'a> {
         let mut longest = 0;
         for (index, group) in self.store.checked(segment, segment.groups())?.iter().enumerate() {
             self.check_wanted()?;
-            let columns = self.store.checked(segment, segment.read_columns(index, &texts, &Rows::Run(0..group.rows)))?;
+            let columns = self
+                .store
+                .checked(segment, segment.read_columns(index, &texts, &Rows::Run(0..group.rows)))?;
             longest = row_bytes(&columns, group.rows).into_iter().fold(longest, u64::max);
             if longest >= GROUP_BYTES_MAX {
                 break;
@@ -411,7 +415,13 @@ impl<'a> Builder<'a> {
         self.add_file(output, outline, times, longest_row_bytes)
     }
 
-    fn add_file(&mut self, output: Output, mut outline: Outline, times: Times, longest_row_bytes: u64) -> Result<()> {
+    fn add_file(
+        &mut self,
+        output: Output,
+        mut outline: Outline,
+        times: Times,
+        longest_row_bytes: u64,
+    ) -> Result<()> {
         self.layout.note_times(&mut outline, times);
         let (written, hash, length) = output.finish().map_err(disk_error)?;
         let id = twins(hash).find(|id| self.files.iter().all(|file| file.described.id != *id));

@@ -33,7 +33,8 @@ impl Segment {
         let footer = &footer[..footer.len() - size_of::<u32>() - PARQUET_MAGIC.len()];
         let footer = ParquetMetaDataReader::decode_metadata(footer).map_err(Error::internal)?;
         let groups = footer.row_groups().iter().enumerate();
-        let overlong = groups.filter(|(_, it)| it.num_rows() == 1 && it.total_byte_size() as u64 > GROUP_BYTES_MAX);
+        let overlong =
+            groups.filter(|(_, it)| it.num_rows() == 1 && it.total_byte_size() as u64 > GROUP_BYTES_MAX);
         Ok(overlong.map(|(group, described)| OverlongRow { group, described: described.clone() }).collect())
     }
 }
@@ -74,7 +75,8 @@ impl OverlongRow {
             .set_num_rows(1)
             .set_total_byte_size(bytes)
             .set_column_metadata(chunks.map_err(Error::internal)?);
-        file.groups.push((described.build().map_err(Error::internal)?, Directory { start, ..directory.clone() }));
+        file.groups
+            .push((described.build().map_err(Error::internal)?, Directory { start, ..directory.clone() }));
         file.finish(&source.shape, bytes as u64, None)
     }
 }
