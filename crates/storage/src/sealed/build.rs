@@ -227,8 +227,12 @@ impl<'a> Builder<'a> {
             }
             let directory = store.checked(segment, segment.directory(row.group))?;
             let read = |range| self.check_wanted().and_then(|()| store.read_file(part, range));
-            let on_damage = |error: &Error| store.quarantine(segment, error);
-            let (output, outline) = row.copy(segment, &directory, read, on_damage, Output::new(store))?;
+            let damage = |range| {
+                let error = segment.damage(range, "a checksum does not match");
+                store.quarantine(segment, &error);
+                error
+            };
+            let (output, outline) = row.copy(&segment.shape, &directory, read, damage, Output::new(store))?;
             let bytes = outline.arrow_bytes;
             self.add_file(output, outline, self.layout.times_of(&directory), bytes)?;
             Arc::make_mut(rest.deleted.get_or_insert_default()).insert(position);

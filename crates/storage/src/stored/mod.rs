@@ -29,6 +29,7 @@ use crate::log::Place;
 use crate::log::frame::Label;
 use crate::prefetch::prefetch;
 use crate::segment::directory::Directory;
+use crate::segment::parquet::overlong::OverlongRow;
 use crate::segment::{Extent, Form, GROUP_BYTES_MAX, GroupSummary, Located, Outline, Shape, Summary};
 use crate::select::Rows;
 use crate::zone::Zone;
@@ -234,7 +235,7 @@ impl Segment {
         self.cache.used_bytes.fetch_add(bytes, Relaxed);
     }
 
-    pub fn summary<B: AsRef<[u8]>>(&self, read: impl Fn(Range<u64>) -> Option<B>) -> Result<Summary> {
+    fn summary<B: AsRef<[u8]>>(&self, read: impl Fn(Range<u64>) -> Option<B>) -> Result<Summary> {
         let summary = Summary::read(self.length(), read).filter(|summary| summary.digest() == self.digest);
         summary.ok_or_else(|| self.damage(0..self.length(), "its summary cannot be read"))
     }
@@ -295,6 +296,18 @@ impl Segment {
     /// Whether it may be one row that is longer than a row group should be.
     pub fn may_be_overlong(&self, group: &Group) -> bool {
         group.rows == 1 && self.arrow_bytes > GROUP_BYTES_MAX
+    }
+
+    /// It reads Parquet's footer, if there may be any.
+    pub fn overlong_rows(&self) -> Result<Vec<OverlongRow>> {
+        if !self.groups()?.iter().any(|group| self.may_be_overlong(group)) {
+            return Ok(Vec::new());
+        }
+        let Some(extent) = self.summary(|range| self.read(range).ok())?.footer else { return Ok(Vec::new()) };
+        match self.read(extent.range())? {
+            footer if extent.matches(&footer) => OverlongRow::all(&footer),
+            _ => Err(self.damage(extent.range(), "a checksum does not match")),
+        }
     }
 
     /// Of one row group, in the cache's form.

@@ -7,7 +7,7 @@ pub(crate) mod decode;
 mod encode;
 mod encodings;
 mod header;
-mod overlong;
+pub(crate) mod overlong;
 
 use std::io::Write;
 use std::sync::Arc;

@@ -9,8 +9,7 @@ use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaDataReader, RowGro
 use super::File;
 use crate::segment::directory::Directory;
 use crate::segment::summary::PARQUET_MAGIC;
-use crate::segment::{GROUP_BYTES_MAX, Outline};
-use crate::stored::Segment;
+use crate::segment::{GROUP_BYTES_MAX, Outline, Shape};
 
 const PIECE_BYTES: u64 = 4 << 20;
 
@@ -19,17 +18,9 @@ pub(crate) struct OverlongRow {
     described: RowGroupMetaData,
 }
 
-impl Segment {
-    /// It reads Parquet's footer, if there may be any.
-    pub fn overlong_rows(&self) -> Result<Vec<OverlongRow>> {
-        if !self.groups()?.iter().any(|group| self.may_be_overlong(group)) {
-            return Ok(Vec::new());
-        }
-        let Some(extent) = self.summary(|range| self.read(range).ok())?.footer else { return Ok(Vec::new()) };
-        let footer = self.read(extent.range())?;
-        if !extent.matches(&footer) {
-            return Err(self.damage(extent.range(), "a checksum does not match"));
-        }
+impl OverlongRow {
+    /// Those of the segment that ends with `footer`.
+    pub fn all(footer: &[u8]) -> Result<Vec<OverlongRow>> {
         let footer = &footer[..footer.len() - size_of::<u32>() - PARQUET_MAGIC.len()];
         let footer = ParquetMetaDataReader::decode_metadata(footer).map_err(Error::internal)?;
         let groups = footer.row_groups().iter().enumerate();
@@ -37,16 +28,14 @@ impl Segment {
             groups.filter(|(_, it)| it.num_rows() == 1 && it.total_byte_size() as u64 > GROUP_BYTES_MAX);
         Ok(overlong.map(|(group, described)| OverlongRow { group, described: described.clone() }).collect())
     }
-}
 
-impl OverlongRow {
-    /// Writes a segment of this row alone. `read` gives the bytes of its `source`, and `on_damage` hears of bad ones.
+    /// Writes a segment of this row alone. `read` gives a range of the one that it is in, and `damage` the error for a bad one.
     pub fn copy<W: Write>(
         self,
-        source: &Segment,
+        shape: &Shape,
         directory: &Directory,
         read: impl Fn(Range<u64>) -> Result<Vec<u8>>,
-        on_damage: impl Fn(&Error),
+        damage: impl Fn(Range<u64>) -> Error,
         out: W,
     ) -> Result<(W, Outline)> {
         let mut file = File::new(out);
@@ -60,7 +49,7 @@ impl OverlongRow {
                 file.put(&piece)?;
             }
             if checksum.finalize() != extent.checksum {
-                return Err(source.damage(range, "a checksum does not match")).inspect_err(on_damage);
+                return Err(damage(range));
             }
         }
         let moved = |offset: i64| offset - directory.start as i64 + start as i64;
@@ -77,6 +66,6 @@ impl OverlongRow {
             .set_column_metadata(chunks.map_err(Error::internal)?);
         file.groups
             .push((described.build().map_err(Error::internal)?, Directory { start, ..directory.clone() }));
-        file.finish(&source.shape, bytes as u64, None)
+        file.finish(shape, bytes as u64, None)
     }
 }
