@@ -19,7 +19,7 @@ and never against the query's own, so a full worker and a small `berth.query_mem
 Every wait ends after 20 s. A query whose attempts keep being refused gets `53000`, where it got `58000`. The cache of plans has a limit in bytes. A row of over 500 MiB gets `53200`
 at once, where no frame could carry it and it was tried twelve times. Large spill files are closed on a thread of their own, and a query is no longer dropped under the lock of the leases.
 
-**Test.** `faults/test_memory_in_transit.py`, and those in `transit.rs` and `rpc/tests/calls.rs`. With 672 MiB allowed, before and after:
+**Test.** `faults/test_memory_in_transit.py`, and those in `transit.rs`, `rpc/tests/calls.rs` and `exchange/tests/spill.rs`. With 672 MiB allowed, before and after:
 
 | At once | Before | After |
 |---|---|---|

@@ -24,5 +24,4 @@ long errors, prepared INSERTs, idle cursors, one `jsonb`, and 800 comments.
 **Cost.** Statements that passed uncounted can get `53200` on a small coordinator: with 512 MiB, a result with several rows of over 45 MB.
 Kept plans have a sixteenth of `memory`, where they had 256 MiB. Arrow and binary batches have 8 MiB, as those of text do.
 
-**What is left.** A page's size is known only as its output's mean until it arrives. So one long row among many short ones is refused just after it has come, and not before.
-Charges are estimates: under floods of up to 9,000 connections, a coordinator of 512 MiB had 256 charged at most and peaked at 515, loads included.
+**What is left.** Charges are estimates: under floods of up to 9,000 connections, a coordinator of 512 MiB had 256 charged at most and peaked at 515, loads included.

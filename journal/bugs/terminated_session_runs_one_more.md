@@ -6,6 +6,7 @@
 
 **Fix.** It looks at the termination first.
 
-**Test.** `test_a_session_is_seen_cancelled_and_ended_through_another_coordinator` in `clients/test_sessions.py`, which is where it showed. Without the fix it fails only if that task is starved.
+**Test.** `test_a_session_is_seen_cancelled_and_ended_through_another_coordinator` in `clients/test_sessions.py`, which is where it showed. Without the fix it fails only if that task is starved,
+which `a_terminated_session_runs_no_statement_that_came_before_its_task_ran` in `frontend/src/tests.rs` arranges.
 
 **Cost.** None.

@@ -188,7 +188,7 @@ impl Coordinator {
         coordinator.controller.route(&mut router);
         coordinator.route_peers(&mut router);
         coordinator.route_views(&mut router);
-        crate::proxy_fetches::route(coordinator.fleet.clone(), &mut router);
+        crate::proxy_fetches::route(coordinator.fleet.clone(), coordinator.memory.clone(), &mut router);
         tokio::spawn(server.serve(router));
         tokio::spawn(coordinator.controller.clone().run());
         tokio::spawn(coordinator.clone().watch_workers());

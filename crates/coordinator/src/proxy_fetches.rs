@@ -4,17 +4,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use berth_exec::Memory;
 use berth_protocol::data::{Describe, FetchSegments};
 use berth_protocol::proxied::Proxied;
 use berth_protocol::query::ProxyFetch;
 use berth_protocol::seals::{DescribeSeals, FetchRange};
 use berth_rpc::{Call, Router};
 use berth_types::WorkerId;
-use tokio::sync::Semaphore;
+use bytes::Bytes;
+use tokio::sync::{Mutex, Semaphore};
 
 use crate::fleet::Fleet;
 
 const PAGES_AT_ONCE: usize = 256;
+/// As it came, and in the frame that passes it on.
+const PAGE_COPIES: usize = 2;
 /// These are of a few megabytes.
 const COPIES_AT_ONCE: usize = 32;
 const COPY_TIMEOUT: Duration = Duration::from_secs(3);
@@ -26,16 +30,29 @@ struct Proxy {
     slots: Arc<Semaphore>,
 }
 
-pub(crate) fn route(fleet: Arc<Fleet>, router: &mut Router) {
+pub(crate) fn route(fleet: Arc<Fleet>, memory: Memory, router: &mut Router) {
     let copies = Proxy { fleet: fleet.clone(), slots: Arc::new(Semaphore::new(COPIES_AT_ONCE)) };
     copies.route::<Describe>(router);
     copies.route::<FetchSegments>(router);
     copies.route::<DescribeSeals>(router);
     copies.route::<FetchRange>(router);
     let pages = Proxy { fleet, slots: Arc::new(Semaphore::new(PAGES_AT_ONCE)) };
-    router.on(move |ProxyFetch { producer, fetch, timeout }| {
-        let reply = pages.clone().pass_on(producer, fetch, timeout);
-        async move { reply.await? }
+    let queue = Arc::new(Mutex::new(()));
+    router.on_large(move |ProxyFetch { producer, fetch, timeout }, backlog| {
+        let (pages, queue, backlog) = (pages.clone(), queue.clone(), backlog.clone());
+        let mut held = memory.query(0).transit();
+        async move {
+            let reply = pages.unless_suspected(producer, async {
+                backlog.short().await;
+                let _turn =
+                    held.spare_or_in_turn(PAGE_COPIES * fetch.room_bytes as usize, &queue).await.ok()?;
+                pages.call(producer, &fetch, timeout).await?
+            });
+            let page = reply.await;
+            let bytes = page.as_ref().and_then(|page| page.rows.as_ref()).map_or(0, Bytes::len);
+            held.shrink_to(PAGE_COPIES * bytes);
+            (page, Some(backlog.add(bytes, held)))
+        }
     });
 }
 
@@ -47,12 +64,21 @@ impl Proxy {
         let this = self.clone();
         router.on(move |Proxied { peer, call }: Proxied<C>| {
             let (this, worker) = (this.clone(), this.fleet.worker_at(peer));
-            async move { this.pass_on(worker?, call, COPY_TIMEOUT).await }
+            async move { this.unless_suspected(worker?, this.call(worker?, &call, COPY_TIMEOUT)).await }
         });
     }
 
-    async fn pass_on<C: Call + Sync>(self, worker: WorkerId, call: C, timeout: Duration) -> Option<C::Reply> {
-        let Proxy { fleet, slots } = self;
+    async fn call<C: Call + Sync>(&self, worker: WorkerId, call: &C, timeout: Duration) -> Option<C::Reply> {
+        let _slot = self.slots.acquire().await;
+        self.fleet.peer(worker).call(call, timeout).await.ok()
+    }
+
+    async fn unless_suspected<T>(
+        &self,
+        worker: WorkerId,
+        reply: impl Future<Output = Option<T>>,
+    ) -> Option<T> {
+        let fleet = &self.fleet;
         // The query may be of an earlier process at this address.
         if worker.index() >= fleet.workers() {
             return None;
@@ -61,10 +87,6 @@ impl Proxy {
             while !fleet.tracker().is_suspected(worker) {
                 tokio::time::sleep(LOOK_EVERY).await;
             }
-        };
-        let reply = async {
-            let _slot = slots.acquire().await;
-            fleet.peer(worker).call(&call, timeout).await.ok()
         };
         tokio::select! {
             biased;

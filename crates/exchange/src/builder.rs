@@ -115,7 +115,8 @@ impl Builder {
         Ok(Buffer { heavy, _budget: self.storage.map(|storage| storage.budget), ..self.buffer })
     }
 
-    fn end_run(&mut self) -> Result<()> {
+    /// Leaves it with no unbudgeted bytes.
+    pub fn end_run(&mut self) -> Result<()> {
         if self.run.is_empty() {
             return Ok(());
         }

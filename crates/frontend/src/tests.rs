@@ -1,11 +1,14 @@
-//! Clients on other machines, which the tests of a cluster on one host cannot be.
+//! What the tests of a cluster on one host cannot arrange: clients on other machines, and a starved session.
 
 use std::net::{IpAddr, Ipv4Addr};
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use berth_catalog::Catalog;
 use berth_coordinator::Coordinator;
+use berth_protocol::coordinators::SignalSession;
 use berth_rpc::{Network, Security, Server, Unauthenticated};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -17,7 +20,7 @@ const HERE: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 /// Only ever named: the sockets are all on loopback.
 const ELSEWHERE: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1));
 
-async fn frontend_with_certificate() -> (Arc<Frontend>, TempDir) {
+async fn coordinator() -> (Arc<Coordinator>, TempDir) {
     let folder = TempDir::new().unwrap();
     let server = Server::bind((HERE, 0).into(), Security::plain("test")).unwrap();
     let config = berth_coordinator::Config {
@@ -35,7 +38,11 @@ async fn frontend_with_certificate() -> (Arc<Frontend>, TempDir) {
     };
     let catalog = Catalog::embedded(&folder.path().join("catalog")).await.unwrap();
     let network = Network::new(HERE, Security::plain("test"));
-    let coordinator = Coordinator::start(config, catalog, server, network).await.unwrap();
+    (Coordinator::start(config, catalog, server, network).await.unwrap(), folder)
+}
+
+async fn frontend_with_certificate() -> (Arc<Frontend>, TempDir) {
+    let (coordinator, folder) = coordinator().await;
     let own = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
     let config = Config {
         users: vec![User { name: "ada".into(), password: "secret".into(), role: Role::Admin }],
@@ -95,4 +102,40 @@ async fn an_http_client_from_elsewhere_gets_metrics_in_the_clear_but_no_login() 
         let reply = reply(request.as_bytes(), serve).await;
         assert!(reply.contains(expected), "{client}, {target}: {reply}");
     }
+}
+
+#[tokio::test]
+async fn a_terminated_session_runs_no_statement_that_came_before_its_task_ran() {
+    let (coordinator, _folder) = coordinator().await;
+    let frontend = Frontend::new(coordinator.clone(), Config::default()).unwrap();
+    let listener = TcpListener::bind((HERE, 0)).await.unwrap();
+    let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let (socket, pending) =
+        (listener.accept().await.unwrap().0, Unauthenticated::default().admit(HERE).await);
+    let (mut session, mut heard) = (pin!(frontend.serve_postgres_client(socket, HERE, pending)), Vec::new());
+    let log_in = async {
+        client.write_all(b"\0\0\0\x12\0\x03\0\0user\0ada\0\0").await.unwrap();
+        while !heard.ends_with(b"Z\0\0\0\x05I") {
+            assert!(client.read_buf(&mut heard).await.unwrap() > 0);
+        }
+    };
+    tokio::select! {
+        () = &mut session => panic!("the session has ended"),
+        () = log_in => {}
+    }
+    let key = heard.windows(5).position(|start| start == b"K\0\0\0\x0c").unwrap() + 5;
+    let pid = i32::from_be_bytes(heard[key..key + 4].try_into().unwrap());
+
+    // The session is not polled until both have come.
+    coordinator.signal_session(SignalSession { pid, terminates: true }).await;
+    client.write_all(b"Q\0\0\0\x0aBEGIN\0").await.unwrap();
+    tokio::time::sleep(Duration::from_millis(50)).await;
+    heard.clear();
+    let hear_all = async move {
+        // A close with the statement unread may reset the connection.
+        _ = client.read_to_end(&mut heard).await;
+        String::from_utf8_lossy(&heard).into_owned()
+    };
+    let (heard, ()) = tokio::join!(hear_all, session);
+    assert!(!heard.contains("BEGIN"), "{heard}");
 }

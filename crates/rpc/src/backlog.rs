@@ -24,10 +24,15 @@ impl Backlog {
         _ = self.0.subscribe().wait_for(|bytes| *bytes < BYTES_MAX).await;
     }
 
+    /// Returns when it has a reply.
+    pub(crate) async fn begun(&self) {
+        _ = self.0.subscribe().wait_for(|bytes| *bytes > 0).await;
+    }
+
     pub fn add(&self, bytes: usize, held: impl Send + 'static) -> Unsent {
         self.0.send_if_modified(|all| {
             *all += bytes;
-            false
+            *all == bytes
         });
         Unsent { backlog: self.clone(), bytes, _held: Box::new(held) }
     }

@@ -164,7 +164,7 @@ impl From<Vec<u8>> for Outgoing {
 }
 
 /// Writes frames until the queue closes. Frames that wait together share one system call, which is how
-/// messages of different queries are batched.
+/// messages of different queries are batched. `written` hears of each piece that the sink takes.
 pub async fn write_all(
     mut sink: impl AsyncWrite + Unpin,
     queue: &mut mpsc::UnboundedReceiver<impl Into<Outgoing>>,
@@ -184,11 +184,16 @@ pub async fn write_all(
         }
         let mut bytes = 0;
         for outgoing in std::iter::once(batch).chain(large) {
-            sink.write_all(&outgoing.frame).await?;
+            let mut rest = &outgoing.frame[..];
+            while !rest.is_empty() {
+                match sink.write_buf(&mut rest).await? {
+                    0 => return Err(io::ErrorKind::WriteZero.into()),
+                    piece_bytes => written(piece_bytes),
+                }
+            }
             bytes += outgoing.frame.len();
         }
         sink.flush().await?;
-        written(bytes);
         MESSAGES_SENT.fetch_add(messages, Relaxed);
         BYTES_SENT.fetch_add(bytes as u64, Relaxed);
     }

@@ -21,6 +21,9 @@ use crate::{Backlog, Call, Parties, Pending, Security, Unauthenticated, Unsent};
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 /// Callers probe while they wait and hang up when idle, so a connection this quiet has lost its caller.
 const QUIET_MAX: Duration = Duration::from_secs(720);
+/// A caller that takes nothing for so many seconds on end loses its connection, if large replies wait for it. Its queries
+/// have lost their leases or found other readers by then, and others need the memory.
+const STALLED_SECONDS_MAX: u32 = 8;
 /// On a slow link a caller's probe waits behind its calls. So it is answered unasked while those keep arriving.
 const PROBE_WHILE_READING_EVERY: Duration = Duration::from_millis(100);
 
@@ -164,11 +167,24 @@ async fn converse(tcp: TcpStream, pending: Pending, security: &Security, router:
         }
         Err(io::ErrorKind::TimedOut.into())
     };
+    let (caller, backlog, has_written) =
+        (Caller { is_same_build, is_worker }, Backlog::default(), AtomicBool::new(false));
     tokio::select! {
         biased;
-        ended = answer(frame::Reader::new(source), router, Caller { is_same_build, is_worker }, replies, &heard) => ended,
-        ended = frame::write_all(sink, &mut queue, |_| ()) => ended,
+        ended = answer(frame::Reader::new(source), router, caller, replies, &backlog, &heard) => ended,
+        ended = frame::write_all(sink, &mut queue, |_| has_written.store(true, Relaxed)) => ended,
         ended = watch => ended,
+        () = stalled(&backlog, &has_written) => Err(io::ErrorKind::TimedOut.into()),
+    }
+}
+
+/// Counts its own looks and not the clock, so that a node that was itself paused does not blame its callers.
+async fn stalled(backlog: &Backlog, has_written: &AtomicBool) {
+    let mut seconds = 0;
+    while seconds < STALLED_SECONDS_MAX {
+        backlog.begun().await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        seconds = if has_written.swap(false, Relaxed) { 0 } else { seconds + 1 };
     }
 }
 
@@ -177,9 +193,10 @@ async fn answer(
     router: &Router,
     caller: Caller,
     replies: mpsc::UnboundedSender<Outgoing>,
+    backlog: &Backlog,
     heard: &AtomicBool,
 ) -> io::Result<()> {
-    let (mut running, backlog) = (JoinSet::new(), Backlog::default());
+    let mut running = JoinSet::new();
     let mut reading_since = None;
     loop {
         let hear = || {
@@ -205,7 +222,7 @@ async fn answer(
             let _ = replies.send(frame::probe().into());
             continue;
         }
-        let reply = router.begin(&call, caller, &backlog)?;
+        let reply = router.begin(&call, caller, backlog)?;
         let replies = (call.kind == Kind::Call).then(|| replies.clone());
         running.spawn(async move {
             let reply = reply.await;

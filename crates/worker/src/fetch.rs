@@ -14,15 +14,13 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use berth_exchange::{Buffer, Builder, Selection};
-use berth_exec::{FirstInLine, MEMORY_WAIT_MAX, QueryMemory, Transit};
+use berth_exec::{QueryMemory, Transit, Turn};
 use berth_protocol::query::{Failure, Fetch, Page, ProxyFetch, Source};
 use berth_rpc::{Backlog, Unsent};
 use berth_types::{Assignment, QueryId, Result, SplitBy, batch_bytes};
 use bytes::Bytes;
 use futures::future::{Either, select};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use tokio::sync::MutexGuard;
-use tokio::time::timeout;
 
 use crate::queries::Materialized;
 use crate::resources::Resources;
@@ -66,7 +64,7 @@ pub struct Intake {
 struct Room<'a> {
     bytes: usize,
     _held: Transit,
-    _turn: Option<(MutexGuard<'a, ()>, FirstInLine)>,
+    _turn: Option<Turn<'a>>,
 }
 
 struct Reader<'a> {
@@ -112,7 +110,12 @@ impl Intake {
     pub async fn push(&mut self, encoded: Bytes) -> Result<()> {
         self.held.wait_for(self.builder.unbudgeted_bytes_with(encoded.len())).await?;
         self.builder.push(berth_exchange::decode(encoded)?)?;
-        self.held.wait_for(self.builder.unbudgeted_bytes()).await
+        // The next page may be long in coming, and its producer may need this memory to serve it.
+        if !self.held.resize_if_spare(self.builder.unbudgeted_bytes()) {
+            self.builder.end_run()?;
+            self.held.shrink_to(0);
+        }
+        Ok(())
     }
 
     pub fn finish(self) -> Result<Buffer> {
@@ -153,13 +156,8 @@ impl<'a> Reader<'a> {
     async fn room_for(&self, page_bytes: usize) -> Result<Room<'a>> {
         let (mut held, bytes) = (self.wanted.memory.transit(), page_bytes.next_multiple_of(ROOM_STEP_BYTES));
         self.likely_bytes.fetch_max(bytes.min(LIKELY_ROOM_BYTES_MAX), Relaxed);
-        if held.resize_if_spare(bytes) {
-            return Ok(Room { bytes, _held: held, _turn: None });
-        }
-        let turn = timeout(MEMORY_WAIT_MAX, self.worker.page_queue.lock()).await;
-        let turn = (turn.map_err(|_| held.refusal(bytes))?, self.wanted.memory.first_in_line());
-        held.wait_for(bytes).await?;
-        Ok(Room { bytes, _held: held, _turn: Some(turn) })
+        let _turn = held.spare_or_in_turn(bytes, &self.worker.page_queue).await?;
+        Ok(Room { bytes, _held: held, _turn })
     }
 
     /// Also says which path to try first for the next page. It gives up only when both have failed.

@@ -1,27 +1,32 @@
 //! Fetches the rows of one delivery, in order and several pages at a time.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use berth_exec::{Profile, Request, RunContext};
 use berth_protocol::query::Fetch;
+use berth_rpc::Peer;
 use berth_scheduler::supervisor::{InputSources, ResultOutput};
 use berth_types::{AttemptId, Error, Result, batch_bytes};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::delivered::{Digest, digests};
 use super::{QueryExecution, TIMEOUT_MAX, forward};
-use crate::Charge;
+use crate::{Charge, Quota};
 
 /// A result's own charge covers this much of each page on its way. Long values make larger ones.
 pub const USUAL_PAGE_BYTES: usize = 1 << 20;
 /// Of the usual size. So many keep a few cores busy at both ends.
 const PAGES_AT_ONCE: usize = 8;
+/// A page may be this much larger than was charged before it came. One of ordinary rows is then never made twice.
+const LEEWAY_BYTES: usize = 3 << 20;
 
 pub type Pages = BoxStream<'static, Result<Page, Unread>>;
 
@@ -36,6 +41,23 @@ pub struct Page {
 pub struct Paging {
     pub cursors: Vec<u32>,
     pub mean_bytes: usize,
+}
+
+/// One page of a materialized output.
+struct Wanted {
+    holder: Peer,
+    fetch: Fetch,
+    likely_bytes: usize,
+    timeout: Duration,
+    inexact: Option<Arc<[usize]>>,
+    quota: Quota,
+    compute: Handle,
+}
+
+enum Fetched {
+    Page(Page),
+    /// Its holder has told only its size.
+    TooLarge(Box<Wanted>),
 }
 
 /// What a page of this size must be charged by itself.
@@ -106,34 +128,59 @@ impl QueryExecution {
         let coordinator = &self.workers.coordinator;
         let timeout = if is_irreplaceable { TIMEOUT_MAX } else { self.fetch_timeout() };
         let inexact: Option<Arc<[usize]>> = with_digests.then(|| self.planned.graph.inexact[..].into());
-        let mut pages: Vec<BoxFuture<Result<Page, Unread>>> = Vec::new();
+        let mut pages: Vec<BoxFuture<Result<Fetched, Unread>>> = Vec::new();
         let mut page_bytes = USUAL_PAGE_BYTES;
         for &ResultOutput { attempt, holder, .. } in outputs {
             let Some(holder) = holder else {
                 let (encoded, inexact) = (self.forwarder.output(attempt), inexact.clone());
-                pages.push(async move { Ok(decode(encoded, inexact.as_deref())?) }.boxed());
+                pages.push(async move { Ok(Fetched::Page(decode(encoded, inexact.as_deref())?)) }.boxed());
                 continue;
             };
             let &Paging { ref cursors, mean_bytes } = &self.pagings[&attempt];
             page_bytes = page_bytes.max(mean_bytes);
             for &cursor in cursors {
-                let (holder, compute) = (coordinator.fleet.peer(holder), coordinator.compute.clone());
-                let fetch = Fetch { query: self.live.id, attempt, part: None, cursor, room_bytes: u32::MAX };
-                let (inexact, mut charge) = (inexact.clone(), self.quota.empty_charge());
-                let fetching = async move {
-                    charge.grow(excess(mean_bytes))?;
-                    let page =
-                        holder.call(&fetch, timeout).await.ok().flatten().ok_or(Unread::Lost(attempt))?;
-                    let encoded = page.rows.ok_or_else(|| Error::internal("a page of a result is empty"))?;
-                    charge.grow_to(excess(encoded.len()))?;
-                    let page = decode(encoded, inexact.as_deref())?;
-                    charge.resize(excess(batch_bytes(&page.rows)))?;
-                    Ok(Page { charge: Some(charge), ..page })
+                let wanted = Wanted {
+                    holder: coordinator.fleet.peer(holder),
+                    fetch: Fetch { query: self.live.id, attempt, part: None, cursor, room_bytes: 0 },
+                    likely_bytes: mean_bytes,
+                    timeout,
+                    inexact: inexact.clone(),
+                    quota: self.quota.clone(),
+                    compute: coordinator.compute.clone(),
                 };
-                pages.push(async move { AbortOnDropHandle::new(compute.spawn(fetching)).await.map_err(Error::internal)? }.boxed());
+                pages.push(wanted.fetch_on_compute().boxed());
             }
         }
-        stream::iter(pages).buffered((PAGES_AT_ONCE * USUAL_PAGE_BYTES).div_ceil(page_bytes)).boxed()
+        let in_order = stream::iter(pages).buffered((PAGES_AT_ONCE * USUAL_PAGE_BYTES).div_ceil(page_bytes));
+        // Those that are far larger than their output's mean are fetched one at a time, when they are next.
+        let whole = async |mut fetched| loop {
+            match fetched {
+                Fetched::Page(page) => return Ok(page),
+                Fetched::TooLarge(wanted) => fetched = wanted.fetch_on_compute().await?,
+            }
+        };
+        in_order.and_then(whole).boxed()
+    }
+}
+
+impl Wanted {
+    async fn fetch_on_compute(self) -> Result<Fetched, Unread> {
+        AbortOnDropHandle::new(self.compute.clone().spawn(self.fetch())).await.map_err(Error::internal)?
+    }
+
+    async fn fetch(mut self) -> Result<Fetched, Unread> {
+        let mut charge = self.quota.charge(excess(self.likely_bytes))?;
+        self.fetch.room_bytes = u32::try_from(self.likely_bytes + LEEWAY_BYTES).unwrap_or(u32::MAX);
+        let page = self.holder.call(&self.fetch, self.timeout).await;
+        let page = page.ok().flatten().ok_or(Unread::Lost(self.fetch.attempt))?;
+        if page.bytes > self.fetch.room_bytes {
+            return Ok(Fetched::TooLarge(Box::new(Wanted { likely_bytes: page.bytes as usize, ..self })));
+        }
+        let encoded = page.rows.ok_or_else(|| Error::internal("a page of a result is empty"))?;
+        charge.grow_to(excess(encoded.len()))?;
+        let page = decode(encoded, self.inexact.as_deref())?;
+        charge.resize(excess(batch_bytes(&page.rows)))?;
+        Ok(Fetched::Page(Page { charge: Some(charge), ..page }))
     }
 }
 

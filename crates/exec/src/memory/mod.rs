@@ -12,7 +12,7 @@ use berth_exchange::SpillDisk;
 use berth_sql::error::wrap;
 use berth_types::{Code, Error, Result};
 
-pub use self::transit::{FirstInLine, MEMORY_WAIT_MAX, Transit};
+pub use self::transit::{FirstInLine, MEMORY_WAIT_MAX, Transit, Turn};
 use crate::profile::Line;
 
 /// An operator that holds less has nothing worth spilling.

@@ -11,12 +11,16 @@
 //!
 //! Large holders leave half of the allowance to the small ones. They also leave half of the limit to the query that is
 //! first in line, so that one query finishes however many fail and start again.
+//!
+//! Invariant: those that wait never hold all that they wait for. What is kept through a wait is *spare*, or *lasting*,
+//! or has the one [`Turn`], and each of those leaves room to read and to serve ordinary rows.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use berth_types::{Code, Error, Result};
+use tokio::sync::{Mutex, MutexGuard};
 
 use super::{Pool, QueryMemory};
 
@@ -35,14 +39,23 @@ const RETRY_PAUSE: Duration = Duration::from_millis(10);
 pub struct Transit {
     pool: Arc<Pool>,
     bytes: usize,
+    is_lasting: bool,
 }
+
+/// See [`Transit::spare_or_in_turn`].
+pub type Turn<'a> = (MutexGuard<'a, ()>, FirstInLine);
 
 /// While it lives, its query may have all of the node's memory in transit.
 pub struct FirstInLine(Arc<Pool>);
 
 impl QueryMemory {
     pub fn transit(&self) -> Transit {
-        Transit { pool: self.pool.clone(), bytes: 0 }
+        Transit { pool: self.pool.clone(), bytes: 0, is_lasting: false }
+    }
+
+    /// For what an attempt keeps until it ends. Like a large holder, it leaves half of the allowance to the small ones.
+    pub fn lasting_transit(&self) -> Transit {
+        Transit { pool: self.pool.clone(), bytes: 0, is_lasting: true }
     }
 
     pub fn first_in_line(&self) -> FirstInLine {
@@ -87,10 +100,33 @@ impl Transit {
     pub fn resize_if_spare(&mut self, bytes: usize) -> bool {
         let spare_bytes = LARGE_ALLOWANCE_BYTES + self.pool.worker.limit_bytes / 8;
         let (bytes, all_bytes) = (counted(bytes), self.pool.all_transit_bytes.load(Relaxed));
-        (bytes <= self.bytes || all_bytes - self.bytes + bytes <= spare_bytes) && self.try_resize(bytes)
+        (bytes == 0 || all_bytes - self.bytes + bytes <= spare_bytes)
+            && self.resize_within(bytes, ALLOWANCE_BYTES)
+    }
+
+    /// For a page that is about to be asked for. With nothing spare, those of one `queue` are fetched one at a time.
+    pub async fn spare_or_in_turn<'a>(
+        &mut self,
+        bytes: usize,
+        queue: &'a Mutex<()>,
+    ) -> Result<Option<Turn<'a>>> {
+        if self.resize_if_spare(bytes) {
+            return Ok(None);
+        }
+        let turn =
+            tokio::time::timeout(MEMORY_WAIT_MAX, queue.lock()).await.map_err(|_| self.refusal(bytes))?;
+        if self.resize_if_spare(bytes) {
+            return Ok(None);
+        }
+        let first = QueryMemory { pool: self.pool.clone() }.first_in_line();
+        self.wait_for(bytes).await.map(|()| Some((turn, first)))
     }
 
     pub fn try_resize(&mut self, bytes: usize) -> bool {
+        self.resize_within(bytes, if self.is_lasting { LARGE_ALLOWANCE_BYTES } else { ALLOWANCE_BYTES })
+    }
+
+    fn resize_within(&mut self, bytes: usize, allowance_bytes: usize) -> bool {
         let bytes = counted(bytes);
         if bytes <= self.bytes {
             self.shrink_to(bytes);
@@ -102,7 +138,7 @@ impl Transit {
         let past_limit_bytes =
             (pool.worker.used_bytes.load(Relaxed) + all_bytes).saturating_sub(pool.worker.limit_bytes);
         let fits = if bytes <= LARGE_BYTES {
-            past_limit_bytes <= ALLOWANCE_BYTES
+            past_limit_bytes <= allowance_bytes
         } else {
             let is_first =
                 pool.firsts.load(Relaxed) > 0 || all_bytes.saturating_sub(own_bytes) <= LARGE_ALLOWANCE_BYTES;
@@ -175,6 +211,19 @@ mod tests {
         assert_eq!(held.len() * MIB, ALLOWANCE_BYTES);
         drop(held);
         assert_eq!(memory.transit_bytes(), 0);
+    }
+
+    #[test]
+    fn those_that_wait_leave_room_to_move_rows() {
+        let memory = Memory::without_disk(64 * MIB);
+        let fill = |transit: fn(&QueryMemory) -> Transit, resize: fn(&mut Transit, usize) -> bool| {
+            let each = std::iter::repeat_with(|| transit(&memory.query(MIB)));
+            Vec::from_iter(each.map_while(|mut held| resize(&mut held, MIB).then_some(held)))
+        };
+        let mut spare = fill(QueryMemory::transit, Transit::resize_if_spare);
+        let _plans = fill(QueryMemory::lasting_transit, Transit::try_resize);
+        assert!(!spare[0].resize_if_spare(MIB), "to hold it already does not make it spare");
+        assert_eq!(fill(QueryMemory::transit, Transit::try_resize).len(), 32);
     }
 
     #[test]

@@ -87,7 +87,7 @@ enum LocalInput {
 /// Reserves for a message that has arrived. If its plan must wait for memory, the message may wait only in memory that
 /// is spare, or those that wait would hold all that they wait for.
 pub fn admit(run: &Run, memory: &QueryMemory) -> Result<Transit> {
-    let (mut orders, bytes) = (memory.transit(), orders_bytes(run, PLAN_COPIES));
+    let (mut orders, bytes) = (memory.lasting_transit(), orders_bytes(run, PLAN_COPIES));
     match orders.try_resize(bytes) || orders.resize_if_spare(orders_bytes(run, 1)) {
         true => Ok(orders),
         false => Err(orders.refusal(bytes)),
