@@ -1,6 +1,7 @@
 """Nothing counts on a disk that is gone, on one zone alone, or on a copy of the catalog that has lost its place."""
 
 import concurrent.futures
+import dataclasses
 import shutil
 import time
 import tomllib
@@ -292,3 +293,38 @@ def test_a_second_worker_of_one_name_waits_until_the_first_is_gone(start_cluster
         assert cluster.sql("SELECT x FROM t") == [(1,)]
         first.kill()
         wait_until(lambda: cluster.sql(addresses) != before, "the second to join")
+
+
+def namesake(worker, folder, *flags):
+    port = free_port()
+    flags = ["--data-dir", folder / "second", "--http-port", port, "--log-file", folder / "second.log", *flags]
+    argv = [*worker.argv, "--node-port", *map(str, [free_port(), *flags])]
+    return dataclasses.replace(worker, argv=argv, http=f"http://{worker.host}:{port}", log=folder / "second.log")
+
+
+def test_a_second_worker_is_refused_even_if_it_gives_the_address_of_the_first(start_cluster, tmp_path):
+    first = start_cluster(workers=1).workers[0]
+    second = namesake(first, tmp_path, "--advertise", node_address(first))
+    second.start(wait=False)
+    try:
+        wait_until(lambda: "another worker named" in second.log.read_text() or second.is_healthy(), "a verdict")
+        assert not second.is_healthy()
+    finally:
+        second.kill()
+
+
+def test_a_replaced_worker_that_wakes_does_not_take_its_name_back_during_a_restart(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    first, second = cluster.workers[0], namesake(cluster.workers[0], tmp_path)
+    try:
+        first.pause()
+        second.start()
+        first.resume()
+        cluster.sql("CREATE TABLE t AS SELECT 1 AS x")
+        second.stop()
+        time.sleep(3)
+        second.start(wait=False)
+        wait_until(lambda: answer(cluster, "SELECT x FROM t") == [(1,)], "its row", 20)
+    finally:
+        first.resume()
+        second.kill()

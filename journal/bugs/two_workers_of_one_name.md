@@ -5,7 +5,7 @@
 **Cause.** A heartbeat from another address was always taken for a replacement.
 
 **Fix.** The coordinator first probes the worker on record, and refuses the newcomer if that one answers (`controller/src/heartbeat.rs`). The newcomer logs why, is not
-healthy, and keeps trying. So a worker that was replaced while it was paused does not take its name back either.
+healthy, and keeps trying. So does [a worker that was replaced](replaced_worker_takes_its_name_back.md) while it was paused.
 
 **Test.** `test_a_second_worker_of_one_name_waits_until_the_first_is_gone`.
 

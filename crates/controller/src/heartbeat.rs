@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use berth_catalog::{Catalog, Change, Joiner, Member, MemberState, Snapshot};
 use berth_protocol::members::{Heartbeat, HeartbeatReply};
 use berth_rpc::Network;
-use berth_types::{Code, Error, FEATURE_VERSION, ReplicaKey, Result, WorkerId};
+use berth_types::{Code, Error, FEATURE_VERSION, Incarnation, ReplicaKey, Result, WorkerId};
 use futures::TryFutureExt;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -21,6 +21,7 @@ const JOINERS_MAX: usize = 2048;
 const NAME_BYTES_MAX: usize = 255;
 const REPORT_LIFE: Duration = Duration::from_secs(10);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const NAME_KEPT_FOR: Duration = Duration::from_secs(30);
 
 type JoinRequest = (Joiner, oneshot::Sender<Result<()>>);
 
@@ -33,6 +34,8 @@ pub(crate) struct Membership {
     queue: tokio::sync::Mutex<mpsc::Receiver<JoinRequest>>,
     /// When each worker last sent a heartbeat here, and what it could not serve.
     reports: Mutex<FxHashMap<WorkerId, (Instant, Vec<ReplicaKey>)>>,
+    /// The process that wants each name back, and when its successor last answered.
+    replaced: Mutex<FxHashMap<WorkerId, (Option<Incarnation>, Instant)>>,
 }
 
 impl Membership {
@@ -46,6 +49,7 @@ impl Membership {
             join_requests,
             queue: queue.into(),
             reports: Mutex::default(),
+            replaced: Mutex::default(),
         }
     }
 
@@ -85,7 +89,7 @@ impl Membership {
                 recent.feature_version
             )));
         }
-        self.check_name_is_free(&recent, &joiner).await?;
+        self.check_name_is_free(&recent, &joiner, applied_stamp.is_some()).await?;
         // Joining would end its replacement. It still needs its desired state, to rewrite what its disk failed to sync.
         let stays_as_it_is = has_failed_disk && recent.member_named(&joiner.name).is_some()
             || self.is_still_lost(&recent, &joiner).await;
@@ -111,15 +115,28 @@ impl Membership {
     }
 
     /// A worker keeps its name for as long as it answers, or two would take it from each other with every heartbeat.
-    async fn check_name_is_free(&self, snapshot: &Snapshot, joiner: &Joiner) -> Result<()> {
+    /// Against a process that it has replaced, whose disk is older, it also keeps it through a restart.
+    async fn check_name_is_free(&self, snapshot: &Snapshot, joiner: &Joiner, was_member: bool) -> Result<()> {
         let Some((worker, member)) = snapshot.member_named(&joiner.name) else { return Ok(()) };
-        if member.address == joiner.address
-            || !passes_probe(&self.network, snapshot, worker, PROBE_TIMEOUT).await
-        {
+        let is_another = member.start.is_some_and(|start| Some(start.incarnation) != joiner.incarnation);
+        // One that has never had a reply passes no probe, so whoever does is another, even at its own address.
+        if member.address == joiner.address && (was_member || !is_another) {
+            return Ok(());
+        }
+        let answers = passes_probe(&self.network, snapshot, worker, PROBE_TIMEOUT).await;
+        let is_kept = was_member && is_another && {
+            let mut replaced = self.replaced.lock();
+            let (process, since) = replaced.entry(worker).or_insert((joiner.incarnation, Instant::now()));
+            if answers || *process != joiner.incarnation {
+                (*process, *since) = (joiner.incarnation, Instant::now());
+            }
+            since.elapsed() < NAME_KEPT_FOR
+        };
+        if !answers && !is_kept {
             return Ok(());
         }
         Err(Code::Forbidden.error(format!(
-            "another worker named \"{}\" is running at {}: stop that one, or give this one another name",
+            "another worker named \"{}\" has joined at {}: stop that one, or give this one another name",
             member.name, member.address
         )))
     }
@@ -184,7 +201,7 @@ fn is_on_record(snapshot: &Snapshot, joiner: &Joiner) -> bool {
 #[cfg(test)]
 mod tests {
     use berth_catalog::Trust;
-    use berth_types::{ClusterId, Incarnation, Version};
+    use berth_types::{ClusterId, Version};
     use futures::future::join_all;
 
     use super::*;
