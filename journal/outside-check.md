@@ -3,7 +3,7 @@
 Berth's own fault tests were written beside the code, and can share its blind spots. [`tests/audit`](../tests/audit)
 was written from the requirements, the README and `docs/`, without reading the code or its tests. Only the idea of killing
 one etcd member while another returns came from elsewhere. **Under faults it has found no wrong or stale row and no lost commit,** but on `fcc8f3c`, once it had been taught that build's bugs.
-[The latest check](#the-third-repeat) and [the longer one before it](#the-second-repeat) give the verdicts of the [list of promises](../docs/promises.md). They repeat [one](#the-repeat-after-the-fixes) that added other recorders and aimed cases.
+[The latest check](#the-fourth-repeat), [the third](#the-third-repeat) and [the second](#the-second-repeat) give the verdicts of the [list of promises](../docs/promises.md). They repeat [one](#the-repeat-after-the-fixes) that added other recorders and aimed cases.
 [The one before those](#keys-seals-views-and-caches) covers rows that change, and left one breach, [since mended](bugs/r10_worker_memory_grows_with_queries.md):
 [five statements at once that make values of tens of megabytes take a worker past its memory's room](#memory-again), by 150 MiB.
 [The two before that](#ddl-disks-and-a-hostile-reader) found three breaches by aimed cases, and the earlier ones [four needless errors](#what-was-found).
@@ -38,6 +38,72 @@ table and makes it again every few seconds, in one of four shapes, while two rea
 Each statement also returns the set of batches that it saw. Batches never join with each other, so the right answer follows
 from the sum of each batch's own, which SQLite gives. The checker objects to all of 34 doctored records, such as a repeated
 row, a torn commit, a lost one, an old answer, a dropped table's rows, a slow worker, a failure during a drain and an answer without its lost bucket.
+
+## The fourth repeat
+
+Someone else who wrote none of the code repeated the check with new seeds, on `81d162fa` and then on `42a5cd70`. **No answer was wrong or stale, and no confirmed commit was lost.
+Two breaches are new:** resource groups ignore their weights, and full disks can give the wrong error. The host's 32 cores had a load of 60 to 150. These are all the runs.
+
+| Build | Load | Faults | Seed | Count | Answers | Commits | Breaches |
+|---|---|---|---|---|---|---|---|
+| `81d162fa` | Commits and reads, by three protocols | Mixed | 803 | 21 | 3,261 | 1,181 | 0 |
+| `42a5cd70` | The same | Mixed | 824 | 17 | 2,987 | 1,035 | 0 |
+| `81d162fa` | Features, with a backup and its restore | Storm | 802 | 57 | 18,951 | 4,745 | 1 needless conflict, then a known issue |
+| `42a5cd70` | The same | Storm | 822 | 50 | 19,029 | 4,404 | 0 |
+| `81d162fa` | Features | Singles | 812 | 31 | 21,016 | 5,678 | 0 |
+| `42a5cd70` | The same | Singles | 829 | 27 | 16,810 | 4,182 | 0 |
+| `81d162fa` | Changing rows and views, embedded catalog | Storm | 816 | 48 | 24,661 | 7,243 | 0 |
+| `81d162fa` | `tests/audit --races --keyed` | `storm` | 801 | 35 | 19,719 | 3,338 | 0 |
+| `42a5cd70` | The same | `storm` | 821 | 35 | 18,106 | 3,052 | 0 |
+| `81d162fa` | The same, without slow readers | `together` | 811 | 57 | 40,242 | 7,426 | 0 |
+| `81d162fa` | The same | `vouched` | 813 | 3 | 6,661 | 1,584 | 0 |
+| `81d162fa` | The same | `paused_commits` | 815 | 3 | 10,558 | 1,758 | 0 |
+| `81d162fa` | The same | Upgrade from `864d94a` | 810 | 28 | 15,040 | 2,771 | **2, the check's own** |
+| `42a5cd70` | The same | The same | 823 | 28 | 16,944 | 2,831 | **1, likewise** |
+| `81d162fa` | `--races`, without slow readers | `full_disks` | 804 | 7 | 6,393 | 624 | **`58000`, which ended the run** |
+| `42a5cd70` | The same | `full_disks` | 826 | 7 | 16,896 | 1,778 | 0 |
+
+`tests/audit` cuts links but no power. Power cuts were in the mixed runs, the storms of features and of changing rows, and a model of tables (814), which passed. These passed too:
+
+| Build | Check |
+|---|---|
+| Both | Changes of membership (805, 825). Freeing, in 5.0 s at most (806, 827). Extreme values (807, 828). Overload by 1,800 clients. Large results under kills. Transactions that stay open through long faults |
+| `81d162fa` | The other aimed sequences, 16 in all: old snapshots, dead and hung disks, lasting faults, open transactions, costly queries, and 12,000 commits under a cursor |
+| `42a5cd70` | The last seven of the 134 cases: r5, r9, r10, r11, r14, s5 and t13 |
+
+- **Resource groups.** Sixty clients each of two groups, of weights 4 and 1, sent one query of 135 ms to three cores. They got 170 and 171 answers, and much the same in four other set-ups,
+  also with two coordinators. With 300 clients, whose waits ran out, it was 2.2 to 1 and 1 to 1. The load does not explain a ratio. By the code, only the queue for capacity knows weights:
+  the pacer before it and the workers after it go by the time of arrival. [`test_resource_groups.py`](../tests/test_resource_groups.py) shows it.
+- **Full disks.** With all workers up and nearly full, an `INSERT` got `58000`, since two replicas "lack earlier commits or staged rows". The guarantees say `53100`. Nothing was committed.
+  It came once. Seed 826 had no fix for it and did not meet it, nor did eight writers on three small disks, so it has no test.
+- **The check was wrong twice,** and is left as it was. It objects when a trial's second login finds the port of a stopping coordinator closed. And a session that slept through its
+  coordinator's whole restart read its `57P01` afterwards, which was blamed on the next fault.
+- **Rows that had not been checked** (P10, P11, P14, P45, P46 and P67) held on `81d162fa`; the [list](../docs/promises.md) has the figures. Two of those scripts took three and two tries, for flaws of their own.
+  A quota of 2 MiB never filled, one of 400 KiB was filled by live data and stayed full, and one of 8 MiB that was filled by history was freed before a commit failed.
+  The probe of etcd's port for peers first had the wrong port, and then took a reply that was cut short, to the right key, for a refusal.
+
+**Not run:** the hostile schedules, the other 127 cases, JDBC, random queries beside PostgreSQL, doctored records, P76, P78, and real machines.
+
+### The changed tests, from `864d94a` to `3729c038`
+
+**`money_from_nowhere.patch` is as strict.** It last changed in `faf2b496`, before `33dacdf`. Both forms make the conflict depend on `deleted > segment.rows`, which is never true,
+so both plant the same bug. All planted patches apply, and the three that changed since only follow the code. None was built for this reading.
+
+**Four changes are less strict, or cannot be shown to be as strict:**
+
+| Commit | Change | The earlier form, on `42a5cd70` |
+|---|---|---|
+| `5ad24105` | The test of savepoints and first rows no longer has a ceiling of 4,000,000 bytes on their charge, so it would miss an overcharge. No promise names one | **Fails:** 4,071,960 are charged |
+| `fc3b6613` | The Arrow dictionary's value has 20,000 bytes, where it had 50,000. Expanded, it would still pass the limit | Passes |
+| `32cfe649` | Long values are made by 30 queries, where there were 60, though on a larger table | Passes |
+| `3bef2676` | A number too wide for a plain `NUMERIC` may get `0A000` as well as `22003`, which is PostgreSQL's code for an overflow | Its values now fit |
+
+The others are as strict:
+
+- **`..._without_premises`** still demands both refusals, the old block's commit and the same rows. It now runs `FINISH UPGRADE` before the migrations may succeed. That is a cost of the fix, which the README states, and no looser check of the rows.
+- **The tests of r9 and r10** were replaced by files with more cases, the same or lower limits, and some smaller loads. Both earlier tests pass: r9's on `81d162fa`, and r10's on `42a5cd70`.
+- **The audit** excuses fewer deaths, and no longer adds `load-memory` to a coordinator's limit. The simulation's floors are doubled.
+- The rest take off marks of expected failure, move or add cases, or expect PostgreSQL's answer where they expected Berth's own.
 
 ## The third repeat
 
