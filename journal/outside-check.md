@@ -84,7 +84,7 @@ Two breaches are new:** resource groups ignore their weights, and full disks can
 
 **Not run:** the hostile schedules, the other 127 cases, JDBC, random queries beside PostgreSQL, doctored records, P76, P78, and real machines.
 
-### The changed tests, from `864d94a` to `3729c038`
+### The changed tests, from `864d94a` to `6c0b6b9f`
 
 **`money_from_nowhere.patch` is as strict.** It last changed in `faf2b496`, before `33dacdf`. Both forms make the conflict depend on `deleted > segment.rows`, which is never true,
 so both plant the same bug. All planted patches apply, and the three that changed since only follow the code. None was built for this reading.
@@ -102,6 +102,7 @@ The others are as strict:
 
 - **`..._without_premises`** still demands both refusals, the old block's commit and the same rows. It now runs `FINISH UPGRADE` before the migrations may succeed. That is a cost of the fix, which the README states, and no looser check of the rows.
 - **The tests of r9 and r10** were replaced by files with more cases, the same or lower limits, and some smaller loads. Both earlier tests pass: r9's on `81d162fa`, and r10's on `42a5cd70`.
+- **A row too long for its worker** must now be sealed and purged, where it had to stay in the tail.
 - **The audit** excuses fewer deaths, and no longer adds `load-memory` to a coordinator's limit. The simulation's floors are doubled.
 - The rest take off marks of expected failure, move or add cases, or expect PostgreSQL's answer where they expected Berth's own.
 
