@@ -54,6 +54,17 @@ def test_dropping_a_table_frees_full_disks(tmp_path):
 
 
 @pytest.mark.root
+def test_a_worker_with_no_room_to_catch_up_says_that_it_is_full(tmp_path):
+    """It has room for the commit itself."""
+    dice = random.Random(1)
+    with on_small_disks(tmp_path / "cluster", "32m", 1, workers=3) as cluster, cluster.connect() as db:
+        db.execute("CREATE TABLE t (id int, body text) WITH (buckets = 1)")
+        load(db, "t", 80_000, dice)
+        cluster.workers[1].kill()
+        assert ask(db, "INSERT INTO t VALUES (1, '')") == "53100"
+
+
+@pytest.mark.root
 @pytest.mark.parametrize("buckets", [1, 2, 64])
 def test_deleting_rows_frees_disks_that_a_load_has_filled(tmp_path, buckets):
     dice, rows = random.Random(1), 0

@@ -90,6 +90,9 @@ pub struct Linked {
     pub abstained: Vec<ReplicaKey>,
     /// Why the commit must not be made. Its bucket is among the refused.
     pub violation: Option<(ReplicaKey, Violation)>,
+    /// The worker has no room for what it would have to fetch first.
+    #[serde(default)]
+    pub is_full: bool,
 }
 
 /// Asks a worker to fetch these heads from its peers and keep them, before it is made a voter. The reply

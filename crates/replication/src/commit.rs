@@ -167,7 +167,8 @@ impl Replicas {
         let to_make = appended(&links);
         let written = self.write(0, move |store| store.link(commit, Vec::new(), &to_make));
         let refused = self.unless_disk_fails(written).await?;
-        Ok(Linked { is_progressing, ..self.link_checked(check, &links, refused).await? })
+        let is_full = self.stalls.lock().is_out_of_room(Instant::now());
+        Ok(Linked { is_progressing, is_full, ..self.link_checked(check, &links, refused).await? })
     }
 
     async fn catch_up(self: Arc<Self>, CatchUp { to, heads }: CatchUp) -> Result<Vec<ReplicaKey>> {

@@ -48,6 +48,7 @@ impl Replicas {
             };
             if let Err(error) = filled.await {
                 tracing::debug!(%error, "cannot fetch staged segments from a peer");
+                self.stalls.lock().note_error(&error, Instant::now());
             }
         }
         gaps.first_filled_at.is_some()

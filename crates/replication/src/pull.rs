@@ -187,6 +187,9 @@ impl Pull {
         let lacking: FxHashSet<_> = lacking.into_iter().map(|(key, _)| key).collect();
         let mut stalls = self.replicas.stalls.lock();
         stalls.note_progress(self.heads.iter().map(|(key, _)| *key).filter(|key| !lacking.contains(key)));
+        if let Err(error) = &outcome {
+            stalls.note_error(error, Instant::now());
+        }
         if self.urgency != Urgency::Awaited {
             let is_full = outcome.is_err_and(|error| error.code == Code::DiskFull);
             let why = if is_full { Stall::DiskFull } else { Stall::NoSource };

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use berth_protocol::data::Stall;
-use berth_types::ReplicaKey;
+use berth_types::{Code, Error, ReplicaKey};
 use rustc_hash::FxHashMap;
 
 /// Pulls have failed for this long, and nothing of the replica has been kept meanwhile.
@@ -12,9 +12,14 @@ const STALLED_AFTER: Duration = Duration::from_secs(3);
 const REPORTED_FOR: Duration = Duration::from_secs(10);
 /// Longer than a pull takes to fail.
 const KEPT_FOR: Duration = Duration::from_secs(300);
+/// Longer than a commit takes to ask again, which starts another fetch.
+const FULL_FOR: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
-pub(crate) struct Stalls(FxHashMap<ReplicaKey, Failing>);
+pub(crate) struct Stalls {
+    failing: FxHashMap<ReplicaKey, Failing>,
+    found_no_room_at: Option<Instant>,
+}
 
 struct Failing {
     since: Instant,
@@ -23,21 +28,32 @@ struct Failing {
 }
 
 impl Stalls {
+    /// Of any fetch, whoever waits for it.
+    pub fn note_error(&mut self, error: &Error, now: Instant) {
+        if error.code == Code::DiskFull {
+            self.found_no_room_at = Some(now);
+        }
+    }
+
+    pub fn is_out_of_room(&self, now: Instant) -> bool {
+        self.found_no_room_at.is_some_and(|at| now < at + FULL_FOR)
+    }
+
     pub fn note_failure(&mut self, keys: impl Iterator<Item = ReplicaKey>, why: Stall, now: Instant) {
-        self.0.retain(|_, failing| now < failing.last + KEPT_FOR);
+        self.failing.retain(|_, failing| now < failing.last + KEPT_FOR);
         for key in keys {
-            let since = self.0.get(&key).map_or(now, |failing| failing.since);
-            self.0.insert(key, Failing { since, last: now, why });
+            let since = self.failing.get(&key).map_or(now, |failing| failing.since);
+            self.failing.insert(key, Failing { since, last: now, why });
         }
     }
 
     pub fn note_progress(&mut self, keys: impl IntoIterator<Item = ReplicaKey>) {
-        keys.into_iter().for_each(|key| _ = self.0.remove(&key));
+        keys.into_iter().for_each(|key| _ = self.failing.remove(&key));
     }
 
     pub fn list(&self, now: Instant) -> Vec<(ReplicaKey, Stall)> {
         let is_stalled = |it: &Failing| it.since + STALLED_AFTER <= it.last && now < it.last + REPORTED_FOR;
-        self.0.iter().filter(|(_, it)| is_stalled(it)).map(|(key, it)| (*key, it.why)).collect()
+        self.failing.iter().filter(|(_, it)| is_stalled(it)).map(|(key, it)| (*key, it.why)).collect()
     }
 }
 

@@ -225,6 +225,7 @@ impl Quorums {
         let Some(OpenCall { worker, start, asked }) = self.calls.remove(&call) else { return false };
         let abstained =
             FxHashSet::from_iter(reply.iter().flat_map(|linked| linked.abstained.iter().copied()));
+        let is_full = reply.as_ref().is_ok_and(|linked| linked.is_full);
         let refused = reply.map(|linked| FxHashSet::from_iter(linked.refused));
         let mut is_refused = false;
         for (index, parent) in asked {
@@ -249,7 +250,11 @@ impl Quorums {
             self.unreached -= usize::from(!was_reached && quorum.is_reached());
         }
         if is_refused {
-            let lacks = || Code::Unavailable.error("it lacks earlier commits or staged rows");
+            let lacks = || match is_full {
+                true => Code::DiskFull
+                    .error("its disk is too full for the earlier commits or staged rows that it lacks"),
+                false => Code::Unavailable.error("it lacks earlier commits or staged rows"),
+            };
             self.failures.insert(worker, refused.err().unwrap_or_else(lacks));
         }
         is_refused
