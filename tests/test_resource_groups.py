@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 
 from cluster import ask, settings
-from known_bugs import expect, known_bug
 
 CLIENTS_EACH, WARM_UP_S, COUNTED_S = 20, 3, 5
 QUERY = "SELECT count(*) FROM t WHERE md5(x::text) <> ''"
@@ -21,7 +20,6 @@ def answers(url, start):
     return count
 
 
-@known_bug("resource groups get equal shares, whatever their weights", race=True)
 def test_a_group_of_four_times_the_weight_gets_over_twice_the_answers(start_cluster):
     flags = settings("threads=1", "resource-groups=dashboards:4:reader work-in-flight=200ms")
     cluster = start_cluster(workers=1, flags=flags)
@@ -31,4 +29,4 @@ def test_a_group_of_four_times_the_weight_gets_over_twice_the_answers(start_clus
     with ThreadPoolExecutor(len(urls)) as pool:
         counts = list(pool.map(answers, urls, [start] * len(urls)))
     favoured, others = sum(counts[::2]), sum(counts[1::2])
-    expect(favoured > 2 * others, (favoured, others))
+    assert favoured > 2 * others

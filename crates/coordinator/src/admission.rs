@@ -39,14 +39,16 @@ impl Admission {
 
     pub async fn enter(self: &Arc<Self>, ticket: Ticket, user: &str, estimate: Estimate) -> Result<Permit> {
         let (waiter, verdict) = oneshot::channel();
-        let permit = {
+        let mut permit = {
             let mut state = self.state.lock();
             state.waiters.insert(ticket, waiter);
             let (priority, verdicts) = state.queue.arrive(self.began.elapsed(), ticket, user, estimate);
             state.announce(verdicts);
             Permit { admission: self.clone(), ticket, priority, resumption: None }
         };
-        verdict.await.expect("a waiter is kept until its verdict").map(|()| permit)
+        verdict.await.expect("a waiter is kept until its verdict")?;
+        permit.priority = self.state.lock().queue.admitted(self.began.elapsed(), permit.priority);
+        Ok(permit)
     }
 
     pub fn observe(&self, report: InFlight) {

@@ -9,12 +9,15 @@ use crate::call;
 use crate::query::Usage;
 
 /// The estimated cost of the queries that the sender has admitted.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct InFlight {
     pub coordinator: Incarnation,
     pub cost_us: u64,
     /// Running or waiting.
     pub queries: usize,
+    /// The resource groups that those are of, by position in the setting. None if it has no groups.
+    #[serde(default)]
+    pub groups: Option<Vec<usize>>,
 }
 call!(10, Control, InFlight => ());
 

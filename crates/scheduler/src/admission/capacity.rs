@@ -1,13 +1,13 @@
 //! Which queries run now, which wait, and which are told that the cluster is busy.
 //!
 //! The cluster can have so much estimated work in flight. Each coordinator may use what the others leave,
-//! and always its equal part. Within that, each class has its own queue and its own ceiling, so that
+//! and always its equal part, or what the weights of its resource groups come to. Within that, each class has its own queue and its own ceiling, so that
 //! heavy queries leave room for dashboards, and neither holds up a lookup.
 //!
 //! A query that waits for its client *rests*: it keeps its place among the running, but is no work in flight. To *resume*
 //! it needs room again. Such queries have as much again above each ceiling, so that new ones never keep them out.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use berth_types::Code;
@@ -40,11 +40,13 @@ pub struct Rules {
 }
 
 /// The room on the workers, as this coordinator last heard.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Default)]
 pub struct Capacity {
     pub total_us: u64,
     pub others_us: u64,
     pub coordinators: u64,
+    /// For each resource group, how many other coordinators have its queries. None without groups, or if some do not say.
+    pub elsewhere: Option<Vec<u32>>,
 }
 
 pub struct CapacityQueue {
@@ -88,6 +90,13 @@ impl CapacityQueue {
 
     pub fn waiting(&self) -> usize {
         self.waiting.values().map(VecDeque::len).sum()
+    }
+
+    /// Those with a query that runs or waits.
+    pub fn busy_groups(&self) -> BTreeSet<usize> {
+        let running = self.in_flight_us.iter().filter(|(_, used_us)| **used_us > 0).map(|(key, _)| key);
+        let waiting = self.waiting.iter().filter(|(_, queue)| !queue.is_empty()).map(|(key, _)| key);
+        running.chain(waiting).map(|(_, group)| *group).collect()
     }
 
     /// Every ticket gets one verdict, from this call or a later one, unless it leaves first. Its wait
@@ -155,7 +164,7 @@ impl CapacityQueue {
             let Waiter { ticket, mut claim, .. } =
                 self.waiting.get_mut(&key).and_then(VecDeque::pop_front).expect("it has a waiter");
             // One enormous query must not shut out its class, since workers share their time among all.
-            claim.cost_us = claim.cost_us.clamp(1, (self.limit_us() / 16).max(1));
+            claim.cost_us = claim.cost_us.clamp(1, self.claim_max_us());
             verdicts.push(self.start(ticket, claim));
         }
         verdicts
@@ -176,13 +185,13 @@ impl CapacityQueue {
     /// Of the queues whose class has room, that of the group that is furthest below its weight.
     fn next_queue(&self) -> Option<(Class, usize)> {
         let used_us =
-            |group: usize| self.used_us(|(_, other)| *other == group) / u64::from(self.rules.weights[group]);
+            |group| (self.used_us(|(_, other)| *other == group) as f64 / self.own_weight(group)) as u64;
         let queues =
             self.waiting.iter().filter(|((class, _), queue)| !queue.is_empty() && self.has_room(*class));
         queues.min_by_key(|((_, group), queue)| (used_us(*group), queue[0].since)).map(|(key, _)| *key)
     }
 
-    fn has_room(&self, class: Class) -> bool {
+    pub fn has_room(&self, class: Class) -> bool {
         let running_max = self.rules.running_max;
         let running_max = match class {
             Class::Light => running_max,
@@ -209,8 +218,34 @@ impl CapacityQueue {
     }
 
     fn limit_us(&self) -> u64 {
-        let Capacity { total_us, others_us, coordinators } = self.capacity;
-        total_us.saturating_sub(others_us).max(total_us / coordinators.max(1))
+        let Capacity { total_us, others_us, .. } = self.capacity;
+        let own_us =
+            self.weighted_part().map_or(self.equal_part_us(), |part| (total_us as f64 * part) as u64);
+        total_us.saturating_sub(others_us).max(own_us)
+    }
+
+    /// A group's weight is divided among the coordinators that have its queries.
+    fn own_weight(&self, group: usize) -> f64 {
+        let others = self.capacity.elsewhere.as_ref().map_or(0, |elsewhere| elsewhere[group]);
+        f64::from(self.rules.weights[group]) / f64::from(others + 1)
+    }
+
+    /// What those weights come to here, of all the groups that have queries.
+    fn weighted_part(&self) -> Option<f64> {
+        let (elsewhere, own) = (self.capacity.elsewhere.as_ref()?, self.busy_groups());
+        let busy = (0..elsewhere.len()).filter(|group| elsewhere[*group] > 0 || own.contains(group));
+        let all: f64 = busy.map(|group| f64::from(self.rules.weights[group])).sum();
+        (!own.is_empty()).then(|| own.iter().map(|group| self.own_weight(*group)).sum::<f64>() / all)
+    }
+
+    fn equal_part_us(&self) -> u64 {
+        self.capacity.total_us / self.capacity.coordinators.max(1)
+    }
+
+    /// Parts keep their proportions only if a query counts the same on every coordinator.
+    fn claim_max_us(&self) -> u64 {
+        let of_us = if self.capacity.elsewhere.is_some() { self.equal_part_us() } else { self.limit_us() };
+        (of_us / 16).max(1)
     }
 }
 
@@ -219,7 +254,7 @@ mod tests {
     use super::*;
 
     const NOW: Duration = Duration::ZERO;
-    const ALONE: Capacity = Capacity { total_us: 1600, others_us: 0, coordinators: 1 };
+    const ALONE: Capacity = Capacity { total_us: 1600, others_us: 0, coordinators: 1, elsewhere: None };
 
     fn admission(capacity: Capacity) -> CapacityQueue {
         let rules = Rules {

@@ -9,6 +9,9 @@
 //! The pacer only orders queries, and keeps workers' queues short. Capacity is the hard bound. Every query that
 //! arrives gets exactly one verdict within `wait_max`, unless it leaves first. One that has rested gets another
 //! each time it resumes.
+//!
+//! Resource groups share the cluster by what they have in flight. So where there are any, nothing else may go by the time of
+//! arrival: a query that has to wait for capacity passes the pacer by, and its wait earns it no place on the workers.
 
 mod capacity;
 mod deadlines;
@@ -158,11 +161,20 @@ impl AdmissionQueue {
         let released = match (scans, class) {
             // A query that reads no table, such as the rows of an INSERT, is hardly noticed by workers.
             (false, _) => vec![ticket],
+            _ if self.has_groups() && !self.capacity.has_room(class) => vec![ticket],
             // No query waits behind work that runs in the background.
             (true, Class::Heavy) => self.pacer.arrive(now, ticket, deadline, 0),
             (true, _) => self.pacer.arrive(now, ticket, deadline, least_us),
         };
         (Priority { deadline, is_background: class == Class::Heavy }, self.pass_on(released))
+    }
+
+    /// The place on the workers of a query that is admitted now.
+    pub fn admitted(&self, now: Duration, priority: Priority) -> Priority {
+        match self.has_groups() {
+            true => Priority { deadline: priority.deadline.max(now), ..priority },
+            false => priority,
+        }
     }
 
     /// Notes that this much of a running query's estimated work has finished.
@@ -196,7 +208,8 @@ impl AdmissionQueue {
     }
 
     pub fn report(&self, coordinator: Incarnation) -> InFlight {
-        InFlight { coordinator, cost_us: self.capacity.in_flight_us(), queries: self.queries() }
+        let groups = self.has_groups().then(|| Vec::from_iter(self.capacity.busy_groups()));
+        InFlight { coordinator, cost_us: self.capacity.in_flight_us(), queries: self.queries(), groups }
     }
 
     pub fn tick(&mut self, now: Duration, effective_cores: f64, workers: usize) -> Vec<Verdict> {
@@ -206,6 +219,7 @@ impl AdmissionQueue {
             total_us: (self.limits.work_in_flight.as_micros() as f64 * self.cores) as u64,
             others_us: self.others.values().map(|(_, report)| report.cost_us).sum(),
             coordinators: self.others.len() as u64 + 1,
+            elsewhere: self.groups_elsewhere(),
         };
         let mut verdicts = self.capacity.tick(now, capacity);
         let released = self.pacer.tick(now, self.window(workers));
@@ -219,6 +233,21 @@ impl AdmissionQueue {
             waiting: self.paced.len() + self.capacity.waiting(),
             in_flight_us: self.capacity.in_flight_us(),
         }
+    }
+
+    fn has_groups(&self) -> bool {
+        !self.limits.groups.is_empty()
+    }
+
+    fn groups_elsewhere(&self) -> Option<Vec<u32>> {
+        let mut coordinators = self.has_groups().then(|| vec![0; self.limits.groups.len() + 1])?;
+        for (_, report) in self.others.values() {
+            let busy = report.groups.as_ref()?;
+            (0..)
+                .zip(&mut coordinators)
+                .for_each(|(group, count)| *count += u32::from(busy.contains(&group)));
+        }
+        Some(coordinators)
     }
 
     fn class_of(&self, cost_us: u64) -> Class {
@@ -264,6 +293,8 @@ impl AdmissionQueue {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
 
     #[test]
@@ -276,5 +307,50 @@ mod tests {
         };
         (0..150).for_each(|ticket| _ = slack_ms(ticket, 10_000));
         assert_eq!([slack_ms(150, 400_000), slack_ms(151, 4_000_000)], [500, 10_000]);
+    }
+
+    /// The answers of 60 clients of a group of weight 4 and of 60 others, each on the coordinator that `home` names.
+    /// Three cores take the query with the earliest deadline.
+    fn shares(cost: Duration, home: fn(Ticket) -> usize) -> f64 {
+        let group =
+            ResourceGroup { name: "a".into(), users: vec!["a".into()], weight: 4.try_into().unwrap() };
+        let limits = AdmissionLimits { groups: vec![group], ..AdmissionLimits::default() };
+        let mut queues = [(); 2].map(|()| AdmissionQueue::new(limits.clone()));
+        let cost_us = cost.as_micros() as u64;
+        let estimate = Estimate { least_us: cost_us, likely_us: cost_us, scans: true };
+        let (mut idle, mut answers) = (Vec::from_iter(0..120), [0.0; 2]);
+        let (mut priorities, mut on_workers, mut verdicts) = (BTreeMap::new(), BTreeSet::new(), Vec::new());
+        for step in 0..3000 {
+            let now = cost / 3 * step;
+            for at in 0..2 {
+                let report = queues[1 - at].report(Incarnation(1));
+                queues[at].observe(now, report);
+                verdicts.extend(queues[at].tick(now, 3.0, 3));
+            }
+            for client in idle.drain(..) {
+                let (priority, more) =
+                    queues[home(client)].arrive(now, client, ["a", "b"][client as usize % 2], estimate);
+                priorities.insert(client, priority);
+                verdicts.extend(more);
+            }
+            for (client, verdict) in verdicts.drain(..) {
+                verdict.unwrap();
+                on_workers.insert((queues[home(client)].admitted(now, priorities[&client]).deadline, client));
+            }
+            if let Some((_, client)) = on_workers.pop_first() {
+                verdicts.extend(queues[home(client)].leave(now, client));
+                answers[client as usize % 2] += 1.0;
+                idle.push(client);
+            }
+        }
+        answers[0] / answers[1]
+    }
+
+    #[test]
+    fn resource_groups_get_answers_by_their_weights_on_whichever_coordinators() {
+        let homes: [fn(Ticket) -> usize; 4] =
+            [|_| 0, |it| it as usize / 2 % 2, |it| it as usize % 2, |it| usize::from(it % 4 == 0)];
+        let ratios = homes.map(|home| shares(Duration::from_millis(135), home));
+        assert!(ratios.iter().all(|ratio| (3.0..5.0).contains(ratio)), "{ratios:?}");
     }
 }

@@ -1,0 +1,13 @@
+# Resource groups got equal shares, whatever their weights
+
+**How it showed.** Two groups of 60 busy clients, with weights of 4 and 1, got 170 and 171 answers.
+
+**Cause.** Only the capacity queue knew the weights. The pacer before it held everyone alike, and the workers after it ran first whoever had waited longest, which put the order of arrival back.
+And each coordinator was sure of an equal part, whichever groups it served.
+
+**Fix.** Where groups are set, a query that has to wait for capacity passes the pacer by, and its deadline on the workers is no earlier than its admission. Coordinators tell each other which groups they have
+queries of, and each is sure of what those groups' weights come to.
+
+**Test.** `test_resource_groups.py`; `admission/mod.rs` for four ways to spread two groups over two coordinators.
+
+**Cost.** One more field in a coordinator's report. While an earlier build's reports lack it, the parts stay equal. A cluster without groups is scheduled as before.
