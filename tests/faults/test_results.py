@@ -191,6 +191,35 @@ def test_any_sorted_groups_are_made_again(cluster, db, order):
     assert all(one[2] <= other[2] for one, other in itertools.pairwise(rows))
 
 
+@pytest.mark.parametrize("direction", ["ASC", "DESC"])
+def test_groups_sorted_by_a_sum_go_on_within_a_delivery_that_is_partly_sent(cluster, db, direction):
+    """The first delivery is larger than what the coordinator reads ahead."""
+    db.execute("RESET berth.wave_bytes; SET berth.always_split = on; SET berth.inline_bytes = '1MB'")
+    noise = " || ".join(f"md5((n + {n})::TEXT)" for n in range(0, 24 * ROWS, ROWS))
+    sql = f"SELECT n % 60000, min({noise}), sum(sqrt(n::FLOAT8)) FROM notes GROUP BY 1 ORDER BY 3 {direction}"
+    with db.transaction():
+        db.execute(f"DECLARE c CURSOR FOR {sql}")
+        rows = db.execute("FETCH 10 FROM c").fetchall()
+        for node in cluster.workers:
+            node.restart()
+        rows += db.execute("FETCH ALL FROM c").fetchall()
+    assert sorted(row[0] for row in rows) == list(range(60000))
+    assert [row[2] for row in rows] == sorted((row[2] for row in rows), reverse=direction == "DESC")
+
+
+def test_a_sum_that_comes_out_otherwise_puts_no_row_out_of_order(cluster, db):
+    """Each sum is 0, 1 or 2 times its size, by the order of its terms."""
+    terms = "(ARRAY[1e17, 1, -1e17, 1]::FLOAT8[])[(n / 60000)::INT + 1] * (1 + n % 60000)"
+    sql = f"SELECT n % 60000, repeat(min(body), 4), sum({terms}) FROM notes GROUP BY 1 ORDER BY 3"
+    try:
+        read_through_a_lost_input(cluster, db, sql, rows := [])
+        assert len(rows) == 60000
+    except psycopg.errors.SystemError:
+        pass
+    assert len({row[0] for row in rows}) == len(rows)
+    assert all(one[2] <= other[2] for one, other in itertools.pairwise(rows))
+
+
 def test_a_sort_by_long_keys_leaves_its_sample_on_no_worker(cluster, db):
     """So the result outlives each of them."""
     db.execute("SET berth.always_split = on")

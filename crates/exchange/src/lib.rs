@@ -26,7 +26,7 @@ mod wire;
 
 pub use buffer::{Budget, Buffer, Page};
 pub use builder::{Builder, Storage};
-pub use router::Router;
+pub use router::{Router, place_in_order};
 pub use rows::without_partitions;
 pub use select::{Selection, keep_skew_split};
 pub use spill::{Extent, SpillDisk, SpillFile};

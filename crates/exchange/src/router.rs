@@ -113,6 +113,12 @@ fn word(bytes: &[u8]) -> u64 {
     }
 }
 
+/// Bytes that compare as that row does.
+pub fn place_in_order(order: &[SortColumn], batch: &RecordBatch, row: usize) -> Result<Box<[u8]>> {
+    let keys = Vec::from_iter(order.iter().map(|key| batch.column(key.column).slice(row, 1)));
+    Ok(comparable(order, keys.iter())?.row(0).data().into())
+}
+
 fn comparable<'a>(order: &[SortColumn], keys: impl Iterator<Item = &'a ArrayRef>) -> Result<Rows> {
     let field = |(key, column): (&SortColumn, &ArrayRef)| {
         let options = SortOptions { descending: key.is_descending, nulls_first: key.has_nulls_first };

@@ -58,10 +58,14 @@ pub fn plan_with_views(
     options: &Options,
 ) -> Result<Plan> {
     berth_sql::parse::with_statement(sql, |statement| {
-        let Distributed { bound, columns, root, assembly, result, inexact, tied_by, notes } =
+        let Distributed { bound, columns, root, assembly, result, inexact, tied_by, sorted_by, notes } =
             distributed(statement, parameters, (tables, views), options)?;
-        let graph =
-            Graph { inexact, tied_by, ..fragment::graph(&root, assembly, &result, &columns, options)? };
+        let graph = Graph {
+            inexact,
+            tied_by,
+            sorted_by,
+            ..fragment::graph(&root, assembly, &result, &columns, options)?
+        };
         let named = bound.bindings.iter().map(|binding| binding.key.clone()).collect();
         let Bound { tables, passed_over, change, reusable, .. } = bound;
         Ok(Plan { graph, tables, named, passed_over, change, reusable, notes })
@@ -103,6 +107,7 @@ struct Distributed {
     result: Vec<(Col, String)>,
     inexact: Vec<usize>,
     tied_by: Vec<usize>,
+    sorted_by: Vec<berth_types::SortColumn>,
     notes: Vec<Note>,
 }
 
@@ -126,7 +131,10 @@ fn distributed(
         sources.filter_map(|source| Some(tables.get(&source.table.name)?.table.clone())).collect();
     bound.tables.extend(sources);
     let inexact = tree.inexact_columns(&result, &columns);
-    let tied_by = tree.tie_columns(&result, &columns);
+    let (tied_by, mut sorted_by) = tree.varying_order(&result, &columns);
+    if !sorted_by.iter().all(|key| distribute::has_ranges(columns.kind(result[key.column]))) {
+        sorted_by.clear();
+    }
     let (root, assembly) = distribute::distribute(&tree, &result, &mut columns, options);
     let names =
         bound.plan.schema().fields().iter().map(|field| berth_sql::column_name(field.name()).to_owned());
@@ -138,6 +146,7 @@ fn distributed(
         assembly,
         inexact,
         tied_by,
+        sorted_by,
         notes,
     })
 }

@@ -29,6 +29,8 @@ pub struct Graph {
     /// Of a sorted result whose order another run may change, the columns in which two rows must be equal to be known as
     /// ties.
     pub tied_by: Vec<usize>,
+    /// That order, if the result shows all its keys and the coordinator can compare them. Otherwise empty.
+    pub sorted_by: Vec<SortColumn>,
 }
 
 /// How the outputs of the result fragment's partitions make up the result.

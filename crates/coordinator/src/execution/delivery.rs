@@ -13,9 +13,9 @@ use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;
-use berth_exchange::{Extent, SpillDisk, SpillFile};
+use berth_exchange::{Extent, SpillDisk, SpillFile, place_in_order};
 use berth_scheduler::supervisor::{Delivery, Event, Outputs, Sequel};
-use berth_types::{Assembly, Code, Error, Graph, Result, batch_bytes};
+use berth_types::{Assembly, Code, Error, Graph, Result, SortColumn, batch_bytes};
 use futures::StreamExt;
 
 use super::QueryExecution;
@@ -42,6 +42,10 @@ pub struct Outbox {
     tied_by: Vec<usize>,
     /// The digest of those columns in the last row that was released.
     last_key: Option<Digest>,
+    /// Empty unless the result is sorted inexactly, by keys that can be compared here.
+    sorted_by: Vec<SortColumn>,
+    /// The place in that order of the last row that was released.
+    last_place: Box<[u8]>,
     /// Of the finished deliveries. None if no replay is provided for.
     tally: Option<Tally>,
     /// During a replay, what its finished deliveries have given.
@@ -65,6 +69,8 @@ struct Reading {
     outputs: Outputs,
     /// None for a merge, whose rows nobody has counted.
     rows_left: Option<u64>,
+    /// The client has part of it from an earlier run.
+    is_partly_sent: bool,
     /// With the deliveries before it.
     tally: Tally,
 }
@@ -84,6 +90,8 @@ impl Outbox {
             is_sorted_inexactly: graph.is_sorted_inexactly(),
             tied_by: graph.tied_by.clone(),
             last_key: None,
+            sorted_by: if graph.is_sorted_inexactly() { graph.sorted_by.clone() } else { Vec::new() },
+            last_place: Box::default(),
             tally: may_replay.then(Tally::default),
             replayed: None,
             held_digests: Vec::new(),
@@ -197,7 +205,7 @@ impl Outbox {
 
     fn receive(&mut self, Page { mut rows, mut digests, charge }: Page) -> Result<()> {
         drop(charge);
-        let Reading { outputs, rows_left, tally, .. } =
+        let Reading { outputs, rows_left, tally, is_partly_sent, .. } =
             self.reading.as_mut().expect("a page is of a delivery");
         if let Some(left) = rows_left {
             *left = left
@@ -208,15 +216,16 @@ impl Outbox {
         if outputs.is_replay {
             return Ok(());
         }
-        let is_passed_on = is_passed_on(outputs);
+        let (is_passed_on, is_partly_sent) = (is_passed_on(outputs), *is_partly_sent);
         if let Some(digests) = &mut digests {
-            // No bound lies between the sent part of a delivery and its rest, so only the very same values keep the order.
-            if self.is_sorted_inexactly && (is_passed_on || !self.delivered.is_empty()) {
+            // No bound lies between the sent part of a delivery and its rest. If the keys cannot be compared, only the very
+            // same values keep the order.
+            if self.is_sorted_inexactly && self.sorted_by.is_empty() && (is_passed_on || is_partly_sent) {
                 *digests = super::delivered::digests(&rows, &[])?;
             }
             let early;
             (rows, early) = self.delivered.without_repeats(rows, digests)?;
-            if self.keys(&rows.slice(0, early))?.into_iter().any(|key| Some(key) != self.last_key) {
+            if is_partly_sent && !self.goes_on_in_order(&rows, early)? {
                 return Err(came_out_otherwise());
             }
         }
@@ -232,6 +241,14 @@ impl Outbox {
         }
         self.delivered.add(std::mem::take(&mut self.held_digests));
         self.release()
+    }
+
+    /// Whether these new rows may follow those that were released. The first `early` came before a repeat.
+    fn goes_on_in_order(&self, rows: &RecordBatch, early: usize) -> Result<bool> {
+        match self.sorted_by.is_empty() || rows.num_rows() == 0 {
+            true => Ok(self.keys(&rows.slice(0, early))?.into_iter().all(|key| Some(key) == self.last_key)),
+            false => Ok(place_in_order(&self.sorted_by, rows, 0)? >= self.last_place),
+        }
     }
 
     /// A digest for each row, the same for those that tie. None if the order needs no check.
@@ -274,6 +291,9 @@ impl Outbox {
         self.held_bytes = 0;
         if let Some(rows) = self.held.iter().rfind(|rows| rows.num_rows() > 0) {
             self.last_key = self.keys(&rows.slice(rows.num_rows() - 1, 1))?.pop();
+            if !self.sorted_by.is_empty() {
+                self.last_place = place_in_order(&self.sorted_by, rows, rows.num_rows() - 1)?;
+            }
         }
         for rows in self.held.drain(..) {
             let Assembly { skip, fetch, .. } = &mut self.assembly;
@@ -306,6 +326,7 @@ impl QueryExecution {
                 pages: self.merge(&input_sources),
                 outputs: Outputs { outputs: Vec::new(), is_large: false, sequel: Sequel::Nothing, is_replay },
                 rows_left: None,
+                is_partly_sent: false,
                 tally,
             },
             Delivery::Read(outputs) => {
@@ -315,6 +336,7 @@ impl QueryExecution {
                 Reading {
                     pages: self.fetch(&outputs.outputs, with_digests, is_irreplaceable),
                     rows_left: Some(outputs.outputs.iter().map(|output| output.rows).sum()),
+                    is_partly_sent: !outbox.delivered.is_empty(),
                     outputs,
                     tally,
                 }

@@ -49,6 +49,7 @@ use datafusion::logical_expr::{Expr, lit};
 
 use cost::{Costs, Volume};
 use positions::Page;
+pub use ranges::has_ranges;
 
 use crate::Options;
 use crate::tree::{Col, ColSet, Columns, Distribution, Node, Op, Route, Space, Tree};

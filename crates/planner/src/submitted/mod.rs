@@ -46,6 +46,7 @@ pub async fn plan(json: &str, tables: &Tables, options: &Options) -> Result<Plan
             assembly: Default::default(),
             inexact: Vec::new(),
             tied_by: Vec::new(),
+            sorted_by: Vec::new(),
         }),
         tables,
         change: None,

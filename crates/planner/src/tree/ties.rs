@@ -4,14 +4,15 @@
 //! client already has, the row can be sent only if it ties with the last of them.
 
 use berth_sql::search::ignores_order;
+use berth_types::SortColumn;
 use datafusion::logical_expr::Expr;
 
-use super::{Col, ColSet, Columns, Node, Op};
+use super::{Col, ColSet, Columns, Node, Op, SortKey};
 
 impl Node {
-    /// The positions of the sort keys in `result`, or all positions if it does not show them. Empty if the result is not
-    /// sorted, or if every run sorts the same rows by the same keys.
-    pub fn tie_columns(&self, result: &[Col], columns: &Columns) -> Vec<usize> {
+    /// The positions of the sort keys in `result` and their order, or all positions and no order if it does not show them.
+    /// Both are empty if the result is not sorted, or if every run sorts the same rows by the same keys.
+    pub fn varying_order(&self, result: &[Col], columns: &Columns) -> (Vec<usize>, Vec<SortColumn>) {
         let (mut shown, mut node) = (result.to_vec(), self);
         let order = loop {
             match &node.op {
@@ -23,16 +24,25 @@ impl Node {
                         *column = value.and_then(|(_, value)| columns.unchanged(value)).unwrap_or(*column);
                     }
                 }
-                _ => return Vec::new(),
+                _ => return Default::default(),
             }
             node = &node.inputs[0];
         };
         let varying = node.inputs[0].varying(columns);
         if varying.is_some_and(|varying| order.iter().all(|key| !varying.contains(&key.column))) {
-            return Vec::new();
+            return Default::default();
         }
-        let positions = order.iter().map(|key| shown.iter().position(|column| *column == key.column));
-        positions.collect::<Option<_>>().unwrap_or_else(|| (0..result.len()).collect())
+        let in_result = |key: &SortKey| {
+            Some(SortColumn {
+                column: shown.iter().position(|column| *column == key.column)?,
+                is_descending: key.options.descending,
+                has_nulls_first: key.options.nulls_first,
+            })
+        };
+        match order.iter().map(in_result).collect::<Option<Vec<_>>>() {
+            Some(order) => (order.iter().map(|key| key.column).collect(), order),
+            None => ((0..result.len()).collect(), Vec::new()),
+        }
     }
 
     /// The columns in which two runs may differ. None if they may not even have the same rows.

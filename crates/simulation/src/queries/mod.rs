@@ -69,6 +69,7 @@ impl Query {
                 assembly: Assembly { is_sorted, ..Assembly::default() },
                 inexact: Vec::new(),
                 tied_by: Vec::new(),
+                sorted_by: Vec::new(),
             }),
             roles,
             unpruned,
