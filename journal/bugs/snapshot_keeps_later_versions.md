@@ -16,4 +16,4 @@ A large transaction now pins every version that its changes read, and not only t
 **Test.** `faults/test_room_on_disks.py`, `faults/test_old_pins.py`, and the model in `storage/tests/changes`, which now has long pins.
 
 **Cost.** It begins with feature version 5, since earlier coordinators pin too little. A pin still keeps the commits of a heartbeat or two before it, and a worker that restarts keeps those of the 15 s before that.
-In a table without a key, the keys are the whole of each deleted row. Each coordinator tells of its 32 longest gaps between pins, and what lies in the others stays.
+In a table without a key, the keys are [the whole of each deleted row](snapshot_keeps_later_keyless_rows.md). Each coordinator tells of its 32 longest gaps between pins, and what lies in the others stays.

@@ -7,6 +7,7 @@ import time
 import pytest
 
 from cluster import ask, comes_true, settings, wait_until
+from known_bugs import expect, known_bug
 
 SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ"
 COMMITS = 150
@@ -118,3 +119,20 @@ def test_a_snapshot_outlives_voters_whose_places_read_replicas_take(start_cluste
             assert ask(reader, "SELECT k FROM t ORDER BY k") == [(0,), (1,)]
             assert ask(reader, f"UPDATE t SET v = 1 WHERE k = {k}; COMMIT") == error
         assert ask(db, "SELECT count(*), sum(v) FROM t") == [(50, 1)]
+
+
+@known_bug("beside a feed to the same bucket, a transaction of n changes takes room by the square of n")
+def test_a_long_transaction_beside_a_feed_takes_room_by_its_length(start_cluster):
+    cluster = start_cluster(workers=1)
+    with cluster.connect() as db, contextlib.closing(cluster.connect()) as block:
+        db.execute("CREATE TABLE t (k int PRIMARY KEY, v int) WITH (buckets = 1)")
+        db.execute("INSERT INTO t SELECT k, 0 FROM generate_series(0, 300) k")
+        block.execute("BEGIN")
+        written = [cluster.workers[0].metric("berth_written_bytes_total")]
+        for k in range(1, 301):
+            block.execute("UPDATE t SET v = 1 WHERE k = %s", [k])
+            db.execute("UPDATE t SET v = v + 1 WHERE k = 0")
+            if k % 100 == 0:
+                written.append(cluster.workers[0].metric("berth_written_bytes_total"))
+        assert ask(block, "COMMIT") is None
+        expect(written[3] - written[2] < 1.5 * (written[1] - written[0]), written)

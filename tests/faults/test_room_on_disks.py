@@ -211,6 +211,23 @@ def test_a_snapshot_keeps_only_its_own_version(start_cluster):
         assert is_freed
 
 
+def test_a_snapshot_keeps_no_later_rows_of_a_table_without_a_key(start_cluster):
+    cluster, dice = start_cluster(workers=1), random.Random(1)
+    with cluster.connect() as db, contextlib.ExitStack() as stack:
+        db.execute("CREATE TABLE t (id int, body text) WITH (buckets = 1); INSERT INTO t VALUES (-1, ''), (-2, '')")
+        readers = [stack.enter_context(contextlib.closing(cluster.connect())) for _ in range(2)]
+        for reader in readers:
+            reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t")
+        for _ in range(8):
+            load(db, "t", 4000, dice)
+            db.execute("BEGIN; DELETE FROM t WHERE id >= -1; INSERT INTO t VALUES (-1, ''); COMMIT")
+            db.execute("VACUUM t")
+        db.execute("INSERT INTO t VALUES (-3, '')")
+        assert comes_true(lambda: cluster.workers[0].metric("berth_disk_bytes") < 8 << 20, 60)
+        assert ask(readers[0], "UPDATE t SET body = 'x' WHERE id = -1; COMMIT") == "40001"
+        assert ask(readers[1], "UPDATE t SET body = 'x' WHERE id = -2; COMMIT") is None
+
+
 def test_deleted_rows_leave_every_disk_after_a_vacuum(start_cluster):
     letters = [*map(chr, range(48, 92))] * 60 + [*map(chr, range(0x100, 0x800))]
     secret = "".join(random.Random(1).choices(letters, k=24))
