@@ -3,6 +3,7 @@
 import bisect
 import itertools
 import json
+import re
 from collections import Counter, defaultdict
 
 import chains
@@ -23,6 +24,8 @@ DOCUMENTED |= {"count": DOCUMENTED["query"], "turn": DOCUMENTED["commit"]}
 DOCUMENTED |= {"balance": DOCUMENTED["query"]} | dict.fromkeys(["posting", "migration", "trial"], DOCUMENTED["commit"])
 FREED_WITHIN_S = 10
 COORDINATOR_DRAIN_S = 60
+# The longest that a client sleeps between statements.
+IDLE_S = 5
 DEATHS = {"kill", "SIGINT", "empty disk", "old disk", "damage", "lost for good"}
 FULL = {"small quota", "full disks"}
 PLANNED = {"SIGTERM", "add", "drain"}
@@ -215,7 +218,13 @@ def recovered(record):
 
 def during(record, event):
     ended = event.get("ended", float("inf"))
-    return [f for f in record["fault"] if f["began"] < ended and event["began"] < f.get("ended", ended)]
+
+    def felt_until(fault):
+        # An idle session reads the 57P01 of its coordinator's stop only with its next statement.
+        late = event.get("error") == "57P01" and fault["how"] == "SIGTERM"
+        return fault.get("ended", ended) + (IDLE_S if late and ["coordinator", event["host"]] in fault["nodes"] else 0)
+
+    return [f for f in record["fault"] if f["began"] < ended and event["began"] < felt_until(f)]
 
 
 def faults_met(record, kind):
@@ -283,7 +292,8 @@ def planned_changes(record):
         for event, met in faults_met(record, kind):
             if met and failed(event) and all(fault["how"] in PLANNED for fault in met):
                 stopping = any(["coordinator", event["host"]] in fault["nodes"] for fault in met)
-                turned_away = event["error"] == "57P01" and not event.get("in_transaction")
+                no_login = kind == "trial" and re.search("^connection failed.*Connection refused", event["message"])
+                turned_away = no_login or event["error"] == "57P01" and not event.get("in_transaction")
                 outlasted = "timeout_s" in event and event["ended"] > met[-1]["began"] + COORDINATOR_DRAIN_S
                 if not (stopping and (turned_away or outlasted)):
                     yield f"{kind} {event['id']}, during {met[0]['how']}: {event['error']} {event['message']}"

@@ -114,13 +114,12 @@ def test_long_names(connect, statement):
 
 
 def test_savepoints_and_first_rows_of_open_transactions_are_counted(cluster, connect):
-    db, coordinator = connect(), cluster.coordinators[0]
+    db, reserved = connect(), lambda: cluster.coordinators[0].metric("berth_coordinator_reserved_bytes")
     db.execute(f"BEGIN; SET application_name = '{'x' * 1000}';" + "SAVEPOINT s;" * 1000)
-    assert (before := coordinator.metric("berth_coordinator_reserved_bytes")) > 1_000_000
+    wait_until(lambda: 1_000_000 < reserved() < 2_300_000, "the savepoints alone")
+    before = reserved()
     db.execute(f"INSERT INTO t (s) VALUES ('{'x' * 900_000}')")
-    # Once this is answered, the long request is no longer charged.
-    db.execute("SET application_name = ''")
-    assert coordinator.metric("berth_coordinator_reserved_bytes") > before + 800_000
+    wait_until(lambda: 900_000 < reserved() - before < 1_810_000, "the row, which is charged twice over")
 
 
 def test_long_errors(connect):
@@ -188,7 +187,7 @@ def repeated(value, rows):
 
 
 def test_an_arrow_dictionary_of_long_bytes(connect):
-    table, stream, db = pa.table({"b": repeated(b"x" * 20_000, 65_536)}), io.BytesIO(), connect()
+    table, stream, db = pa.table({"b": repeated(b"x" * 50_000, 65_536)}), io.BytesIO(), connect()
     with pa.ipc.new_stream(stream, table.schema) as writer:
         writer.write_table(table)
     db.execute("SET statement_timeout = '5s'")

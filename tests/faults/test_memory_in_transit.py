@@ -65,18 +65,20 @@ def test_large_plans(cluster):
     assert set(at_once(cluster, 40, endless, timeout="15s")) <= {"53000", "57014"}
 
 
-MADE = "(SELECT repeat(max(body), 900000) AS long FROM many) l"
+MADE = "(SELECT repeat(max(body), 900000) AS long FROM {table}) l"
 ENDLESS = {
     "unnested": "SELECT count(*) FROM (SELECT long, unnest(range(0, 100000)) AS n FROM"
     " (SELECT repeat(body, 900000) AS long FROM short WHERE i = 1 OFFSET 0) l) u WHERE strpos(long, 'y' || n) > 0",
-    "distinct": f"SELECT count(DISTINCT long || i) FROM many, {MADE}",
-    "sorted": f"SELECT long, i FROM many, {MADE} ORDER BY body LIMIT 5000",
+    "distinct": "SELECT count(DISTINCT long || i) FROM {table}, " + MADE,
+    "sorted": "SELECT long, i FROM {table}, " + MADE + " ORDER BY body {limit}",
 }
 
 
 @pytest.mark.parametrize("case", ENDLESS)
-def test_long_values_that_queries_make(cluster, case):
-    assert set(at_once(cluster, 30, ENDLESS[case], timeout="8s")) <= {"53000", "53100", "53200", "57014"}
+@pytest.mark.parametrize("table, limit, count, timeout", [("short", "", 60, "5s"), ("many", "LIMIT 5000", 30, "8s")])
+def test_long_values_that_queries_make(cluster, case, table, limit, count, timeout):
+    outcomes = at_once(cluster, count, ENDLESS[case].format(table=table, limit=limit), timeout)
+    assert set(outcomes) <= {"53000", "53100", "53200", "57014"}
 
 
 def test_results_of_long_rows(cluster):
