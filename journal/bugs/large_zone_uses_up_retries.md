@@ -11,3 +11,5 @@ zone that its predecessor could not read from is a second witness.
 **Test.** Six of those seeds are in `simulation/tests/seeds.rs`.
 
 **Cost.** A query that meets three unrelated failures in one zone may compute a third of its work again, and then uses two zones.
+
+**Tried since.** A zone of six real workers in eighteen was killed, restarted or paused, up to 1.5 s apart, again and again for four minutes under joins, aggregates, windows and sorted results. All 2,553 queries got the right rows.

@@ -12,3 +12,7 @@ outputs from under a result that has begun, and `--stress overload` adds bursts 
 **Cost.** A result of over 1.5 GiB holds 72 MiB of the coordinator's memory, and not 24.
 
 **What failed.** Growing the waves alone was dropped on paper: one that is too large to hold back cannot be made again if it calls `random()`.
+
+**Second reading.** The changes to the simulation are at least as strict as what was there. No check and no bound was loosened, every floor is twice what it was, and the seeds are the same. Outputs that are taken
+from under a result do change the later course of half the storms, and raise the replays from 39 to 92. So seeds 0 to 999 were also run without that: all held, and met the old floors, and all the new ones but that on replays.
+A storm may fail a query, so those faults look for wrong rows, hangs and leaks, and not for needless errors.

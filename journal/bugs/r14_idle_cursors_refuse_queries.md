@@ -12,3 +12,5 @@ Before it starts another wave it asks for room again. Those that resume have as 
 **Cost.** Under overload a `FETCH` may wait for other cursors. It is never refused, and its statement's timeout still holds.
 
 **What failed.** Resuming without asking was dropped on paper: hundreds of cursors could be opened one by one, and read all at once.
+
+**Tried since.** 24 costly cursors rested through a restart, and were then read all at once, with pauses and cancels. Each ended, and no query beside them was refused: lookups took up to 1.6 s, and the same costly query 26 s.

@@ -9,5 +9,6 @@ And each coordinator was sure of an equal part, whichever groups it served.
 queries of, and each is sure of what those groups' weights come to.
 
 **Test.** `test_resource_groups.py`; `admission/mod.rs` for four ways to spread two groups over two coordinators.
+The first case now gives 4.2 to 1, and 3.4 or 3.5 on two coordinators. A burst's first queries are admitted as they come, so its first 25 s gave 2.2 to 3.6.
 
-**Cost.** One more field in a coordinator's report. While an earlier build's reports lack it, the parts stay equal. A cluster without groups is scheduled as before.
+**Cost.** One more field in a coordinator's report. While an earlier build's reports lack it, the parts stay equal. The lighter group now waits longer, and may reach `wait-max`. A cluster without groups is scheduled as before.

@@ -6,6 +6,7 @@
 Its tests had small waves, and rows that shrink to almost nothing.
 
 **Fix.** The coordinator knows the order (`Graph::sorted_by`). It leaves out the groups that were sent by their exact columns, and compares the first new row of each page with the last that went out.
+Before a further key a float is sorted as `x + 0`, which counts as showing `x`.
 
 **Test.** `faults/test_results.py`, which also has sums that come out far apart. The eight runs now all end well.
 

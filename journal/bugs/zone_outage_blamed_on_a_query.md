@@ -13,3 +13,8 @@ shows itself with its first retry. Where only one zone is up, any other worker c
 **Cost.** A killer whose first attempts die one after another is stopped by the death of a retry, and no longer by that of a sibling. A killer whose replicas all lie in one of several zones may take all three.
 
 **Left.** Four kills in turn that each hit the one worker with some unfinished partition still end its query. From outside they are just what a killer does.
+
+**Second reading.** `looked_like_a_killer` in `tests/audit/verdict.py` is stricter than it was: it excuses some of the errors that it did, and no other.
+
+**Tried since.** A query whose one row took a worker past a limit at which it was killed, in a scan, a wave, a range, and a shuffle by a key or by lot, ended two workers, with three zones, two, or one of the default name.
+One for which every row of two buckets did so ended three or four. A killer that a shuffle by lot moves is noticed only if the two workers had some partition in common, which is less likely the wider the stage.

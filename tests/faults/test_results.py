@@ -191,7 +191,7 @@ def test_any_sorted_groups_are_made_again(cluster, db, order):
     assert all(one[2] <= other[2] for one, other in itertools.pairwise(rows))
 
 
-@pytest.mark.parametrize("direction", ["ASC", "DESC"])
+@pytest.mark.parametrize("direction", ["ASC", "DESC", "DESC, 1"])
 def test_groups_sorted_by_a_sum_go_on_within_a_delivery_that_is_partly_sent(cluster, db, direction):
     """The first delivery is larger than what the coordinator reads ahead."""
     db.execute("RESET berth.wave_bytes; SET berth.always_split = on; SET berth.inline_bytes = '1MB'")
@@ -204,7 +204,7 @@ def test_groups_sorted_by_a_sum_go_on_within_a_delivery_that_is_partly_sent(clus
             node.restart()
         rows += db.execute("FETCH ALL FROM c").fetchall()
     assert sorted(row[0] for row in rows) == list(range(60000))
-    assert [row[2] for row in rows] == sorted((row[2] for row in rows), reverse=direction == "DESC")
+    assert [row[2] for row in rows] == sorted((row[2] for row in rows), reverse="DESC" in direction)
 
 
 def test_a_sum_that_comes_out_otherwise_puts_no_row_out_of_order(cluster, db):
@@ -244,6 +244,17 @@ def test_a_subquerys_sums_of_floats_are_made_again(cluster, db):
     except psycopg.errors.SystemError as error:
         expect(False, error)
     assert [row[0] for row in rows] == list(range(60000))
+
+
+@known_bug("one kill fails a large result with sums of floats over a table function's rows", race=True)
+def test_sums_of_floats_over_a_table_function_are_made_again(cluster, db):
+    sql = """SELECT n % 60000, repeat(min(body), 4), sum(sqrt(n::FLOAT8 + copy))
+        FROM notes, generate_series(1, 2) copy GROUP BY 1 ORDER BY 3"""
+    try:
+        read_through_a_lost_input(cluster, db, sql, rows := [])
+    except psycopg.errors.SystemError as error:
+        expect(False, error)
+    assert sorted(row[0] for row in rows) == list(range(60000))
 
 
 @pytest.mark.parametrize("order", ["n", "n * 2"], ids=["shown", "hidden"])

@@ -5,6 +5,7 @@
 
 use berth_sql::search::ignores_order;
 use berth_types::SortColumn;
+use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
 
 use super::{Col, ColSet, Columns, Node, Op, SortKey};
@@ -33,8 +34,10 @@ impl Node {
             return Default::default();
         }
         let in_result = |key: &SortKey| {
+            let is_key =
+                |column: &Col| *column == key.column || node.inputs[0].adds_zero_to(*column, key.column);
             Some(SortColumn {
-                column: shown.iter().position(|column| *column == key.column)?,
+                column: shown.iter().position(is_key)?,
                 is_descending: key.options.descending,
                 has_nulls_first: key.options.nulls_first,
             })
@@ -42,6 +45,20 @@ impl Node {
         match order.iter().map(in_result).collect::<Option<Vec<_>>>() {
             Some(order) => (order.iter().map(|key| key.column).collect(), order),
             None => ((0..result.len()).collect(), Vec::new()),
+        }
+    }
+
+    /// Whether it computes `key` as `column + 0`, which is how a float is sorted when another key orders its two zeros.
+    fn adds_zero_to(&self, column: Col, key: Col) -> bool {
+        let Op::Compute(values) = &self.op else { return false };
+        let is_zero =
+            |value: &ScalarValue| ScalarValue::new_zero(&value.data_type()).is_ok_and(|zero| zero == *value);
+        match values.iter().find(|(made, _)| *made == key) {
+            Some((_, Expr::ScalarFunction(call))) if call.name() == "+" => {
+                matches!(&call.args[..], [value, Expr::Literal(added, _)] if Col::of(value) == Some(column) && is_zero(added))
+            }
+            Some(_) => false,
+            None => self.inputs[0].adds_zero_to(column, key),
         }
     }
 
