@@ -191,7 +191,7 @@ impl CapacityQueue {
         queues.min_by_key(|((_, group), queue)| (used_us(*group), queue[0].since)).map(|(key, _)| *key)
     }
 
-    pub fn has_room(&self, class: Class) -> bool {
+    fn has_room(&self, class: Class) -> bool {
         let running_max = self.rules.running_max;
         let running_max = match class {
             Class::Light => running_max,
@@ -199,6 +199,13 @@ impl CapacityQueue {
             Class::Heavy => running_max.div_ceil(2),
         };
         self.running() < running_max && self.used_us(|(other, _)| *other == class) <= self.ceiling_us(class)
+    }
+
+    /// Whether one more would have to wait, if these were in flight too.
+    pub fn is_full_with(&self, class: Class, more: impl Iterator<Item = Claim>) -> bool {
+        let claim_max_us = self.claim_max_us();
+        let more_us: u64 = more.filter(|it| it.class == class).map(|it| it.cost_us.min(claim_max_us)).sum();
+        !self.has_room(class) || self.used_us(|(other, _)| *other == class) + more_us > self.ceiling_us(class)
     }
 
     fn may_resume(&self, class: Class) -> bool {

@@ -11,7 +11,8 @@
 //! each time it resumes.
 //!
 //! Resource groups share the cluster by what they have in flight. So where there are any, nothing else may go by the time of
-//! arrival: a query that has to wait for capacity passes the pacer by, and its wait earns it no place on the workers.
+//! arrival: once more is asked for than may be in flight, queries pass the pacer by, and a wait earns
+//! no place on the workers.
 
 mod capacity;
 mod deadlines;
@@ -157,11 +158,13 @@ impl AdmissionQueue {
             Class::Heavy => now + slack,
             _ => now + slack.min(self.limits.latency_goal / GIVES_WAY_ONE_IN),
         };
+        let paced = self.paced.values().map(|(_, claim)| *claim);
+        let goes_by_weight = self.has_groups() && self.capacity.is_full_with(class, paced);
         self.paced.insert(ticket, (now, Claim { class, cost_us: likely_us, group }));
         let released = match (scans, class) {
             // A query that reads no table, such as the rows of an INSERT, is hardly noticed by workers.
             (false, _) => vec![ticket],
-            _ if self.has_groups() && !self.capacity.has_room(class) => vec![ticket],
+            _ if goes_by_weight => vec![ticket],
             // No query waits behind work that runs in the background.
             (true, Class::Heavy) => self.pacer.arrive(now, ticket, deadline, 0),
             (true, _) => self.pacer.arrive(now, ticket, deadline, least_us),
@@ -311,10 +314,10 @@ mod tests {
 
     /// The answers of 60 clients of a group of weight 4 and of 60 others, each on the coordinator that `home` names.
     /// Three cores take the query with the earliest deadline.
-    fn shares(cost: Duration, home: fn(Ticket) -> usize) -> f64 {
+    fn shares(cost: Duration, work_in_flight: Duration, home: fn(Ticket) -> usize) -> f64 {
         let group =
             ResourceGroup { name: "a".into(), users: vec!["a".into()], weight: 4.try_into().unwrap() };
-        let limits = AdmissionLimits { groups: vec![group], ..AdmissionLimits::default() };
+        let limits = AdmissionLimits { groups: vec![group], work_in_flight, ..AdmissionLimits::default() };
         let mut queues = [(); 2].map(|()| AdmissionQueue::new(limits.clone()));
         let cost_us = cost.as_micros() as u64;
         let estimate = Estimate { least_us: cost_us, likely_us: cost_us, scans: true };
@@ -350,7 +353,13 @@ mod tests {
     fn resource_groups_get_answers_by_their_weights_on_whichever_coordinators() {
         let homes: [fn(Ticket) -> usize; 4] =
             [|_| 0, |it| it as usize / 2 % 2, |it| it as usize % 2, |it| usize::from(it % 4 == 0)];
-        let ratios = homes.map(|home| shares(Duration::from_millis(135), home));
+        let ratios = homes.map(|home| shares(Duration::from_millis(135), Duration::from_secs(2), home));
         assert!(ratios.iter().all(|ratio| (3.0..5.0).contains(ratio)), "{ratios:?}");
+    }
+
+    #[test]
+    fn weights_count_though_the_pacer_could_hold_the_whole_backlog() {
+        let ratio = shares(Duration::from_millis(20), Duration::from_millis(200), |_| 0);
+        assert!((3.0..5.0).contains(&ratio), "{ratio}");
     }
 }
