@@ -12,5 +12,4 @@
 **Cost.** No new format: builds of feature version 4 read that length as none, since it gives the `typmod` -1. Before version 4 the column is still a `TEXT`. `pg_attribute` now calls it
 `character varying`. A result with an array of `char`s needs workers of this build.
 
-**What is left.** Values of mixed lengths are padded arm by arm, which a `GROUP BY`, a `DISTINCT` or a subquery above them hides. Keeping the padding in the value would split equal groups, and one more aggregate
-for it would keep materialized views from answering. Earlier builds did not store that a column was declared `VARCHAR`: `ALTER ... TYPE VARCHAR` says so, and reads no rows.
+**What is left.** [Mixed lengths](mixed_chars_lose_their_padding.md) came later. Earlier builds did not store that a column was declared `VARCHAR`: `ALTER ... TYPE VARCHAR` says so, and reads no rows.

@@ -11,4 +11,4 @@ An array of floats is shown as its group's greatest, and `nullif` of floats comp
 
 **Cost.** A byte for each group and key that is a float. Rollups with such a `nullif` are built again once.
 
-**What is left.** DataFusion's `sum` starts from 0, so one of nothing but -0 is the equal 0.
+[Their sum](sum_of_negative_zeros.md) was mended later.

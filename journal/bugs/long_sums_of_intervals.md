@@ -1,13 +1,17 @@
-# A sum of over 292 years of hours has days
+# A sum of over 292 years of hours had days
 
-**How it shows.** Two times 2,000,000 hours are `166666 days 16:00:00`, not `4000000:00:00`. The two are equal, and have one `epoch`. Their text and their fields differ.
+**How it showed.** Two times 2,000,000 hours were `166666 days 16:00:00`, not `4000000:00:00`. The `epoch` was right, but `extract(hour ...)` was 16, a quotient had days too, and
+adding the sum to a `timestamptz` went by the calendar. A million trips of three hours reach that. Adding two sums that came to as much was `22003`.
 
-**Cause.** Arrow's interval counts nanoseconds in 64 bits, and PostgreSQL's microseconds. No value of Arrow's type has those fields, and DataFusion's arithmetic on times takes no other type.
+**Cause.** Arrow's interval counts nanoseconds in 64 bits, and PostgreSQL's microseconds. DataFusion's arithmetic on times takes no other type.
 
-**What was set aside.** These were worked through on paper, and not built.
+**Fix.** Blocks of 200,000 days' worth of hours are kept among the days, and the three unused digits count them (`functions/datetime/long_times.rs`). Whatever reads an interval's fields takes them
+out again. The executor adds intervals itself, and gives Arrow plain days for a sum with a timestamp, so that those digits round nothing. No plan changes.
 
-- An error. A million trips of three hours reach the limit, so an everyday sum would fail.
-- Counting microseconds in that field. Every addition of DataFusion's, every Arrow client and every node of an earlier build would misread all intervals by a factor of 1,000.
-- Noting in the three unused digits how many of the days are hours. Arrow rounds down, so a timestamp less such a sum would be a microsecond off, and the sum would not equal its own length.
+**Test.** `tests/slt/distributed/long_intervals.slt`.
 
-**Test.** `test_long_sums`, in `tests/sql/test_differences.py`, is expected to fail.
+**Cost.** `+` and `-` with an interval that is no constant make one more pass. Nanoseconds from an Arrow client are rounded to microseconds, where they were cut off.
+During an upgrade, a worker of an earlier build reads such a sum as days, and may be a microsecond off.
+
+**What is left.** A table and an Arrow client get the equal interval with days, since earlier builds could not read the text, and Arrow has no such value. So does a sum of over 240,000 years, where
+PostgreSQL's own ends at 292,000. `test_a_long_sum_in_a_table`, in `tests/sql/test_differences.py`, is expected to fail. A constant or a product with over 292 years of hours is still an error.

@@ -131,3 +131,11 @@ def test_a_view_of_the_months_of_a_date_serves_any_zone(cluster, db, zone):
         sql = f"SELECT date_trunc('day', day), count(*) FROM {table} GROUP BY 1 ORDER BY 1"
         assert f"View {table}_d: used" in str(ask(db, f"EXPLAIN {sql}"))
         assert ask(db, sql)[0] == (datetime(2024, 1, 1, tzinfo=ZoneInfo(other)), 1)
+
+
+def test_arrow_gets_a_long_sum_of_intervals_at_its_length(cluster, db):
+    login = {"username": db.info.user, "password": db.info.password}
+    address = cluster.coordinators[0].http.replace("http", "grpc")
+    with flight.connect(address, db_kwargs=login, autocommit=True) as link, link.cursor() as cursor:
+        cursor.execute("SELECT sum(interval '2000000 hours') FROM generate_series(1, 2)")
+        assert cursor.fetchone() == ((0, 166_666, 16 * 3600 * 10**9),)

@@ -27,22 +27,18 @@ def compare(cluster, request):
     return compare
 
 
-@known_bug("a sum of over 292 years of hours has days")
-def test_long_sums(compare):
-    compare([], {"SELECT sum(interval '2000000 hours')::text FROM generate_series(1, 2)": [("4000000:00:00",)]})
+@known_bug("a sum of over 292 years of hours is stored with days")
+def test_a_long_sum_in_a_table(compare):
+    made = "CREATE TABLE total AS SELECT sum(interval '2000000 hours') AS took FROM generate_series(1, 2)"
+    compare([made], {"SELECT took::text FROM total": [("4000000:00:00",)]})
 
 
-@known_bug("a group of CHARs of mixed lengths is not padded")
+@known_bug("CHARs of mixed lengths are not padded after some operators")
 def test_padding_of_mixed_lengths(compare):
-    grouped = "SELECT coalesce(code, 'none') FROM port GROUP BY 1"
-    compare(["CREATE TABLE port (code CHAR(5)); INSERT INTO port VALUES ('OSL')"], {grouped: [("OSL  ",)]})
+    least = "SELECT min(coalesce(code, 'none')) FROM port"
+    compare(["CREATE TABLE port (code CHAR(5)); INSERT INTO port VALUES ('OSL')"], {least: [("OSL  ",)]})
 
 
-@known_bug("the constants of an ARRAY lose their spaces beside a CHAR")
-def test_an_array_of_constants_is_text(compare):
-    compare([], {"SELECT 'OSL'::char(5) = ANY(ARRAY['OSL '])": [(False,)]})
-
-
-@known_bug("a sum of nothing but -0 is 0")
+@known_bug("a sum of the DISTINCT values of nothing but -0 is 0")
 def test_the_sign_of_zero(compare):
-    compare([], {"SELECT sum(f)::text FROM (VALUES ('-0'::float8)) v(f)": [("-0",)]})
+    compare([], {"SELECT sum(DISTINCT f)::text, count(*) FROM (VALUES ('-0'::float8)) v(f)": [("-0", 1)]})

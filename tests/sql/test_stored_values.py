@@ -119,6 +119,13 @@ def test_a_plain_numeric_takes_the_doubles_that_drivers_write(db):
     assert ask(db, "SELECT v, declared FROM rate WHERE wei > 0") == [(Decimal("1.000000000000000001"), 0)]
 
 
+def test_a_double_in_one_row_does_not_round_the_others(db):
+    db.execute("CREATE TABLE mixed_rows (n NUMERIC)")
+    db.execute("INSERT INTO mixed_rows VALUES (%s), (%s), (%s)", [0.1, 2**62 + 5, Decimal("123456789012345678.25")])
+    stored = db.execute("SELECT n::text FROM mixed_rows ORDER BY mixed_rows.n").fetchall()
+    assert stored == [("0.1",), ("123456789012345678.25",), (str(2**62 + 5),)]
+
+
 def test_nothing_becomes_zero_as_a_plain_numeric(db):
     db.execute("CREATE TEMP TABLE small AS SELECT 1e-20 AS exact, 1e-40::float8 AS f, '1e-40'::text AS t")
     db.execute("CREATE TEMP TABLE kept (v NUMERIC, many NUMERIC[])")

@@ -6,6 +6,7 @@ use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use berth_coordinator::{Charge, Quota};
+use berth_sql::functions::with_blocks_as_days;
 use berth_types::{Error, JSON, JSONB, Result, batch_bytes};
 
 pub fn portable_schema(schema: &Schema) -> SchemaRef {
@@ -34,7 +35,7 @@ pub fn portable(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> 
     let columns =
         batch.columns().iter().zip(schema.fields()).map(|(column, field)| match *column.data_type() {
             JSONB => cast(&cast(column, &DataType::LargeUtf8)?, field.data_type()),
-            _ => cast(column, field.data_type()),
+            _ => cast(&with_blocks_as_days(column), field.data_type()),
         });
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
     let columns = columns.collect::<Result<_, _>>().map_err(Error::internal)?;

@@ -160,10 +160,10 @@ fn instant(value: i64, nanoseconds_each: i64) -> u64 {
     integer(i128::from(value) * i128::from(nanoseconds_each))
 }
 
-/// SQL compares intervals as if a month had 30 days.
+/// SQL compares intervals as if a month had 30 days, and to the microsecond.
 fn length(interval: IntervalMonthDayNano) -> u64 {
     let days = i128::from(interval.months) * 30 + i128::from(interval.days);
-    integer(days * 86_400_000_000_000 + i128::from(interval.nanoseconds))
+    integer(days * 86_400_000_000_000 + (i128::from(interval.nanoseconds) + 500).div_euclid(1000) * 1000)
 }
 
 fn float(value: f64) -> u64 {

@@ -1,4 +1,5 @@
-//! Quicker ways to compute some of DataFusion's expressions, with the same values and the same errors.
+//! Quicker ways to compute some of DataFusion's expressions, with the same values and the same errors. Only intervals
+//! differ: Arrow knows nothing of those with over 292 years of hours.
 
 use std::fmt;
 use std::sync::Arc;
@@ -7,14 +8,14 @@ use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, PrimitiveArray, Recor
 use arrow::compute::{concat, prep_null_mask_filter, take};
 use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Decimal128Type, FieldRef, Float64Type, Int16Type, Int32Type, Int64Type,
-    Schema,
+    IntervalUnit, Schema,
 };
-use berth_sql::functions::add_small;
+use berth_sql::functions::{add_intervals, add_small, with_blocks_as_days};
 use datafusion::common::cast::as_boolean_array;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::error::{DataFusionError, Result};
 use datafusion::logical_expr::{ColumnarValue, Operator};
-use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr, CastExpr, LikeExpr};
+use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr, CastExpr, Column, LikeExpr, Literal};
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use datafusion::scalar::ScalarValue;
 
@@ -40,6 +41,8 @@ enum Method {
     AddSmall,
     /// LIKE looks for the words between its `%` signs, where Arrow would compile a regex for every batch.
     FindWords,
+    /// An interval is added to a time or another interval, or subtracted from it.
+    AddInterval,
 }
 
 pub(super) fn with_fast_paths(expr: Expr, schema: &Schema) -> Result<Expr> {
@@ -55,6 +58,7 @@ pub(super) fn with_fast_paths(expr: Expr, schema: &Schema) -> Result<Expr> {
             _ if can_pick(&expr) => Transformed::yes(fast_path(expr, Method::Pick)),
             _ if can_widen(&expr, schema) => Transformed::yes(fast_path(expr, Method::Widen)),
             _ if adds_decimals(&expr, schema) => Transformed::yes(fast_path(expr, Method::AddSmall)),
+            _ if adds_interval(&expr, schema) => Transformed::yes(fast_path(expr, Method::AddInterval)),
             _ if expr.downcast_ref().and_then(Words::of).is_some_and(|words| words.would_need_regex()) => {
                 Transformed::yes(fast_path(expr, Method::FindWords))
             }
@@ -170,6 +174,34 @@ fn add(sum: &BinaryExpr, rows: &RecordBatch) -> Result<Option<ArrayRef>> {
     })
 }
 
+const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+
+fn adds_interval(expr: &Expr, schema: &Schema) -> bool {
+    let Some(sum) = expr.downcast_ref::<BinaryExpr>() else { return false };
+    let is_interval = |operand: &Expr| operand.data_type(schema).is_ok_and(|kind| kind == INTERVAL);
+    // No constant is so long.
+    let may_be_long = |operand: &Expr| !operand.is::<Literal>() && is_interval(operand);
+    matches!(sum.op(), Operator::Plus | Operator::Minus)
+        && (may_be_long(sum.right()) || may_be_long(sum.left()))
+}
+
+fn add_interval(sum: &BinaryExpr, rows: &RecordBatch) -> Result<ArrayRef> {
+    let (left, right) = (evaluate(sum.left(), rows)?, evaluate(sum.right(), rows)?);
+    if *left.data_type() == INTERVAL && *right.data_type() == INTERVAL {
+        return Ok(add_intervals(*sum.op() == Operator::Minus, &left, &right)?);
+    }
+    let operands = RecordBatch::try_from_iter([
+        ("left", with_blocks_as_days(&left)),
+        ("right", with_blocks_as_days(&right)),
+    ])?;
+    let sum: Expr = Arc::new(BinaryExpr::new(
+        Arc::new(Column::new("left", 0)),
+        *sum.op(),
+        Arc::new(Column::new("right", 1)),
+    ));
+    evaluate(&sum, &operands)
+}
+
 fn find_words(like: &LikeExpr, rows: &RecordBatch) -> Result<Option<ArrayRef>> {
     let texts = evaluate(like.expr(), rows)?;
     let (Some(texts), Some(words)) = (texts.as_string_view_opt(), Words::of(like)) else { return Ok(None) };
@@ -191,6 +223,7 @@ impl PhysicalExpr for FastPath {
             Method::Pick => expr.downcast_ref().and_then(|case| pick(case, rows).ok()),
             Method::Widen => expr.downcast_ref().map(|cast| widen(cast, rows)).transpose()?,
             Method::AddSmall => expr.downcast_ref().map_or(Ok(None), |sum| add(sum, rows))?,
+            Method::AddInterval => expr.downcast_ref().map(|sum| add_interval(sum, rows)).transpose()?,
             Method::FindWords => expr.downcast_ref().map_or(Ok(None), |like| find_words(like, rows))?,
         };
         values.map_or_else(|| expr.evaluate(rows), |values| Ok(values.into()))

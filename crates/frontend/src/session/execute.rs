@@ -89,9 +89,12 @@ impl Session {
         let Some(query) = statement.query() else { return Ok(&[]) };
         let Ok(description) = self.describe(&query.text, query.reads).await else { return Ok(&[]) };
         let names = description.parameters.iter().map(|kind| Some(sql_name(&pg_type(kind.as_ref()?))));
-        Ok(kept
-            .inferred
-            .get_or_init(|| names.map(|name| name.filter(|name| !name.starts_with("numeric"))).collect()))
+        // What is described as `text` may stand beside a `char`, where only a `varchar` loses its spaces.
+        let to_cast = |name: String| match name.as_str() {
+            "text" => Some("varchar".to_owned()),
+            _ => (!name.starts_with("numeric")).then_some(name),
+        };
+        Ok(kept.inferred.get_or_init(|| names.map(|name| to_cast(name?)).collect()))
     }
 }
 

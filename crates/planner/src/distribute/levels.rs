@@ -32,7 +32,10 @@ impl Levels {
         let result = match function.func.name() {
             "count" => or(merged("count", "sum")?, 0)?,
             name @ ("sum" | "min" | "max" | "bool_and" | "bool_or") => cast(merged(name, name)?, kind),
-            "avg" if kind == DataType::Float64 => merged("sum", "sum")? / cast(merged("count", "sum")?, kind),
+            // A sum may be -0, and that of an average starts from 0.
+            "avg" if kind == DataType::Float64 => {
+                (merged("sum", "sum")? + lit(0.0)) / cast(merged("count", "sum")?, kind)
+            }
             "avg" if kind.is_decimal() => SESSION
                 .scalar_functions()
                 .get("/")?

@@ -22,6 +22,7 @@
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{JoinType, Result, ScalarValue, not_impl_err};
 use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator, binary_expr, lit, when};
@@ -113,7 +114,9 @@ pub fn group_by_keys(
     let aggregate = match &tree.op {
         Op::Compute(values) if tree.op.is_repeatable(columns) => {
             let mut found = group_by_keys(&tree.inputs[0], correlated, columns)?;
-            found.iter_mut().for_each(|(_, above)| above.push(values.clone()));
+            if let Some((grouped, above)) = &mut found {
+                above.push(after_percentiles(values, &mut grouped.tree, columns)?);
+            }
             return Ok(found);
         }
         Op::Aggregate(aggregate) if aggregate.keys().is_empty() => aggregate,
@@ -144,6 +147,28 @@ pub fn group_by_keys(
     let grouped = Aggregate::new(keys.iter().map(|(key, _)| *key).collect(), calls);
     let tree = Node::new(Op::Aggregate(grouped), vec![Node::compute(input, keys)]);
     Ok(Some((Decorrelated { tree, conditions: equalities }, vec![defaults])))
+}
+
+/// Takes each percentile or mode in `values` once for each of the `groups`, and gives what is left to compute. After
+/// the join, every outer row would get its group's whole array, and sort it.
+fn after_percentiles(values: &Values, groups: &mut Tree, columns: &mut Columns) -> Result<Values> {
+    const OF_ARRAYS: [&str; 3] = ["array_mode", "array_percentile_cont", "array_percentile_disc"];
+    let mut taken = Vec::new();
+    let mut take = |part: Expr| match &part {
+        Expr::ScalarFunction(call)
+            if OF_ARRAYS.contains(&call.name()) && groups.has(&Col::used_by([&part])) =>
+        {
+            let column = columns.add_for(&part)?;
+            taken.push((column, part));
+            Ok(Transformed::yes(column.expr()))
+        }
+        _ => Ok(Transformed::no(part)),
+    };
+    let rest =
+        values.iter().map(|(column, value)| Ok((*column, value.clone().transform_down(&mut take)?.data)));
+    let rest = rest.collect::<Result<_>>()?;
+    *groups = Node::compute(groups.clone(), taken);
+    Ok(rest)
 }
 
 /// `expr` with the columns of `values` written out.

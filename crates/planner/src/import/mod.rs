@@ -118,7 +118,8 @@ impl Importer<'_> {
             LogicalPlan::Projection(projection) => {
                 let mut scope = self.scope(&projection.input)?;
                 let columns = projection.expr.iter().map(|expr| self.column(expr, &mut scope));
-                Ok(Relation { columns: columns.collect::<Result<_>>()?, tree: scope.finish() })
+                let columns: Vec<Col> = columns.collect::<Result<_>>()?;
+                Ok(Relation { tree: self.without_spent_arrays(scope.finish(), &columns), columns })
             }
             LogicalPlan::Filter(filter) => {
                 let mut scope = self.scope(&filter.input)?;
@@ -191,6 +192,22 @@ impl Importer<'_> {
         let columns = self.number(plan.schema());
         let pairs = columns.iter().copied().zip(shared.columns).collect();
         Relation { tree: Node::new(Op::Shared(pairs), vec![shared.tree]), columns }
+    }
+
+    /// A shared tree sends all its columns, read or not. The array that a percentile was taken from would go with each row.
+    #[inline(never)]
+    fn without_spent_arrays(&self, tree: Tree, given: &[Col]) -> Tree {
+        // Conditions that are pulled out of a correlated subquery may need any.
+        if self.outer.iter().any(|outer| !outer.placeholders.is_empty()) {
+            return tree;
+        }
+        let is_spent = |column: &Col| {
+            self.columns.kind(*column).is_list()
+                && !given.contains(column)
+                && tree.order().iter().all(|key| key.column != *column)
+        };
+        let kept = tree.output.iter().copied().filter(|column| !is_spent(column)).collect();
+        tree.keep(&kept)
     }
 
     fn scope<'p>(&mut self, input: &'p LogicalPlan) -> Result<Scope<'p>> {

@@ -125,6 +125,8 @@ impl Matcher<'_> {
                 // A quotient has its dividend's places, if those are many. The argument's may come from a cast.
                 let sum = match kind {
                     DataType::Decimal128(_, scale) if *scale > QUOTIENT_SCALE => self.columns.cast(sum, kind),
+                    // A sum may be -0, and that of an average starts from 0.
+                    DataType::Float64 => sum + lit(0.0),
                     _ => sum,
                 };
                 arithmetic("/", sum, self.columns.cast(count, if is_float { kind } else { &COUNT }))

@@ -21,7 +21,7 @@ pub(super) fn comparison(test: Expr) -> Expr {
         return test;
     };
     let is_all = matches!(test, Expr::AllOp { .. });
-    match (elements(right), compare_op, is_all) {
+    match (padded_texts(right).or_else(|| elements(right)), compare_op, is_all) {
         (Some(list), ..) if list.is_empty() => return Expr::value(Value::Boolean(is_all)),
         (Some(list), Eq, false) | (Some(list), NotEq, true) => {
             return Expr::InList { expr: left.clone(), list, negated: is_all };
@@ -50,6 +50,23 @@ pub(super) fn comparison(test: Expr) -> Expr {
     let none = Expr::AllOp { left: left.clone(), compare_op: opposite, right: right.clone() };
     let some = Expr::UnaryOp { op: UnaryOperator::Not, expr: Box::new(Expr::Nested(Box::new(none))) };
     Expr::Nested(Box::new(some))
+}
+
+/// The items of a constant `text[]`, if one ends in a space, which it keeps beside a `char`. `ARRAY['a ']` is such an
+/// array, where `'{"a "}'` has the type of what it is compared with.
+fn padded_texts(array: &Expr) -> Option<Vec<Expr>> {
+    let items =
+        match array {
+            Expr::Nested(inner) => return padded_texts(inner),
+            Expr::Array(array) => array.elem.clone(),
+            Expr::Cast {
+                expr, data_type: DataType::Array(ArrayElemTypeDef::SquareBracket(item, _)), ..
+            } if **item == DataType::Text => elements(expr)?,
+            _ => return None,
+        };
+    let is_padded = |item: &Expr| quoted(item).is_some_and(|text| text.ends_with(' '));
+    (items.iter().any(is_padded) && items.iter().all(|item| matches!(item, Expr::Value(_))))
+        .then(|| items.into_iter().map(|item| super::desugared_cast(cast(item, DataType::Text))).collect())
 }
 
 pub(super) fn like(mut test: Expr) -> Expr {

@@ -37,6 +37,7 @@ use number::{arithmetic, bits, casts, digits, powers, quotient};
 use text::{bytea, concatenation, patterns, print, quoting, reading, regex, templates};
 
 pub use datetime::extract::period_of_part;
+pub use datetime::long_times::{add_intervals, with_blocks_as_days};
 pub use datetime::time::period_around;
 pub use keys::canonical;
 pub use modifiers::{fitted_text, fitting, modifier_of};

@@ -15,6 +15,7 @@ use datafusion::logical_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, Sca
 
 use super::checked;
 use super::datetime::intervals::{DAYS_IN_MONTH, INTERVAL};
+use super::datetime::long_times::unpacked;
 use super::datetime::zone;
 use crate::error::wrap;
 use crate::literals::calendar::DAY_US;
@@ -69,7 +70,7 @@ fn series(arguments: &[ArrayRef]) -> Result<ArrayRef> {
         ListBuilder::new(TimestampMicrosecondBuilder::new().with_data_type(arguments[0].data_type().clone()));
     let mut count = 0;
     for ((start, stop), step) in starts.iter().zip(stops).zip(steps) {
-        let Some(((mut time, stop), step)) = start.zip(stop).zip(step.map(zone::interval)) else {
+        let Some(((mut time, stop), step)) = start.zip(stop).zip(step.map(unpacked)) else {
             lists.append_null();
             continue;
         };

@@ -11,7 +11,7 @@ use super::fields::{self, Clock, Field, Flaw, Read, fraction, leading_number, re
 pub struct Interval {
     pub months: i32,
     pub days: i32,
-    /// Arrow counts nanoseconds, and a thousand times this always fits.
+    /// Arrow counts nanoseconds, and of one that was read a thousand times this fits.
     pub us: i64,
 }
 

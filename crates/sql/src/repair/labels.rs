@@ -76,10 +76,10 @@ impl VisitorMut for Labeller {
 
 /// A parameter may be a float. Its cast to a decimal must not look like the one that the binder adds beside a decimal.
 fn in_cell(cell: &mut ast::Expr) {
-    use ast::DataType::{Dec, Decimal, Numeric};
+    use ast::DataType::{BigNumeric, Dec, Decimal, Numeric};
     match cell {
         ast::Expr::Nested(inner) => in_cell(inner),
-        ast::Expr::Cast { expr, data_type: Dec(_) | Decimal(_) | Numeric(_), .. }
+        ast::Expr::Cast { expr, data_type: BigNumeric(_) | Dec(_) | Decimal(_) | Numeric(_), .. }
             if has_part(
                 expr,
                 |part| matches!(part, ast::Expr::Value(value) if matches!(value.value, Value::Placeholder(_))),

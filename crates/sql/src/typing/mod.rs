@@ -20,6 +20,7 @@ pub(crate) mod operators;
 mod padding;
 mod quoted;
 mod rows;
+mod shown_chars;
 pub(crate) mod tagged;
 mod wide;
 
@@ -27,5 +28,5 @@ pub use names::type_planner;
 pub use numbers::follow_numbers;
 pub(crate) use numbers::follow_numbers_to_result;
 pub(crate) use open_parameters::with_typed_parameters;
-pub(crate) use padding::pad_outputs;
 pub use padding::{ANY_CHAR, follow_chars, modifiers};
+pub(crate) use shown_chars::pad_outputs;

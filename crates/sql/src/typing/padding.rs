@@ -13,9 +13,7 @@ use datafusion::common::{Column, DFSchema};
 use datafusion::error::Result;
 use datafusion::logical_expr::expr::{InSubquery, SetComparison};
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
-use datafusion::logical_expr::{
-    Distinct, Expr, ExprSchemable, Limit, LogicalPlan, Projection, Sort, Union, cast, ident, lit,
-};
+use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, Projection, cast, lit};
 use datafusion::scalar::ScalarValue;
 
 use super::names::VARCHAR;
@@ -26,7 +24,6 @@ use crate::functions::text::regex;
 use crate::rules::compares;
 use crate::search::{any_expression, any_operator, is_set_operation, rewrite_node};
 use crate::source::Source;
-use crate::suffix::NAME_SUFFIX;
 
 /// The length of a `char` whose values may have any, as those of a `coalesce` do.
 const ANY_LENGTH: u32 = u32::MAX;
@@ -53,7 +50,7 @@ pub fn follow_chars(plan: LogicalPlan) -> Result<LogicalPlan> {
     if has_char(&plan)? { in_plan(plan, &[]) } else { Ok(plan) }
 }
 
-fn has_char(plan: &LogicalPlan) -> Result<bool> {
+pub(super) fn has_char(plan: &LogicalPlan) -> Result<bool> {
     let is_cast = |part: &Expr| matches!(part, Expr::ScalarFunction(call) if [CUT_CHAR.name, FIT_CHAR.name].contains(&call.name()));
     any_operator(plan, |node| match node {
         LogicalPlan::TableScan(_) => {
@@ -63,71 +60,8 @@ fn has_char(plan: &LogicalPlan) -> Result<bool> {
     })
 }
 
-/// The query with its `char`s as a client is shown them, from the output at `first` on.
-pub(crate) fn pad_outputs(query: LogicalPlan, first: usize) -> Result<LogicalPlan> {
-    if !has_char(&query)? {
-        return Ok(query);
-    }
-    let (schema, mut rows, mut is_changed) = (query.schema().clone(), query, false);
-    let mut values = Vec::from_iter(schema.columns().into_iter().map(Expr::Column));
-    for (position, value) in values.iter_mut().enumerate().skip(first) {
-        let (table, field) = schema.qualified_field(position);
-        if matches!(of_output(&rows, position), Some(Char(_))) {
-            let shown = shown_output(&mut rows, position, &format!("padded{NAME_SUFFIX}{position}"))?;
-            (*value, is_changed) = (shown.alias_qualified(table.cloned(), field.name()), true);
-        }
-    }
-    if is_changed { Projection::try_new(values, rows.into()).map(LogicalPlan::Projection) } else { Ok(rows) }
-}
-
-/// An output of `plan` with its padding. If that differs from row to row, `plan` gains a column of this `name` for it.
-fn shown_output(plan: &mut LogicalPlan, position: usize, name: &str) -> Result<Expr> {
-    let own = Expr::from(plan.schema().qualified_field(position));
-    if of_output(plan, position) != Some(ANY_CHAR) {
-        return shown(own, Scope { inputs: &[plan], outer: &[] }, plan.schema());
-    }
-    let with_column = |mut rows: LogicalPlan, mut values: Vec<Expr>| {
-        let value = values[position].clone().unalias();
-        let value = match value.try_as_col().and_then(|column| rows.schema().maybe_index_of_column(column)) {
-            Some(position) => shown_output(&mut rows, position, &format!("{name}{NAME_SUFFIX}"))?,
-            None => shown(value, Scope { inputs: &[&rows], outer: &[] }, rows.schema())?,
-        };
-        values.push(value.alias(name));
-        Projection::try_new(values, rows.into()).map(LogicalPlan::Projection)
-    };
-    let beside_all = |rows: &Arc<LogicalPlan>| {
-        let values = rows.schema().columns().into_iter().map(Expr::Column).collect();
-        with_column(rows.as_ref().clone(), values).map(Arc::new)
-    };
-    match plan {
-        // A second copy would be another draw.
-        LogicalPlan::Projection(list) if !may_be_drawn(&list.expr[position]) => {
-            *plan = with_column(list.input.as_ref().clone(), list.expr.clone())?
-        }
-        LogicalPlan::Sort(Sort { input, .. }) | LogicalPlan::Limit(Limit { input, .. }) => {
-            return shown_output(Arc::make_mut(input), position, name);
-        }
-        LogicalPlan::Union(union) => {
-            let arms = union.inputs.iter().map(beside_all).collect::<Result<_>>()?;
-            *union = Union::try_new_with_loose_types(arms)?;
-        }
-        _ => return Ok(own),
-    }
-    Ok(ident(name))
-}
-
-fn may_be_drawn(value: &Expr) -> bool {
-    let is_subquery = |part: &Expr| {
-        matches!(
-            part,
-            Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_)
-        )
-    };
-    value.is_volatile() || value.exists(|part| Ok(is_subquery(part))).unwrap_or(true)
-}
-
 /// With its padding, if it is a `char` whose length is known here.
-fn shown(mut value: Expr, scope: Scope, schema: &DFSchema) -> Result<Expr> {
+pub(super) fn shown(mut value: Expr, scope: Scope, schema: &DFSchema) -> Result<Expr> {
     match (of_value(&value, scope), &mut value) {
         (Some(ANY_CHAR), choice) => {
             for arm in arms_mut(choice) {
@@ -147,7 +81,7 @@ fn shown(mut value: Expr, scope: Scope, schema: &DFSchema) -> Result<Expr> {
 }
 
 /// The values that it chooses between, if it is a choice.
-fn arms_mut(choice: &mut Expr) -> Vec<&mut Expr> {
+pub(super) fn arms_mut(choice: &mut Expr) -> Vec<&mut Expr> {
     match choice {
         Expr::Alias(alias) => vec![&mut alias.expr],
         Expr::Case(case) => {
@@ -229,9 +163,9 @@ fn trim_outputs(rows: &mut Arc<LogicalPlan>, is_wanted: impl Fn(&LogicalPlan, us
 }
 
 #[derive(Clone, Copy)]
-struct Scope<'a> {
-    inputs: &'a [&'a LogicalPlan],
-    outer: &'a [&'a LogicalPlan],
+pub(super) struct Scope<'a> {
+    pub inputs: &'a [&'a LogicalPlan],
+    pub outer: &'a [&'a LogicalPlan],
 }
 
 impl Scope<'_> {
@@ -328,7 +262,7 @@ fn constant(value: &mut Expr, may_be_cast: bool) -> Option<&mut String> {
     }
 }
 
-fn of_value(value: &Expr, scope: Scope) -> Option<Modifier> {
+pub(super) fn of_value(value: &Expr, scope: Scope) -> Option<Modifier> {
     let char_in = |value| of_value(value, scope).filter(|modifier| matches!(modifier, Char(_)));
     match value {
         Expr::Alias(alias) => of_value(&alias.expr, scope),
@@ -411,7 +345,7 @@ fn of_column(plans: &[&LogicalPlan], column: &Column, outer: &[&LogicalPlan]) ->
     plans.iter().find_map(|plan| Some(of_inner_output(plan, place(plan)?, outer)))?
 }
 
-fn of_output(plan: &LogicalPlan, position: usize) -> Option<Modifier> {
+pub(super) fn of_output(plan: &LogicalPlan, position: usize) -> Option<Modifier> {
     of_inner_output(plan, position, &[])
 }
 

@@ -12,12 +12,13 @@ use bytes::BufMut;
 
 use super::types::{canonical, pg_type};
 use super::{DAY_US, EPOCH_DAYS, EPOCH_US, Form, JSONB_VERSION, numeric};
+use crate::functions::datetime::long_times::unpacked;
 use crate::functions::text::array_text;
 use crate::functions::text::print::{
     self, clock, date, decimal, decimal128, double, duration, integer, interval, plain_numeric, printed,
     real, show, timestamp, timestamptz,
 };
-use crate::literals::{PLAIN_NUMERIC, Zone};
+use crate::literals::{Interval, PLAIN_NUMERIC, Zone};
 
 type WriteValue = Box<dyn Fn(usize, &mut Vec<u8>) + Send + Sync>;
 
@@ -170,7 +171,8 @@ fn binary_form(column: &ArrayRef, zone: &Zone) -> Result<WriteValue> {
             each::<TimestampMicrosecondType>(column, |us, out| out.put_i64(us.saturating_sub(EPOCH_US)))
         }
         DataType::Interval(_) => each::<IntervalMonthDayNanoType>(column, move |value, out| {
-            put_interval(value.months, value.days, value.nanoseconds / 1000, out)
+            let Interval { months, days, us } = unpacked(value);
+            put_interval(months, days, us, out)
         }),
         DataType::Duration(_) => each::<DurationMicrosecondType>(column, move |us, out| {
             put_interval(0, (us / DAY_US) as i32, us % DAY_US, out)

@@ -151,8 +151,16 @@ fn width_bucket(arguments: &[ArrayRef], row: usize) -> Option<i32> {
         Some(arguments[3].as_primitive::<Int32Type>().value(row)).filter(|n| (1..i32::MAX).contains(n))?;
     let whole_buckets = if arguments[0].data_type().is_floating() {
         let [value, start, end] = [0, 1, 2].map(|at| arguments[at].as_primitive::<Float64Type>().value(row));
-        let place = f64::from(count) * (value - start) / (end - start);
-        Some(place.floor()).filter(|place| start != end && !place.is_nan())?
+        (start != end && start.is_finite() && end.is_finite() && !value.is_nan()).then_some(())?;
+        let [value, start, end] = [value, start, end].map(|each| if start < end { each } else { -each });
+        let (count, offset, width) = (f64::from(count), value - start, end - start);
+        match count * offset / width {
+            _ if value < start => -1.0,
+            _ if value >= end => count,
+            // As in PostgreSQL the 1 is added first, which rounds what is just short of an edge up to it.
+            place if place.is_finite() && width.is_finite() => (place + 1.0).floor() - 1.0,
+            _ => (count * ((value / 2.0 - start / 2.0) / (end / 2.0 - start / 2.0))).floor(),
+        }
     } else {
         let exact = |at: usize| match arguments[at].as_primitive_opt::<Decimal256Type>() {
             Some(wide) => wide.value(row),

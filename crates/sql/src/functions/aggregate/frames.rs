@@ -28,7 +28,7 @@ pub(crate) struct FloatTotal {
     arrived_total: Total,
 }
 
-#[derive(Debug, Default, Clone, Copy)]
+#[derive(Debug, Clone, Copy)]
 struct Total {
     sum: f64,
     count: usize,
@@ -43,6 +43,13 @@ pub(crate) struct Recomputed {
 
 /// Rows mostly come one at a time, and are read far sooner as one run.
 const RUNS_MAX: usize = 8;
+
+impl Default for Total {
+    /// Only -0 leaves every float as it is.
+    fn default() -> Total {
+        Total { sum: -0.0, count: 0 }
+    }
+}
 
 impl Total {
     fn with(self, value: Option<f64>) -> Total {
@@ -87,7 +94,7 @@ impl Accumulator for FloatTotal {
     fn evaluate(&mut self) -> Result<ScalarValue> {
         let older = self.leaving.last().copied().unwrap_or_default();
         let (sum, count) = (older.sum + self.arrived_total.sum, older.count + self.arrived_total.count);
-        let value = if self.is_average { sum / count as f64 } else { sum };
+        let value = if self.is_average { (sum + 0.0) / count as f64 } else { sum };
         Ok(one_nan((count > 0).then_some(value).into()))
     }
 

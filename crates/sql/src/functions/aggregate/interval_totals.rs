@@ -12,13 +12,13 @@ use arrow::datatypes::{
     DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, Field, FieldRef, IntervalMonthDayNano,
     IntervalMonthDayNanoType,
 };
-use arrow::temporal_conversions::MICROSECONDS_IN_DAY;
 use datafusion::error::Result;
 use datafusion::logical_expr::function::StateFieldsArgs;
 use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
 use datafusion::scalar::ScalarValue;
 
-use crate::functions::datetime::intervals::{INTERVAL, out_of_range, scaled};
+use crate::functions::datetime::intervals::{INTERVAL, scaled};
+use crate::functions::datetime::long_times::{fields, packed};
 
 const PART: DataType = DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0);
 
@@ -26,7 +26,8 @@ const PART: DataType = DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0);
 type Total = [i128; 4];
 
 fn total_of(value: IntervalMonthDayNano) -> Total {
-    [1, value.months.into(), value.days.into(), (value.nanoseconds / 1000).into()]
+    let [months, days, us] = fields(value);
+    [1, months, days, us]
 }
 
 fn add(total: &mut Total, more: Total) {
@@ -40,11 +41,7 @@ fn result([count, months, days, us]: Total, is_average: bool) -> Result<Option<I
     if is_average {
         return Ok(Some(scaled([months, days, us].map(|part| part as f64 / count as f64))?));
     }
-    // An interval has room for 292 years of hours, which a large table passes. Its length stays right as days.
-    let day = i128::from(MICROSECONDS_IN_DAY);
-    let (days, us) = if i64::try_from(us * 1000).is_ok() { (days, us) } else { (days + us / day, us % day) };
-    let whole = |part: i128| i32::try_from(part).map_err(|_| out_of_range());
-    Ok(Some(IntervalMonthDayNano::new(whole(months)?, whole(days)?, us as i64 * 1000)))
+    Ok(Some(packed([months, days, us])?))
 }
 
 pub(super) fn state_fields(call: &StateFieldsArgs) -> Vec<FieldRef> {

@@ -35,7 +35,7 @@ use super::number::arithmetic::decimal::{QUOTIENT_SCALE, holding};
 use finishing::Finished;
 use frames::{FloatTotal, Recomputed};
 use interval_totals::{IntervalTotal, IntervalTotals};
-use sum::{Counted, DistinctSum, GroupSums, Sum};
+use sum::{Counted, DistinctSum, FloatSum, GroupSums, Sum};
 
 /// The sum of bigints is a bigint, so that optimisers may put one sum on top of another.
 pub(crate) static SUM: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Aggregate::of(Kind::Sum, sum_udaf()));
@@ -123,6 +123,12 @@ impl Aggregate {
         self.kind == Kind::Avg && *call.return_field.data_type() == NUMERIC && !call.is_distinct
     }
 
+    fn adds_floats(&self, call: &AccumulatorArgs) -> bool {
+        matches!(self.kind, Kind::Sum | Kind::SqlSum)
+            && *call.return_field.data_type() == DataType::Float64
+            && !call.is_distinct
+    }
+
     fn compares_intervals(&self, call: &AccumulatorArgs) -> bool {
         matches!(self.kind, Kind::Min | Kind::Max) && *call.return_field.data_type() == INTERVAL
     }
@@ -199,7 +205,11 @@ impl AggregateUDFImpl for Aggregate {
             return Ok(Box::new(Extreme::new(self.kind == Kind::Max, false)));
         }
         if let Some(kind) = self.to_finish(&call) {
-            return Ok(Box::new(Finished { sums: self.builtin.accumulator(call)?, kind }));
+            let sums: Box<dyn Accumulator> = match self.adds_floats(&call) {
+                true => Box::new(FloatSum::default()),
+                false => self.builtin.accumulator(call)?,
+            };
+            return Ok(Box::new(Finished { sums, kind }));
         }
         if call.is_distinct {
             return_if_checked!(self, call, DistinctSum(self.builtin.accumulator(call)?));
@@ -255,7 +265,14 @@ impl AggregateUDFImpl for Aggregate {
         }
         return_if_checked!(self, call, GroupSums());
         if let Some(kind) = self.to_finish(&call) {
-            return Ok(Box::new(Finished { sums: self.builtin.create_groups_accumulator(call)?, kind }));
+            let add = |sum: &mut f64, value: f64| *sum += value;
+            let sums: Box<dyn GroupsAccumulator> = match self.adds_floats(&call) {
+                true => Box::new(
+                    PrimitiveGroupsAccumulator::<Float64Type, _>::new(&kind, add).with_starting_value(-0.0),
+                ),
+                false => self.builtin.create_groups_accumulator(call)?,
+            };
+            return Ok(Box::new(Finished { sums, kind }));
         }
         match (&self.kind, call.return_field.data_type()) {
             (Kind::Min, DataType::Float32) => Ok(extremes::<Float32Type>(f32::NAN, Ordering::Less)),

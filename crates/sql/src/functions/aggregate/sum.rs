@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, PrimitiveArray, UInt64Array};
 use arrow::compute::sum_checked;
 use arrow::datatypes::{
-    ArrowNativeTypeOp, ArrowNumericType, DataType, Decimal128Type, Decimal256Type, UInt64Type,
+    ArrowNativeTypeOp, ArrowNumericType, DataType, Decimal128Type, Decimal256Type, Float64Type, UInt64Type,
 };
 use arrow::error::ArrowError;
 use datafusion::error::Result;
@@ -35,6 +35,37 @@ pub(crate) struct DistinctSum<T> {
     kind: DataType,
     values: Box<dyn Accumulator>,
     number: PhantomData<fn() -> T>,
+}
+
+/// DataFusion's starts from 0, which a sum of nothing but -0 is not.
+#[derive(Debug, Default)]
+pub(crate) struct FloatSum(Option<f64>);
+
+impl Accumulator for FloatSum {
+    fn update_batch(&mut self, columns: &[ArrayRef]) -> Result<()> {
+        let values = columns[0].as_primitive::<Float64Type>();
+        if let Some(sum) = arrow::compute::sum(values) {
+            let is_negative_zero = sum == 0.0 && values.iter().flatten().all(f64::is_sign_negative);
+            *self.0.get_or_insert(-0.0) += if is_negative_zero { -0.0 } else { sum };
+        }
+        Ok(())
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        self.update_batch(states)
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        Ok(vec![self.evaluate()?])
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        Ok(self.0.into())
+    }
+
+    fn size(&self) -> usize {
+        size_of::<Self>()
+    }
 }
 
 impl<T: ArrowNumericType> Sum<T> {

@@ -30,6 +30,7 @@ use datafusion::scalar::ScalarValue;
 
 use crate::bounds::sizes::{self, SLOT_BYTES};
 use crate::error::wrap;
+use crate::functions::datetime::long_times::unpacked;
 use crate::functions::datetime::zone;
 use crate::literals::{Interval, Zone};
 
@@ -117,7 +118,7 @@ impl AggregateUDFImpl for OverDays {
         let constant = |at: usize| Some(call.exprs.get(at)?.downcast_ref::<Literal>()?.value());
         let text = |at| constant(at).and_then(ScalarValue::try_as_str).flatten().ok_or_else(misused);
         let added = |at| match constant(at) {
-            Some(ScalarValue::IntervalMonthDayNano(step)) => Ok(step.map(zone::interval)),
+            Some(ScalarValue::IntervalMonthDayNano(step)) => Ok(step.map(unpacked)),
             _ => Err(misused()),
         };
         let (name, to_start, kind) = (text(0)?, added(4)?, call.return_field.data_type());

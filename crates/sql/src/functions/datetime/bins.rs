@@ -88,7 +88,8 @@ fn of_fixed_length(arguments: &[ArrayRef]) -> Result<Option<ArrayRef>> {
             return Ok(None);
         }
         let stride = strides.value(row);
-        let length = i128::from(stride.days) * i128::from(DAY_US) + i128::from(stride.nanoseconds / 1000);
+        let length = i128::from(stride.days) * i128::from(DAY_US)
+            + i128::from(super::long_times::microseconds(stride));
         if length <= 0 {
             return Err(out_of_range("stride must be greater than zero"));
         }

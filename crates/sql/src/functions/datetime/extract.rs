@@ -26,6 +26,7 @@ use datafusion::logical_expr::{
 use datafusion::scalar::ScalarValue;
 
 use super::intervals::{DAYS_IN_MONTH, DURATION, IN_DAYS, INTERVAL};
+use super::long_times::unpacked;
 use super::zone;
 use crate::error::wrap;
 use crate::functions::number::casts::convert;
@@ -213,11 +214,11 @@ impl Part {
             (DataType::Time64(_), _, Some(of), _) => self.each::<Time64MicrosecondType, _>(values, of),
             (DataType::Time64(_), Part::Epoch, ..) => self.each::<Time64MicrosecondType, _>(values, |us| us),
             (DataType::Interval(_), _, Some(of), _) => {
-                self.each::<IntervalMonthDayNanoType, _>(values, |interval| of(interval.nanoseconds / 1000))
+                self.each::<IntervalMonthDayNanoType, _>(values, |interval| of(unpacked(interval).us))
             }
             (DataType::Interval(_), ..) => {
                 let of = self.of_interval()?;
-                self.each::<IntervalMonthDayNanoType, _>(values, |interval| of(zone::interval(interval)))
+                self.each::<IntervalMonthDayNanoType, _>(values, |interval| of(unpacked(interval)))
             }
             _ => return None,
         })

@@ -16,6 +16,7 @@ use datafusion::logical_expr::{Accumulator, Expr, ExprSchemable, WindowFrameBoun
 use datafusion::scalar::ScalarValue;
 
 use super::intervals::{DAYS_IN_MONTH, INTERVAL, SPAN, is_interval, out_of_range};
+use super::long_times::microseconds;
 use crate::functions::scalar::{Scalar, is_untyped};
 
 pub(crate) const LONGEST: Scalar = Scalar {
@@ -36,7 +37,7 @@ pub(crate) const SHORTEST: Scalar = Scalar {
 
 fn length_ns(interval: &IntervalMonthDayNano) -> i128 {
     let days = i64::from(interval.months) * DAYS_IN_MONTH + i64::from(interval.days);
-    i128::from(days) * i128::from(NANOSECONDS_IN_DAY) + i128::from(interval.nanoseconds)
+    i128::from(days) * i128::from(NANOSECONDS_IN_DAY) + i128::from(microseconds(*interval)) * 1000
 }
 
 fn in_each_row(
@@ -52,12 +53,13 @@ fn in_each_row(
 
 /// Of the same length, with under 30 days and under 24 hours, neither negative. Field by field, these are in order.
 pub(crate) fn justified(interval: IntervalMonthDayNano) -> IntervalMonthDayNano {
-    let days = i64::from(interval.days) + interval.nanoseconds.div_euclid(NANOSECONDS_IN_DAY);
+    let nanoseconds = microseconds(interval) * 1000;
+    let days = i64::from(interval.days) + nanoseconds.div_euclid(NANOSECONDS_IN_DAY);
     let days = i64::from(interval.months) * DAYS_IN_MONTH + days;
     // Past the range of the months, the days take the rest.
     let months = days.div_euclid(DAYS_IN_MONTH).clamp(i32::MIN.into(), i32::MAX.into());
     let days = (days - months * DAYS_IN_MONTH).clamp(i32::MIN.into(), i32::MAX.into());
-    IntervalMonthDayNano::new(months as i32, days as i32, interval.nanoseconds.rem_euclid(NANOSECONDS_IN_DAY))
+    IntervalMonthDayNano::new(months as i32, days as i32, nanoseconds.rem_euclid(NANOSECONDS_IN_DAY))
 }
 
 /// Whether it is an interval of the kind that Arrow compares field by field.

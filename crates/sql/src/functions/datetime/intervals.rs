@@ -22,6 +22,8 @@ use chrono::{Datelike, NaiveDateTime};
 use datafusion::error::Result;
 use datafusion::logical_expr::Expr;
 
+pub(crate) use super::long_times::out_of_range;
+use super::long_times::{fields, microseconds, packed};
 use crate::error::wrap;
 use crate::functions::scalar::{Scalar, is_untyped};
 
@@ -43,7 +45,7 @@ pub(crate) const SPAN: Scalar = Scalar {
         let span = |interval: IntervalMonthDayNano| {
             let days = i64::from(interval.months) * DAYS_IN_MONTH + i64::from(interval.days);
             let us = days.checked_mul(MICROSECONDS_IN_DAY);
-            us.and_then(|us| us.checked_add(interval.nanoseconds / 1000)).ok_or_else(out_of_range)
+            us.and_then(|us| us.checked_add(microseconds(interval))).ok_or_else(out_of_range)
         };
         let intervals = arguments[0].as_primitive::<IntervalMonthDayNanoType>();
         Ok(Arc::new(intervals.try_unary::<_, DurationMicrosecondType, _>(span)?))
@@ -70,10 +72,9 @@ pub(crate) const AS_DIFFERENCE: Scalar = Scalar {
     takes: SPAN.takes,
     gives: |_| INTERVAL,
     compute: |arguments| {
-        let is_difference = |IntervalMonthDayNano { months, days, nanoseconds }| {
-            months == 0
-                && nanoseconds / 1000 / MICROSECONDS_IN_DAY == 0
-                && i64::from(days.signum()) * nanoseconds.signum() >= 0
+        let is_difference = |value| {
+            let [months, days, us] = fields(value);
+            months == 0 && us.abs() < MICROSECONDS_IN_DAY.into() && days.signum() * us.signum() >= 0
         };
         if !arguments[0].as_primitive::<IntervalMonthDayNanoType>().iter().flatten().all(is_difference) {
             return Err(wrap(Code::Unsupported.error(
@@ -166,10 +167,6 @@ pub(crate) const AGE: Scalar = Scalar {
     },
 };
 
-pub(crate) fn out_of_range() -> ArrowError {
-    ArrowError::ArithmeticOverflow("interval".into())
-}
-
 fn pairwise<A: ArrowPrimitiveType, B: ArrowPrimitiveType, Out: ArrowPrimitiveType>(
     arguments: &[ArrayRef],
     each: impl Fn(A::Native, B::Native) -> Result<Out::Native, ArrowError>,
@@ -200,13 +197,13 @@ pub(crate) fn scaled([months, days, us]: [f64; 3]) -> Result<IntervalMonthDayNan
     let carried = (seconds / seconds_in_day).trunc();
     let days = within(days.trunc() + from_months.trunc() + carried, i32::MAX.into())?;
     let us = us + (seconds - carried * seconds_in_day) * 1e6;
-    let us = within(us, (i64::MAX / 1000 - 1) as f64)?.round_ties_even();
-    Ok(IntervalMonthDayNano::new(months as i32, days as i32, us as i64 * 1000))
+    let us = within(us, f64::from(i32::MAX) * MICROSECONDS_IN_DAY as f64)?.round_ties_even();
+    packed([months, days, us].map(|part| part as i128))
 }
 
 /// Its months, days and microseconds.
 pub(crate) fn parts(interval: IntervalMonthDayNano) -> [f64; 3] {
-    [interval.months.into(), interval.days.into(), (interval.nanoseconds / 1000) as f64]
+    fields(interval).map(|part| part as f64)
 }
 
 fn scale(arguments: &[ArrayRef], by: fn(f64, f64) -> Result<f64, ArrowError>) -> Result<ArrayRef> {
@@ -218,7 +215,10 @@ fn scale(arguments: &[ArrayRef], by: fn(f64, f64) -> Result<f64, ArrowError>) ->
     }
     let each = |interval: IntervalMonthDayNano, number| {
         let [months, days, us] = parts(interval).map(|part| by(part, number));
-        scaled([months?, days?, us?])
+        // A constant never has over 292 years of hours, since Arrow's own arithmetic folds it.
+        let (us, room) = (us?, (i64::MAX / 1000 - MICROSECONDS_IN_DAY) as f64);
+        let is_long = interval.nanoseconds % 1000 != 0;
+        scaled([months?, days?, if is_long { us } else { within(us, room)? }])
     };
     let scaled: IntervalMonthDayNanoArray =
         pairwise::<IntervalMonthDayNanoType, Float64Type, _>(arguments, each)?;

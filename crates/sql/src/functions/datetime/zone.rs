@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, TimestampMicrosecondArray};
 use arrow::compute::try_binary;
-use arrow::datatypes::{DataType, IntervalMonthDayNano, IntervalMonthDayNanoType, TimestampMicrosecondType};
+use arrow::datatypes::{DataType, IntervalMonthDayNanoType, TimestampMicrosecondType};
 use arrow::error::ArrowError;
 use berth_types::{Code, ColumnType};
 use datafusion::error::Result;
@@ -17,10 +17,11 @@ use datafusion::logical_expr::{Expr, lit};
 use datafusion::scalar::ScalarValue;
 
 use super::intervals::INTERVAL;
+use super::long_times::unpacked;
 use crate::error::wrap;
 use crate::functions::items::{Items, lists};
 use crate::functions::scalar::{Scalar, is_untyped};
-use crate::literals::{Interval, Zone};
+use crate::literals::Zone;
 
 /// `timezone(zone, time)`: an instant's local time, or a local time's instant.
 pub(crate) const AT_ZONE: Scalar = Scalar {
@@ -82,7 +83,7 @@ pub(crate) const ADD: Scalar = Scalar {
         let sums: TimestampMicrosecondArray = try_binary(
             arguments[0].as_primitive::<TimestampMicrosecondType>(),
             arguments[1].as_primitive::<IntervalMonthDayNanoType>(),
-            |us, step| zone.add(us, interval(step)).map_err(|error| ArrowError::ExternalError(error.into())),
+            |us, step| zone.add(us, unpacked(step)).map_err(|error| ArrowError::ExternalError(error.into())),
         )?;
         Ok(Arc::new(sums.with_data_type(arguments[0].data_type().clone())))
     },
@@ -117,10 +118,6 @@ pub(crate) fn timestamp_for(kinds: &[DataType]) -> DataType {
 
 pub(crate) fn is_instant(kind: &DataType) -> bool {
     matches!(kind, DataType::Timestamp(_, Some(_)))
-}
-
-pub(crate) fn interval(IntervalMonthDayNano { months, days, nanoseconds }: IntervalMonthDayNano) -> Interval {
-    Interval { months, days, us: nanoseconds / 1000 }
 }
 
 /// Names a session's zone. The colon keeps `CET` from being taken for the abbreviation.
@@ -167,7 +164,7 @@ pub(crate) fn in_zones(
     }
     let times = times.as_primitive::<TimestampMicrosecondType>().iter();
     match zones.as_primitive_opt::<IntervalMonthDayNanoType>() {
-        Some(offsets) => by_row(times.zip(offsets), |east| Zone::of_interval(interval(east)), each),
+        Some(offsets) => by_row(times.zip(offsets), |east| Zone::of_interval(unpacked(east)), each),
         None => by_row(times.zip(zones.as_string_view()), Zone::named, each),
     }
     .map_err(wrap)

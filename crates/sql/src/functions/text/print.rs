@@ -20,12 +20,13 @@ use datafusion::error::Result;
 
 use super::{array_text, bytea};
 use crate::functions::datetime::intervals::{DURATION, INTERVAL};
+use crate::functions::datetime::long_times::unpacked;
 use crate::functions::datetime::zone;
 use crate::functions::items::{Items, lists};
 use crate::functions::number::arithmetic::wide;
 use crate::functions::number::casts::PLAIN_SCALE_MIN;
 use crate::functions::scalar::Scalar;
-use crate::literals::{PLAIN_NUMERIC, Zone};
+use crate::literals::{Interval, PLAIN_NUMERIC, Zone};
 
 /// It takes the types that Arrow's cast would print otherwise, and perhaps a zone.
 pub(crate) const AS_TEXT: Scalar = Scalar {
@@ -278,7 +279,8 @@ pub fn clock(us: u64, out: &mut Vec<u8>) {
 }
 
 pub fn interval(value: IntervalMonthDayNano, out: &mut Vec<u8>) {
-    fields(value.months, value.days.into(), value.nanoseconds / 1000, out);
+    let Interval { months, days, us } = unpacked(value);
+    fields(months, days.into(), us, out);
 }
 
 pub fn duration(us: i64, out: &mut Vec<u8>) {

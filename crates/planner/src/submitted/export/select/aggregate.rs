@@ -112,7 +112,9 @@ fn in_phase(
         }
         (Phase::Whole | Phase::Partial, _) => writer.sql(call, input)?,
         (Phase::Final, "avg") => {
-            cast_sql(&format!("sum({}) / nullif(sum({}), 0)", state(0), state(1)), kind)?
+            // A sum may be -0, and that of an average starts from 0.
+            let zero = if kind.is_floating() { " + 0" } else { "" };
+            cast_sql(&format!("(sum({}){zero}) / nullif(sum({}), 0)", state(0), state(1)), kind)?
         }
         (Phase::Final, "count") => cast_sql(&format!("coalesce(sum({}), 0)", state(0)), kind)?,
         (Phase::Final, "sum") => cast_sql(&format!("sum({})", state(0)), kind)?,

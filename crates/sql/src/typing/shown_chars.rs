@@ -1,0 +1,201 @@
+//! A result shows each `char` with its [padding](super::padding).
+//!
+//! Where lengths are mixed, as by `coalesce(code, 'none')`, only the place of the choice knows a value's own. From
+//! there it goes up, padded, in a column of its own, so that the values which are grouped and joined stay without.
+
+use std::mem::take;
+use std::sync::Arc;
+
+use berth_types::Modifier::Char;
+use datafusion::common::Column;
+use datafusion::common::tree_node::TreeNode;
+use datafusion::error::Result;
+use datafusion::logical_expr::utils::grouping_set_to_exprlist;
+use datafusion::logical_expr::{
+    Aggregate, Distinct, Expr, Limit, LogicalPlan, Projection, Sort, SubqueryAlias, Union, Window, ident,
+    when,
+};
+
+use super::padding::{ANY_CHAR, Scope, arms_mut, has_char, of_output, of_value, shown};
+use crate::functions::aggregate::MAX;
+use crate::functions::modifiers::CUT_CHAR;
+use crate::once::may_differ;
+use crate::search::{any_operator, is_set_operation};
+use crate::suffix::{NAME_SUFFIX, Named};
+
+/// The query with its `char`s as a client is shown them, from the output at `first` on.
+pub(crate) fn pad_outputs(query: LogicalPlan, first: usize) -> Result<LogicalPlan> {
+    if !has_char(&query)? {
+        return Ok(query);
+    }
+    let (mut rows, mut padder) = (query.clone(), Padder { query: &query, added: 0 });
+    let mut values = Vec::new();
+    for (position, column) in query.schema().columns().into_iter().enumerate() {
+        values.push(match of_output(&query, position) {
+            Some(Char(_)) if position >= first => {
+                padder.value(column.clone().into(), &mut rows)?.alias_qualified(column.relation, column.name)
+            }
+            _ => column.into(),
+        });
+    }
+    if values.iter().all(|value| value.try_as_col().is_some()) {
+        return Ok(query);
+    }
+    Projection::try_new(values, rows.into()).map(LogicalPlan::Projection)
+}
+
+struct Padder<'a> {
+    query: &'a LogicalPlan,
+    /// How many columns have been added.
+    added: usize,
+}
+
+impl Padder<'_> {
+    fn name(&mut self) -> String {
+        self.added += 1;
+        format!("padded{NAME_SUFFIX}{}", self.added)
+    }
+
+    /// A value over `rows`, with its padding. They may gain columns for it, at any position.
+    fn value(&mut self, value: Expr, rows: &mut LogicalPlan) -> Result<Expr> {
+        let scope = Scope { inputs: &[rows], outer: &[] };
+        if of_value(&value, scope) != Some(ANY_CHAR) {
+            return shown(value, scope, rows.schema());
+        }
+        match value.unalias() {
+            Expr::Column(column) => Ok(self.column(&column, rows)?.unwrap_or(column.into())),
+            Expr::ScalarFunction(mut call) if call.name() == CUT_CHAR.name => {
+                self.value(call.args.swap_remove(0), rows)
+            }
+            Expr::ScalarFunction(call) if ["greatest", "least"].contains(&call.name()) => {
+                let chosen = Expr::ScalarFunction(call.clone());
+                call.args.into_iter().try_rfold(chosen.clone(), |other, arm| {
+                    when(chosen.clone().eq(arm.clone()), self.value(arm, rows)?).otherwise(other)
+                })
+            }
+            mut choice => {
+                for arm in arms_mut(&mut choice) {
+                    *arm = self.value(take(arm), rows)?;
+                }
+                Ok(choice)
+            }
+        }
+    }
+
+    /// An output of mixed lengths, with its padding. None if that cannot be had.
+    fn column(&mut self, column: &Column, plan: &mut LogicalPlan) -> Result<Option<Expr>> {
+        let Some(position) = plan.schema().maybe_index_of_column(column) else { return Ok(None) };
+        let mut below = |rows: &mut Arc<LogicalPlan>| self.column(column, Arc::make_mut(rows));
+        Ok(Some(match plan {
+            LogicalPlan::Sort(Sort { input, .. }) | LogicalPlan::Limit(Limit { input, .. }) => {
+                return below(input);
+            }
+            LogicalPlan::Filter(filter) => return below(&mut filter.input),
+            LogicalPlan::Window(node) => {
+                let Some(padded) = below(&mut node.input)? else { return Ok(None) };
+                *node = Window::try_new(take(&mut node.window_expr), node.input.clone())?;
+                padded
+            }
+            LogicalPlan::Join(join) if !is_set_operation(join) => {
+                let side =
+                    if join.left.schema().has_column(column) { &mut join.left } else { &mut join.right };
+                let Some(padded) = below(side)? else { return Ok(None) };
+                *plan = take(plan).recompute_schema()?;
+                padded
+            }
+            LogicalPlan::Projection(list) if !may_be_drawn(&list.expr[position]) => {
+                let padded =
+                    self.value(list.expr[position].clone().unalias(), Arc::make_mut(&mut list.input))?;
+                let name = self.name();
+                list.expr.push(padded.alias(&name));
+                *list = Projection::try_new(take(&mut list.expr), list.input.clone())?;
+                ident(name)
+            }
+            LogicalPlan::Distinct(Distinct::On(list)) if !may_be_drawn(&list.select_expr[position]) => {
+                let padded =
+                    self.value(list.select_expr[position].clone(), Arc::make_mut(&mut list.input))?;
+                let name = self.name();
+                list.select_expr.push(padded.alias(&name));
+                *plan = take(plan).recompute_schema()?;
+                ident(name)
+            }
+            LogicalPlan::SubqueryAlias(alias) if !self.is_shared(alias)? => {
+                let name = self.name();
+                let rows = match alias.input.as_ref() {
+                    // A LATERAL one must stay directly under its alias.
+                    LogicalPlan::Subquery(lateral) => {
+                        let rows = self.beside_all(&lateral.subquery, position, &name)?;
+                        LogicalPlan::Subquery(lateral.with_plan(rows)).into()
+                    }
+                    rows => self.beside_all(rows, position, &name)?,
+                };
+                *alias = SubqueryAlias::try_new(rows, alias.alias.clone())?;
+                Column::new(Some(alias.alias.clone()), name).into()
+            }
+            LogicalPlan::Union(union) => {
+                let name = self.name();
+                let arms = union.inputs.iter().map(|arm| self.beside_all(arm, position, &name));
+                *union = Union::try_new_with_loose_types(arms.collect::<Result<_>>()?)?;
+                ident(name)
+            }
+            LogicalPlan::Distinct(Distinct::All(rows)) => {
+                let keys = rows.schema().columns().into_iter().map(Expr::Column).collect();
+                *plan = LogicalPlan::Aggregate(Aggregate::try_new(rows.clone(), keys, Vec::new())?);
+                return self.column(column, plan);
+            }
+            LogicalPlan::Aggregate(node) => {
+                let keys = grouping_set_to_exprlist(&node.group_expr)?;
+                let Some(&key) = keys.get(position).filter(|key| !may_be_drawn(key)) else { return Ok(None) };
+                let padded = self.value(key.clone().unalias(), Arc::make_mut(&mut node.input))?;
+                // Any of the group's would do, and this one is the same on any number of workers.
+                let name = self.name();
+                node.aggr_expr.push(MAX.call(vec![padded]).alias(&name));
+                *node = Aggregate::try_new(
+                    node.input.clone(),
+                    take(&mut node.group_expr),
+                    take(&mut node.aggr_expr),
+                )?;
+                // A grouping set may leave the key out.
+                when(Expr::Column(column.clone()).is_not_null(), ident(name)).end()?
+            }
+            _ => return Ok(None),
+        }))
+    }
+
+    /// All the columns of `rows`, and then that at `position` again, padded, under this `name`.
+    fn beside_all(&mut self, rows: &LogicalPlan, position: usize, name: &str) -> Result<Arc<LogicalPlan>> {
+        // One list serves all the columns of a wide query.
+        let (mut values, mut rows) = match rows {
+            LogicalPlan::Projection(list) if !may_be_drawn(&list.expr[position]) => {
+                (list.expr.clone(), list.input.as_ref().clone())
+            }
+            _ => (rows.schema().columns().into_iter().map(Expr::Column).collect(), rows.clone()),
+        };
+        values.push(self.value(values[position].clone().unalias(), &mut rows)?.alias(name));
+        Ok(LogicalPlan::Projection(Projection::try_new(values, rows.into())?).into())
+    }
+
+    /// Whether one evaluation of a WITH query or a view serves several uses, which must then stay alike.
+    fn is_shared(&self, used: &SubqueryAlias) -> Result<bool> {
+        let mut uses = 0;
+        let is_second_use = |part: &LogicalPlan| {
+            uses +=
+                usize::from(matches!(part, LogicalPlan::SubqueryAlias(other) if other.alias == used.alias));
+            Ok(uses > 1)
+        };
+        Ok(Named::of(used.alias.table()).is_some()
+            && may_differ(&used.input)?
+            && any_operator(self.query, is_second_use)?)
+    }
+}
+
+/// A second copy of it would be another draw.
+fn may_be_drawn(value: &Expr) -> bool {
+    let is_subquery = |part: &Expr| {
+        matches!(
+            part,
+            Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_)
+        )
+    };
+    value.is_volatile() || value.exists(|part| Ok(is_subquery(part))).unwrap_or(true)
+}

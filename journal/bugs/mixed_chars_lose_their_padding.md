@@ -1,0 +1,14 @@
+# `CHAR`s of mixed lengths lost their padding in a group or a subquery
+
+**How it showed.** `SELECT coalesce(code, 'none') ... GROUP BY 1` gave `OSL` for `OSL  `. So did `DISTINCT`, `UNION`, `greatest`, a view and a subquery.
+
+**Cause.** A `CHAR` is kept without its spaces, and only the place where lengths are mixed knows each value's own.
+
+**Fix.** From there the padded value goes up in a column of its own (`typing/shown_chars.rs`). A group shows the greatest of its rows'.
+
+**Test.** `tests/slt/distributed/mixed_chars.slt`.
+
+**Cost.** One more column, and one more aggregate, for such an output. A materialized view may then no longer answer the query.
+
+**What is left.** The column does not pass `min`, `max`, `array_agg`, `lag` with a default, `unnest`, `VALUES`, `INTERSECT`, `EXCEPT`, recursion, a scalar subquery, a choice that holds a subquery or is volatile,
+or a `WITH` query or view that is evaluated once for several uses. A table that is made from such values has a `TEXT`. `test_padding_of_mixed_lengths`, in `tests/sql/test_differences.py`, is expected to fail.
