@@ -12,10 +12,10 @@ EXPECTED = (ROWS, ROWS * (ROWS - 1) // 2, 0)
 FORCED = "SET berth.query_cache = off; SET berth.always_split = on; SET berth.skew_splitting = always"
 
 
-def start(start_cluster, *flags):
+def start(start_cluster, *flags, rows=ROWS):
     cluster = start_cluster(workers=4, flags=["--coordinator-set", "seal-after=1s", *flags])
     cluster.sql("CREATE TABLE t (tenant INT, id BIGINT, debit BIGINT, credit BIGINT) WITH (buckets = 2)")
-    cluster.sql(f"INSERT INTO t SELECT n % 16, n, n % 1009, -(n % 1009) FROM generate_series(0, {ROWS - 1}) s(n)")
+    cluster.sql(f"INSERT INTO t SELECT n % 16, n, n % 1009, -(n % 1009) FROM generate_series(0, {rows - 1}) s(n)")
     wait_until(lambda: total(cluster, "berth_seals_total") >= 6, "every replica to be sealed")
     return cluster
 
@@ -25,13 +25,15 @@ def total(cluster, metric):
 
 
 def test_splits_decode_no_more_together_than_the_whole_bucket_does(start_cluster):
-    cluster = start(start_cluster, "--worker-set", "cache=0")
+    # Row groups enough for four splits to take them in turn. With fewer, each reads a slice of every one.
+    rows = 1_600_000
+    cluster = start(start_cluster, "--worker-set", "cache=0", rows=rows)
     with cluster.connect() as db:
 
         def decoded(splitting):
             db.execute(f"{FORCED}; SET berth.skew_splitting = {splitting}")
             before = total(cluster, "berth_cache_misses_total")
-            assert db.execute(TOTALS).fetchone() == EXPECTED
+            assert db.execute(TOTALS).fetchone() == (rows, rows * (rows - 1) // 2, 0)
             return total(cluster, "berth_cache_misses_total") - before
 
         whole = decoded("off")
