@@ -32,5 +32,5 @@ In `hostile` (seed 517) and `hostile_writer` (610), workers held 769 MiB at most
 **Cost.** `Fetch` and `Page` have one more field each; they never pass between builds. A page that is larger than its reader expected is made twice and takes another round trip.
 To read and send on a value takes three times its size of `memory`, so a small worker now refuses some that it used to overshoot for. Queries over long values take turns.
 
-**Left.** A plan's expressions are counted only once they are decoded, which each thread may be doing. Each holder has up to 256 KiB that is not counted, and
+**Left.** Each holder has up to 256 KiB that is not counted, and
 an attempt's reply up to 512 KiB. A page that cannot be served for 20 s counts as lost, and is made again.

@@ -1,7 +1,7 @@
 """Those that wait for memory in transit never hold all of it, and no page arrives before there is room for it."""
 
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -28,7 +28,29 @@ def test_shuffles_whose_inputs_would_fill_their_workers(start_cluster):
     cluster.sql(f"CREATE TABLE t WITH (buckets = 8) AS {rows}")
     cluster.sql("VACUUM")
     join = "SELECT count(*), sum(strpos(a.body, b.body)) FROM t a JOIN t b ON a.k = b.i"
-    assert at_once(cluster, 100, join, "-c berth.join=shuffle -c statement_timeout=120s") == [[(7999, 1)]] * 100
+    with ThreadPoolExecutor(1) as pool:
+        answers, looks = pool.submit(at_once, cluster, 150, join, "-c berth.join=shuffle"), []
+        # A wait for memory lasts 20 s. However slow the host is, what is in transit changes sooner unless all wait.
+        while not wait([answers], 0.5).done:
+            looks.append(tuple(worker.metric("berth_transit_bytes") for worker in cluster.workers))
+            if len(looks) >= 30 and len(set(looks[-30:])) == 1 and any(looks[-1]):
+                cluster.coordinators[0].kill()
+                pytest.fail(f"the workers stand still with {looks[-1]} bytes in transit")
+    assert answers.result() == [[(7999, 1)]] * 150
+
+
+def test_a_plan_is_reserved_before_it_is_decoded(start_cluster):
+    cluster = start_cluster(workers=1, flags=settings("memory=64MiB cache=16MiB", COORDINATOR))
+    cluster.sql("CREATE TABLE t WITH (buckets = 1) AS SELECT 1 AS i")
+
+    def unlisted(items):
+        listed = ",".join(str(3 * n) for n in range(items))
+        return at_once(cluster, 1, f"SELECT count(*) FROM t WHERE i NOT IN ({listed})")[0]
+
+    with memory_limit(cluster.workers, 64 + 16 + 256) as killed:
+        assert unlisted(50_000) == [(1,)]
+        assert unlisted(400_000) == "53200"
+    assert not killed
 
 
 def test_pages_for_a_paused_reader_are_freed(start_cluster):

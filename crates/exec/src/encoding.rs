@@ -24,7 +24,7 @@ use datafusion_proto::physical_plan::{
 use datafusion_proto::protobuf::physical_expr_node::ExprType;
 use datafusion_proto::protobuf::{self, PhysicalExprNode, PhysicalExtensionExprNode, PhysicalPlanNode};
 use prost::Message;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::bounds::expression;
 
@@ -39,10 +39,12 @@ pub(crate) static FUNCTIONS: LazyLock<Functions> = LazyLock::new(|| SESSION.task
 thread_local! {
     /// The parts of expressions, and the columns, that this thread has decoded.
     pub(crate) static DECODED_PARTS: Cell<usize> = const { Cell::new(0) };
+    /// The protobuf messages of the expressions that this thread has deserialized, and may not have decoded yet.
+    pub(crate) static MESSAGES_SEEN: Cell<usize> = const { Cell::new(0) };
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct EncodedExpr(Bytes);
+pub(crate) struct EncodedExpr(#[serde(deserialize_with = "counting_messages")] Bytes);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct EncodedSchema(Bytes);
@@ -109,6 +111,33 @@ pub(crate) fn unpack<T: Message + Default>(bytes: &[u8]) -> Result<T> {
         message if message.ends_with("recursion limit reached") => too_deep(),
         message => internal_datafusion_err!("{message}"),
     })
+}
+
+fn counting_messages<'de, D: Deserializer<'de>>(source: D) -> Result<Bytes, D::Error> {
+    let encoded = Bytes::deserialize(source)?;
+    MESSAGES_SEEN.set(MESSAGES_SEEN.get() + messages_within(&encoded, 4 * LEVELS_MAX).unwrap_or(0));
+    Ok(encoded)
+}
+
+/// None if `fields` are no message. The wire does not tell a text from one, so a text counts as one too.
+fn messages_within(mut fields: &[u8], levels: usize) -> Option<usize> {
+    let varint = |rest: &mut &[u8]| prost::decode_length_delimiter(rest).ok();
+    let (mut count, levels) = (0, levels.checked_sub(1)?);
+    while !fields.is_empty() {
+        let length = match varint(&mut fields)? & 7 {
+            0 => varint(&mut fields).map(|_| 0)?,
+            1 => 8,
+            2 => {
+                let length = varint(&mut fields)?;
+                count += 1 + messages_within(fields.get(..length)?, levels).unwrap_or(0);
+                length
+            }
+            5 => 4,
+            _ => return None,
+        };
+        fields = fields.get(length..)?;
+    }
+    Some(count)
 }
 
 pub(crate) fn too_deep() -> DataFusionError {

@@ -12,7 +12,7 @@ use futures::{FutureExt, StreamExt, stream};
 use tokio_util::sync::CancellationToken;
 
 use crate::bounds::expansion::portions;
-use crate::encoding::{DECODED_PARTS, FUNCTIONS};
+use crate::encoding::{DECODED_PARTS, FUNCTIONS, MESSAGES_SEEN};
 use crate::operators::{self, BatchStream, Operator};
 use crate::quantum::Quantum;
 use crate::run::{Batches, Partitions, Request, Run, StateSource};
@@ -22,6 +22,8 @@ use crate::{Profile, QueryMemory};
 
 /// About what a decoded part of an expression takes, with its field.
 const PART_BYTES: usize = 256;
+/// And what each protobuf message takes at the peak of decoding. An item of a list is two or three.
+const MESSAGE_BYTES: usize = 512;
 
 #[derive(Debug, Clone)]
 pub struct RunContext {
@@ -36,6 +38,13 @@ pub struct FragmentPlan {
 }
 
 impl FragmentPlan {
+    /// About the most that [`FragmentPlan::decode`] will hold, without the values of constants.
+    pub fn decoding_bytes(bytes: &Bytes) -> Result<usize> {
+        let messages_before = MESSAGES_SEEN.get();
+        postcard::from_bytes::<Vec<Step>>(bytes).map_err(Error::internal)?;
+        Ok((MESSAGES_SEEN.get() - messages_before) * MESSAGE_BYTES)
+    }
+
     pub fn decode(bytes: &Bytes) -> Result<FragmentPlan> {
         let steps: Vec<Step> = postcard::from_bytes(bytes).map_err(Error::internal)?;
         let decode = || {

@@ -39,6 +39,15 @@ impl PlanCache {
         PlanCache(Cache::with_weighter(PLANS_MAX, CACHED_BYTES_MAX as u64, Size))
     }
 
+    /// What to reserve for [`PlanCache::prepare`]. A small plan is within what each thread may have for expressions.
+    pub fn decoding_bytes(encoded_program: &[u8]) -> Result<usize> {
+        if encoded_program.len() <= PLAN_BYTES_MAX {
+            return Ok(0);
+        }
+        let program: Program = postcard::from_bytes(encoded_program).map_err(Error::internal)?;
+        FragmentPlan::decoding_bytes(&program.plan)
+    }
+
     pub fn prepare(&self, encoded_program: &[u8]) -> Result<Prepared> {
         let program: Program = postcard::from_bytes(encoded_program).map_err(Error::internal)?;
         Ok(Prepared { plan: self.plan(&program.plan)?, program })

@@ -23,6 +23,8 @@ pub struct Resources {
     pub memory_queue: tokio::sync::Mutex<()>,
     /// Pages for which there is no memory to spare are fetched one at a time, so that some is left to serve them.
     pub page_queue: tokio::sync::Mutex<()>,
+    /// Plans that must wait take turns, so that one may have more than the half that all the others share.
+    pub plan_queue: tokio::sync::Mutex<()>,
     /// Whether the process has grown well past its limits, by what the kernel says.
     pub is_overgrown: fn() -> bool,
 }

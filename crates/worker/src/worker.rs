@@ -167,6 +167,7 @@ impl Worker {
             metrics,
             memory_queue: Default::default(),
             page_queue: Default::default(),
+            plan_queue: Default::default(),
             is_overgrown,
         };
         Ok(Worker {

@@ -104,7 +104,7 @@ impl Transit {
             && self.resize_within(bytes, ALLOWANCE_BYTES)
     }
 
-    /// For a page that is about to be asked for. With nothing spare, those of one `queue` are fetched one at a time.
+    /// For a page that is to be fetched, or a plan to be decoded. With nothing spare, those of one `queue` take turns.
     pub async fn spare_or_in_turn<'a>(
         &mut self,
         bytes: usize,

@@ -31,7 +31,7 @@ use self::view::ViewInput;
 use crate::cpu::CpuAccount;
 use crate::fetch;
 use crate::listing::Listed;
-use crate::plan_cache::Prepared;
+use crate::plan_cache::{PlanCache, Prepared};
 use crate::resources::Resources;
 
 /// Beyond this a driver's hash table gains nothing, and misses the processor's caches more.
@@ -138,15 +138,15 @@ impl Attempt {
     }
 
     async fn prepare(&self, program: &[u8]) -> Result<Prepared> {
-        let (mut orders, mut structure_bytes) = (self.orders.lock().await, 0);
+        let (mut orders, mut structure_bytes) = (self.orders.lock().await, PlanCache::decoding_bytes(program)?);
         let bytes = orders_bytes(&self.run, PLAN_COPIES);
         loop {
+            let mut _turn = None;
             if !orders.try_resize(bytes + structure_bytes) {
-                let message_bytes = orders_bytes(&self.run, 1);
-                orders.shrink_to(message_bytes);
-                orders.wait_for(bytes + structure_bytes).await?;
+                orders.shrink_to(orders_bytes(&self.run, 1));
+                _turn = orders.spare_or_in_turn(bytes + structure_bytes, &self.worker.plan_queue).await?;
             }
-            // Only decoding tells its size. If that does not fit, it is dropped and made again.
+            // Only decoding tells the size that it keeps. If that does not fit, it is dropped and made again.
             let prepared = self.worker.plan_cache.prepare(program)?;
             structure_bytes = prepared.plan.structure_bytes();
             if orders.try_resize(bytes + structure_bytes) {
