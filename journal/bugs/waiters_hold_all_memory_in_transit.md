@@ -8,8 +8,9 @@ Together they could have all that there was, so that no page could be served and
 
 **Fix.** An input keeps its run only in memory that is spare, and otherwise ends it, so that it is budgeted or spilled. Plans leave half of the allowance free, as large
 holders do. A page that has waited for its turn passes that on at once if memory has become spare.
+A message that every worker has refused for lack of memory is sent again after growing pauses, for about 25 s. Its tries used to last 5 s, and 30 of those plans still failed.
 
-**Test.** `test_shuffles_whose_inputs_would_fill_their_workers` in `faults/test_memory_on_the_way.py`, and `those_that_wait_leave_room_to_move_rows` in `transit.rs`.
+**Test.** `test_shuffles_whose_inputs_would_fill_their_workers` and `test_a_plan_that_finds_no_room_is_sent_again_later` in `faults/test_memory_on_the_way.py`, and `those_that_wait_leave_room_to_move_rows` in `transit.rs`.
 On a busy host the joins now take 19 s and the plans 13 s, and none fails.
 
 **Cost.** A worker with nothing to spare makes smaller blocks. It refuses a large plan 32 MiB sooner.

@@ -53,6 +53,23 @@ def test_a_plan_is_reserved_before_it_is_decoded(start_cluster):
     assert not killed
 
 
+def test_a_plan_that_finds_no_room_is_sent_again_later(start_cluster):
+    cluster = start_cluster(workers=1, flags=settings("memory=64MiB", COORDINATOR))
+    cluster.sql("CREATE TABLE t WITH (buckets = 1) AS SELECT 1 AS i, 'x' AS s")
+    listed = ", ".join(f"'{letter * 10**6}'" for letter in "abcdefghijklmn")
+    query = "SELECT count(*) FROM t, generate_series(1, {}) n WHERE i + n < 0 AND s NOT IN (" + listed + ")"
+    with cluster.connect() as db, ThreadPoolExecutor(2) as pool:
+        endless = pool.submit(ask, db, query.format(9 * 10**12))
+        try:
+            wait_until(lambda: cluster.workers[0].metric("berth_transit_bytes") > 50 << 20, "the first plan")
+            short = pool.submit(cluster.sql, query.format(9))
+            wait_until(lambda: cluster.sql("SELECT 1 FROM system.queries WHERE retries > 0"), "a refusal")
+            wait([short], 9)
+        finally:
+            wait_until(lambda: db.cancel() or endless.done(), "its cancel")
+        assert short.result() == [(0,)]
+
+
 def test_pages_for_a_paused_reader_are_freed(start_cluster):
     cluster = start_cluster(workers=1, flags=settings("memory=2GiB", COORDINATOR))
     [worker], [reader] = cluster.workers, cluster.coordinators

@@ -138,7 +138,8 @@ impl Attempt {
     }
 
     async fn prepare(&self, program: &[u8]) -> Result<Prepared> {
-        let (mut orders, mut structure_bytes) = (self.orders.lock().await, PlanCache::decoding_bytes(program)?);
+        let (mut orders, mut structure_bytes) =
+            (self.orders.lock().await, PlanCache::decoding_bytes(program)?);
         let bytes = orders_bytes(&self.run, PLAN_COPIES);
         loop {
             let mut _turn = None;

@@ -116,6 +116,11 @@ impl Supervisor {
             _ if failing_for > FAILING_FOR_MAX => {
                 Err(self.stop_trying(self.attempts[id].task.fragment, "its attempts keep failing"))
             }
+            Failure::Worker(error) if error.code == Code::Busy && self.has_come_round(id) => {
+                self.recovery.last_error = Some(error);
+                self.replace_after_pause(id);
+                Ok(())
+            }
             Failure::Worker(error) => {
                 self.recovery.last_error = Some(error);
                 if cluster.is_suspected(self.attempts[id].worker) {
@@ -129,6 +134,19 @@ impl Supervisor {
             Failure::Source(source) => self.blame(id, source, cluster),
             Failure::OtherSeal if self.hedges_a_sound_attempt(id, cluster) => self.replace(id, cluster),
             Failure::OtherSeal => self.split_by_values(self.attempts[id].task.stage, cluster),
+        }
+    }
+
+    /// Whether its worker has had this assignment before, as happens once all the others have.
+    fn has_come_round(&self, id: AttemptId) -> bool {
+        self.attempts.lineage(id).skip(1).any(|earlier| earlier.worker == self.attempts[id].worker)
+    }
+
+    /// A worker with no room for a message refuses it at once. The pauses grow, so that the tries outlast a burst.
+    fn replace_after_pause(&mut self, id: AttemptId) {
+        let retry_at = self.attempts[id].started + RETRY_PAUSE * self.attempts.lineage(id).count() as u32;
+        if self.retire(id) {
+            self.recovery.unplaced.push((id, retry_at));
         }
     }
 
