@@ -242,6 +242,29 @@ def test_a_table_keeps_its_earlier_rows_when_an_operator_gives_up_its_later_comm
         expect(ask(db, "SELECT x FROM t WHERE x = 1") == [(1,)])
 
 
+@known_bug("if an override's era begins late, a coordinator that was away answers from what etcd has left", race=True)
+def test_a_coordinator_that_was_away_reads_nothing_before_the_era_of_an_override(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=2)
+    (*lost, left), away = cluster.catalogs, cluster.coordinators[0]
+    cluster.sql("CREATE TABLE t (x INT) WITH (buckets = 1)")
+    left.wait_healthy()
+    away.pause()
+    try:
+        left.kill()
+        wait_until(lambda: answer(cluster, "INSERT INTO t VALUES (1)", coordinator=1) is None, "a commit")
+        time.sleep(3)
+        for member in lost:
+            member.kill()
+            member.wipe()
+    finally:
+        away.resume()
+    berth(*lost[0].argv[1:], "--vouch", "present")
+    for member in cluster.catalogs:
+        member.start(wait=False)
+    found = "SELECT count(*) > 0 FROM t"
+    expect(wait_until(lambda: isinstance(rows := answer(cluster, found), list) and rows, "an answer") == [(True,)])
+
+
 @pytest.mark.parametrize("leader", ["runs on", "restarts"])
 def test_the_only_replica_outlives_a_learner_that_loses_its_disk_before_its_promotion(start_cluster, leader):
     cluster = start_cluster(workers=3)

@@ -10,7 +10,7 @@ use arc_swap::ArcSwap;
 use berth_types::{Code, Epochs, Error, Result, Version};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::format::{self, decode, encode};
 use crate::log::{CasOutcome, Log};
@@ -29,6 +29,10 @@ const SLOW_READ_WAIT_MAX: Duration = Duration::from_secs(15);
 const CONFIRMATION_WAIT_MAX: Duration = Duration::from_secs(12);
 /// Well over the time in which the session of a coordinator that stays away expires.
 const ERA_WAIT_MAX: Duration = Duration::from_secs(40);
+/// Longer than an election, and shorter than an operator takes to override etcd.
+const OUTAGE_MIN: Duration = Duration::from_secs(3);
+/// After an override, etcd answers from what it has left for a fraction of this, until a member has begun the era.
+const DOUBT_AFTER_OUTAGE: Duration = Duration::from_secs(2);
 const RECENT_FOR: Duration = Duration::from_secs(1);
 const CHANGE_TRIES: u32 = 100;
 /// A coordinator that starts replays this many at most, and the store keeps twice as many.
@@ -54,10 +58,17 @@ struct Shared {
     last_renewal_began: parking_lot::Mutex<Instant>,
     /// When a read or a renewal last failed.
     last_failed: parking_lot::Mutex<Instant>,
+    contact: parking_lot::Mutex<Contact>,
     sessions: ArcSwap<SessionList>,
     pins: Pins,
     loads: Pins,
     trust: watch::Sender<Trust>,
+}
+
+struct Contact {
+    /// When a read or a renewal last succeeded.
+    last: Instant,
+    doubted_until: Instant,
 }
 
 /// A version that stays readable on the workers until this is dropped.
@@ -118,6 +129,7 @@ impl Catalog {
             reach: Reach::Unknown.into(),
             last_renewal_began: Instant::now().into(),
             last_failed: Instant::now().into(),
+            contact: Contact { last: Instant::now(), doubted_until: Instant::now() }.into(),
             sessions: ArcSwap::default(),
             pins: Pins::default(),
             loads: Pins::default(),
@@ -157,7 +169,13 @@ impl Catalog {
         loop {
             self.confirmed().await?;
             if !self.is_embedded() {
+                let began = Instant::now();
                 self.read().await?;
+                let doubted_until = self.shared.contact.lock().doubted_until;
+                if began < doubted_until {
+                    sleep_until(doubted_until).await;
+                    self.read().await?;
+                }
             }
             // That very read may have met a new era.
             let snapshot = self.cached();
@@ -363,7 +381,13 @@ impl Shared {
 
     /// A later build has taken the catalog over if its format is unknown, and this one must stop serving.
     fn noted(&self, outcome: Result<()>) -> Result<()> {
-        let Err(error) = outcome else { return Ok(()) };
+        let Err(error) = outcome else {
+            let (mut contact, now) = (self.contact.lock(), Instant::now());
+            if now - std::mem::replace(&mut contact.last, now) >= OUTAGE_MIN {
+                contact.doubted_until = now + DOUBT_AFTER_OUTAGE;
+            }
+            return Ok(());
+        };
         *self.last_failed.lock() = Instant::now();
         if !format::is_unknown(&error) {
             return Err(error);

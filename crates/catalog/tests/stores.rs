@@ -370,3 +370,15 @@ async fn the_read_that_meets_a_new_era_waits_for_the_other_coordinators_too() {
     let is_read = matches!(tokio::time::timeout(wait, catalog.recent()).await, Ok(Ok(_)));
     assert!(!(is_pinned || is_read) || !catalog.sessions().contains(session));
 }
+
+#[tokio::test]
+async fn a_read_after_an_outage_leaves_time_for_a_new_era_to_begin() {
+    let members = Members::start();
+    let catalog = members.open().await;
+    (0..3).for_each(|member| members.signal(member, "-STOP"));
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let back_at = std::time::Instant::now();
+    (0..3).for_each(|member| members.signal(member, "-CONT"));
+    eventually(async || catalog.sync().await.ok()).await;
+    assert!(back_at.elapsed() >= Duration::from_secs(2));
+}
