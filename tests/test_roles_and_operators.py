@@ -33,7 +33,7 @@ def ann(cluster):
 def test_psql_finds_no_variable_in_a_default(ann):
     ann.execute(r"CREATE TABLE ann.t (x TEXT[] DEFAULT (ARRAY['a'])[1:e'1\';'::char(1)::int])")
     shown = ask(ann, "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef")
-    assert shown == [(r"(ARRAY['a'])[1: e'1\';'::char(1)::int]",)]
+    assert shown == [("(ARRAY['a'])[1: E'1'';'::char(1)::int]",)]
 
 
 def test_a_name_that_gains_its_schema_is_not_joined_to_its_neighbours(ann):
@@ -49,7 +49,7 @@ def test_a_name_that_gains_its_schema_is_not_joined_to_its_neighbours(ann):
         ('DROP TABLE ann.t; UNDROP TABLE ann.t AS "a\1"', "42939"),
         ("CREATE TABLE ann.u (x INT) WITH (colocate_with = 'a\0')", "42939"),
         ('CREATE TABLE ann.u AS SELECT 1 AS ""', "42601"),
-        ("CREATE VIEW ann.v AS SELECT x FROM ann.t WITH ((SELECT E'a'\r'\\', ';'))", "0A000"),
+        ("CREATE VIEW ann.v AS SELECT x FROM ann.t WITH ($1)", "0A000"),
     ],
 )
 def test_nothing_is_stored_that_a_dump_cannot_spell(cluster, ann, sql, code):
@@ -128,3 +128,8 @@ def test_a_coordinator_that_was_paused_takes_no_former_admin_for_one(cluster, db
         assert list(answers) == [[(False,)]] * 3
     for session in sessions:
         session.close()
+
+
+def test_psql_finds_no_continued_string_in_a_view(ann):
+    ann.execute("CREATE TABLE ann.t (x INT); CREATE VIEW ann.v AS SELECT x FROM ann.t WITH ((SELECT E'a'\r'\\', ';'))")
+    assert ask(ann, "SELECT pg_get_viewdef('ann.v')") == [(r"SELECT x FROM ann.t WITH ((SELECT E'a' '\', ';'));",)]

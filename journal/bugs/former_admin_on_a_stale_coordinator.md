@@ -10,4 +10,3 @@ Its own coordinator had been paused, or was cut off from etcd. In the second cas
 **Test.** `test_a_coordinator_that_was_paused_takes_no_former_admin_for_one`.
 
 **Cost.** One read of the catalog for each such statement of such a role. In an outage they fail, and it takes an admin of `users.toml` to look at the cluster.
-A dropped role's open session on such a coordinator can still read what every role may, such as `system.workers`.

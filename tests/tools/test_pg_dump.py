@@ -131,3 +131,58 @@ def test_no_part_of_a_roles_default_is_restored_as_a_statement(cluster, ann, url
     subprocess.run(["psql", url, "--file", tmp_path / "dump.sql"], capture_output=True, timeout=60)
     assert ask(ann, "CREATE ROLE other") == "42501"
     assert ask(ann, "INSERT INTO slices.t DEFAULT VALUES RETURNING x") == [("{a}",)]
+
+
+def test_a_restored_view_has_the_columns_that_it_had(cluster, url, run, tmp_path):
+    cluster.sql("""CREATE SCHEMA cols; SET search_path = cols;
+        CREATE TABLE t (a INT, b INT); INSERT INTO t VALUES (1, 20), (2, 10), (3, 30);
+        CREATE TABLE u (a INT, gone INT, b INT); INSERT INTO u VALUES (1, 0, 2);
+        CREATE VIEW listed (b, a) AS SELECT a, b FROM t ORDER BY b;
+        CREATE VIEW twice (x, y) AS SELECT sum(a), sum(b) FROM t;
+        CREATE VIEW starred AS SELECT *, 7 AS n FROM t ORDER BY a DESC;
+        CREATE VIEW swapped AS SELECT u.a, x.b FROM u, u x""")
+    cluster.sql("ALTER TABLE cols.t ADD secret INT DEFAULT 5")
+    for change in ["RENAME a TO c", "RENAME b TO a", "RENAME c TO b", "DROP gone"]:
+        cluster.sql(f"ALTER TABLE cols.u {change}")
+
+    def read():
+        with cluster.connect() as db:
+            results = [db.execute(f"SELECT * FROM cols.{view}") for view in ["listed", "twice", "starred", "swapped"]]
+            return [([column.name for column in each.description], each.fetchall()) for each in results]
+
+    before = read()
+    run("pg_dump", url, "--schema=cols", "--file", tmp_path / "dump.sql")
+    cluster.sql("DROP SCHEMA cols CASCADE")
+    run("psql", url, "--set=ON_ERROR_STOP=1", "--file", tmp_path / "dump.sql")
+    assert read() == before
+
+
+def test_an_open_schema_is_dumped_whatever_its_owner_is_called(cluster, url, run):
+    owner = '"a,b=/ ""\\"'
+    cluster.sql(f"CREATE ROLE {owner}; CREATE SCHEMA odd AUTHORIZATION {owner}; GRANT USAGE ON SCHEMA odd TO PUBLIC")
+    dump = run("pg_dump", url, "--schema=odd")
+    assert "GRANT USAGE ON SCHEMA odd TO PUBLIC;" in dump and "REVOKE" not in dump
+
+
+def test_a_default_that_no_script_can_hold_fails_no_dump(db):
+    shown = "SELECT pg_get_expr('1); DROP TABLE t; --', 0)"
+    assert ask(db, shown) == "0A000"
+    db.execute("SET synchronize_seqscans TO off")
+    [(stand_in,)] = ask(db, shown)
+    db.execute(f"CREATE TEMP TABLE t (n DATE DEFAULT {stand_in})")
+    assert "could not be dumped" in stand_in and ask(db, "INSERT INTO t DEFAULT VALUES RETURNING n") == [(None,)]
+
+
+@known_bug("a new table may take the name of an index, which a restore then cannot make")
+def test_a_table_cannot_take_an_indexs_name(db):
+    db.execute("CREATE TEMP TABLE t (n INT); CREATE INDEX taken ON t (n)")
+    expect(ask(db, "CREATE TEMP TABLE taken (n INT)") == "42P07")
+
+
+@known_bug("psql puts the rows of a COPY that failed before the next statement")
+def test_a_table_that_is_not_restored_takes_no_other_with_it(cluster, url, run, tmp_path):
+    cluster.sql("CREATE SCHEMA chain; CREATE TABLE chain.a AS SELECT 1 AS n; CREATE TABLE chain.b AS SELECT 2 AS n")
+    run("pg_dump", url, "--schema=chain", "--data-only", "--file", tmp_path / "dump.sql")
+    cluster.sql("DROP TABLE chain.a; TRUNCATE chain.b")
+    subprocess.run(["psql", url, "--file", tmp_path / "dump.sql"], capture_output=True, timeout=60)
+    expect(cluster.sql("SELECT n FROM chain.b") == [(2,)])

@@ -87,7 +87,7 @@ pub fn named(sql: &str, tables: &Tables, options: &Options) -> Result<Vec<String
 /// What the catalog is to keep of a plain view.
 pub fn plain_view(sql: &str, tables: &Tables, options: &Options) -> Result<PlainView> {
     berth_sql::parse::with_statement(sql, |statement| {
-        berth_sql::parse::check_dumpable(&statement)?;
+        berth_sql::parse::check_dumpable(sql, &statement)?;
         bind::plain_view(sql, statement, options.provider(tables))
     })
 }

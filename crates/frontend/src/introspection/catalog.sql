@@ -3,7 +3,7 @@
 -- A `tableoid` is the id of the catalog that a row is in, by which pg_dump tells objects apart.
 CREATE VIEW pg_catalog.pg_namespace AS
 SELECT oid, name AS nspname, owner AS nspowner,
-  CASE WHEN is_open THEN string_to_array(replace('@=UC/@,=U/@', '@', quote_ident(pg_get_userbyid(owner))), ',') END::text[] AS nspacl,
+  CASE WHEN is_open THEN ARRAY[replace('@=UC/@', '@', quote_ident(pg_get_userbyid(owner))), '=U/' || quote_ident(pg_get_userbyid(owner))] END::text[] AS nspacl,
   2615::int AS tableoid
 FROM facts.schemas;
 

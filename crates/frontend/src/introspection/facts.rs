@@ -13,7 +13,7 @@ use berth_coordinator::system_schema;
 use berth_protocol::coordinators::{Activity, SessionState, SignalSession};
 use berth_sql::functions::text::quoting::identifier;
 use berth_sql::values::{declared_type, pg_type, type_modifier, type_size};
-use berth_types::{Binding, Column, Layout, Name, PUBLIC, RelationKind, TEMPORARY, Table, UTC};
+use berth_types::{Binding, Column, Layout, Name, PUBLIC, PlainSource, RelationKind, TEMPORARY, Table, UTC};
 use datafusion_pg_catalog::pg_catalog::PgCatalogStaticTables;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -101,7 +101,12 @@ pub struct Relation {
     pub sources: Vec<i32>,
     /// Which of those its `definition` means by each name.
     pub bindings: Vec<(Name, i32)>,
+    /// For the names whose columns it would no longer find as it did.
+    pub former_columns: Vec<(Name, FormerColumns)>,
 }
+
+/// Each column's name now, unless it was dropped, and the name by which a view knows it.
+type FormerColumns = Vec<(Option<String>, String)>;
 
 #[derive(Serialize, Deserialize)]
 pub struct Namespace {
@@ -190,6 +195,12 @@ pub fn relations(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Relation> 
                     Some((written, oid(&snapshot.tables.get(&key)?.table)))
                 })
                 .collect(),
+            former_columns: table
+                .plain_view
+                .iter()
+                .flat_map(|view| &view.sources)
+                .filter_map(|source| Some((source.binding.written.clone(), former_columns(source, snapshot)?)))
+                .collect(),
         }
     });
     let system = (15_001..).zip(SYSTEM_TABLES.iter().copied()).filter_map(|(oid, name)| {
@@ -209,9 +220,21 @@ pub fn relations(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Relation> 
             indexes: Vec::new(),
             sources: Vec::new(),
             bindings: Vec::new(),
+            former_columns: Vec::new(),
         })
     });
     users.chain(system).collect()
+}
+
+/// If one that the view reads has been renamed, or a `*` of its might take in one that was added.
+fn former_columns(source: &PlainSource, snapshot: &Snapshot) -> Option<FormerColumns> {
+    let table = &snapshot.tables.get(&source.binding.key)?.table;
+    let visible: HashMap<_, _> = table.visible_columns().map(|(at, column)| (at, &column.name)).collect();
+    let mut read = source.columns.iter().filter(|seen| seen.read_as.is_some());
+    let may_grow = read.clone().count() == source.columns.len() && visible.len() > source.columns.len();
+    let is_renamed = read.any(|seen| visible.get(&seen.position) != Some(&&seen.name));
+    let both = source.columns.iter().map(|seen| (visible.get(&seen.position).map(|now| shown(now)), shown(&seen.name)));
+    (may_grow || is_renamed).then(|| both.collect())
 }
 
 /// Each field has its column's default, comment and declared type as metadata.

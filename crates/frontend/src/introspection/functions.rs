@@ -6,12 +6,12 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, ListBuilder, StringArray, StringBuilder};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Int32Type};
+use arrow::datatypes::{DataType, FieldRef, Int32Type};
 use berth_catalog::Privileges;
 use berth_protocol::coordinators::SignalSession;
 use berth_sql::functions::text::quoting::identifier;
-use berth_sql::parse::{default_for_dump, for_dump, skim};
-use berth_sql::values::type_name;
+use berth_sql::parse::{Meant, default_for_dump, for_dump, skim};
+use berth_sql::values::{pg_type, type_modifier, type_name};
 use berth_types::{Code, DATABASE, Name, Result};
 use datafusion::error::DataFusionError;
 use datafusion::logical_expr::{
@@ -36,6 +36,7 @@ const OID: DataType = DataType::Int32;
 const BOOLEAN: DataType = DataType::Boolean;
 
 pub(super) const WITH_EFFECTS: [&str; 3] = ["pg_cancel_backend", "pg_terminate_backend", "set_config"];
+const NOT_DUMPED: &str = "could not be dumped, and must be defined again";
 const EFFECTS_MAX: usize = 10_000;
 /// They describe what Berth does not have.
 const ALWAYS_NULL: &str = "shobj_description pg_get_partkeydef pg_get_serial_sequence";
@@ -142,7 +143,10 @@ const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
     ("pg_size_pretty", TEXT, 1, |_, arguments| Ok(arguments[0].parse().ok().map(pretty_size))),
     (ALWAYS_NULL, TEXT, 1, |_, _| Ok(None)),
     // The catalog holds a default as SQL already.
-    ("pg_get_expr", TEXT, 1, |_, arguments| default_for_dump(arguments[0]).map(Some)),
+    ("pg_get_expr", TEXT, 1, |facts, arguments| {
+        let stand_in = || format!("CASE WHEN 'this default {NOT_DUMPED}' IS NULL THEN NULL END");
+        or_in_a_dump(facts, default_for_dump(arguments[0]), stand_in).map(Some)
+    }),
     ("pg_get_constraintdef", TEXT, 1, |facts, arguments| {
         Ok(index(facts, arguments[0]).and_then(Index::constraint))
     }),
@@ -156,14 +160,18 @@ const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
     }),
     ("acldefault", TEXT, 2, |facts, arguments| {
         let (owner, rights) = (
-            user_name(facts, &arguments[1..])?.unwrap_or_default(),
+            identifier(&user_name(facts, &arguments[1..])?.unwrap_or_default()),
             match arguments[0] {
                 "r" => "arwdDxt",
                 "n" => "UC",
                 _ => "U",
             },
         );
-        some(format!("{{{owner}={rights}/{owner}}}"))
+        let item = format!("{owner}={rights}/{owner}");
+        some(match item.contains('"') {
+            true => format!("{{\"{}\"}}", item.replace('\\', r"\\").replace('"', "\\\"")),
+            false => format!("{{{item}}}"),
+        })
     }),
     ("pg_stat_get_numscans", DataType::Int64, 1, |_, _| some(0)),
     ("parse_ident", LIST, 1, |_, arguments| {
@@ -285,13 +293,33 @@ fn relation_named<'a>(facts: &'a Facts, name: &Name) -> Option<&'a Relation> {
 
 /// A view's query, with a schema before each name that would now mean another table. pg_dump has no search path.
 fn definition(facts: &Facts, view: &Relation) -> Option<Result<String>> {
+    // Only the query is dumped, so it must say all that the catalog knows of columns.
+    let is_restored = facts.settings.is_dumping() && view.kind == 'v';
     let renamed = |written: &Name| {
         let (_, oid) = view.bindings.iter().find(|(name, _)| name == written)?;
         let meant = facts.relations.iter().find(|relation| relation.oid == *oid)?;
         let is_found = relation_named(facts, written).is_some_and(|found| found.oid == *oid);
-        (!is_found).then(|| Name { schema: Some(meant.schema.clone()), table: meant.name.clone() })
+        let former = view.former_columns.iter().find(|(name, _)| is_restored && name == written);
+        let name = Name { schema: Some(meant.schema.clone()), table: meant.name.clone() };
+        (!is_found || former.is_some()).then(|| Meant { name, columns: former.map(|(_, columns)| &columns[..]) })
     };
-    Some(for_dump(view.definition.as_ref()?, renamed).map(|sql| sql + ";"))
+    let names = Vec::from_iter(view.columns.fields().iter().map(|field| field.name().as_str()));
+    // It has the view's columns, so that those over it are restored, and fails when it is read.
+    let stand_in = || {
+        let column = |field: &FieldRef| {
+            let kind = type_name(&pg_type(field.data_type()), Some(type_modifier(field.data_type())));
+            format!("NULL::{kind} AS {}", identifier(field.name()))
+        };
+        let columns = Vec::from_iter(view.columns.fields().iter().map(column)).join(", ");
+        format!("SELECT {columns} WHERE ('this view {NOT_DUMPED} ' || random()::text)::boolean")
+    };
+    let text = for_dump(view.definition.as_ref()?, renamed, is_restored.then_some(&names));
+    Some(or_in_a_dump(facts, text, stand_in).map(|sql| sql + ";"))
+}
+
+/// Earlier builds stored definitions that no script can hold. One role's must not fail the dump of all the rest.
+fn or_in_a_dump(facts: &Facts, text: Result<String>, stand_in: impl Fn() -> String) -> Result<String> {
+    text.or_else(|error| if facts.settings.is_dumping() { Ok(stand_in()) } else { Err(error) })
 }
 
 fn is_visible(facts: &Facts, relation: &Relation) -> bool {

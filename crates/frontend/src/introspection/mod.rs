@@ -106,6 +106,11 @@ pub fn concerns_others(sql: &str) -> bool {
     lists_sessions(sql) || !system_tables_in(sql).is_empty()
 }
 
+/// Whether any role would see more than its own work.
+pub fn concerns_cluster(sql: &str) -> bool {
+    system_tables_in(sql).iter().any(|name| name != "queries")
+}
+
 fn lists_sessions(sql: &str) -> bool {
     skim::lexemes(sql).any(|(lexeme, _)| lexeme.name().is_some_and(|name| OF_SESSIONS.contains(&&*name)))
 }

@@ -62,7 +62,8 @@ pub fn lists_tables(name: &str) -> bool {
     ["regclass", "regnamespace", "current_schema", "current_schemas", "pg_get_viewdef", "_description"]
         .iter()
         .any(|end| name.ends_with(end))
-        || VIEWS.iter().any(|((_, view), query)| *view == name && reads_them(query))
+        // It takes only the roles' numbers from the catalog, and is most needed when that is down.
+        || name != "pg_stat_activity" && VIEWS.iter().any(|((_, view), query)| *view == name && reads_them(query))
 }
 
 /// With functions, and schemas that are still empty.

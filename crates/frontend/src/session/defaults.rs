@@ -3,6 +3,7 @@
 use berth_coordinator::Mode;
 use berth_sql::Tables;
 use berth_sql::ast::sql_type;
+use berth_sql::parse::default_for_dump;
 use berth_types::{Code, Column, Constant, Error, Result};
 use tokio_util::sync::CancellationToken;
 
@@ -56,7 +57,7 @@ impl Session {
         let sql =
             coordinator.with_offsets(&self.login.name, &sql, &self.settings.query, &Tables::new()).await?;
         *default = sql[before.len()..sql.len() - after.len()].to_owned();
-        Ok(())
+        default_for_dump(default).map(drop)
     }
 
     /// `count` rows of them, once they are [checked](Session::defaults).

@@ -39,7 +39,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::interrupt::Interrupt;
-use crate::introspection::{Asker, Effect, concerns_others, lists_tables};
+use crate::introspection::{Asker, Effect, concerns_cluster, concerns_others, lists_tables};
 use crate::rows::Rows;
 use crate::settings::Settings;
 use crate::sql::{Change, Control, Query, Reads, Statement};
@@ -391,7 +391,9 @@ impl Session {
             if self.settings.is_repeatable() && lists_tables(&query.text) {
                 self.repeatable_version().await?;
             }
-            if concerns_others(&query.text) {
+            if concerns_cluster(&query.text) {
+                self.refresh_login(true).await?;
+            } else if concerns_others(&query.text) {
                 self.confirm_admin().await?;
             }
             let (rows, effects) =

@@ -30,7 +30,7 @@ pub fn define(sql: &str, tables: &Tables, options: &Options) -> Result<(View, Co
         {
             return Err(refused("it is not a query"));
         }
-        berth_sql::parse::check_dumpable(&statement)?;
+        berth_sql::parse::check_dumpable(sql, &statement)?;
         bind::bind(statement, &[], options.provider(tables)).map_err(planning_error)
     })?;
     if bound.change.is_some() {

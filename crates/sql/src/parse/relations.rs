@@ -1,39 +1,68 @@
-//! The text of a view or a default in a dump: other names of its tables, and the rest as it was written.
-//!
-//! Any role may have written it, and an admin restores it. So no part of it may reach psql as a statement of its own.
+//! The text of a view or a default in a dump: other names of its tables, and the rest [fit for a script](for_script).
 
 use std::ops::ControlFlow;
 
 use berth_types::{Code, Error, Name, Result};
 use datafusion::sql::parser::Statement;
-use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Ident, Query, TableFactor, Visit, Visitor};
-use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token};
+use datafusion::sql::sqlparser::ast::{self, Expr, Ident, Query, SelectItem, SetExpr, TableFactor, Visit, Visitor};
+use datafusion::sql::sqlparser::tokenizer::{Location, Span};
 
-use super::nesting::raw_tokens;
-use super::{screen, with_statement};
+use super::script::{for_script, quoted};
+use super::{with_expression, with_statement};
 use crate::ast::folded;
 use crate::functions::text::quoting::identifier;
 
-/// A view's query for a dump, which psql must read as Berth does. `renamed` gives `None` for a name that is to stay.
-pub fn for_dump(sql: &str, renamed: impl Fn(&Name) -> Option<Name>) -> Result<String> {
-    spaced(&with_tables_renamed(sql, renamed)?)
+/// The table that a view means by a name.
+pub struct Meant<'a> {
+    pub name: Name,
+    /// If the view would no longer find them as it did: each column's name now, unless it was dropped, and its name then.
+    pub columns: Option<&'a [(Option<String>, String)]>,
 }
 
-/// The same for a default. One that an earlier build stored may never have been screened.
+/// A view's query for a dump. `renamed` gives `None` for a name that is to stay. With `columns`, it yields those names.
+pub fn for_dump<'a>(
+    sql: &str,
+    renamed: impl Fn(&Name) -> Option<Meant<'a>>,
+    columns: Option<&[&str]>,
+) -> Result<String> {
+    let text = for_script(&with_tables_renamed(sql, renamed)?)?;
+    let unnamed = with_statement(&text, |statement| {
+        if let Statement::Statement(inner) = &statement && let ast::Statement::Query(query) = &**inner {
+            return Ok(columns.filter(|columns| !yields(&query.body, columns)));
+        }
+        Err(Code::Syntax.error("syntax error: expected a query"))
+    })?;
+    let Some(columns) = unnamed else { return Ok(text) };
+    let names = Vec::from_iter(columns.iter().map(|name| quoted(name))).join(", ");
+    for_script(&format!("SELECT {names} FROM (\n{text}\n) AS named ({names})"))
+}
+
+/// Whether its text alone shows that it has these columns.
+fn yields(body: &SetExpr, columns: &[&str]) -> bool {
+    let name = |item: &SelectItem| match item {
+        SelectItem::ExprWithAlias { alias: name, .. } | SelectItem::UnnamedExpr(Expr::Identifier(name)) => {
+            Some(folded(name))
+        }
+        SelectItem::UnnamedExpr(Expr::CompoundIdentifier(parts)) => parts.last().map(folded),
+        _ => None,
+    };
+    let SetExpr::Select(select) = body else { return false };
+    select.projection.iter().map(name).eq(columns.iter().map(|it| Some(it.to_string())))
+}
+
+/// The same for a default.
 pub fn default_for_dump(sql: &str) -> Result<String> {
-    screen::check(sql, &raw_tokens(sql)?)?;
-    spaced(sql)
+    let text = for_script(sql)?;
+    with_expression(&text, |_| Ok(()))?;
+    Ok(text)
 }
 
-/// The parser takes a string for a table's name, and keeps no place for it. So no dump could give it a schema.
+/// For a new view, whose query `sql` is `statement`.
 ///
-/// It also takes `OPERATOR(()`, in which psql would wait for one more bracket. A window that is not used is not bound.
-pub fn check_dumpable(statement: &Statement) -> Result<()> {
-    let tables = Tables::of(statement);
-    if tables.has_unknown_operator {
-        return Err(Code::Unsupported.error("this OPERATOR() is not supported"));
-    }
-    match tables.found.iter().all(|(parts, _)| has_place(parts)) {
+/// The parser takes a string for a table's name, and keeps no place for it. So no dump could give it a schema.
+pub fn check_dumpable(sql: &str, statement: &Statement) -> Result<()> {
+    for_script(sql)?;
+    match Tables::of(statement).found.iter().all(|(parts, _)| has_place(parts)) {
         true => Ok(()),
         false => Err(Code::Syntax.error("syntax error: a table's name cannot be a string")),
     }
@@ -43,29 +72,14 @@ fn has_place(parts: &[Ident]) -> bool {
     parts.iter().all(|part| part.span != Span::empty())
 }
 
-/// Parts what psql would read as one: `1e--` has no comment for it, and `:name` is a variable of its own.
-fn spaced(sql: &str) -> Result<String> {
-    let tokens = raw_tokens(sql)?;
-    let words = tokens.iter().map(|each| &each.token).filter(|token| !matches!(token, Token::Whitespace(_)));
-    let (mut out, mut copied, mut last) = (String::new(), 0, &Token::EOF);
-    for (token, place) in words.zip(screen::places(sql, &tokens)) {
-        let is_word =
-            sql[place.clone()].starts_with(|it: char| !it.is_ascii_punctuation() || "_'\"".contains(it));
-        let sticks = is_word && place.start == copied && matches!(last, Token::Number(..) | Token::Colon);
-        out.extend([if sticks { " " } else { "" }, &sql[copied..place.end]]);
-        (copied, last) = (place.end, token);
-    }
-    Ok(out + &sql[copied..])
-}
-
-fn with_tables_renamed(sql: &str, renamed: impl Fn(&Name) -> Option<Name>) -> Result<String> {
+fn with_tables_renamed<'a>(sql: &str, renamed: impl Fn(&Name) -> Option<Meant<'a>>) -> Result<String> {
     let mut tables = with_statement(sql, |statement| Ok(Tables::of(&statement)))?;
     tables.found.retain(|(parts, _)| has_place(parts));
     tables.found.sort_by_key(|(parts, _)| parts[0].span.start);
     let (mut out, mut copied) = (String::new(), 0);
     for (parts, has_alias) in tables.found {
         let written = Name::of_parts(parts.iter().map(folded).collect())?;
-        let Some(now) = renamed(&written) else { continue };
+        let Some(Meant { name: now, columns }) = renamed(&written) else { continue };
         let place = offset(sql, parts[0].span.start).zip(offset(sql, parts[parts.len() - 1].span.end));
         let (start, end) = place
             .filter(|(start, _)| *start >= copied)
@@ -73,8 +87,15 @@ fn with_tables_renamed(sql: &str, renamed: impl Fn(&Name) -> Option<Name>) -> Re
         // A name in quotes needed no space around it.
         let gap = |neighbour: Option<char>| if neighbour.is_some_and(is_of_word) { " " } else { "" };
         out.extend([&sql[copied..start], gap(sql[..start].chars().next_back())]);
-        out += &Vec::from_iter(now.schema.iter().chain([&now.table]).map(|part| identifier(part))).join(".");
-        if now.table != written.table && !has_alias {
+        let name = Vec::from_iter(now.schema.iter().chain([&now.table]).map(|part| identifier(part))).join(".");
+        let as_then = |(now, then): &(Option<String>, String)| {
+            format!("{} AS {}", now.as_deref().map_or("NULL".into(), quoted), quoted(then))
+        };
+        out += &match columns {
+            Some(columns) => format!("(SELECT {} FROM {name})", Vec::from_iter(columns.iter().map(as_then)).join(", ")),
+            None => name,
+        };
+        if (now.table != written.table || columns.is_some()) && !has_alias {
             out += &format!(" AS {}", identifier(&written.table));
         }
         out += gap(sql[end..].chars().next());
@@ -84,7 +105,7 @@ fn with_tables_renamed(sql: &str, renamed: impl Fn(&Name) -> Option<Name>) -> Re
 }
 
 fn is_of_word(it: char) -> bool {
-    !it.is_ascii() || it.is_ascii_alphanumeric() || "_$\"".contains(it)
+    !it.is_ascii() || it.is_ascii_alphanumeric() || "_$\"'".contains(it)
 }
 
 /// Lines and columns count from one, and columns by characters.
@@ -102,7 +123,6 @@ struct Tables {
     with_names: Vec<(Vec<String>, usize)>,
     /// The parts of each name, and whether it has an alias.
     found: Vec<(Vec<Ident>, bool)>,
-    has_unknown_operator: bool,
 }
 
 impl Tables {
@@ -130,16 +150,6 @@ impl Visitor for Tables {
     fn post_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
         self.with_names.pop();
         self.with_names.last_mut().into_iter().for_each(|(_, in_sight)| *in_sight += 1);
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
-        if let Expr::BinaryOp { op, .. }
-        | Expr::AnyOp { compare_op: op, .. }
-        | Expr::AllOp { compare_op: op, .. } = expr
-        {
-            self.has_unknown_operator |= matches!(op, BinaryOperator::PGCustomBinaryOperator(_));
-        }
         ControlFlow::Continue(())
     }
 

@@ -15,20 +15,13 @@ use crate::suffix::{check_name, is_made_up};
 
 /// `tokens` are all those of `sql`, with the white space.
 pub fn check(sql: &str, tokens: &[TokenWithSpan]) -> Result<()> {
-    let mut last = &Token::EOF;
-    for token in tokens.iter().map(|each| &each.token).filter(|token| !matches!(token, Token::Whitespace(_)))
-    {
-        match token {
+    for token in tokens {
+        match &token.token {
             Token::Word(word) => check_name(&word.value)?,
             // The parser takes any token in `OPERATOR()`, and this one starts a command of psql's.
             Token::Backslash => return Err(Code::Syntax.error("syntax error at or near \"\\\"")),
-            // After a line break PostgreSQL reads it as more of the first, with escapes. The parser takes it for an alias.
-            Token::SingleQuotedString(_) if matches!(last, Token::EscapedStringLiteral(_)) => {
-                return Err(Code::Unsupported.error("continuing an E'...' string is not supported: use ||"));
-            }
             _ => {}
         }
-        last = token;
     }
     // A client that is shown this text would end it there, inside a quote.
     if sql.contains('\0') {

@@ -129,7 +129,7 @@ impl Done {
         let last = self.0.last().map(|last| &last.token);
         match next {
             Token::LParen => false,
-            _ if last == Some(&Token::Period) => true,
+            _ if last == Some(&Token::Period) || *next == Token::Period => true,
             Token::SingleQuotedString(_) | Token::Number(..) | Token::Placeholder(_) => false,
             Token::EscapedStringLiteral(_) | Token::DollarQuotedString(_) => false,
             _ if is_word(word, "interval") => last != Some(&Token::DoubleColon) && !self.ends_with(&["as"]),
