@@ -15,7 +15,7 @@ And a view `FROM "t"x` was dumped as one of `ann.tx`.
 **Fix.** `pg_get_expr` treats a default as `pg_get_viewdef` does a view. No string may follow an `E'...'`, which never worked. A name that gains its schema is kept apart from its neighbours. Those three check names, and no new table or column has an empty one.
 The catalog's tables show U+FFFD for a zero byte in a name, an option or a comment, so what earlier builds stored is harmless too.
 
-**What failed.** Continued `E'...'` strings did work, and refusing them broke `tests/slt/syntax.slt`. [One check](a_dump_passed_on_a_roles_own_spelling.md) has replaced that and the spaces.
+**What failed.** Continued `E'...'` strings did work, so refusing them took away valid SQL. [One check](a_dump_passed_on_a_roles_own_spelling.md) has replaced that and the spaces.
 
 **Test.** The tests of defaults, names and zero bytes in `tests/test_roles_and_operators.py`, and `test_no_part_of_a_roles_default_is_restored_as_a_statement` in `tests/tools/test_pg_dump.py`.
 

@@ -5,7 +5,6 @@
 **Cause.** Only plain strings were joined, and the tokeniser reads each part by itself.
 
 **Fix.** A part is read with the escapes of the first (`parse/strings.rs`), also by the skim that splits statements.
-After `E'...'` it is then refused (`0A000`, in `parse/screen.rs`), since psql could end such a string elsewhere when it restores a dump.
 
 **Test.** `tests/slt/syntax.slt`.
 

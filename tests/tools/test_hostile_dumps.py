@@ -87,20 +87,24 @@ class Writer(random.Random):
             yield [f"CREATE TABLE {table} (x TEXT DEFAULT {self.of(VALUES, 1)} NOT NULL) WITH (replicated)"]
             yield [f"CREATE VIEW {schema}.v{number} AS SELECT {self.of(VALUES, 2)} AS {self.name()}"]
         for number in range(250):
-            unbound = self.choice(["FROM one WITH ({})", "WINDOW w AS (ORDER BY {})"]).format(self.of(HINTS, number % 3))
+            unbound = self.choice(["FROM one WITH ({})", "WINDOW w AS (ORDER BY {})"]).format(
+                self.of(HINTS, number % 3)
+            )
             yield [f"CREATE VIEW {schema}.h{number} AS SELECT 1 AS a {unbound}"]
 
 
 def contents(db):
     """With the names of columns, the comments, and a new row of each table that has a default."""
-    listing = "SELECT relname, relkind, obj_description(c.oid) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace"
+    listing = (
+        "SELECT relname, relkind, obj_description(c.oid) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace"
+    )
     found = {}
     for name, kind, comment in ask(db, listing + " WHERE nspname = 'unnest'"):
         relation = 'unnest."' + name.replace('"', '""') + '"'
         found[name] = [kind, comment]
         if kind != "i" and not re.fullmatch(r"h\d+", name):
             adds = re.fullmatch(r"d\d+", name)
-            sql = f'INSERT INTO {relation} DEFAULT VALUES RETURNING x' if adds else f"SELECT * FROM {relation}"
+            sql = f"INSERT INTO {relation} DEFAULT VALUES RETURNING x" if adds else f"SELECT * FROM {relation}"
             rows = db.execute(sql)
             found[name] += [[column.name for column in rows.description], rows.fetchall()]
     return found

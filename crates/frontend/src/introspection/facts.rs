@@ -199,7 +199,9 @@ pub fn relations(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Relation> 
                 .plain_view
                 .iter()
                 .flat_map(|view| &view.sources)
-                .filter_map(|source| Some((source.binding.written.clone(), former_columns(source, snapshot)?)))
+                .filter_map(|source| {
+                    Some((source.binding.written.clone(), former_columns(source, snapshot)?))
+                })
                 .collect(),
         }
     });
@@ -233,7 +235,10 @@ fn former_columns(source: &PlainSource, snapshot: &Snapshot) -> Option<FormerCol
     let mut read = source.columns.iter().filter(|seen| seen.read_as.is_some());
     let may_grow = read.clone().count() == source.columns.len() && visible.len() > source.columns.len();
     let is_renamed = read.any(|seen| visible.get(&seen.position) != Some(&&seen.name));
-    let both = source.columns.iter().map(|seen| (visible.get(&seen.position).map(|now| shown(now)), shown(&seen.name)));
+    let both = source
+        .columns
+        .iter()
+        .map(|seen| (visible.get(&seen.position).map(|now| shown(now)), shown(&seen.name)));
     (may_grow || is_renamed).then(|| both.collect())
 }
 

@@ -4,7 +4,9 @@ use std::ops::ControlFlow;
 
 use berth_types::{Code, Error, Name, Result};
 use datafusion::sql::parser::Statement;
-use datafusion::sql::sqlparser::ast::{self, Expr, Ident, Query, SelectItem, SetExpr, TableFactor, Visit, Visitor};
+use datafusion::sql::sqlparser::ast::{
+    self, Expr, Ident, Query, SelectItem, SetExpr, TableFactor, Visit, Visitor,
+};
 use datafusion::sql::sqlparser::tokenizer::{Location, Span};
 
 use super::script::{for_script, quoted};
@@ -27,7 +29,9 @@ pub fn for_dump<'a>(
 ) -> Result<String> {
     let text = for_script(&with_tables_renamed(sql, renamed)?)?;
     let unnamed = with_statement(&text, |statement| {
-        if let Statement::Statement(inner) = &statement && let ast::Statement::Query(query) = &**inner {
+        if let Statement::Statement(inner) = &statement
+            && let ast::Statement::Query(query) = &**inner
+        {
             return Ok(columns.filter(|columns| !yields(&query.body, columns)));
         }
         Err(Code::Syntax.error("syntax error: expected a query"))
@@ -87,12 +91,15 @@ fn with_tables_renamed<'a>(sql: &str, renamed: impl Fn(&Name) -> Option<Meant<'a
         // A name in quotes needed no space around it.
         let gap = |neighbour: Option<char>| if neighbour.is_some_and(is_of_word) { " " } else { "" };
         out.extend([&sql[copied..start], gap(sql[..start].chars().next_back())]);
-        let name = Vec::from_iter(now.schema.iter().chain([&now.table]).map(|part| identifier(part))).join(".");
+        let name =
+            Vec::from_iter(now.schema.iter().chain([&now.table]).map(|part| identifier(part))).join(".");
         let as_then = |(now, then): &(Option<String>, String)| {
             format!("{} AS {}", now.as_deref().map_or("NULL".into(), quoted), quoted(then))
         };
         out += &match columns {
-            Some(columns) => format!("(SELECT {} FROM {name})", Vec::from_iter(columns.iter().map(as_then)).join(", ")),
+            Some(columns) => {
+                format!("(SELECT {} FROM {name})", Vec::from_iter(columns.iter().map(as_then)).join(", "))
+            }
             None => name,
         };
         if (now.table != written.table || columns.is_some()) && !has_alias {

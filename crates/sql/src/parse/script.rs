@@ -15,7 +15,9 @@ pub fn for_script(sql: &str) -> Result<String> {
     let tokens = raw_tokens(sql)?;
     screen::check(sql, &tokens)?;
     let spelt = respelt(sql, &tokens);
-    if is_one_piece(spelt.as_bytes()) && raw_tokens(&spelt).is_ok_and(|again| as_parsed(again) == as_parsed(tokens)) {
+    if is_one_piece(spelt.as_bytes())
+        && raw_tokens(&spelt).is_ok_and(|again| as_parsed(again) == as_parsed(tokens))
+    {
         return Ok(spelt);
     }
     Err(Code::Unsupported.error("this definition is not supported: psql would read it differently in a dump"))
@@ -62,7 +64,9 @@ fn respelt(sql: &str, tokens: &[TokenWithSpan]) -> String {
         match blank.rsplit_once('\n') {
             _ if out.is_empty() => {}
             _ if open.is_some() && has_escapes.is_some() => out.push(' '),
-            Some((_, line)) => out.extend(["\n", &line[..line.len() - line.trim_start_matches([' ', '\t']).len()]]),
+            Some((_, line)) => {
+                out.extend(["\n", &line[..line.len() - line.trim_start_matches([' ', '\t']).len()]])
+            }
             None if !blank.is_empty() || would_join(out.as_bytes(), text.as_bytes()[0]) => out.push(' '),
             None => {}
         }
@@ -78,7 +82,8 @@ pub(super) fn quoted(name: &str) -> String {
 
 /// All that follows the opening quote.
 fn string_end(text: &str, has_escapes: bool) -> String {
-    let escapes = [('\\', r"\\"), ('\n', r"\n"), ('\r', r"\r"), ('\t', r"\t")].into_iter().filter(|_| has_escapes);
+    let escapes =
+        [('\\', r"\\"), ('\n', r"\n"), ('\r', r"\r"), ('\t', r"\t")].into_iter().filter(|_| has_escapes);
     escapes.fold(text.replace('\'', "''"), |text, (plain, escaped)| text.replace(plain, escaped)) + "'"
 }
 
@@ -92,7 +97,8 @@ fn would_join(before: &[u8], next: u8) -> bool {
         [.., b'&'] => b"'\"".contains(&next),
         // After `1.`, but not after `t1.`.
         [ref word @ .., b'0'..=b'9', b'.'] => {
-            is_of_value(next) && word.iter().rfind(|byte| !byte.is_ascii_digit()).is_none_or(|byte| !is_of_word(*byte))
+            is_of_value(next)
+                && word.iter().rfind(|byte| !byte.is_ascii_digit()).is_none_or(|byte| !is_of_word(*byte))
         }
         [.., last] => is_of_value(last) && is_of_value(next),
         [] => false,
