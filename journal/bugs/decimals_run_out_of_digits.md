@@ -14,4 +14,4 @@ A Flight SQL client was told of the narrower type.
 
 **What failed.** No rule on types tells the rare quotient from the everyday one: any sum may be a large divisor. With 76 digits for all, every ratio would be slower, and
 reach Arrow clients and new tables in another type. A quotient just over 1e-16 still has few digits, as docs/sql.md says.
-A product is still rounded to zero: the square of a rounding error is an everyday value, and must not fail.
+Most products were [checked later](tiny_product_is_zero.md).

@@ -175,6 +175,22 @@ def test_a_plain_numeric_takes_wide_numbers_by_every_door(cluster, db, tmp_path,
     assert db.execute(f"SELECT count(*) FROM {table} WHERE v = ANY(%s)", [values]).fetchall() == [(len(values),)]
 
 
+def test_a_plain_numeric_goes_through_arrow_into_other_types(db):
+    def copied(value, kind):
+        db.execute(f"DROP TABLE IF EXISTS narrow; CREATE TEMP TABLE narrow (v {kind})")
+        with db.cursor().copy(f"COPY (SELECT {value}::float8::numeric AS v) TO STDOUT (FORMAT arrow)") as stream:
+            data = b"".join(map(bytes, stream))
+        with db.cursor().copy("COPY narrow FROM STDIN (FORMAT arrow)") as stream:
+            stream.write(data)
+        return db.execute("TABLE narrow").fetchone()[0]
+
+    assert copied("0.1", "DOUBLE PRECISION") == 0.1
+    assert copied("1.005", "DECIMAL(10, 2)") == Decimal("1.01")
+    assert copied("1e-18", "DECIMAL(37, 18)") == Decimal("1e-18")
+    with pytest.raises(psycopg.errors.NumericValueOutOfRange):
+        copied("1e-25", "DECIMAL(37, 18)")
+
+
 def test_a_materialized_view_adds_up_plain_numerics(db):
     db.execute(
         "CREATE TABLE ledger AS SELECT n % 2 AS k, (n || '.00000000000000000001')::numeric AS v FROM generate_series(1, 20000) n"
@@ -224,13 +240,70 @@ def test_a_tiny_quotient_comes_late_in_a_large_result(db):
     expect((found := ask(db, rows)) != "22003", found)
 
 
+@pytest.mark.parametrize("in_block", [False, True])
+def test_a_tiny_quotient_comes_late_in_a_large_change(db, in_block):
+    db.execute("CREATE TEMP TABLE log (n INT); CREATE TEMP TABLE parts (n INT, v NUMERIC, pad TEXT) WITH (buckets = 1)")
+    db.execute("INSERT INTO parts SELECT n, 0, repeat('x', 200) FROM generate_series(1, 100000) n")
+    ratio = "1.0 / CASE WHEN n < 100000 THEN 1 ELSE 5000000000000000000 END"
+    changes = {
+        f"UPDATE parts SET v = v + {ratio}": ("parts", 1),
+        f"CREATE TEMP TABLE shares AS SELECT n, {ratio} AS v, pad FROM parts": ("shares", 1),
+        f"INSERT INTO shares SELECT n, {ratio}, pad FROM parts": ("shares", 2),
+    }
+    for sql, (table, copies) in changes.items():
+        if in_block:
+            db.execute("BEGIN; INSERT INTO log VALUES (1)")
+        assert db.execute(sql).rowcount == 100000
+        db.execute("COMMIT")
+        wanted = [(100000 * copies, (99999 + Decimal("2e-19")) * copies)]
+        assert ask(db, f"SELECT count(*), sum(v) FROM {table}") == wanted, sql
+    assert ask(db, "SELECT count(*) FROM log") == [(3 * in_block,)]
+
+
 @known_bug("a plain NUMERIC does not keep the zeros at a value's end")
 def test_a_plain_numeric_shows_the_places_that_were_written(db):
     db.execute("CREATE TEMP TABLE tariff (v NUMERIC); INSERT INTO tariff VALUES (2.50)")
     expect((found := ask(db, "SELECT v::text FROM tariff")) == [("2.50",)], found)
 
 
-@known_bug("a product is rounded to its type's last place, even to zero")
 def test_a_tiny_product_is_not_zero(db):
     db.execute("CREATE TEMP TABLE motes (wide DECIMAL(38, 18), plain NUMERIC); INSERT INTO motes VALUES (1e-12, 1e-20)")
-    expect((found := ask(db, "SELECT wide * wide > 0, plain * plain > 0 FROM motes")) == [(True, True)], found)
+    assert ask(db, "SELECT wide * wide, plain * 1e-18 FROM motes") == [(Decimal("1e-24"), Decimal("1e-38"))]
+
+
+def test_the_square_of_a_rounding_error_is_no_error(db):
+    db.execute("CREATE TEMP TABLE fits (d DECIMAL(10, 2), v NUMERIC); INSERT INTO fits VALUES (1, 1)")
+    for error in ["(d - d / 3 * 3)", "(v - v / 3 * 3)", "(d - d / 3 * 3.00)"]:
+        assert ask(db, f"SELECT sum({error} * {error}) < 1e-30 FROM fits") == [(True,)], error
+
+
+@known_bug("a product of two quotients or of plain numerics is rounded to its last place, even to zero")
+def test_no_product_is_zero(db):
+    db.execute("CREATE TEMP TABLE dust (big BIGINT, plain NUMERIC); INSERT INTO dust VALUES (1e11, 1e-20)")
+    found = ask(db, "SELECT (1.0 / big) * (1.0 / big) > 0, plain * plain > 0 FROM dust")
+    expect(found == [(True, True)], found)
+
+
+def test_a_statement_that_is_run_again_keeps_the_types_that_it_described(db):
+    db.execute("CREATE TEMP TABLE fares (k INT, big BIGINT, p DECIMAL(8, 2))")
+    db.execute("INSERT INTO fares VALUES (1, 9e18, 1.5), (2, 9e18, 2.25), (3, 9e18, 4)")
+    outputs = "stddev(p * 2), variance(p + 1), avg(p * 2) * avg(big), ARRAY[variance(p)], sum(k), sum(big)"
+    db.pgconn.prepare(b"again", f"SELECT min(p / big), {outputs} FROM fares".encode())
+    told, rows = db.pgconn.describe_prepared(b"again"), db.pgconn.exec_prepared(b"again", [])
+    assert rows.ntuples == 1, rows.error_message
+    assert [rows.ftype(at) for at in range(7)] == [told.ftype(at) for at in range(7)]
+    assert float(rows.get_value(0, 0)) > 0
+
+
+@pytest.mark.parametrize("words", ["is too small for a plain numeric", "Cannot cast to Decimal128(3"])
+def test_a_value_in_an_error_does_not_run_its_statement_again(db, words):
+    sql = f"SELECT '99999999999 {words}'::int"
+    assert ask(db, sql) in ("22003", "22P02")
+    assert ask(db, "SELECT count(*) FROM system.queries WHERE sql = %s", [sql]) == [(1,)]
+
+
+def test_a_plain_numeric_joins_the_group_of_an_earlier_one(db):
+    db.execute("CREATE TABLE payer (id DECIMAL(37, 18) PRIMARY KEY) WITH (colocate_with = 'payers')")
+    db.execute("CREATE TABLE payment (v NUMERIC, id NUMERIC) WITH (bucket_by = 'id', colocate_with = 'payers')")
+    db.execute("INSERT INTO payer VALUES (1), (2.5); INSERT INTO payment VALUES (1e25, 1), (1, 2.5), (7, 3)")
+    assert ask(db, "SELECT sum(v) FROM payer JOIN payment USING (id)") == [(10**25 + 1,)]

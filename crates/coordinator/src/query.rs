@@ -76,9 +76,11 @@ impl Coordinator {
         mut writes: Option<&mut Transaction>,
     ) -> Result<Answer> {
         let began = Instant::now();
+        let may_widen =
+            !request.settings.planner.wide_numbers && matches!(request.source, Source::Sql { .. });
         match self.attempt(&request, writes.as_deref_mut(), began).await {
             // Few queries need more digits, and all would be slower with them.
-            Err(error) if needs_more_digits(&error) && matches!(request.source, Source::Sql { .. }) => {
+            Err(error) if may_widen && needs_more_digits(&error) => {
                 request.settings.planner.wide_numbers = true;
                 self.attempt(&request, writes, began).await
             }

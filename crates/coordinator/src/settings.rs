@@ -195,6 +195,12 @@ impl Settings {
         self
     }
 
+    /// Whether decimals are computed as plain numerics from the start.
+    pub fn with_wide_numbers(mut self, is_wide: bool) -> Settings {
+        self.planner.wide_numbers = is_wide;
+        self
+    }
+
     pub fn at(mut self, times: Option<Times>) -> Settings {
         self.planner.times = times;
         self

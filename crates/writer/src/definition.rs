@@ -75,10 +75,7 @@ impl TableSpec {
         }
         // So that a key lies in few row groups, and their zones say in which.
         sort_by.extend(Vec::from_iter(primary_key.iter().filter(|column| !sort_by.contains(column))));
-        let mut key = self.positions("bucket_by", &self.bucket_by)?;
-        if key.is_empty() {
-            key = if primary_key.is_empty() { vec![0] } else { primary_key.clone() };
-        }
+        let key = self.bucket_key()?;
         self.check_primary_key(&primary_key, &key, partitioning, version_by)?;
         let mut columns = self.columns.clone();
         primary_key.iter().chain(&version_by).for_each(|&column| columns[column].nullable = false);
@@ -102,6 +99,15 @@ impl TableSpec {
         check_definition_size(&table)?;
         new_group.iter().flat_map(|group| &group.name).try_for_each(|name| check_name_size(name))?;
         Ok(Definition { table, group: new_group, creator: self.owner.clone(), notices })
+    }
+
+    /// The positions of its columns.
+    pub fn bucket_key(&self) -> Result<Vec<usize>> {
+        match (&self.bucket_by[..], &self.primary_key[..]) {
+            ([], []) => Ok(vec![0]),
+            ([], key) => self.positions("the primary key", key),
+            (key, _) => self.positions("bucket_by", key),
+        }
     }
 
     /// A table with the very definition of `like`. That is not judged again: it has existed, perhaps by other rules.

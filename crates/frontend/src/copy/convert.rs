@@ -94,6 +94,7 @@ fn to_type(values: &ArrayRef, kind: ColumnType, zone: &Zone) -> Result<ArrayRef,
         (Decimal128(_, places), Decimal128(_, fewer)) if kind == PLAIN_NUMERIC && fewer < places => {
             to_type(&strictly(&Utf8View)?, kind, zone)
         }
+        (Decimal256(..), Decimal128(..) | Float32 | Float64) => to_type(&strictly(&Utf8View)?, kind, zone),
         (Decimal128(..), Decimal128(precision, _)) => {
             // Nothing has checked that the sender's values keep to the precision it declared.
             let converted = cast_rounding(values, &to)?;

@@ -126,7 +126,7 @@ impl Session {
             let text = format!("SELECT 1 FROM {table} WHERE {value} <> {fitted} LIMIT 1");
             self.writes().lock_table(before.id, snapshot.version);
             let mut changed =
-                self.rows(&Query { text, reads: Reads::Tables, mode: Mode::Run }, &[], cancel).await?;
+                self.rows(&Query { text, reads: Reads::Tables, mode: Mode::Run }, &[], false, cancel).await?;
             while let Some(rows) = changed.next(u64::MAX).await? {
                 if rows.num_rows() > 0 {
                     return Err(needs_a_rewrite(column));

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use berth_sql::change::{Kind, Parts};
+use berth_sql::functions::needs_more_digits;
 use berth_sql::values::pg_type;
 use berth_types::{Column, Error, Result, Table, batch_bytes};
 use datafusion::scalar::ScalarValue;
@@ -13,20 +14,49 @@ use tokio_util::sync::CancellationToken;
 use super::{Block, Outcome, Session};
 use crate::copy::{convert, sizes};
 use crate::rows::Rows;
-use crate::sql::Change;
+use crate::sql::{Change, Statement};
 
 /// A statement that changes more is unlikely to be one of many that all want the same rows.
 const CONTENDED_ROWS_MAX: u64 = 100;
 
 impl Session {
-    pub(super) async fn change(
+    /// Runs a change or a CREATE TABLE AS. The coordinator tries more digits only until it has given us rows. The
+    /// client has seen none of those, so the statement can still be undone and run again.
+    pub(super) async fn write_rows(
         &mut self,
-        statement: &Change,
+        statement: &Statement,
         parameters: &[ScalarValue],
         cancel: &CancellationToken,
     ) -> Result<Outcome> {
+        let before = self.transaction.writes.as_ref().map(berth_writer::Transaction::savepoint);
+        let (notices, mut is_wide) = (self.notices.len(), false);
+        loop {
+            let outcome = match statement {
+                Statement::Change(change) => self.change(change, parameters, is_wide, cancel).await,
+                Statement::CreateTable { spec, if_not_exists, rows_from: Some(query) } => {
+                    self.create_table_as(*spec.clone(), *if_not_exists, query, parameters, is_wide, cancel)
+                        .await
+                }
+                _ => unreachable!("the statement writes no query's rows"),
+            };
+            let may_succeed = !is_wide && outcome.as_ref().is_err_and(needs_more_digits);
+            if !may_succeed || self.transaction.undo_writes(before).is_err() {
+                return outcome;
+            }
+            self.notices.truncate(notices);
+            is_wide = true;
+        }
+    }
+
+    async fn change(
+        &mut self,
+        statement: &Change,
+        parameters: &[ScalarValue],
+        is_wide: bool,
+        cancel: &CancellationToken,
+    ) -> Result<Outcome> {
         self.writes();
-        let mut answer = self.answer(&statement.query, parameters, cancel).await?;
+        let mut answer = self.answer(&statement.query, parameters, is_wide, cancel).await?;
         let change =
             answer.change.take().ok_or_else(|| Error::internal("a change was planned as a query"))?;
         let (table, view, schema) = (&change.table, answer.view.take(), change.returned(&answer.schema));

@@ -72,7 +72,7 @@ impl Session {
         if count != 1 {
             text += &format!(" FROM generate_series(1, {count})");
         }
-        self.rows(&Query { text, reads: Reads::Tables, mode: Mode::Run }, &[], cancel).await
+        self.rows(&Query { text, reads: Reads::Tables, mode: Mode::Run }, &[], false, cancel).await
     }
 
     /// ADD COLUMN touches no row, so all that there are get one value.

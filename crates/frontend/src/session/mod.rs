@@ -196,14 +196,13 @@ impl Session {
         let cancel = &interrupt.cancel;
         Ok(match statement {
             Statement::Query(query) | Statement::CopyTo { query, .. } => {
-                Outcome::Rows(self.rows(query, parameters, cancel).await?)
+                Outcome::Rows(self.rows(query, parameters, false, cancel).await?)
             }
-            Statement::Change(change) => self.change(change, parameters, cancel).await?,
             Statement::CreateTable { spec, if_not_exists, rows_from: None } => {
                 self.create_declared(*spec.clone(), *if_not_exists, cancel).await?
             }
-            Statement::CreateTable { spec, if_not_exists, rows_from: Some(query) } => {
-                self.create_table_as(*spec.clone(), *if_not_exists, query, parameters, cancel).await?
+            Statement::Change(_) | Statement::CreateTable { .. } => {
+                self.write_rows(statement, parameters, cancel).await?
             }
             Statement::DropTables { kind, names, if_exists, cascade, purge } => {
                 self.drop_tables(*kind, names, *if_exists, *cascade, *purge).await?
@@ -240,7 +239,7 @@ impl Session {
             Statement::Show(name) => Outcome::Rows(Rows::of(self.show(name)?)),
             Statement::Declare { cursor, query, is_held } => {
                 self.check_declare(cursor, *is_held)?;
-                let rows = self.rows(query, parameters, cancel).await?;
+                let rows = self.rows(query, parameters, false, cancel).await?;
                 self.declare(cursor, rows, *is_held)
             }
             Statement::Fetch { cursor, rows } => Outcome::Rows(self.fetch(cursor, *rows)?),
@@ -385,6 +384,7 @@ impl Session {
         &mut self,
         query: &Query,
         parameters: &[ScalarValue],
+        is_wide: bool,
         cancel: &CancellationToken,
     ) -> Result<Rows> {
         if query.reads == Reads::SystemTables {
@@ -406,7 +406,7 @@ impl Session {
             }
             return Ok(rows);
         }
-        let answer = self.answer(query, parameters, cancel).await?;
+        let answer = self.answer(query, parameters, is_wide, cancel).await?;
         if answer.change.is_some() {
             return Err(Code::Unsupported.error(
                 "INSERT, UPDATE, DELETE, MERGE or FOR UPDATE inside another statement is not supported",
@@ -419,6 +419,7 @@ impl Session {
         &mut self,
         query: &Query,
         parameters: &[ScalarValue],
+        is_wide: bool,
         cancel: &CancellationToken,
     ) -> Result<Answer> {
         let version = self.repeatable_version().await?;
@@ -428,6 +429,7 @@ impl Session {
         };
         let (user, settings) =
             (self.login.name.to_string(), self.settings_for(&query.text, query.reads).await?);
+        let settings = settings.with_wide_numbers(is_wide);
         let (cancel, edits) = (cancel.clone(), self.edits().to_vec());
         let (caller, is_alone) = (self.caller(), self.transaction.is_one_statement);
         let application = self.settings.application_name().to_owned();

@@ -9,7 +9,7 @@ use berth_sql::literals::PLAIN_NUMERIC;
 use berth_sql::suffix::check_name;
 use berth_sql::typing::ANY_CHAR;
 use berth_sql::values::{column_for, pg_type};
-use berth_types::{Code, Column, Modifier, Name, RelationKind, Result, Table, Textual};
+use berth_types::{Code, Column, Layout, Modifier, Name, RelationKind, Result, Table, Textual};
 use berth_writer::TableSpec;
 use datafusion::scalar::ScalarValue;
 use tokio_util::sync::CancellationToken;
@@ -55,6 +55,14 @@ pub(super) fn narrow_numeric(column: &mut Column) -> bool {
         _ => return false,
     }
     true
+}
+
+/// The columns of the bucket key in whose place the table's group has a plain numeric of an earlier build.
+fn keys_beside_decimals(spec: &TableSpec, snapshot: &Snapshot) -> Option<Vec<usize>> {
+    let peer = &snapshot.tables_in(snapshot.group_named(spec.colocate_with.as_ref()?)?).next()?.table;
+    let Layout::Bucketed { key, .. } = &peer.layout else { return None };
+    let pairs = spec.bucket_key().ok()?.into_iter().zip(key);
+    Some(pairs.filter(|(_, at)| peer.columns[**at].kind == PLAIN_NUMERIC).map(|(own, _)| own).collect())
 }
 
 impl Session {
@@ -150,9 +158,11 @@ impl Session {
             owner: self.login.principal.as_ref().map(|principal| principal.name.to_string()),
             ..spec.clone()
         };
-        for column in &mut spec.columns {
+        let hashed_as_decimals = keys_beside_decimals(&spec, &snapshot).unwrap_or_default();
+        for (at, column) in spec.columns.iter_mut().enumerate() {
             // Versions are compared as they are stored, and the texts of numbers are in another order.
-            if lacks_numerics(&snapshot) || spec.version_by.as_ref() == Some(&column.name) {
+            let is_version = spec.version_by.as_ref() == Some(&column.name);
+            if lacks_numerics(&snapshot) || is_version || hashed_as_decimals.contains(&at) {
                 narrow_numeric(column);
             }
         }
@@ -187,9 +197,10 @@ impl Session {
         if_not_exists: bool,
         query: &Query,
         parameters: &[ScalarValue],
+        is_wide: bool,
         cancel: &CancellationToken,
     ) -> Result<Outcome> {
-        let mut rows = self.rows(query, parameters, cancel).await?;
+        let mut rows = self.rows(query, parameters, is_wide, cancel).await?;
         spec.columns = named_columns(&rows.schema, spec.columns.iter().map(|column| &column.name))?;
         // Text is left open, as it was for the rows.
         let kinds = parameters.iter().map(ScalarValue::data_type);

@@ -369,16 +369,22 @@ impl Transaction {
         position.ok_or_else(|| Code::UndefinedObject.error(format!("savepoint \"{name}\" does not exist")))
     }
 
-    /// Returns the settings to go back to.
-    fn roll_back_to(&mut self, name: &str) -> Result<Settings> {
-        let position = self.savepoint(name)?;
-        match (self.savepoints[position].writes, &mut self.writes) {
+    /// Those since `savepoint`, or else all. An error leaves them as they were.
+    pub(super) fn undo_writes(&mut self, savepoint: Option<berth_writer::Savepoint>) -> Result<()> {
+        match (savepoint, &mut self.writes) {
             (Some(savepoint), Some(writes)) => writes.roll_back_to(savepoint)?,
             (Some(_), None) => {
                 return Err(Error::internal("a transaction lost the writes before its savepoint"));
             }
             (None, writes) => *writes = None,
         }
+        Ok(())
+    }
+
+    /// Returns the settings to go back to.
+    fn roll_back_to(&mut self, name: &str) -> Result<Settings> {
+        let position = self.savepoint(name)?;
+        self.undo_writes(self.savepoints[position].writes)?;
         self.savepoints.truncate(position + 1);
         let Savepoint { cursors, read_only, settings, settings_after, .. } = &self.savepoints[position];
         self.cursors.retain(|_, it| cursors.iter().any(|older| older.as_ptr() == Arc::as_ptr(&it.rows)));

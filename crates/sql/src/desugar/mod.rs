@@ -25,6 +25,7 @@ use crate::ast::{binary, call, cast, has_part, is_name, quoted, text, whole};
 use crate::functions::datetime::extract;
 use crate::functions::modifiers::{fitting, modifier_of};
 use crate::functions::subscripts::IN_CHAIN;
+use crate::functions::text::reading::stored_parts;
 use crate::functions::text::regex::{SUBSTRING, TO_REGEX};
 use crate::typing::array_operators::{distinct_from_quoted, type_quoted_peers};
 
@@ -145,6 +146,8 @@ fn desugared(expr: Expr) -> Expr {
             Expr::CompoundFieldAccess { root, access_chain }
         }
         Expr::Function(function) => calls::desugared_call(function),
+        // The binder takes a tuple for a row only if it begins with a name or a constant.
+        Expr::Tuple(fields) if fields.first().and_then(stored_parts).is_some() => call("row", fields),
         other => rows::field_by_field(&other).or_else(|| distinct_from_quoted(&other)).unwrap_or(other),
     }
 }

@@ -9,7 +9,7 @@ use datafusion::sql::sqlparser::ast::{
 
 use super::refusals::refusal;
 use crate::ast::{binary, call, is_name, joined, nested, query_over};
-use crate::functions::text::reading::STORED;
+use crate::functions::text::reading::stored_parts;
 
 /// Fields are written more than once, which nesting would multiply. Longer comparisons are refused.
 const SQL_BYTES_MAX: usize = 16 << 10;
@@ -88,7 +88,7 @@ pub(crate) fn in_condition(condition: &mut Expr) {
 }
 
 fn is_column(field: &Expr) -> bool {
-    is_name(field) || matches!(field, Expr::Function(call) if call.name.to_string() == STORED.name)
+    is_name(field) || stored_parts(field).is_some()
 }
 
 fn as_struct(row: &Expr, width: usize) -> Option<Expr> {

@@ -42,6 +42,8 @@ enum Check {
     Lax,
     /// It looks for a value in an array. DataFusion casts no array of decimals to one of others.
     Seeks,
+    /// It puts a value at one end of an array, which needs the same casts.
+    Extends,
     /// Its arguments have one type, which a quoted constant takes from an array or an interval beside it.
     Peers,
 }
@@ -55,6 +57,7 @@ pub(crate) fn checked(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
         "acos" | "acosh" | "asin" | "exp" | "ln" | "log2" => Check::Finite,
         "log" | "log10" | "power" => Check::Powers,
         "array_has" | "array_position" | "array_positions" => Check::Seeks,
+        "array_append" | "array_prepend" => Check::Extends,
         "lpad" | "rpad" => Check::Pads,
         "ceil" | "floor" => Check::Carries,
         "make_date" => Check::Dates,
@@ -84,7 +87,10 @@ impl ScalarUDFImpl for Checked {
 
     fn signature(&self) -> &Signature {
         static OWN: LazyLock<Signature> = LazyLock::new(|| Signature::user_defined(Volatility::Immutable));
-        if matches!(self.1, Check::Carries | Check::Counts | Check::Peers | Check::Powers | Check::Seeks) {
+        if matches!(
+            self.1,
+            Check::Carries | Check::Counts | Check::Peers | Check::Powers | Check::Seeks | Check::Extends
+        ) {
             &OWN
         } else {
             self.0.signature()
@@ -104,7 +110,17 @@ impl ScalarUDFImpl for Checked {
                 let start = start.iter().map(|_| DataType::Int64);
                 Ok([DataType::new_list(common.clone(), true), common].into_iter().chain(start).collect())
             }
-            _ if self.1 == Check::Seeks => own_types(&self.0, kinds.iter().cloned()),
+            [DataType::List(item), value] | [value, DataType::List(item)]
+                if self.1 == Check::Extends
+                    && let Some(common) = common_number(item.data_type(), value) =>
+            {
+                let widened = |kind: &DataType| match kind {
+                    DataType::List(_) => DataType::new_list(common.clone(), true),
+                    _ => common.clone(),
+                };
+                own_types(&self.0, kinds.iter().map(widened))
+            }
+            _ if matches!(self.1, Check::Seeks | Check::Extends) => own_types(&self.0, kinds.iter().cloned()),
             _ if self.1 == Check::Powers => {
                 let read =
                     |kind: &DataType| if *kind == DataType::Utf8 { DataType::Float64 } else { kind.clone() };

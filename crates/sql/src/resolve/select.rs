@@ -9,7 +9,8 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::scope::{Column, Output, Resolver, Scope, ambiguous, exact, only, suffixed, unsupported};
-use crate::ast::folded;
+use crate::ast::{WIDE_NUMERIC, folded, has_subquery};
+use crate::functions::text::reading::stored_parts;
 
 /// The list of a SELECT.
 struct Outputs {
@@ -64,6 +65,11 @@ impl Resolver<'_> {
         }
         self.expressions(&mut select.having, &list.references)?;
         self.expressions(&mut select.qualify, &list.references)?;
+        if let GroupByExpr::Expressions(keys, _) = &mut select.group_by
+            && (has_subquery(&select.projection) || has_subquery(&select.having) || has_subquery(order))
+        {
+            list.add_stored_texts(keys);
+        }
         Ok(outputs)
     }
 
@@ -133,6 +139,13 @@ impl Resolver<'_> {
     }
 }
 
+/// The column that a key is read from, if its text groups as its value does.
+fn stored_text(key: &Expr) -> Option<Expr> {
+    let [column, Expr::Cast { data_type, .. }] = stored_parts(key)? else { return None };
+    matches!(data_type, WIDE_NUMERIC | DataType::Uuid | DataType::Bytea | DataType::Time(..))
+        .then_some(column)
+}
+
 /// The binder would take the `(1)` of `ORDER BY (1)` for a constant, and not sort.
 pub fn drop_brackets_of_position(key: &mut Expr) {
     if let Expr::Nested(inner) = key {
@@ -160,6 +173,33 @@ fn align(keys: &mut [Expr], order: &mut Vec<OrderByExpr>) {
 }
 
 impl Outputs {
+    /// A subquery can refer to no key but a column, so one that is stored as text is grouped by beside its value.
+    fn add_stored_texts(&self, keys: &mut Vec<Expr>) {
+        for at in 0..keys.len() {
+            match &mut keys[at] {
+                Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) => {
+                    sets.iter_mut().for_each(|set| self.add_stored_texts(set))
+                }
+                Expr::Tuple(set) => self.add_stored_texts(set),
+                key => {
+                    let text = stored_text(self.value_of(key));
+                    keys.extend(text);
+                }
+            }
+        }
+    }
+
+    /// The expression that a resolved key stands for.
+    fn value_of<'a>(&'a self, key: &'a Expr) -> &'a Expr {
+        let position = match key {
+            Expr::Value(constant) => {
+                constant.to_string().parse::<usize>().ok().and_then(|at| at.checked_sub(1))
+            }
+            _ => self.references.iter().position(|output| output.value == *key),
+        };
+        position.and_then(|at| self.values.get(at)).map_or(key, |output| &output.value)
+    }
+
     /// The output that a key names, if the key is a bare name.
     fn named_by(&self, key: &Expr) -> Result<Option<Expr>> {
         let name = match key {

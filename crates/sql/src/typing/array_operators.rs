@@ -3,6 +3,7 @@
 use arrow::datatypes::{DataType, Field};
 use datafusion::common::DFSchema;
 use datafusion::error::Result;
+use datafusion::functions_nested::concat::{array_append_udf, array_prepend_udf};
 use datafusion::functions_nested::expr_fn::make_array;
 use datafusion::functions_nested::planner::NestedFunctionPlanner;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
@@ -13,6 +14,7 @@ use datafusion::sql::sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 use super::quoted::{item_type, typed};
 use crate::ast::{binary, has_part, nested, quoted};
 use crate::functions::arrays::{CONTAINS, ELEMENTS, OVERLAPS};
+use crate::functions::checked::{checked, common_number};
 use crate::functions::scalar::is_untyped;
 
 /// Names the cast of a parameter beside `||` that has no type, or is text. The binder is not told which.
@@ -160,6 +162,12 @@ fn joined(
     schema: &DFSchema,
 ) -> Result<PlannerResult<RawBinaryExpr>> {
     let kinds = [left.get_type(schema)?, right.get_type(schema)?];
+    if let [DataType::List(item), value] | [value, DataType::List(item)] = &kinds
+        && common_number(item.data_type(), value).is_some()
+    {
+        let function = if kinds[0].is_list() { array_append_udf() } else { array_prepend_udf() };
+        return Ok(PlannerResult::Planned(checked(function).call(vec![left, right])));
+    }
     if let Some(array) = kinds.iter().find(|kind| kind.is_list()) {
         for operand in [&mut left, &mut right] {
             *operand = match &*operand {

@@ -78,15 +78,31 @@ pub fn follow_numbers(plan: LogicalPlan) -> Result<LogicalPlan> {
 /// The same, and the result's columns get the types of their kinds: a client or a new table knows of nothing else.
 /// If it `is_wide`, arithmetic on decimals is done on plain numerics.
 pub(crate) fn follow_numbers_to_result(plan: LogicalPlan, is_wide: bool) -> Result<LogicalPlan> {
+    // The client may have been told the types of the narrow plan.
+    let told = is_wide.then(|| follow_numbers_to_result(plan.clone(), false)).transpose()?;
     let (Transformed { data: plan, .. }, numbers) = Follower { is_wide, ..Follower::default() }.plan(plan)?;
-    let typed = |(column, number): (Column, Number)| {
+    let plan = with_outputs(plan, |value, at, schema| take_own_type(value, numbers[at], schema))?;
+    let Some(told) = told else { return Ok(plan) };
+    let (told, now) = (final_schema(&told), final_schema(&plan));
+    with_outputs(plan, |value, at, _| {
+        let kind = range::as_told(now.field(at).data_type(), told.field(at).data_type());
+        kind.map(|kind| *value = cast(std::mem::take(value), kind)).is_some()
+    })
+}
+
+/// `retype` is given each output with its position, and tells whether it has changed it.
+fn with_outputs(
+    plan: LogicalPlan,
+    retype: impl Fn(&mut Expr, usize, &DFSchema) -> bool,
+) -> Result<LogicalPlan> {
+    let typed = |(at, column): (usize, Column)| {
         let mut value = Expr::Column(column.clone());
-        match take_own_type(&mut value, number, plan.schema()) {
+        match retype(&mut value, at, plan.schema()) {
             true => value.alias_qualified(column.relation, column.name),
             false => value,
         }
     };
-    let values: Vec<Expr> = plan.schema().columns().into_iter().zip(numbers).map(typed).collect();
+    let values: Vec<Expr> = plan.schema().columns().into_iter().enumerate().map(typed).collect();
     if values.iter().all(|value| matches!(value, Expr::Column(_))) {
         return Ok(plan);
     }

@@ -16,8 +16,10 @@ use crate::functions::number::arithmetic::decimal::QUOTIENT_SCALE;
 use crate::functions::number::casts::AS_NUMERIC;
 use crate::functions::number::digits::SHORT;
 use crate::functions::number::powers::{POWER, SQUARE};
+use crate::functions::text::reading::is_huge;
 
-const SPREADS: [&str; 4] = ["stddev", "stddev_pop", "var", "var_pop"];
+const TOTALS: [&str; 6] = ["sum", "avg", "stddev", "stddev_pop", "var", "var_pop"];
+const WITH_PEERS: [&str; 5] = ["coalesce", "nullif", "greatest", "least", "make_array"];
 
 /// Casts the operands that decide whether `expr` is a decimal or a float, and tells whether it did.
 pub(super) fn make_room(expr: &mut Expr, parts: &[Number], schema: &DFSchema) -> bool {
@@ -53,9 +55,10 @@ pub(super) fn make_room(expr: &mut Expr, parts: &[Number], schema: &DFSchema) ->
     is_narrowed
 }
 
-/// Casts the operands of arithmetic on decimals, and of their comparisons, to plain numerics, and tells whether it did.
+/// Casts the operands of arithmetic on decimals, and of comparisons and choices, to plain numerics, and tells whether it did.
 pub(super) fn widen(expr: &mut Expr, schema: &DFSchema) -> bool {
-    let is_decimal = |value: &Expr| matches!(value.get_type(schema), Ok(DataType::Decimal128(..)));
+    let is_decimal =
+        |value: &Expr| !is_huge(value) && matches!(value.get_type(schema), Ok(DataType::Decimal128(..)));
     let operands: Vec<&mut Expr> = match expr {
         Expr::BinaryExpr(pair) if Arithmetic::of(pair.op).is_some() || crate::rules::compares(pair.op) => {
             vec![&mut pair.left, &mut pair.right]
@@ -63,21 +66,22 @@ pub(super) fn widen(expr: &mut Expr, schema: &DFSchema) -> bool {
         Expr::ScalarFunction(call) if ["*", "/", AS_NUMERIC.name].contains(&call.name()) => {
             call.args.iter_mut().collect()
         }
+        Expr::ScalarFunction(call) if WITH_PEERS.contains(&call.name()) => call.args.iter_mut().collect(),
+        Expr::Between(test) => vec![&mut test.expr, &mut test.low, &mut test.high],
+        Expr::InList(test) => test.list.iter_mut().chain([test.expr.as_mut()]).collect(),
+        Expr::Case(case) => {
+            let results = case.when_then_expr.iter_mut().map(|(_, then)| then).chain(&mut case.else_expr);
+            results.map(Box::as_mut).collect()
+        }
         Expr::ScalarFunction(call) if [POWER.name, SQUARE.name].contains(&call.name()) => {
             let exponent = call.args.get(1).cloned().unwrap_or(lit(2));
             *expr = POWER.call(vec![cast(call.args.swap_remove(0), NUMERIC), exponent]);
             return true;
         }
-        Expr::AggregateFunction(call) if SPREADS.contains(&call.func.name()) => {
-            return as_float(&mut call.params.args[0], schema);
-        }
-        Expr::WindowFunction(call) if SPREADS.contains(&call.fun.name()) => {
-            return as_float(&mut call.params.args[0], schema);
-        }
-        Expr::AggregateFunction(call) if ["sum", "avg"].contains(&call.func.name()) => {
+        Expr::AggregateFunction(call) if TOTALS.contains(&call.func.name()) => {
             call.params.args.iter_mut().collect()
         }
-        Expr::WindowFunction(call) if ["sum", "avg"].contains(&call.fun.name()) => {
+        Expr::WindowFunction(call) if TOTALS.contains(&call.fun.name()) => {
             call.params.args.iter_mut().collect()
         }
         _ => return false,
@@ -86,12 +90,15 @@ pub(super) fn widen(expr: &mut Expr, schema: &DFSchema) -> bool {
     decimals.map(|operand| *operand = cast(std::mem::take(operand), NUMERIC)).count() > 0
 }
 
-fn as_float(value: &mut Expr, schema: &DFSchema) -> bool {
-    let is_wide = value.get_type(schema).is_ok_and(|kind| kind == NUMERIC);
-    if is_wide {
-        *value = cast(std::mem::take(value), DataType::Float64);
+/// What a widened output must be cast to, for a PostgreSQL client to find the type that it was `told`.
+pub(super) fn as_told(now: &DataType, told: &DataType) -> Option<DataType> {
+    match (now, told) {
+        (DataType::List(now), DataType::List(told)) => {
+            as_told(now.data_type(), told.data_type()).map(|item| DataType::new_list(item, true))
+        }
+        _ if told.is_decimal() => (!now.is_decimal()).then_some(NUMERIC),
+        _ => (told.is_numeric() && now != told).then(|| told.clone()),
     }
-    is_wide
 }
 
 /// As `power(x - mean, 4)` is.

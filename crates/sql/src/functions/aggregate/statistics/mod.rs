@@ -4,6 +4,7 @@
 //! Upstream difference: the running mean is a float, so the variance of values that are large and close, such as
 //! timestamps, is wrong from the fifth digit or from the first.
 
+mod of_numerics;
 mod sums;
 
 use std::hash::{Hash, Hasher};
@@ -11,6 +12,7 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BooleanArray};
 use arrow::datatypes::{DataType, Field, FieldRef};
+use berth_types::NUMERIC;
 use datafusion::common::{internal_datafusion_err, not_impl_err, plan_err};
 use datafusion::error::Result;
 use datafusion::functions_aggregate::array_agg::DistinctArrayAggAccumulator;
@@ -23,6 +25,7 @@ use datafusion::scalar::ScalarValue;
 
 use crate::functions::number::arithmetic::decimal::holding;
 use crate::functions::scalar::is_untyped;
+use of_numerics::OfNumerics;
 use sums::{Exact, Formula, Moments, OfMoments, Sums, exact_type};
 
 /// DataFusion's name, the number of arguments, and the result.
@@ -98,8 +101,7 @@ impl AggregateUDFImpl for Statistic {
         }
         Ok(match kinds {
             [decimal @ DataType::Decimal128(..)] => vec![decimal.clone()],
-            // Its squares would not fit. If this is too narrow, the statement is run again with floats.
-            [DataType::Decimal256(..)] => vec![crate::literals::PLAIN_NUMERIC.arrow()],
+            [DataType::Decimal256(..)] => vec![NUMERIC],
             [kind] if kind.is_integer() => Vec::from_iter(holding(kind)),
             _ => vec![DataType::Float64; self.arity],
         })
@@ -134,6 +136,7 @@ impl AggregateUDFImpl for Statistic {
     fn create_groups_accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
         Ok(match call.expr_fields[0].data_type().clone() {
             DataType::Float64 => Box::new(Groups::<Moments>::new(self.formula, DataType::Float64, 0)),
+            NUMERIC => Box::new(Groups::<OfNumerics>::new(self.formula, NUMERIC, 0)),
             decimal => Box::new(Groups::<Exact>::new(self.formula, decimal, 0)),
         })
     }
@@ -142,6 +145,7 @@ impl AggregateUDFImpl for Statistic {
 fn one_group(formula: Formula, kind: DataType) -> Box<dyn Accumulator> {
     match kind {
         DataType::Float64 => Box::new(Groups::<Moments>::new(formula, kind, 1)),
+        NUMERIC => Box::new(Groups::<OfNumerics>::new(formula, kind, 1)),
         _ => Box::new(Groups::<Exact>::new(formula, kind, 1)),
     }
 }

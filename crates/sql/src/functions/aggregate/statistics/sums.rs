@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Float64Array};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION as DIGITS_MAX, DataType, Decimal128Type, Float64Type, i256};
 use arrow::error::ArrowError;
+use berth_types::NUMERIC;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +28,9 @@ pub(super) struct Formula {
 /// The result's type, if the argument's is a decimal. It has a quotient's places, or the squares' if there is room.
 /// `None` for a variance that may not fit with those: that is the nearest float.
 pub(super) fn exact_type(formula: Formula, argument: &DataType) -> Option<DataType> {
-    let &DataType::Decimal128(precision, scale) = argument else { return None };
+    let &DataType::Decimal128(precision, scale) = argument else {
+        return (formula.is_root && *argument == NUMERIC).then_some(NUMERIC);
+    };
     let room = DIGITS_MAX as i8 - 2 * (precision as i8 - scale);
     let of_squares = if formula.is_root { 0 } else { room.min(2 * scale) };
     let places = QUOTIENT_SCALE.max(scale).max(of_squares);

@@ -1,5 +1,5 @@
 //! Decimal arithmetic in 38 digits. A result is exact, or rounded far behind the point, or an error.
-//! A quotient is never rounded to zero.
+//! A quotient is never rounded to zero, and nor is a product, unless it is of two quotients.
 //!
 //! Upstream difference: a quotient is cut off, four digits after its dividend's.
 
@@ -66,16 +66,15 @@ pub fn compute(
             let shift = power_of_ten(scale - s1 + s2)?;
             pairwise::<Decimal128Type>(left, right, |a, b| {
                 let dividend = i256::from_i128(a).checked_mul(shift).ok_or_else(too_large)?;
-                match divide_rounding(dividend, i256::from_i128(b))? {
-                    0 if a != 0 => Err(too_large()),
-                    quotient => Ok(quotient),
-                }
+                divide_keeping(dividend, i256::from_i128(b))
             })?
         }
         Arithmetic::Multiply if scale < s1 + s2 => {
             let shift = power_of_ten(s1 + s2 - scale)?;
+            // The square of a quotient's rounding error is an everyday value, and as good as zero.
+            let divide = if [s1, s2] == [QUOTIENT_SCALE; 2] { divide_rounding } else { divide_keeping };
             pairwise::<Decimal128Type>(left, right, |a, b| {
-                divide_rounding(i256::from_i128(a).wrapping_mul(i256::from_i128(b)), shift)
+                divide(i256::from_i128(a).wrapping_mul(i256::from_i128(b)), shift)
             })?
         }
         _ => match operation.kernel(left, right) {
@@ -89,6 +88,14 @@ pub fn compute(
         result.validate_decimal_precision(precision).map_err(|_| too_large())?;
     }
     Ok(Arc::new(result))
+}
+
+/// Rounds, but not to zero.
+fn divide_keeping(dividend: i256, divisor: i256) -> Result<i128, ArrowError> {
+    match divide_rounding(dividend, divisor)? {
+        0 if dividend != i256::ZERO => Err(too_large()),
+        quotient => Ok(quotient),
+    }
 }
 
 /// A sum or difference without a check, if its operands are small enough.
@@ -196,9 +203,18 @@ pub fn too_large() -> ArrowError {
 /// Whether a statement that has failed so may succeed if it computes with plain numerics.
 pub fn needs_more_digits(error: &Error) -> bool {
     // The others are of casts that coercion has added, and of sums. Those in Arrow's words are of 30 digits or more.
-    let phrases =
-        [MORE_DIGITS, TOO_SMALL, "Cannot cast to Decimal128(3", "to store in a Decimal128 of precision 3"];
-    error.code == Code::OutOfRange && phrases.iter().any(|phrase| error.message.contains(phrase))
+    let openings = [
+        MORE_DIGITS,
+        TOO_SMALL,
+        "Cannot cast to Decimal128(3",
+        "is too large to store in a Decimal128 of precision 3",
+        "is too small to store in a Decimal128 of precision 3",
+    ];
+    // A message may quote the user's text, though never at its start.
+    let message = error.message.strip_prefix("value out of range: ").unwrap_or(&error.message);
+    let message =
+        message.trim_start_matches(|letter: char| letter.is_ascii_digit() || "-.e ".contains(letter));
+    error.code == Code::OutOfRange && openings.iter().any(|opening| message.starts_with(opening))
 }
 
 #[cfg(test)]

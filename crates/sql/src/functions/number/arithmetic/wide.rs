@@ -34,7 +34,7 @@ pub(crate) fn narrowed(units: i256) -> (i128, i8) {
     (shortened(units, dropped).as_i128(), PLACES - dropped)
 }
 
-fn too_large() -> ArrowError {
+pub(crate) fn too_large() -> ArrowError {
     ArrowError::ArithmeticOverflow(
         "a numeric has 38 digits on each side of its point; cast it to double precision".into(),
     )
