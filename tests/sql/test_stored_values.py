@@ -243,8 +243,8 @@ def test_a_tiny_quotient_comes_late_in_a_large_result(db):
 @pytest.mark.parametrize("in_block", [False, True])
 def test_a_tiny_quotient_comes_late_in_a_large_change(db, in_block):
     db.execute("CREATE TEMP TABLE log (n INT); CREATE TEMP TABLE parts (n INT, v NUMERIC, pad TEXT) WITH (buckets = 1)")
-    db.execute("INSERT INTO parts SELECT n, 0, repeat('x', 200) FROM generate_series(1, 100000) n")
-    ratio = "1.0 / CASE WHEN n < 100000 THEN 1 ELSE 5000000000000000000 END"
+    db.execute("INSERT INTO parts SELECT n, 0, repeat('x', 200) FROM generate_series(1, 400000) n")
+    ratio = "1.0 / CASE WHEN n < 400000 THEN 1 ELSE 5000000000000000000 END"
     changes = {
         f"UPDATE parts SET v = v + {ratio}": ("parts", 1),
         f"CREATE TEMP TABLE shares AS SELECT n, {ratio} AS v, pad FROM parts": ("shares", 1),
@@ -253,9 +253,9 @@ def test_a_tiny_quotient_comes_late_in_a_large_change(db, in_block):
     for sql, (table, copies) in changes.items():
         if in_block:
             db.execute("BEGIN; INSERT INTO log VALUES (1)")
-        assert db.execute(sql).rowcount == 100000
+        assert db.execute(sql).rowcount == 400000
         db.execute("COMMIT")
-        wanted = [(100000 * copies, (99999 + Decimal("2e-19")) * copies)]
+        wanted = [(400000 * copies, (399999 + Decimal("2e-19")) * copies)]
         assert ask(db, f"SELECT count(*), sum(v) FROM {table}") == wanted, sql
     assert ask(db, "SELECT count(*) FROM log") == [(3 * in_block,)]
 
