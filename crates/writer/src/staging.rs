@@ -42,6 +42,10 @@ const REVIEW_EVERY: Duration = Duration::from_millis(50);
 const GRACE: Duration = Duration::from_secs(3);
 /// A worker that has not even answered probes for this long gets no grace period.
 const SUSPECTED_AFTER: Duration = Duration::from_millis(500);
+/// On a link that workers share, a flush's own traffic can starve some of their connections until it is through. So
+/// a bucket may be without a quorum for as much longer as the flush would take at this rate, within a limit.
+const SLOW_LINK_BYTES_PER_S: f64 = 5e6;
+const CONGESTION_MAX: Duration = Duration::from_secs(25);
 
 #[derive(Default)]
 pub(crate) struct Staging {
@@ -69,6 +73,9 @@ impl Staging {
         let snapshot = context.catalog.cached();
         let keys: FxHashSet<ReplicaKey> = segments.iter().map(|segment| segment.key).collect();
         let mut by_worker = by_recipient(&snapshot, segments)?;
+        let bytes: usize = by_worker.values().flatten().map(|segment| segment.bytes.len()).sum();
+        let stuck_max =
+            STUCK_MAX + Duration::from_secs_f64(bytes as f64 / SLOW_LINK_BYTES_PER_S).min(CONGESTION_MAX);
         let mut waiting: FxHashSet<WorkerId> = by_worker.keys().copied().collect();
         let mut withheld: BTreeMap<_, _> =
             by_worker.extract_if(.., |worker, _| self.behind.contains(worker)).collect();
@@ -98,7 +105,7 @@ impl Staging {
                     break;
                 }
             } else if let Some(key) = bucket_without_quorum(&snapshot, &keys, |worker| !is_out(worker)) {
-                if stuck_since.get_or_insert_with(Instant::now).elapsed() >= STUCK_MAX {
+                if stuck_since.get_or_insert_with(Instant::now).elapsed() >= stuck_max {
                     let voters = map_of(&snapshot, key).voters(key.bucket).iter();
                     let failed = voters.filter_map(|worker| Some((*worker, failures.get(worker)?)));
                     return Err(no_quorum(&snapshot, key, failed));
