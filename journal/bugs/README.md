@@ -41,6 +41,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - t10: [A late upsert revived a deleted key](t10_deleted_keys_come_back.md)
 - t11: [A labelled load was committed twice](t11_labelled_loads_commit_twice.md)
 - t12: [A rotten etcd key and its copy outvoted the sound member](t12_rotten_etcd_key_outvotes_the_good_copy.md)
+- t13: [A transaction of n updates took memory by the square of n](t13_many_updates_take_workers_memory.md)
 - t14: [UNDROP and PURGE did not see their transaction's drops](t14_undrop_in_a_transaction.md)
 - t15: [An UPDATE without a key took an equal row that was inserted since](t15_keyless_update_takes_another_row.md)
 - t16: [During an upgrade, one dead worker failed all queries of a new coordinator](t16_dead_worker_during_an_upgrade.md)
@@ -53,6 +54,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - s2: [One flipped bit on each replica made a bucket unreadable for good](s2_damage_in_different_blocks.md)
 - s3: [Full disks never recovered, even after a table was dropped](s3_full_disk_never_frees.md)
 - s4: [Deleted rows stayed on the disks after VACUUM](s4_vacuum_leaves_rows_on_disks.md)
+- s5: [Beside one idle reader, a feed took the workers' memory](s5_idle_reader_takes_workers_memory.md)
 - s6: [One open transaction kept all later garbage on the disks](s6_idle_transaction_fills_disks.md)
 - s7: [A late UNDROP put an old definition over newer rows](s7_undrop_with_stale_definition.md)
 - s8: [Rotten links and manifests were never found while a worker ran](s8_rotten_manifests_are_never_found.md)
@@ -157,65 +159,133 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - r2: [Thirty nested arrays ended a coordinator](r2_nested_array_ends_coordinator.md)
 - r3: [Chosen keys stopped all keyed writes, and a check could not be cancelled](r3_colliding_keys_stall_commits.md)
 - r4: [Definitions had no size limit, and past 512 MiB no worker could join](r4_catalog_outgrows_heartbeat.md)
+- r5: [A text default was copied for every row](r5_default_copied_for_each_row.md)
 - r6: [Two statements stopped every statement over 16 KiB](r6_parsing_never_ends.md)
 - r7: [A rollup or a seal could not be stopped](r7_dropped_work_goes_on.md)
 - r8: [A view took workers far past their memory](r8_workers_plan_views_unbounded.md)
+- r9: [One role could take a coordinator past its memory](r9_coordinator_memory_not_counted.md)
+- r10: [A worker's size grew with the number of its queries](r10_worker_memory_grows_with_queries.md)
+- r11: [A seal of long values ended every replica, again at each start](r11_seal_of_long_values_ends_workers.md)
 - r12: [A disconnect behind a long pipeline freed nothing](r12_disconnect_behind_a_pipeline.md)
 - r13: [One join's shuffle filled a worker's disk](r13_shuffle_fills_the_disk.md)
+- r14: [A few idle cursors had everyone's costly queries refused](r14_idle_cursors_refuse_queries.md)
 - r15: [A long sum planned in cubic time](r15_sum_plans_in_cubic_time.md)
 - r16: [A GROUP BY of chosen keys ignored its cancel](r16_colliding_groups_ignore_cancel.md)
 
 ## Found while mending those
 
 - [A Substrait plan read dropped columns, and found views empty](substrait_reads_dropped_columns.md)
+- [A `CHAR(n)` was shown without its padding, and missed a padded `VARCHAR`](char_shown_without_padding.md)
+- [A `RANGE` of days was refused with hours, or beside a change of the clocks](range_of_days_in_a_zone.md)
 - [A `REAL` beside a decimal became a double](real_beside_decimal.md)
 - [A bucket could grow too large to be purged](large_bucket_cannot_be_purged.md)
 - [A column's rename let rows that were under way through](column_rename_let_open_rows_through.md)
+- [A commit on full disks got 58000](full_disks_58000.md)
 - [A commit that no majority could check said that replicas were missing](abstentions_under_a_feed.md)
 - [A comparison with a large constant was an error](large_constant_overflows_a_comparison.md)
+- [A coordinator answered from what etcd had left, just before an override's era began](reads_before_an_era_begins.md)
 - [A coordinator grew by most of a result that only passed through it](cursor_leaves_pages_in_every_arena.md)
 - [A correlated WITH query was drawn for each row of a subquery that read it](correlated_with_is_drawn_for_inner_rows.md)
+- [A default, a view or an index's name ran as statements when a dump was restored](a_default_or_a_name_ran_in_a_restore.md)
+- [A double in one row of an `INSERT` rounded the numerics of the other rows](double_rounds_the_rows_beside_it.md)
+- [A drain failed a large result](drained_worker_drops_its_outputs.md)
+- [A dropped role read `system.workers`, and no admin could list sessions while etcd was down](dropped_role_on_a_stale_coordinator.md)
+- [A dump failed beside a new role, and gave objects to the wrong one beside a dropped role](dump_reads_several_versions_of_the_catalog.md)
+- [A dump passed on a role's own spelling of its views and defaults](a_dump_passed_on_a_roles_own_spelling.md)
+- [A former admin saw and stopped others' work, on a coordinator that had not heard](former_admin_on_a_stale_coordinator.md)
+- [A fragment was split though its partials were cached](cached_fragment_is_split.md)
+- [A graceful stop still cut replies on a slow link](stop_resets_slow_links.md)
+- [A group of nothing but -0 showed 0](group_of_negative_zeros.md)
 - [A heartbeat from a stranger stopped a coordinator](stranger_heartbeat_stops_coordinator.md)
+- [A large load starved its own connections on a slow link](load_starves_its_own_connections.md)
 - [A login that was refused unchecked left no audit line](unchecked_logins_are_not_logged.md)
+- [A long row reached a coordinator before it had room](pages_reach_a_coordinator_unreserved.md)
 - [A move lost a bucket's only replica](wiped_learner_loses_the_only_replica.md)
+- [A percentile in a subquery ran out of memory or time](percentile_goes_with_each_row.md)
+- [A plain `NUMERIC` changed on its way through Arrow](plain_numeric_changes_through_arrow.md)
+- [A plain `NUMERIC` refused everyday numbers](plain_numeric_is_too_narrow.md)
 - [A plain `NUMERIC` refused ordinary doubles, and dropped an 18th place](plain_numeric_refuses_doubles.md)
 - [A plain `NUMERIC` stored 1e-20 as 0](plain_numeric_stores_zero.md)
+- [A plain `NUMERIC` was refused where other columns may stand](plain_numeric_is_no_column.md)
+- [A plan was decoded before it had memory](plans_are_decoded_unreserved.md)
+- [A query was taken for the killer of a zone's workers](zone_outage_blamed_on_a_query.md)
 - [A quoted array was refused beside an array](quoted_arrays.md)
+- [A quoted array was refused in `VALUES`, `ARRAY[...]` and `IS DISTINCT FROM`](quoted_arrays_in_lists.md)
+- [A read replica became a voter without the pinned versions](read_replica_votes_without_history.md)
 - [A read-only transaction could be made writable](read_only_transaction_made_writable.md)
 - [A reader took all of a table's places for materialized views](reader_takes_all_views.md)
+- [A repeated array was measured again for each row](repeated_array_is_measured_for_each_row.md)
+- [A replaced worker took its name back while its successor restarted](replaced_worker_takes_its_name_back.md)
+- [A restart undid a repair](restart_prefers_a_damaged_shortcut.md)
 - [A restore could take another backup than the newest](restore_takes_the_wrong_backup.md)
 - [A restore made huge segments of long values](restore_makes_huge_segments.md)
 - [A restore that went on after an error ran a role's text as statements](a_restore_ran_rows_after_an_error.md)
+- [A restored view had other columns than the one that was dumped](a_restored_view_had_other_columns.md)
 - [A role could lock any table, and learn its columns by altering it](alter_and_lock_of_hidden_tables.md)
 - [A role with no grant ended a coordinator with DDL on a temporary table](ddl_fills_the_coordinator.md)
+- [A rolling restart failed an open UPDATE](restarts_fail_an_open_update.md)
+- [A small quotient was 0, and a large power or multiple was refused](decimals_run_out_of_digits.md)
+- [A snapshot failed once its voters had all been replaced](snapshot_outlives_its_voters.md)
 - [A sorted result that was made again came out of order](remade_result_out_of_order.md)
 - [A stranger's temporary tables failed everybody's queries](strangers_tables_fail_every_plan.md)
+- [A string after `E'...'` in the next line was taken for an alias](continued_string_loses_its_escapes.md)
+- [A sum of nothing but -0 was 0](sum_of_negative_zeros.md)
+- [A sum of over 292 years of hours had days](long_sums_of_intervals.md)
+- [A terminated session could run one more statement](terminated_session_runs_one_more.md)
 - [A test of large results sometimes lost a worker that no longer mattered](a_test_lost_a_worker_that_held_nothing.md)
+- [A tiny product was 0](tiny_product_is_zero.md)
 - [A value that had served as a key came out changed, or in the wrong order](values_that_served_as_keys.md)
+- [A very long result took thousands of round trips](long_result_in_tiny_waves.md)
 - [A view that was read twice computed what nobody reads](shared_view_computes_what_nobody_reads.md)
 - [ANY and ALL drew their array several times](any_draws_its_array_again.md)
 - [After `--vouch present`, a table that was being written never read again](merged_commits_that_etcd_lost.md)
+- [An earlier build's view or default is read in each reader's zone](earlier_definitions_have_no_zone.md)
+- [An earlier build's view with `tags || 'x'` no longer read](earlier_view_appends_a_quoted_item.md)
+- [An old snapshot kept every later row of a table without a key](snapshot_keeps_later_keyless_rows.md)
+- [An old snapshot kept every later version](snapshot_keeps_later_versions.md)
 - [BETWEEN typed a quoted bound by the other bound](between_types_a_bound_by_the_other.md)
+- [Describe of a portal ran its query](describe_runs_a_portal.md)
 - [Edits did not ask for the feature version](edits_that_ignored_the_feature_version.md)
 - [Errors told a role the columns of a table that it may not see](errors_show_hidden_columns.md)
 - [Full workers failed joins with a replicated table](full_worker_fails_replicated_joins.md)
 - [Hundreds of open transactions kept the garbage of others](shared_fences_keep_garbage.md)
+- [Loads lay outside a coordinator's memory, and idle ones held up others](loads_lay_outside_memory.md)
+- [Long keys ended a worker, again at each start](long_keys_end_a_starting_worker.md)
 - [ORDER BY (1) did not sort](position_in_brackets_does_not_sort.md)
+- [One kill failed a result that was sorted by long keys, or by a sum of floats](sorted_result_dies_with_its_sample.md)
+- [One kill still failed a result that a sum of floats sorts](sum_sorts_a_partly_sent_delivery.md)
+- [One role's names kept `read-backup` from reading any table](read_backup_fails_on_a_roles_names.md)
 - [Padded values no longer found a `CHAR`](padded_values_miss_a_char.md)
+- [Pages for a paused reader outlived their queries](pages_wait_for_a_paused_reader.md)
 - [Plain pg_dump failed on any database](plain_pg_dump_failed.md)
+- [Queries that waited through an override of etcd missed a confirmed commit](read_of_an_unsettled_era.md)
 - [RESET ALL changed the isolation level, and pg_temp had no place on the search path](settings_that_changed_a_transaction.md)
 - [ROLLUP told a key from a cast of it that changes nothing](rollup_of_a_key_and_its_cast.md)
 - [Rare forms were refused, accepted or rounded](rare_forms.md)
+- [Recursion, quoted numbers and `ANY` were refused with numerics](numerics_that_were_refused.md)
+- [Resource groups got equal shares, whatever their weights](resource_groups_ignore_weights.md)
 - [Restored rows expired with no word](restored_rows_expire_at_once.md)
 - [Restoring a dump ran statements that a role had hidden in it](a_dump_ran_a_roles_statements.md)
+- [Shuffles and plans that waited for memory held all of it](waiters_hold_all_memory_in_transit.md)
 - [Some backups did not cross from one build to the other](backups_do_not_cross_builds.md)
 - [Sound workers were given up as an outage of etcd ended](outage_gives_up_sound_workers.md)
 - [Statistics of large numbers failed, once they were decimals](large_statistics_overflow.md)
 - [Subqueries over series with other bounds were taken for one](series_with_other_bounds_are_taken_for_one.md)
+- [The items of a `text[]` lost their spaces beside a `CHAR`, and an argument of `EXECUTE` kept its own](texts_are_trimmed_beside_a_char.md)
+- [The loss of a large zone failed queries](large_zone_uses_up_retries.md)
+- [The second run with more digits changed types, and missed large changes](second_run_with_more_digits.md)
+- [The variance of plain numerics lost its digits](spread_of_plain_numerics_is_zero.md)
+- [Two lost messages, 12 s apart, had a result made again](old_complaint_loses_an_output.md)
+- [Two running workers took one name from each other](two_workers_of_one_name.md)
+- [VACUUM waited for a row that no worker could hold](vacuum_waits_for_a_long_row.md)
 - [Windows by an interval were refused, and so were some queries that d8 and d13 had changed](intervals_and_instants_refused.md)
+- [`CHAR`s of mixed lengths lost their padding in a group or a subquery](mixed_chars_lose_their_padding.md)
 - [`COPY FROM` refused the intervals that `COPY TO` wrote in Arrow](arrow_interval_refused_by_copy.md)
 - [`DateStyle=NonEuropean` was refused](date_style_synonyms_refused.md)
+- [`EXECUTE` did not convert an argument to the type of an undeclared parameter](execute_keeps_its_arguments_types.md)
+- [`SET (a, b) = (SELECT ...)` ran its subquery once for each column](row_subquery_runs_for_each_column.md)
 - [`TRY_CAST` failed on an overflow](try_cast_fails_on_overflow.md)
 - [`UNDROP` took the wrong one of two namesakes](undrop_takes_the_wrong_namesake.md)
 - [`berth load` named a bad Parquet file twice](load_named_a_parquet_file_twice.md)
 - [`date_bin` gave NULL past 2262](date_bin_gives_null.md)
+- [`width_bucket` of floats was one too low at some edges](width_bucket_at_an_edge.md)
