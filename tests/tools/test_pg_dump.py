@@ -43,6 +43,26 @@ def test_a_dump_may_be_an_archive(cluster, tmp_path):
     expect(dumped.returncode == 0, dumped.stderr)
 
 
+@known_bug("there is no setting quote_all_identifiers")
+def test_a_dump_may_quote_every_name(url):
+    command = ["pg_dump", url, "--table=ports", "--quote-all-identifiers"]
+    dumped = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    expect(dumped.returncode == 0, dumped.stderr)
+    assert 'CREATE TABLE "public"."ports"' in dumped.stdout
+
+
+@known_bug("a dump that cleans drops each primary key before its table, and no key can be dropped")
+def test_a_dump_may_replace_a_table_that_has_a_key(cluster, url, run, tmp_path):
+    cluster.sql("CREATE SCHEMA again; CREATE TABLE again.t (id INT PRIMARY KEY); INSERT INTO again.t VALUES (1)")
+    run("pg_dump", url, "--schema=again", "--clean", "--file", tmp_path / "dump.sql")
+    cluster.sql("INSERT INTO again.t VALUES (2)")
+    restored = subprocess.run(
+        ["psql", url, "--file", tmp_path / "dump.sql"], capture_output=True, text=True, timeout=60
+    )
+    assert cluster.sql("SELECT id FROM again.t") == [(1,)]
+    expect("ERROR" not in restored.stderr, restored.stderr)
+
+
 def test_a_whole_database_is_dumped_and_restored(run, tmp_path):
     with Cluster(tmp_path / "source") as source:
         source.sql(DEFINITIONS)
