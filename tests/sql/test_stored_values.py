@@ -307,3 +307,28 @@ def test_a_plain_numeric_joins_the_group_of_an_earlier_one(db):
     db.execute("CREATE TABLE payment (v NUMERIC, id NUMERIC) WITH (bucket_by = 'id', colocate_with = 'payers')")
     db.execute("INSERT INTO payer VALUES (1), (2.5); INSERT INTO payment VALUES (1e25, 1), (1, 2.5), (7, 3)")
     assert ask(db, "SELECT sum(v) FROM payer JOIN payment USING (id)") == [(10**25 + 1,)]
+
+
+@known_bug("up to a million distinct values of a column that is read from its text are kept in one set")
+@pytest.mark.parametrize(("kind", "value"), [("NUMERIC", "n / 100.0"), ("UUID", "md5(n::text)::uuid")])
+def test_distinct_values_of_any_column_are_counted_in_little_memory(db, kind, value):
+    db.execute(f"CREATE TEMP TABLE many (n INT, v {kind})")
+    db.execute(f"INSERT INTO many SELECT n, {value} FROM generate_series(1, 400000) n")
+    db.execute("SET berth.query_memory = '8MB'")
+    assert ask(db, "SELECT count(*) FROM (SELECT DISTINCT v FROM many) d") == [(400000,)]
+    expect((found := ask(db, "SELECT count(DISTINCT v) FROM many")) == [(400000,)], found)
+
+
+@known_bug("a submitted plan is not run again with more digits")
+def test_a_submitted_plan_adds_up_a_tiny_product(db):
+    db.execute("CREATE TABLE balances (v DECIMAL(38, 18)); INSERT INTO balances VALUES (2), (1e-12)")
+    sql = "SELECT round(sum(v * v), 2) FROM balances"
+    assert ask(db, sql) == [(4,)]
+    ((plan,),) = ask(db, f"EXPLAIN (FORMAT plan) {sql}")
+    expect((found := ask(db, f"SUBMIT $plan${plan}$plan$")) == [(4,)], found)
+
+
+@known_bug("a quotient of plain numerics under 1e-38 is an error, though it is then rounded")
+def test_a_quotient_below_the_last_place_is_rounded(db):
+    db.execute("CREATE TEMP TABLE specks (v NUMERIC); INSERT INTO specks VALUES (10), (1e-12)")
+    expect((found := ask(db, "SELECT round(sum(v * v * v / 1000), 2) FROM specks")) == [(1,)], found)
