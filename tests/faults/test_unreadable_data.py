@@ -1,5 +1,6 @@
 """Workers delete nothing that they cannot read, or that is another's."""
 
+import fcntl
 import shutil
 import subprocess
 import time
@@ -126,3 +127,14 @@ def test_segments_that_rot_under_every_running_worker_can_be_put_back(start_clus
     assert total_or_none(cluster) is None
     overwrite(sound)
     assert wait_until(lambda: total_or_none(cluster), "the data to be back") == expected
+
+
+def test_a_worker_outwaits_the_lock_of_the_process_before_it(start_cluster):
+    """That of a killed process lasts until its last thread has ended."""
+    [worker] = start_cluster(workers=1).workers
+    worker.kill()
+    with open(worker.data_dir / "worker.lock") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        worker.start(wait=False)
+        time.sleep(1)
+    worker.wait_healthy()

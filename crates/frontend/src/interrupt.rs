@@ -5,8 +5,11 @@ use std::time::Duration;
 
 use berth_types::{Code, Error, Result};
 use futures::FutureExt;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
+
+/// A client may leave without waiting for its commit, which then has this long. All must be freed in 10 s.
+const ABANDONED_COMMIT_MAX: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Default)]
 pub struct Interrupt {
@@ -36,6 +39,15 @@ impl Interrupt {
             biased;
             () = self.cancel.cancelled() => Code::Cancelled.error("canceling statement due to user request"),
             () = timed_out => Code::Cancelled.error("canceling statement due to statement timeout"),
+        }
+    }
+
+    /// For a commit, which is also cancelled some time after its client is `gone`.
+    pub async fn fired_or_abandoned(&self, gone: impl Future) -> Error {
+        tokio::select! {
+            biased;
+            error = self.fired() => error,
+            () = gone.then(|_| sleep(ABANDONED_COMMIT_MAX)) => Code::Cancelled.error("the client has gone"),
         }
     }
 

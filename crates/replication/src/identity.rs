@@ -5,12 +5,15 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
+use std::time::{Duration, Instant};
 
 use berth_types::hash::mix;
 use berth_types::{ClusterId, Code, Epochs, Error, Incarnation, Mark, Result, Version, WorkerId};
 use parking_lot::Mutex;
 
 use crate::folder::{self, CLUSTER_PREFIX};
+
+const LOCK_WAIT_MAX: Duration = Duration::from_secs(3);
 
 pub(crate) struct Identity {
     directory: PathBuf,
@@ -29,7 +32,13 @@ impl Identity {
         fs::create_dir_all(directory).map_err(unusable)?;
         folder::check_format(directory).map_err(unusable)?;
         let lock = open_file(&directory.join("worker.lock")).map_err(unusable)?;
-        lock.try_lock().map_err(|error| match error {
+        // A process that was just killed holds it until its last thread has ended.
+        let (began, mut locked) = (Instant::now(), lock.try_lock());
+        while matches!(locked, Err(TryLockError::WouldBlock)) && began.elapsed() < LOCK_WAIT_MAX {
+            std::thread::sleep(Duration::from_millis(20));
+            locked = lock.try_lock();
+        }
+        locked.map_err(|error| match error {
             TryLockError::Error(error) => unusable(error),
             TryLockError::WouldBlock => Code::Unavailable.error(format!(
                 "another worker is using {}: stop it, or choose another directory",

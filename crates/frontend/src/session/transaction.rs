@@ -272,8 +272,9 @@ impl Session {
         // In a task of its own, so that it ends properly even if the client has gone.
         let user = self.login.name.clone();
         let changes = audit::describe(writes.edits(), &self.frontend.coordinator.catalog().cached());
+        let (_waiting, gone) = tokio::sync::oneshot::channel::<()>();
         let committing = self.frontend.sessions.spawn(async move {
-            let outcome = writes.commit(interrupt.fired()).await;
+            let outcome = writes.commit(interrupt.fired_or_abandoned(gone)).await;
             if !outcome.as_ref().is_ok_and(|committed| committed.is_repeat) {
                 audit::changes(&user, &changes, &outcome);
             }

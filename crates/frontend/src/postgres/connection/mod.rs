@@ -269,7 +269,24 @@ impl Connection {
             self.portals.clear();
         }
         let interrupt = self.interrupt();
-        self.session.sync(&interrupt).await?;
+        {
+            // It is never dropped, so that its outcome is the true one. A quick one answers a half-closed socket too.
+            let mut syncing = std::pin::pin!(self.session.sync(&interrupt));
+            let gone = async {
+                tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+                self.wire.watch(std::future::pending::<Result<()>>()).await
+            };
+            tokio::select! {
+                biased;
+                synced = &mut syncing => synced?,
+                _ = interrupt.fired_or_abandoned(gone) => {
+                    if self.wire.broken {
+                        interrupt.cancel.cancel();
+                    }
+                    syncing.await?
+                }
+            }
+        }
         self.confirm();
         Ok(())
     }
