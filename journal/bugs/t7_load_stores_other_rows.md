@@ -12,5 +12,6 @@ the same in two sessions' zones. After a bad Parquet row the load is sent again 
 file and the row.
 
 **Test.** `tests/test_load_fidelity.py`, and `lines_end_as_the_first_one_does` in `crates/frontend/src/copy/tests.rs`.
+The first case of this bug expects `98765432101.0000000000`, the ten places that a plain `DECIMAL` had then. It now reads `98765432101`, as in PostgreSQL.
 
 **Cost.** Floats go into decimals more slowly. A load that fails on a Parquet value reads its files again up to that value, on one thread.
