@@ -3,7 +3,7 @@
 Berth's own fault tests were written beside the code, and can share its blind spots. [`tests/audit`](../tests/audit)
 was written from the requirements, the README and `docs/`, without reading the code or its tests. Only the idea of killing
 one etcd member while another returns came from elsewhere. **Under faults it has found no wrong or stale row and no lost commit,** but on `fcc8f3c`, once it had been taught that build's bugs.
-[The latest check](#the-fourth-repeat), [the third](#the-third-repeat) and [the second](#the-second-repeat) give the verdicts of the [list of promises](../docs/promises.md). They repeat [one](#the-repeat-after-the-fixes) that added other recorders and aimed cases.
+[The latest check](#the-fifth-repeat), [the fourth](#the-fourth-repeat), [the third](#the-third-repeat) and [the second](#the-second-repeat) give the verdicts of the [list of promises](../docs/promises.md). They repeat [one](#the-repeat-after-the-fixes) that added other recorders and aimed cases.
 [The one before those](#keys-seals-views-and-caches) covers rows that change, and left one breach, [since mended](bugs/r10_worker_memory_grows_with_queries.md):
 [five statements at once that make values of tens of megabytes take a worker past its memory's room](#memory-again), by 150 MiB.
 [The two before that](#ddl-disks-and-a-hostile-reader) found three breaches by aimed cases, and the earlier ones [four needless errors](#what-was-found).
@@ -38,6 +38,70 @@ table and makes it again every few seconds, in one of four shapes, while two rea
 Each statement also returns the set of batches that it saw. Batches never join with each other, so the right answer follows
 from the sum of each batch's own, which SQLite gives. The checker objects to all of 34 doctored records, such as a repeated
 row, a torn commit, a lost one, an old answer, a dropped table's rows, a slow worker, a failure during a drain and an answer without its lost bucket.
+
+## The fifth repeat
+
+A further reader who wrote none of the code repeated the check with new seeds, on `3729c038` and then on `f5bfbcdc`. **No answer was wrong or stale, and no confirmed commit was lost.
+Two breaches are open:** `VACUUM` can time out while workers fail in turn, and a hostile reader got another user's query refused. The host's 32 cores had a load of 30 to 230. These are all the runs.
+
+| Build | Load | Faults | Seed | Count | Answers | Commits | Breaches |
+|---|---|---|---|---|---|---|---|
+| `3729c038` | Commits and reads, by three protocols | Mixed | 914 | 21 | 1,980 | 572 | 0 |
+| `f5bfbcdc` | The same | Mixed | 924 | 20 | 1,904 | 584 | 0 |
+| `3729c038` | Features, with a backup and its restore | Storm | 912 | 34 | 13,503 | 2,079 | 0 |
+| `f5bfbcdc` | The same | Storm | 922 | 39 | 17,455 | 4,041 | 0 |
+| `3729c038` | Features | Singles | 913 | 25 | 14,190 | 2,626 | 0 |
+| `f5bfbcdc` | The same | Singles | 923 | 31 | 16,679 | 3,808 | 0 |
+| `3729c038` | `tests/audit --races --keyed` | `storm` | 911 | 35 | 6,836 | 1,233 | **2 timeouts** |
+| `3729c038` | The same, on a less busy host | `storm` | 918 | 35 | 38,210 | 6,255 | 0 |
+| `f5bfbcdc` | The same | `storm` | 921 | 35 | 11,926 | 2,066 | **2 timeouts** |
+| `3729c038` | The same, with no trial but that of `VACUUM` | `storm` | 919 | 35 | 34,307 | 5,771 | 0 |
+| `f5bfbcdc` | The same, six side by side | `storm` | 931 to 936 | 210 | 69,014 | 12,440 | **10 timeouts, in three runs** |
+| `3729c038` | `--races --keyed`, without slow readers | Upgrade from `864d94a` | 915 | 28 | 9,322 | 1,531 | 0 |
+| `f5bfbcdc` | The same | The same | 925 | 28 | 15,268 | 2,388 | 0 |
+| `f5bfbcdc` | The same | `vouched` | 928 | 3 | 5,158 | 1,288 | 0 |
+| `3729c038` | `--races`, without slow readers | `full_disks` | 916 | 7 | 18,965 | 2,355 | 0 |
+| `f5bfbcdc` | The same | `full_disks` | 926 | 7 | 38,125 | 2,379 | 0 |
+| `3729c038` | Insults, five at once, without slow readers | `hostile` | 902, 904, 906 | 3 | 112,992 | 20,911 | 0 |
+| `f5bfbcdc` | The same | `hostile` | 929 | 1 | 26,676 | 4,832 | **One `53000`** |
+| `3729c038` | The same | `hostile_writer` | 901, 903, 905 | 3 | 58,854 | 10,441 | 0 |
+| `f5bfbcdc` | The same | `hostile_writer` | 930 | 1 | 6,207 | 1,094 | 0 |
+
+The model of tables passed under power cuts on both builds (917, 927). In the eight hostile runs no node ended. Workers held 873 MiB at most of the 1,024 allowed, and coordinators 841 of 1,536.
+
+- **`VACUUM`.** The timeouts are those that the second repeat could not place. At a load of about 200, 13 of 115 `VACUUM`s of 100 rows got `57014` after 20 s, while workers failed every few seconds.
+  The check excuses three of them. At a load of 70, the slowest of 38 took 5.9 s. We suspect that a seal rests twice as long after each failure, up to 30 s, even while a `VACUUM` waits. It has no test.
+- **The refusal.** A reader sent five queries that each select several values of 60 MB. 0.2 s later a small query of the admin's got `53000` for the coordinator's memory, after 37 ms.
+  One user should hold no more than half, and others should wait. The cause is not known, and it has no test.
+- **Resource groups** of weights 4 and 1 still got equal shares on `3729c038`, which has only the first fix. On `f5bfbcdc` they got 3.3 to 3.5 to 1, on one coordinator or two.
+
+**All 134 cases ran on both builds: 132 passed on `3729c038`, and 133 on `f5bfbcdc`.**
+
+- **t7 fails on both, since the case is out of date.** It wants a plain `DECIMAL` to read `98765432101.0000000000`. Berth now gives `98765432101`, as PostgreSQL does. Its other files hold.
+- **s9 was undecided on `3729c038`:** a worker did not come back, and its log was not kept. The case starts a worker once the killed one's first thread has ended, and in 8 of 20 kills others were left.
+  A run to find the cause passed, but showed a start that was refused for the folder's lock. With a wait for all threads, four runs of four passed.
+
+**Not run:** an embedded catalog under load, changes of membership, overload, the timing of freeing, JDBC, random queries beside PostgreSQL, P76, P78, and real machines.
+
+### The changed tests, from `6c0b6b9f` to `f53d21ef`
+
+**Five changes are less strict in some way:**
+
+| Commit | Test | What it would now miss |
+|---|---|---|
+| `eb03f2c5` | Savepoints and first rows | Its two ceilings add up to 4,110,000 bytes, where the first was 4,000,000, which a charge of 4,071,960 fails. So the limit was moved to fit. It is stricter than having none, and bounds each part. By reading, it can again take the long request's passing charge for the row's |
+| `eb03f2c5` | The audit's `during` | A `57P01` from a coordinator in the 5 s after its restart is excused even for a new login or session. Only a session from before the stop needs that, and the one that was seen needed 0.15 s |
+| `5e543a27` | Shuffles that would fill their workers | The timeout of 120 s gave way to the default of 5 minutes, so a crawl passes. It has 150 queries for 100, and fails on a standstill of 15 s |
+| `6ed94305` | The decoding of skew splits | Its table grew after it had failed. Four splits of a bucket of under twelve row groups still decode more than the whole, which no test now meets. That is speed alone |
+| `8d497c18` | Resource groups | It passes over the first 80 answers, not the first 3 s, and so over a slow host's first burst. Its load and bound are the same, and any error but `53000` now fails it |
+
+The others are as strict:
+
+- **The audit's `planned_changes`** excuses a trial's refused login only while that coordinator stops. Forged events showed that it still objects to one afterwards, on another coordinator or of a query,
+  and to a `57P01` in a transaction, from another coordinator, or 6 s late. `doctor` objected to all 55 falsifications of record 821. Two earlier tries did not end: one met our time limit after 41, and one had a record without slow readers.
+- **The Arrow dictionary and the long values** have their earlier loads again, the latter beside the newer one.
+- **A continued `E'...'` string** was expected to get `0A000` in `86ae2f58`, which was weaker, and has PostgreSQL's answer again since `e993f571`. Its view is now stored in a safe spelling, which a test demands.
+- The rest take off marks of expected failure, or narrow them to what is still open, with the mended forms or their like among the passing tests.
 
 ## The fourth repeat
 
