@@ -79,11 +79,11 @@ The model of tables passed under power cuts on both builds (917, 927). In the ei
 
 - **t7 fails on both, since the case is out of date.** It wants a plain `DECIMAL` to read `98765432101.0000000000`. Berth now gives `98765432101`, as PostgreSQL does. Its other files hold.
 - **s9 was undecided on `3729c038`:** a worker did not come back, and its log was not kept. The case starts a worker once the killed one's first thread has ended, and in 8 of 20 kills others were left.
-  A run to find the cause passed, but showed a start that was refused for the folder's lock. With a wait for all threads, four runs of four passed.
+  A run to find the cause passed, but showed a start that was refused for the folder's lock. With a wait for all threads, four runs of four passed. Since `73e09299`, which no run met, a worker waits for that lock.
 
 **Not run:** an embedded catalog under load, changes of membership, overload, the timing of freeing, JDBC, random queries beside PostgreSQL, P76, P78, and real machines.
 
-### The changed tests, from `6c0b6b9f` to `f53d21ef`
+### The changed tests, from `6c0b6b9f` to `2dc55d8b`
 
 **Five changes are less strict in some way:**
 
