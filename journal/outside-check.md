@@ -103,6 +103,8 @@ The others are as strict:
 - **A continued `E'...'` string** was expected to get `0A000` in `86ae2f58`, which was weaker, and has PostgreSQL's answer again since `e993f571`. Its view is now stored in a safe spelling, which a test demands.
 - The rest take off marks of expected failure, or narrow them to what is still open, with the mended forms or their like among the passing tests.
 
+Since that reading, `during` no longer excuses a login, and the test of shuffles also runs its first form, with its 120 s. The other three stand as described.
+
 ## The fourth repeat
 
 Someone else who wrote none of the code repeated the check with new seeds, on `81d162fa` and then on `42a5cd70`. **No answer was wrong or stale, and no confirmed commit was lost.

@@ -182,6 +182,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [A column's rename let rows that were under way through](column_rename_let_open_rows_through.md)
 - [A commit on full disks got 58000](full_disks_58000.md)
 - [A commit that no majority could check said that replicas were missing](abstentions_under_a_feed.md)
+- [A commit went on waiting after its client had gone](abandoned_commit_keeps_waiting.md)
 - [A comparison with a large constant was an error](large_constant_overflows_a_comparison.md)
 - [A coordinator answered from what etcd had left, just before an override's era began](reads_before_an_era_begins.md)
 - [A coordinator grew by most of a result that only passed through it](cursor_leaves_pages_in_every_arena.md)
@@ -237,6 +238,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [A value that had served as a key came out changed, or in the wrong order](values_that_served_as_keys.md)
 - [A very long result took thousands of round trips](long_result_in_tiny_waves.md)
 - [A view that was read twice computed what nobody reads](shared_view_computes_what_nobody_reads.md)
+- [A worker that was started right after a kill refused to start](restart_meets_the_old_lock.md)
 - [ANY and ALL drew their array several times](any_draws_its_array_again.md)
 - [After `--vouch present`, a table that was being written never read again](merged_commits_that_etcd_lost.md)
 - [An earlier build's view or default is read in each reader's zone](earlier_definitions_have_no_zone.md)

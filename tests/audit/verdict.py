@@ -221,7 +221,7 @@ def during(record, event):
 
     def felt_until(fault):
         # An idle session reads the 57P01 of its coordinator's stop only with its next statement.
-        late = event.get("error") == "57P01" and fault["how"] == "SIGTERM"
+        late = event.get("error") == "57P01" and event["kind"] != "login" and fault["how"] == "SIGTERM"
         return fault.get("ended", ended) + (IDLE_S if late and ["coordinator", event["host"]] in fault["nodes"] else 0)
 
     return [f for f in record["fault"] if f["began"] < ended and event["began"] < felt_until(f)]

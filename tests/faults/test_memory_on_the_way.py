@@ -37,6 +37,7 @@ def test_shuffles_whose_inputs_would_fill_their_workers(start_cluster):
                 cluster.coordinators[0].kill()
                 pytest.fail(f"the workers stand still with {looks[-1]} bytes in transit")
     assert answers.result() == [[(7999, 1)]] * 150
+    assert at_once(cluster, 100, join, "-c berth.join=shuffle -c statement_timeout=120s") == [[(7999, 1)]] * 100
 
 
 def test_a_plan_is_reserved_before_it_is_decoded(start_cluster):
