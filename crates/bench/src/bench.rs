@@ -28,6 +28,8 @@ pub struct Common {
     /// NAME=VALUE, set in every session.
     #[arg(long, value_parser = setting)]
     pub set: Vec<(String, String)>,
+    // Took history's dashboards from 700 to 8,810 queries a second. Off, since repeats would hide what a
+    // query costs. Turn it on to measure the cache itself. See journal/cached-partials.md.
     /// Let Berth cache partial aggregates and run identical queries once, which a headline figure must not.
     #[arg(long)]
     pub query_cache: bool,

@@ -29,6 +29,8 @@ pub struct Data {
     /// History's rows depend on it, so give every step the same. [default: 8192 for freight, 56 for history]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=100_000))]
     pub buckets: Option<u32>,
+    // Gains no speed: a query took 10.7 ms of CPU with it, and 8.7 to 9.7 without. Off, so that tables which
+    // only grow are the baseline. Turn it on to measure rows that change. See journal/delete-bitmaps.md.
     /// History's orders have a primary key, and its feed also changes and deletes them. Give it to every step.
     #[arg(long)]
     pub keyed: bool,

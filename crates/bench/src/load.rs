@@ -21,12 +21,19 @@ pub struct CreateOptions {
     cluster: cluster::Options,
     #[command(flatten)]
     data: Data,
+    // Lets a range of time skip whole files; that gain was not measured by itself. Off, so that the plain
+    // tables are the baseline. Turn it on for history, as a user would. See journal/partitions.md.
     /// Partition each table by the time that it is sorted by.
     #[arg(long)]
     partitioned: bool,
+    // With it a lookup read 0.17% of its column, in 8 ms. Off, so that the plain tables are the baseline.
+    // Turn it on for history's lookups, as a user would. See journal/indexes.md.
     /// Index the id that history's lookups use.
     #[arg(long)]
     indexed: bool,
+    // Five took history's dashboards from 700 to 1,006 queries a second, and the p95 of `trend` from 11.2 to
+    // 0.32 s. Off, since a headline figure uses none. Turn it on to measure views. See
+    // journal/cached-partials.md and journal/materialized-views.md.
     /// Declare materialized views for history's dashboards: the first so many, or all.
     #[arg(long, num_args = 0..=1, default_value_t = 0, default_missing_value = "1000")]
     views: usize,

@@ -42,6 +42,8 @@ pub struct Options {
     /// More connections, which stay open and do nothing.
     #[arg(long, default_value_t = 0)]
     idle: usize,
+    // Shows what the commits cost the queries, and gains nothing else. Off, since the workloads have a feed.
+    // Turn it on only for that comparison. See journal/merge-policy.md.
     /// Commit nothing meanwhile.
     #[arg(long)]
     no_trickle: bool,
@@ -61,6 +63,8 @@ pub struct Options {
     /// Write every query's times here, and history's answers, for `score`.
     #[arg(long)]
     record: Option<PathBuf>,
+    // Lets other machines share the checking of answers; the time saved was not measured. Off, since the run
+    // then ends unchecked. Turn it on where one machine would take too long. See journal/history-workload.md.
     /// Stop at the record: `expect` and `score` check history's answers and report, with the help of more machines.
     #[arg(long, requires = "record")]
     score_later: bool,

@@ -66,16 +66,24 @@ const ALL: &[Setting] = &[
         set: |all, value| switch(value).map(|on| all.planner.view_rewrite = on),
         show: |all| word_for(all.planner.view_rewrite, SWITCH),
     },
+    // Forcing a strategy lets a test reach each on small data; no gain was measured. Off, since it ignores
+    // what the join costs. Force one in tests, or to check the planner's choice. See
+    // journal/differential-testing.md.
     Setting {
         name: "berth.join",
         set: |all, value| unless_auto(value, parse).map(|join| all.planner.join = join),
         show: |all| or_auto(all.planner.join),
     },
+    // `on` filters even where the estimates say not to. A filter took TPC-H 17 from 981 to 300 ms, but TPC-DS
+    // 2 from 93 to 133 ms, so the default goes by cost. Force it in tests, or where the estimates are wrong.
+    // See journal/join-filters.md.
     Setting {
         name: "berth.join_filters",
         set: |all, value| unless_auto(value, switch).map(|on| all.planner.join_filters = on),
         show: |all| or_auto(all.planner.join_filters.map(|on| word_for(on, SWITCH))),
     },
+    // Takes small data down the paths of large data; no gain was measured. Off, since those paths only add
+    // work there. Turn it on in tests of answers. See journal/differential-testing.md.
     Setting {
         name: "berth.always_split",
         set: |all, value| {
@@ -83,11 +91,16 @@ const ALL: &[Setting] = &[
         },
         show: |all| word_for(all.planner.always_split, SWITCH),
     },
+    // Lets a test's small tables meet the cache of partials; no gain was measured. Off, since it stores
+    // partials that may never be asked for again. Turn it on in tests of answers. See
+    // journal/cached-partials.md.
     Setting {
         name: "berth.always_cache",
         set: |all, value| switch(value).map(|on| all.always_cache = on),
         show: |all| word_for(all.always_cache, SWITCH),
     },
+    // `random` and `least_loaded` gain nothing: they gave the busiest worker 2.36 and 6.17 times the mean
+    // rows, and `tracked` 1.75 without read replicas. Use them only as baselines. See journal/herding.md.
     Setting {
         name: "berth.replica_choice",
         set: |all, value| parse(value).map(|choice| all.placement.choice = choice),
@@ -103,11 +116,16 @@ const ALL: &[Setting] = &[
         set: |all, value| switch(value).map(|on| all.placement.uses_speed_factors = on),
         show: |all| word_for(all.placement.uses_speed_factors, SWITCH),
     },
+    // On 12 workers a heavy query took 135 ms `widest` and 265 `narrowest`; on 600 they gave 35 and 47
+    // queries a second. Off, since neither suits both. Use them as baselines. See journal/width.md.
     Setting {
         name: "berth.width",
         set: |all, value| parse(value).map(|width| all.placement.width = width),
         show: |all| all.placement.width.to_string(),
     },
+    // `always` lets a test reach splits on small buckets; no gain was measured. Off, since a split that
+    // nothing waits for is only more instances. Use it in tests, and `off` as a baseline. See
+    // journal/skew.md.
     Setting {
         name: "berth.skew_splitting",
         set: |all, value| parse(value).map(|skew_splitting| all.placement.skew_splitting = skew_splitting),
@@ -129,11 +147,16 @@ const ALL: &[Setting] = &[
         },
         show: |all| all.supervisor.wave_bytes.to_string(),
     },
+    // On 60 workers `direct` shuffled 1,280 MB in 518 ms, and `relayed` in 963; on 600, one query took 2.3 to
+    // 5.0 s `direct`, and under 0.3 s over relays. So the default goes by cost. Force one in tests and
+    // benchmarks. See journal/exchanges.md.
     Setting {
         name: "berth.routing",
         set: |all, value| one_of(value, ROUTING).map(|routing| all.supervisor.routing = routing),
         show: |all| word_for(all.supervisor.routing, ROUTING),
     },
+    // `always` lets a test race every attempt with a copy; no gain was measured. Off, since it doubles the
+    // work. Use it in fault tests, and `off` as a baseline. See journal/faults.md and journal/mechanisms.md.
     Setting {
         name: "berth.hedging",
         set: |all, value| {

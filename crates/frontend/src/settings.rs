@@ -10,6 +10,8 @@ use berth_types::{Code, Result};
 
 use crate::users::{Login, Role};
 
+// Guards a session against its own writes, and gains no speed. Off, as in PostgreSQL. Turn it on for a client
+// that should only read; to keep one from writing, use grants. See journal/roles.md.
 pub const READ_ONLY: &str = "default_transaction_read_only";
 pub const ISOLATION: &str = "default_transaction_isolation";
 /// Lasts until its transaction ends.

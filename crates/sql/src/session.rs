@@ -30,6 +30,9 @@ pub static CONFIG: LazyLock<SessionConfig> = LazyLock::new(|| {
     let options = config.options_mut();
     options.sql_parser.dialect = Dialect::PostgreSQL;
     options.sql_parser.parse_float_as_decimal = true;
+    // Would save the sorts of subqueries, which was not measured. Never turn it on: queries rely on that
+    // order, and `drop_unseen_sorts` drops those that none can see. See
+    // journal/bugs/d14_subqueries_order_and_random.md.
     options.sql_parser.enable_subquery_sort_elimination = false;
     options.execution.time_zone = Some(UTC.into());
     // Parallelism comes from instances and drivers.

@@ -93,6 +93,8 @@ pub struct Args {
     /// [default: etcd on the PATH]
     #[arg(long)]
     etcd_binary: Option<PathBuf>,
+    // Lets a firewall cut off a member that shares its host; its cost was not measured. Off, since a member
+    // on its own machine needs no such proxy. `berth up` turns it on by itself. See journal/etcd-members.md.
     /// Reach the other members, which are on this host's loopback and use TLS, from --listen
     #[arg(long, hide = true)]
     relay: bool,

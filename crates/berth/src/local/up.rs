@@ -42,9 +42,13 @@ pub struct Args {
     /// The same for `berth coordinator`, such as replace-after=30s
     #[arg(long, value_name = "KEY=VALUE", value_parser = setting)]
     coordinator_set: Vec<(String, String)>,
+    // Makes workers stand for one-core machines; no gain was measured. Off, since a worker then cannot use
+    // idle cores. Turn it on to measure placement, with a core for each worker. See journal/width.md.
     /// Give each worker of a new cluster one core and one thread
     #[arg(long)]
     pin_workers: bool,
+    // Saves about 5% of the workers' CPU and 9% of the coordinator's. Off, so that tests run what real
+    // machines run. Turn it on only to measure that. See journal/node-tls.md.
     /// Let the nodes of a new cluster talk without TLS, to measure what it costs. Its etcd members then send
     /// from 127.0.0.1, so a firewall cannot part them
     #[arg(long)]

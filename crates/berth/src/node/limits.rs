@@ -37,6 +37,9 @@ pub struct Args {
     /// How long a query waits before it is refused as busy
     #[arg(long, default_value_t = AdmissionLimits::default().wait_max.into())]
     wait_max: Span,
+    // Weights of 4 and 1 got 3.3 to 3.5 to 1 of a busy cluster's answers. Off, since only the operator knows
+    // who should yield. Set it where dashboards or loads must not wait behind analysts. See
+    // journal/bugs/resource_groups_ignore_weights.md.
     /// Shares of a busy cluster, each as NAME:WEIGHT:USER+USER. All other users share one of weight 1
     #[arg(long, value_delimiter = ',', value_parser = resource_group)]
     resource_groups: Vec<ResourceGroup>,
@@ -61,6 +64,9 @@ pub struct Args {
     /// How long UNDROP TABLE can bring a table back. Until then its rows stay on the workers
     #[arg(long, default_value_t = berth_controller::Config::default().keep_dropped.into())]
     keep_dropped: Span,
+    // Keeps a cluster whose disks were all emptied from passing for a new one, which is no gain that could be
+    // measured. Off, since a new cluster could not start with it. `berth up` turns it on by itself. See
+    // journal/etcd-members.md.
     /// The cluster has had workers, so an empty catalog is a lost one. Set it once the first worker has joined
     #[arg(long)]
     established: bool,

@@ -27,6 +27,8 @@ pub struct Args {
     /// Append to this file instead of writing to standard error
     #[arg(long)]
     pub log_file: Option<PathBuf>,
+    // Keeps the audit lines whatever `log` says; its cost was not measured. Off, since the log has them too.
+    // Set it where they must be kept apart, or for longer. See journal/roles.md.
     /// Also append a coordinator's logins, refusals, DDL and grants to this file, whatever --log says
     #[arg(long)]
     audit_file: Option<PathBuf>,

@@ -43,9 +43,13 @@ pub struct Node {
     /// A folder made by `berth credentials`
     #[arg(long)]
     pub credentials: Option<PathBuf>,
+    // Saves about 5% of a worker's CPU and 9% of a coordinator's. Off, since nodes then prove nothing to each
+    // other. Turn it on only to measure that. See journal/node-tls.md.
     /// Talk to other nodes without TLS, though there are credentials
     #[arg(long)]
     pub no_node_tls: bool,
+    // Spares the making of credentials, and gains what `no_node_tls` does. Off, since it leaves the data
+    // open. Turn it on only where nobody else can reach the network. See journal/node-tls.md.
     /// Listen beyond loopback without TLS between nodes. Whoever can connect can read and change all data
     #[arg(long)]
     pub insecure: bool,

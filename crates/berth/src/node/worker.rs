@@ -40,9 +40,14 @@ pub struct Args {
     /// Memory for decoded table data [default: 30% of the machine's]
     #[arg(long, value_parser = settings::bytes)]
     cache: Option<usize>,
+    // Makes a worker stand for a one-core machine; no gain was measured. Off, since it then cannot use idle
+    // cores. Set it where workers share a host and placement is measured. See journal/width.md.
     /// Run on this core alone
     #[arg(long)]
     pin_core: Option<usize>,
+    // With 150 workers on 8 cores, 6 took a commit's p95 from 413 to 213 ms, but a dashboard's from 160 to
+    // 201, so it is off. Set it where workers starve etcd or a coordinator on their host. See
+    // journal/priorities.md.
     /// Yield the cores to other processes on the machine, as nice(1) does
     #[arg(long, value_parser = clap::value_parser!(i32).range(0..20))]
     nice: Option<i32>,

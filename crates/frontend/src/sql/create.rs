@@ -234,6 +234,9 @@ fn option(reader: &mut Reader, spec: &mut TableSpec) -> Result<()> {
         "buckets" => spec.buckets = Some(count()?),
         "replicas" => spec.replicas = Some(count()?),
         "colocate_with" => spec.colocate_with = Some(value),
+        // Lets every worker join the table without an exchange; that gain was not measured by itself. Off,
+        // since each keeps a copy, and all commits compete for one bucket. Turn it on for small tables that
+        // seldom change. See journal/competing-commits.md.
         "replicated" => spec.replicated = boolean(&name, &value)?,
         _ => {
             return Err(Code::InvalidDefinition.error(format!(
