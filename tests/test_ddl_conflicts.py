@@ -337,3 +337,44 @@ def test_the_first_block_after_a_coordinators_start_has_nobody_to_conflict_with(
     with cluster.connect(autocommit=False) as db:
         db.execute("INSERT INTO t VALUES (1)")
     assert cluster.sql("TABLE t") == [(1,)]
+
+
+INDEXED = "A CREATE INDEX i ON t (n); CREATE TABLE other (n INT)"
+TAKE_NAME = [
+    "CREATE TABLE i (n INT)",
+    "CREATE TABLE i AS SELECT 1 AS n",
+    "CREATE OR REPLACE VIEW i AS SELECT 1 AS n",
+    "CREATE MATERIALIZED VIEW i AS SELECT count(*) FROM other",
+    "CREATE INDEX i ON other (n)",
+    "ALTER TABLE other RENAME TO i",
+    "DROP TABLE other; UNDROP TABLE other AS i",
+    "CREATE SCHEMA {s}x; CREATE TABLE {s}x.i (n INT); ALTER TABLE {s}x.i SET SCHEMA {s}",
+    "CREATE SCHEMA {s}x; CREATE TABLE {s}x.m (n INT); CREATE INDEX i ON {s}x.m (n); ALTER TABLE {s}x.m SET SCHEMA {s}",
+]
+NAMESAKES = "A SELECT count(*) FROM pg_class WHERE relname = 'i' AND relnamespace = '{s}'::regnamespace"
+
+
+@pytest.mark.parametrize("take", TAKE_NAME)
+def test_nothing_takes_the_name_of_an_index(scene, take):
+    scene.run(INDEXED)
+    assert scene.error(f"B {take}") == "42P07"
+    scene.run("B CREATE TABLE IF NOT EXISTS i (n INT); TRUNCATE t")
+    assert scene.run(NAMESAKES) == [(1,)]
+    assert scene.run(f"B DROP INDEX i; {take}", NAMESAKES) == [(1,)]
+
+
+@pytest.mark.parametrize("take", TAKE_NAME)
+@pytest.mark.parametrize("first, second", ["AB", "BA"])
+def test_an_index_and_another_cannot_take_one_name_at_once(scene, take, first, second):
+    scene.run("A CREATE TABLE other (n INT)", "A BEGIN; CREATE INDEX i ON t (n)", f"B BEGIN; {take}", f"{first} COMMIT")
+    assert scene.error(f"{second} COMMIT") == "40001"
+    assert scene.run(NAMESAKES) == [(1,)]
+
+
+def test_an_index_that_comes_back_gets_a_free_name(scene, tmp_path):
+    scene.run(INDEXED, "A CREATE INDEX i1 ON t (id)", f"A BACKUP TO '{tmp_path}'")
+    scene.run("A DROP TABLE t; CREATE TABLE i (n INT); UNDROP TABLE t")
+    scene.run(f"A RESTORE TABLE {{s}}.t AS copy FROM '{tmp_path}'")
+    indexes = scene.run("A SELECT tablename, indexname FROM pg_indexes WHERE schemaname = '{s}' AND indexname ~ '^i'")
+    assert sorted(indexes) == [("copy", "i11"), ("copy", "i3"), ("t", "i1"), ("t", "i2")]
+    assert scene.error(f"A RESTORE TABLE {{s}}.t AS i1 FROM '{tmp_path}'") == "42P07"

@@ -58,13 +58,14 @@ pub async fn restore(
     let restored = async {
         let mut manifest = read_manifest(&repository, &backup).await?;
         retype_views_sources(&mut manifest.tables);
+        let present = catalog.latest().await?.as_edited(transaction.edits())?;
         if selection.table.is_none() {
-            let present = catalog.latest().await?.as_edited(transaction.edits())?;
             surroundings(&manifest, &present, &mut report.notices)
                 .into_iter()
                 .for_each(|edit| transaction.edit(edit));
         }
-        let tables = selected(manifest, selection)?;
+        let mut tables = selected(manifest, selection)?;
+        report.notices.extend(present.rename_taken_indexes(tables.iter_mut().map(|it| &mut it.definition)));
         restoration.restore(transaction, tables, &mut report).await
     };
     restored.await.map_err(|error| error.at(format!("cannot restore backup {backup}")))?;

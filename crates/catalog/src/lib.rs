@@ -12,6 +12,7 @@
 //! | `apply`, `ddl`, `schemas`, `views` | the state machine: what each change does, and when it is refused |
 //! | `access`, `grants`, `rights` | roles, owners and grants: what they are, how they change, and what they allow |
 //! | `premises`, `features` | what a commit asks of the version that it follows |
+//! | `names` | the names that tables and indexes share |
 //! | `unchecked` | what must wait while coordinators without premises may commit |
 //! | `recycle_bin` | dropped tables that can be brought back |
 //! | `zones` | what a quorum is, and which buckets cannot do without a zone |
@@ -36,6 +37,7 @@ mod labelled;
 mod labels;
 mod lock_queue;
 mod log;
+mod names;
 mod pins;
 mod premises;
 mod purges;
@@ -64,6 +66,7 @@ pub use eras::is_of_later_era;
 pub use labels::{LABELS_MAX, Label};
 pub use lock_queue::LockWaiter;
 pub use log::CasOutcome;
+pub use names::free_name;
 pub use pins::VersionGuard;
 pub use premises::{Fate, Premise};
 pub use rights::Rights;

@@ -23,6 +23,14 @@ pub enum Premise {
     },
     /// The table has the name that it was last written to by. Whoever renames it to shut its writers out may copy it.
     Named(TableId, String),
+    /// It gives this name to an index, or else to a table. No table but the `rivals` that it saw has an index of that
+    /// name, or the name of that index. The commit itself finds two tables of one name.
+    Name {
+        schema: String,
+        name: String,
+        is_index: bool,
+        rivals: BTreeSet<TableId>,
+    },
     /// The table has this definition, if it is still there.
     Definition(Arc<Table>, Fate),
     /// A view that it defines reads this by its key, directly or not. That key has not come to mean something else.
@@ -124,6 +132,10 @@ impl Premise {
             Premise::Named(table, name) => require(
                 now.visible_table(*table).is_none_or(|now| now.table.name == *name),
                 format_args!("renamed table \"{name}\""),
+            ),
+            Premise::Name { schema, name, is_index, rivals } => require(
+                now.rivals_for(schema, name, *is_index).is_subset(rivals),
+                format_args!("taken the name \"{name}\""),
             ),
             Premise::Definition(table, fate) => match now.visible_table(table.id) {
                 Some(_) => now.check_definition(table),
@@ -246,6 +258,7 @@ impl<'a> Survey<'a> {
             Edit::Publish(id) => {
                 if let Some(draft) = self.find(|seen| seen.table(*id)) {
                     self.place(&draft.table);
+                    self.claim_names(&draft.table, None);
                 }
             }
             Edit::Drop(id) if self.recycled.contains(id) => self.lessen(*id, Fate::Lessened),
@@ -255,6 +268,7 @@ impl<'a> Survey<'a> {
             Edit::Undrop(table) => {
                 self.take_from_bin(table.id);
                 self.place(table);
+                self.claim_names(table, None);
             }
             Edit::Alter { before, after } => {
                 let changes = |differ: fn(&Column, &Column) -> bool| {
@@ -268,6 +282,7 @@ impl<'a> Survey<'a> {
                 self.tables.insert(before.id);
                 self.schemas.insert(before.schema_name().to_owned());
                 self.place(after);
+                self.claim_names(after, Some(before));
             }
             Edit::Schema { name, edit: SchemaEdit::Create { if_not_exists, temporary_of } } => {
                 self.creates_schema |= temporary_of.is_none();
@@ -325,6 +340,19 @@ impl<'a> Survey<'a> {
                 self.premises.push(Premise::Source(source.clone()));
                 keys.extend(source.sources());
             }
+        }
+    }
+
+    /// Its own and those of its indexes, unless it had them `before`.
+    fn claim_names(&mut self, table: &Table, before: Option<&Table>) {
+        let schema = table.schema_name();
+        let before = before.filter(|before| before.schema_name() == schema);
+        let own = before.is_none_or(|it| it.name != table.name).then_some((table.local_name(), false));
+        let indexes =
+            table.indexes.iter().filter(|index| before.is_none_or(|it| !it.indexes.contains(index)));
+        for (name, is_index) in indexes.map(|index| (&*index.name, true)).chain(own) {
+            let rivals = self.seen[0].rivals_for(schema, name, is_index);
+            self.premises.push(Premise::Name { schema: schema.into(), name: name.into(), is_index, rivals });
         }
     }
 

@@ -153,11 +153,8 @@ impl TableSpec {
     fn free_name(&self, snapshot: &Snapshot) -> Result<String> {
         let schema = self.schema.as_deref().unwrap_or(PUBLIC);
         snapshot.check_schema(schema)?;
-        let name = Name::key(schema, &self.name);
-        if snapshot.tables.contains_key(&name) {
-            return Err(Code::DuplicateTable.error(format!("table \"{name}\" already exists")));
-        }
-        Ok(name)
+        snapshot.check_name_is_free(schema, &self.name)?;
+        Ok(Name::key(schema, &self.name))
     }
 
     /// `key` is the bucket key.

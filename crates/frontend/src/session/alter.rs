@@ -87,8 +87,11 @@ impl Session {
             .filter(|name| before.position(name).is_none());
         names.chain((after.name != before.name).then_some(&*after.name)).try_for_each(check_name)?;
         let is_renamed = after.name != before.name || matches!(alterations, [Alteration::Rename(_)]);
-        if is_renamed && snapshot.tables.contains_key(&after.name) {
-            return Err(Code::DuplicateTable.error(format!("table \"{}\" already exists", after.name)));
+        if is_renamed {
+            snapshot.check_name_is_free(after.schema_name(), after.local_name())?;
+        }
+        for index in after.indexes.iter().filter(|_| after.schema != before.schema) {
+            snapshot.check_name_is_free(after.schema_name(), &index.name)?;
         }
         self.check_fit(&before, &after, &snapshot, cancel).await?;
         if after != *before {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use berth_catalog::Snapshot;
+use berth_catalog::free_name;
 use berth_sql::suffix::check_name;
 use berth_types::{Code, Index, Name, Result, Table};
 
@@ -51,21 +51,13 @@ impl Session {
                 .ok_or_else(|| Code::UndefinedColumn.error(format!("column \"{column}\" does not exist")))
         };
         let positions = columns.iter().map(position).collect::<Result<_>>()?;
-        let is_taken = |name: &str| {
-            snapshot.tables.contains_key(&Name::key(before.schema_name(), name))
-                || table_with_index(&snapshot, before.schema_name(), name).is_some()
-        };
+        let check_free = |name: &str| snapshot.check_name_is_free(before.schema_name(), name);
         let name = match name {
-            Some(name) if is_taken(name) => {
-                let taken = Code::DuplicateTable.error(format!("relation \"{name}\" already exists"));
-                return self.skip_if(if_not_exists, taken);
-            }
+            Some(name) if let Err(taken) = check_free(name) => return self.skip_if(if_not_exists, taken),
             Some(name) => check_name(name).map(|()| name.to_owned())?,
             None => {
                 let stem = format!("{}_{}_idx", table.table, columns.join("_"));
-                let mut names =
-                    [stem.clone()].into_iter().chain((1..).map(|number| format!("{stem}{number}")));
-                names.find(|name| !is_taken(name)).expect("only so many names are taken")
+                free_name(&stem, |name| check_free(name).is_err())
             }
         };
         if before.indexes.len() >= INDEXES_OF_A_TABLE_MAX {
@@ -82,7 +74,7 @@ impl Session {
         let snapshot = self.newest().await?;
         let path = self.settings.query.search_path().clone();
         let Some(before) =
-            path.schemas_for(name).find_map(|schema| table_with_index(&snapshot, schema, &name.table))
+            path.schemas_for(name).find_map(|schema| snapshot.tables_with_index(schema, &name.table).next())
         else {
             if path.find(name, &snapshot.tables).is_some() {
                 return Err(Code::WrongObjectType.error(format!("\"{name}\" is not an index")));
@@ -99,9 +91,4 @@ impl Session {
     fn skip_if(&mut self, may_skip: bool, error: berth_types::Error) -> Result<()> {
         may_skip.then(|| self.notices.push(format!("{error}, skipping"))).ok_or(error)
     }
-}
-
-fn table_with_index<'a>(snapshot: &'a Snapshot, schema: &str, name: &str) -> Option<&'a Arc<Table>> {
-    let mut tables = snapshot.tables_of_schema(schema).map(|state| &state.table);
-    tables.find(|table| table.indexes.iter().any(|index| index.name == name))
 }

@@ -20,10 +20,10 @@ impl Session {
             return Err(Code::Unsupported.error("cannot move objects into or out of temporary schemas"));
         }
         snapshot.check_schema(table.schema_name())?;
-        if snapshot.tables.contains_key(&table.name) {
-            return Err(Code::DuplicateTable
-                .error(format!("table \"{}\" already exists: give another name with AS", table.name)));
+        if let Err(taken) = snapshot.check_name_is_free(table.schema_name(), table.local_name()) {
+            return Err(taken.code.error(format!("{taken}: give another name with AS")));
         }
+        self.notices.extend(snapshot.rename_taken_indexes([&mut table]));
         self.writes().edit(Edit::Undrop(Arc::new(table)));
         Ok(done("UNDROP TABLE"))
     }

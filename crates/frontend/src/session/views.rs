@@ -67,9 +67,8 @@ impl Session {
     }
 
     fn is_taken(&mut self, name: &Name, snapshot: &Snapshot) -> Result<bool> {
-        Ok(snapshot
-            .tables
-            .contains_key(&Name::key(&self.schema_for_new(name.schema.as_deref(), snapshot)?, &name.table)))
+        let schema = self.schema_for_new(name.schema.as_deref(), snapshot)?;
+        Ok(snapshot.check_name_is_free(&schema, &name.table).is_err())
     }
 
     async fn create_plain_view(
