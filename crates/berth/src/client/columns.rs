@@ -12,8 +12,6 @@ use berth_sql::values::{column_for, pg_type, type_modifier, type_name};
 use super::sources::{Format, Plain};
 use super::{csv, json_lines, parquet, quote_identifier};
 
-/// A double has this many significant digits at most.
-const DOUBLE_DIGITS: usize = 17;
 const ADVICE: &str = "create the table yourself";
 
 pub struct Columns(Vec<(String, DataType)>);
@@ -253,18 +251,23 @@ impl Kind {
     }
 }
 
-/// One with more digits than a double has counts only if it is a double that was printed at that length.
+/// One with more digits than every double keeps counts only if it is a double that was printed at that length.
 fn is_double(unsigned: &str) -> bool {
     let digits = |text: &str| {
         let mantissa = text.split(['e', 'E']).next().unwrap_or_default();
         mantissa.replace('.', "").trim_matches('0').to_owned()
     };
     unsigned.parse::<f64>().is_ok_and(|number| {
-        let is_as_printed = |written: String| {
-            written.len() <= DOUBLE_DIGITS
-                || written.len() < 100 && digits(&format!("{number:.*e}", written.len() - 1)) == written
+        let is_kept = |length: usize| number.is_normal() && length <= f64::DIGITS as usize;
+        let is_as_printed = |written: String| match written.len() {
+            0 => true,
+            length => {
+                is_kept(length)
+                    || digits(&format!("{number:e}")) == written
+                    || length < 100 && digits(&format!("{number:.*e}", length - 1)) == written
+            }
         };
-        number.is_finite() && (unsigned.len() <= DOUBLE_DIGITS || is_as_printed(digits(unsigned)))
+        number.is_finite() && (is_kept(unsigned.len()) || is_as_printed(digits(unsigned)))
     })
 }
 
@@ -279,6 +282,10 @@ mod tests {
             ("1|9007199254740993", Kind::Long),
             ("0.5|9007199254740993", Kind::Text),
             ("12345678901234567.89", Kind::Text),
+            ("0.0|0.30000000000000004|0.10000000000000001|5e-324", Kind::Double),
+            ("99999999999999.99", Kind::Text),
+            ("9007199254740993.0", Kind::Text),
+            ("1.234e-323", Kind::Text),
             ("+4712345678", Kind::Text),
             ("01.5", Kind::Text),
             ("2024-01-01|2024-01-01 10:00 PM", Kind::Timestamp),
