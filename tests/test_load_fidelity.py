@@ -65,6 +65,7 @@ STORED = {
     "a named zone": (None, {"1.csv": b"a\n2024-01-01 10:00 PST\n"}, ["2024-01-01 18:00:00+00"]),
     "a telephone number": (None, {"1.csv": b"a\n+4712345678\n"}, ["+4712345678"]),
     "more digits than a double has": (None, {"1.csv": b"a\n0.5\n9007199254740993\n"}, ["0.5", "9007199254740993"]),
+    "16 digits that a double lacks": (None, {"1.csv": b"a\n99999999999999.99\n"}, ["99999999999999.99"]),
     "a late postal code": (None, {"1.csv": b"a\n" + b"1\n" * 100_001 + b"0123\n"}, ["0123", "1"]),
     "a key that a line lacks": (
         "a INT DEFAULT 2 + 3, b TEXT",
@@ -136,6 +137,17 @@ def test_a_file_that_would_be_changed_is_refused_with_the_place(load, db, name):
     done = load(columns, files)
     assert done.returncode == 1 and place in done.stderr, done.stderr
     assert ask(db, "SELECT * FROM t") == ([] if columns else "42P01")
+
+
+@pytest.mark.parametrize("header, left", [("a,b", [(1, 2), (2, 1), (3, 4), (4, 3)]), ("b,a", [(1, 2), (3, 4)])])
+def test_deletes_in_parts_go_by_the_order_of_the_key(cluster, db, tmp_path, header, left):
+    db.execute("DROP TABLE IF EXISTS t; CREATE TABLE t (gone INT, a INT, b INT, PRIMARY KEY (b, a))")
+    db.execute("ALTER TABLE t DROP gone; INSERT INTO t VALUES (1, 2), (2, 1), (3, 4), (4, 3)")
+    (tmp_path / "1.csv").write_text(f"{header}\n1,2\n")
+    (tmp_path / "2.csv").write_text("3,4\n")
+    done = berth("load", "--url", cluster.url, "--table", "t", "--mode", "delete", tmp_path, check=False)
+    assert ask(db, "SELECT a, b FROM t ORDER BY a") == left
+    assert ("another order than the primary key" in done.stderr) == (header == "a,b"), done.stderr
 
 
 def test_submit_gives_each_column_a_key_of_its_own(cluster):

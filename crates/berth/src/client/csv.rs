@@ -63,15 +63,25 @@ pub struct Parts {
 }
 
 impl Parts {
-    pub fn add(&mut self, file: &Source, header: &Header, columns: &[String]) -> Result<()> {
+    /// Without a header, a file of deletes begins with their `key`, and any other with the table's first `columns`.
+    pub fn add(
+        &mut self,
+        file: &Source,
+        header: &Header,
+        columns: &[String],
+        key: Option<&[String]>,
+    ) -> Result<()> {
+        let is_in_order =
+            |names: &[String]| key.map_or(columns.starts_with(names), |key| names.starts_with(key));
         match &header.names {
             None if file.bytes > 0 => self.by_position = Some(file.name.clone()),
-            Some(names) if !columns.starts_with(names) => self.in_another_order = Some(file.name.clone()),
+            Some(names) if !is_in_order(names) => self.in_another_order = Some(file.name.clone()),
             _ => {}
         }
         if let (Some(bare), Some(named)) = (&self.by_position, &self.in_another_order) {
+            let order = if key.is_some() { "the primary key" } else { "the table" };
             bail!(
-                "line 1 of {named} has the columns in another order than the table, and {bare} does not name them: give each file a header"
+                "line 1 of {named} has the columns in another order than {order}, and {bare} does not name them: give each file a header"
             );
         }
         Ok(())

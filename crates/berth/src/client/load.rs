@@ -7,7 +7,7 @@ use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
 
 use super::columns::Columns;
 use super::sources::{self, Format, Source};
-use super::{Destination, Refusal, Session, Target, csv, json_lines, parquet, readable};
+use super::{Destination, Refusal, Session, Target, csv, json_lines, parquet, quote_literal, readable};
 
 #[derive(clap::Args)]
 #[group(id = "load")]
@@ -136,7 +136,8 @@ async fn stage(
                     let columns = column_names(session, destination).await?;
                     let header = csv::Header::of(&file.path, &args.csv, &columns)?;
                     input.check_partitions(&columns, header.names.as_ref().unwrap_or(&columns))?;
-                    parts.add(input, &header, &columns)?;
+                    let key = key_of_deletes(session, destination, &columns).await?;
+                    parts.add(input, &header, &columns, key.as_deref())?;
                     csv::copy(session, destination, &file.path, &header, &args.csv, progress).await
                 }
                 Format::JsonLines => {
@@ -157,6 +158,25 @@ async fn column_names(session: &Session, destination: Destination<'_>) -> Result
     let description = session.describe(&format!("SELECT * FROM {}", destination.table)).await?;
     let names = description.columns().iter().map(|column| column.name()).chain(destination.operation);
     Ok(names.map(str::to_owned).collect())
+}
+
+/// The primary key, if the load only deletes. `columns` are the table's.
+async fn key_of_deletes(
+    session: &Session,
+    destination: Destination<'_>,
+    columns: &[String],
+) -> Result<Option<Vec<String>>> {
+    if destination.mode != Some("delete") {
+        return Ok(None);
+    }
+    let table = quote_literal(destination.table);
+    let keys = session
+        .query(&format!("SELECT indkey FROM pg_index WHERE indisprimary AND indrelid = {table}::regclass"))
+        .await?;
+    let numbers = keys.rows.iter().flatten().flatten().flat_map(|key| key.split(' '));
+    let name = |number: &str| columns.get(number.parse::<usize>().ok()?.checked_sub(1)?).cloned();
+    let key = numbers.map(name).collect::<Option<Vec<_>>>().filter(|key| !key.is_empty());
+    key.context("deletes need a table with a primary key").map(Some)
 }
 
 /// Drawn on a terminal only. `rate` is a piece of an indicatif template.
