@@ -58,6 +58,8 @@ few of them. Keys that arrive in order of time, or of themselves, are pruned by 
 
 They delete by value: a tombstone is the whole row, and deletes the oldest row that equals it. A hidden row id would have made that cheaper,
 at the cost of a column in every table that only grows. A position would not do, since replicas merge their tails differently.
+So on full disks a large DELETE finds no room. A tombstone could have only the columns that the `WHERE` reads, in today's format. We left that out, without building it: it would take a row that another
+had inserted meanwhile, unless the table were locked, and it saves nothing if the `WHERE` reads the wide columns. A digest of the row would do, and is a new format.
 
 On 20 million rows of eight columns, a DELETE of 1% took 1.6 CPU seconds with a key and 6.8 without, since each of three replicas then reads every column around each row. A scan of
 the table took 2.0, and a copy 36 ([the run](../docs/performance.md#rows-that-change)).
