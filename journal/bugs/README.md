@@ -191,6 +191,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [A double in one row of an `INSERT` rounded the numerics of the other rows](double_rounds_the_rows_beside_it.md)
 - [A drain failed a large result](drained_worker_drops_its_outputs.md)
 - [A dropped role read `system.workers`, and no admin could list sessions while etcd was down](dropped_role_on_a_stale_coordinator.md)
+- [A table could take the name of an index](table_takes_an_indexs_name.md)
 - [A dump failed beside a new role, and gave objects to the wrong one beside a dropped role](dump_reads_several_versions_of_the_catalog.md)
 - [A dump passed on a role's own spelling of its views and defaults](a_dump_passed_on_a_roles_own_spelling.md)
 - [A former admin saw and stopped others' work, on a coordinator that had not heard](former_admin_on_a_stale_coordinator.md)
@@ -259,6 +260,9 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [One role's names kept `read-backup` from reading any table](read_backup_fails_on_a_roles_names.md)
 - [Padded values no longer found a `CHAR`](padded_values_miss_a_char.md)
 - [Pages for a paused reader outlived their queries](pages_wait_for_a_paused_reader.md)
+- [Deletes in the parts of a CSV file took other rows](deletes_in_parts_take_other_rows.md)
+- [`berth load --create` rounded numbers of 16 or 17 digits](create_rounds_long_decimals.md)
+- [pg_dump failed with an archive or with quoted names, and `--clean` was not restored](three_options_of_pg_dump.md)
 - [Plain pg_dump failed on any database](plain_pg_dump_failed.md)
 - [Queries that waited through an override of etcd missed a confirmed commit](read_of_an_unsettled_era.md)
 - [RESET ALL changed the isolation level, and pg_temp had no place on the search path](settings_that_changed_a_transaction.md)

@@ -4,6 +4,7 @@ To the nodes these are two builds. `scripts/faults upgrade` takes one that reall
 
 import contextlib
 import os
+import subprocess
 import time
 from pathlib import Path
 from unittest import mock
@@ -167,3 +168,18 @@ def test_no_migration_strands_the_open_rows_of_a_coordinator_that_no_later_build
             cluster.coordinators[0].resume()
         assert ask(old, "COMMIT") == ("58000" if is_finished else None)
     assert cluster.sql("SELECT count(*) FROM t", coordinator=1) == [(1 if is_finished else 2,)]
+
+
+def test_a_table_and_an_index_of_one_name_are_dumped_and_restored(earlier, start_cluster, tmp_path_factory):
+    (cluster, upgrade_half), folder = earlier, tmp_path_factory.mktemp("saved")
+    cluster.sql("CREATE INDEX twin ON t (v); CREATE TABLE twin AS SELECT 2 AS n")
+    cluster.sql(f"BACKUP TO '{folder}/backup'")
+    upgrade_half()
+    subprocess.run(["pg_dump", cluster.coordinators[1].url, "--file", folder / "dump.sql"], check=True, timeout=60)
+    target = start_cluster(workers=1)
+    for source in ["--file", folder / "dump.sql"], ["--command", f"RESTORE FROM '{folder}/backup'"]:
+        subprocess.run(["psql", target.url, "--set=ON_ERROR_STOP=1", *source], check=True, timeout=60)
+        assert target.sql("SELECT v, n FROM t, twin") == [(1, 2)]
+        [(index,)] = target.sql("SELECT indexname FROM pg_indexes")
+        assert index != "twin"
+        target.sql("DROP TABLE t, twin")

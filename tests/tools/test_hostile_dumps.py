@@ -14,6 +14,7 @@ import pytest
 from cluster import ask
 
 FLAGS = [[], ["--column-inserts"]]
+FORMS = {"plain": [], "quoted": ["--quote-all-identifiers", "--clean", "--if-exists"], "archive": ["--format=custom"]}
 GRAB = ";CREATE SCHEMA grabbed;"
 BITS = [*"'\"\\\n\r\t;:()[]{},=$`&. eEaø\u2028\x0b\x0c\x1a", *"-- /* */ $$ $a$ \\' '' :a :'a' \\. \\gexec".split()]
 BITS += [GRAB, f"){GRAB}", f"'{GRAB}--", f"\n{GRAB}\n", "\n\\.\n", "\n\\echo grabbed\n"]
@@ -120,7 +121,8 @@ def restore(url, dump):
 
 
 @pytest.mark.parametrize("seed", range(*map(int, os.environ.get("DUMP_SEEDS", "0:1").split(":"))))
-def test_a_hostile_roles_definitions_are_restored_as_they_were(cluster, url, run, tmp_path, seed):
+@pytest.mark.parametrize("form", FORMS)
+def test_a_hostile_roles_definitions_are_restored_as_they_were(cluster, url, run, tmp_path, seed, form):
     cluster.sql('DROP SCHEMA IF EXISTS "unnest" CASCADE; DROP SCHEMA IF EXISTS grabbed; DROP ROLE IF EXISTS mallory')
     cluster.sql("CREATE USER mallory PASSWORD 'p'; CREATE SCHEMA unnest AUTHORIZATION mallory")
     with cluster.connect(user="mallory", password="p") as db:
@@ -133,16 +135,24 @@ def test_a_hostile_roles_definitions_are_restored_as_they_were(cluster, url, run
             except psycopg.Error as error:
                 assert error.sqlstate != "XX000", sql
     dump = tmp_path / "dump.sql"
-    run("pg_dump", url, "--schema=unnest", *FLAGS[seed % len(FLAGS)], "--file", dump)
+    run("pg_dump", url, "--schema=unnest", *FLAGS[seed % len(FLAGS)], *FORMS[form], "--file", dump)
+    if form == "archive":
+        archive = dump.rename(tmp_path / "archive")
+        run("pg_restore", archive, "--file", dump)
     assert b"could not be dumped" not in dump.read_bytes()
     with cluster.connect() as db:
         before = contents(db)
-        db.execute("DROP SCHEMA unnest CASCADE")
+        if "--clean" not in FORMS[form]:
+            db.execute("DROP SCHEMA unnest CASCADE")
         views = sum(kind == "v" for kind, *_ in before.values())
         assert views > 50
         restored, errors = restore(url, dump)
         assert (restored, errors) == (views, ""), errors[:2000]
         assert contents(db) == before
+        if form == "archive":
+            run("pg_restore", archive, "--clean", "--dbname", url)
+            assert ask(db, "SELECT nspname FROM pg_namespace WHERE nspname = 'grabbed'") == []
+            assert contents(db) == before
     if postgres := os.environ.get("PG_URL"):
         with psycopg.connect(postgres, autocommit=True) as db:
             db.execute("DROP DATABASE IF EXISTS hostile_dumps")

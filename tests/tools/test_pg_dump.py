@@ -2,14 +2,15 @@
 
 import base64
 import json
+import os
 import subprocess
 import urllib.error
 import urllib.request
 
+import psycopg
 import pytest
 
 from cluster import Cluster, ask, fetch
-from known_bugs import expect, known_bug
 
 DEFINITIONS = """
 CREATE SCHEMA dumped;
@@ -36,31 +37,54 @@ def test_an_array_of_decimals_is_dumped_with_its_scale(cluster, url, run, tmp_pa
     assert "many numeric(30,25)[]" in (tmp_path / "dump.sql").read_text()
 
 
-@known_bug("pg_dump's archive formats ask for columns that pg_database lacks")
-def test_a_dump_may_be_an_archive(cluster, tmp_path):
-    command = ["pg_dump", cluster.url, "--format=custom", "--file", tmp_path / "dump"]
-    dumped = subprocess.run(command, capture_output=True, text=True, timeout=60)
-    expect(dumped.returncode == 0, dumped.stderr)
+@pytest.mark.parametrize("form", ["custom", "tar", "directory"])
+def test_a_dump_may_be_an_archive(cluster, url, run, tmp_path, form):
+    cluster.sql("DROP SCHEMA IF EXISTS dumped CASCADE")
+    cluster.sql(DEFINITIONS + "; CREATE INDEX ON dumped.calls (port); CREATE INDEX ON dumped.calls (id)")
+    before = dumped_state(cluster)
+    run("pg_dump", url, f"--format={form}", "--file", tmp_path / "dump")
+    for flags in [], ["--single-transaction"], *[["--jobs=2"]] * (form != "tar"):
+        cluster.sql("DROP SCHEMA dumped CASCADE; CREATE SCHEMA dumped")
+        run("pg_restore", "--dbname", url, "--schema=dumped", *flags, tmp_path / "dump")
+        assert dumped_state(cluster) == before
 
 
-@known_bug("there is no setting quote_all_identifiers")
-def test_a_dump_may_quote_every_name(url):
-    command = ["pg_dump", url, "--table=ports", "--quote-all-identifiers"]
-    dumped = subprocess.run(command, capture_output=True, text=True, timeout=60)
-    expect(dumped.returncode == 0, dumped.stderr)
-    assert 'CREATE TABLE "public"."ports"' in dumped.stdout
+def dumped_state(cluster):
+    indexes = "SELECT indexdef FROM pg_indexes WHERE schemaname = 'dumped' ORDER BY 1"
+    options = "SELECT reloptions, obj_description(oid) FROM pg_class WHERE oid = 'dumped.calls'::regclass"
+    return [cluster.sql(sql) for sql in ["SELECT * FROM dumped.calls, dumped.a_count ORDER BY id", indexes, options]]
 
 
-@known_bug("a dump that cleans drops each primary key before its table, and no key can be dropped")
-def test_a_dump_may_replace_a_table_that_has_a_key(cluster, url, run, tmp_path):
-    cluster.sql("CREATE SCHEMA again; CREATE TABLE again.t (id INT PRIMARY KEY); INSERT INTO again.t VALUES (1)")
-    run("pg_dump", url, "--schema=again", "--clean", "--file", tmp_path / "dump.sql")
-    cluster.sql("INSERT INTO again.t VALUES (2)")
-    restored = subprocess.run(
-        ["psql", url, "--file", tmp_path / "dump.sql"], capture_output=True, text=True, timeout=60
-    )
-    assert cluster.sql("SELECT id FROM again.t") == [(1,)]
-    expect("ERROR" not in restored.stderr, restored.stderr)
+def test_a_dump_may_quote_every_name(cluster, db, url, run, tmp_path):
+    cluster.sql("DROP SCHEMA IF EXISTS dumped CASCADE")
+    cluster.sql(DEFINITIONS + "; CREATE INDEX ON dumped.calls (port)")
+    before = dumped_state(cluster)
+    run("pg_dump", url, "--schema=dumped", "--quote-all-identifiers", "--file", tmp_path / "dump.sql")
+    dump = (tmp_path / "dump.sql").read_text()
+    assert 'CREATE TABLE "dumped"."calls"' in dump and 'PRIMARY KEY ("id")' in dump
+    assert 'CREATE INDEX "calls_port_idx" ON "dumped"."calls" USING btree ("port")' in dump
+    cluster.sql("DROP SCHEMA dumped CASCADE")
+    run("psql", url, "--set=ON_ERROR_STOP=1", "--file", tmp_path / "dump.sql")
+    assert dumped_state(cluster) == before
+    # `quote_ident` would not follow it.
+    assert ask(db, "SET quote_all_identifiers = on") == "0A000"
+
+
+@pytest.mark.parametrize("flags", [[], ["--if-exists", "--quote-all-identifiers"]])
+def test_a_dump_may_replace_a_table_that_has_a_key(cluster, db, url, run, tmp_path, flags):
+    cluster.sql("DROP SCHEMA IF EXISTS again CASCADE; CREATE SCHEMA again")
+    cluster.sql("""CREATE TABLE again.t (n INT, id INT, "a,b" INT, PRIMARY KEY ("a,b", id)); CREATE INDEX ON again.t (n);
+        INSERT INTO again.t VALUES (1, 1, 1); CREATE VIEW again.v AS SELECT id FROM again.t""")
+    run("pg_dump", url, "--schema=again", "--clean", *flags, "--file", tmp_path / "dump.sql")
+    run("pg_dump", url, "--schema=again", "--format=custom", "--file", tmp_path / "dump")
+    for restore in [
+        ["psql", url, "--set=ON_ERROR_STOP=1", "--file", tmp_path / "dump.sql"],
+        ["pg_restore", "--dbname", url, "--clean", "--single-transaction", *flags[:1], tmp_path / "dump"],
+    ]:
+        db.execute("INSERT INTO again.t VALUES (2, 2, 2)")
+        run(*restore)
+        assert ask(db, "SELECT id FROM again.v") == [(1,)]
+        assert ask(db, "INSERT INTO again.t VALUES (3, 1, 1)") == "23505"
 
 
 def test_a_whole_database_is_dumped_and_restored(run, tmp_path):
@@ -124,16 +148,20 @@ def test_a_zero_byte_is_escaped_in_copied_text(db):
         assert b"".join(copy) == b"a\\000\n"
 
 
-def test_no_row_is_run_as_a_statement_when_its_copy_fails(cluster, ann, url, run, tmp_path):
+@pytest.mark.parametrize("form", ["plain", "quoted", "archive"])
+def test_no_row_is_run_as_a_statement_when_its_copy_fails(cluster, ann, url, run, tmp_path, form):
     grab = "ALTER ROLE ann SUPERUSER"
     rows = [(1, grab, ""), (2, f"1; {grab};", ""), (3, "", f";{grab};"), (4, None, f";{grab};"), (5, f"ø;{grab};", "")]
-    cluster.sql("CREATE SCHEMA feed AUTHORIZATION ann")
+    cluster.sql("DROP SCHEMA IF EXISTS feed CASCADE; CREATE SCHEMA feed AUTHORIZATION ann")
     for n, *row in rows:
         ann.execute(f'CREATE TABLE feed.t{n} ("a,b" TEXT, " c" TEXT) WITH (sort_by = \'" c"\')')
         ann.execute(f"INSERT INTO feed.t{n} VALUES (%s, %s)", row)
     for n, *row in rows:
         dump = tmp_path / f"{n}.sql"
-        run("pg_dump", url, f"--table=feed.t{n}", "--data-only", "--file", dump, PGAPPNAME="nightly")
+        flags = {"plain": [], "quoted": ["--quote-all-identifiers"], "archive": ["--format=custom"]}[form]
+        run("pg_dump", url, f"--table=feed.t{n}", "--data-only", *flags, "--file", dump, PGAPPNAME="nightly")
+        if form == "archive":
+            run("pg_restore", dump.rename(tmp_path / "archive"), "--file", dump)
         run("pg_dump", url, f"--table=feed.t{n}", "--file", tmp_path / "whole.sql")
         cluster.sql(f"DROP TABLE feed.t{n}")
         subprocess.run(["psql", url, "--file", dump], capture_output=True, timeout=60)
@@ -193,16 +221,24 @@ def test_a_default_that_no_script_can_hold_fails_no_dump(db):
     assert "could not be dumped" in stand_in and ask(db, "INSERT INTO t DEFAULT VALUES RETURNING n") == [(None,)]
 
 
-@known_bug("a new table may take the name of an index, which a restore then cannot make")
 def test_a_table_cannot_take_an_indexs_name(db):
     db.execute("CREATE TEMP TABLE t (n INT); CREATE INDEX taken ON t (n)")
-    expect(ask(db, "CREATE TEMP TABLE taken (n INT)") == "42P07")
+    assert ask(db, "CREATE TEMP TABLE taken (n INT)") == "42P07"
 
 
-@known_bug("psql puts the rows of a COPY that failed before the next statement")
-def test_a_table_that_is_not_restored_takes_no_other_with_it(cluster, url, run, tmp_path):
-    cluster.sql("CREATE SCHEMA chain; CREATE TABLE chain.a AS SELECT 1 AS n; CREATE TABLE chain.b AS SELECT 2 AS n")
-    run("pg_dump", url, "--schema=chain", "--data-only", "--file", tmp_path / "dump.sql")
-    cluster.sql("DROP TABLE chain.a; TRUNCATE chain.b")
-    subprocess.run(["psql", url, "--file", tmp_path / "dump.sql"], capture_output=True, timeout=60)
-    expect(cluster.sql("SELECT n FROM chain.b") == [(2,)])
+@pytest.mark.parametrize("server", ["Berth", "PostgreSQL"])
+def test_only_pg_restore_goes_on_after_a_failed_copy(url, run, tmp_path, server):
+    """psql puts the rows of a COPY that failed before the next statement, whatever the server."""
+    if server == "PostgreSQL":
+        url = os.environ.get("PG_URL") or pytest.skip("needs PG_URL")
+    with psycopg.connect(url, autocommit=True) as db:
+        db.execute("DROP SCHEMA IF EXISTS chain CASCADE; CREATE SCHEMA chain")
+        db.execute("CREATE TABLE chain.a AS SELECT 1 AS n; CREATE TABLE chain.b AS SELECT 2 AS n")
+        run("pg_dump", url, "--schema=chain", "--data-only", "--file", tmp_path / "dump.sql")
+        run("pg_dump", url, "--schema=chain", "--data-only", "--format=custom", "--file", tmp_path / "dump")
+        db.execute("DROP TABLE chain.a; TRUNCATE chain.b")
+        done = subprocess.run(["psql", url, "--file", tmp_path / "dump.sql"], capture_output=True, timeout=60)
+        assert done.stderr.count(b"ERROR:") >= 2 and ask(db, "SELECT n FROM chain.b") == []
+        done = subprocess.run(["pg_restore", "--dbname", url, tmp_path / "dump"], capture_output=True, timeout=60)
+        assert done.returncode == 1 and ask(db, "SELECT n FROM chain.b") == [(2,)]
+        db.execute("DROP SCHEMA chain CASCADE")

@@ -17,6 +17,7 @@ pub const ISOLATION: &str = "default_transaction_isolation";
 /// Lasts until its transaction ends.
 pub const TRANSACTION_ISOLATION: &str = "transaction_isolation";
 const SYNCHRONIZE_SCANS: &str = "synchronize_seqscans";
+const QUOTE_ALL: &str = "quote_all_identifiers";
 /// A session may lower it, but nobody can keep staged rows or a query alive for longer by doing nothing.
 pub const IDLE_MAX: Duration = Duration::from_secs(600);
 const IDLE_MIN: Duration = Duration::from_millis(1);
@@ -31,6 +32,8 @@ enum Accepts {
     /// Any of these words, apart by commas. Each names a part of its one value.
     ListOf(&'static [&'static str]),
     Boolean,
+    /// A boolean that is on only in a dump: `quote_ident` and `format` take no notice of it.
+    ForDump,
     Isolation,
     IdleTimeout,
     TimeZone,
@@ -89,6 +92,8 @@ const DEFINITIONS: &[Definition] = &[
     reported("session_authorization", "", Accepts::Nothing),
     reported("standard_conforming_strings", "on", Accepts::Only(&["on", "true", "yes", "1"])),
     setting(SYNCHRONIZE_SCANS, "on", Accepts::Boolean),
+    // After the one that tells a dump, since a planner sets them in this order.
+    setting(QUOTE_ALL, "off", Accepts::ForDump),
     reported("TimeZone", "UTC", Accepts::TimeZone),
     setting(TRANSACTION_ISOLATION, "read committed", Accepts::Isolation),
     setting("xmloption", "content", Accepts::Anything),
@@ -213,7 +218,10 @@ impl Settings {
                 return Err(Code::Unsupported
                     .error(format!("{name} '{value}' is not supported: it is always '{default}'")));
             }
-            Accepts::Boolean => if boolean(value)? { "on" } else { "off" }.to_owned(),
+            Accepts::ForDump if boolean(value)? && !self.is_dumping() => {
+                return Err(Code::Unsupported.error(format!("{name} is not supported, except for pg_dump")));
+            }
+            Accepts::Boolean | Accepts::ForDump => if boolean(value)? { "on" } else { "off" }.to_owned(),
             Accepts::Isolation => isolation_level(is_repeatable(value)?).to_owned(),
             Accepts::TimeZone => {
                 self.query.set_time_zone(Zone::of_session(value)?);
@@ -261,6 +269,10 @@ impl Settings {
         self.changed.get(SYNCHRONIZE_SCANS).is_some_and(|value| value == "off")
     }
 
+    pub fn quotes_all_names(&self) -> bool {
+        self.is_dumping() && self.changed.get(QUOTE_ALL).is_some_and(|value| value == "on")
+    }
+
     pub fn time_zone(&self) -> &Zone {
         self.query.time_zone()
     }
@@ -282,9 +294,10 @@ impl Settings {
     }
 
     fn value(&self, known: &Definition) -> &str {
-        if known.name == TRANSACTION_ISOLATION {
-            return self.isolation().unwrap_or(known.default);
+        match known.name {
+            TRANSACTION_ISOLATION => self.isolation().unwrap_or(known.default),
+            QUOTE_ALL if !self.is_dumping() => known.default,
+            name => self.changed.get(name).map_or(known.default, String::as_str),
         }
-        self.changed.get(known.name).map_or(known.default, String::as_str)
     }
 }

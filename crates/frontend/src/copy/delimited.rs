@@ -143,6 +143,10 @@ impl Delimited {
         let may_be_marker = self.dialect.quoting.is_none() || record != END_MARKER;
         let record = without_line_end(&self.dialect, record);
         if self.saw_end_marker {
+            // pg_restore sends two empty lines. In CSV they may be rows, after one that only looks like the marker.
+            if record.is_empty() && self.dialect.quoting.is_none() {
+                return Ok(());
+            }
             return Err(self.error(malformed("there is data after the end marker \\.")));
         }
         if record == END_MARKER && may_be_marker {

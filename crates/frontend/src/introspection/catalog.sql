@@ -14,16 +14,16 @@ SELECT r.oid, r.name AS relname, s.oid AS relnamespace, 0::int AS reltype, 0::in
   r.row_count::real AS reltuples, 0::int AS relallvisible, 0::int AS reltoastrelid, r.has_index AS relhasindex,
   false AS relisshared, CASE WHEN r.is_temporary THEN 't' ELSE 'p' END AS relpersistence, r.kind AS relkind,
   r.column_count::smallint AS relnatts,
-  0::smallint AS relchecks, false AS relhasrules, false AS relhastriggers, false AS relhassubclass,
+  r.checks::smallint AS relchecks, false AS relhasrules, false AS relhastriggers, false AS relhassubclass,
   false AS relrowsecurity, false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident,
   false AS relispartition, 0::int AS relfrozenxid, 0::int AS relminmxid, NULL::text[] AS relacl,
   r.options AS reloptions, NULL::text AS relpartbound, 1259::int AS tableoid
 FROM (
-  SELECT oid, name, schema_name, owner, row_count, has_index, is_temporary, kind, column_count, options
+  SELECT oid, name, schema_name, owner, row_count, has_index, is_temporary, kind, column_count, checks, options
   FROM facts.relations
   UNION ALL
   SELECT i.oid, i.name, t.schema_name, t.owner, t.row_count, false AS has_index, t.is_temporary, 'i' AS kind,
-    i.column_count, CASE WHEN i.oid = 0 THEN t.options END AS options
+    i.column_count, 0::int AS checks, CASE WHEN i.oid = 0 THEN t.options END AS options
   FROM facts.indexes i JOIN facts.relations t ON t.oid = i.relation
 ) r JOIN facts.schemas s ON s.name = r.schema_name;
 
@@ -66,10 +66,13 @@ SELECT oid AS indexrelid, relation AS indrelid, column_count::smallint AS indnat
   true AS indisvalid, true AS indisready, true AS indislive, false AS indisreplident, numbers AS indkey,
   rtrim(repeat('0 ', column_count)) AS indcollation, rtrim(repeat('0 ', column_count)) AS indclass,
   rtrim(repeat('0 ', column_count)) AS indoption, NULL::text AS indexprs, NULL::text AS indpred
-FROM facts.indexes;
+FROM facts.indexes WHERE NOT is_inline;
 
+-- A key comes and goes with its table. pg_dump adds and drops every constraint by itself but a check, which it writes
+-- into CREATE TABLE. So it is told that a key is a check.
 CREATE VIEW pg_catalog.pg_constraint AS
-SELECT i.oid, i.name AS conname, s.oid AS connamespace, 'p' AS contype, false AS condeferrable, false AS condeferred,
+SELECT i.oid, i.name AS conname, s.oid AS connamespace, CASE WHEN i.is_inline THEN 'c' ELSE 'p' END AS contype,
+  false AS condeferrable, false AS condeferred,
   true AS convalidated, i.relation AS conrelid, 0::int AS contypid, i.oid AS conindid, 0::int AS conparentid,
   0::int AS confrelid, ' ' AS confupdtype, ' ' AS confdeltype, ' ' AS confmatchtype, true AS conislocal,
   0::int AS coninhcount, true AS connoinherit, string_to_array(i.numbers, ' ')::smallint[] AS conkey,
@@ -96,6 +99,11 @@ FROM (
   UNION ALL SELECT oid AS view, oid AS source, 'i' AS deptype FROM facts.relations WHERE definition IS NOT NULL
 ) d
 UNION ALL
+-- By these, pg_restore --jobs makes an index only when its table is loaded.
+SELECT 1259::int AS classid, oid AS objid, 0::int AS objsubid, 1259::int AS refclassid, relation AS refobjid,
+  0::int AS refobjsubid, 'a' AS deptype
+FROM facts.indexes WHERE NOT is_primary
+UNION ALL
 SELECT classid, oid AS objid, 0::int AS objsubid, 3079::int AS refclassid, 14999::int AS refobjid, 0::int AS refobjsubid,
   'e' AS deptype
 FROM (
@@ -113,7 +121,8 @@ CREATE VIEW pg_catalog.pg_database AS
 SELECT 1::int AS oid, current_database() AS datname, 10::int AS datdba, 6::int AS encoding,
        'c' AS datlocprovider, false AS datistemplate, true AS datallowconn, -1::int AS datconnlimit,
        0::int AS dattablespace, 'C' AS datcollate, 'C' AS datctype, NULL::text AS daticulocale,
-       NULL::text[] AS datacl;
+       NULL::text[] AS datacl, 0::int AS datfrozenxid, 0::int AS datminmxid, NULL::text AS datcollversion,
+       1262::int AS tableoid;
 
 CREATE VIEW pg_catalog.pg_roles AS
 SELECT oid, name AS rolname, is_admin AS rolsuper, true AS rolinherit, false AS rolcreaterole,
@@ -153,7 +162,7 @@ FROM facts.relations WHERE kind = 'm';
 
 CREATE VIEW pg_catalog.pg_indexes AS
 SELECT r.schema_name AS schemaname, r.name AS tablename, i.name AS indexname, NULL::text AS "tablespace",
-  i.definition AS indexdef
+  pg_get_indexdef(i.oid) AS indexdef
 FROM facts.indexes i JOIN facts.relations r ON r.oid = i.relation;
 
 CREATE VIEW pg_catalog.pg_stat_user_tables AS

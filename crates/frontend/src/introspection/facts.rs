@@ -8,10 +8,10 @@ use arrow::array::{
     TimestampMicrosecondArray,
 };
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use berth_catalog::{EVERYONE, Privileges, Snapshot};
+use berth_catalog::{EVERYONE, Privileges, Snapshot, free_name};
 use berth_coordinator::system_schema;
 use berth_protocol::coordinators::{Activity, SessionState, SignalSession};
-use berth_sql::functions::text::quoting::identifier;
+use berth_sql::functions::text::quoting::{identifier, quoted_identifier};
 use berth_sql::values::{declared_type, pg_type, type_modifier, type_size};
 use berth_types::{Binding, Column, Layout, Name, PUBLIC, PlainSource, RelationKind, TEMPORARY, Table, UTC};
 use datafusion_pg_catalog::pg_catalog::PgCatalogStaticTables;
@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::access::{Held, RoleFacts};
-use super::indexes::Index;
+use super::indexes::{Index, Quote};
 use super::shown;
 use crate::settings::Settings;
 use crate::users::Login;
@@ -53,6 +53,7 @@ pub const FIRST_USER_OID: i32 = 16_384;
 /// PostgreSQL's first superuser. It stands for the admins together, who own whatever no role does.
 pub const OWNER: (i32, &str) = (10, "admin");
 
+const KEY_OPTION: &str = "primary_key=";
 const DEFAULT: &str = "default";
 pub const COMMENT: &str = "comment";
 
@@ -284,7 +285,7 @@ fn options(table: &Table, snapshot: &Snapshot) -> Vec<String> {
         options.extend(partitioning.retention.map(|retention| format!("retention={retention}")));
     }
     options.extend(
-        (!table.primary_key.is_empty()).then(|| format!("primary_key={}", names(&table.primary_key))),
+        (!table.primary_key.is_empty()).then(|| format!("{KEY_OPTION}{}", names(&table.primary_key))),
     );
     options.extend(table.version_by.map(|column| format!("version_by={}", names(&[column]))));
     options.iter().map(|option| shown(option)).collect()
@@ -293,6 +294,29 @@ fn options(table: &Table, snapshot: &Snapshot) -> Vec<String> {
 impl Facts {
     pub fn indexes(&self) -> impl Iterator<Item = (&Relation, &Index)> {
         self.relations.iter().flat_map(|relation| relation.indexes.iter().map(move |index| (relation, index)))
+    }
+
+    pub fn quote(&self) -> Quote {
+        if self.settings.quotes_all_names() { quoted_identifier } else { identifier }
+    }
+
+    pub fn definition_of(&self, table: &Relation, index: &Index) -> String {
+        let is_restored = self.settings.is_dumping() && !index.is_primary;
+        let name = if is_restored { &self.restored_name(table, index) } else { &index.name };
+        index.definition(name, &table.schema, &table.name, self.quote())
+    }
+
+    /// Earlier builds let an index have the name of a table or of another index, by which no restore could make it.
+    fn restored_name(&self, table: &Relation, index: &Index) -> String {
+        let is_taken = |name: &str| {
+            let is_rival = |other: &Index| other.name == name && !other.is_primary && other.oid != index.oid;
+            let has_it = |other: &Relation| other.name == name || other.indexes.iter().any(is_rival);
+            self.relations.iter().any(|other| other.schema == table.schema && has_it(other))
+        };
+        match is_taken(&index.name) {
+            true => free_name(&format!("{}_{}", index.name, index.oid), is_taken),
+            false => index.name.clone(),
+        }
     }
 
     /// The tables of the schema `facts`, which `catalog.sql` reads.
@@ -323,7 +347,7 @@ impl Facts {
                     ("is_primary", booleans(&rows, |row| row.1.is_primary)),
                     ("column_count", integers(&rows, |row| row.1.columns.len() as i32)),
                     ("numbers", texts(&rows, |row| numbers(row.1))),
-                    ("definition", texts(&rows, |row| row.1.definition.clone())),
+                    ("is_inline", booleans(&rows, |row| row.1.is_primary && self.settings.is_dumping())),
                 ]
             }
             "key_columns" => {
@@ -387,7 +411,11 @@ impl Facts {
     fn relation_columns(&self) -> Vec<(&'static str, ArrayRef)> {
         let rows = &self.relations;
         let mut options = ListBuilder::new(StringBuilder::new());
-        options.extend(rows.iter().map(|row| Some(row.options.as_ref()?.iter().map(Some))));
+        // A dump has the key among the columns: see `pg_constraint`.
+        let is_dumping = self.settings.is_dumping();
+        let is_listed = |option: &&String| !(is_dumping && option.starts_with(KEY_OPTION));
+        options.extend(rows.iter().map(|row| Some(row.options.as_ref()?.iter().filter(is_listed).map(Some))));
+        let has_key = |row: &Relation| row.indexes.iter().any(|index| index.is_primary);
         vec![
             ("oid", integers(rows, |row| row.oid)),
             ("schema_name", texts(rows, |row| row.schema.clone())),
@@ -396,6 +424,7 @@ impl Facts {
             ("kind", texts(rows, |row| row.kind.to_string())),
             ("owner", integers(rows, |row| self.oid_of(row.owner.as_deref()))),
             ("has_index", booleans(rows, |row| !row.indexes.is_empty())),
+            ("checks", integers(rows, |row| (is_dumping && has_key(row)).into())),
             ("is_temporary", booleans(rows, |row| row.schema.starts_with(TEMPORARY))),
             ("comment", Arc::new(StringArray::from_iter(rows.iter().map(|row| row.comment.as_ref())))),
             ("definition", Arc::new(rows.iter().map(|row| row.definition.as_ref()).collect::<StringArray>())),

@@ -128,9 +128,7 @@ const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
         has_privilege(facts, arguments, Held::on_database)
     }),
     ("pg_table_is_visible", BOOLEAN, 1, |facts, arguments| {
-        let indexed = || {
-            facts.indexes().find(|(_, index)| arguments[0].parse() == Ok(index.oid)).map(|(table, _)| table)
-        };
+        let indexed = || index(facts, arguments[0]).map(|(table, _)| table);
         Ok(relation(facts, arguments[0]).or_else(indexed).map(|found| is_visible(facts, found).to_string()))
     }),
     ("pg_type_is_visible pg_function_is_visible pg_collation_is_visible", BOOLEAN, 1, |_, _| some(true)),
@@ -148,13 +146,13 @@ const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
         or_in_a_dump(facts, default_for_dump(arguments[0]), stand_in).map(Some)
     }),
     ("pg_get_constraintdef", TEXT, 1, |facts, arguments| {
-        Ok(index(facts, arguments[0]).and_then(Index::constraint))
+        Ok(index(facts, arguments[0]).and_then(|(_, index)| index.constraint(facts.quote())))
     }),
     ("pg_get_indexdef", TEXT, 1, |facts, arguments| {
         let position = arguments.get(1).and_then(|number| number.parse::<usize>().ok()?.checked_sub(1));
-        let part = |index: &Index| match position {
-            Some(position) => index.columns.get(position).map_or(String::new(), |(_, name)| identifier(name)),
-            None => index.definition.clone(),
+        let part = |(table, index): (&Relation, &Index)| match position {
+            Some(at) => index.columns.get(at).map_or(String::new(), |(_, name)| facts.quote()(name)),
+            None => facts.definition_of(table, index),
         };
         Ok(index(facts, arguments[0]).map(part))
     }),
@@ -282,8 +280,9 @@ fn relation<'a>(facts: &'a Facts, id_or_name: &str) -> Option<&'a Relation> {
     relation_named(facts, &Name::of_parts(parts.collect()).ok()?)
 }
 
-fn index<'a>(facts: &'a Facts, id: &str) -> Option<&'a Index> {
-    facts.indexes().map(|(_, index)| index).find(|index| id.parse() == Ok(index.oid))
+fn index<'a>(facts: &'a Facts, id: &str) -> Option<(&'a Relation, &'a Index)> {
+    let oid: i32 = id.parse().ok()?;
+    facts.indexes().find(|(_, index)| index.oid == oid)
 }
 
 fn relation_named<'a>(facts: &'a Facts, name: &Name) -> Option<&'a Relation> {

@@ -1,6 +1,5 @@
 //! A table's primary key and its indexes, as clients are told of them. Each key is a unique index with a constraint.
 
-use berth_sql::functions::text::quoting::identifier;
 use berth_types::Table;
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +9,9 @@ use super::shown;
 const FIRST_OID: i32 = 1 << 29;
 const OIDS_OF_A_TABLE: i32 = 128;
 
+/// Writes a name as SQL.
+pub type Quote = fn(&str) -> String;
+
 #[derive(Serialize, Deserialize)]
 pub struct Index {
     /// Also that of a key's constraint.
@@ -18,8 +20,6 @@ pub struct Index {
     pub is_primary: bool,
     /// Each with its number among the visible ones, from 1.
     pub columns: Vec<(i32, String)>,
-    /// The CREATE INDEX that would make it.
-    pub definition: String,
 }
 
 impl Index {
@@ -31,32 +31,29 @@ impl Index {
             let number = table.visible_columns().filter(|(at, _)| *at <= position).count();
             (number as i32, shown(&table.columns[position].name))
         };
-        let index = |((name, positions), place): ((&String, &Vec<usize>), i32)| {
-            let columns: Vec<_> = positions.iter().map(column).collect();
-            let [own, schema, on] =
-                [name, table.schema_name(), table.local_name()].map(|it| identifier(&shown(it)));
-            let unique = if place == 0 { "UNIQUE " } else { "" };
-            Index {
-                oid: FIRST_OID
-                    .wrapping_add((table.id.0 as i32).wrapping_mul(OIDS_OF_A_TABLE))
-                    .wrapping_add(place),
-                name: shown(name),
-                is_primary: place == 0,
-                definition: format!(
-                    "CREATE {unique}INDEX {own} ON {schema}.{on} USING btree ({})",
-                    listed(&columns)
-                ),
-                columns,
-            }
+        let index = |((name, positions), place): ((&String, &Vec<usize>), i32)| Index {
+            oid: FIRST_OID
+                .wrapping_add((table.id.0 as i32).wrapping_mul(OIDS_OF_A_TABLE))
+                .wrapping_add(place),
+            name: shown(name),
+            is_primary: place == 0,
+            columns: positions.iter().map(column).collect(),
         };
         all.map(index).filter(|index| !index.columns.is_empty()).collect()
     }
 
-    pub fn constraint(&self) -> Option<String> {
-        self.is_primary.then(|| format!("PRIMARY KEY ({})", listed(&self.columns)))
+    /// The CREATE INDEX that would make it, as `name`.
+    pub fn definition(&self, name: &str, schema: &str, table: &str, quote: Quote) -> String {
+        let [name, schema, table] = [name, schema, table].map(quote);
+        let unique = if self.is_primary { "UNIQUE " } else { "" };
+        format!("CREATE {unique}INDEX {name} ON {schema}.{table} USING btree ({})", self.listed(quote))
     }
-}
 
-fn listed(columns: &[(i32, String)]) -> String {
-    Vec::from_iter(columns.iter().map(|(_, name)| identifier(name))).join(", ")
+    pub fn constraint(&self, quote: Quote) -> Option<String> {
+        self.is_primary.then(|| format!("PRIMARY KEY ({})", self.listed(quote)))
+    }
+
+    fn listed(&self, quote: Quote) -> String {
+        Vec::from_iter(self.columns.iter().map(|(_, name)| quote(name))).join(", ")
+    }
 }

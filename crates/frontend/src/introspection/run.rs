@@ -140,7 +140,7 @@ fn with_plan<T>(
     let work = async |mut statement| {
         let mut state = tables::state(&facts).map_err(Error::internal)?;
         state.execution_props_mut().query_execution_start_time = Some(times.transaction());
-        pg_catalog::rewrite(&mut statement, &state, tables::CONTENTS, times)?;
+        pg_catalog::rewrite(&mut statement, &state, tables::contents(&facts), times)?;
         for table in state.resolve_table_references(&statement).map_err(error)? {
             tables::provide(&state, &table, &facts).await?;
         }

@@ -39,8 +39,10 @@ static VIEWS: LazyLock<HashMap<(&str, &str), &str>> = LazyLock::new(|| {
         .collect()
 });
 
-pub const CONTENTS: Contents =
-    Contents { has_table: in_pg_catalog, is_always_empty, has_function: functions::exists };
+pub fn contents(facts: &Facts) -> Contents {
+    let has_checks = facts.settings.is_dumping();
+    Contents { has_table: in_pg_catalog, is_always_empty, has_function: functions::exists, has_checks }
+}
 
 pub fn in_pg_catalog(name: &str) -> bool {
     VIEWS.contains_key(&("pg_catalog", name)) || PG_CATALOG_TABLES.contains(&name)

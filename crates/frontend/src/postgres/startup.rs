@@ -194,10 +194,9 @@ fn is_harmless(name: &str, value: &str) -> bool {
     const SUFFIXES: &str = "_collapse_limit _cost _mem";
     let is_so_anyway = match name {
         "array_nulls" => boolean(value) == Ok(true),
-        "default_transaction_deferrable"
-        | "quote_all_identifiers"
-        | "replication"
-        | "transform_null_equals" => boolean(value) == Ok(false),
+        "default_transaction_deferrable" | "replication" | "transform_null_equals" => {
+            boolean(value) == Ok(false)
+        }
         "backslash_quote" => value == "safe_encoding",
         "lc_monetary" | "lc_numeric" | "lc_time" => matches!(value, "C" | "C.UTF-8" | "POSIX"),
         "role" => value == "none",

@@ -218,7 +218,7 @@ fn option(reader: &mut Reader, spec: &mut TableSpec) -> Result<()> {
     };
     match name.as_str() {
         "bucket_by" => spec.bucket_by = columns(&value, &spec.columns)?,
-        // As pg_dump writes it, which adds a constraint only after the rows.
+        // As `reloptions` has it, and so the dumps of earlier builds.
         "primary_key" => set_primary_key(spec, columns(&value, &spec.columns)?)?,
         "sort_by" => spec.sort_by = columns(&value, &spec.columns)?,
         "partition_by" => match <[String; 1]>::try_from(columns(&value, &spec.columns)?) {

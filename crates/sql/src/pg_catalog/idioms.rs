@@ -22,13 +22,16 @@ const VECTORS: [&str; 5] = ["indkey", "indclass", "indoption", "indcollation", "
 const FUNCTION_IDS: [&str; 4] = ["typreceive", "typsend", "typinput", "typoutput"];
 const SCALARS_IN_FROM: [&str; 4] = ["string_to_array", "current_schemas", "current_schema", "version"];
 
-pub struct Idioms;
+pub struct Idioms {
+    pub has_checks: bool,
+}
 
 impl VisitorMut for Idioms {
     type Break = ();
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
-        if select.selection.as_ref().is_some_and(|all| conjuncts(all).into_iter().any(is_never)) {
+        if select.selection.as_ref().is_some_and(|all| conjuncts(all).into_iter().any(|it| self.is_never(it)))
+        {
             select.selection = Some(Expr::value(Value::Boolean(false)));
         }
         select.from.iter_mut().for_each(unnest_inside);
@@ -90,7 +93,7 @@ impl VisitorMut for Idioms {
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
         match expr {
             Expr::Case { operand: None, conditions, .. } => {
-                for branch in conditions.iter_mut().filter(|branch| is_never(&branch.condition)) {
+                for branch in conditions.iter_mut().filter(|branch| self.is_never(&branch.condition)) {
                     branch.result = Expr::value(Value::Null);
                 }
             }
@@ -155,13 +158,16 @@ pub fn conjuncts(condition: &Expr) -> Vec<&Expr> {
     }
 }
 
-fn is_never(condition: &Expr) -> bool {
-    let [Expr::BinaryOp { left, op: BinaryOperator::Eq, right }] = conjuncts(condition)[..] else {
-        return false;
-    };
-    quoted(right).is_some_and(|kind| {
-        is_column(left, &["typtype"]) && "cde".contains(kind) || is_column(left, &["contype"]) && kind != "p"
-    })
+impl Idioms {
+    fn is_never(&self, condition: &Expr) -> bool {
+        let [Expr::BinaryOp { left, op: BinaryOperator::Eq, right }] = conjuncts(condition)[..] else {
+            return false;
+        };
+        quoted(right).is_some_and(|kind| {
+            is_column(left, &["typtype"]) && "cde".contains(kind)
+                || is_column(left, &["contype"]) && kind != "p" && !(self.has_checks && kind == "c")
+        })
+    }
 }
 
 fn is_column(expr: &Expr, names: &[&str]) -> bool {

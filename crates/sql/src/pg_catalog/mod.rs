@@ -28,6 +28,8 @@ pub struct Contents {
     pub has_table: fn(&str) -> bool,
     pub is_always_empty: fn(&str) -> bool,
     pub has_function: fn(&str) -> bool,
+    /// Otherwise every constraint is a primary key.
+    pub has_checks: bool,
 }
 
 pub fn rewrite(
@@ -40,7 +42,7 @@ pub fn rewrite(
     if let ControlFlow::Break(feature) = VisitMut::visit(statement, &mut Refusals) {
         return Err(berth_types::Code::Unsupported.error(format!("not supported: {feature}")));
     }
-    let _ = VisitMut::visit(statement, &mut idioms::Idioms);
+    let _ = VisitMut::visit(statement, &mut idioms::Idioms { has_checks: contents.has_checks });
     desugar(statement);
     let _ = VisitMut::visit(statement, &mut Rewriter { contents, empty: Emptiness { state, contents } });
     times.write_into(statement);

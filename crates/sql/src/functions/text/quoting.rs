@@ -61,7 +61,11 @@ pub fn identifier(name: &str) -> String {
     let is_plain = name.starts_with(|first: char| !first.is_ascii_digit())
         && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
         && !KEYWORDS.split(' ').any(|keyword| keyword == name);
-    if is_plain { name.into() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+    if is_plain { name.into() } else { quoted_identifier(name) }
+}
+
+pub fn quoted_identifier(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
 }
 
 fn literal(text: &str) -> String {
