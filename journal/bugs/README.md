@@ -284,6 +284,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [Two lost messages, 12 s apart, had a result made again](old_complaint_loses_an_output.md)
 - [Two running workers took one name from each other](two_workers_of_one_name.md)
 - [VACUUM waited for a row that no worker could hold](vacuum_waits_for_a_long_row.md)
+- [VACUUM waited for workers that were back](vacuum_waits_for_workers_that_are_back.md)
 - [Windows by an interval were refused, and so were some queries that d8 and d13 had changed](intervals_and_instants_refused.md)
 - [`CHAR`s of mixed lengths lost their padding in a group or a subquery](mixed_chars_lose_their_padding.md)
 - [`COPY FROM` refused the intervals that `COPY TO` wrote in Arrow](arrow_interval_refused_by_copy.md)

@@ -46,8 +46,8 @@ impl Controller {
 
     async fn seal_once(&self, tails: &mut Tails, progress: &mut Progress) -> Result<()> {
         unless_refused(self.begin_due_purges().await)?;
-        progress.away = self.away.lock().clone();
         let snapshot = self.catalog.cached();
+        progress.follow_workers(&snapshot, self.away.lock().clone());
         let is_stalled = |key| progress.is_stalled(&snapshot, key);
         for (table, buckets) in tails.due(&snapshot, &self.config, is_stalled, Instant::now()) {
             unless_refused(self.change_if_due(|snapshot| due::beginning(snapshot, table, &buckets)).await)?;

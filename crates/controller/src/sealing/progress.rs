@@ -9,7 +9,7 @@
 //! None of it has to last. A new leader asks again, and a voter that has built a seal still has it. The holders are
 //! asked again in every round, since a disk may be lost, and one counts only while it has not started again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use berth_catalog::{Change, Snapshot, Start};
@@ -19,9 +19,10 @@ use berth_types::{ReplicaKey, Sealed, TableId, WorkerId};
 
 use super::due::SEALS_MAX;
 
-/// A worker that has not answered is not asked for this long.
+/// A worker that has not answered is not asked for this long, unless it starts again or no quorum is left without it.
 const UNREACHABLE_FOR: Duration = Duration::from_secs(5);
-/// After a failure a seal rests, twice as long each time, since a full disk or a lost majority may last.
+/// After a failure a seal rests, twice as long each time, since a full disk or a lost majority may last. The count
+/// begins anew when a voter comes back, which may be what the seal lacked, and when a purge begins to wait for it.
 const REST_MIN: Duration = Duration::from_millis(250);
 const REST_MAX: Duration = Duration::from_secs(30);
 const FAILED_COPIES_MAX: u32 = 4;
@@ -30,9 +31,14 @@ const FAILURES_STALLED: u32 = 2;
 #[derive(Default)]
 pub(super) struct Progress {
     /// As the failure detector has them.
-    pub away: Vec<WorkerId>,
+    away: Vec<WorkerId>,
     seals: BTreeMap<ReplicaKey, Seal>,
+    /// Those that gave no answer when they were last asked.
     unreachable_until: BTreeMap<WorkerId, Instant>,
+    /// By worker, as of the last round.
+    starts: Vec<Option<Start>>,
+    /// Since the last orders.
+    returned: BTreeSet<WorkerId>,
 }
 
 #[derive(Default)]
@@ -45,9 +51,22 @@ struct Seal {
     holders: BTreeMap<WorkerId, Option<Start>>,
     failures: u32,
     rests_until: Option<Instant>,
+    /// A purge waits for the seal after this one.
+    holds_up_a_purge: bool,
 }
 
 impl Progress {
+    /// Takes the workers that the failure detector misses, ascending, and notes those that are back.
+    pub fn follow_workers(&mut self, snapshot: &Snapshot, away: Vec<WorkerId>) {
+        let starts = Vec::from_iter(snapshot.workers.iter().map(|member| member.start));
+        let restarted = (0..).map(WorkerId).zip(self.starts.iter().zip(&starts));
+        let restarted = restarted.filter_map(|(worker, (old, new))| (old != new).then_some(worker));
+        let found = self.away.iter().copied().filter(|worker| away.binary_search(worker).is_err());
+        self.returned.extend(restarted.chain(found));
+        self.unreachable_until.retain(|worker, _| !self.returned.contains(worker));
+        (self.away, self.starts) = (away, starts);
+    }
+
     /// Whether the bucket's seal, begun or not, cannot be expected to end for now.
     pub fn is_stalled(&self, snapshot: &Snapshot, key: ReplicaKey) -> bool {
         self.seals.get(&key).is_some_and(|seal| seal.failures >= FAILURES_STALLED)
@@ -64,8 +83,9 @@ impl Progress {
 
     /// Follows the catalog, and says what to ask of each worker.
     pub fn orders(&mut self, snapshot: &Snapshot, now: Instant) -> BTreeMap<WorkerId, Vec<SealOrder>> {
-        self.unreachable_until.retain(|_, until| now < *until);
-        let is_reachable = |worker: &WorkerId| !self.unreachable_until.contains_key(worker);
+        let returned = std::mem::take(&mut self.returned);
+        let is_reachable =
+            |worker: &WorkerId| self.unreachable_until.get(worker).is_none_or(|until| now >= *until);
         let (mut known, mut orders) = (std::mem::take(&mut self.seals), BTreeMap::<_, Vec<_>>::new());
         for state in snapshot.tables.values() {
             let (table, map) = (state.table.id, &snapshot.groups[&state.table.group].map);
@@ -78,9 +98,17 @@ impl Progress {
                         let turn = mix(u64::from(bucket) << 32 | u64::from(generation)) as u16;
                         Seal { generation, turn: turn.into(), ..Seal::default() }
                     });
+                let voters = map.voters(bucket);
+                let held_up_a_purge = std::mem::replace(&mut seal.holds_up_a_purge, seal_state.owes_purge);
+                if seal.holds_up_a_purge && !held_up_a_purge || voters.iter().any(|it| returned.contains(it))
+                {
+                    (seal.failures, seal.rests_until) = (0, None);
+                }
+                let needs_all = !self.unreachable_until.is_empty()
+                    && !snapshot.is_quorum(voters, |voter| is_reachable(&voter));
                 let asked = match self.lacks_quorum(snapshot, key) {
                     true => Vec::new(),
-                    false => seal.asked(map.voters(bucket), is_reachable, now),
+                    false => seal.asked(voters, is_reachable, needs_all, now),
                 };
                 let built = seal.built.map(|built| built.manifest);
                 for worker in asked {
@@ -117,6 +145,7 @@ impl Progress {
             self.seals.values_mut().for_each(|seal| _ = seal.holders.remove(&worker));
             return;
         };
+        self.returned.extend(self.unreachable_until.remove(&worker).map(|_| worker));
         for (order, reply) in orders.iter().zip(replies) {
             let is_current = |seal: &&mut Seal| {
                 seal.generation == order.seals.generation + 1
@@ -160,6 +189,7 @@ impl Seal {
         &mut self,
         voters: &[WorkerId],
         is_reachable: impl Fn(&WorkerId) -> bool,
+        needs_all: bool,
         now: Instant,
     ) -> Vec<WorkerId> {
         if self.rests_until.is_some_and(|until| now < until) {
@@ -169,7 +199,7 @@ impl Seal {
             (self.built, self.holders) = (None, BTreeMap::new());
         }
         if self.built.is_some() {
-            return voters.iter().copied().filter(is_reachable).collect();
+            return voters.iter().copied().filter(|voter| needs_all || is_reachable(voter)).collect();
         }
         let builder = |turn: usize| voters[turn % voters.len()];
         let turn = (self.turn..self.turn + voters.len()).find(|turn| is_reachable(&builder(*turn)));
@@ -184,5 +214,95 @@ impl Seal {
         if self.built.is_none() || self.failures.is_multiple_of(FAILED_COPIES_MAX) {
             (self.turn, self.built, self.holders) = (self.turn + 1, None, BTreeMap::new());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::{cluster, restart};
+    use crate::sealing::ROUND_EVERY;
+
+    const TABLE: TableId = TableId(0);
+    const HELD: SealProgress =
+        SealProgress::Held(Sealed { generation: 1, manifest: berth_types::ManifestId(1), rows: 1, bytes: 1 });
+
+    /// One bucket's seal, on three workers.
+    struct Sealing {
+        snapshot: Snapshot,
+        progress: Progress,
+        away: Vec<WorkerId>,
+        now: Instant,
+    }
+
+    impl Sealing {
+        fn begin() -> Sealing {
+            let snapshot = cluster(3).then(&Change::BeginSeals { table: TABLE, buckets: vec![0] }).unwrap();
+            Sealing { snapshot, progress: Progress::default(), away: Vec::new(), now: Instant::now() }
+        }
+
+        /// It has just failed, and rests for as long as any does.
+        fn resting() -> Sealing {
+            let mut sealing = Sealing::begin();
+            for _ in 0..10 {
+                while sealing.round(|_| Some(SealProgress::Failed)).is_empty() {}
+            }
+            sealing
+        }
+
+        /// Says who was asked.
+        fn round(&mut self, reply: impl Fn(WorkerId) -> Option<SealProgress>) -> Vec<WorkerId> {
+            self.now += ROUND_EVERY;
+            self.progress.follow_workers(&self.snapshot, self.away.clone());
+            let orders = self.progress.orders(&self.snapshot, self.now);
+            for (&worker, orders) in &orders {
+                self.progress.hear(
+                    &self.snapshot,
+                    worker,
+                    orders,
+                    reply(worker).map(|it| vec![it]),
+                    self.now,
+                );
+            }
+            orders.into_keys().collect()
+        }
+
+        /// How long it takes from now on, if nothing fails.
+        fn time_left(&mut self) -> Duration {
+            let began = self.now;
+            while self.progress.publication(&self.snapshot, TABLE).is_none() {
+                self.round(|_| Some(HELD));
+            }
+            self.now - began
+        }
+    }
+
+    #[test]
+    fn a_seal_rests_until_a_voter_is_back_or_a_purge_waits() {
+        assert!(Sealing::resting().time_left() >= REST_MAX);
+
+        let mut sealing = Sealing::resting();
+        sealing.snapshot = restart(&sealing.snapshot, WorkerId(1));
+        assert_eq!(sealing.time_left(), 2 * ROUND_EVERY);
+
+        let mut sealing = Sealing::resting();
+        sealing.away = vec![WorkerId(1)];
+        assert!(sealing.round(|_| None).is_empty());
+        sealing.away.clear();
+        assert_eq!(sealing.time_left(), 2 * ROUND_EVERY);
+
+        let mut sealing = Sealing::resting();
+        sealing.snapshot = sealing.snapshot.then(&Change::BeginPurge(TABLE)).unwrap();
+        assert_eq!(sealing.round(|_| Some(SealProgress::Failed)).len(), 1);
+        let asked = (0..60).flat_map(|_| sealing.round(|_| Some(SealProgress::Failed))).count();
+        assert!(asked < 10, "on a full disk it rests again: {asked}");
+    }
+
+    #[test]
+    fn voters_that_did_not_answer_are_asked_if_there_is_no_quorum_without_them() {
+        let mut sealing = Sealing::begin();
+        let builder = sealing.round(|_| Some(HELD))[0];
+        assert_eq!(sealing.round(|worker| (worker == builder).then_some(HELD)).len(), 3);
+        assert_eq!(sealing.time_left(), ROUND_EVERY);
     }
 }
