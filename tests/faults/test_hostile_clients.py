@@ -5,6 +5,8 @@ import contextlib
 import resource
 import socket
 import struct
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -12,7 +14,7 @@ from urllib.parse import urlsplit
 import psycopg
 import pytest
 
-from cluster import BERTH, Cluster, wait_until
+from cluster import BERTH, Cluster, ask, wait_until
 
 MEMORY_MIB = 256
 # The process itself, pages on their way, and what the allocator keeps.
@@ -113,6 +115,51 @@ def test_prepared_statements_are_charged_to_their_user(cluster, stack):
         for number in range(20):
             if db.prepare(b"s%d" % number, text).status != psycopg.pq.ExecStatus.COMMAND_OK:
                 break
+
+
+def test_one_users_merges_leave_the_others_their_half(cluster, stack):
+    coordinator, done = cluster.coordinators[0], threading.Event()
+    sql = "SELECT " + ", ".join(f"repeat('x', 20000000 + {n})" for n in range(100))
+    assert ask(stack.enter_context(as_reader(cluster)), sql) == "53200"
+
+    def insult(_):
+        with as_reader(cluster) as db:
+            db.execute("SET statement_timeout = '2s'; SET berth.query_cache = off")
+            while not done.is_set():
+                assert ask(db, sql) in {"53000", "53200", "57014"}
+
+    with ThreadPoolExecutor(5) as pool, cluster.connect() as db:
+        insults, peak, answers = pool.map(insult, range(5)), 0, set()
+        until = time.monotonic() + 4
+        try:
+            while time.monotonic() < until:
+                peak = max(peak, coordinator.metric("berth_coordinator_reserved_bytes"))
+                answers.add(str(ask(db, "SELECT id FROM notes WHERE id = 1")))
+        finally:
+            done.set()
+        list(insults)
+    assert answers == {"[(1,)]"}
+    assert peak <= (MEMORY_MIB << 20) / 2
+
+
+def test_a_query_waits_for_a_coordinator_that_other_users_have_filled(cluster, stack):
+    """The last of its memory is left to small queries, which do not wait."""
+    second, text = {"user": "second", "password": "a long password"}, b"SELECT 1 -- " + b"x" * (200 << 10)
+    cluster.sql("CREATE ROLE second LOGIN PASSWORD 'a long password'")
+    hoarders = [as_reader(cluster), as_reader(cluster), cluster.connect(**second)]
+    for db in hoarders:
+        stack.callback(db.close)
+        for number in range(1000):
+            if db.pgconn.prepare(b"s%d" % number, text).status != psycopg.pq.ExecStatus.COMMAND_OK:
+                break
+    assert cluster.sql("SELECT count(*) FROM notes WHERE id > %s", [0]) == [(100_000,)]
+    with ThreadPoolExecutor(1) as pool:
+        large = pool.submit(cluster.sql, "SELECT * FROM notes")
+        time.sleep(1)
+        assert not large.done()
+        for db in hoarders:
+            db.close()
+        assert len(large.result()) == 100_000
 
 
 def test_only_admins_set_overrides(cluster):

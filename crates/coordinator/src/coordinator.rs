@@ -103,8 +103,7 @@ pub struct Coordinator {
     /// Apart from the threads that do I/O, so that no statement can delay a lease or a cancel.
     pub(crate) compute: Handle,
     pub(crate) memory: Memory,
-    pub(crate) memory_bytes: usize,
-    quotas: Quotas,
+    quotas: Arc<Quotas>,
     writer: Writer,
     registry: Registry,
     is_draining: AtomicBool,
@@ -138,8 +137,14 @@ impl Coordinator {
             .checked_sub(writer.peak_bytes() + views_bytes + plans_bytes)
             .expect("loads are given a part of the memory");
         let memory = Memory::new(shared_bytes, data_dir.join("spill"))?;
-        let planners =
-            Planners::new(program, threads, (memory.clone(), memory_bytes), limits.admission.wait_max);
+        let quotas = Arc::new(Quotas::new(memory.clone(), (memory_bytes / 2).min(shared_bytes / 5 * 4)));
+        let planners = Planners::new(
+            program,
+            threads,
+            (memory.clone(), memory_bytes),
+            quotas.clone(),
+            limits.admission.wait_max,
+        );
         let compilations = Compilations::new(planners.clone(), views_bytes);
         let (fleet, admission) = (Fleet::new(network.clone()), Admission::new(limits.admission.clone()));
         let flights = Flights::new(limits.admission.waiting_max, limits.result_cache_bytes);
@@ -163,7 +168,7 @@ impl Coordinator {
             dashboards: Dashboards::default(),
             plans: Plans::new(planners.clone(), compilations.clone(), compute.clone(), plans_bytes),
             health_check: HealthCheck::start(planners.clone(), compute.clone()),
-            quotas: Quotas::new(memory.clone(), (memory_bytes / 2).min(shared_bytes / 5 * 4)),
+            quotas,
             limits,
             history: History::default(),
             callers: Callers::default(),
@@ -179,7 +184,6 @@ impl Coordinator {
             compilations,
             compute,
             memory,
-            memory_bytes,
             registry,
         });
         coordinator.catalog.announce(Presence { name, incarnation, address: advertise, http }).await;

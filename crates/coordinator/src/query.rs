@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use berth_catalog::{Edit, Pinned, Snapshot};
-use berth_exec::Batches;
+use berth_exec::{Batches, MEMORY_WAIT_MAX};
 use berth_planner::{Description, Tables};
 use berth_protocol::coordinators::QueryState;
 use berth_scheduler::admission::Estimate;
@@ -19,10 +19,11 @@ use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use futures::{StreamExt, stream};
 use tokio::sync::{Notify, mpsc};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::client_memory::is_crowded_out;
 use crate::coalescing::{Flight, Role};
 use crate::execution::QueryExecution;
 use crate::planners::{Job, described};
@@ -40,6 +41,9 @@ const UNREAD_MAX: Duration = Duration::from_secs(60);
 
 /// How long it may do so before a result that is wholly made is spooled, so that it stops holding back its version.
 const UNREAD_WHILE_PINNED_MAX: Duration = Duration::from_secs(10);
+
+/// A query that others have crowded out of this coordinator's memory pauses for up to half as long as it has waited, or this.
+const CROWDED_PAUSE_MIN: Duration = Duration::from_millis(100);
 
 /// What ends a query from outside.
 struct Bounds {
@@ -75,16 +79,25 @@ impl Coordinator {
         mut request: Request,
         mut writes: Option<&mut Transaction>,
     ) -> Result<Answer> {
-        let began = Instant::now();
-        let may_widen =
-            !request.settings.planner.wide_numbers && matches!(request.source, Source::Sql { .. });
-        match self.attempt(&request, writes.as_deref_mut(), began).await {
-            // Few queries need more digits, and all would be slower with them.
-            Err(error) if may_widen && needs_more_digits(&error) => {
-                request.settings.planner.wide_numbers = true;
-                self.attempt(&request, writes, began).await
+        let (began, mut crowded_since, mut pause) = (Instant::now(), None, Duration::ZERO);
+        loop {
+            let may_widen =
+                !request.settings.planner.wide_numbers && matches!(request.source, Source::Sql { .. });
+            match self.attempt(&request, writes.as_deref_mut(), began, std::mem::take(&mut pause)).await {
+                // Few queries need more digits, and all would be slower with them.
+                Err(error) if may_widen && needs_more_digits(&error) => {
+                    request.settings.planner.wide_numbers = true;
+                }
+                // It holds nothing while it waits, so those that wait never keep each other out.
+                Err(error) if is_crowded_out(&error) => {
+                    let waited = crowded_since.get_or_insert_with(Instant::now).elapsed();
+                    let left = MEMORY_WAIT_MAX.checked_sub(waited).ok_or(error)?;
+                    // By lot, or those that failed together would meet again.
+                    pause =
+                        (waited / 2).max(CROWDED_PAUSE_MIN).mul_f64(rand::random_range(0.5..1.0)).min(left);
+                }
+                outcome => return outcome,
             }
-            outcome => outcome,
         }
     }
 
@@ -93,6 +106,7 @@ impl Coordinator {
         request: &Request,
         writes: Option<&mut Transaction>,
         began: Instant,
+        pause: Duration,
     ) -> Result<Answer> {
         let limits = &self.limits;
         let timeout = match request.settings.statement_timeout.unwrap_or(limits.statement_timeout) {
@@ -103,6 +117,9 @@ impl Coordinator {
         let bounds = Bounds { cancel: request.cancel.child_token(), timeout, deadline: began + timeout };
         let live = Arc::new(self.records.begin(request, bounds.cancel.clone()));
         let answering = async {
+            if !pause.is_zero() {
+                sleep(pause).await;
+            }
             if matches!(request.mode, Mode::Explain | Mode::Export) {
                 return Ok((self.explain(request).await?, None));
             }

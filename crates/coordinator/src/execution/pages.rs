@@ -19,6 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::delivered::{Digest, digests};
 use super::{QueryExecution, TIMEOUT_MAX, forward};
+use crate::client_memory::blame;
 use crate::{Charge, Quota};
 
 /// A result's own charge covers this much of each page on its way. Long values make larger ones.
@@ -83,10 +84,8 @@ impl QueryExecution {
         let plan = self.planned.merge.clone().expect("a fragment that only merges has its plan decoded");
         let outputs: Vec<_> =
             input_sources.iter().flatten().map(|sources| self.forwarder.unmerged(sources)).collect();
-        let context = RunContext {
-            memory: coordinator.memory.query(coordinator.memory_bytes / 2),
-            cancel: CancellationToken::new(),
-        };
+        let context =
+            RunContext { memory: self.quota.query(&coordinator.memory), cancel: CancellationToken::new() };
         let memory = context.memory.clone();
         let cancel = context.cancel.clone().drop_guard();
         let (profile, live) = (self.is_profiled.then(Profile::default), self.live.clone());
@@ -112,7 +111,7 @@ impl QueryExecution {
         let merging = AbortOnDropHandle::new(merging);
         let merged = async move {
             let (merged, _cancel): (Result<_>, _) = (merging.await.map_err(Error::internal)?, cancel);
-            let batches = merged.map_err(|error| memory.busy_if_crowded_out(error))?;
+            let batches = merged.map_err(|error| blame(&memory, error))?;
             Ok::<_, Unread>(stream::iter(batches).map(|rows| Ok(Page { rows, digests: None, charge: None })))
         };
         stream::once(merged).try_flatten().boxed()

@@ -28,6 +28,8 @@ use berth_types::{Code, Error, Result};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::client_memory::{Quotas, crowded_out};
+
 pub use child::serve;
 pub use job::{Introspector, Job, Reply, described, encode_parameters};
 use process::{Process, ResourceUse};
@@ -55,10 +57,11 @@ pub struct Planners {
     slow: Pool,
     /// Turns at those two.
     background: [Pool; 2],
-    /// The budget of one slow slot. What it uses of that is charged to `memory`.
+    /// The budget of one slow slot. What it uses of that is charged to `memory`, and beyond the quick budget to its user.
     slow_bytes: usize,
     pool_bytes: usize,
     memory: Memory,
+    quotas: Arc<Quotas>,
     wait_max: Duration,
     /// Each with the time since which it has been idle. The last is used first, so that those in excess stay idle
     /// and are ended.
@@ -89,6 +92,7 @@ impl Planners {
         program: PathBuf,
         threads: usize,
         (memory, memory_bytes): (Memory, usize),
+        quotas: Arc<Quotas>,
         wait_max: Duration,
     ) -> Arc<Planners> {
         let pool_bytes = memory_bytes / MEMORY_OVER_POOL;
@@ -101,6 +105,7 @@ impl Planners {
             slow_bytes,
             pool_bytes,
             memory,
+            quotas,
             wait_max,
             idle: Mutex::default(),
         })
@@ -164,7 +169,7 @@ impl Planners {
 
     /// Returns when the planner must stop. Most statements are planned before its first look.
     async fn watch(&self, pid: u32, statement: &mut Statement<'_>, slow_cpu: Duration) -> Stop {
-        let mut reservation = None;
+        let mut charges = None;
         let mut cpu_before = None;
         loop {
             sleep(WATCH_EVERY).await;
@@ -185,8 +190,13 @@ impl Planners {
                 return Stop::Failed(too_complex(&format!("{} MiB of memory", self.slow_bytes >> 20)));
             }
             if statement.is_slow {
-                let held = reservation.get_or_insert_with(|| self.memory.query(self.pool_bytes).reserve());
-                if let Err(full) = held.try_grow(bytes.min(self.pool_bytes).saturating_sub(held.bytes())) {
+                let (nodes, users) = charges.get_or_insert_with(|| {
+                    (self.memory.query(QUICK.bytes).reserve(), self.quotas.of(statement.user).empty_charge())
+                });
+                let bytes = bytes.min(self.pool_bytes);
+                let grown = nodes.try_grow(bytes.min(QUICK.bytes).saturating_sub(nodes.bytes()));
+                let grown = grown.map_err(|_| crowded_out());
+                if let Err(full) = grown.and_then(|()| users.grow_to(bytes.saturating_sub(QUICK.bytes))) {
                     return Stop::Failed(full);
                 }
             }

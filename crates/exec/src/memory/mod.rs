@@ -19,6 +19,8 @@ use crate::profile::Line;
 const SHARE_BYTES_MIN: usize = 1 << 20;
 /// A query with less than this part of a node's limit is not what has overgrown the node.
 const SMALL_QUERY_PARTS: usize = 32;
+/// Users who hold more than a small query leave this part of a node's limit to the others.
+const LEFT_BY_USERS_PARTS: usize = 8;
 
 /// What all the queries of one process may hold together, and where they spill.
 #[derive(Debug, Clone)]
@@ -57,6 +59,10 @@ struct Budget {
 #[derive(Debug)]
 struct Pool {
     query: Budget,
+    /// The user's pool, which is charged too, and through which the node is.
+    user: Option<Arc<Pool>>,
+    /// What it leaves of the limit above it, unless it holds little.
+    leaves_bytes: usize,
     worker: Arc<Budget>,
     disk: Option<Arc<SpillDisk>>,
     is_overgrown: fn() -> bool,
@@ -114,8 +120,25 @@ impl Memory {
     }
 
     pub fn query(&self, query_limit_bytes: usize) -> QueryMemory {
+        self.pool(query_limit_bytes, None, 0)
+    }
+
+    /// For all that one user holds.
+    pub fn user(&self, limit_bytes: usize) -> QueryMemory {
+        self.pool(limit_bytes, None, self.budget.limit_bytes / LEFT_BY_USERS_PARTS)
+    }
+
+    /// For a query that counts against a [user's](Self::user) limit. Unless it is small, it is crowded out where that
+    /// user would hold more than `limit_bytes` in all.
+    pub fn query_of(&self, user: &QueryMemory, limit_bytes: usize) -> QueryMemory {
+        self.pool(limit_bytes, Some(user.pool.clone()), user.pool.query.limit_bytes - limit_bytes)
+    }
+
+    fn pool(&self, limit_bytes: usize, user: Option<Arc<Pool>>, leaves_bytes: usize) -> QueryMemory {
         let pool = Arc::new(Pool {
-            query: Budget::new(query_limit_bytes),
+            query: Budget::new(limit_bytes),
+            user,
+            leaves_bytes,
             worker: self.budget.clone(),
             disk: self.disk.clone(),
             is_overgrown: self.is_overgrown,
@@ -205,7 +228,7 @@ impl Drop for Share {
 
 impl Reservation {
     pub fn try_grow(&mut self, bytes: usize) -> Result<()> {
-        self.pool.take(bytes).map_err(|message| Code::OutOfMemory.error(message))?;
+        self.pool.take(bytes, 0).map_err(|message| Code::OutOfMemory.error(message))?;
         self.bytes += bytes;
         Ok(())
     }
@@ -266,18 +289,31 @@ impl Budget {
 }
 
 impl Pool {
-    fn take(&self, bytes: usize) -> Result<(), String> {
-        if !self.query.take(bytes, 0) {
+    fn take(&self, bytes: usize, beside_bytes: usize) -> Result<(), String> {
+        if !self.query.take(bytes, beside_bytes) {
             self.is_crowded_out.store(false, Relaxed);
             return Err(self.over_limit());
         }
-        let is_large = self.query.used_bytes.load(Relaxed) > self.worker.limit_bytes / SMALL_QUERY_PARTS;
-        if is_large && (self.is_overgrown)() || !self.worker.take(bytes, self.past_allowance_bytes()) {
+        if !self.take_above(bytes) {
             self.query.used_bytes.fetch_sub(bytes, Relaxed);
             self.is_crowded_out.store(true, Relaxed);
             return Err(self.crowded_out());
         }
         Ok(())
+    }
+
+    fn take_above(&self, bytes: usize) -> bool {
+        let used_bytes = self.query.used_bytes.load(Relaxed);
+        match &self.user {
+            Some(user) => {
+                user.take(bytes, if used_bytes > SHARE_BYTES_MIN { self.leaves_bytes } else { 0 }).is_ok()
+            }
+            None if used_bytes > self.worker.limit_bytes / SMALL_QUERY_PARTS => {
+                !(self.is_overgrown)()
+                    && self.worker.take(bytes, self.past_allowance_bytes() + self.leaves_bytes)
+            }
+            None => self.worker.take(bytes, self.past_allowance_bytes()),
+        }
     }
 
     fn past_allowance_bytes(&self) -> usize {
@@ -306,19 +342,38 @@ impl Pool {
         stays_within(
             &self.worker,
             (self.worker.limit_bytes / 4 * 3).saturating_sub(self.past_allowance_bytes()),
-        ) && (stays_within(&self.query, limit_bytes / 8 * 5)
-            || bytes <= limit_bytes / 4 / self.shares.load(Relaxed).max(1))
+        ) && self.user.as_ref().is_none_or(|user| stays_within(&user.query, limit_bytes / 8 * 7))
+            && (stays_within(&self.query, limit_bytes / 8 * 5)
+                || bytes <= limit_bytes / 4 / self.shares.load(Relaxed).max(1))
     }
 
     fn give_back(&self, bytes: usize) {
         self.query.used_bytes.fetch_sub(bytes, Relaxed);
-        self.worker.used_bytes.fetch_sub(bytes, Relaxed);
+        match &self.user {
+            Some(user) => user.give_back(bytes),
+            None => _ = self.worker.used_bytes.fetch_sub(bytes, Relaxed),
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_users_queries_share_its_limit_and_leave_room_for_small_ones() {
+        const MIB: usize = 1 << 20;
+        let memory = Memory::without_disk(640 * MIB);
+        let fill = |user: &QueryMemory, mib: usize| {
+            let queries = std::iter::repeat_with(|| memory.query_of(user, 384 * MIB).reserve());
+            Vec::from_iter(queries.map_while(|mut held| held.try_grow(mib * MIB).ok().map(|()| held)))
+        };
+        let users = [(); 3].map(|()| memory.user(512 * MIB));
+        let held = [fill(&users[0], 2), fill(&users[0], 1), fill(&users[1], 1), fill(&users[2], 1)];
+        assert_eq!(held.each_ref().map(Vec::len), [192, 128, 48, 20]);
+        drop(held);
+        assert_eq!((users[0].used_bytes(), memory.used_bytes()), (0, 0));
+    }
 
     #[test]
     fn an_overgrown_node_is_busy_for_large_queries_alone() {
