@@ -256,6 +256,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [Long keys ended a worker, again at each start](long_keys_end_a_starting_worker.md)
 - [ORDER BY (1) did not sort](position_in_brackets_does_not_sort.md)
 - [One kill failed a result that was sorted by long keys, or by a sum of floats](sorted_result_dies_with_its_sample.md)
+- [One kill failed a large result with sums of floats over a series](float_sums_over_a_series.md)
 - [One kill still failed a result that a sum of floats sorts](sum_sorts_a_partly_sent_delivery.md)
 - [One user's merges filled a coordinator, and others were refused at once](merges_are_charged_to_nobody.md)
 - [One role's names kept `read-backup` from reading any table](read_backup_fails_on_a_roles_names.md)

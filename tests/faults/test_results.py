@@ -246,15 +246,22 @@ def test_a_subquerys_sums_of_floats_are_made_again(cluster, db):
     assert [row[0] for row in rows] == list(range(60000))
 
 
-@known_bug("one kill fails a large result with sums of floats over a table function's rows", race=True)
-def test_sums_of_floats_over_a_table_function_are_made_again(cluster, db):
-    sql = """SELECT n % 60000, repeat(min(body), 4), sum(sqrt(n::FLOAT8 + copy))
-        FROM notes, generate_series(1, 2) copy GROUP BY 1 ORDER BY 3"""
+@known_bug("one kill fails a large result with sums of floats by grouping sets", race=True)
+def test_sums_of_floats_by_grouping_sets_are_made_again(cluster, db):
+    sql = "SELECT n % 60000, repeat(min(body), 4), sum(sqrt(n::FLOAT8)) FROM notes GROUP BY ROLLUP (n % 60000)"
     try:
         read_through_a_lost_input(cluster, db, sql, rows := [])
     except psycopg.errors.SystemError as error:
         expect(False, error)
+    assert len({row[0] for row in rows}) == len(rows) == 60001
+
+
+def test_sums_of_floats_over_a_table_function_are_made_again(cluster, db):
+    sql = """SELECT n % 60000, repeat(min(body), 4), sum(sqrt(n::FLOAT8 + copy))
+        FROM notes, generate_series(1, 2) copy GROUP BY 1 ORDER BY 3"""
+    read_through_a_lost_input(cluster, db, sql, rows := [])
     assert sorted(row[0] for row in rows) == list(range(60000))
+    assert all(one[2] <= other[2] for one, other in itertools.pairwise(rows))
 
 
 @pytest.mark.parametrize("order", ["n", "n * 2"], ids=["shown", "hidden"])

@@ -6,6 +6,7 @@
 //! are still in one order as long as they come from different ranges with the same bounds.
 
 use berth_sql::search::ignores_order;
+use datafusion::logical_expr::LogicalPlan;
 
 use super::{Col, ColSet, Columns, Node, Op};
 
@@ -28,8 +29,13 @@ impl Node {
             above.push(&node.op);
             node = &node.inputs[0];
         };
+        // A table function's arguments are constants by now.
+        let is_series = |op: &Op| matches!(op, Op::Opaque { plan: LogicalPlan::TableScan(_), .. });
         if aggregate.calls.iter().any(|(_, call)| call.is_volatile())
-            || !node.inputs[0].nodes().iter().all(|below| below.op.is_repeatable(columns))
+            || !node.inputs[0]
+                .nodes()
+                .iter()
+                .all(|below| is_series(&below.op) || below.op.is_repeatable(columns))
         {
             return None;
         }
