@@ -5,14 +5,12 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 
 from cluster import ask, settings
-from known_bugs import expect, known_bug
 
 # By answers and not by time: a burst's first queries are admitted as they come, and a slow host takes long over those.
 CLIENTS_EACH, WARM_UP, COUNTED = 20, 80, 200
 QUERY = "SELECT count(*) FROM t WHERE md5(x::text) <> ''"
 
 
-@known_bug("a resource group sometimes gets well under its weight", race=True)
 def test_a_group_of_four_times_the_weight_gets_over_twice_the_answers(start_cluster):
     flags = settings("threads=1", "resource-groups=dashboards:4:reader work-in-flight=200ms")
     cluster = start_cluster(workers=1, flags=flags)
@@ -29,4 +27,4 @@ def test_a_group_of_four_times_the_weight_gets_over_twice_the_answers(start_clus
     with ThreadPoolExecutor(2 * CLIENTS_EACH) as pool:
         list(pool.map(keep_asking, [favoured, others] * CLIENTS_EACH))
     counted = answered[WARM_UP : WARM_UP + COUNTED]
-    expect(counted.count(favoured) > 2 * counted.count(others), counted.count(favoured))
+    assert counted.count(favoured) > 2 * counted.count(others)

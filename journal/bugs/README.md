@@ -272,6 +272,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [Rare forms were refused, accepted or rounded](rare_forms.md)
 - [Recursion, quoted numbers and `ANY` were refused with numerics](numerics_that_were_refused.md)
 - [Resource groups got equal shares, whatever their weights](resource_groups_ignore_weights.md)
+- [Weights counted only among queries of one class of cost](weights_count_within_one_class.md)
 - [Restored rows expired with no word](restored_rows_expire_at_once.md)
 - [Restoring a dump ran statements that a role had hidden in it](a_dump_ran_a_roles_statements.md)
 - [Shuffles and plans that waited for memory held all of it](waiters_hold_all_memory_in_transit.md)

@@ -16,6 +16,4 @@ The first case now gives 4.2 to 1, and 3.4 or 3.5 on two coordinators. A burst's
 **What failed.** Passing the pacer by only once capacity was full. The pacer can hold a second's backlog, and below that capacity never filled.
 The test first counted answers from the third second to the eighth, which on a slow host were mostly those of the first burst. It now counts 200 after the first 80, with the same load and the same bound.
 
-**Still open.** On a busy host the test then failed once, with 119 of 200 answers where the weights mean 160 and it asks for 134. Eight more runs gave 139 to 161, and six with a query of three times the cost gave 147 to 158.
-So we suspect the first query's cost, which may lie near the limit of the light class: each class has its own ceiling, and a group that waits in one leaves the other's room to its rival. That is not confirmed.
-The test keeps its load and its bound, and is marked as a race.
+**Left then.** On a busy host the test failed once, with 119 of 200 answers where the weights mean 160 and it asks for 134. That had [another cause](weights_count_within_one_class.md).

@@ -4,6 +4,9 @@
 //! and always its equal part, or what the weights of its resource groups come to. Within that, each class has its own queue and its own ceiling, so that
 //! heavy queries leave room for dashboards, and neither holds up a lookup.
 //!
+//! Resource groups share by what they have in flight in all classes together. So while a group waits for room in one class,
+//! those that are further above their weights get little of the room in the others.
+//!
 //! A query that waits for its client *rests*: it keeps its place among the running, but is no work in flight. To *resume*
 //! it needs room again. Such queries have as much again above each ceiling, so that new ones never keep them out.
 
@@ -184,11 +187,34 @@ impl CapacityQueue {
 
     /// Of the queues whose class has room, that of the group that is furthest below its weight.
     fn next_queue(&self) -> Option<(Class, usize)> {
-        let used_us =
-            |group| (self.used_us(|(_, other)| *other == group) as f64 / self.own_weight(group)) as u64;
-        let queues =
-            self.waiting.iter().filter(|((class, _), queue)| !queue.is_empty() && self.has_room(*class));
-        queues.min_by_key(|((_, group), queue)| (used_us(*group), queue[0].since)).map(|(key, _)| *key)
+        let firsts = || self.waiting.values().filter_map(VecDeque::front);
+        // Counting half of the next query rounds shares to the nearest whole query, and not in favour of small weights.
+        let half_us = firsts().map(|first| first.claim.cost_us).min()?.min(self.claim_max_us()) / 2;
+        let standing = |first: &Waiter| match self.used_us(|(_, group)| *group == first.claim.group) {
+            0 => 0,
+            used_us => ((used_us + half_us) as f64 / self.own_weight(first.claim.group)) as u64,
+        };
+        // Heavy queries give way, so nobody is held back for them.
+        let lowest = firsts().filter(|first| first.claim.class != Class::Heavy).map(standing).min();
+        let may_go = |first: &&Waiter| {
+            self.has_room(first.claim.class)
+                && (lowest.is_none_or(|lowest| standing(first) <= lowest) || self.is_assured(first.claim))
+        };
+        let next = firsts().filter(may_go).min_by_key(|first| (standing(first), first.since))?;
+        Some((next.claim.class, next.claim.group))
+    }
+
+    /// A group has its part of the lowest ceiling in every class, so that its scans never shut out its lookups.
+    fn is_assured(&self, Claim { class, group, .. }: Claim) -> bool {
+        let all: f64 = self.busy_groups().into_iter().map(|busy| self.own_weight(busy)).sum();
+        let assured_us = self.ceiling_us(Class::Heavy) as f64 * self.own_weight(group) / all;
+        self.used_us(|key| *key == (class, group)) as f64 <= assured_us
+    }
+
+    /// Whether another group waits for room, which this one may be ahead of or behind.
+    pub fn has_rival(&self, group: usize) -> bool {
+        let mut firsts = self.waiting.values().filter_map(VecDeque::front);
+        firsts.any(|first| first.claim.class != Class::Heavy && first.claim.group != group)
     }
 
     fn has_room(&self, class: Class) -> bool {
@@ -328,6 +354,19 @@ mod tests {
         let mut admission = admission(Capacity { others_us: 5000, coordinators: 2, ..ALONE });
         flood(&mut admission, 0..40, Class::Normal, 0);
         assert_eq!(admission.running(), 17);
+    }
+
+    #[test]
+    fn a_group_that_waits_holds_back_its_rivals_scans_and_not_their_lookups() {
+        let mut admission = admission(ALONE);
+        assert_eq!(flood(&mut admission, 0..40, Class::Light, 1).len(), 17);
+        assert_eq!(flood(&mut admission, 100..140, Class::Normal, 0).len(), 6);
+        assert_eq!(admission.leave(0).len(), 1);
+        let admitted =
+            (1..40).flat_map(|ticket| admission.leave(ticket)).filter(|(ticket, _)| *ticket >= 100);
+        assert_eq!(admitted.count(), 27, "room that nobody else waits for");
+        flood(&mut admission, 200..210, Class::Normal, 1);
+        assert_eq!(flood(&mut admission, 300..310, Class::Light, 0).len(), 3);
     }
 
     #[test]

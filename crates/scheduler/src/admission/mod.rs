@@ -11,8 +11,8 @@
 //! each time it resumes.
 //!
 //! Resource groups share the cluster by what they have in flight. So where there are any, nothing else may go by the time of
-//! arrival: once more is asked for than may be in flight, queries pass the pacer by, and a wait earns
-//! no place on the workers.
+//! arrival: once more is asked for than may be in flight, or another group waits, queries pass the pacer by, and a wait
+//! earns no place on the workers.
 
 mod capacity;
 mod deadlines;
@@ -159,7 +159,8 @@ impl AdmissionQueue {
             _ => now + slack.min(self.limits.latency_goal / GIVES_WAY_ONE_IN),
         };
         let paced = self.paced.values().map(|(_, claim)| *claim);
-        let goes_by_weight = self.has_groups() && self.capacity.is_full_with(class, paced);
+        let goes_by_weight =
+            self.has_groups() && (self.capacity.has_rival(group) || self.capacity.is_full_with(class, paced));
         self.paced.insert(ticket, (now, Claim { class, cost_us: likely_us, group }));
         let released = match (scans, class) {
             // A query that reads no table, such as the rows of an INSERT, is hardly noticed by workers.
@@ -313,14 +314,17 @@ mod tests {
     }
 
     /// The answers of 60 clients of a group of weight 4 and of 60 others, each on the coordinator that `home` names.
-    /// Three cores take the query with the earliest deadline.
-    fn shares(cost: Duration, work_in_flight: Duration, home: fn(Ticket) -> usize) -> f64 {
+    /// Three cores take the query with the earliest deadline. `error_us` is that of a client's estimate at some step.
+    fn shares(
+        cost: Duration,
+        work_in_flight: Duration,
+        home: fn(Ticket) -> usize,
+        error_us: fn(Ticket, u32) -> u64,
+    ) -> f64 {
         let group =
             ResourceGroup { name: "a".into(), users: vec!["a".into()], weight: 4.try_into().unwrap() };
         let limits = AdmissionLimits { groups: vec![group], work_in_flight, ..AdmissionLimits::default() };
         let mut queues = [(); 2].map(|()| AdmissionQueue::new(limits.clone()));
-        let cost_us = cost.as_micros() as u64;
-        let estimate = Estimate { least_us: cost_us, likely_us: cost_us, scans: true };
         let (mut idle, mut answers) = (Vec::from_iter(0..120), [0.0; 2]);
         let (mut priorities, mut on_workers, mut verdicts) = (BTreeMap::new(), BTreeSet::new(), Vec::new());
         for step in 0..3000 {
@@ -331,6 +335,8 @@ mod tests {
                 verdicts.extend(queues[at].tick(now, 3.0, 3));
             }
             for client in idle.drain(..) {
+                let cost_us = cost.as_micros() as u64 + error_us(client, step);
+                let estimate = Estimate { least_us: cost_us, likely_us: cost_us, scans: true };
                 let (priority, more) =
                     queues[home(client)].arrive(now, client, ["a", "b"][client as usize % 2], estimate);
                 priorities.insert(client, priority);
@@ -353,13 +359,27 @@ mod tests {
     fn resource_groups_get_answers_by_their_weights_on_whichever_coordinators() {
         let homes: [fn(Ticket) -> usize; 4] =
             [|_| 0, |it| it as usize / 2 % 2, |it| it as usize % 2, |it| usize::from(it % 4 == 0)];
-        let ratios = homes.map(|home| shares(Duration::from_millis(135), Duration::from_secs(2), home));
+        let ratios =
+            homes.map(|home| shares(Duration::from_millis(135), Duration::from_secs(2), home, |_, _| 0));
         assert!(ratios.iter().all(|ratio| (3.0..5.0).contains(ratio)), "{ratios:?}");
     }
 
     #[test]
     fn weights_count_though_the_pacer_could_hold_the_whole_backlog() {
-        let ratio = shares(Duration::from_millis(20), Duration::from_millis(200), |_| 0);
+        let ratio = shares(Duration::from_millis(20), Duration::from_millis(200), |_| 0, |_, _| 0);
         assert!((3.0..5.0).contains(&ratio), "{ratio}");
+    }
+
+    #[test]
+    fn weights_count_though_costs_lie_on_both_sides_of_a_class_limit() {
+        let errors_us: [fn(Ticket, u32) -> u64; 4] = [
+            |client, _| client % 2,
+            |client, _| 1 - client % 2,
+            |_, step| u64::from(step / 20 % 2),
+            |_, step| u64::from(step / 100 % 2),
+        ];
+        let (cost, work_in_flight) = (Duration::from_micros(LIGHT_COST_US_MAX), Duration::from_millis(200));
+        let ratios = errors_us.map(|error_us| shares(cost, work_in_flight, |_| 0, error_us));
+        assert!(ratios.iter().all(|ratio| (3.4..5.0).contains(ratio)), "{ratios:?}");
     }
 }
