@@ -1,8 +1,11 @@
 """Nothing counts on a disk that is gone, on one zone alone, or on a copy of the catalog that has lost its place."""
 
 import concurrent.futures
+import contextlib
 import dataclasses
+import os
 import shutil
+import signal
 import time
 import tomllib
 from pathlib import Path
@@ -242,7 +245,6 @@ def test_a_table_keeps_its_earlier_rows_when_an_operator_gives_up_its_later_comm
         expect(ask(db, "SELECT x FROM t WHERE x = 1") == [(1,)])
 
 
-@known_bug("if an override's era begins late, a coordinator that was away answers from what etcd has left", race=True)
 def test_a_coordinator_that_was_away_reads_nothing_before_the_era_of_an_override(start_cluster):
     cluster = start_cluster(workers=1, coordinators=2)
     (*lost, left), away = cluster.catalogs, cluster.coordinators[0]
@@ -262,7 +264,44 @@ def test_a_coordinator_that_was_away_reads_nothing_before_the_era_of_an_override
     for member in cluster.catalogs:
         member.start(wait=False)
     found = "SELECT count(*) > 0 FROM t"
-    expect(wait_until(lambda: isinstance(rows := answer(cluster, found), list) and rows, "an answer") == [(True,)])
+    assert wait_until(lambda: isinstance(rows := answer(cluster, found), list) and rows, "an answer") == [(True,)]
+
+
+def probe_of(member):
+    children = [pid for task in Path(f"/proc/{member.pid}/task").glob("*/children") for pid in task.read_text().split()]
+    return next(int(pid) for pid in children if b"--probe" in Path(f"/proc/{pid}/cmdline").read_bytes())
+
+
+@pytest.mark.parametrize("was", ["paused", "down"])
+def test_no_coordinator_reads_what_etcd_has_left_however_late_the_era_begins(start_cluster, tmp_path, was):
+    cluster = start_cluster(workers=1, coordinators=2)
+    (vouched, empty, left), away = cluster.catalogs, cluster.coordinators[0]
+    away.pause() if was == "paused" else away.kill()
+    with contextlib.ExitStack() as stack:
+        if was == "paused":
+            stack.callback(away.resume)
+        left.wait_healthy()
+        left.kill()
+        wait_until(lambda: answer(cluster, "CREATE SCHEMA IF NOT EXISTS s", coordinator=1) is None, "a commit")
+        # It could tell a coordinator what etcd lacks.
+        cluster.workers[0].kill()
+        for member in vouched, empty:
+            member.kill()
+            member.wipe()
+    berth(*vouched.argv[1:], "--vouch", "present")
+    idle = tmp_path / "idle"
+    idle.write_text("#!/bin/sh\nexec /bin/sleep 600\n")
+    idle.chmod(0o755)
+    left.start(wait=False)
+    empty.start(wait=False)
+    # The other two get their quorum by its word, and it is gone before they do.
+    with by_hand(*vouched.argv[1:], "--etcd-binary", idle):
+        for member, line in (empty, "copied another member's data"), (left, "the log has caught up"):
+            wait_until(lambda: line in member.log.read_text(), f"{member.name} to catch up")
+    if was == "down":
+        away.start(wait=False)
+    found = "SELECT count(*) FROM pg_namespace WHERE nspname = 's'"
+    assert wait_until(lambda: isinstance(rows := answer(cluster, found), list) and rows, "an answer") == [(1,)]
 
 
 @pytest.mark.parametrize("leader", ["runs on", "restarts"])

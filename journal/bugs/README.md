@@ -185,6 +185,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [A commit went on waiting after its client had gone](abandoned_commit_keeps_waiting.md)
 - [A comparison with a large constant was an error](large_constant_overflows_a_comparison.md)
 - [A coordinator answered from what etcd had left, just before an override's era began](reads_before_an_era_begins.md)
+- [A coordinator still answered from what etcd had left, if an override's era began late](reads_of_what_an_override_left.md)
 - [A coordinator grew by most of a result that only passed through it](cursor_leaves_pages_in_every_arena.md)
 - [A correlated WITH query was drawn for each row of a subquery that read it](correlated_with_is_drawn_for_inner_rows.md)
 - [A default, a view or an index's name ran as statements when a dump was restored](a_default_or_a_name_ran_in_a_restore.md)

@@ -13,3 +13,4 @@ coordinator had confirmed a row, and brought it back a moment later. That was so
 
 **Left.** It is slack, and no proof: an era that begins later still leaves a gap, and a coordinator that has just started does not wait. Beginning the era while the members are on trial would
 miss a member that has kept running. A fence would have to be an entry that the overriding member puts into its Raft log before it votes, which was not tried.
+[A fence](reads_of_what_an_override_left.md) has since replaced the wait and its test.

@@ -10,7 +10,7 @@ use arc_swap::ArcSwap;
 use berth_types::{Code, Epochs, Error, Result, Version};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::format::{self, decode, encode};
 use crate::log::{CasOutcome, Log};
@@ -18,9 +18,7 @@ use crate::pins::Pins;
 use crate::sessions::{self, ObservedSession, RENEW_EVERY, Session};
 use crate::spare::Spare;
 use crate::store::{self, Embedded, Etcd, Reply, Store, Transaction, Write};
-use crate::{
-    Change, EtcdConfig, Presence, Reach, SessionId, SessionList, Snapshot, VersionGuard, is_of_later_era,
-};
+use crate::{Change, EtcdConfig, Override, Presence, Reach, SessionId, SessionList, Snapshot, VersionGuard};
 
 const READERS_MAX: usize = 4096;
 const READ_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -29,10 +27,6 @@ const SLOW_READ_WAIT_MAX: Duration = Duration::from_secs(15);
 const CONFIRMATION_WAIT_MAX: Duration = Duration::from_secs(12);
 /// Well over the time in which the session of a coordinator that stays away expires.
 const ERA_WAIT_MAX: Duration = Duration::from_secs(40);
-/// Longer than an election, and shorter than an operator takes to override etcd.
-const OUTAGE_MIN: Duration = Duration::from_secs(3);
-/// After an override, etcd answers from what it has left for a fraction of this, until a member has begun the era.
-const DOUBT_AFTER_OUTAGE: Duration = Duration::from_secs(2);
 const RECENT_FOR: Duration = Duration::from_secs(1);
 const CHANGE_TRIES: u32 = 100;
 /// A coordinator that starts replays this many at most, and the store keeps twice as many.
@@ -58,17 +52,10 @@ struct Shared {
     last_renewal_began: parking_lot::Mutex<Instant>,
     /// When a read or a renewal last failed.
     last_failed: parking_lot::Mutex<Instant>,
-    contact: parking_lot::Mutex<Contact>,
     sessions: ArcSwap<SessionList>,
     pins: Pins,
     loads: Pins,
     trust: watch::Sender<Trust>,
-}
-
-struct Contact {
-    /// When a read or a renewal last succeeded.
-    last: Instant,
-    doubted_until: Instant,
 }
 
 /// A version that stays readable on the workers until this is dropped.
@@ -129,7 +116,6 @@ impl Catalog {
             reach: Reach::Unknown.into(),
             last_renewal_began: Instant::now().into(),
             last_failed: Instant::now().into(),
-            contact: Contact { last: Instant::now(), doubted_until: Instant::now() }.into(),
             sessions: ArcSwap::default(),
             pins: Pins::default(),
             loads: Pins::default(),
@@ -169,17 +155,11 @@ impl Catalog {
         loop {
             self.confirmed().await?;
             if !self.is_embedded() {
-                let began = Instant::now();
                 self.read().await?;
-                let doubted_until = self.shared.contact.lock().doubted_until;
-                if began < doubted_until {
-                    sleep_until(doubted_until).await;
-                    self.read().await?;
-                }
             }
             // That very read may have met a new era.
             let snapshot = self.cached();
-            if self.is_settled(&snapshot) {
+            if snapshot.is_era_settled() {
                 return Ok(snapshot);
             }
         }
@@ -204,7 +184,7 @@ impl Catalog {
     pub async fn recent(&self) -> Result<Arc<Snapshot>> {
         let is_recent = self.shared.last_renewal_began.lock().elapsed() < RECENT_FOR;
         let cached = self.cached();
-        if is_recent && self.is_settled(&cached) { Ok(cached) } else { self.sync().await }
+        if is_recent && cached.is_era_settled() { Ok(cached) } else { self.sync().await }
     }
 
     /// Like [`Catalog::sync`], and the watermark stays at or below it for as long as it is held.
@@ -212,7 +192,7 @@ impl Catalog {
         loop {
             self.sync().await?;
             let (snapshot, guard) = self.shared.pins.take(&self.shared.log);
-            if self.is_settled(&snapshot) {
+            if snapshot.is_era_settled() {
                 return Ok(Pinned { snapshot, guard: Arc::new(guard) });
             }
         }
@@ -333,13 +313,9 @@ impl Catalog {
         self.shared.log.store.reclaim().await
     }
 
-    fn is_settled(&self, snapshot: &Snapshot) -> bool {
-        snapshot.is_era_settled(&self.shared.sessions.load())
-    }
-
     async fn confirmed(&self) -> Result<()> {
         let began = Instant::now();
-        while !self.is_settled(&self.cached()) {
+        while !self.cached().is_era_settled() {
             if began.elapsed() >= ERA_WAIT_MAX {
                 return Err(Code::Unavailable.error(
                     "etcd has given up its last changes, and another coordinator may still have them; try again in a moment",
@@ -381,13 +357,7 @@ impl Shared {
 
     /// A later build has taken the catalog over if its format is unknown, and this one must stop serving.
     fn noted(&self, outcome: Result<()>) -> Result<()> {
-        let Err(error) = outcome else {
-            let (mut contact, now) = (self.contact.lock(), Instant::now());
-            if now - std::mem::replace(&mut contact.last, now) >= OUTAGE_MIN {
-                contact.doubted_until = now + DOUBT_AFTER_OUTAGE;
-            }
-            return Ok(());
-        };
+        let Err(error) = outcome else { return Ok(()) };
         *self.last_failed.lock() = Instant::now();
         if !format::is_unknown(&error) {
             return Err(error);
@@ -414,8 +384,18 @@ impl Shared {
             was_well = outcome.is_ok();
             if !was_well {
                 self.log.follow_new_era().await;
+            } else if let Err(error) = self.settle_era().await {
+                tracing::warn!(%error, "cannot settle the new era yet");
             }
         }
+    }
+
+    async fn settle_era(&self) -> Result<()> {
+        let tip = self.log.cached();
+        if tip.may_settle_era(&self.sessions.load()) {
+            self.log.append(tip.version, &Change::RetireWriters(Vec::new())).await?;
+        }
+        Ok(())
     }
 
     async fn renew_lease(&self) -> Result<()> {
@@ -467,13 +447,8 @@ impl Deref for Pinned {
 }
 
 /// Gives up whatever changes etcd has lost: see `eras`. After an error, try again.
-pub async fn begin_era(config: EtcdConfig) -> Result<()> {
-    let log = Log::open(Box::new(Etcd::new(&config).await?), None).await?;
-    let before = log.cached().version;
-    while !is_of_later_era(log.cached().version, before) {
-        log.begin_era().await?;
-    }
-    Ok(())
+pub async fn begin_era(config: EtcdConfig, cause: Override) -> Result<()> {
+    Log::open(Box::new(Etcd::new(&config).await?.unfenced()), None).await?.begin_era(cause).await
 }
 
 /// Where the coordinators are, for a worker that only knows etcd. Some may have stopped lately.

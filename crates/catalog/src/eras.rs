@@ -5,9 +5,9 @@
 //! which dropped the tables and aborted the commits that only it knows.
 //!
 //! The workers may have merged away the version that etcd is left with. So a coordinator that knows a later one, from its
-//! memory or its [spare](crate::spare), begins one more era from that. It may until the era has a change of its own. No
-//! worker has acted on it by then, since each must first join again. So that the best spare wins, and not the first,
-//! an era is neither read nor changed until every coordinator with a session has met it, or has lost that session.
+//! memory or its [spare](crate::spare), begins one more era from that. It may until the era is *settled*, by a change of
+//! its own. Nobody reads it before then. So that the best spare wins, and not the first, that change waits until every
+//! coordinator with a session has met the era, or has lost that session.
 
 use std::sync::Arc;
 
@@ -35,19 +35,29 @@ impl Snapshot {
         (first, Change::RetireWriters(self.writers.keys().copied().collect()))
     }
 
+    /// The fence keeps replies from coordinators, and not their writes from etcd. So the last change may be one that nobody
+    /// was told of, in the place of one that was confirmed, and whoever knows a change of that version has the better one.
+    pub(crate) fn era_after_override(&self) -> (Snapshot, Change) {
+        let (first, change) = self.next_era(self);
+        (Snapshot { era_follows: Some(Version(self.reached().0.saturating_sub(1))), ..first }, change)
+    }
+
     /// Whether nothing has followed the first change of its era.
     pub(crate) fn begins_era(&self) -> bool {
         self.era_follows.is_some() && self.version.0 % VERSIONS_PER_ERA == 1
     }
 
     /// False while some coordinator may yet bring back changes that this era has given up.
-    pub(crate) fn is_era_settled(&self, sessions: &SessionList) -> bool {
-        let Some(kept) = self.era_follows.filter(|_| self.has_only_skipped()) else { return true };
+    pub(crate) fn is_era_settled(&self) -> bool {
+        self.era_follows.is_none() || !self.has_only_skipped()
+    }
+
+    /// Whether it begins an era on which every coordinator has had its say.
+    pub(crate) fn may_settle_era(&self, sessions: &SessionList) -> bool {
+        let Some(kept) = self.era_follows.filter(|_| self.begins_era()) else { return false };
         // A reader passes the era's checkpoint before it has decided whether to begin one more.
         let is_met = |at: Version| is_of_later_era(at, kept) && !at.0.is_multiple_of(VERSIONS_PER_ERA);
-        is_met(self.version)
-            && is_met(sessions.version)
-            && sessions.all().all(|it| is_met(it.session.newest()))
+        is_met(sessions.version) && sessions.all().all(|it| is_met(it.session.newest()))
     }
 
     /// Whether this has changes that the era of `tip` has given up.

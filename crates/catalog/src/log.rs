@@ -6,6 +6,7 @@
 //! | `log/VERSION` | the change that made that version |
 //! | `checkpoint` | a snapshot, onto which the later entries can be replayed |
 //! | `chunk/VERSION/NONCE/N` | parts of a change or a snapshot that is too large for one request |
+//! | `override` | the last override of etcd for which an era has begun |
 //! | `epochs` | of an embedded catalog: which opening of it made which versions |
 //!
 //! Writing a checkpoint trims the log only up to the checkpoint before it. A reader that is further behind finds a gap,
@@ -32,7 +33,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::format::{self, Stored, decode, encode};
 use crate::spare::Spare;
-use crate::store::{Read, Reply, Store, Transaction, Write};
+use crate::store::{OVERRIDE, Override, Read, Reply, Store, Transaction, Write};
 use crate::{Change, Snapshot, is_of_later_era};
 
 pub(crate) const TIP: &str = "tip";
@@ -146,16 +147,24 @@ impl Log {
         Ok(epochs)
     }
 
-    /// Skips to the next [era](crate::eras), unless a change comes first. It trims the whole log, so every reader finds
-    /// a gap, and starts again from the checkpoint.
-    pub async fn begin_era(&self) -> Result<()> {
-        let base = self.newest.load_full();
-        self.sync_with(self.era_after(&base, &base.snapshot).await?).await.map(drop)
+    /// Skips to the next [era](crate::eras), unless one has begun for `cause` already. It trims the whole log, so every
+    /// reader finds a gap, and starts again from the checkpoint.
+    pub async fn begin_era(&self, cause: Override) -> Result<()> {
+        loop {
+            // Before the read, so that the guard fails if another begins the era after it.
+            let base = self.newest.load_full();
+            let recorded = self.store.transact(Transaction::reading(vec![Read::one(OVERRIDE)])).await?;
+            if !cause.lacks_era(&recorded[0]) {
+                return Ok(());
+            }
+            let mut era = self.era_after(&base, base.snapshot.era_after_override()).await?;
+            era.writes.push(Write::Put(OVERRIDE.into(), encode(&cause)));
+            self.sync_with(era).await?;
+        }
     }
 
-    /// It goes on from `kept`, if `base` is still the tip.
-    async fn era_after(&self, base: &Applied, kept: &Snapshot) -> Result<Transaction> {
-        let (snapshot, change) = kept.next_era(&base.snapshot);
+    /// It begins with that checkpoint and that change, if `base` is still the tip.
+    async fn era_after(&self, base: &Applied, (snapshot, change): (Snapshot, Change)) -> Result<Transaction> {
         let first = Position { version: snapshot.version, nonce: rand::random() };
         let tip = Position { version: snapshot.then(&change)?.version, nonce: rand::random() };
         let record = async |position, bytes| {
@@ -296,7 +305,8 @@ impl Log {
             {
                 tracing::warn!(version = %kept.version, "going on from a version that etcd had lost");
                 let reads = tail_after(applied.position.version).into();
-                let era = Transaction { reads, ..self.era_after(&applied, &kept).await? };
+                let era = self.era_after(&applied, kept.next_era(&applied.snapshot)).await?;
+                let era = Transaction { reads, ..era };
                 tail = Tail::take_from(&mut self.store.transact(era).await?)?;
                 tip = tail.tip;
                 continue;

@@ -364,7 +364,7 @@ async fn the_read_that_meets_a_new_era_waits_for_the_other_coordinators_too() {
     append(&away, set_up(1)).await;
     let session = away.session();
     drop(away);
-    eventually(async || begin_era(members.config()).await.ok()).await;
+    eventually(async || begin_era(members.config(), Override(1)).await.ok()).await;
     let wait = Duration::from_secs(2);
     let is_pinned = matches!(tokio::time::timeout(wait, catalog.pin()).await, Ok(Ok(_)));
     let is_read = matches!(tokio::time::timeout(wait, catalog.recent()).await, Ok(Ok(_)));
@@ -372,13 +372,15 @@ async fn the_read_that_meets_a_new_era_waits_for_the_other_coordinators_too() {
 }
 
 #[tokio::test]
-async fn a_read_after_an_outage_leaves_time_for_a_new_era_to_begin() {
+async fn an_override_begins_one_era_however_many_members_see_to_it() {
     let members = Members::start();
     let catalog = members.open().await;
-    (0..3).for_each(|member| members.signal(member, "-STOP"));
-    tokio::time::sleep(Duration::from_secs(5)).await;
-    let back_at = std::time::Instant::now();
-    (0..3).for_each(|member| members.signal(member, "-CONT"));
-    eventually(async || catalog.sync().await.ok()).await;
-    assert!(back_at.elapsed() >= Duration::from_secs(2));
+    append(&catalog, set_up(1)).await;
+    let mut versions = Vec::new();
+    for cause in [1, 1, 2] {
+        let begin = || eventually(async || begin_era(members.config(), Override(cause)).await.ok());
+        join_all([begin(), begin(), begin()]).await;
+        versions.push(eventually(async || catalog.sync().await.ok()).await.version.0 / 1_000_000_000_000);
+    }
+    assert_eq!(versions, [1, 1, 2]);
 }

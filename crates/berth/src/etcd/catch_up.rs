@@ -6,12 +6,14 @@
 //! 3. If this member has no usable log or database, or the donor's log does not reach back so far, it copies the
 //!    donor's snapshot, database and log instead.
 //! 4. Either way it records the highest term seen, with a vote for itself, so that it cannot vote twice in that term.
+//!    After an operator's [`Override`] it records a far later one, which keeps coordinators off what etcd has left.
 
 use std::cmp::Reverse;
 use std::fs::File;
 use std::io::Write;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use berth_catalog::Override;
 use bytes::Bytes;
 use futures::future::join_all;
 
@@ -166,6 +168,7 @@ impl<'a> Survey<'a> {
     /// The member may have forgotten a vote in the last term, and a vote for itself keeps it from giving another.
     fn hard_state(&self, own: Identity, log: Summary) -> HardState {
         let term = self.logs().map(|seen| seen.term).fold(log.term, u64::max);
+        let term = if self.is_overridden { Override::term_after(term) } else { term };
         HardState { term, vote: own.member, commit: log.commit }
     }
 

@@ -6,7 +6,6 @@
 //! | `member.copy` | another member's files, while they arrive |
 //! | `member.replaced` | the last files that a copy replaced, in case they turn out to be the only good ones |
 //! | `vouched` | an operator's override (`--vouch`), for the next start |
-//! | `vouch-used` | a start has used `--vouch present`, and the catalog is yet to begin a new era |
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind};
@@ -24,7 +23,6 @@ use crate::node::once_free;
 
 /// So that an override that was never used, or that an old disk brings back, does not switch off a later check.
 const PRESENT_VALID_FOR: Duration = Duration::from_secs(120);
-const VOUCH_USED: &str = "vouch-used";
 const VOUCHED_NEW: &str = "berth vouch 1: new\n";
 const VOUCHED_PRESENT: &str = "berth vouch 1: present\n";
 
@@ -76,23 +74,9 @@ impl Disk {
         }
     }
 
-    /// The catalog may now lack changes that workers have seen. The probe sees to that, also after a crash.
-    pub fn use_vouch(&self) -> Result<()> {
-        fs::rename(self.0.join("vouched"), self.0.join(VOUCH_USED))?;
-        Ok(File::open(&self.0)?.sync_all()?)
-    }
-
-    pub fn owes_new_era(&self) -> bool {
-        self.0.join(VOUCH_USED).exists()
-    }
-
-    pub fn note_new_era(&self) -> Result<()> {
-        fs::remove_file(self.0.join(VOUCH_USED))?;
-        Ok(File::open(&self.0)?.sync_all()?)
-    }
-
     pub fn forget_vouch(&self) -> Result<()> {
-        Ok(unless_absent(fs::remove_file(self.0.join("vouched")))?)
+        unless_absent(fs::remove_file(self.0.join("vouched")))?;
+        Ok(File::open(&self.0)?.sync_all()?)
     }
 
     pub fn files(&self) -> Files {

@@ -10,19 +10,20 @@ use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use axum::http::StatusCode;
 use axum::routing::get;
+use berth_catalog::{begin_era, override_without_era};
 use tokio::sync::watch;
+use tokio::time::sleep;
 
 use super::disk::Disk;
 use super::donor::{Donor, Waiting};
-use super::members::Members;
+use super::members::{Members, in_time};
 use super::{Args, relay, space};
 use crate::http;
 
-const LOOK_EVERY: Duration = Duration::from_millis(50);
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 /// The wrapper's end.
 pub struct Probe {
@@ -80,37 +81,40 @@ async fn serve(args: &Args, members: Arc<Members>) -> Result<()> {
     tokio::spawn(donor.serve(args.node.bind(args.catch_up_port, "--catch-up-port")?));
     let (all_members, quota_bytes) = (members.clone(), args.quota.as_u64());
     tokio::spawn(async move { space::keep_room(&all_members, quota_bytes).await });
-    let disk = Disk(args.node.data_dir.clone());
-    tokio::spawn(begin_era_if_owed(members.clone(), disk.clone(), waiting.clone()));
+    tokio::spawn(keep_beginning_eras(members.clone()));
 
     let unavailable = |error: anyhow::Error| (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}\n"));
-    let health = async move || {
+    let check = async move || {
         let reason = waiting.borrow().clone().map(|waiting| waiting.reason);
-        let owed = || "the catalog is yet to give up what it may have lost: see the log".to_owned();
-        let reason = reason.or_else(|| disk.owes_new_era().then(owed));
-        reason.map_or(Ok(()), |reason| Err(unavailable(anyhow!(reason))))?;
-        let voting = members.in_quorum(members.own()).await.context("not a member of a quorum");
-        voting.map(|_| "ok\n").map_err(unavailable)
+        reason.map_or(Ok(()), |reason| Err(anyhow!(reason)))?;
+        let own = members.in_quorum(members.own()).await.context("not a member of a quorum")?;
+        ensure!(
+            in_time(override_without_era(&own)).await?.is_none(),
+            "the catalog is yet to give up what it may have lost: see the log"
+        );
+        Ok("ok\n")
     };
+    let health = async move || check().await.map_err(unavailable);
     let metrics = async move || http::get(etcd_metrics, "/metrics").await.map_err(unavailable);
     let routes = axum::Router::new().route("/healthz", get(health)).route("/metrics", get(metrics));
     Ok(axum::serve(args.node.bind(args.http_port, "--http-port")?, routes).await?)
 }
 
-/// As soon as the members have a quorum, since coordinators may use them from then on.
-async fn begin_era_if_owed(members: Arc<Members>, disk: Disk, waiting: watch::Receiver<Option<Waiting>>) {
-    while waiting.borrow().is_some() || disk.owes_new_era() {
-        tokio::time::sleep(LOOK_EVERY).await;
-        if !disk.owes_new_era() {
-            continue;
-        }
-        let begun = berth_catalog::begin_era(members.catalog()).await;
-        match begun.map_err(anyhow::Error::from).and_then(|()| disk.note_new_era()) {
-            Ok(()) => tracing::warn!("the catalog has begun a new era, without any commits that it had lost"),
-            Err(error) => {
-                tracing::warn!(error = format!("{error:#}"), "the catalog cannot begin a new era yet");
-                tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+/// Every member does, since coordinators wait for it, and the one that was overridden may be gone again.
+async fn keep_beginning_eras(members: Arc<Members>) {
+    loop {
+        sleep(LOOK_EVERY).await;
+        let Ok(own) = members.connect(members.own()).await else { continue };
+        while let Ok(owed) = in_time(override_without_era(&own)).await {
+            if let Some(cause) = owed {
+                match begin_era(members.catalog(), cause).await {
+                    Ok(()) => tracing::warn!(
+                        "the catalog has begun a new era, without any commits that it had lost"
+                    ),
+                    Err(error) => tracing::warn!(%error, "the catalog cannot begin a new era yet"),
+                }
             }
+            sleep(LOOK_EVERY).await;
         }
     }
 }

@@ -21,6 +21,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
 
+use super::overrides::{OVERRIDE, Override};
 use super::{Read, Reply, Store, Transaction, Write, seal, unseal};
 
 const PREFIX: &str = "/berth/";
@@ -39,6 +40,7 @@ const SILENCE_MAX: Duration = Duration::from_secs(2);
 const REPLY_BYTES_MAX: usize = 256 << 20;
 const DAMAGED: &str =
     "a value in this etcd member fails its checksum: restart it, so that it copies another's";
+const OVERRIDDEN: &str = "it may have lost changes, and is yet to begin a new era";
 /// In etcd's refusal while its NOSPACE alarm is raised.
 const NO_SPACE: &str = "database space exceeded";
 const FULL: &str = "the catalog's etcd is full. Members that `berth catalog` runs make room by themselves, so try \
@@ -62,6 +64,8 @@ pub(crate) struct Etcd {
     preferred: AtomicUsize,
     highest_revision: AtomicI64,
     has_gone_back: AtomicBool,
+    /// Whether it refuses the replies between an override and its era.
+    is_fenced: bool,
     revision_at_last_reclaim: AtomicI64,
     /// Whether the last put that etcd answered was refused for lack of space. Every lease renewal is a put.
     is_full: watch::Sender<bool>,
@@ -84,9 +88,15 @@ impl Etcd {
             clients,
             highest_revision: AtomicI64::new(0),
             has_gone_back: AtomicBool::new(false),
+            is_fenced: true,
             revision_at_last_reclaim: AtomicI64::new(0),
             is_full: watch::Sender::new(false),
         })
+    }
+
+    /// For whoever begins an era.
+    pub fn unfenced(self) -> Etcd {
+        Etcd { is_fenced: false, ..self }
     }
 
     async fn ask(&self, member: usize, request: Txn) -> (usize, Result<Reply, String>) {
@@ -96,16 +106,21 @@ impl Etcd {
             other => other.to_string(),
         });
         let checked = response.and_then(|response| {
-            let revision = response.header().map_or(0, |header| header.revision());
+            let (revision, term) = response.header().map_or((0, 0), |it| (it.revision(), it.raft_term()));
             if revision < seen {
                 self.has_gone_back.store(true, Relaxed);
                 return Err(format!("it went back from revision {seen} to {revision}"));
             }
-            self.highest_revision.fetch_max(revision, Relaxed);
-            unseal(reply(&response)).ok_or_else(|| {
+            let mut reply = unseal(reply(&response)).ok_or_else(|| {
                 tracing::error!(member = self.members[member], "{DAMAGED}");
                 DAMAGED.to_owned()
-            })
+            })?;
+            let recorded = reply.pop().unwrap_or_default();
+            if self.is_fenced && Override::of_term(term).lacks_era(&recorded) {
+                return Err(OVERRIDDEN.to_owned());
+            }
+            self.highest_revision.fetch_max(revision, Relaxed);
+            Ok(reply)
         });
         (member, checked)
     }
@@ -180,7 +195,7 @@ impl Store for Etcd {
         let read = request(Transaction::reading(vec![Read::one(key)]));
         for mut client in self.clients.get().to_vec() {
             if let Ok(Ok(response)) = timeout(SILENCE_MAX, client.txn(read.clone())).await
-                && unseal(reply(&response)).iter().flatten().flatten().any(|value| is_meant(value))
+                && unseal(reply(&response)).iter().flatten().take(1).flatten().any(|value| is_meant(value))
             {
                 return self.highest_revision.store(0, Relaxed);
             }
@@ -237,6 +252,15 @@ pub(crate) async fn for_each_pair(
     }
 }
 
+/// As far as this one member has applied its log.
+pub async fn override_without_era(member: &Client) -> Result<Option<Override>, etcd_client::Error> {
+    let local = GetOptions::new().with_serializable();
+    let found = member.kv_client().get(format!("{PREFIX}{OVERRIDE}"), Some(local)).await?;
+    let last = Override::of_term(found.header().map_or(0, |header| header.raft_term()));
+    let recorded = unseal(vec![found.kvs().iter().map(|pair| pair.value().to_vec()).collect()]);
+    Ok(last.lacks_era(&recorded.unwrap_or_default().concat()).then_some(last))
+}
+
 impl EtcdConfig {
     /// A client of one member, which dials when it is first used.
     pub async fn client(&self, endpoint: &str) -> Result<Client, etcd_client::Error> {
@@ -263,6 +287,7 @@ impl EtcdConfig {
     }
 }
 
+/// Its last read is of [`OVERRIDE`].
 fn request(Transaction { guard, writes, reads }: Transaction) -> Txn {
     let key = |key: String| format!("{PREFIX}{key}");
     let guard = guard.map(|(guarded, expected)| match expected {
@@ -275,7 +300,7 @@ fn request(Transaction { guard, writes, reads }: Transaction) -> Txn {
             TxnOp::delete(key(keys.start), Some(DeleteOptions::new().with_range(key(keys.end))))
         }
     });
-    let reads = reads.into_iter().map(|read| {
+    let reads = reads.into_iter().chain([Read::one(OVERRIDE)]).map(|read| {
         let options = GetOptions::new().with_range(key(read.keys.end)).with_limit(read.limit as i64);
         TxnOp::get(key(read.keys.start), Some(options))
     });

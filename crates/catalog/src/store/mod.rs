@@ -2,6 +2,7 @@
 
 mod embedded;
 mod etcd;
+mod overrides;
 
 use std::ops::Range;
 
@@ -9,8 +10,10 @@ use async_trait::async_trait;
 use berth_types::Result;
 
 pub(crate) use embedded::Embedded;
-pub use etcd::EtcdConfig;
 pub(crate) use etcd::{Etcd, for_each_pair};
+pub use etcd::{EtcdConfig, override_without_era};
+pub(crate) use overrides::OVERRIDE;
+pub use overrides::Override;
 
 #[async_trait]
 pub(crate) trait Store: Send + Sync {
