@@ -14,7 +14,6 @@ import psycopg
 import pytest
 
 from cluster import ask, berth, by_hand, free_port, wait_until
-from known_bugs import expect, known_bug
 
 
 def node_address(node):
@@ -176,6 +175,9 @@ def test_a_cluster_serves_again_once_an_operator_gives_up_what_etcd_has_lost(sta
         node.kill()
     for node in lost + cluster.coordinators:
         node.wipe()
+    for worker in cluster.workers:
+        worker.kill()
+        (worker.data_dir / "spare-catalog").unlink(missing_ok=True)
     berth(*lost[0].argv[1:], "--vouch", "present")
     cluster.up()
     for coordinator in range(2):
@@ -206,8 +208,15 @@ def lose_a_merged_commit(cluster, coordinators):
     wait_until(lambda: worker.metric("berth_links") == 2, "compaction")
     for node in lost + (cluster.coordinators if coordinators != "run on" else []):
         node.kill()
-    for node in lost + (cluster.coordinators if coordinators == "lose their disks" else []):
+    for node in lost + (cluster.coordinators if coordinators.startswith("lose") else []):
         node.wipe()
+    if coordinators in ("run on", "restart", "start just after one without a spare"):
+        worker.kill()
+        (worker.data_dir / "spare-catalog").write_bytes(b"damaged")
+        worker.start(wait=False)
+    if coordinators.endswith("the worker moves"):
+        worker.kill()
+        worker.argv = [*worker.argv, "--node-port", str(free_port())]
     if coordinators == "run on":
         for coordinator in cluster.coordinators:
             (coordinator.data_dir / "spare-catalog").write_bytes(b"damaged")
@@ -222,7 +231,15 @@ def lose_a_merged_commit(cluster, coordinators):
         else:
             # Enough for the worker to join, and well within the other's lease.
             time.sleep(3)
-    cluster.up()
+    if coordinators.endswith("the worker moves"):
+        for node in cluster.catalogs + cluster.coordinators:
+            node.start(wait=False)
+        left.wait_healthy()
+        # Long enough for the coordinators to find no worker.
+        time.sleep(3)
+        worker.start()
+    else:
+        cluster.up()
     wait_until(lambda: answer(cluster, "CREATE TABLE IF NOT EXISTS other (x INT)") is None, "a commit")
 
 
@@ -236,13 +253,14 @@ def test_coordinators_bring_back_the_commits_that_etcd_has_lost(start_cluster, c
         wait_until(lambda: answer(cluster, rows, coordinator) == [(1,), (2,), (2,), (3,)], "every row", 30)
 
 
-@known_bug("after `--vouch present` without a spare at hand, a table whose lost commits were merged never reads")
-@pytest.mark.parametrize("coordinators", ["lose their disks", "follow one without a spare"])
-def test_a_table_keeps_its_earlier_rows_when_an_operator_gives_up_its_later_commits(start_cluster, coordinators):
+@pytest.mark.parametrize(
+    "coordinators", ["lose their disks", "follow one without a spare", "lose their disks, and the worker moves"]
+)
+def test_workers_bring_back_the_commits_that_no_coordinator_has(start_cluster, coordinators):
     cluster = start_cluster(workers=1, coordinators=2)
     lose_a_merged_commit(cluster, coordinators)
-    with cluster.connect(options="-c statement_timeout=5s") as db:
-        expect(ask(db, "SELECT x FROM t WHERE x = 1") == [(1,)])
+    rows = "SELECT x FROM t UNION ALL SELECT x FROM u ORDER BY x"
+    wait_until(lambda: answer(cluster, rows) == [(1,), (2,), (2,)], "every row", 30)
 
 
 def test_a_coordinator_that_was_away_reads_nothing_before_the_era_of_an_override(start_cluster):

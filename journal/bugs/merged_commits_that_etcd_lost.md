@@ -18,4 +18,4 @@ to save may be too old. A checkpoint has one more field. After the override, a c
 
 **Left.** If the coordinators have lost their disks too, or those with a fresh spare start over 15 s after another, nobody knows in time a whole version that the workers hold.
 A late spare cannot be used: the workers have deleted the lost tables by then, so it would show halves of transactions. Keeping the watermark behind the slowest member of etcd would
-stop all compaction while one is down. Workers could keep spares, but those would have to be encrypted and signed, since they hold the roles.
+stop all compaction while one is down. Workers could keep spares, but those would have to be encrypted and signed, since they hold the roles. [They now do](spares_on_workers.md).

@@ -9,7 +9,7 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use berth_types::{Code, Epochs, Error, Result, Version};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::format::{self, decode, encode};
@@ -17,6 +17,7 @@ use crate::log::{CasOutcome, Log};
 use crate::pins::Pins;
 use crate::sessions::{self, ObservedSession, RENEW_EVERY, Session};
 use crate::spare::Spare;
+use crate::spare_key::SpareKey;
 use crate::store::{self, Embedded, Etcd, Reply, Store, Transaction, Write};
 use crate::{Change, EtcdConfig, Override, Presence, Reach, SessionId, SessionList, Snapshot, VersionGuard};
 
@@ -56,6 +57,8 @@ struct Shared {
     pins: Pins,
     loads: Pins,
     trust: watch::Sender<Trust>,
+    /// The last era for which the workers' spares have been offered. None if it uses no spares.
+    may_settle: parking_lot::Mutex<Option<Version>>,
 }
 
 /// A version that stays readable on the workers until this is dropped.
@@ -83,7 +86,7 @@ impl Catalog {
         Catalog::open(Box::new(Etcd::new(&config).await?), None).await
     }
 
-    /// Keeps a [spare](crate::spare) in `file`.
+    /// Keeps a [spare](crate::spare) in `file`, and settles no era before [`Catalog::allow_settling`].
     pub async fn etcd_with_spare(config: EtcdConfig, file: &Path) -> Result<Catalog> {
         Catalog::open(Box::new(Etcd::new(&config).await?), Some(Spare(file.into()))).await
     }
@@ -101,7 +104,11 @@ impl Catalog {
         };
         // Nothing is written until all has been found to be in a known format.
         read_sessions(&*store).await?;
+        let may_settle = spare.as_ref().map(|_| Version(0));
         let log = Log::open(store, spare).await?;
+        if may_settle.is_some() {
+            SpareKey::of(&*log.store).await?;
+        }
         let mut epochs = Epochs::default();
         if log.store.is_exclusive() {
             // Whoever had the file open before is gone.
@@ -120,6 +127,7 @@ impl Catalog {
             pins: Pins::default(),
             loads: Pins::default(),
             trust: watch::Sender::new(Trust::Confirmed),
+            may_settle: may_settle.into(),
         });
         // Before the first pin, so that any watermark that overlooks this session is below its pins.
         shared.renew_lease().await?;
@@ -302,6 +310,34 @@ impl Catalog {
         });
     }
 
+    /// None if the catalog is embedded, or `snapshot` may still give way to a spare.
+    pub async fn spare_for_workers(&self, snapshot: Arc<Snapshot>) -> Result<Option<Vec<u8>>> {
+        if self.is_embedded() || !snapshot.is_era_settled() {
+            return Ok(None);
+        }
+        let key = SpareKey::of(&*self.shared.log.store).await?;
+        spawn_blocking(move || key.encrypt(&snapshot).map(Some)).await.map_err(Error::internal)?
+    }
+
+    /// The cached version, if it begins an era that a spare may still improve on.
+    pub fn unsettled_era(&self) -> Option<Arc<Snapshot>> {
+        Some(self.cached()).filter(|it| it.begins_era())
+    }
+
+    /// Goes on from a worker's spare, if that is sound and has what an unsettled era lacks.
+    pub async fn offer_spare(&self, spare: impl AsRef<[u8]> + Send + 'static) -> Result<()> {
+        let key = SpareKey::of(&*self.shared.log.store).await?;
+        match spawn_blocking(move || key.decrypt(spare.as_ref())).await.map_err(Error::internal)? {
+            Some(kept) => self.shared.log.bring_back(&kept).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Says that the workers' spares have been offered to the era that begins at `version`.
+    pub fn allow_settling(&self, version: Version) {
+        *self.shared.may_settle.lock() = Some(version);
+    }
+
     /// Keeps the log short. One coordinator calls it now and then.
     pub async fn checkpoint(&self) -> Result<()> {
         self.confirmed().await?;
@@ -318,7 +354,7 @@ impl Catalog {
         while !self.cached().is_era_settled() {
             if began.elapsed() >= ERA_WAIT_MAX {
                 return Err(Code::Unavailable.error(
-                    "etcd has given up its last changes, and another coordinator may still have them; try again in a moment",
+                    "etcd has given up its last changes, and another coordinator or a worker may still have them; start those, or try again in a moment",
                 ));
             }
             sleep(RENEW_EVERY / 5).await;
@@ -392,7 +428,8 @@ impl Shared {
 
     async fn settle_era(&self) -> Result<()> {
         let tip = self.log.cached();
-        if tip.may_settle_era(&self.sessions.load()) {
+        let is_allowed = self.may_settle.lock().is_none_or(|era| era == tip.version);
+        if is_allowed && tip.may_settle_era(&self.sessions.load()) {
             self.log.append(tip.version, &Change::RetireWriters(Vec::new())).await?;
         }
         Ok(())

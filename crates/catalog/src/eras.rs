@@ -7,7 +7,7 @@
 //! The workers may have merged away the version that etcd is left with. So a coordinator that knows a later one, from its
 //! memory or its [spare](crate::spare), begins one more era from that. It may until the era is *settled*, by a change of
 //! its own. Nobody reads it before then. So that the best spare wins, and not the first, that change waits until every
-//! coordinator with a session has met the era, or has lost that session.
+//! coordinator with a session has met the era, or has lost that session, and until the workers have been asked for theirs.
 
 use std::sync::Arc;
 

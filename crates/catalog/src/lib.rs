@@ -16,7 +16,7 @@
 //! | `unchecked` | what must wait while coordinators without premises may commit |
 //! | `recycle_bin` | dropped tables that can be brought back |
 //! | `zones` | what a quorum is, and which buckets cannot do without a zone |
-//! | `eras`, `spare` | going on after etcd has lost the end of the log |
+//! | `eras`, `spare`, `spare_key` | going on after etcd has lost the end of the log |
 //! | `room` | how much of the catalog a definition, a role and the cluster may fill |
 //! | `seals` | how far each bucket is sealed |
 //! | `pins`, `sessions`, `history` | MVCC: which versions are in use, and the GC watermark below them |
@@ -49,6 +49,7 @@ mod seals;
 mod sessions;
 mod snapshot;
 mod spare;
+mod spare_key;
 mod store;
 mod summary;
 mod unchecked;

@@ -7,6 +7,7 @@
 //! | `checkpoint` | a snapshot, onto which the later entries can be replayed |
 //! | `chunk/VERSION/NONCE/N` | parts of a change or a snapshot that is too large for one request |
 //! | `override` | the last override of etcd for which an era has begun |
+//! | `spare-key` | what the spares on workers are encrypted with |
 //! | `epochs` | of an embedded catalog: which opening of it made which versions |
 //!
 //! Writing a checkpoint trims the log only up to the checkpoint before it. A reader that is further behind finds a gap,
@@ -180,6 +181,18 @@ impl Log {
         ];
         let guard = Some((TIP.into(), Some(encode(&base.position))));
         Ok(Transaction { guard, writes, reads: Vec::new() })
+    }
+
+    /// Begins one more era from `kept`, if the present one lacks it and is unsettled.
+    pub async fn bring_back(&self, kept: &Snapshot) -> Result<()> {
+        loop {
+            let base = self.newest.load_full();
+            if !(base.snapshot.begins_era() && kept.is_lost_to(&base.snapshot)) {
+                return Ok(());
+            }
+            tracing::warn!(version = %kept.version, "going on from a worker's spare, which etcd had lost");
+            self.sync_with(self.era_after(&base, kept.next_era(&base.snapshot)).await?).await?;
+        }
     }
 
     /// The newest version known here, if `tip` begins an era without it.

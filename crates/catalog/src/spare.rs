@@ -1,7 +1,8 @@
 //! A coordinator's *spare*: a recent snapshot on its own disk, for when etcd has lost the end of the log.
 //!
 //! Workers merge away every version below the watermark, which trails the newest by three seconds or more. So a version
-//! that etcd is left with may be unreadable, while the spare's is not. Nothing else reads it, and it may be lost.
+//! that etcd is left with may be unreadable, while the spare's is not. Nothing else reads it, and it may be lost:
+//! some workers keep one too, [encrypted](crate::spare_key).
 
 use std::fs::{self, File};
 use std::io::{self, Write};

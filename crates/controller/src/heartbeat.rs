@@ -1,5 +1,6 @@
 //! Answers workers' heartbeats, and admits all who are waiting to join with one change.
 
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use berth_catalog::{Catalog, Change, Joiner, Member, MemberState, Snapshot};
@@ -36,6 +37,8 @@ pub(crate) struct Membership {
     reports: Mutex<FxHashMap<WorkerId, (Instant, Vec<ReplicaKey>)>>,
     /// The process that wants each name back, and when its successor last answered.
     replaced: Mutex<FxHashMap<WorkerId, (Option<Incarnation>, Instant)>>,
+    /// Where members have called from while an era was unsettled, so that they could not put it on record.
+    waiting_for_era: Mutex<FxHashMap<String, SocketAddr>>,
 }
 
 impl Membership {
@@ -50,10 +53,14 @@ impl Membership {
             queue: queue.into(),
             reports: Mutex::default(),
             replaced: Mutex::default(),
+            waiting_for_era: Mutex::default(),
         }
     }
 
     pub async fn heartbeat(&self, call: Heartbeat) -> Result<HeartbeatReply> {
+        if self.catalog.unsettled_era().is_some_and(|era| era.member_named(&call.name).is_some()) {
+            self.waiting_for_era.lock().insert(call.name.clone(), call.address);
+        }
         self.witnesses.hear(&call).await?;
         let Heartbeat {
             name,
@@ -185,6 +192,10 @@ impl Membership {
                 let _ = admitted.send(outcome.clone());
             }
         }
+    }
+
+    pub fn waiting_for_era(&self) -> Vec<(String, SocketAddr)> {
+        self.waiting_for_era.lock().clone().into_iter().collect()
     }
 
     pub fn lagging(&self) -> Vec<(WorkerId, ReplicaKey)> {

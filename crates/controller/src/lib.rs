@@ -11,6 +11,7 @@ mod fixture;
 mod gc;
 mod handover;
 mod heartbeat;
+mod keepers;
 mod leader;
 mod moves;
 mod promotion;
@@ -120,6 +121,7 @@ impl Controller {
             self.membership.admit_joiners(),
             self.clock.clone().keep_setting(),
             self.collect_garbage(),
+            self.keep_spares_on_workers(),
             self.watch_workers(),
             self.move_buckets(),
             self.seal_buckets()

@@ -8,6 +8,7 @@ use berth_types::{
     Bucket, ClusterId, Epochs, Head, Incarnation, ReplicaKey, Result, Seals, Table, Version, WorkerId,
     WriterId,
 };
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::call;
@@ -125,6 +126,19 @@ pub struct Remember {
     pub epochs: Epochs,
 }
 call!(32, Control, Remember => Result<()>);
+
+/// Gives a worker an encrypted snapshot of the catalog, in the place of any earlier one. The reply means that it is synced.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct KeepSpare {
+    pub to: Addressee,
+    pub version: Version,
+    pub spare: Bytes,
+}
+call!(33, Bulk, KeepSpare => Result<()>);
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct FetchSpare;
+call!(34, Bulk, FetchSpare => Result<Option<Bytes>>);
 
 /// Asks a worker for the time, before a coordinator lets rows expire.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

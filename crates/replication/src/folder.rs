@@ -7,6 +7,7 @@
 //! worker.lock
 //! packs/N.v2.pack    links and segments; it names its worker and cluster too, in case those files are lost
 //! rollups/           of materialized views: derived from the rest, and built again if lost
+//! spare-catalog      on three workers: a recent snapshot of the catalog, encrypted
 //! spill/             emptied at every start
 //! ```
 //!
@@ -21,6 +22,7 @@ use berth_types::ClusterId;
 
 pub(crate) const PACKS: &str = "packs";
 pub(crate) const ROLLUPS: &str = "rollups";
+pub(crate) const SPARE: &str = "spare-catalog";
 pub(crate) const CLUSTER_PREFIX: &str = "cluster-";
 const FORMAT_PREFIX: &str = "worker-format-";
 const NAME_PREFIX: &str = "worker-name-";

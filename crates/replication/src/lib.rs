@@ -12,6 +12,7 @@
 //! | `sealing` | builds, copies and installs sealed files |
 //! | `transfer`, `peers` | moves segments and files between workers, through a coordinator if need be |
 //! | `maintenance`, `sweeping`, `disk` | compaction, garbage collection, scrubbing, and the disk's health |
+//! | `spare` | keeps a copy of the catalog for the coordinators |
 //! | `views` | which rows it keeps materialized views' rollups of |
 //!
 //! Invariant: a read gets exactly the heads that it names, or is refused. So a replica that is behind, or whose disk
@@ -34,6 +35,7 @@ mod peers;
 mod pull;
 mod repair;
 mod sealing;
+mod spare;
 mod stalls;
 mod sweeping;
 mod transfer;
@@ -159,6 +161,7 @@ impl Replicas {
         self.route_seals(router);
         self.route_versions(router);
         self.route_cancels(router);
+        self.route_spares(router);
     }
 
     /// Never returns.
