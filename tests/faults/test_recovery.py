@@ -221,6 +221,21 @@ def test_a_coordinator_that_reaches_only_a_deposed_leader_reads_nothing_old(star
     assert healed == [(count + 1,)]
 
 
+@pytest.mark.root
+def test_a_leader_of_etcd_that_loses_packets_fails_no_statement(start_cluster):
+    """Its heartbeats are small and get through, so it keeps leading, while its entries wait for TCP to send them again."""
+    cluster = start_cluster(workers=1, coordinators=2)
+    cluster.sql("CREATE TABLE t WITH (buckets = 1) AS SELECT 1 AS x")
+    leader = wait_until(lambda: [node for node in cluster.catalogs if node.metric("etcd_server_is_leader")], "one")[0]
+    losses = [f"ip saddr {leader.host} ip daddr {node.host} meta length > 400" for node in cluster.catalogs if node is not leader]
+    with cluster.connect(0) as writer, cluster.connect(1) as reader, ThreadPoolExecutor(2) as pool:
+        with machines.dropping(losses):
+            inserted = pool.submit(outcome, writer, "INSERT INTO t VALUES (2) RETURNING x")
+            read = pool.submit(outcome, reader, "SELECT min(x) FROM t")
+            time.sleep(5.5)
+        assert (inserted.result(), read.result()) == ([(2,)], [(1,)])
+
+
 def rot(path, word):
     """Flips one bit wherever the file has `word`, in place."""
     content = path.read_bytes()

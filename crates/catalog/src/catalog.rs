@@ -23,7 +23,7 @@ use crate::{Change, EtcdConfig, Override, Presence, Reach, SessionId, SessionLis
 
 const READERS_MAX: usize = 4096;
 const READ_WAIT_MAX: Duration = Duration::from_secs(5);
-/// A further wait, if the store has failed no request meanwhile: then it, or this process, is only short of CPU.
+/// A further wait, if the store has failed no request meanwhile: then it is only slow, or this process is.
 const SLOW_READ_WAIT_MAX: Duration = Duration::from_secs(15);
 const CONFIRMATION_WAIT_MAX: Duration = Duration::from_secs(12);
 /// Well over the time in which the session of a coordinator that stays away expires.

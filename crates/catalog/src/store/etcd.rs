@@ -2,9 +2,11 @@
 //!
 //! A paused or cut-off member does not fail, it only says nothing, and a request that was on its way to a
 //! lost leader is never answered. So a request that is slow is repeated to the next member, and the first
-//! answer counts.
+//! answer counts. A leader that loses packets can hold every request up for seconds before it is deposed, so
+//! the wait goes on for as long as most members have a leader.
 
 use std::net::IpAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -18,7 +20,7 @@ use etcd_client::{
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
 
 use super::overrides::{OVERRIDE, Override};
@@ -29,6 +31,9 @@ const PREFIX: &str = "/berth/";
 const PREFIX_END: &str = "/berth0";
 /// Long enough for an election with etcd's default timing.
 const WAIT_MAX: Duration = Duration::from_secs(4);
+/// The whole wait, while they have.
+const WAIT_WITH_LEADER_MAX: Duration = Duration::from_secs(18);
+const ASK_FOR_LEADER_EVERY: Duration = Duration::from_millis(500);
 /// A full etcd often makes room within this.
 const WAIT_FOR_ROOM_MAX: Duration = Duration::from_secs(2);
 const REPEAT_AFTER_FIRST: Duration = Duration::from_millis(100);
@@ -59,7 +64,7 @@ pub struct EtcdConfig {
 pub(crate) struct Etcd {
     members: Vec<String>,
     /// One for each.
-    clients: Derived<Arc<[KvClient]>>,
+    clients: Derived<Arc<[Client]>>,
     /// The member that answered last.
     preferred: AtomicUsize,
     highest_revision: AtomicI64,
@@ -101,7 +106,7 @@ impl Etcd {
 
     async fn ask(&self, member: usize, request: Txn) -> (usize, Result<Reply, String>) {
         let seen = self.highest_revision.load(Relaxed);
-        let response = self.clients.get()[member].clone().txn(request).await.map_err(|error| match error {
+        let response = kv(&self.clients.get()[member]).txn(request).await.map_err(|error| match error {
             etcd_client::Error::GRpcStatus(status) => status.message().to_owned(),
             other => other.to_string(),
         });
@@ -125,6 +130,27 @@ impl Etcd {
         (member, checked)
     }
 
+    /// Returns once most members say that they have one, which they know without a quorum.
+    async fn leader_found(&self) {
+        loop {
+            sleep(ASK_FOR_LEADER_EVERY).await;
+            let has_leader = async |mut member: Client| matches!(timeout(SILENCE_MAX, member.status()).await, Ok(Ok(status)) if status.leader() != 0);
+            let mut answers =
+                FuturesUnordered::from_iter(self.clients.get().to_vec().into_iter().map(has_leader));
+            let mut led = 0;
+            while let Some(has_leader) = answers.next().await {
+                led += usize::from(has_leader);
+                if self.is_most(led) {
+                    return;
+                }
+            }
+        }
+    }
+
+    fn is_most(&self, members: usize) -> bool {
+        2 * members > self.members.len()
+    }
+
     fn out_of_reach(&self, failures: &[String]) -> Error {
         let each = self.members.iter().zip(failures).map(|(name, failure)| format!("{name}: {failure}"));
         Code::Unavailable.error(format!(
@@ -140,14 +166,16 @@ impl Store for Etcd {
         let has_put = transaction.writes.iter().any(|write| matches!(write, Write::Put(..)));
         let request = request(transaction);
         let mut failures = vec!["no answer".to_owned(); self.members.len()];
-        let mut asked = FuturesUnordered::new();
+        let (mut asked, mut unanswered) = (FuturesUnordered::new(), vec![0; self.members.len()]);
         let mut member = self.preferred.load(Relaxed);
         let (mut repeat_at, mut repeat_after) = (Instant::now(), REPEAT_AFTER_FIRST);
         // Added up from the waits and not read off the clock, so that a paused process does not blame etcd.
-        let mut waited = Duration::ZERO;
+        let (mut waited, mut wait_max) = (Duration::ZERO, WAIT_MAX);
+        let mut leader_found = pin!(self.leader_found());
         asked.push(self.ask(member, request.clone()));
+        unanswered[member] += 1;
         repeat_at += repeat_after;
-        while waited < WAIT_MAX {
+        while waited < wait_max {
             let began = Instant::now();
             tokio::select! {
                 biased;
@@ -167,14 +195,23 @@ impl Store for Etcd {
                             }
                         }
                         failures[member] = failure;
+                        unanswered[member] -= 1;
                         repeat_at = repeat_at.min(Instant::now() + REPEAT_AFTER_REFUSAL);
                     }
                 },
                 () = sleep_until(repeat_at) => {
                     member = (member + 1) % self.members.len();
                     asked.push(self.ask(member, request.clone()));
+                    unanswered[member] += 1;
                     repeat_after = (repeat_after * 3 / 2).min(REPEAT_AFTER_MAX);
                     repeat_at = Instant::now() + repeat_after;
+                }
+                () = &mut leader_found => {
+                    // Members that refuse at once are not slow.
+                    if self.is_most(unanswered.iter().filter(|&&requests| requests > 0).count()) {
+                        wait_max = (waited + WAIT_MAX).min(WAIT_WITH_LEADER_MAX);
+                    }
+                    leader_found.set(self.leader_found());
                 }
             }
             waited += began.elapsed().min(2 * REPEAT_AFTER_MAX);
@@ -193,7 +230,7 @@ impl Store for Etcd {
             return;
         }
         let read = request(Transaction::reading(vec![Read::one(key)]));
-        for mut client in self.clients.get().to_vec() {
+        for mut client in Vec::from_iter(self.clients.get().iter().map(kv)) {
             if let Ok(Ok(response)) = timeout(SILENCE_MAX, client.txn(read.clone())).await
                 && unseal(reply(&response)).iter().flatten().take(1).flatten().any(|value| is_meant(value))
             {
@@ -209,7 +246,7 @@ impl Store for Etcd {
     /// etcd keeps every old value until told otherwise, and stops at its quota.
     async fn reclaim(&self) -> Result<()> {
         let revision = self.revision_at_last_reclaim.swap(self.highest_revision.load(Relaxed), Relaxed);
-        let mut client = self.clients.get()[self.preferred.load(Relaxed)].clone();
+        let mut client = kv(&self.clients.get()[self.preferred.load(Relaxed)]);
         if revision > 0 {
             let compacted = timeout(WAIT_MAX, client.compact(revision, None)).await;
             let failed = |error: String| Code::Unavailable.error(format!("cannot compact etcd: {error}"));
@@ -221,10 +258,13 @@ impl Store for Etcd {
     }
 }
 
-fn connect(endpoint: &str, config: &EtcdConfig) -> Result<KvClient, AnyError> {
+fn connect(endpoint: &str, config: &EtcdConfig) -> Result<Client, AnyError> {
     let client = config.client(endpoint).now_or_never().ok_or("a client was not made at once")?;
-    let client = client.map_err(|error| format!("cannot use {endpoint} as an etcd endpoint: {error}"))?;
-    Ok(client.kv_client().max_decoding_message_size(REPLY_BYTES_MAX))
+    Ok(client.map_err(|error| format!("cannot use {endpoint} as an etcd endpoint: {error}"))?)
+}
+
+fn kv(member: &Client) -> KvClient {
+    member.kv_client().max_decoding_message_size(REPLY_BYTES_MAX)
 }
 
 /// Visits the whole catalog as this one member holds it, at one revision. A value that fails its checksum is None.
@@ -234,7 +274,7 @@ pub(crate) async fn for_each_pair(
 ) -> Result<(), etcd_client::Error> {
     // etcd takes no value above 1.5 MiB, so a page fits in a reply.
     const PAGE_KEYS: i64 = 128;
-    let mut member = member.kv_client().max_decoding_message_size(REPLY_BYTES_MAX);
+    let mut member = kv(member);
     let (mut from, mut revision) = (PREFIX.as_bytes().to_vec(), None);
     let page = GetOptions::new().with_range(PREFIX_END).with_limit(PAGE_KEYS).with_serializable();
     loop {
