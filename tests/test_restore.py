@@ -78,6 +78,34 @@ def test_a_restored_cluster_knows_each_roles_labels_and_views_in_a_circle(start_
     assert target.sql("SELECT * FROM b") == [(5,)]
 
 
+@pytest.mark.parametrize(
+    "columns, outcome",
+    [
+        ("id INT, name TEXT, mobile TEXT, more INT", [(1, "Ann")]),
+        ("id INT, mobile TEXT, name TEXT", "2BP01"),
+        ("id INT, name JSON, mobile TEXT", "2BP01"),
+        (None, [(1, "Ann")]),
+    ],
+)
+def test_a_view_that_is_restored_by_itself_reads_no_other_columns(db, tmp_path, columns, outcome):
+    db.execute("CREATE TABLE staff (id INT, name TEXT, phone TEXT); CREATE VIEW names AS SELECT id, name FROM staff")
+    try:
+        back_up(db, tmp_path)
+        if columns:
+            db.execute("DROP TABLE staff CASCADE")
+            db.execute(f"CREATE TABLE staff ({columns})")
+        else:
+            db.execute("DROP VIEW names; ALTER TABLE staff RENAME name TO called")
+        refusal = ask(db, f"RESTORE TABLE names FROM '{tmp_path}'")
+        if isinstance(refusal, str):
+            assert refusal == outcome
+        else:
+            db.execute("""INSERT INTO staff VALUES (1, '"Ann"', '555')""")
+            assert ask(db, """SELECT id, trim('"' FROM name::TEXT) FROM names""") == outcome
+    finally:
+        db.execute("DROP TABLE staff CASCADE")
+
+
 def test_a_view_that_is_replaced_is_checked_as_a_new_one_is(db):
     db.execute("CREATE VIEW twice AS SELECT 1 AS x")
     assert ask(db, "CREATE OR REPLACE VIEW twice (x, x) AS SELECT 1 AS x, 2 AS y") == "42P16"

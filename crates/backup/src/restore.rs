@@ -64,7 +64,7 @@ pub async fn restore(
                 .into_iter()
                 .for_each(|edit| transaction.edit(edit));
         }
-        let mut tables = selected(manifest, selection)?;
+        let mut tables = selected(manifest, selection, &present)?;
         report.notices.extend(present.rename_taken_indexes(tables.iter_mut().map(|it| &mut it.definition)));
         restoration.restore(transaction, tables, &mut report).await
     };
@@ -250,15 +250,42 @@ fn retype_views_sources(tables: &mut [SavedTable]) {
 }
 
 /// A bare name is in `public`, and a bare new one stays in the table's schema.
-fn selected(Manifest { mut tables, .. }: Manifest, selection: &Selection) -> Result<Vec<SavedTable>> {
-    if let Some((name, new_name)) = &selection.table {
-        let schema = name.schema.as_deref().unwrap_or(PUBLIC);
-        tables.retain(|SavedTable { definition: it, .. }| {
-            (it.schema_name(), it.local_name()) == (schema, &name.table)
-        });
-        let absent = || Code::UndefinedTable.error(format!("it has no table \"{name}\""));
-        let table = &mut tables.first_mut().ok_or_else(absent)?.definition;
-        table.set_name(new_name.schema.as_deref().unwrap_or(schema), &new_name.table);
+fn selected(mut manifest: Manifest, selection: &Selection, present: &Snapshot) -> Result<Vec<SavedTable>> {
+    let Some((name, new_name)) = &selection.table else { return Ok(manifest.tables) };
+    let schema = name.schema.as_deref().unwrap_or(PUBLIC);
+    let is_named = |it: &Table| (it.schema_name(), it.local_name()) == (schema, &name.table);
+    let found = manifest.tables.iter().position(|saved| is_named(&saved.definition));
+    let found = found.ok_or_else(|| Code::UndefinedTable.error(format!("it has no table \"{name}\"")))?;
+    let mut saved = manifest.tables.remove(found);
+    saved.definition.set_name(new_name.schema.as_deref().unwrap_or(schema), &new_name.table);
+    check_sources(&saved.definition, &manifest, present)?;
+    Ok(vec![saved])
+}
+
+/// A plain view reads by position, so that it follows renames. One that is restored by itself may find another table under
+/// its source's name, which must then have the same columns in the same places.
+fn check_sources(view: &Table, manifest: &Manifest, present: &Snapshot) -> Result<()> {
+    let sources = view.plain_view.iter().flat_map(|view| &view.sources);
+    for source in sources.filter(|source| source.binding.key != view.name) {
+        let key = &source.binding.key;
+        let then = manifest.tables.iter().map(|saved| &saved.definition).find(|table| table.name == *key);
+        let Some(now) = present.tables.get(key).map(|state| &state.table) else {
+            return source.check(&view.name, None);
+        };
+        let is_same_table =
+            |then: &&Table| then.id == now.id && manifest.cluster == present.cluster.to_string();
+        let Some(then) = then.filter(|then| !is_same_table(then)) else { continue };
+        for seen in source.columns.iter().filter(|seen| seen.read_as.is_some()) {
+            let [then, now] =
+                [then, now].map(|it| it.columns.get(seen.position).map(|it| (&it.name, &it.textual)));
+            if let Some((column, _)) = then.filter(|_| then != now) {
+                return Err(Code::DependentObjects.error(format!(
+                    "view \"{}\" depends on column \"{column}\" of \"{key}\", which now has another column in its place: \
+                     create the view again",
+                    view.name
+                )));
+            }
+        }
     }
-    Ok(tables)
+    Ok(())
 }
