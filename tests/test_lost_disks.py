@@ -3,9 +3,8 @@
 import concurrent.futures
 import contextlib
 import dataclasses
-import os
+import re
 import shutil
-import signal
 import time
 import tomllib
 from pathlib import Path
@@ -13,7 +12,8 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from cluster import ask, berth, by_hand, free_port, wait_until
+from cluster import ask, berth, by_hand, comes_true, free_port, wait_until
+from faults.machines import dropping
 
 
 def node_address(node):
@@ -285,13 +285,9 @@ def test_a_coordinator_that_was_away_reads_nothing_before_the_era_of_an_override
     assert wait_until(lambda: isinstance(rows := answer(cluster, found), list) and rows, "an answer") == [(True,)]
 
 
-def probe_of(member):
-    children = [pid for task in Path(f"/proc/{member.pid}/task").glob("*/children") for pid in task.read_text().split()]
-    return next(int(pid) for pid in children if b"--probe" in Path(f"/proc/{pid}/cmdline").read_bytes())
-
-
+@pytest.mark.root
 @pytest.mark.parametrize("was", ["paused", "down"])
-def test_no_coordinator_reads_what_etcd_has_left_however_late_the_era_begins(start_cluster, tmp_path, was):
+def test_no_coordinator_reads_what_etcd_has_left_however_late_the_era_begins(start_cluster, was):
     cluster = start_cluster(workers=1, coordinators=2)
     (vouched, empty, left), away = cluster.catalogs, cluster.coordinators[0]
     away.pause() if was == "paused" else away.kill()
@@ -307,18 +303,22 @@ def test_no_coordinator_reads_what_etcd_has_left_however_late_the_era_begins(sta
             member.kill()
             member.wipe()
     berth(*vouched.argv[1:], "--vouch", "present")
-    idle = tmp_path / "idle"
-    idle.write_text("#!/bin/sh\nexec /bin/sleep 600\n")
-    idle.chmod(0o755)
-    left.start(wait=False)
-    empty.start(wait=False)
-    # The other two get their quorum by its word, and it is gone before they do.
-    with by_hand(*vouched.argv[1:], "--etcd-binary", idle):
-        for member, line in (empty, "copied another member's data"), (left, "the log has caught up"):
-            wait_until(lambda: line in member.log.read_text(), f"{member.name} to catch up")
-    if was == "down":
-        away.start(wait=False)
     found = "SELECT count(*) FROM pg_namespace WHERE nspname = 's'"
+    hosts = "{" + ", ".join(member.host for member in cluster.catalogs) + "}"
+    port = tomllib.loads(Path(left.argv[-1]).read_text())["port"]
+    # Coordinators can use etcd, and its members, which would begin the era, cannot.
+    with dropping([f"ip saddr {hosts} ip daddr {hosts} tcp dport {port}"]):
+        for member in cluster.catalogs:
+            member.log.write_text("")
+            member.start(wait=False)
+        wait_until(lambda: any("tried the database" in it.log.read_text() for it in cluster.catalogs), "a quorum")
+        if was == "down":
+            away.start(wait=False)
+        assert not comes_true(lambda: answer(cluster, found) == [(0,)], 5)
+        for member in empty, left:
+            wait_until(lambda: re.search("copied another|has caught up", member.log.read_text()), "its log")
+        vouched.kill()
+    cluster.workers[0].start(wait=False)
     assert wait_until(lambda: isinstance(rows := answer(cluster, found), list) and rows, "an answer") == [(1,)]
 
 
