@@ -146,6 +146,22 @@ def test_a_backup_mends_the_damaged_files_that_it_shares(db, tmp_path):
     db.execute("DROP TABLE rotting PURGE")
 
 
+def test_a_backup_takes_no_default_from_a_history_that_was_given_up(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    cluster.sql("CREATE TABLE prices WITH (buckets = 1) AS SELECT 1 AS item")
+    cluster.down()
+    copies = [node.copy_disk(tmp_path / node.name) for node in cluster.nodes]
+    for price in 111, 222:
+        cluster.down()
+        for node, disk in zip(cluster.nodes, copies):
+            node.restore_disk(disk)
+        with cluster.up().connect() as db:
+            db.execute(f"ALTER TABLE prices ADD price INT DEFAULT {price}")
+            name = back_up(db, tmp_path / "backups")
+            db.execute(f"RESTORE TABLE prices AS again FROM '{tmp_path / 'backups'}' BACKUP '{name}'")
+            assert ask(db, "SELECT price FROM again") == [(price,)]
+
+
 def test_the_newest_backup_is_told_by_its_version_and_only_within_one_cluster(db, start_cluster, tmp_path):
     place = tmp_path / "b"
     db.execute("CREATE TABLE days AS SELECT 1 AS n")

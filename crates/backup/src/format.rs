@@ -139,11 +139,12 @@ pub(crate) fn parquet_name(hash: &str, twin: usize) -> String {
     format!("{hash}-{twin}.parquet")
 }
 
-/// How the name of a listing begins. It depends on the columns' types, so that no backup is given files that are wider
-/// than its table, and on the format, so that none is given a listing that lacks something.
+/// How the name of a listing begins. It depends on all of the columns that shapes the files, since a change to those makes no
+/// new head, and a cluster that was put back may make another. And on the format, so that no listing lacks something.
 pub(crate) fn listing_prefix(table: &Table, head: Head) -> String {
-    let kinds = Vec::from_iter(table.columns.iter().map(|column| column.kind));
-    format!("{head}{}-", &hash_of(&json(&(FORMAT, kinds)))[..8])
+    let columns =
+        Vec::from_iter(table.columns.iter().map(|it| (it.kind, it.textual, &it.missing, it.is_dropped)));
+    format!("{head}{}-", &hash_of(&json(&(FORMAT, columns)))[..16])
 }
 
 pub(crate) fn is_named_by(name: &str, hash: &str) -> bool {
