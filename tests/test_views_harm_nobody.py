@@ -84,6 +84,17 @@ def test_a_view_does_not_come_to_stand_on_a_column_of_another_type(cluster, db):
         assert ask(other, "COMMIT") == "2BP01"
 
 
+@pytest.mark.parametrize("before, after", [("TEXT", "CHAR(5)"), ("CHAR(3)", "TEXT"), ("CHAR(3)", "CHAR(6)")])
+def test_a_column_that_a_view_reads_keeps_its_length(db, before, after):
+    db.execute(f"CREATE TABLE harbours (code {before}, unread {before})")
+    try:
+        db.execute("CREATE MATERIALIZED VIEW code_bytes AS SELECT sum(octet_length(code)) AS n FROM harbours")
+        assert ask(db, f"ALTER TABLE harbours ALTER code TYPE {after}") == "2BP01"
+        assert ask(db, f"ALTER TABLE harbours ALTER code TYPE {before}, ALTER unread TYPE {after}") is None
+    finally:
+        db.execute("DROP TABLE harbours CASCADE")
+
+
 def test_the_error_of_a_view_is_shown_only_to_those_who_may_read_its_tables(cluster, db):
     make = "CREATE TABLE {} WITH (buckets = 1) AS SELECT n AS id, '{}' || n AS name FROM generate_series(1, 500) g(n)"
     with analyst(cluster, "ann") as ann:

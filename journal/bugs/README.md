@@ -247,6 +247,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [Statements got `58000` while etcd's leader lost packets](etcd_leader_loses_packets.md)
 - [A view that was restored by itself read other columns](restored_view_reads_other_columns.md)
 - [A backup had a column's default from a history that was given up](backup_of_another_history.md)
+- [A column could become a `CHAR(n)` under a materialized view, which answered by the old type](length_changes_under_a_view.md)
 - [An earlier build's view or default is read in each reader's zone](earlier_definitions_have_no_zone.md)
 - [An earlier build's view with `tags || 'x'` no longer read](earlier_view_appends_a_quoted_item.md)
 - [An old snapshot kept every later row of a table without a key](snapshot_keeps_later_keyless_rows.md)

@@ -234,7 +234,7 @@ fn expiry_notice(saved: &SavedTable, draft: &Table) -> Option<String> {
     })
 }
 
-/// Earlier builds let a materialized view come to stand on a column of another type that is stored as text. No commit
+/// Earlier builds let a materialized view come to stand on a column of another type that is stored alike. No commit
 /// may do so now, so the view takes the type that its table has.
 fn retype_views_sources(tables: &mut [SavedTable]) {
     let columns = |SavedTable { definition: it, .. }: &SavedTable| (it.name.clone(), it.columns.clone());
@@ -243,7 +243,7 @@ fn retype_views_sources(tables: &mut [SavedTable]) {
     for ViewSource { table, .. } in views.flat_map(|view| &mut view.sources) {
         for (then, now) in table.columns.iter_mut().zip(columns.get(&table.name).into_iter().flatten()) {
             if then.kind == now.kind {
-                then.textual.clone_from(&now.textual);
+                (then.textual, then.modifier) = (now.textual, now.modifier);
             }
         }
     }

@@ -81,9 +81,11 @@ impl ViewSource {
         })
     }
 
-    /// Fails if a column that is stored as text has another type in `now`.
+    /// Fails if a column that is stored as it was has another type in `now`.
     pub fn check_types(&self, view: &str, now: &Table) -> Result<()> {
-        self.check_columns(view, now, |now, then| now.textual == then.textual)
+        self.check_columns(view, now, |now, then| {
+            (now.textual, now.modifier) == (then.textual, then.modifier)
+        })
     }
 
     fn check_columns(&self, view: &str, now: &Table, is_kept: fn(&Column, &Column) -> bool) -> Result<()> {
