@@ -227,7 +227,11 @@ def test_a_leader_of_etcd_that_loses_packets_fails_no_statement(start_cluster):
     cluster = start_cluster(workers=1, coordinators=2)
     cluster.sql("CREATE TABLE t WITH (buckets = 1) AS SELECT 1 AS x")
     leader = wait_until(lambda: [node for node in cluster.catalogs if node.metric("etcd_server_is_leader")], "one")[0]
-    losses = [f"ip saddr {leader.host} ip daddr {node.host} meta length > 400" for node in cluster.catalogs if node is not leader]
+    losses = [
+        f"ip saddr {leader.host} ip daddr {node.host} meta length > 400"
+        for node in cluster.catalogs
+        if node is not leader
+    ]
     with cluster.connect(0) as writer, cluster.connect(1) as reader, ThreadPoolExecutor(2) as pool:
         with machines.dropping(losses):
             inserted = pool.submit(outcome, writer, "INSERT INTO t VALUES (2) RETURNING x")
