@@ -159,7 +159,7 @@ impl Log {
                 return Ok(());
             }
             let mut era = self.era_after(&base, base.snapshot.era_after_override()).await?;
-            era.writes.push(Write::Put(OVERRIDE.into(), encode(&cause)));
+            era.writes.push(Write::Put(OVERRIDE.into(), cause.record()));
             self.sync_with(era).await?;
         }
     }

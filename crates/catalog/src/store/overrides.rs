@@ -6,18 +6,12 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use serde::{Deserialize, Serialize};
-
-use crate::format::{Stored, decode};
-
 pub(crate) const OVERRIDE: &str = "override";
 /// More than elections can use up.
 const TERMS_PER_OVERRIDE: u64 = 1 << 30;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Override(pub u64);
-
-impl Stored for Override {}
 
 impl Override {
     /// The first term of a new one. It goes by the clock too, since a restore from etcd's own snapshot keeps the record
@@ -31,8 +25,12 @@ impl Override {
         Override(term / TERMS_PER_OVERRIDE)
     }
 
+    pub(crate) fn record(self) -> Vec<u8> {
+        self.0.to_le_bytes().into()
+    }
+
     /// `recorded` is what a read of [`OVERRIDE`] found.
     pub(crate) fn lacks_era(self, recorded: &[Vec<u8>]) -> bool {
-        self > recorded.first().and_then(|it| decode(it).ok()).unwrap_or(Override(0))
+        self.0 > recorded.first().and_then(|it| it.first_chunk()).map_or(0, |it| u64::from_le_bytes(*it))
     }
 }
