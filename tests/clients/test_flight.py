@@ -35,6 +35,14 @@ def test_statements_and_parameters(cursor):
         cursor.execute("SELECT absent FROM fees")
 
 
+def test_every_kind_of_bytes_is_a_bytea(cursor):
+    cursor.execute("CREATE TABLE blobs (b BYTEA)")
+    for kind in pa.binary(), pa.large_binary(), pa.binary_view():
+        cursor.executemany("INSERT INTO blobs VALUES ($1)", pa.table({"b": pa.array([b"a\xff"], kind)}))
+    cursor.execute("SELECT b FROM blobs")
+    assert cursor.fetchall() == [(b"a\xff",)] * 3
+
+
 def test_a_large_table_goes_in_and_streams_out(cursor):
     table = pa.table({"n": range(300_000), "word": [f"word number {n}" for n in range(300_000)]})
     assert cursor.adbc_ingest("words", table.slice(0, 1000)) == 1000

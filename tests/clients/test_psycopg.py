@@ -177,3 +177,23 @@ def test_a_plan_for_a_timestamp_is_not_kept_for_the_same_time_with_a_zone(db):
 def test_a_parameter_has_the_type_that_its_place_calls_for(db, sql, value, expected):
     rows = psycopg.RawCursor(db).execute(sql.format("(VALUES (1), (2), (3)) AS t (n)"), [value]).fetchall()
     assert rows == [(expected,)]
+
+
+@pytest.mark.parametrize(
+    "kind, text", [("uuid", "00000000-0000-0000-0000-00000000000A"), ("jsonb", '{"a":  1}'), ("bytea", r"a\001")]
+)
+def test_an_open_parameter_stands_beside_a_type_that_is_held_as_bytes(db, kind, text):
+    db.execute(f"CREATE TEMP TABLE held (n INT, v {kind}); INSERT INTO held VALUES (1, '{text}'), (2, NULL)")
+    [(value,)] = db.execute("SELECT v FROM held WHERE n = 1")
+    for output, parameters, expected in [
+        ("coalesce(%s, v)", [text], [value, value]),
+        ("coalesce(%s, v)", [None], [value, None]),
+        (f"coalesce(v, '{text}')", None, [value, value]),
+        (f"coalesce('{text}', v) = v", None, [True, None]),
+        (f"nullif(v, '{text}')", None, [None, None]),
+        ("v = ANY(%s)", [[text]], [True, None]),
+        ("v <> ALL(%s)", [[text]], [False, None]),
+        (f"v <> ALL(%s::{kind}[])", [[]], [True, True]),
+        (f"v <> ALL(%s::{kind}[])", [[None]], [None, None]),
+    ]:
+        assert [got for (got,) in db.execute(f"SELECT {output} FROM held ORDER BY n", parameters)] == expected, output

@@ -1,6 +1,7 @@
 //! Flight SQL's statements, their parameters, and bulk ingestion.
 
 use arrow::array::RecordBatch;
+use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use arrow_flight::FlightData;
 use arrow_flight::sql::server::PeekableFlightDataStream as Upload;
@@ -190,10 +191,11 @@ fn row_as_text(batch: &RecordBatch, row: usize, charge: &mut Charge) -> Result<V
     let mut values = Vec::new();
     for column in batch.columns() {
         let value = column.slice(row, 1);
+        let value = cast(&value, plain_bytes(value.data_type())).map_err(malformed)?;
         charge.grow(sizes(&value, &Type::TEXT).map_or(0, |sizes| 2 * sizes(0)))?;
         let encoder = Encoder::new(&value, Form::Text, &Zone::default())?;
         let text = encoder.value(0, &mut Vec::new()).map(|text| String::from_utf8_lossy(text).into_owned());
-        values.push((pg_type(column.data_type()).oid(), text));
+        values.push((pg_type(value.data_type()).oid(), text));
     }
     Ok(values)
 }
@@ -224,11 +226,12 @@ async fn next_batch(
 }
 
 /// From a client, no kind of bytes means JSON.
+fn plain_bytes(kind: &DataType) -> &DataType {
+    if kind.is_binary() { &DataType::Binary } else { kind }
+}
+
 fn with_plain_bytes(schema: &Schema) -> Schema {
-    let plain = |field: &FieldRef| match field.data_type().is_binary() {
-        true => Field::new(field.name(), DataType::Binary, true),
-        false => Field::clone(field),
-    };
+    let plain = |field: &FieldRef| Field::new(field.name(), plain_bytes(field.data_type()).clone(), true);
     Schema::new(Vec::from_iter(schema.fields().iter().map(plain)))
 }
 

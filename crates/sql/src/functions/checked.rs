@@ -21,7 +21,7 @@ use datafusion::scalar::ScalarValue;
 use super::datetime::intervals::INTERVAL;
 use super::datetime::zone::{is_instant, timestamp_for};
 use super::number::floats;
-use super::scalar::is_untyped;
+use super::scalar::{chosen_uuid, is_bytes, is_untyped, uuid_peers};
 use crate::error::wrap;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -102,10 +102,10 @@ impl ScalarUDFImpl for Checked {
             _ if self.1 == Check::Counts => series_types(kinds).ok_or_else(|| {
                 plan_datafusion_err!("{} takes integers, or two instants and an interval", self.name())
             }),
-            _ if self.1 == Check::Peers => peer_types(&self.0, kinds),
-            [DataType::List(item), value, start @ ..]
+            _ if self.1 == Check::Peers => uuid_peers(kinds).map_or_else(|| peer_types(&self.0, kinds), Ok),
+            [items, value, start @ ..]
                 if self.1 == Check::Seeks
-                    && let Some(common) = common_number(item.data_type(), value) =>
+                    && let Some(common) = sought_type(items, value) =>
             {
                 let start = start.iter().map(|_| DataType::Int64);
                 Ok([DataType::new_list(common.clone(), true), common].into_iter().chain(start).collect())
@@ -141,7 +141,8 @@ impl ScalarUDFImpl for Checked {
     }
 
     fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
-        self.0.return_field_from_args(call)
+        let chosen = (self.1 == Check::Peers).then(|| chosen_uuid(call.arg_fields)).flatten();
+        chosen.map_or_else(|| self.0.return_field_from_args(call), Ok)
     }
 
     fn simplify(&self, arguments: Vec<Expr>, context: &SimplifyContext) -> Result<ExprSimplifyResult> {
@@ -184,6 +185,17 @@ fn peer_types(function: &ScalarUDF, kinds: &[DataType]) -> Result<Vec<DataType>>
     let typed = kinds.iter().find(|kind| kind.is_list() || **kind == INTERVAL);
     let kinds = kinds.iter().map(|kind| typed.filter(|_| kind.is_string()).unwrap_or(kind).clone());
     own_types(function, kinds)
+}
+
+/// Where DataFusion would find none, or the wrong one.
+fn sought_type(items: &DataType, value: &DataType) -> Option<DataType> {
+    match items {
+        DataType::List(item) if is_bytes(item.data_type()) && is_untyped(value) => {
+            Some(item.data_type().clone())
+        }
+        DataType::List(item) => common_number(item.data_type(), value),
+        _ => (is_untyped(items) && is_bytes(value)).then(|| value.clone()),
+    }
 }
 
 /// The type in which two different kinds of number are compared, if one is a decimal.

@@ -15,6 +15,7 @@ use datafusion::logical_expr::{
 };
 
 use super::datetime::intervals::INTERVAL;
+use super::scalar::{chosen_uuid, is_bytes, uuid_peers};
 
 pub(crate) fn function() -> Arc<ScalarUDF> {
     Arc::new(Coalesce(coalesce()).into())
@@ -33,13 +34,21 @@ impl ScalarUDFImpl for Coalesce {
     }
 
     fn coerce_types(&self, kinds: &[DataType]) -> Result<Vec<DataType>> {
+        if let Some(kinds) = uuid_peers(kinds) {
+            return Ok(kinds);
+        }
         let typed = kinds.iter().find_map(|kind| match kind {
             DataType::Duration(_) => Some(&INTERVAL),
             _ => Some(kind).filter(|kind| {
-                kind.is_temporal() || kind.is_list() || kind.is_binary() || **kind == DataType::Boolean
+                kind.is_temporal() || kind.is_list() || is_bytes(kind) || **kind == DataType::Boolean
             }),
         });
-        let read_as = |kind: &DataType| typed.filter(|_| kind.is_string()).unwrap_or(kind).clone();
+        let read_as = |kind: &DataType| {
+            typed
+                .filter(|typed| kind.is_string() || kind.is_null() && is_bytes(typed))
+                .unwrap_or(kind)
+                .clone()
+        };
         self.0.coerce_types(&kinds.iter().map(read_as).collect::<Vec<_>>())
     }
 
@@ -48,7 +57,7 @@ impl ScalarUDFImpl for Coalesce {
     }
 
     fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
-        self.0.return_field_from_args(call)
+        chosen_uuid(call.arg_fields).map_or_else(|| self.0.return_field_from_args(call), Ok)
     }
 
     fn simplify(&self, arguments: Vec<Expr>, context: &SimplifyContext) -> Result<ExprSimplifyResult> {

@@ -4,7 +4,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::ArrayRef;
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Field, FieldRef};
 use berth_types::{JSON, JSONB, UUID};
 use datafusion::common::plan_datafusion_err;
 use datafusion::error::Result;
@@ -80,6 +80,24 @@ impl ScalarUDFImpl for Scalar {
 /// A quoted constant and NULL take whatever type is wanted of them.
 pub(crate) fn is_untyped(kind: &DataType) -> bool {
     kind.is_string() || kind.is_null()
+}
+
+/// DataFusion gives no NULL and no text one of these types.
+pub(crate) fn is_bytes(kind: &DataType) -> bool {
+    kind.is_binary() || is_tagged(kind)
+}
+
+/// The types of peers, if they are `uuid`s and untyped values. The binder refuses a cast that Arrow lacks, so a text
+/// stays one until the analyser reads it.
+pub(crate) fn uuid_peers(kinds: &[DataType]) -> Option<Vec<DataType>> {
+    let are_uuids = kinds.contains(&UUID) && kinds.iter().all(|kind| *kind == UUID || is_untyped(kind));
+    are_uuids.then(|| kinds.iter().map(|kind| if kind.is_null() { UUID } else { kind.clone() }).collect())
+}
+
+/// What a call gives that chooses among [`uuid_peers`], even if the first is still a text.
+pub(crate) fn chosen_uuid(arguments: &[FieldRef]) -> Option<FieldRef> {
+    let kinds = Vec::from_iter(arguments.iter().map(|field| field.data_type().clone()));
+    uuid_peers(&kinds).map(|_| Field::new("", UUID, true).into())
 }
 
 /// Whether it only looks like bytes to Arrow.

@@ -27,6 +27,7 @@ use crate::functions::checked::common_number;
 use crate::functions::datetime::interval_order::measure_range;
 use crate::functions::datetime::intervals::SPAN;
 use crate::functions::datetime::zone::is_instant;
+use crate::functions::scalar::is_bytes;
 use crate::functions::text::bytea;
 use crate::functions::text::reading::is_huge;
 use crate::rules::compares;
@@ -195,6 +196,11 @@ fn unify_sought(arguments: &mut [Expr], schema: &DFSchema) -> bool {
     let (Ok(DataType::List(item)), Ok(kind)) = (items.get_type(schema), value.get_type(schema)) else {
         return false;
     };
+    // The binder looks for a NULL in the array of an `ALL`.
+    if kind.is_null() && is_bytes(item.data_type()) {
+        *value = cast(std::mem::take(value), item.data_type().clone());
+        return true;
+    }
     let kinds = [item.data_type(), &kind];
     let is_moment = |kind: &&DataType| matches!(kind, DataType::Date32 | DataType::Timestamp(..));
     let common = if kinds.iter().all(is_moment) {

@@ -88,6 +88,16 @@ pub(super) fn in_expression(expr: &mut Expr, schema: &DFSchema) -> Result<bool> 
             let tagged = call.args.iter_mut().filter(|value| tag_of(value, schema).is_some());
             Ok(tagged.map(|value| *value = cast(std::mem::take(value), DataType::Utf8View)).count() > 0)
         }
+        Expr::ScalarFunction(call)
+            if ["coalesce", "nullif", "greatest", "least"].contains(&call.name())
+                && call.args.iter().any(|value| tag_of(value, schema) == Some(UUID)) =>
+        {
+            let texts = call
+                .args
+                .iter_mut()
+                .filter(|value| value.get_type(schema).is_ok_and(|kind| kind.is_string()));
+            Ok(texts.map(|value| *value = cast(std::mem::take(value), UUID)).count() > 0)
+        }
         Expr::ScalarFunction(call) => check_call(call.func.name(), &call.args, &[], schema),
         Expr::AggregateFunction(call) => {
             check_call(call.func.name(), &call.params.args, &call.params.order_by, schema)

@@ -13,6 +13,7 @@ use postgres_types::{Kind, Type};
 use super::types::{arrow_type, item_type};
 use super::{DAY_US, EPOCH_DAYS, EPOCH_US, Form, JSONB_VERSION, numeric, utf8};
 use crate::functions::text::array_text::{self, ITEMS_MAX};
+use crate::functions::text::bytea;
 use crate::literals::{self, Interval, Qualifier, Zone};
 
 /// A `timestamptz` in text without an offset is in `zone`.
@@ -96,9 +97,7 @@ fn from_text(pg: &Type, value: &str, zone: &Zone) -> Result<ScalarValue> {
         Type::FLOAT4 => literals::float::<f32>("real", value)?.into(),
         Type::FLOAT8 => literals::float::<f64>("double precision", value)?.into(),
         Type::NUMERIC => literals::exact(value)?,
-        Type::BYTEA => {
-            ScalarValue::Binary(Some(hex(value).ok_or_else(|| literals::invalid("bytea", value))?))
-        }
+        Type::BYTEA => ScalarValue::Binary(Some(bytea::read(value)?)),
         Type::UUID => ScalarValue::FixedSizeBinary(16, Some(literals::uuid(value)?.into())),
         Type::JSON => ScalarValue::BinaryView(Some(literals::json::checked(value).map(|_| value.into())?)),
         Type::JSONB => ScalarValue::LargeBinary(Some(literals::json::normalised(value, false)?.into())),
@@ -141,11 +140,6 @@ fn fixed_width(pg: &Type, bytes: &[u8]) -> Option<ScalarValue> {
 
 fn timestamp(pg: &Type, micros: i64) -> ScalarValue {
     ScalarValue::TimestampMicrosecond(Some(micros), (*pg == Type::TIMESTAMPTZ).then(|| UTC.into()))
-}
-
-fn hex(text: &str) -> Option<Vec<u8>> {
-    let Some(digits) = text.strip_prefix("\\x") else { return (!text.contains('\\')).then(|| text.into()) };
-    (0..digits.len()).step_by(2).map(|at| u8::from_str_radix(digits.get(at..at + 2)?, 16).ok()).collect()
 }
 
 fn array(item: &Type, bytes: &[u8], form: Form, zone: &Zone) -> Result<ScalarValue> {

@@ -27,7 +27,6 @@ pub(crate) const FROM_TEXT: Scalar = Scalar {
     takes: |kinds| matches!(kinds, [text] if is_untyped(text)).then(|| vec![DataType::Utf8View]),
     gives: |_| DataType::Binary,
     compute: |arguments| {
-        let read = |text: &str| text.strip_prefix("\\x").map_or_else(|| from_escapes(text), from_hex);
         let values = arguments[0].as_string_view().iter().map(|text| text.map(read).transpose());
         Ok(Arc::new(values.collect::<Result<BinaryArray>>().map_err(wrap)?))
     },
@@ -140,6 +139,10 @@ fn unknown(format: &str) -> Error {
 fn to_hex(bytes: &[u8]) -> String {
     let digits = bytes.iter().flat_map(|byte| [byte >> 4, byte & 0xf]);
     digits.map(|digit| char::from(b"0123456789abcdef"[usize::from(digit)])).collect()
+}
+
+pub(crate) fn read(text: &str) -> Result<Vec<u8>> {
+    text.strip_prefix("\\x").map_or_else(|| from_escapes(text), from_hex)
 }
 
 /// Spaces may stand between pairs of digits.
