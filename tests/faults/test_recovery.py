@@ -15,6 +15,7 @@ import abandon
 import machines
 from clients import STYLES
 from cluster import fill, total, wait_until
+from known_bugs import expect, known_bug
 
 # Ten seconds or so of CPU, in the fragments that read the relays and the skew splits.
 ROWS, KEYS = 60_000, 6
@@ -221,23 +222,32 @@ def test_a_coordinator_that_reaches_only_a_deposed_leader_reads_nothing_old(star
     assert healed == [(count + 1,)]
 
 
+def large_packets_of_etcds_leader(cluster):
+    """Its heartbeats are small and get through, so it keeps leading, while its entries wait for TCP to send them again."""
+    leader = wait_until(lambda: [node for node in cluster.catalogs if node.metric("etcd_server_is_leader")], "one")[0]
+    followers = (node for node in cluster.catalogs if node is not leader)
+    return [f"ip saddr {leader.host} ip daddr {node.host} meta length > 400" for node in followers]
+
+
 @pytest.mark.root
 def test_a_leader_of_etcd_that_loses_packets_fails_no_statement(start_cluster):
-    """Its heartbeats are small and get through, so it keeps leading, while its entries wait for TCP to send them again."""
     cluster = start_cluster(workers=1, coordinators=2)
     cluster.sql("CREATE TABLE t WITH (buckets = 1) AS SELECT 1 AS x")
-    leader = wait_until(lambda: [node for node in cluster.catalogs if node.metric("etcd_server_is_leader")], "one")[0]
-    losses = [
-        f"ip saddr {leader.host} ip daddr {node.host} meta length > 400"
-        for node in cluster.catalogs
-        if node is not leader
-    ]
     with cluster.connect(0) as writer, cluster.connect(1) as reader, ThreadPoolExecutor(2) as pool:
-        with machines.dropping(losses):
+        with machines.dropping(large_packets_of_etcds_leader(cluster)):
             inserted = pool.submit(outcome, writer, "INSERT INTO t VALUES (2) RETURNING x")
             read = pool.submit(outcome, reader, "SELECT min(x) FROM t")
             time.sleep(5.5)
         assert (inserted.result(), read.result()) == ([(2,)], [(1,)])
+
+
+@pytest.mark.root
+@known_bug("nothing deposes a leader of etcd whose heartbeats arrive and whose entries do not", race=True)
+def test_a_leader_of_etcd_that_commits_nothing_is_deposed(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=2)
+    cluster.sql("CREATE TABLE t WITH (buckets = 1) AS SELECT 1 AS x")
+    with cluster.connect() as db, machines.dropping(large_packets_of_etcds_leader(cluster)):
+        expect(outcome(db, "SELECT x FROM t") == [(1,)])
 
 
 def rot(path, word):
