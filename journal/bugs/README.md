@@ -281,6 +281,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [Resource groups got equal shares, whatever their weights](resource_groups_ignore_weights.md)
 - [Weights counted only among queries of one class of cost](weights_count_within_one_class.md)
 - [Restored rows expired with no word](restored_rows_expire_at_once.md)
+- [Restarts in turn failed a long result that was making progress](restarts_in_turn_fail_a_long_result.md)
 - [Restoring a dump ran statements that a role had hidden in it](a_dump_ran_a_roles_statements.md)
 - [Shuffles and plans that waited for memory held all of it](waiters_hold_all_memory_in_transit.md)
 - [Some backups did not cross from one build to the other](backups_do_not_cross_builds.md)

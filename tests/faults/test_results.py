@@ -220,6 +220,19 @@ def test_a_sum_that_comes_out_otherwise_puts_no_row_out_of_order(cluster, db):
     assert all(one[2] <= other[2] for one, other in itertools.pairwise(rows))
 
 
+def test_a_result_that_goes_on_outlives_any_number_of_restarts(cluster, db):
+    db.execute("SET berth.always_split = on")
+    with db.transaction():
+        db.execute("DECLARE c CURSOR FOR SELECT n, repeat(body, 3) FROM notes ORDER BY n")
+        numbers = []
+        for victim in cluster.workers * 5:
+            numbers += [n for n, _ in db.execute("FETCH 11000 FROM c")]
+            victim.restart()
+            wait_until(lambda: cluster.sql("SELECT bool_and(state = 'up') FROM system.workers")[0][0], "all to be up")
+        numbers += [n for n, _ in db.execute("FETCH ALL FROM c")]
+    assert numbers == NUMBERS
+
+
 def test_a_sort_by_long_keys_leaves_its_sample_on_no_worker(cluster, db):
     """So the result outlives each of them."""
     db.execute("SET berth.always_split = on")

@@ -13,7 +13,8 @@
 //!
 //! Invariants: an assignment that is not covered has a running attempt or is listed in `RecoveryState::unplaced`, so
 //! none is forgotten. Every wait and every chain of retries has a bound in `tuning::recovery`, after which the query
-//! fails with 58000, or with 53100 if it is for want of room to spill.
+//! fails with 58000, or with 53100 if it is for want of room to spill. The bounds count from the last
+//! delivery of new rows, of which a result has only so many.
 
 use std::time::Duration;
 
@@ -55,6 +56,15 @@ pub(super) struct RecoveryState {
     pub deaths: Deaths,
     pub outage: Outage,
     last_error: Option<Error>,
+    progressed_at: Duration,
+}
+
+impl RecoveryState {
+    /// The client has more rows, so what has failed until now is no sign that the query cannot end.
+    pub fn note_progress(&mut self, now: Duration) {
+        (self.losses, self.failing, self.progressed_at) = (0, None, now);
+        self.outage.note_progress();
+    }
 }
 
 /// A stretch of time over which the same problem kept recurring.
@@ -144,7 +154,7 @@ impl Supervisor {
 
     /// A worker with no room for a message refuses it at once. The pauses grow, so that the tries outlast a burst.
     fn replace_after_pause(&mut self, id: AttemptId) {
-        let retry_at = self.attempts[id].started + RETRY_PAUSE * self.attempts.lineage(id).count() as u32;
+        let retry_at = self.attempts[id].started + RETRY_PAUSE * self.tries(id) as u32;
         if self.retire(id) {
             self.recovery.unplaced.push((id, retry_at));
         }
@@ -208,8 +218,12 @@ impl Supervisor {
         hedged.is_none()
     }
 
+    fn tries(&self, id: AttemptId) -> usize {
+        self.attempts.lineage(id).take_while(|tried| tried.started >= self.recovery.progressed_at).count()
+    }
+
     fn has_tries_left(&self, id: AttemptId) -> bool {
-        self.attempts.lineage(id).count() < TRIES_MAX && self.attempts.len() < ATTEMPTS_MAX
+        self.tries(id) < TRIES_MAX && self.attempts.len() < ATTEMPTS_MAX
     }
 
     fn retry(&mut self, id: AttemptId, avoid: &[WorkerId], cluster: &mut dyn Cluster) -> Result<()> {

@@ -118,6 +118,9 @@ impl Supervisor {
             self.waves.next += 1;
         }
         self.waves.has_reached_client = true;
+        if self.waves.resumed.is_none() {
+            self.recovery.note_progress(self.now);
+        }
         self.waves.resume();
         self.recovery.unread.clear();
         self.advance_result(cluster)
