@@ -11,4 +11,4 @@
 **Cost.** Such a product gets `22003` if it comes after the first rows of a large result.
 
 **What failed.** Checking every product. `sum((x - e) * (x - e))` then got `22003` when `e` was a quotient that equals `x` but for its rounding, and nothing in a value
-tells such an error from a small number that was meant. So a product of two decimals of 16 places, or of plain numerics, may still become 0, and that is a known issue.
+tells such an error from a small number that was meant. So a product of two decimals of 16 places, or of plain numerics, could still become 0, until [their places in the query were followed](products_under_the_last_place.md).

@@ -10,7 +10,7 @@ use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Decimal128Type, FieldRef, Float64Type, Int16Type, Int32Type, Int64Type,
     IntervalUnit, Schema,
 };
-use berth_sql::functions::{add_intervals, add_small, with_blocks_as_days};
+use berth_sql::functions::{add_intervals, add_small, is_long, or_zero, with_blocks_as_days};
 use datafusion::common::cast::as_boolean_array;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::error::{DataFusionError, Result};
@@ -55,6 +55,7 @@ pub(super) fn with_fast_paths(expr: Expr, schema: &Schema) -> Result<Expr> {
     });
     let rewritten = rewritten?.data.transform_up(|expr| {
         Ok(match () {
+            _ if let Some(rounded) = rounding_to_zero(&expr, schema) => Transformed::yes(rounded),
             _ if can_pick(&expr) => Transformed::yes(fast_path(expr, Method::Pick)),
             _ if can_widen(&expr, schema) => Transformed::yes(fast_path(expr, Method::Widen)),
             _ if adds_decimals(&expr, schema) => Transformed::yes(fast_path(expr, Method::AddSmall)),
@@ -71,6 +72,29 @@ pub(super) fn with_fast_paths(expr: Expr, schema: &Schema) -> Result<Expr> {
 /// The expression that a fast path stands for, or `expr` itself.
 pub(super) fn original(expr: &Expr) -> &Expr {
     expr.downcast_ref::<FastPath>().map_or(expr, |FastPath([original], _)| original)
+}
+
+/// `round(a / b, 2)` without the error for a quotient under the last place, which could come too late for a second run.
+fn rounding_to_zero(expr: &Expr, schema: &Schema) -> Option<Expr> {
+    let round =
+        expr.downcast_ref::<ScalarFunctionExpr>().filter(|call| ["round", "trunc"].contains(&call.name()))?;
+    let mut arguments = round.args().to_vec();
+    let call = arguments[0].downcast_ref::<ScalarFunctionExpr>()?;
+    let (function, DataType::Decimal128(_, scale)) = (or_zero(call.name())?, call.return_type()) else {
+        return None;
+    };
+    let places = match arguments.get(1) {
+        Some(places) => {
+            places.downcast_ref::<Literal>()?.value().cast_to(&DataType::Int64).ok()?.try_into().ok()?
+        }
+        None => 0i64,
+    };
+    let is_decimal = |operand: &Expr| matches!(operand.data_type(schema), Ok(DataType::Decimal128(..)));
+    (places <= (*scale).into() && call.args().iter().all(is_decimal)).then_some(())?;
+    let (field, options) = (call.return_field(schema).ok()?, Arc::new(call.config_options().clone()));
+    arguments[0] =
+        Arc::new(ScalarFunctionExpr::new(call.name(), function, call.args().to_vec(), field, options));
+    expr.clone().with_new_children(arguments).ok()
 }
 
 fn can_pick(expr: &Expr) -> bool {

@@ -136,13 +136,15 @@ impl Region {
 
 /// Whether it is NULL wherever all the columns that it uses are. It may say no where it could say yes.
 pub fn is_strict(expr: &Expr) -> bool {
-    const STRICT: [&str; 13] = [
+    const STRICT: [&str; 15] = [
         "+",
         "-",
         "*",
         "/",
         "%",
         "negate",
+        "numeric_mul_or_zero",
+        "numeric_div_or_zero",
         "date_trunc",
         "date_part",
         "exact_date_part",

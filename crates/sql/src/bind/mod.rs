@@ -117,12 +117,13 @@ pub fn optimise(plan: LogicalPlan, change: Option<Change>, provider: Provider) -
     let (plan, mut shared, views) = shared::extract(plan, provider.is_submitted(), &optimise)?;
     let plan = optimise(plan)?;
     shared_views::narrow(&plan, &mut shared, &views, &run_rules)?;
-    let plan = chain::as_calls(plan)?;
-    let shared = shared.into_iter().map(chain::as_calls).collect::<Result<_>>()?;
+    let settle = |plan| crate::rules::underflow::round_negligible(chain::as_calls(plan)?);
+    let (plan, shared) = (settle(plan)?, shared.into_iter().map(settle).collect::<Result<_>>()?);
     let (passed_over, bindings) = (provider.passed_over(), provider.bindings.take());
     Ok(Bound {
         plan,
         shared,
+        modifiers: Vec::new(),
         is_wide: provider.is_wide,
         bindings,
         passed_over,

@@ -13,11 +13,11 @@ const SCALARS: &[(CostBound, &str)] = &[
         CostBound::Fixed,
         "+ - * / % negate abs ceil floor round round_as_numeric round_to_even float_to_numeric trunc signum div gcd lcm
          factorial power sqrt cbrt exp ln log log2 log10 pi random degrees radians isnan iszero nanvl
-         numeric_ln numeric_log numeric_power numeric_sqrt numeric_square short_numeric
+         numeric_ln numeric_log numeric_power numeric_sqrt numeric_square short_numeric numeric_mul_or_zero numeric_div_or_zero
          sin cos tan cot asin acos atan atan2 sinh cosh tanh asinh acosh atanh
          now current_date current_time round_timestamp
          age date_pli duration_in_days interval_div interval_mul interval_span interval_larger interval_smaller
-         time_mi_time local_in_order as_difference",
+         time_mi_time local_in_order as_difference interval_blocks_as_days",
     ),
     (
         CostBound::Linear,

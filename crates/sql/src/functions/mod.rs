@@ -37,11 +37,11 @@ use number::{arithmetic, bits, casts, digits, powers, quotient};
 use text::{bytea, concatenation, patterns, print, quoting, reading, regex, templates};
 
 pub use datetime::extract::period_of_part;
-pub use datetime::long_times::{add_intervals, with_blocks_as_days};
+pub use datetime::long_times::{add_intervals, is_long, with_blocks_as_days};
 pub use datetime::time::period_around;
 pub use keys::canonical;
 pub use modifiers::{fitted_text, fitting, modifier_of};
-pub use number::arithmetic::decimal::{QUOTIENT_SCALE, add_small, needs_more_digits};
+pub use number::arithmetic::decimal::{QUOTIENT_SCALE, add_small, needs_more_digits, or_zero};
 pub use number::floats::with_one_nan;
 pub use only_row::only_row;
 
@@ -50,6 +50,8 @@ pub use only_row::only_row;
 const LEFT_OUT: [&str; 6] =
     ["arrow_cast", "arrow_try_cast", "array_dims", "array_remove", "array_replace", "to_char"];
 const OWN_SCALARS: &[scalar::Scalar] = &[
+    arithmetic::wide::PRODUCT_OR_ZERO,
+    arithmetic::wide::QUOTIENT_OR_ZERO,
     arrays::CONTAINS,
     arrays::DIMENSIONS,
     arrays::ELEMENTS,

@@ -3,7 +3,7 @@
 //! The *analyser* runs once and settles what a plan means. Its rules here run after type coercion, and never change a
 //! type: `session_zone`, then `checks` (with `casts`, `large_constants`, `short_circuit` and `keys`), then
 //! `bounding` and `zoned_frames`. The *optimiser* must keep that meaning, and `optimiser`, `comparisons` and `dependencies` stop its rules
-//! where they would not.
+//! where they would not. `underflow` has the last word.
 
 pub(crate) mod bounding;
 pub(crate) mod casts;
@@ -15,6 +15,7 @@ mod large_constants;
 pub(crate) mod optimiser;
 pub(crate) mod session_zone;
 mod short_circuit;
+pub(crate) mod underflow;
 mod volatile;
 pub(crate) mod zoned_frames;
 

@@ -65,6 +65,16 @@ impl Printer<'_> {
                 (operator @ ("+" | "-" | "*" | "/" | "%" | "||"), [left, right]) => {
                     format!("({} {operator} {})", self.sql(left)?, self.sql(right)?)
                 }
+                ("numeric_mul_or_zero", [left, right]) => {
+                    format!("({} * {})", self.sql(left)?, self.sql(right)?)
+                }
+                ("numeric_div_or_zero", [left, right]) => {
+                    format!("({} / {})", self.sql(left)?, self.sql(right)?)
+                }
+                // As a `char` it would be padded a second time.
+                (name @ ("cut_char" | "fit_char"), all @ [_, length]) => {
+                    format!("cut_varchar({name}({}), {})", self.list(all)?, self.sql(length)?)
+                }
                 // A difference is an interval already when it is read again.
                 ("duration_in_days", [duration]) => format!("CAST({} AS INTERVAL)", self.sql(duration)?),
                 (name, arguments) => format!("{name}({})", self.list(arguments)?),

@@ -1,5 +1,5 @@
 //! Decimal arithmetic in 38 digits. A result is exact, or rounded far behind the point, or an error.
-//! A quotient is never rounded to zero, and nor is a product, unless it is of two quotients.
+//! A quotient or a product is never rounded to zero.
 //!
 //! Upstream difference: a quotient is cut off, four digits after its dividend's.
 
@@ -10,8 +10,10 @@ use arrow::buffer::NullBuffer;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION as DIGITS_MAX, DataType, Decimal128Type, i256};
 use arrow::error::ArrowError;
 use berth_types::{Code, Error};
+use datafusion::logical_expr::ScalarUDF;
 
 use super::Arithmetic;
+use crate::functions::scalar::Scalar;
 
 /// Digits after the point in a quotient or an average. DataFusion's own keep four more than their input.
 pub const QUOTIENT_SCALE: i8 = 16;
@@ -55,6 +57,43 @@ pub fn compute(
     right: &dyn Datum,
     kind: &DataType,
 ) -> Result<ArrayRef, ArrowError> {
+    compute_by(divide_keeping, operation, left, right, kind)
+}
+
+/// What to call for a product or a quotient of decimals that is about to be rounded to fewer places, and so may be zero.
+pub fn or_zero(name: &str) -> Option<Arc<ScalarUDF>> {
+    fn kind(operation: Arithmetic, kinds: &[DataType]) -> DataType {
+        let [DataType::Decimal128(p1, s1), DataType::Decimal128(p2, s2)] = *kinds else {
+            unreachable!("{kinds:?} are not two decimals")
+        };
+        result_type(operation, (p1, s1), (p2, s2))
+    }
+    fn rounded(operation: Arithmetic, operands: &[ArrayRef]) -> datafusion::error::Result<ArrayRef> {
+        let kind = kind(operation, &[0, 1].map(|at| operands[at].data_type().clone()));
+        Ok(compute_by(divide_rounding, operation, &operands[0], &operands[1], &kind)?)
+    }
+    const PRODUCT: Scalar = Scalar {
+        name: "*",
+        takes: |kinds| Some(kinds.to_vec()),
+        gives: |kinds| kind(Arithmetic::Multiply, kinds),
+        compute: |operands| rounded(Arithmetic::Multiply, operands),
+    };
+    const QUOTIENT: Scalar = Scalar {
+        name: "/",
+        gives: |kinds| kind(Arithmetic::Divide, kinds),
+        compute: |operands| rounded(Arithmetic::Divide, operands),
+        ..PRODUCT
+    };
+    [PRODUCT, QUOTIENT].into_iter().find(|function| function.name == name).map(Scalar::function)
+}
+
+fn compute_by(
+    divide: impl Fn(i256, i256) -> Result<i128, ArrowError>,
+    operation: Arithmetic,
+    left: &dyn Datum,
+    right: &dyn Datum,
+    kind: &DataType,
+) -> Result<ArrayRef, ArrowError> {
     let scale_of = |datum: &dyn Datum| datum.get().0.as_primitive::<Decimal128Type>().scale();
     let DataType::Decimal128(precision, scale) = *kind else { unreachable!("{kind} is no decimal") };
     let (s1, s2) = (scale_of(left), scale_of(right));
@@ -66,13 +105,11 @@ pub fn compute(
             let shift = power_of_ten(scale - s1 + s2)?;
             pairwise::<Decimal128Type>(left, right, |a, b| {
                 let dividend = i256::from_i128(a).checked_mul(shift).ok_or_else(too_large)?;
-                divide_keeping(dividend, i256::from_i128(b))
+                divide(dividend, i256::from_i128(b))
             })?
         }
         Arithmetic::Multiply if scale < s1 + s2 => {
             let shift = power_of_ten(s1 + s2 - scale)?;
-            // The square of a quotient's rounding error is an everyday value, and as good as zero.
-            let divide = if [s1, s2] == [QUOTIENT_SCALE; 2] { divide_rounding } else { divide_keeping };
             pairwise::<Decimal128Type>(left, right, |a, b| {
                 divide(i256::from_i128(a).wrapping_mul(i256::from_i128(b)), shift)
             })?

@@ -11,6 +11,7 @@ use berth_types::NUMERIC;
 
 use super::Arithmetic;
 use super::decimal::{QUOTIENT_SCALE, pairwise};
+use crate::functions::scalar::Scalar;
 pub(crate) use crate::literals::units::{PLACES, digits, ten_to, widened};
 
 pub(crate) fn is_wide(kind: &DataType) -> bool {
@@ -51,25 +52,57 @@ pub(super) fn compute(
     right: &dyn Datum,
 ) -> Result<ArrayRef, ArrowError> {
     checked(match operation {
-        Arithmetic::Multiply => {
-            pairwise::<Decimal256Type>(left, right, |a, b| product(a, b).ok_or_else(too_large))?
-        }
+        Arithmetic::Multiply => pairwise::<Decimal256Type>(left, right, product)?,
         Arithmetic::Divide => pairwise::<Decimal256Type>(left, right, quotient)?,
         _ => operation.kernel(left, right)?.as_primitive::<Decimal256Type>().clone(),
     })
 }
 
+/// For where a value under 1e-38 is [negligible](crate::rules::underflow).
+pub(crate) const PRODUCT_OR_ZERO: Scalar = Scalar {
+    name: "numeric_mul_or_zero",
+    takes: |kinds| (kinds.len() == 2 && meet(kinds)).then(|| vec![NUMERIC; 2]),
+    gives: |_| NUMERIC,
+    compute: |arguments| Ok(each_pair(arguments, rounded_product)?),
+};
+
+pub(crate) const QUOTIENT_OR_ZERO: Scalar = Scalar {
+    name: "numeric_div_or_zero",
+    compute: |arguments| Ok(each_pair(arguments, rounded_quotient)?),
+    ..PRODUCT_OR_ZERO
+};
+
+fn each_pair(
+    arguments: &[ArrayRef],
+    operation: fn(i256, i256) -> Result<i256, ArrowError>,
+) -> Result<ArrayRef, ArrowError> {
+    checked(pairwise::<Decimal256Type>(&arguments[0], &arguments[1], operation)?)
+}
+
+fn product(a: i256, b: i256) -> Result<i256, ArrowError> {
+    not_zeroed(rounded_product(a, b)?, [a, b])
+}
+
+pub(crate) fn quotient(dividend: i256, divisor: i256) -> Result<i256, ArrowError> {
+    not_zeroed(rounded_quotient(dividend, divisor)?, [dividend, divisor])
+}
+
+fn not_zeroed(result: i256, operands: [i256; 2]) -> Result<i256, ArrowError> {
+    if result == i256::ZERO && !operands.contains(&i256::ZERO) { Err(too_large()) } else { Ok(result) }
+}
+
 /// By whole parts and fractions, so that no step needs more than 256 bits.
-fn product(a: i256, b: i256) -> Option<i256> {
+fn rounded_product(a: i256, b: i256) -> Result<i256, ArrowError> {
     let one = ten_to(PLACES);
     let [a_whole, b_whole] = [a / one, b / one];
     let [a_fraction, b_fraction] = [a - a_whole * one, b - b_whole * one];
     let last = shortened(a_fraction * b_fraction, PLACES);
-    a_whole.checked_mul(b)?.checked_add(a_fraction.checked_mul(b_whole)?)?.checked_add(last)
+    let sum = || a_whole.checked_mul(b)?.checked_add(a_fraction.checked_mul(b_whole)?)?.checked_add(last);
+    sum().ok_or_else(too_large)
 }
 
 /// It has at least 16 places and 16 digits, and as many places as an operand uses.
-pub(crate) fn quotient(dividend: i256, divisor: i256) -> Result<i256, ArrowError> {
+fn rounded_quotient(dividend: i256, divisor: i256) -> Result<i256, ArrowError> {
     if divisor == i256::ZERO {
         return Err(ArrowError::DivideByZero);
     }
@@ -92,9 +125,6 @@ pub(crate) fn quotient(dividend: i256, divisor: i256) -> Result<i256, ArrowError
     }
     let rounded = units.checked_add(i256::from(i32::from(rest >= size - rest)));
     let units = rounded.and_then(|units| units.checked_mul(ten_to(PLACES - places))).ok_or_else(too_large)?;
-    if units == i256::ZERO && dividend != i256::ZERO {
-        return Err(too_large());
-    }
     Ok(units * dividend.signum() * divisor.signum())
 }
 

@@ -1,0 +1,158 @@
+//! Finds the products and quotients of plain numerics that may be rounded to zero.
+//!
+//! One under 1e-38 is an error, since zero is another answer. But the square of a quotient's rounding error is that
+//! small, and must not fail a sum of squares. So it is *negligible* as a term of a sum, or where the query rounds it,
+//! or compares it with a constant other than zero. That is followed from the result down, through subqueries in FROM.
+
+use std::collections::HashSet;
+
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Column, DFSchema};
+use datafusion::error::Result;
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
+use datafusion::scalar::ScalarValue;
+
+use super::compares;
+use crate::functions::number::arithmetic::wide::{PRODUCT_OR_ZERO, QUOTIENT_OR_ZERO, is_wide};
+use crate::functions::number::casts::CAST;
+use crate::search::{any_expression, any_operator};
+
+const TOTALS: [&str; 7] = ["sum", "avg", "max", "stddev", "stddev_pop", "var", "var_pop"];
+
+/// Call this on an optimised plan.
+pub(crate) fn round_negligible(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let is_numeric = |part: &Expr| match part {
+        Expr::Literal(value, _) => is_wide(&value.data_type()),
+        Expr::Cast(cast) => is_wide(cast.field.data_type()),
+        _ => false,
+    };
+    let has_numeric = |node: &LogicalPlan| {
+        Ok(node.schema().fields().iter().any(|field| is_wide(field.data_type()))
+            || any_expression(node, is_numeric)?)
+    };
+    if any_operator(&plan, has_numeric)? { in_plan(plan, &[]) } else { Ok(plan) }
+}
+
+/// `negligible` are the positions of the outputs in which so small a value is.
+fn in_plan(plan: LogicalPlan, negligible: &[usize]) -> Result<LogicalPlan> {
+    let schema = match &plan {
+        LogicalPlan::TableScan(scan) => {
+            DFSchema::try_from_qualified_schema(scan.table_name.clone(), &scan.source.schema())?
+        }
+        other => merge_schema(&other.inputs()),
+    };
+    let mut reader = Reader { schema: &schema, exact: HashSet::new() };
+    for outer in plan.all_out_ref_exprs() {
+        if let Expr::OuterReferenceColumn(_, column) = outer {
+            reader.exact.insert(column);
+        }
+    }
+    let (names, is_list, mut at) = (NamePreserver::new(&plan), matches!(plan, LogicalPlan::Projection(_)), 0);
+    let plan = plan.map_subqueries(|rows| in_plan(rows, &[]).map(Transformed::yes))?.data;
+    let plan = plan
+        .map_expressions(|expr| {
+            let (name, is_negligible) = (names.save(&expr), is_list && negligible.contains(&at));
+            at += 1;
+            match expr {
+                Expr::GroupingSet(_) => {
+                    reader.exact.extend(expr.column_refs().into_iter().cloned());
+                    Ok(Transformed::no(expr))
+                }
+                _ => Ok(Transformed::yes(name.restore(reader.expr(expr, is_negligible)?))),
+            }
+        })?
+        .data;
+    let mut exact = reader.exact;
+    match &plan {
+        LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
+            return plan.map_children(|input| in_plan(input, negligible).map(Transformed::yes)).data();
+        }
+        LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_) => {}
+        LogicalPlan::Filter(_)
+        | LogicalPlan::Join(_)
+        | LogicalPlan::Limit(_)
+        | LogicalPlan::Sort(_)
+        | LogicalPlan::Window(_) => {
+            let outputs = plan.schema().columns().into_iter().enumerate();
+            exact.extend(outputs.filter(|(at, _)| !negligible.contains(at)).map(|(_, column)| column));
+        }
+        _ => exact.extend(schema.columns()),
+    }
+    plan.map_children(|input| {
+        let mut negligible = Vec::from_iter(0..input.schema().fields().len());
+        let exact = HashSet::<usize>::from_iter(
+            exact.iter().filter_map(|column| input.schema().maybe_index_of_column(column)),
+        );
+        negligible.retain(|at| !exact.contains(at));
+        in_plan(input, &negligible).map(Transformed::yes)
+    })
+    .data()
+}
+
+/// Of one operator's expressions.
+struct Reader<'a> {
+    schema: &'a DFSchema,
+    /// The input columns in which no value is negligible.
+    exact: HashSet<Column>,
+}
+
+impl Reader<'_> {
+    fn expr(&mut self, mut expr: Expr, is_negligible: bool) -> Result<Expr> {
+        if let Expr::Column(column) = &expr
+            && !is_negligible
+        {
+            self.exact.insert(column.clone());
+        }
+        let (operands, mut at) = (negligible_operands(&expr, is_negligible), 0);
+        if is_negligible
+            && matches!(&expr, Expr::ScalarFunction(call) if ["*", "/"].contains(&call.name()))
+            && expr.get_type(self.schema).is_ok_and(|kind| is_wide(&kind))
+            && let Expr::ScalarFunction(call) = &mut expr
+        {
+            call.func = if call.name() == "*" { PRODUCT_OR_ZERO } else { QUOTIENT_OR_ZERO }.function();
+        }
+        expr.map_children(|operand| {
+            at += 1;
+            self.expr(operand, at <= operands).map(Transformed::yes)
+        })
+        .data()
+    }
+}
+
+/// In how many of its first operands a value under 1e-38 is negligible.
+fn negligible_operands(expr: &Expr, is_negligible: bool) -> usize {
+    const ALL: usize = usize::MAX;
+    let rounds = |to: &DataType| to.is_integer() || matches!(to, DataType::Decimal128(..));
+    let is_nonzero = |side: &Expr| {
+        side.as_literal()
+            .is_some_and(|value| ScalarValue::new_zero(&value.data_type()).is_ok_and(|zero| zero != *value))
+    };
+    let passed_on = |count: usize| if is_negligible { count } else { 0 };
+    match expr {
+        Expr::AggregateFunction(call) if TOTALS.contains(&call.func.name()) => 1,
+        Expr::WindowFunction(call) if TOTALS.contains(&call.fun.name()) => 1,
+        Expr::BinaryExpr(pair) if matches!(pair.op, Operator::Plus | Operator::Minus) => ALL,
+        Expr::BinaryExpr(pair)
+            if compares(pair.op) && (is_nonzero(&pair.left) || is_nonzero(&pair.right)) =>
+        {
+            ALL
+        }
+        Expr::Cast(cast) if rounds(cast.field.data_type()) => 1,
+        Expr::Cast(cast) if is_wide(cast.field.data_type()) => passed_on(1),
+        // A condition is no number, and so passes nothing on.
+        Expr::Case(case) if case.expr.is_none() => passed_on(ALL),
+        Expr::Alias(_) | Expr::Negative(_) => passed_on(1),
+        Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
+            ("+" | "-", _) => ALL,
+            ("round" | "trunc", _) => 1,
+            (name, [_, Expr::Literal(to, _)]) if name == CAST.name && rounds(&to.data_type()) => 1,
+            ("*" | "coalesce" | "greatest" | "least", _) => passed_on(ALL),
+            ("/" | "abs" | "negate", _) => passed_on(1),
+            _ => 0,
+        },
+        _ => 0,
+    }
+}
