@@ -10,4 +10,4 @@
 
 **Cost.** None. Sums that a rollup already has stay 0.
 
-**What is left.** `sum(DISTINCT f)` sees the equal 0. `test_the_sign_of_zero`, in `tests/sql/test_differences.py`, is expected to fail.
+**What is left.** `sum(DISTINCT f)` was [mended later](distinct_sum_of_negative_zeros.md).

@@ -340,6 +340,8 @@ fn compared_arguments(
         // DataFusion would pass over the word.
         ("regr_count", _) => not_impl_err!("regr_count(DISTINCT ...); use SELECT DISTINCT in a subquery"),
         _ if difference(&arguments[0]).is_some() => Ok(()),
+        // A second zero adds nothing, and a sum of nothing but -0 is -0.
+        ("sum", _) if kind.is_floating() => Ok(()),
         ("sum" | "avg", &INTERVAL) => {
             arguments[0] = AS_DIFFERENCE.call(vec![std::mem::take(&mut arguments[0])]);
             Ok(())

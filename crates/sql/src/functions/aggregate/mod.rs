@@ -124,9 +124,7 @@ impl Aggregate {
     }
 
     fn adds_floats(&self, call: &AccumulatorArgs) -> bool {
-        matches!(self.kind, Kind::Sum | Kind::SqlSum)
-            && *call.return_field.data_type() == DataType::Float64
-            && !call.is_distinct
+        matches!(self.kind, Kind::Sum | Kind::SqlSum) && *call.return_field.data_type() == DataType::Float64
     }
 
     fn compares_intervals(&self, call: &AccumulatorArgs) -> bool {
@@ -206,6 +204,9 @@ impl AggregateUDFImpl for Aggregate {
         }
         if let Some(kind) = self.to_finish(&call) {
             let sums: Box<dyn Accumulator> = match self.adds_floats(&call) {
+                true if call.is_distinct => {
+                    Box::new(DistinctSum::<Float64Type>::new(kind.clone(), self.builtin.accumulator(call)?))
+                }
                 true => Box::new(FloatSum::default()),
                 false => self.builtin.accumulator(call)?,
             };

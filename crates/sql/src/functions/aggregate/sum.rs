@@ -190,7 +190,10 @@ impl<T: ArrowNumericType + Debug> Accumulator for DistinctSum<T> {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        let mut sum = Sum::<T>::new(self.kind.clone());
+        let mut sum: Box<dyn Accumulator> = match self.kind {
+            DataType::Float64 => Box::new(FloatSum::default()),
+            _ => Box::new(Sum::<T>::new(self.kind.clone())),
+        };
         sum.update_batch(&[self.values.state()?[0].to_array()?.as_list::<i32>().value(0)])?;
         sum.evaluate()
     }
