@@ -14,7 +14,6 @@ use berth_types::{Code, Error, Result, SearchPath};
 pub struct Settings {
     /// None means the coordinator's default, and zero the longest that it allows.
     pub statement_timeout: Option<Duration>,
-    pub(crate) query_memory_bytes: Option<u64>,
     pub(crate) planner: berth_planner::Options,
     pub(crate) placement: Policy,
     pub(crate) supervisor: berth_scheduler::supervisor::Options,
@@ -53,8 +52,8 @@ const ALL: &[Setting] = &[
     },
     Setting {
         name: "berth.query_memory",
-        set: |all, value| unless_auto(value, size_bytes).map(|bytes| all.query_memory_bytes = bytes),
-        show: |all| or_auto(all.query_memory_bytes),
+        set: |all, value| unless_auto(value, size_bytes).map(|bytes| all.planner.memory_bytes = bytes),
+        show: |all| or_auto(all.planner.memory_bytes),
     },
     Setting {
         name: "berth.query_cache",
@@ -184,7 +183,6 @@ impl Settings {
             statement_timeout: _,
             planner: _,
             always_cache: _,
-            query_memory_bytes,
             placement,
             supervisor,
             never_hedge,
@@ -192,7 +190,7 @@ impl Settings {
         } = *self;
         !without_cache
             && !never_hedge
-            && query_memory_bytes.is_none()
+            && self.planner.memory_bytes.is_none()
             && (placement, supervisor) == Default::default()
     }
 

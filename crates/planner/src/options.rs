@@ -26,6 +26,8 @@ pub struct Options {
     pub view_rewrite: bool,
     /// Do arithmetic on decimals with 76 digits, since 38 have been found too few.
     pub wide_numbers: bool,
+    /// A query's limit on each worker, if its session has set one.
+    pub memory_bytes: Option<u64>,
     /// The session's.
     pub time_zone: Zone,
     pub search_path: SearchPath,
@@ -44,6 +46,7 @@ impl Default for Options {
             for_export: false,
             view_rewrite: true,
             wide_numbers: false,
+            memory_bytes: None,
             time_zone: Zone::default(),
             search_path: SearchPath::default(),
             session: SessionValues::default(),

@@ -224,7 +224,7 @@ impl QueryExecution {
                 inline_bytes_max,
                 rows_max: task.rows_max,
                 is_sorted: graph.assembly.is_sorted && task.fragment.index() + 1 == graph.fragments.len(),
-                memory_bytes_max: self.workers.settings.query_memory_bytes,
+                memory_bytes_max: self.workers.settings.planner.memory_bytes,
                 urgency: self.permit.urgency(),
                 timeout: self.fetch_timeout(),
             },

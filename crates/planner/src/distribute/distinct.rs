@@ -16,6 +16,9 @@ use crate::tree::{Aggregate, Col, Join, Node, Op, Tree};
 /// Fewer are merged sooner than the input is read again.
 const MERGED_VALUES_MAX: f64 = 1_000_000.0;
 
+/// What a value may take in a set, which cannot spill: with its copies in transit, and room for the set to double.
+const SET_VALUE_BYTES: u64 = 256;
+
 /// A set of values for each of more groups costs more than sending all their rows.
 const SETS_MAX: f64 = 1000.0;
 
@@ -79,7 +82,8 @@ impl Distributor<'_> {
         let has_text = aggregate.calls.iter().filter_map(|(_, call)| distinct_argument(call)).any(is_text);
         // Sets of text that do not fit in memory spill a large block for each group.
         let are_sets_slow = groups < self.costs.most_runs() || has_text && groups > SETS_MAX;
-        if distinct_values(aggregate, input) <= MERGED_VALUES_MAX
+        let fitting = self.options.memory_bytes.map_or(f64::MAX, |bytes| (bytes / SET_VALUE_BYTES) as f64);
+        if distinct_values(aggregate, input) <= MERGED_VALUES_MAX.min(fitting)
             || !are_sets_slow
             || aggregate.sets.is_some()
             || !input.is_repeatable(self.columns)
