@@ -81,8 +81,7 @@ impl Coordinator {
     ) -> Result<Answer> {
         let (began, mut crowded_since, mut pause) = (Instant::now(), None, Duration::ZERO);
         loop {
-            let may_widen =
-                !request.settings.planner.wide_numbers && matches!(request.source, Source::Sql { .. });
+            let may_widen = !request.settings.planner.wide_numbers;
             match self.attempt(&request, writes.as_deref_mut(), began, std::mem::take(&mut pause)).await {
                 // Few queries need more digits, and all would be slower with them.
                 Err(error) if may_widen && needs_more_digits(&error) => {

@@ -51,16 +51,18 @@ pub fn build(position: usize, context: &Context) -> Result<(Fragment, Built), St
         named.borrow_mut().push(spec);
         let from =
             context.id_of(spec).ok_or_else(|| DataFusionError::Plan(format!("{id} is not built yet")))?;
-        Ok(Arc::new(Received { from, schema: context.fragments[from.index()].schema.clone() }) as _)
+        let schema = context.fragments[from.index()].schema.clone();
+        Ok(Arc::new(Received { from, schema, modifiers: context.built[from.index()].modifiers.clone() }) as _)
     };
     let provider = Provider::new(context.tables)
         .in_zone(&context.options.time_zone)
         .at(context.options.times)
+        .with_wide_numbers(context.options.wide_numbers)
         .with_fragments(&received);
     let spec = &context.specs[position];
     let finish = |bound: Bound| {
         let (fragment, target) = assemble(spec, &bound, context)?;
-        Ok((fragment, bound.tables.into_iter().chain(target).collect(), bound.reusable))
+        Ok((fragment, bound.tables.into_iter().chain(target).collect(), bound.reusable, bound.modifiers))
     };
     let outcome = match (&spec.sql, &spec.substrait) {
         (Some(text), None) => berth_sql::parse::with_statement(text, |statement| {
