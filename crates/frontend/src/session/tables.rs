@@ -200,7 +200,14 @@ impl Session {
         is_wide: bool,
         cancel: &CancellationToken,
     ) -> Result<Outcome> {
-        let mut rows = self.rows(query, parameters, is_wide, cancel).await?;
+        let rows = self.rows(query, parameters, is_wide, cancel).await;
+        // In PostgreSQL no row is computed for a role that may not create the table.
+        if rows.as_ref().is_err_and(|error| error.code.sqlstate().starts_with("22")) {
+            let snapshot = self.newest().await?;
+            spec.schema = Some(self.schema_for_new(spec.schema.as_deref(), &snapshot)?);
+            self.check_create(&spec, &snapshot)?;
+        }
+        let mut rows = rows?;
         spec.columns = named_columns(&rows.schema, spec.columns.iter().map(|column| &column.name))?;
         // Text is left open, as it was for the rows.
         let kinds = parameters.iter().map(ScalarValue::data_type);
