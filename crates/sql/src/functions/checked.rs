@@ -4,7 +4,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{ArrayRef, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Int32Type, Int64Type, TimeUnit};
 use berth_types::{Code, UTC};
 use datafusion::common::{not_impl_err, plan_datafusion_err, plan_err};
@@ -171,6 +171,21 @@ impl ScalarUDFImpl for Checked {
             let (operands, rows) = (call.args.clone(), call.number_rows);
             let result = self.0.invoke_with_args(call)?.into_array(rows)?;
             return Ok(ColumnarValue::Array(floats::check(result, &operands, self.name(), false)?));
+        }
+        // It stands for `= ANY` of a constant array, also where that is folded before it can become a list.
+        if let ("array_has", [ColumnarValue::Scalar(ScalarValue::List(array)), _]) =
+            (self.name(), &call.args[..])
+            && array.is_valid(0)
+        {
+            let (items, rows) = (array.value(0), call.number_rows);
+            if items.is_empty() {
+                return Ok(ColumnarValue::Scalar(false.into()));
+            }
+            if items.logical_null_count() > 0 {
+                let found = self.0.invoke_with_args(call)?.into_array(rows)?;
+                let found = found.as_boolean().iter().map(|found| found.filter(|found| *found));
+                return Ok(ColumnarValue::Array(Arc::new(found.collect::<BooleanArray>())));
+            }
         }
         match self.0.invoke_with_args(call) {
             Err(DataFusionError::Internal(_)) if self.1 == Check::Lax => {
