@@ -6,11 +6,11 @@ use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array};
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{CastOptions, cast, cast_with_options};
 use arrow::datatypes::{
-    DataType, Decimal128Type, Float32Type, Float64Type, TimeUnit, TimestampMicrosecondType,
+    DataType, Date32Type, Decimal128Type, Float32Type, Float64Type, TimeUnit, TimestampMicrosecondType,
 };
 use arrow::error::ArrowError;
 use arrow::util::display::array_value_to_string;
-use berth_sql::literals::{PLAIN_NUMERIC, Zone, excerpt, rounded_decimal};
+use berth_sql::literals::{PLAIN_NUMERIC, Zone, excerpt, is_date, is_timestamp, rounded_decimal};
 use berth_sql::values::{fitted, pg_type, sql_name, stored_text};
 use berth_types::{Code, Column, ColumnType, Error};
 
@@ -43,6 +43,24 @@ pub fn convert(values: &ArrayRef, column: &Column, zone: &Zone) -> Result<ArrayR
         Some(row) => Err(Misfit { row, error: null_refused() }),
         None => without_zero_bytes(converted),
     }
+}
+
+/// For what a client has sent, which may hold dates that no literal stands for, such as another system's infinity.
+pub fn convert_foreign(values: &ArrayRef, column: &Column, zone: &Zone) -> Result<ArrayRef, Misfit> {
+    let converted = convert(values, column, zone)?;
+    let row = match converted.data_type() {
+        DataType::Date32 => {
+            let mut dates = converted.as_primitive::<Date32Type>().iter();
+            dates.position(|days| days.is_some_and(|days| !is_date(days.into())))
+        }
+        DataType::Timestamp(_, zone) => {
+            let mut times = converted.as_primitive::<TimestampMicrosecondType>().iter();
+            times.position(|us| us.is_some_and(|us| !is_timestamp(us, zone.is_some())))
+        }
+        _ => None,
+    };
+    let message = "not supported: a date or a timestamp that is infinite, before 4714 BC or after 262000";
+    row.map_or(Ok(converted), |row| Err(Misfit { row, error: Code::Unsupported.error(message) }))
 }
 
 /// No text has one in PostgreSQL, and so its clients would end the value there.

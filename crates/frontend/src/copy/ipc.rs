@@ -5,9 +5,10 @@ use arrow::datatypes::Schema;
 use berth_sql::values::pg_type;
 use berth_types::{Code, Column, Result};
 
+use super::convert::convert_foreign;
 use super::ipc_messages::{Messages, PREFIX_BYTES, invalid};
 use super::sizes::{first_within, sizes};
-use super::{BATCH_BYTES, Decoder, Target, convert, malformed};
+use super::{BATCH_BYTES, Decoder, Target, malformed};
 
 const HEADER_BYTES_MAX: usize = 1 << 20;
 
@@ -102,7 +103,7 @@ impl Ipc {
         let held_bytes = self.input.len() + self.messages.dictionary_bytes();
         self.target.peak.raise_to(held_bytes + bytes + len * self.target.row_bytes())?;
         let columns = first.iter().map(|(values, column)| {
-            convert(&values.slice(0, len), column, &self.target.zone).map_err(|misfit| {
+            convert_foreign(&values.slice(0, len), column, &self.target.zone).map_err(|misfit| {
                 let place = format_args!("row {}, column {}", self.rows_done + misfit.row + 1, column.name);
                 self.target.error_at(place, misfit.error)
             })

@@ -13,6 +13,17 @@ use super::keyword::{Keyword, keyword};
 /// PostgreSQL goes on to 294276, but Arrow's functions end here.
 const YEAR_MAX: i64 = 262_000;
 
+/// Whether a date of these days since 1970 can be written.
+pub fn is_date(days: i64) -> bool {
+    (-EPOCH_JULIAN_DAY..Date { year: YEAR_MAX + 1, month: 1, day: 1 }.days()).contains(&days)
+}
+
+/// The same for microseconds. An instant may be a day beyond in UTC.
+pub fn is_timestamp(us: i64, is_instant: bool) -> bool {
+    let (days, slack) = (us.div_euclid(DAY_US), i64::from(is_instant));
+    is_date(days - slack) || is_date(days + slack)
+}
+
 /// A time or a zone after the date is ignored: JDBC sends `2026-01-31 +01`.
 pub fn date(text: &str) -> Result<i32> {
     Ok(written(text).map_err(|flaw| flaw.error("date", text))?.days as i32)

@@ -20,7 +20,7 @@ mod zone;
 
 use berth_types::{Code, Error};
 
-pub use datetime::{date, time, timestamp, timestamptz};
+pub use datetime::{date, is_date, is_timestamp, time, timestamp, timestamptz};
 pub use interval::{Interval, Qualifier, interval};
 pub use number::{
     Decimal, PLAIN_NUMERIC, boolean, decimal, exact, exact_decimal, exact_numeric, float, integer, numeric,

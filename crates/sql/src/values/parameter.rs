@@ -126,13 +126,18 @@ fn fixed_width(pg: &Type, bytes: &[u8]) -> Option<ScalarValue> {
         Type::FLOAT8 => f64::from_bits(int8()? as u64).into(),
         Type::BYTEA => ScalarValue::Binary(Some(bytes.to_vec())),
         Type::UUID if bytes.len() == 16 => ScalarValue::FixedSizeBinary(16, Some(bytes.to_vec())),
-        Type::DATE => ScalarValue::Date32(Some(int4()?.checked_add(EPOCH_DAYS)?)),
+        Type::DATE => ScalarValue::Date32(Some(
+            int4()?.checked_add(EPOCH_DAYS).filter(|days| literals::is_date((*days).into()))?,
+        )),
         Type::TIME => ScalarValue::Time64Microsecond(Some(int8().filter(|us| (0..=DAY_US).contains(us))?)),
-        Type::TIMESTAMP | Type::TIMESTAMPTZ => timestamp(pg, int8()?.checked_add(EPOCH_US)?),
+        Type::TIMESTAMP | Type::TIMESTAMPTZ => {
+            let is_valid = |us: &i64| literals::is_timestamp(*us, *pg == Type::TIMESTAMPTZ);
+            timestamp(pg, int8()?.checked_add(EPOCH_US).filter(is_valid)?)
+        }
         Type::INTERVAL if bytes.len() == 16 => {
             let mut fields = bytes;
-            let (micros, days, months) = (fields.get_i64(), fields.get_i32(), fields.get_i32());
-            ScalarValue::new_interval_mdn(months, days, micros.checked_mul(1000)?)
+            let (us, days, months) = (fields.get_i64(), fields.get_i32(), fields.get_i32());
+            ScalarValue::IntervalMonthDayNano(Some(exactly(Interval { months, days, us }).ok()?))
         }
         _ => return None,
     })
