@@ -13,5 +13,4 @@ out again. The executor adds intervals itself, and gives Arrow plain days for a 
 **Cost.** `+` and `-` with an interval that is no constant make one more pass. Nanoseconds from an Arrow client are rounded to microseconds, where they were cut off.
 During an upgrade, a worker of an earlier build reads such a sum as days, and may be a microsecond off.
 
-**What is left.** A table and an Arrow client get the equal interval with days, since earlier builds could not read the text, and Arrow has no such value. So does a sum of over 240,000 years, where
-PostgreSQL's own ends at 292,000. `test_a_long_sum_in_a_table`, in `tests/sql/test_differences.py`, is expected to fail. A constant or a product with over 292 years of hours is still an error.
+**What is left.** Tables and constants [came later](long_intervals_in_tables.md), where the rest is listed.

@@ -43,6 +43,15 @@ def test_old_data_means_the_same_before_and_after_the_upgrade_is_finished(record
     assert not cluster.panics()
 
 
+def test_centuries_of_hours_are_not_stored_while_the_cluster_can_go_back(recorded, tmp_path):
+    with Cluster(tmp_path, workers=3) as cluster, cluster.connect() as db:
+        db.execute("CREATE TABLE eras (took INTERVAL); INSERT INTO eras VALUES ('2000000 hours')")
+        doubling = "INSERT INTO eras SELECT -took - took FROM eras RETURNING took::text"
+        assert ask(db, doubling) == "0A000"
+        db.execute("FINISH UPGRADE")
+        assert ask(db, doubling) == [("-4000000:00:00",)]
+
+
 def test_an_old_backup_gives_the_same_answers(recorded, start_cluster, tmp_path):
     """It also has names that are now too long, and a view that stands on a column of another type."""
     target = start_cluster(workers=1)

@@ -203,8 +203,10 @@ const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 fn adds_interval(expr: &Expr, schema: &Schema) -> bool {
     let Some(sum) = expr.downcast_ref::<BinaryExpr>() else { return false };
     let is_interval = |operand: &Expr| operand.data_type(schema).is_ok_and(|kind| kind == INTERVAL);
-    // No constant is so long.
-    let may_be_long = |operand: &Expr| !operand.is::<Literal>() && is_interval(operand);
+    let may_be_long = |operand: &Expr| match operand.downcast_ref::<Literal>() {
+        Some(constant) => is_long(constant.value()),
+        None => is_interval(operand),
+    };
     matches!(sum.op(), Operator::Plus | Operator::Minus)
         && (may_be_long(sum.right()) || may_be_long(sum.left()))
 }

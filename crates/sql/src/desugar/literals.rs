@@ -249,9 +249,14 @@ fn desugared_interval(written: ast::Interval) -> Expr {
 }
 
 fn read_interval(value: &str, qualifier: Qualifier) -> Expr {
+    let fields =
+        |Interval { months, days, us }| text(format!("{months} months {days} days {us} microseconds"));
+    let as_interval = |text| cast(text, DataType::Interval { fields: None, precision: None });
     match interval(value, qualifier) {
-        Ok(Interval { months, days, us }) => Expr::Interval(ast::Interval {
-            value: Box::new(text(format!("{months} months {days} days {us} microseconds"))),
+        // The binder could not read it.
+        Ok(read) if read.is_long() => as_interval(fields(read)),
+        Ok(read) => Expr::Interval(ast::Interval {
+            value: Box::new(fields(read)),
             leading_field: None,
             leading_precision: None,
             last_field: None,
@@ -259,7 +264,7 @@ fn read_interval(value: &str, qualifier: Qualifier) -> Expr {
         }),
         Err(error) if interval(value, Qualifier::NONE).is_ok() => refusal(&error.message),
         // The cast will say what is wrong.
-        Err(_) => cast(text(value), DataType::Interval { fields: None, precision: None }),
+        Err(_) => as_interval(text(value)),
     }
 }
 

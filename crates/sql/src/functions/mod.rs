@@ -63,6 +63,7 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     casts::AS_NUMERICS,
     casts::CAST,
     casts::CAST_OR_NULL,
+    datetime::long_times::BLOCKS_AS_DAYS,
     digits::ROUND_AS_NUMERIC,
     digits::SHORT,
     digits::TO_DECIMAL,

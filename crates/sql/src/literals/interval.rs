@@ -11,8 +11,14 @@ use super::fields::{self, Clock, Field, Flaw, Read, fraction, leading_number, re
 pub struct Interval {
     pub months: i32,
     pub days: i32,
-    /// Arrow counts nanoseconds, and of one that was read a thousand times this fits.
     pub us: i64,
+}
+
+impl Interval {
+    /// Whether its hours come to over 292 years, where Arrow's nanoseconds end.
+    pub fn is_long(self) -> bool {
+        self.us.checked_mul(1000).is_none()
+    }
 }
 
 /// What follows the text in `INTERVAL '1 2' DAY TO HOUR`. Its last unit is that of a bare number, and all that
@@ -34,8 +40,7 @@ impl Qualifier {
             None => Interval { months, days: 0, us: 0 },
             Some(DAY_US) => Interval { months, days, us: 0 },
             _ if self.last == Unit::Second => {
-                let rounded = rounded_us(us, self.digits).filter(|us| us.checked_mul(1000).is_some());
-                Interval { months, days, us: rounded.unwrap_or(us) }
+                Interval { months, days, us: rounded_us(us, self.digits).unwrap_or(us) }
             }
             Some(length) => Interval { months, days, us: us / length * length },
         }
@@ -104,7 +109,6 @@ impl Sum {
         else {
             return Err(Flaw::Range);
         };
-        require(us.checked_mul(1000).is_some(), Flaw::Unsupported("hours that come to over 292 years"))?;
         Ok(Interval { months, days, us })
     }
 }

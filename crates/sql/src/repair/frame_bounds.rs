@@ -79,6 +79,9 @@ impl<F: Fn(Expr) -> Option<Result<ScalarValue>>> Frames<F> {
 
 fn literal(value: ScalarValue) -> Result<Expr> {
     match value {
+        _ if crate::functions::is_long(&value) => {
+            not_impl_err!("a frame's offset of over 292 years of hours")
+        }
         ScalarValue::IntervalMonthDayNano(Some(length))
             if length.months >= 0 && length.days >= 0 && length.nanoseconds >= 0 =>
         {

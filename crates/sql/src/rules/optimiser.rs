@@ -12,11 +12,15 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, ExprSchema, JoinType, NullEquality, ScalarValue};
 use datafusion::error::Result;
 use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Projection, binary_expr, cast};
+use datafusion::logical_expr::{
+    BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, Projection, binary_expr, cast,
+};
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 
 use super::dependencies::{DropDependencies, RULES_USING_DEPENDENCIES};
 use super::{comparisons, short_circuit, volatile};
+use crate::functions::datetime::intervals::INTERVAL;
+use crate::functions::datetime::long_times::{BLOCKS_AS_DAYS, is_long};
 use crate::functions::datetime::time::CompareAsDates;
 use crate::once::is_volatile;
 use crate::search::{any_expression, any_operator, rewrite_node};
@@ -33,9 +37,9 @@ pub(crate) fn rules() -> Vec<Rule> {
             rules.push(Arc::new(DropDependencies));
         }
         let guard: Guard = match rule.name() {
-            "simplify_expressions" => {
-                |plan, rewrite| keep_lists_apart(plan, rewrite)?.map_data(comparisons::in_lists)
-            }
+            "simplify_expressions" => |plan, rewrite| {
+                keep_lists_apart(with_plain_days(plan)?, rewrite)?.map_data(comparisons::in_lists)
+            },
             "extract_equijoin_predicate" => keep_null_safe_keys_out,
             "eliminate_cross_join" => keep_wide_keys,
             "single_distinct_aggregation_to_group_by" => keep_types,
@@ -179,6 +183,50 @@ fn keep_types(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<Logical
         });
         Ok(LogicalPlan::Projection(Projection::try_new(columns.collect(), projection.input)?))
     })
+}
+
+/// The simplifier adds a constant interval to a constant time with Arrow, which may be a microsecond off for a long one.
+fn with_plain_days(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let may_be_long = |operand: &Expr| match operand {
+        Expr::Literal(value, _) => is_long(value),
+        Expr::ScalarFunction(call) => call.name() != BLOCKS_AS_DAYS.name,
+        _ => true,
+    };
+    let varies = |part: &Expr| {
+        Ok(part.is_volatile_node()
+            || matches!(
+                part,
+                Expr::Column(_)
+                    | Expr::OuterReferenceColumn(..)
+                    | Expr::ScalarSubquery(_)
+                    | Expr::Exists(_)
+                    | Expr::InSubquery(_)
+                    | Expr::AggregateFunction(_)
+                    | Expr::WindowFunction(_)
+            ))
+    };
+    let is_folded = |part: &Expr| {
+        matches!(part, Expr::BinaryExpr(BinaryExpr { left, op: Operator::Plus | Operator::Minus, right })
+            if (may_be_long(left) || may_be_long(right)) && !part.exists(varies).unwrap_or(true))
+    };
+    if !any_expression(&plan, is_folded)? {
+        return Ok(plan);
+    }
+    let plain = rewrite_node(plan, |mut expr, schema| {
+        let mut changed = false;
+        if is_folded(&expr)
+            && let Expr::BinaryExpr(BinaryExpr { left, right, .. }) = &mut expr
+        {
+            let kinds = [left.get_type(schema)?, right.get_type(schema)?];
+            for (operand, kind) in [left, right].into_iter().zip(&kinds) {
+                if *kind == INTERVAL && kinds[0] != kinds[1] && may_be_long(operand) {
+                    (**operand, changed) = (BLOCKS_AS_DAYS.call(vec![std::mem::take(operand)]), true);
+                }
+            }
+        }
+        Ok(Transformed::new_transformed(expr, changed))
+    });
+    plain.data()
 }
 
 /// The simplifier intersects and subtracts two IN lists on one value as if they were sets: `x IN (1, 2)

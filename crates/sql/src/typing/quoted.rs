@@ -216,7 +216,10 @@ fn in_frame(window: &mut WindowFunctionParams, schema: &DFSchema) -> Result<bool
         match key.expr.get_type(schema) {
             Ok(kind) if kind.is_temporal() => {
                 let Interval { months, days, us } = interval(text, Qualifier::NONE).map_err(wrap)?;
-                *offset = ScalarValue::new_interval_mdn(months, days, us * 1000);
+                let Some(nanoseconds) = us.checked_mul(1000) else {
+                    return datafusion::common::not_impl_err!("a frame's offset of over 292 years of hours");
+                };
+                *offset = ScalarValue::new_interval_mdn(months, days, nanoseconds);
             }
             Ok(DataType::Decimal128(digits, places)) => {
                 let Decimal { precision, scale, .. } = exact_decimal(text).map_err(wrap)?;

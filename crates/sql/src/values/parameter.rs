@@ -12,6 +12,7 @@ use postgres_types::{Kind, Type};
 
 use super::types::{arrow_type, item_type};
 use super::{DAY_US, EPOCH_DAYS, EPOCH_US, Form, JSONB_VERSION, numeric, utf8};
+use crate::functions::datetime::long_times::exactly;
 use crate::functions::text::array_text::{self, ITEMS_MAX};
 use crate::functions::text::bytea;
 use crate::literals::{self, Interval, Qualifier, Zone};
@@ -106,8 +107,7 @@ fn from_text(pg: &Type, value: &str, zone: &Zone) -> Result<ScalarValue> {
         Type::TIMESTAMP => timestamp(pg, literals::timestamp(value)?),
         Type::TIMESTAMPTZ => timestamp(pg, literals::timestamptz(value, zone)?),
         Type::INTERVAL => {
-            let Interval { months, days, us } = literals::interval(value, Qualifier::NONE)?;
-            ScalarValue::new_interval_mdn(months, days, us * 1000)
+            ScalarValue::IntervalMonthDayNano(Some(exactly(literals::interval(value, Qualifier::NONE)?)?))
         }
         _ => ScalarValue::Utf8View(Some(value.to_owned())),
     })

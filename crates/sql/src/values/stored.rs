@@ -11,7 +11,6 @@ use crate::error;
 use crate::functions::modifiers;
 use crate::functions::text::print::printed;
 use crate::functions::text::reading;
-use crate::functions::with_blocks_as_days;
 use crate::literals::Zone;
 
 /// A query could not read much more, within the bounds of a function's call.
@@ -72,7 +71,7 @@ pub fn stored_text(values: &ArrayRef, kind: Textual, zone: &Zone) -> Result<Arra
     {
         return Err(Code::DatetimeOverflow.error("time out of range"));
     }
-    let texts = printed(&[with_blocks_as_days(&typed)]).map_err(error)?;
+    let texts = printed(&[typed]).map_err(error)?;
     if texts.as_string_view().lengths().any(|length| length > BYTES_MAX) {
         return Err(Code::TooComplex.error(format!("a value's text may have {} MiB", BYTES_MAX >> 20)));
     }

@@ -163,6 +163,9 @@ fn literal(value: &ScalarValue) -> Result<String> {
     if value.is_null() {
         return cast_sql("NULL", &kind);
     }
+    if berth_sql::functions::is_long(value) {
+        return Err(unsupported("a constant of over 292 years of hours"));
+    }
     let text = value.cast_to(&DataType::Utf8).map_err(error)?.to_string();
     let string = format!("'{}'", text.replace('\'', "''"));
     match kind {

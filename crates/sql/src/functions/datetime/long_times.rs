@@ -12,7 +12,10 @@ use arrow::compute::try_binary;
 use arrow::datatypes::{DataType, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit};
 use arrow::error::ArrowError;
 use arrow::temporal_conversions::MICROSECONDS_IN_DAY;
+use berth_types::Code;
+use datafusion::scalar::ScalarValue;
 
+use crate::functions::scalar::Scalar;
 use crate::literals::Interval;
 
 /// Half of one fits in the nanoseconds.
@@ -41,6 +44,28 @@ pub(crate) fn packed([months, mut days, mut us]: [i128; 3]) -> Result<IntervalMo
     Ok(IntervalMonthDayNano::new(whole(months)?, whole(days)?, (us * 1000 + blocks) as i64))
 }
 
+/// For one that was written, and so must keep each of its fields.
+pub(crate) fn exactly(given: Interval) -> berth_types::Result<IntervalMonthDayNano> {
+    let value = packed([given.months.into(), given.days.into(), given.us.into()]).ok();
+    value.filter(|value| unpacked(*value) == given).ok_or_else(|| {
+        Code::Unsupported.error(
+            "not supported: an interval with over 240,000 years of hours, or with centuries of hours and of opposite days",
+        )
+    })
+}
+
+pub fn is_long(value: &ScalarValue) -> bool {
+    matches!(value, ScalarValue::IntervalMonthDayNano(Some(value)) if unpacked(*value).days != value.days)
+}
+
+/// For a constant that Arrow is about to add to a time.
+pub(crate) const BLOCKS_AS_DAYS: Scalar = Scalar {
+    name: "interval_blocks_as_days",
+    takes: |kinds| matches!(kinds, [DataType::Interval(_)]).then(|| kinds.to_vec()),
+    gives: |kinds| kinds[0].clone(),
+    compute: |arguments| Ok(with_blocks_as_days(&arguments[0])),
+};
+
 pub(crate) fn unpacked(value: IntervalMonthDayNano) -> Interval {
     let IntervalMonthDayNano { months, days, nanoseconds } = value;
     let us = microseconds(value);
@@ -64,7 +89,7 @@ pub(crate) fn microseconds(value: IntervalMonthDayNano) -> i64 {
     value.nanoseconds.saturating_add(500).div_euclid(1000).max(i64::MIN / 1000)
 }
 
-/// Equal intervals whose blocks are days, for a table or an Arrow client. Other values stay as they are.
+/// Equal intervals whose blocks are days, for Arrow and its clients. Other values stay as they are.
 pub fn with_blocks_as_days(values: &ArrayRef) -> ArrayRef {
     let plain = |value: IntervalMonthDayNano| {
         let (us, day) = (microseconds(value), MICROSECONDS_IN_DAY);

@@ -20,6 +20,7 @@ use datafusion::sql::sqlparser::ast;
 use super::array_text::{self, ITEMS_MAX};
 use crate::error::wrap;
 use crate::functions::datetime::intervals::{ADD_DAYS, INTERVAL};
+use crate::functions::datetime::long_times::exactly;
 use crate::functions::datetime::{time, zone};
 use crate::functions::items::{Items, lists};
 use crate::functions::scalar::Scalar;
@@ -235,10 +236,8 @@ pub(crate) fn column(
             source.each::<TimestampMicrosecondType>(|text| literals::timestamptz(text, zone))
         }
         DataType::Time64(_) => source.each::<Time64MicrosecondType>(literals::time),
-        _ => source.each::<IntervalMonthDayNanoType>(|text| {
-            let literals::Interval { months, days, us } = literals::interval(text, Qualifier::NONE)?;
-            Ok(IntervalMonthDayNano::new(months, days, us * 1000))
-        }),
+        _ => source
+            .each::<IntervalMonthDayNanoType>(|text| exactly(literals::interval(text, Qualifier::NONE)?)),
     }
 }
 
