@@ -34,6 +34,21 @@ public class JdbcClient {
         expect(columns.getColumnTypeName(1) + columns.getPrecision(1) + "," + columns.getScale(1), "numeric12,2");
     }
 
+    /** The driver describes a named statement once, and rounds what later runs give by the scales that it was told. */
+    static void scales(Connection db) throws SQLException {
+        Statement plain = db.createStatement();
+        plain.execute("CREATE TABLE scaled (price DECIMAL(10,2)); INSERT INTO scaled VALUES (19.99)");
+        PreparedStatement query = db.prepareStatement("SELECT price * ?, price FROM scaled");
+        for (int run = 0; run < 9; run++) {
+            if (run == 8) plain.execute("DROP TABLE scaled; CREATE TABLE scaled AS SELECT 1.2345::DECIMAL(10,4) AS price");
+            BigDecimal factor = new BigDecimal(run < 7 ? "2" : "1.125"), price = new BigDecimal(run < 8 ? "19.99" : "1.2345");
+            query.setBigDecimal(1, factor);
+            ResultSet row = query.executeQuery();
+            row.next();
+            expect(row.getObject(1) + " " + row.getObject(2), price.multiply(factor) + " " + price);
+        }
+    }
+
     /** From the fifth run on, the driver uses a named statement and binary formats. */
     static void prepared(Connection db) throws SQLException {
         db.createStatement().execute("CREATE TABLE typed (i INTEGER, b BOOLEAN, s SMALLINT, l BIGINT, r REAL, "

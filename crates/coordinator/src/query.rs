@@ -249,6 +249,7 @@ impl Coordinator {
         Ok(Description {
             parameters: Vec::new(),
             modifiers: Vec::new(),
+            is_declared: Vec::new(),
             schema: planned.schema.clone(),
             named: planned.named.clone(),
         })

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::Schema;
 use berth_coordinator::{Charge, Quota};
-use berth_sql::values::pg_type;
+use berth_sql::values::{pg_type, type_modifiers};
 use berth_types::{Code, Result};
 use parking_lot::Mutex;
 use pgwire::api::Type;
@@ -20,6 +20,7 @@ const OVERHEAD_BYTES: usize = 1 << 10;
 /// The unnamed statement has the empty name.
 pub struct NamedStatement {
     pub prepared: Prepared,
+    pub is_unnamed: bool,
     /// The columns that the client was last told, by which it reads rows that come without a description.
     told: Mutex<Option<Told>>,
     charge: Charge,
@@ -27,13 +28,16 @@ pub struct NamedStatement {
 
 struct Told {
     columns: Vec<(String, Type)>,
+    /// The `typmod`s of the first ones. JDBC rounds decimals by them.
+    modifiers: Vec<i32>,
     _charge: Charge,
 }
 
 impl NamedStatement {
-    pub fn tell(&self, schema: &Schema, quota: &Quota) -> Result<()> {
-        let bytes = schema.fields().iter().map(|field| size_of::<(String, Type)>() + field.name().len());
-        *self.told.lock() = Some(Told { _charge: quota.charge(bytes.sum())?, columns: columns(schema) });
+    pub fn tell(&self, schema: &Schema, modifiers: &[i32], quota: &Quota) -> Result<()> {
+        let bytes = schema.fields().iter().map(|field| size_of::<(String, Type, i32)>() + field.name().len());
+        let (columns, modifiers) = (columns(schema), modifiers.to_vec());
+        *self.told.lock() = Some(Told { _charge: quota.charge(bytes.sum())?, columns, modifiers });
         Ok(())
     }
 
@@ -43,9 +47,12 @@ impl NamedStatement {
         let is_same = |(told, is): (&(String, Type), (String, Type))| {
             told.1 == is.1 && (told.0 == is.0 || is.0.starts_with("?column?"))
         };
+        let holds = |(told, is): (&i32, i32)| [-1, is].contains(told);
         match &*self.told.lock() {
-            Some(Told { columns: told, .. })
-                if told.len() != schema.fields().len() || !told.iter().zip(columns(schema)).all(is_same) =>
+            Some(Told { columns: told, modifiers, .. })
+                if told.len() != schema.fields().len()
+                    || !told.iter().zip(columns(schema)).all(is_same)
+                    || !modifiers.iter().zip(type_modifiers(schema)).all(holds) =>
             {
                 Err(Code::Unsupported.error("cached plan must not change result type"))
             }
@@ -81,7 +88,9 @@ impl Statements {
         }
         let charge = quota.charge(bytes)?;
         self.bytes += bytes;
-        self.by_name.insert(name, Arc::new(NamedStatement { prepared, told: Mutex::default(), charge }));
+        let is_unnamed = name.is_empty();
+        self.by_name
+            .insert(name, Arc::new(NamedStatement { prepared, is_unnamed, told: Mutex::default(), charge }));
         Ok(())
     }
 

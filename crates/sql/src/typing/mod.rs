@@ -24,9 +24,10 @@ mod shown_chars;
 pub(crate) mod tagged;
 mod wide;
 
+pub(crate) use declared::is_declared;
 pub use names::type_planner;
 pub use numbers::follow_numbers;
 pub(crate) use numbers::follow_numbers_to_result;
 pub(crate) use open_parameters::with_typed_parameters;
 pub use padding::{ANY_CHAR, follow_chars, modifiers};
-pub(crate) use shown_chars::pad_outputs;
+pub(crate) use shown_chars::{is_padded_copy, pad_outputs};

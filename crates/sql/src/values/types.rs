@@ -183,6 +183,10 @@ pub fn declared_type(column: &Column) -> (Type, i32) {
     }
 }
 
+pub fn type_modifiers(columns: &arrow::datatypes::Schema) -> Vec<i32> {
+    columns.fields().iter().map(|field| type_modifier(field.data_type())).collect()
+}
+
 /// PostgreSQL's `typmod`, from which drivers read a decimal's precision and scale.
 pub fn type_modifier(data_type: &DataType) -> i32 {
     match *data_type {

@@ -162,7 +162,7 @@ impl Connection {
         let types = self.wire.watch(interrupt.guard(prepared.parameter_types(&self.session))).await?;
         let columns = self.wire.watch(interrupt.guard(prepared.columns(&self.session))).await?;
         self.wire.send(ParameterDescription::new(types.iter().map(|pg| pg.oid()).collect()));
-        self.tell_columns(&named, columns, &Formats::default())
+        self.tell_columns(&named, columns, &Formats::default(), false).await
     }
 
     /// An Execute nearly always follows, so a query is started here instead of being planned twice, unless it
@@ -185,22 +185,34 @@ impl Connection {
             State::Described(rows, _) | State::Suspended(rows) => Some(rows.schema.clone()),
             _ => self.wire.watch(interrupt.guard(portal.named.prepared.columns(&self.session))).await?,
         };
-        self.tell_columns(&portal.named, columns, &portal.formats)?;
+        let is_of_one_run =
+            portal.named.is_unnamed && matches!(portal.state, State::Described(..) | State::Suspended(_));
+        self.tell_columns(&portal.named, columns, &portal.formats, is_of_one_run).await?;
         self.portals.put(name, portal)
     }
 
-    fn tell_columns(
+    async fn tell_columns(
         &mut self,
         named: &NamedStatement,
         columns: Option<SchemaRef>,
         formats: &Formats,
+        is_of_one_run: bool,
     ) -> Result<()> {
         let Some(schema) = columns else {
             self.wire.send(NoData::new());
             return Ok(());
         };
-        named.tell(&schema, &self.session.quota)?;
-        self.send_columns(&schema, formats)
+        if is_of_one_run {
+            named.tell(&schema, &[], &self.session.quota)?;
+            return self.send_columns(&schema, formats);
+        }
+        let interrupt = self.interrupt();
+        let modifiers = self
+            .wire
+            .watch(interrupt.guard(named.prepared.lasting_modifiers(&schema, &self.session)))
+            .await?;
+        named.tell(&schema, &modifiers, &self.session.quota)?;
+        self.send_modified_columns(&schema, &modifiers, formats)
     }
 
     pub async fn execute(&mut self, execute: Execute) -> Result<()> {

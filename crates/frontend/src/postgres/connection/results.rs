@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
 use berth_sql::literals::Zone;
-use berth_sql::values::{Encoder, Form, pg_type, type_modifier, type_size};
+use berth_sql::values::{Encoder, Form, pg_type, type_modifiers, type_size};
 use berth_types::{Code, Error, Result, batch_bytes};
 use bytes::BufMut;
 use pgwire::messages::data::{FieldDescription, MESSAGE_TYPE_BYTE_DATA_ROW as DATA_ROW, RowDescription};
@@ -86,11 +86,20 @@ fn encoders(batch: &RecordBatch, formats: &Formats, zone: &Zone) -> Result<Vec<E
 
 impl Connection {
     pub fn send_columns(&mut self, schema: &Schema, formats: &Formats) -> Result<()> {
+        self.send_modified_columns(schema, &type_modifiers(schema), formats)
+    }
+
+    pub fn send_modified_columns(
+        &mut self,
+        schema: &Schema,
+        modifiers: &[i32],
+        formats: &Formats,
+    ) -> Result<()> {
         formats.check(column_count(schema)? as usize)?;
         // As fields, as a message, and in the output.
         self.wire.make_room(3 * schema.fields().iter().map(|field| field.name().len()).sum::<usize>())?;
         let fields = schema.fields().iter().enumerate().map(|(index, field)| {
-            let (pg, modifier) = (pg_type(field.data_type()), type_modifier(field.data_type()));
+            let (pg, modifier) = (pg_type(field.data_type()), modifiers[index]);
             let (name, format) = (field.name().replace('\0', ""), format_code(formats.form(index)));
             FieldDescription::new(name, 0, 0, pg.oid(), type_size(&pg), modifier, format)
         });
