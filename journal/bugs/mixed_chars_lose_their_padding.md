@@ -10,5 +10,6 @@
 
 **Cost.** One more column, and one more aggregate, for such an output. A materialized view may then no longer answer the query.
 
-**What is left.** The column does not pass `min`, `max`, `array_agg`, `lag` with a default, `unnest`, `VALUES`, `INTERSECT`, `EXCEPT`, recursion, a scalar subquery, a choice that holds a subquery or is volatile,
-or a `WITH` query or view that is evaluated once for several uses. A table that is made from such values has a `TEXT`. `test_padding_of_mixed_lengths`, in `tests/sql/test_differences.py`, is expected to fail.
+**What is left.** [More operators](mixed_chars_after_more_operators.md) came later. The column does not pass `array_agg(DISTINCT ...)`, most functions of arrays, `VALUES`, recursion, a submitted fragment's output,
+a choice that is volatile or whose subquery has a `LIMIT`, or a `WITH` query or view that is evaluated once for several uses.
+A table that is made from such values has a `TEXT`. `test_padding_of_mixed_lengths_in_a_table`, in `tests/sql/test_differences.py`, is expected to fail.

@@ -1,5 +1,5 @@
-//! Quicker ways to compute some of DataFusion's expressions, with the same values and the same errors. Only intervals
-//! differ: Arrow knows nothing of those with over 292 years of hours.
+//! Quicker ways to compute some of DataFusion's expressions, with the same values and the same errors. Two differ:
+//! Arrow knows nothing of intervals with over 292 years of hours, and a decimal that is about to be rounded may be zero.
 
 use std::fmt;
 use std::sync::Arc;

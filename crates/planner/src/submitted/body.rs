@@ -4,15 +4,15 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
-use berth_sql::bind::{self, Bound, Provider};
+use berth_sql::bind::{self, Bound, Provider, Received};
 use berth_sql::error;
-use berth_types::{Code, Error, Fragment, FragmentId, Input, Result, Table};
+use berth_types::{Code, Error, Fragment, FragmentId, Input, Modifier, Result, Table};
 use datafusion::error::DataFusionError;
 use datafusion::logical_expr::TableScan;
 
 use super::document::{Spec, find, refusal};
 use super::layout::{self, Leaf};
-use super::received::{Received, exchange};
+use super::received::exchange;
 use super::{split, substrait};
 use crate::fragment::{self, Blueprint};
 use crate::import::{Relation, import};
@@ -36,6 +36,7 @@ pub struct Built {
     pub names: Vec<usize>,
     pub tables: Vec<Arc<Table>>,
     pub reusable: bool,
+    pub modifiers: Vec<Option<Modifier>>,
 }
 
 pub enum Stop {
@@ -77,8 +78,8 @@ pub fn build(position: usize, context: &Context) -> Result<(Fragment, Built), St
         .into_iter()
         .map(|spec| context.id_of(spec).map(FragmentId::index).ok_or(Stop::Needs(spec)));
     let names = names.collect::<Result<_, _>>()?;
-    let (fragment, tables, reusable) = outcome.map_err(Stop::Refused)?;
-    Ok((fragment, Built { spec: position, names, tables, reusable }))
+    let (fragment, tables, reusable, modifiers) = outcome.map_err(Stop::Refused)?;
+    Ok((fragment, Built { spec: position, names, tables, reusable, modifiers }))
 }
 
 impl Context<'_> {

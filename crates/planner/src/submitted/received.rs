@@ -2,28 +2,16 @@
 
 use std::rc::Rc;
 
-use arrow::datatypes::SchemaRef;
+use berth_sql::bind::Received;
 use berth_types::{Fragment, FragmentId};
-use datafusion::logical_expr::{LogicalPlan, TableScan, TableSource};
+use datafusion::logical_expr::{LogicalPlan, TableScan};
 
 use crate::import::Relation;
 use crate::tree::{Columns, Distribution, Node, Op, Route, Space, Tree};
 
-/// Another fragment's output, in a logical plan.
-pub struct Received {
-    pub from: FragmentId,
-    pub schema: SchemaRef,
-}
-
-impl TableSource for Received {
-    fn schema(&self) -> SchemaRef {
-        self.schema.clone()
-    }
-}
-
 /// A leaf for a scan of `fragment.ID`. The scan itself stands for the fragment, under the exchange.
 pub fn exchange(scan: &TableScan, columns: &mut Columns, fragments: &[Fragment]) -> Option<Relation> {
-    let Received { from, schema } = scan.source.downcast_ref()?;
+    let Received { from, schema, .. } = scan.source.downcast_ref()?;
     let all: Vec<_> =
         schema.fields().iter().map(|field| columns.add(field.name(), field.data_type())).collect();
     let mut sender =

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use berth_types::{
-    Binding, Code, Column, PlainSource, PlainView, SeenColumn, Table, TableState, View, ViewSource,
+    Binding, Code, Column, Modifier, PlainSource, PlainView, SeenColumn, Table, TableState, View, ViewSource,
 };
 use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::error::DataFusionError;
@@ -40,7 +40,7 @@ use crate::session::{SESSION, analyse};
 pub use parameters::parameter_types;
 pub use provider::Provider;
 
-pub use crate::source::Source;
+pub use crate::source::{Received, Source};
 
 pub struct Bound {
     pub plan: LogicalPlan,
@@ -50,6 +50,8 @@ pub struct Bound {
     /// What the rows of `plan` mean, unless the statement is a query.
     pub change: Option<Change>,
     pub reusable: bool,
+    /// Those of its columns, if it is a submitted fragment's SQL, for the fragments that read it.
+    pub modifiers: Vec<Option<Modifier>>,
     /// See [`Provider::with_wide_numbers`].
     pub is_wide: bool,
     pub bindings: Vec<Binding>,
@@ -60,7 +62,8 @@ pub struct Bound {
 /// For rows that another plan reads.
 pub fn bind(statement: Statement, parameters: &[ScalarValue], provider: Provider) -> Result<Bound> {
     let (plan, change) = resolve(statement, parameters, &provider)?;
-    optimise(complete(plan, parameters, provider.is_wide)?, change, provider)
+    let modifiers = if provider.is_submitted() { crate::typing::modifiers(&plan) } else { Vec::new() };
+    Ok(Bound { modifiers, ..optimise(complete(plan, parameters, provider.is_wide)?, change, provider)? })
 }
 
 /// For rows that go to a client, to whom a `char` is shown with its padding.

@@ -9,7 +9,7 @@ use arrow::datatypes::{DataType, Int64Type};
 use berth_types::{Code, Modifier};
 use datafusion::common::not_impl_err;
 use datafusion::error::Result;
-use datafusion::logical_expr::{Expr, ScalarUDF, lit};
+use datafusion::logical_expr::{Expr, Operator, ScalarUDF, binary_expr, lit};
 use datafusion::sql::sqlparser::ast::{self, ArrayElemTypeDef, CharacterLength};
 
 use super::arrays::dimensions;
@@ -109,12 +109,23 @@ pub fn fitting(value: ast::Expr, modifier: Modifier, is_array: bool, is_cast: bo
 
 /// With spaces up to `length`. A longer value stays, as a materialized view sees the length that its table once had.
 pub(crate) fn padded(value: Expr, length: u32) -> Expr {
+    let own = installed("character_length", vec![value.clone()]);
+    installed("rpad", vec![value, installed("greatest", vec![own, lit(i64::from(length))])])
+}
+
+/// A text that sorts as a `padded` value does without its spaces, and from which [`from_sort_key`] has it back.
+pub(crate) fn sort_key(padded: Expr) -> Expr {
+    let joined = |left, right| binary_expr(left, Operator::StringConcat, right);
+    joined(joined(installed("rtrim", vec![padded.clone()]), lit("\0")), padded)
+}
+
+pub(crate) fn from_sort_key(key: Expr) -> Expr {
+    installed("split_part", vec![key, lit("\0"), lit(2i64)])
+}
+
+fn installed(name: &str, arguments: Vec<Expr>) -> Expr {
     static INSTALLED: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(super::scalar_functions);
-    let call = |name: &str, arguments| {
-        INSTALLED.iter().rfind(|function| function.name() == name).expect("it is installed").call(arguments)
-    };
-    let own = call("character_length", vec![value.clone()]);
-    call("rpad", vec![value, call("greatest", vec![own, lit(i64::from(length))])])
+    INSTALLED.iter().rfind(|function| function.name() == name).expect("it is installed").call(arguments)
 }
 
 fn pad_items(values: &ArrayRef, length: usize) -> Result<ArrayRef> {

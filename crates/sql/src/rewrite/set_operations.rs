@@ -15,6 +15,7 @@ use datafusion::logical_expr::{
 
 use crate::search::is_set_operation;
 use crate::typing::common_type::final_schema;
+use crate::typing::is_padded_copy;
 
 /// The type that one side's column must take, given its own and the other side's.
 type Wider = fn(&DataType, &DataType) -> Option<DataType>;
@@ -101,7 +102,9 @@ pub fn count_copies(plan: LogicalPlan) -> Result<LogicalPlan> {
 
 fn counted(join: Join) -> Result<LogicalPlan> {
     let numbered = |side: &LogicalPlan, name: &str| {
+        // The left side may also have padded copies of its `char`s.
         let mut keys = side.schema().columns();
+        keys.retain(|column| !is_padded_copy(column));
         let copy = row_number().partition_by(keys.iter().cloned().map(Expr::Column).collect()).build()?;
         keys.push(Column::from_name(name));
         Result::<_>::Ok((LogicalPlanBuilder::from(side.clone()).window([copy.alias(name)])?, keys))

@@ -11,6 +11,7 @@
 
 pub(crate) mod array_operators;
 pub(crate) mod common_type;
+mod declared;
 mod final_types;
 pub(crate) mod merged;
 mod names;

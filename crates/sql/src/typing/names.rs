@@ -35,6 +35,13 @@ impl TypePlanner for Types {
             DataType::Varchar(None) | DataType::CharacterVarying(None) | DataType::CharVarying(None) => {
                 return Ok(Some(Arc::new(Field::new(VARCHAR, ColumnType::Text.arrow(), true))));
             }
+            DataType::Array(ArrayElemTypeDef::SquareBracket(item, None))
+                if let Ok(Some(item)) = self.plan_type_field(item)
+                    && item.name() == VARCHAR =>
+            {
+                let items = arrow::datatypes::DataType::new_list(item.data_type().clone(), true);
+                return Ok(Some(Arc::new(Field::new(VARCHAR, items, true))));
+            }
             DataType::Character(_) | DataType::CharacterVarying(_) | DataType::CharVarying(_) => {
                 ColumnType::Text
             }

@@ -23,7 +23,7 @@ use crate::functions::modifiers::{CUT_CHAR, CUT_VARCHAR, FIT_CHAR, FIT_VARCHAR, 
 use crate::functions::text::regex;
 use crate::rules::compares;
 use crate::search::{any_expression, any_operator, is_set_operation, rewrite_node};
-use crate::source::Source;
+use crate::source::{Received, Source};
 
 /// The length of a `char` whose values may have any, as those of a `coalesce` do.
 const ANY_LENGTH: u32 = u32::MAX;
@@ -243,7 +243,7 @@ fn trim(peers: Vec<&mut Expr>, kinds: &[Option<Modifier>]) {
     for (peer, kind) in peers.into_iter().zip(kinds) {
         let is_quoted_array =
             matches!(&*peer, Expr::Cast(to) if is_quoted(&to.expr) && to.field.data_type().is_list());
-        if is_quoted_array || matches!(kind, Some(Varchar(_) | ANY_CHAR)) {
+        if is_quoted_array || matches!(kind, Some(Varchar(_) | ANY_CHAR)) && peer.as_literal().is_none() {
             *peer = trimmed(take(peer));
         } else if let Some(text) = constant(peer, true) {
             text.truncate(text.trim_end_matches(' ').len());
@@ -272,6 +272,10 @@ pub(super) fn of_value(value: &Expr, scope: Scope) -> Option<Modifier> {
             of_inner_output(&rows.subquery, 0, &[scope.inputs, scope.outer].concat())
         }
         Expr::Cast(to) if to.field.name() == VARCHAR => Some(Modifier::ANY_VARCHAR),
+        // A parameter, which drivers bind as a `varchar`.
+        Expr::Literal(ScalarValue::Utf8View(Some(_)), _) => Some(Modifier::ANY_VARCHAR),
+        // VALUES casts a parameter to the type of a quoted constant in its column.
+        Expr::Cast(to) if *to.field.data_type() == DataType::Utf8 => of_value(&to.expr, scope),
         // The ELSE is the first to be asked for its type.
         Expr::Case(case) => of_choice(
             case.else_expr.iter().chain(case.when_then_expr.iter().map(|(_, then)| then)).map(Box::as_ref),
@@ -284,7 +288,10 @@ pub(super) fn of_value(value: &Expr, scope: Scope) -> Option<Modifier> {
             };
             match call.name() {
                 "labelled" | "nullif" => of_value(&call.args[0], scope),
-                name if PASSING.contains(&name) => char_in(&call.args[0]),
+                name if PASSING.contains(&name) => match of_value(&call.args[0], scope)? {
+                    Varchar(_) => Some(Modifier::ANY_VARCHAR),
+                    own => Some(own).filter(|own| matches!(own, Char(_))),
+                },
                 "make_array" | "array_concat" => {
                     of_choice(call.args.iter(), scope).filter(|modifier| matches!(modifier, Char(_)))
                 }
@@ -296,8 +303,10 @@ pub(super) fn of_value(value: &Expr, scope: Scope) -> Option<Modifier> {
             }
         }
         Expr::AggregateFunction(call) if PICKING.contains(&call.func.name()) => char_in(&call.params.args[0]),
-        Expr::WindowFunction(call) if PICKING.contains(&call.fun.name()) && call.params.args.len() < 3 => {
-            char_in(call.params.args.first()?)
+        Expr::WindowFunction(call) if PICKING.contains(&call.fun.name()) => {
+            // The third is the default of `lag` or `lead`.
+            of_choice(call.params.args.iter().step_by(2), scope)
+                .filter(|modifier| matches!(modifier, Char(_)))
         }
         _ => None,
     }
@@ -356,8 +365,11 @@ fn of_inner_output(plan: &LogicalPlan, position: usize, outer: &[&LogicalPlan]) 
     let column = || Column::from(plan.schema().qualified_field(position));
     match plan {
         LogicalPlan::TableScan(scan) => {
-            let Source(state) = scan.source.downcast_ref()?;
             let at = scan.projection.as_ref().map_or(position, |positions| positions[position]);
+            if let Some(Received { modifiers, .. }) = scan.source.downcast_ref() {
+                return *modifiers.get(at)?;
+            }
+            let Source(state) = scan.source.downcast_ref()?;
             state.table.columns.get(at)?.modifier
         }
         LogicalPlan::Projection(list) => of_value(&list.expr[position], scope),

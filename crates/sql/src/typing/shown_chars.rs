@@ -7,20 +7,20 @@ use std::mem::take;
 use std::sync::Arc;
 
 use berth_types::Modifier::Char;
-use datafusion::common::Column;
 use datafusion::common::tree_node::TreeNode;
+use datafusion::common::{Column, RecursionUnnestOption};
 use datafusion::error::Result;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{
-    Aggregate, Distinct, Expr, Limit, LogicalPlan, Projection, Sort, SubqueryAlias, Union, Window, ident,
-    when,
+    Aggregate, Distinct, Expr, ExprSchemable, Limit, LogicalPlan, Projection, Sort, SubqueryAlias, Union,
+    Unnest, Window, ident, when,
 };
 
 use super::padding::{ANY_CHAR, Scope, arms_mut, has_char, of_output, of_value, shown};
 use crate::functions::aggregate::MAX;
-use crate::functions::modifiers::CUT_CHAR;
-use crate::once::may_differ;
-use crate::search::{any_operator, is_set_operation};
+use crate::functions::modifiers::{CUT_CHAR, from_sort_key, sort_key};
+use crate::once::{may_differ, value_may_differ};
+use crate::search::any_operator;
 use crate::suffix::{NAME_SUFFIX, Named};
 
 /// The query with its `char`s as a client is shown them, from the output at `first` on.
@@ -28,7 +28,7 @@ pub(crate) fn pad_outputs(query: LogicalPlan, first: usize) -> Result<LogicalPla
     if !has_char(&query)? {
         return Ok(query);
     }
-    let (mut rows, mut padder) = (query.clone(), Padder { query: &query, added: 0 });
+    let (mut rows, mut padder) = (query.clone(), Padder { query: &query, added: 0, outer: Vec::new() });
     let mut values = Vec::new();
     for (position, column) in query.schema().columns().into_iter().enumerate() {
         values.push(match of_output(&query, position) {
@@ -44,21 +44,30 @@ pub(crate) fn pad_outputs(query: LogicalPlan, first: usize) -> Result<LogicalPla
     Projection::try_new(values, rows.into()).map(LogicalPlan::Projection)
 }
 
+pub(crate) fn is_padded_copy(column: &Column) -> bool {
+    column.name.strip_prefix(NAME_SUFFIX).is_some_and(|rest| rest.starts_with(PADDED))
+}
+
+/// No name of a client's starts with the suffix.
+const PADDED: &str = "padded";
+
 struct Padder<'a> {
     query: &'a LogicalPlan,
     /// How many columns have been added.
     added: usize,
+    /// The plans whose columns the present subquery can refer to, the nearest last.
+    outer: Vec<LogicalPlan>,
 }
 
 impl Padder<'_> {
     fn name(&mut self) -> String {
         self.added += 1;
-        format!("padded{NAME_SUFFIX}{}", self.added)
+        format!("{NAME_SUFFIX}{PADDED}{}", self.added)
     }
 
     /// A value over `rows`, with its padding. They may gain columns for it, at any position.
     fn value(&mut self, value: Expr, rows: &mut LogicalPlan) -> Result<Expr> {
-        let scope = Scope { inputs: &[rows], outer: &[] };
+        let scope = Scope { inputs: &[rows], outer: &Vec::from_iter(self.outer.iter().rev()) };
         if of_value(&value, scope) != Some(ANY_CHAR) {
             return shown(value, scope, rows.schema());
         }
@@ -66,6 +75,21 @@ impl Padder<'_> {
             Expr::Column(column) => Ok(self.column(&column, rows)?.unwrap_or(column.into())),
             Expr::ScalarFunction(mut call) if call.name() == CUT_CHAR.name => {
                 self.value(call.args.swap_remove(0), rows)
+            }
+            Expr::ScalarSubquery(subquery) => {
+                self.outer.push(rows.clone());
+                let (mut rows, name) = (subquery.subquery.as_ref().clone(), self.name());
+                let column = Column::from(rows.schema().qualified_field(0));
+                let padded = self.value(column.into(), &mut rows)?.alias(name);
+                self.outer.pop();
+                let rows = LogicalPlan::Projection(Projection::try_new(vec![padded], rows.into())?);
+                Ok(Expr::ScalarSubquery(subquery.with_plan(rows.into())))
+            }
+            Expr::ScalarFunction(mut call)
+                if ["array_element", "array_elements", "array_slice"].contains(&call.name()) =>
+            {
+                call.args[0] = self.value(take(&mut call.args[0]), rows)?;
+                Ok(Expr::ScalarFunction(call))
             }
             Expr::ScalarFunction(call) if ["greatest", "least"].contains(&call.name()) => {
                 let chosen = Expr::ScalarFunction(call.clone());
@@ -91,19 +115,35 @@ impl Padder<'_> {
                 return below(input);
             }
             LogicalPlan::Filter(filter) => return below(&mut filter.input),
+            LogicalPlan::Window(node)
+                if let Some(at) = position.checked_sub(node.input.schema().fields().len()) =>
+            {
+                let picked = self.picked(node.window_expr[at].clone(), Arc::make_mut(&mut node.input))?;
+                let Some((call, padded)) = picked else { return Ok(None) };
+                node.window_expr.push(call);
+                *node = Window::try_new(take(&mut node.window_expr), node.input.clone())?;
+                padded
+            }
             LogicalPlan::Window(node) => {
                 let Some(padded) = below(&mut node.input)? else { return Ok(None) };
                 *node = Window::try_new(take(&mut node.window_expr), node.input.clone())?;
                 padded
             }
-            LogicalPlan::Join(join) if !is_set_operation(join) => {
-                let side =
-                    if join.left.schema().has_column(column) { &mut join.left } else { &mut join.right };
-                let Some(padded) = below(side)? else { return Ok(None) };
+            LogicalPlan::Join(join) => {
+                let padded = if join.left.schema().has_column(column) {
+                    below(&mut join.left)?
+                } else {
+                    // The right side may be LATERAL.
+                    self.outer.push(join.left.as_ref().clone());
+                    let padded = self.column(column, Arc::make_mut(&mut join.right))?;
+                    self.outer.pop();
+                    padded
+                };
+                let Some(padded) = padded else { return Ok(None) };
                 *plan = take(plan).recompute_schema()?;
                 padded
             }
-            LogicalPlan::Projection(list) if !may_be_drawn(&list.expr[position]) => {
+            LogicalPlan::Projection(list) if !value_may_differ(&list.expr[position])? => {
                 let padded =
                     self.value(list.expr[position].clone().unalias(), Arc::make_mut(&mut list.input))?;
                 let name = self.name();
@@ -138,10 +178,47 @@ impl Padder<'_> {
                 *union = Union::try_new_with_loose_types(arms.collect::<Result<_>>()?)?;
                 ident(name)
             }
+            LogicalPlan::Unnest(node) => {
+                let source = node.dependency_indices[position];
+                let is_array = node.list_type_columns.iter().any(|(at, _)| *at == source);
+                if node.options.recursions.iter().any(|recursion| recursion.depth > 1) {
+                    return Ok(None);
+                }
+                let name = self.name();
+                let rows = self.beside_all(&node.input, source, &name)?;
+                let (mut arrays, mut options) = (node.exec_columns.clone(), node.options.clone());
+                if is_array {
+                    let padded = Column::from_name(&name);
+                    arrays.push(padded.clone());
+                    if !options.recursions.is_empty() {
+                        let (input_column, output_column) = (padded.clone(), padded);
+                        options.recursions.push(RecursionUnnestOption {
+                            input_column,
+                            output_column,
+                            depth: 1,
+                        });
+                    }
+                }
+                *node = Unnest::try_new(rows, arrays, options)?;
+                ident(name)
+            }
             LogicalPlan::Distinct(Distinct::All(rows)) => {
                 let keys = rows.schema().columns().into_iter().map(Expr::Column).collect();
                 *plan = LogicalPlan::Aggregate(Aggregate::try_new(rows.clone(), keys, Vec::new())?);
                 return self.column(column, plan);
+            }
+            LogicalPlan::Aggregate(node)
+                if let Some(at) = position.checked_sub(node.schema.fields().len() - node.aggr_expr.len()) =>
+            {
+                let picked = self.picked(node.aggr_expr[at].clone(), Arc::make_mut(&mut node.input))?;
+                let Some((call, padded)) = picked else { return Ok(None) };
+                node.aggr_expr.push(call);
+                *node = Aggregate::try_new(
+                    node.input.clone(),
+                    take(&mut node.group_expr),
+                    take(&mut node.aggr_expr),
+                )?;
+                padded
             }
             LogicalPlan::Aggregate(node) => {
                 let keys = grouping_set_to_exprlist(&node.group_expr)?;
@@ -160,6 +237,30 @@ impl Padder<'_> {
             }
             _ => return Ok(None),
         }))
+    }
+
+    /// For a call that picks among the values of `rows`: one that picks among padded ones, and what reads its output.
+    fn picked(&mut self, call: Expr, rows: &mut LogicalPlan) -> Result<Option<(Expr, Expr)>> {
+        let (mut call, name) = (call.unalias(), self.name());
+        if may_be_drawn(&call) {
+            return Ok(None);
+        }
+        let (function, arguments, is_distinct) = match &mut call {
+            Expr::AggregateFunction(call) => (call.func.name(), &mut call.params.args, call.params.distinct),
+            Expr::WindowFunction(call) => (call.fun.name(), &mut call.params.args, call.params.distinct),
+            _ => return Ok(None),
+        };
+        // Padding would tell equal values apart, and may change their order.
+        let compares = ["min", "max"].contains(&function);
+        if if compares { !arguments[0].get_type(rows.schema())?.is_string() } else { is_distinct } {
+            return Ok(None);
+        }
+        for argument in arguments.iter_mut().step_by(2) {
+            let padded = self.value(take(argument), rows)?;
+            *argument = if compares { sort_key(padded) } else { padded };
+        }
+        let output = if compares { from_sort_key(ident(&name)) } else { ident(&name) };
+        Ok(Some((call.alias(name), output)))
     }
 
     /// All the columns of `rows`, and then that at `position` again, padded, under this `name`.
@@ -189,7 +290,7 @@ impl Padder<'_> {
     }
 }
 
-/// A second copy of it would be another draw.
+/// A second copy of it may be another draw, or a subquery where none can stand.
 fn may_be_drawn(value: &Expr) -> bool {
     let is_subquery = |part: &Expr| {
         matches!(

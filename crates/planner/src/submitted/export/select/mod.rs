@@ -150,9 +150,13 @@ impl<'a> Writer<'a> {
         );
         let schema = table.schema.as_ref().map_or(String::new(), |schema| quoted(schema) + ".");
         let mut select = self.relation(&(schema + &quoted(table.local_name())), read.clone());
-        // The plan reads such a column's text, and SQL would give its value.
+        // The plan reads such a column's text, and SQL would give its value. Nor may SQL pad a `char` a second time.
+        let is_cast = |column: &berth_types::Column| {
+            column.is_plain_numeric()
+                || column.textual.is_none() && matches!(column.modifier, Some(berth_types::Modifier::Char(_)))
+        };
         for ((_, name), (_, value)) in read.iter().zip(&mut select.values) {
-            if table.position(name).is_some_and(|at| table.columns[at].is_plain_numeric()) {
+            if table.position(name).is_some_and(|at| is_cast(&table.columns[at])) {
                 *value = format!("CAST({value} AS TEXT)");
             }
         }
