@@ -119,6 +119,9 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - x12: [Rows came back that failed their own WHERE](x12_rows_fail_their_own_where.md)
 - x13: [A RANGE frame that ends at `n PRECEDING` was cut off with its batch](x13_range_frame_ends_with_its_batch.md)
 - x14: [An ordered aggregate that named a key twice ignored its last key](x14_repeated_key_drops_the_order.md)
+- [`count(DISTINCT v)` got `53200` in a small memory](distinct_values_outgrow_their_set.md)
+- [A submitted plan got `22003` for a tiny product](plans_run_out_of_digits.md)
+- [A `CHAR` was a `TEXT` in the fragment that read it](char_is_text_in_the_next_fragment.md)
 
 ## The dialect
 
@@ -139,6 +142,13 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - d15: [pg_dump lost the scale of an array of decimals](d15_pg_dump_loses_digits.md)
 - d16: [Six rare values differed from PostgreSQL's](d16_rare_values.md)
 - d17: [A long `(a, b) IN (...)` ignored the session's zone](d17_long_list_of_keys_ignores_the_zone.md)
+- [A product under 1e-38 was 0, and such a quotient an error even inside `round`](products_under_the_last_place.md)
+- [A `sum(DISTINCT ...)` of nothing but -0 was 0](distinct_sum_of_negative_zeros.md)
+- [`CHAR`s of mixed lengths lost their padding in `min`, a window or a subquery](mixed_chars_after_more_operators.md)
+- [A table kept centuries of hours as days](long_intervals_in_tables.md)
+- [`CREATE TABLE AS` gave `22003` before `42501`](value_error_before_the_right_to_create.md)
+- [A `CHAR` missed a padded parameter in `MERGE`, `coalesce` and subqueries](char_misses_a_bound_varchar.md)
+- [`= ANY` of an array parameter was wrong about NULLs beside a constant](any_of_a_folded_array.md)
 
 ## Drivers, HTTP, Flight SQL and `berth load`
 
@@ -152,6 +162,8 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - n8: [`pg_stat_activity` showed S3 secrets and passwords](n8_s3_secret_in_activity.md)
 - n9: [A parameter or a quoted constant took too narrow a type](n9_parameter_takes_too_narrow_a_type.md)
 - n10: [`berth submit --format json` repeated a key](n10_submit_json_repeats_a_key.md)
+- [JDBC rounded decimals to the scale of an earlier run](jdbc_rounds_to_an_earlier_scale.md)
+- [Infinite dates came in through Parquet and Arrow](infinite_dates_through_arrow.md)
 
 ## Crashes, hangs and memory
 

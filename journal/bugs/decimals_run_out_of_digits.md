@@ -9,7 +9,7 @@
 
 **Test.** `tests/slt/wide_arithmetic.slt`. It also has the average of bigints near 2^63 that cancel, which has been exact since [d6](d6_numbers_of_the_wrong_kind.md).
 
-**Cost.** Such a statement runs twice, and is listed twice. If rows have been sent, or in a submitted plan, the error stands, also where the quotient was 0 before.
+**Cost.** Such a statement runs twice, and is listed twice. If rows have been sent, or in a submitted plan ([at first](plans_run_out_of_digits.md)), the error stands, also where the quotient was 0 before.
 A Flight SQL client was told of the narrower type.
 
 **What failed.** No rule on types tells the rare quotient from the everyday one: any sum may be a large divisor. With 76 digits for all, every ratio would be slower, and

@@ -1,5 +1,6 @@
 """What a definition says of its values holds on every way in, and after a restore. `tests/slt` has the statements."""
 
+import json
 import shutil
 from datetime import UTC, datetime
 from zoneinfo import ZoneInfo
@@ -92,6 +93,74 @@ def test_parameters_meet_chars_decimals_and_instants(db):
         assert db.pgconn.describe_prepared(b"").nparams == 1, test
         rows = db.pgconn.exec_prepared(b"", [value.encode()])
         assert [rows.get_value(row, 0) for row in range(rows.ntuples)] == [b"OSL"], test
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "MERGE INTO quay USING (VALUES ($1, 5)) s (code, n) ON quay.code = s.code WHEN MATCHED THEN UPDATE SET n = s.n",
+        "UPDATE quay SET n = s.n FROM (VALUES ($1, 5)) s (code, n) WHERE quay.code = s.code",
+        "UPDATE quay SET n = s.n FROM (VALUES ('x', 4), ($1, 5)) s (code, n) WHERE quay.code = s.code",
+        "UPDATE quay SET n = 5 WHERE code = coalesce($1, code)",
+        "UPDATE quay SET n = 5 WHERE code IN (SELECT $1)",
+        "UPDATE quay SET n = 5 WHERE code IN (SELECT unnest(ARRAY[$1]::varchar[]))",
+    ],
+)
+def test_a_char_that_was_read_finds_its_row_as_a_varchar_parameter(db, change):
+    db.execute("CREATE TEMP TABLE quay (code CHAR(5), n INT); INSERT INTO quay VALUES ('OSL', 1)")
+    done = db.pgconn.exec_params(change.encode(), [b"OSL  "], [db.adapters.types["varchar"].oid])
+    assert ask(db, "TABLE quay") == [("OSL  ", 5)], done.error_message
+
+
+def submitted(db, plan):
+    return ask(db, f"SUBMIT $plan${plan}$plan$")
+
+
+def test_a_char_stays_one_in_the_next_fragment(db):
+    db.execute("CREATE TABLE berths (id INT, c CHAR(5), v VARCHAR(5)); INSERT INTO berths VALUES (1, 'OSL', 'OSL  ')")
+    first = {"id": "a", "sql": "SELECT * FROM berths", "output": "gather"}
+    for sql, wanted in {
+        "SELECT id FROM {} WHERE c = 'OSL  ' AND c = v AND c LIKE 'OSL_ '": (1,),
+        "SELECT c, concat(c, '|'), c::text, v::char(4), v::char(4)::text FROM {}": (
+            "OSL  ",
+            "OSL  |",
+            "OSL",
+            "OSL ",
+            "OSL",
+        ),
+        "SELECT c::text, count(*) FROM {} WHERE c::text LIKE '%L' GROUP BY 1": ("OSL", 1),
+    }.items():
+        last = {"id": "r", "sql": sql.format("fragment.a"), "output": "result"}
+        assert submitted(db, json.dumps({"fragments": [first, last]})) == [wanted], sql
+        ((exported,),) = ask(db, "EXPLAIN (FORMAT plan) " + sql.format("berths"))
+        assert submitted(db, exported) == [wanted], exported
+
+
+@known_bug("a submitted plan hashes a VARCHAR with the spaces at its end, though it meets a CHAR")
+def test_a_padded_varchar_is_sent_to_where_its_char_is(db):
+    db.execute("CREATE TABLE pairs AS SELECT g::char(5) AS c, (g || ' ')::varchar AS v FROM generate_series(1, 500) g")
+    sent = {"id": "sent", "sql": "SELECT v FROM pairs", "output": {"buckets_of": "pairs", "by": ["v"]}}
+    met = {"id": "met", "sql": "SELECT 1 AS n FROM pairs p JOIN fragment.sent s ON p.c = s.v", "output": "gather"}
+    counted = {"id": "counted", "sql": "SELECT count(*) FROM fragment.met", "output": "result"}
+    expect((found := submitted(db, json.dumps({"fragments": [sent, met, counted]}))) == [(500,)], found)
+
+
+def test_a_prepared_statement_is_told_only_the_scales_that_last(cluster, db):
+    db.execute("CREATE TABLE priced (price DECIMAL(10, 2)); INSERT INTO priced VALUES (19.99)")
+    outputs = "price, p, (price * $1)::numeric(8, 3), price * $1, coalesce($1, price), price / 3"
+    sql = f"SELECT {outputs} FROM (SELECT price, price AS p FROM priced) s ORDER BY 1"
+    db.pgconn.prepare(b"scales", sql.encode(), [db.adapters.types["numeric"].oid])
+    declared = [(precision << 16 | scale) + 4 for precision, scale in [(10, 2), (10, 2), (8, 3)]]
+    for told in [db.pgconn.describe_prepared(b"scales"), db.pgconn.exec_prepared(b"scales", [b"2"])]:
+        assert [told.fmod(at) for at in range(6)] == [*declared, -1, -1, -1]
+
+
+def test_any_of_an_array_parameter_beside_a_constant(db):
+    cases = [(None, [], False), (None, [1], None), (1, [2, None], None), (1, [1, None], True), (1, None, None)]
+    for value, items, wanted in cases:
+        for sql in ["SELECT %s::int = ANY(%s)", "SELECT n = ANY(%s) FROM (SELECT %s::int AS n) s"]:
+            parameters = [items, value] if "FROM" in sql else [value, items]
+            assert ask(db, sql, parameters) == [(wanted,)], (sql, parameters)
 
 
 def test_a_materialized_view_has_its_tables_chars(db):

@@ -27,18 +27,22 @@ def compare(cluster, request):
     return compare
 
 
-@known_bug("a sum of over 292 years of hours is stored with days")
 def test_a_long_sum_in_a_table(compare):
     made = "CREATE TABLE total AS SELECT sum(interval '2000000 hours') AS took FROM generate_series(1, 2)"
     compare([made], {"SELECT took::text FROM total": [("4000000:00:00",)]})
 
 
-@known_bug("CHARs of mixed lengths are not padded after some operators")
 def test_padding_of_mixed_lengths(compare):
     least = "SELECT min(coalesce(code, 'none')) FROM port"
     compare(["CREATE TABLE port (code CHAR(5)); INSERT INTO port VALUES ('OSL')"], {least: [("OSL  ",)]})
 
 
-@known_bug("a sum of the DISTINCT values of nothing but -0 is 0")
+@known_bug("a table that is made from CHARs of mixed lengths has them without their padding")
+def test_padding_of_mixed_lengths_in_a_table(compare):
+    port = "CREATE TABLE port (code CHAR(5)); INSERT INTO port VALUES ('OSL')"
+    made = "CREATE TABLE codes AS SELECT coalesce(code, 'none') FROM port"
+    compare([port, made], {"TABLE codes": [("OSL  ",)]})
+
+
 def test_the_sign_of_zero(compare):
     compare([], {"SELECT sum(DISTINCT f)::text, count(*) FROM (VALUES ('-0'::float8)) v(f)": [("-0", 1)]})

@@ -277,11 +277,36 @@ def test_the_square_of_a_rounding_error_is_no_error(db):
         assert ask(db, f"SELECT sum({error} * {error}) < 1e-30 FROM fits") == [(True,)], error
 
 
-@known_bug("a product of two quotients or of plain numerics is rounded to its last place, even to zero")
 def test_no_product_is_zero(db):
     db.execute("CREATE TEMP TABLE dust (big BIGINT, plain NUMERIC); INSERT INTO dust VALUES (1e11, 1e-20)")
-    found = ask(db, "SELECT (1.0 / big) * (1.0 / big) > 0, plain * plain > 0 FROM dust")
-    expect(found == [(True, True)], found)
+    for product in ["(1.0 / big) * (1.0 / big)", "sum((1.0 / big) * (1.0 / big))"]:
+        assert ask(db, f"SELECT {product} FROM dust") == [(Decimal("1e-22"),)], product
+    for value in ["p", "p > 0", "p = 0", "sign(p)", "ceil(p)", "p::text", "p::float8", "1 / p", "p, p + 1", "min(p)"]:
+        assert ask(db, f"SELECT {value} FROM (SELECT plain * plain AS p FROM dust) d") == "22003", value
+
+
+@pytest.mark.parametrize("tiny", ["v * v", "v / 1e20"])
+def test_a_value_under_the_last_place_is_no_error_where_it_is_negligible(db, tiny):
+    db.execute("CREATE TEMP TABLE dust (k INT, v NUMERIC); INSERT INTO dust VALUES (1, 1e-20)")
+    for value in ["round(p, 2) + 1", "p::int + 1", "p::numeric(9, 2) + 1", "round(1 - p)", "(p < 0.001)::int"]:
+        assert ask(db, f"SELECT {value} FROM (SELECT {tiny} AS p FROM dust) d") == [(1,)], value
+    cells = f"WITH cells AS (SELECT k, CASE WHEN v > 0 THEN {tiny} / 3 END AS p FROM dust UNION ALL SELECT 1, 1)"
+    for total in ["sum(p)", "sum(p) OVER ()", "max(p) + sum(p) - 1"]:
+        assert ask(db, f"{cells} SELECT round({total}, 30) FROM cells JOIN dust USING (k) LIMIT 1") == [(1,)], total
+    db.execute(f"CREATE TEMP TABLE cents (v DECIMAL(9, 2)); INSERT INTO cents SELECT {tiny} FROM dust")
+
+
+@known_bug("a term under 1e-38 adds nothing to a sum")
+def test_a_sum_of_nothing_but_tiny_products_is_not_zero(db):
+    db.execute("CREATE TEMP TABLE dust (v NUMERIC); INSERT INTO dust VALUES (1e-20)")
+    expect((found := ask(db, "SELECT sum(v * v) > 0 FROM dust")) != [(False,)], found)
+
+
+def test_a_tiny_value_that_is_rounded_needs_no_second_run(db):
+    db.execute("CREATE TEMP TABLE wei (v DECIMAL(38, 18), big BIGINT); INSERT INTO wei VALUES (1e-12, 9e18)")
+    sql = "SELECT round(v * v, 2), trunc(1.0 / big, 4), (v / big)::numeric(9, 2) FROM wei"
+    assert ask(db, sql) == [(0, 0, 0)]
+    assert ask(db, "SELECT count(*) FROM system.queries WHERE sql = %s", [sql]) == [(1,)]
 
 
 def test_a_statement_that_is_run_again_keeps_the_types_that_it_described(db):
@@ -309,26 +334,63 @@ def test_a_plain_numeric_joins_the_group_of_an_earlier_one(db):
     assert ask(db, "SELECT sum(v) FROM payer JOIN payment USING (id)") == [(10**25 + 1,)]
 
 
-@known_bug("up to a million distinct values of a column that is read from its text are kept in one set")
 @pytest.mark.parametrize(("kind", "value"), [("NUMERIC", "n / 100.0"), ("UUID", "md5(n::text)::uuid")])
 def test_distinct_values_of_any_column_are_counted_in_little_memory(db, kind, value):
     db.execute(f"CREATE TEMP TABLE many (n INT, v {kind})")
     db.execute(f"INSERT INTO many SELECT n, {value} FROM generate_series(1, 400000) n")
     db.execute("SET berth.query_memory = '8MB'")
     assert ask(db, "SELECT count(*) FROM (SELECT DISTINCT v FROM many) d") == [(400000,)]
-    expect((found := ask(db, "SELECT count(DISTINCT v) FROM many")) == [(400000,)], found)
+    assert ask(db, "SELECT count(DISTINCT v) FROM many") == [(400000,)]
+    assert ask(db, "SELECT count(DISTINCT n::text), count(*) FROM many") == [(400000, 400000)]
 
 
-@known_bug("a submitted plan is not run again with more digits")
 def test_a_submitted_plan_adds_up_a_tiny_product(db):
     db.execute("CREATE TABLE balances (v DECIMAL(38, 18)); INSERT INTO balances VALUES (2), (1e-12)")
     sql = "SELECT round(sum(v * v), 2) FROM balances"
     assert ask(db, sql) == [(4,)]
     ((plan,),) = ask(db, f"EXPLAIN (FORMAT plan) {sql}")
-    expect((found := ask(db, f"SUBMIT $plan${plan}$plan$")) == [(4,)], found)
+    assert ask(db, f"SUBMIT $plan${plan}$plan$") == [(4,)]
 
 
-@known_bug("a quotient of plain numerics under 1e-38 is an error, though it is then rounded")
 def test_a_quotient_below_the_last_place_is_rounded(db):
     db.execute("CREATE TEMP TABLE specks (v NUMERIC); INSERT INTO specks VALUES (10), (1e-12)")
-    expect((found := ask(db, "SELECT round(sum(v * v * v / 1000), 2) FROM specks")) == [(1,)], found)
+    assert ask(db, "SELECT round(sum(v * v * v / 1000), 2) FROM specks") == [(1,)]
+
+
+def test_the_right_to_create_comes_before_a_value_of_the_query(cluster):
+    cluster.sql("CREATE TABLE grain AS SELECT 1e-30::numeric AS v, 0 AS n")
+    cluster.sql("CREATE USER guest PASSWORD 'guest-secret'; GRANT SELECT ON grain TO guest")
+    with cluster.connect(user="guest", password="guest-secret") as guest:
+        for value, code in [("v / 1e30", "42501"), ("1 / n", "42501"), ("missing", "42703")]:
+            assert ask(guest, f"CREATE TABLE ground AS SELECT {value} AS v FROM grain") == code
+
+
+@pytest.mark.parametrize(
+    ("kind", "arrow", "end"), [("DATE", pyarrow.date32(), 2**31 - 1), ("TIMESTAMP", pyarrow.timestamp("us"), 2**63 - 1)]
+)
+def test_an_infinite_date_does_not_come_in(cluster, db, tmp_path, kind, arrow, end):
+    db.execute(f"CREATE TABLE valid_{kind} (until {kind})")
+    for value in [end, -end, 1]:
+        pyarrow.parquet.write_table(pyarrow.table({"until": pyarrow.array([value], arrow)}), tmp_path / "ends.parquet")
+        done = cluster.load(f"valid_{kind.lower()}", tmp_path / "ends.parquet", check=False)
+        assert (done.returncode == 0) == (value == 1), done.stderr
+    least = struct.pack("!i" if kind == "DATE" else "!q", -end - 1)
+    db.pgconn.exec_params(f"INSERT INTO valid_{kind} VALUES ($1)".encode(), [least], param_formats=[1])
+    assert ask(db, f"SELECT count(*) FROM valid_{kind}") == [(1,)]
+
+
+@known_bug("Arrow has no interval with over 292 years of hours")
+def test_centuries_of_hours_through_arrow(db):
+    with db.cursor().copy("COPY (SELECT interval '4000000 hours' AS took) TO STDOUT (FORMAT arrow)") as stream:
+        took = pyarrow.ipc.open_stream(b"".join(map(bytes, stream))).read_all()["took"][0].as_py()
+    expect(took.days == 0, took)
+
+
+@pytest.mark.parametrize("form", ["text", "csv", "binary"])
+def test_centuries_of_hours_go_through_copy(db, form):
+    db.execute("CREATE TEMP TABLE total AS SELECT sum(interval '2000000 hours') AS took FROM generate_series(1, 2)")
+    with db.cursor().copy(f"COPY total TO STDOUT (FORMAT {form})") as stream:
+        data = b"".join(map(bytes, stream))
+    with db.cursor().copy(f"COPY total FROM STDIN (FORMAT {form})") as stream:
+        stream.write(data)
+    assert ask(db, "SELECT took::text FROM total") == [("4000000:00:00",)] * 2
