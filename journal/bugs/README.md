@@ -149,6 +149,8 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [`CREATE TABLE AS` gave `22003` before `42501`](value_error_before_the_right_to_create.md)
 - [A `CHAR` missed a padded parameter in `MERGE`, `coalesce` and subqueries](char_misses_a_bound_varchar.md)
 - [`= ANY` of an array parameter was wrong about NULLs beside a constant](any_of_a_folded_array.md)
+- [A text was rounded to the scale of the decimal beside it](text_is_rounded_beside_a_decimal.md)
+- [A table from `NULL::numeric` rounded later writes](table_from_a_cast_to_numeric_rounds.md)
 
 ## Drivers, HTTP, Flight SQL and `berth load`
 

@@ -379,6 +379,27 @@ def test_an_infinite_date_does_not_come_in(cluster, db, tmp_path, kind, arrow, e
     assert ask(db, f"SELECT count(*) FROM valid_{kind}") == [(1,)]
 
 
+def test_a_text_is_not_rounded_to_the_decimal_that_it_is_compared_with(db):
+    db.execute("CREATE TEMP TABLE near (m DECIMAL(5, 2), s TEXT)")
+    db.execute("INSERT INTO near VALUES (10, '9.999'), (2.5, '2.500')")
+    tests = ["m = s", "m <= s", "m IN (s, s || '0')", "m BETWEEN s AND s", "m = ANY(ARRAY['9.999', '2.5']::text[])"]
+    for test in [*tests, "m IN (SELECT s FROM near)", "s IN (SELECT m FROM near)"]:
+        assert ask(db, f"SELECT m FROM near WHERE {test}") == [(Decimal("2.50"),)], test
+    assert ask(db, "SELECT m FROM near WHERE m = ANY(%s::text[])", [["9.999", "2.5"]]) == [(Decimal("2.50"),)]
+
+
+def test_a_cast_to_a_plain_numeric_makes_such_a_column(db):
+    db.execute("CREATE TEMP TABLE staged AS SELECT * FROM (SELECT NULL::numeric AS a, 2::numeric AS b) s")
+    small = Decimal("1.2e-11")
+    assert ask(db, "UPDATE staged SET a = %s, b = b + %s RETURNING a, b", [small, small]) == [(small, 2 + small)]
+
+
+@known_bug("a table that is made from a query keeps a computed decimal's scale")
+def test_a_computed_column_takes_any_places_later(db):
+    db.execute("CREATE TEMP TABLE totals AS SELECT sum(n::bigint) AS total FROM generate_series(1, 2) n")
+    expect((found := ask(db, "UPDATE totals SET total = 0.4 RETURNING total")) == [(Decimal("0.4"),)], found)
+
+
 @known_bug("Arrow has no interval with over 292 years of hours")
 def test_centuries_of_hours_through_arrow(db):
     with db.cursor().copy("COPY (SELECT interval '4000000 hours' AS took) TO STDOUT (FORMAT arrow)") as stream:

@@ -249,7 +249,7 @@ impl Coordinator {
         Ok(Description {
             parameters: Vec::new(),
             modifiers: Vec::new(),
-            is_declared: Vec::new(),
+            origins: Vec::new(),
             schema: planned.schema.clone(),
             named: planned.named.clone(),
         })

@@ -84,8 +84,8 @@ pub type Tables = BTreeMap<String, Arc<TableState>>;
 pub struct Description {
     /// Those of its first columns, which a table that is made from them keeps.
     pub modifiers: Vec<Option<berth_types::Modifier>>,
-    /// Whether each of its first columns has the type that a table or a cast declares, whatever values there are.
-    pub is_declared: Vec<bool>,
+    /// Those of its first columns' types.
+    pub origins: Vec<typing::Origin>,
     /// `None` where the statement does not say.
     pub parameters: Vec<Option<DataType>>,
     pub schema: SchemaRef,

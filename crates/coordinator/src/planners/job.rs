@@ -72,7 +72,7 @@ struct Described {
     #[serde(with = "encoded_schema")]
     schema: SchemaRef,
     modifiers: Vec<Option<berth_types::Modifier>>,
-    is_declared: Vec<bool>,
+    origins: Vec<berth_sql::typing::Origin>,
     named: Vec<String>,
 }
 
@@ -241,7 +241,7 @@ impl Reply {
 }
 
 impl Described {
-    fn of(Description { parameters, schema, modifiers, is_declared, named }: Description) -> Described {
+    fn of(Description { parameters, schema, modifiers, origins, named }: Description) -> Described {
         let field = |(position, kind): (usize, &Option<_>)| {
             Some(Field::new(position.to_string(), kind.clone()?, true))
         };
@@ -251,20 +251,20 @@ impl Described {
             parameters: parameters.len(),
             schema,
             modifiers,
-            is_declared,
+            origins,
             named,
         }
     }
 }
 
 pub fn described(reply: Reply) -> Result<Description> {
-    let Described { known, parameters, schema, modifiers, is_declared, named } = reply.decode()?;
+    let Described { known, parameters, schema, modifiers, origins, named } = reply.decode()?;
     let mut parameters = vec![None; parameters];
     for field in known.fields() {
         let position: usize = field.name().parse().map_err(Error::internal)?;
         parameters[position] = Some(field.data_type().clone());
     }
-    Ok(Description { parameters, schema, modifiers, is_declared, named })
+    Ok(Description { parameters, schema, modifiers, origins, named })
 }
 
 pub fn encode_parameters(parameters: &[ScalarValue]) -> Result<Vec<Bytes>> {

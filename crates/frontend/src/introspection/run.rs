@@ -99,13 +99,7 @@ fn describe(runtime: &Runtime, sql: &str, input: Bytes) -> Result<Description> {
         let plan = berth_sql::typing::follow_numbers(plan).map_err(error)?;
         let coerced = state.analyzer().execute_and_check(plan.clone(), state.config_options(), |_, _| {});
         let schema = with_plain_names(coerced.unwrap_or(plan).schema().inner());
-        Ok(Description {
-            parameters,
-            schema,
-            modifiers: Vec::new(),
-            is_declared: Vec::new(),
-            named: Vec::new(),
-        })
+        Ok(Description { parameters, schema, modifiers: Vec::new(), origins: Vec::new(), named: Vec::new() })
     })
 }
 

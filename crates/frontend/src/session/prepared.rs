@@ -6,6 +6,7 @@ use arrow::datatypes::{Schema, SchemaRef};
 use berth_coordinator::Charge;
 use berth_sql::literals::Zone;
 use berth_sql::parse::skim::{self, Lexeme};
+use berth_sql::typing::Origin;
 use berth_sql::values::{Form, arrow_type, parameter, pg_type, reading_bytes, sql_name, type_modifiers};
 use berth_types::{Code, Result};
 use datafusion::scalar::ScalarValue;
@@ -28,7 +29,7 @@ pub struct Prepared {
     /// None where the client left the type to us.
     declared: Vec<Option<Type>>,
     types: OnceLock<Vec<Type>>,
-    is_declared: OnceLock<Vec<bool>>,
+    origins: OnceLock<Vec<Origin>>,
 }
 
 impl Prepared {
@@ -57,14 +58,7 @@ impl Prepared {
         let excerpt = sql::as_shown(text).to_owned();
         let parsed_bytes = statement.as_ref().map_or(0, |statement| statement.bytes(text));
         let bytes = parsed_bytes + excerpt.len() + 64 * count;
-        Ok(Prepared {
-            statement,
-            excerpt,
-            bytes,
-            declared,
-            types: OnceLock::new(),
-            is_declared: OnceLock::new(),
-        })
+        Ok(Prepared { statement, excerpt, bytes, declared, types: OnceLock::new(), origins: OnceLock::new() })
     }
 
     /// What nothing in the query decides is text, as in PostgreSQL.
@@ -94,16 +88,16 @@ impl Prepared {
         let query =
             self.statement.as_ref().and_then(Statement::query).filter(|query| query.reads != Reads::Plan);
         if let Some(query) = query
-            && self.is_declared.get().is_none()
+            && self.origins.get().is_none()
             && modifiers.iter().any(|modifier| *modifier != -1)
         {
             let types: Vec<_> = self.parameter_types(session).await?.iter().cloned().map(Some).collect();
             // The statement may have run already, and must not fail for this.
             let described = session.describe(&with_casts(&query.text, &types), query.reads).await;
-            _ = self.is_declared.set(described.map(|it| it.is_declared).unwrap_or_default());
+            _ = self.origins.set(described.map(|it| it.origins).unwrap_or_default());
         }
         for (at, modifier) in modifiers.iter_mut().enumerate() {
-            if self.is_declared.get().and_then(|all| all.get(at)) != Some(&true) {
+            if self.origins.get().and_then(|all| all.get(at)) != Some(&Origin::Declared) {
                 *modifier = -1;
             }
         }

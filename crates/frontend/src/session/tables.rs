@@ -213,8 +213,14 @@ impl Session {
         let kinds = parameters.iter().map(ScalarValue::data_type);
         let types = kinds.map(|kind| (!kind.is_string() && !kind.is_null()).then(|| pg_type(&kind)));
         let typed = with_casts(&query.text, &Vec::from_iter(types));
-        let modifiers = self.describe(&typed, query.reads).await?.modifiers;
+        let berth_sql::Description { modifiers, origins, .. } = self.describe(&typed, query.reads).await?;
         let snapshot = self.newest().await?;
+        // The decimal that stands for it in the query would round what is written later.
+        for (column, origin) in spec.columns.iter_mut().zip(origins) {
+            if origin == berth_sql::typing::Origin::PlainCast && !lacks_numerics(&snapshot) {
+                (column.kind, column.textual) = (berth_types::ColumnType::Text, Some(Textual::Numeric));
+            }
+        }
         for (column, modifier) in spec.columns.iter_mut().zip(&modifiers) {
             column.modifier = modifier.filter(|modifier| *modifier != ANY_CHAR);
             self.keep_to_features(column, &snapshot);

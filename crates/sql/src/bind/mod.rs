@@ -201,16 +201,15 @@ pub fn describe(statement: Statement, provider: Provider) -> Result<Description>
     let (plan, change) = resolve(statement, &[], &provider)?;
     let modifiers = if change.is_none() { crate::typing::modifiers(&plan) } else { Vec::new() };
     let first_shown = change.as_ref().map_or(0, Change::first_returned);
-    let is_declared =
-        (first_shown..plan.schema().fields().len()).map(|at| crate::typing::is_declared(&plan, at));
-    let is_declared = is_declared.collect();
+    let origins = (first_shown..plan.schema().fields().len()).map(|at| crate::typing::origin(&plan, at));
+    let origins = origins.collect();
     let (plan, parameters) = analysed(plan, &provider)?;
     let fields = plan.schema().fields().iter();
     let fields = fields.map(|field| Field::new(column_name(field.name()), field.data_type().clone(), true));
     let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
     let schema = change.map_or(schema.clone(), |change| change.returned(&schema));
     let named = provider.bindings.take().into_iter().map(|binding| binding.key).collect();
-    Ok(Description { parameters, schema, modifiers, is_declared, named })
+    Ok(Description { parameters, schema, modifiers, origins, named })
 }
 
 /// The keys of the tables and views that a statement names itself, up to the first name that is wrong.

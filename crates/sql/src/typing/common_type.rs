@@ -181,11 +181,17 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     }
 }
 
+/// DataFusion reads a text in the scale of the decimal that it is compared with.
+fn would_round(own: &DataType, other: &DataType) -> bool {
+    own.is_string() && matches!(other, DataType::Decimal128(..))
+}
+
 /// What a value of its `own` type becomes beside one of the `other`, where DataFusion would choose another type.
 fn wider(own: &DataType, other: &DataType) -> Option<DataType> {
     match (own, other) {
         (DataType::Date32, DataType::Timestamp(..)) => Some(other.clone()),
         (DataType::Int32 | DataType::Int64, DataType::Float32) => Some(DataType::Float64),
+        _ if would_round(own, other) => Some(berth_types::NUMERIC),
         _ => (own.is_decimal() && other.is_floating()).then_some(DataType::Float64),
     }
 }
@@ -205,6 +211,8 @@ fn unify_sought(arguments: &mut [Expr], schema: &DFSchema) -> bool {
     let is_moment = |kind: &&DataType| matches!(kind, DataType::Date32 | DataType::Timestamp(..));
     let common = if kinds.iter().all(is_moment) {
         common_timestamp(kinds.into_iter()).cloned()
+    } else if would_round(kinds[0], kinds[1]) || would_round(kinds[1], kinds[0]) {
+        Some(berth_types::NUMERIC)
     } else {
         common_number(kinds[0], kinds[1])
     };
@@ -238,6 +246,10 @@ fn with_common_type(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Exp
         _ => Vec::new(),
     };
     let kinds: Vec<_> = peers.iter().map(|peer| peer.get_type(schema).unwrap_or(DataType::Null)).collect();
+    if is_comparison && kinds.iter().any(|own| kinds.iter().any(|other| would_round(own, other))) {
+        peers.into_iter().for_each(|peer| *peer = cast(std::mem::take(peer), berth_types::NUMERIC));
+        return Ok(Transformed::yes(expr));
+    }
     // What is chosen keeps its months, unless a duration is among the choices.
     let is_span = |kind: &DataType| match kind {
         DataType::Duration(_) => is_comparison || is_choice,

@@ -1,33 +1,52 @@
-//! Which outputs have the type that a column or a cast declares. That of any other may follow from values.
+//! Where the type of an output comes from.
 
 use arrow::datatypes::DataType;
 use datafusion::common::Column;
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
+use serde::{Deserialize, Serialize};
 
+use crate::functions::number::casts::AS_NUMERIC;
 use crate::functions::text::reading::STORED;
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    /// A table or a cast declares it, whatever values there are.
+    Declared,
+    /// A cast to a plain `numeric`, for which a decimal may stand.
+    PlainCast,
+    /// It may follow from values.
+    Computed,
+}
+
 /// Call this on a plan that was bound from SQL.
-pub(crate) fn is_declared(plan: &LogicalPlan, position: usize) -> bool {
+pub(crate) fn origin(plan: &LogicalPlan, position: usize) -> Origin {
     match plan {
-        LogicalPlan::TableScan(_) => true,
+        LogicalPlan::TableScan(_) => Origin::Declared,
         LogicalPlan::Projection(list) => of_value(&list.expr[position], plan),
         LogicalPlan::Distinct(Distinct::On(list)) => of_value(&list.select_expr[position], plan),
-        LogicalPlan::SubqueryAlias(alias) => is_declared(&alias.input, position),
-        LogicalPlan::Union(_) | LogicalPlan::RecursiveQuery(_) => false,
+        LogicalPlan::SubqueryAlias(alias) => origin(&alias.input, position),
+        LogicalPlan::Union(_) | LogicalPlan::RecursiveQuery(_) => Origin::Computed,
         _ => of_value(&Column::from(plan.schema().qualified_field(position)).into(), plan),
     }
 }
 
-fn of_value(value: &Expr, node: &LogicalPlan) -> bool {
+fn of_value(value: &Expr, node: &LogicalPlan) -> Origin {
     match value {
         Expr::Alias(alias) => of_value(&alias.expr, node),
-        Expr::Cast(cast) => matches!(cast.field.data_type(), DataType::Decimal128(..) | DataType::List(_)),
+        Expr::Cast(cast)
+            if matches!(cast.field.data_type(), DataType::Decimal128(..) | DataType::List(_)) =>
+        {
+            Origin::Declared
+        }
         Expr::ScalarFunction(call) if ["labelled", STORED.name].contains(&call.name()) => {
             of_value(&call.args[0], node)
         }
-        Expr::Column(column) => node.inputs().into_iter().any(|input| {
-            input.schema().maybe_index_of_column(column).is_some_and(|at| is_declared(input, at))
-        }),
-        _ => false,
+        Expr::ScalarFunction(call) if call.name() == AS_NUMERIC.name => Origin::PlainCast,
+        Expr::Column(column) => {
+            let in_input =
+                |input: &LogicalPlan| Some(origin(input, input.schema().maybe_index_of_column(column)?));
+            node.inputs().into_iter().find_map(in_input).unwrap_or(Origin::Computed)
+        }
+        _ => Origin::Computed,
     }
 }

@@ -25,7 +25,8 @@ mod shown_chars;
 pub(crate) mod tagged;
 mod wide;
 
-pub(crate) use declared::is_declared;
+pub use declared::Origin;
+pub(crate) use declared::origin;
 pub use names::type_planner;
 pub use numbers::follow_numbers;
 pub(crate) use numbers::follow_numbers_to_result;
