@@ -136,7 +136,7 @@ def test_a_char_stays_one_in_the_next_fragment(db):
         assert submitted(db, exported) == [wanted], exported
 
 
-@known_bug("a submitted plan hashes a VARCHAR with the spaces at its end, though it meets a CHAR")
+@known_bug("a submitted plan hashes a VARCHAR with the spaces at its end, though it meets a CHAR", race=True)
 def test_a_padded_varchar_is_sent_to_where_its_char_is(db):
     db.execute("CREATE TABLE pairs AS SELECT g::char(5) AS c, (g || ' ')::varchar AS v FROM generate_series(1, 500) g")
     sent = {"id": "sent", "sql": "SELECT v FROM pairs", "output": {"buckets_of": "pairs", "by": ["v"]}}
