@@ -151,6 +151,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [`= ANY` of an array parameter was wrong about NULLs beside a constant](any_of_a_folded_array.md)
 - [A text was rounded to the scale of the decimal beside it](text_is_rounded_beside_a_decimal.md)
 - [A table from `NULL::numeric` rounded later writes](table_from_a_cast_to_numeric_rounds.md)
+- [A first temporary table got `58000` when it was made again with more digits](second_run_loses_the_temporary_schema.md)
 
 ## Drivers, HTTP, Flight SQL and `berth load`
 

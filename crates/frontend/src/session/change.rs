@@ -29,6 +29,7 @@ impl Session {
         cancel: &CancellationToken,
     ) -> Result<Outcome> {
         let before = self.transaction.writes.as_ref().map(berth_writer::Transaction::savepoint);
+        let temporary = self.settings.query.search_path().temporary.clone();
         let (notices, mut is_wide) = (self.notices.len(), false);
         loop {
             let outcome = match statement {
@@ -42,6 +43,10 @@ impl Session {
             let may_succeed = !is_wide && outcome.as_ref().is_err_and(needs_more_digits);
             if !may_succeed || self.transaction.undo_writes(before).is_err() {
                 return outcome;
+            }
+            // The temporary schema is undone too, if the statement made it.
+            if self.settings.query.search_path().temporary != temporary {
+                self.search_first(temporary.clone());
             }
             self.notices.truncate(notices);
             is_wide = true;

@@ -151,7 +151,7 @@ impl Session {
         }
     }
 
-    fn search_first(&mut self, temporary: Option<Arc<str>>) {
+    pub(super) fn search_first(&mut self, temporary: Option<Arc<str>>) {
         self.transaction.settings_before.get_or_insert_with(|| self.settings.clone());
         for settings in self.transaction.settings_after.iter_mut().chain([&mut self.settings]) {
             settings.query.search_path_mut().temporary.clone_from(&temporary);
