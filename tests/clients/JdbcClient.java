@@ -36,7 +36,7 @@ public class JdbcClient {
 
     /** The driver describes a named statement once, and rounds what later runs give by the scales that it was told. */
     static void scales(Connection db) throws SQLException {
-        Statement plain = db.createStatement();
+        Statement plain = DriverManager.getConnection(System.getenv("JDBC_URL")).createStatement();
         plain.execute("CREATE TABLE scaled (price DECIMAL(10,2)); INSERT INTO scaled VALUES (19.99)");
         PreparedStatement query = db.prepareStatement("SELECT price * ?, price FROM scaled");
         for (int run = 0; run < 9; run++) {

@@ -388,6 +388,12 @@ def test_a_text_is_not_rounded_to_the_decimal_that_it_is_compared_with(db):
     assert ask(db, "SELECT m FROM near WHERE m = ANY(%s::text[])", [["9.999", "2.5"]]) == [(Decimal("2.50"),)]
 
 
+@known_bug("a choice between a text and a decimal has the decimal's scale")
+def test_a_text_is_not_rounded_to_the_decimal_that_it_stands_in_for(db):
+    db.execute("CREATE TEMP TABLE near AS SELECT 10::decimal(5, 2) AS m, '9.999'::text AS s")
+    expect((found := ask(db, "SELECT m FROM near WHERE m = coalesce(s, m)")) != [(10,)], found)
+
+
 def test_a_cast_to_a_plain_numeric_makes_such_a_column(db):
     db.execute("CREATE TEMP TABLE staged AS SELECT * FROM (SELECT NULL::numeric AS a, 2::numeric AS b) s")
     small = Decimal("1.2e-11")
@@ -398,6 +404,13 @@ def test_a_cast_to_a_plain_numeric_makes_such_a_column(db):
 def test_a_computed_column_takes_any_places_later(db):
     db.execute("CREATE TEMP TABLE totals AS SELECT sum(n::bigint) AS total FROM generate_series(1, 2) n")
     expect((found := ask(db, "UPDATE totals SET total = 0.4 RETURNING total")) == [(Decimal("0.4"),)], found)
+
+
+def test_a_first_temporary_table_is_made_again_with_more_digits(db):
+    ratio = "1.0 / CASE WHEN n < 400000 THEN 1 ELSE 5000000000000000000 END"
+    db.execute("CREATE TABLE lots WITH (buckets = 1) AS SELECT n FROM generate_series(1, 400000) n")
+    assert ask(db, "CREATE TEMP TABLE specks AS SELECT 1e-30 / n / 1e30 AS v FROM lots") == "22003"
+    assert db.execute(f"CREATE TEMP TABLE shares AS SELECT {ratio}, repeat('x', 200) FROM lots").rowcount == 400000
 
 
 @known_bug("Arrow has no interval with over 292 years of hours")

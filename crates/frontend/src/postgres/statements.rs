@@ -54,7 +54,7 @@ impl NamedStatement {
                     || !told.iter().zip(columns(schema)).all(is_same)
                     || !modifiers.iter().zip(type_modifiers(schema)).all(holds) =>
             {
-                Err(Code::Unsupported.error("cached plan must not change result type"))
+                Err(Code::Unsupported.error(super::wire::CHANGED_RESULT))
             }
             _ => Ok(()),
         }

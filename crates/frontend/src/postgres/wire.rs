@@ -241,7 +241,10 @@ impl Wire {
 
     pub fn send_error(&mut self, error: &Error) {
         let severity = if self.broken { "FATAL" } else { "ERROR" };
-        self.send(ErrorResponse::new(report(severity, error.code.sqlstate(), &error.message)));
+        let mut fields = report(severity, error.code.sqlstate(), &error.message);
+        // By this routine JDBC and asyncpg know to prepare the statement again, and to run it.
+        fields.extend((error.message == CHANGED_RESULT).then(|| (b'R', "RevalidateCachedQuery".into())));
+        self.send(ErrorResponse::new(fields));
     }
 
     pub fn send_notice(&mut self, message: &str) {
@@ -308,6 +311,8 @@ fn check_encoding(kind: u8, body: &[u8]) -> Result<(), String> {
     }
     Ok(())
 }
+
+pub const CHANGED_RESULT: &str = "cached plan must not change result type";
 
 fn report(severity: &str, sqlstate: &str, message: &str) -> Vec<(u8, String)> {
     let message = message.chars().filter(|c| *c != '\0').take(NOTICE_CHARS_MAX).collect();

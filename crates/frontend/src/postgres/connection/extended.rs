@@ -247,7 +247,11 @@ impl Connection {
         match started {
             Started::Done(tag) => self.unconfirmed = Some(tag),
             Started::Rows(mut rows) => {
-                named.check_as_told(&rows.schema)?;
+                // What has been committed must not be run again.
+                named.check_as_told(&rows.schema).map_err(|error| match ends_request {
+                    true => error.code.error(format!("{}, but the change was committed", error.message)),
+                    false => error,
+                })?;
                 let most = if execute.max_rows > 0 { execute.max_rows as u64 } else { u64::MAX };
                 let sent = self.send_rows(&mut rows, &formats, most, &interrupt).await?;
                 if sent < most {
