@@ -36,6 +36,20 @@ def test_the_last_three_of_a_name_come_back_newest_first(cluster, db):
     wait_until(lambda: replicas(cluster) == 0, "the rows to go")
 
 
+@pytest.mark.parametrize("rows", [0, 1, 200_000])
+def test_a_table_that_one_transaction_truncates_and_drops_comes_back(cluster, db, rows):
+    refill = f"TRUNCATE t; INSERT INTO t SELECT * FROM generate_series(1, {rows})"
+    db.execute(f"BEGIN; CREATE TABLE t (n BIGINT) WITH (buckets = 2); {refill}; DROP TABLE t; COMMIT")
+    assert dropped(cluster) == []
+    db.execute("CREATE TABLE t (n BIGINT) WITH (buckets = 2); INSERT INTO t VALUES (-1)")
+    db.execute(f"BEGIN; {refill}; {refill}; DROP TABLE t; COMMIT")
+    assert dropped(cluster) == [("t", rows)]
+    db.execute("UNDROP TABLE t")
+    assert db.execute("SELECT count(*), max(n) FROM t").fetchall() == [(rows, rows or None)]
+    db.execute("BEGIN; TRUNCATE t; DROP TABLE t PURGE; COMMIT")
+    assert dropped(cluster) == []
+
+
 def test_a_dropped_table_outlives_every_worker_that_had_it(start_cluster):
     cluster = start_cluster(workers=3)
     expected, first = fill(cluster), cluster.workers

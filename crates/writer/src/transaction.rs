@@ -509,9 +509,12 @@ impl Transaction {
     fn settle_drafts(&mut self) {
         let (optional, mut unkept) = (&mut self.conditions.optional_drafts, BTreeSet::new());
         optional.retain(|id| !self.written.contains_key(id));
+        // To its user, a table that was truncated is no new one.
+        let mut successors = BTreeSet::new();
         for edit in &self.edits {
             match edit {
-                Edit::Publish(id) => _ = unkept.insert(*id),
+                Edit::Replace { old, new } if !unkept.contains(&old.id) => _ = successors.insert(*new),
+                Edit::Publish(id) if !successors.contains(id) => _ = unkept.insert(*id),
                 Edit::Undrop(table) => _ = unkept.remove(&table.id),
                 Edit::Access(
                     AccessEdit::Grant { object: Object::Table(id), .. }
