@@ -47,6 +47,12 @@ STORED = {
         ["0001-01-01 00:00:00", "9999-12-31 00:00:00"],
     ),
     "INT96 in a list": (None, {"1.parquet": parquet(INT96, a=[ENDS[1:]])}, ['{"9999-12-31 00:00:00"}']),
+    "durations in each unit": (
+        None,
+        {f"{unit}.parquet": parquet(a=pa.array([2000], pa.duration(unit))) for unit in ["s", "ms", "us", "ns"]},
+        ["00:00:00.000002", "00:00:00.002", "00:00:02", "00:33:20"],
+    ),
+    "a duration as its count": ("a BIGINT", {"1.parquet": parquet(a=pa.array([90], pa.duration("ms")))}, ["90"]),
     "floats as decimals": (
         "a DECIMAL(30, 10)",
         {"1.parquet": parquet(a=[98765432101.0]), "2.parquet": parquet(a=pa.array([0.1], pa.float32()))},

@@ -58,7 +58,7 @@ pub async fn copy(
     Ok(rows)
 }
 
-/// By Parquet's own types: the writer's Arrow schema may ask for dictionaries.
+/// By Parquet's own types: the writer's Arrow schema may ask for dictionaries. But only that has the unit of a duration.
 pub fn footer(path: &Path) -> Result<ArrowReaderMetadata> {
     let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
     let footer = ArrowReaderMetadata::load(&File::open(path)?, options.clone())?;
@@ -67,6 +67,13 @@ pub fn footer(path: &Path) -> Result<ArrowReaderMetadata> {
     for leaf in (0..leaves.num_columns()).filter(|leaf| leaves.column(*leaf).physical_type() == Type::INT96) {
         let field = &mut fields[leaves.get_column_root_idx(leaf)];
         *field = in_microseconds(field);
+    }
+    if let Ok(written) = ArrowReaderMetadata::try_new(footer.metadata().clone(), ArrowReaderOptions::new()) {
+        for (field, written) in fields.iter_mut().zip(written.schema().fields()) {
+            if matches!(written.data_type(), DataType::Duration(_)) {
+                *field = Arc::new(field.as_ref().clone().with_data_type(written.data_type().clone()));
+            }
+        }
     }
     if fields[..] == footer.schema().fields()[..] {
         return Ok(footer);
