@@ -242,3 +242,15 @@ def test_no_secret_is_shown_of_a_session(cluster, db, sql, prepare):
         db.execute(sql, prepare=prepare)
     [(shown,)] = cluster.sql(f"SELECT query FROM pg_stat_activity WHERE pid = {db.info.backend_pid}")
     assert sql.startswith(shown) and "hush" not in shown
+
+
+@pytest.mark.parametrize("is_pipeline", [False, True])
+def test_a_statement_whose_session_is_terminated_is_told_so(cluster, endless, is_pipeline):
+    wire, statements = Wire(cluster), ["INSERT INTO t VALUES (1)", endless, "INSERT INTO t VALUES (2)"]
+    pipeline = b"".join(bind(sql) + execute() for sql in statements) + SYNC
+    wire.socket.sendall(pipeline if is_pipeline else frame(b"Q", ";".join(statements).encode() + b"\0"))
+    pid = wire.db.info.backend_pid
+    running = f"SELECT 1 FROM pg_stat_activity WHERE pid = {pid} AND query LIKE 'SELECT max%%'"
+    wait_until(lambda: cluster.sql(running), "the query to run")
+    cluster.sql(f"SELECT pg_terminate_backend({pid})")
+    assert (wire.replies(), stored(cluster)) == (["INSERT 0 1", "57P01"], [])

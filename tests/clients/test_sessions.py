@@ -8,7 +8,7 @@ import uuid
 import psycopg
 import pytest
 
-from cluster import wait_until
+from cluster import ask, wait_until
 
 
 def stored_temporary(cluster):
@@ -85,3 +85,13 @@ def test_binary_copy_both_ways(db):
     with pytest.raises(psycopg.errors.BadCopyFileFormat), db.cursor().copy("COPY packed FROM STDIN BINARY") as copy:
         copy.write(whole[:-5])
     assert db.execute("SELECT count(*) FROM packed").fetchone() == (2,)
+
+
+def test_a_request_of_several_statements_may_declare_a_cursor_and_lock_a_table(db):
+    db.execute("CREATE TABLE scripted AS SELECT 1 AS n")
+    results = db.execute("LOCK scripted; DECLARE c CURSOR FOR SELECT n FROM scripted; FETCH 1 FROM c")
+    assert results.nextset() and results.nextset() and results.fetchall() == [(1,)]
+    assert ask(db, "FETCH 1 FROM c") == "34000"
+    for statement in "DECLARE c CURSOR FOR SELECT 1", "LOCK scripted":
+        assert ask(db, f"BEGIN; COMMIT; {statement}") is None
+        assert ask(db, f"{statement};") == "25P01"

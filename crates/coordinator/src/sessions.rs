@@ -83,6 +83,10 @@ impl Registration {
 
     pub fn now_running(&self, cancel: &CancellationToken) {
         *self.entry.running.lock() = cancel.clone();
+        // A termination may have come between two statements of one request.
+        if self.entry.terminated.is_cancelled() {
+            cancel.cancel();
+        }
     }
 
     pub fn terminated(&self) -> &CancellationToken {

@@ -181,6 +181,9 @@ impl Reply {
         while let Some((text, number)) = statements.next() {
             let statement = sql::parse_off_thread(text).await?;
             let commits = self.session.would_commit(&statement);
+            if number > 1 || statements.peek().is_some() {
+                self.session.note_script();
+            }
             self.run(&statement, &[], statements.peek().is_none()).await?;
             if commits {
                 self.committed = number;

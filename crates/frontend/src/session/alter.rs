@@ -12,7 +12,7 @@ use berth_writer::Alteration;
 use datafusion::sql::sqlparser::ast::{Expr, Ident};
 use tokio_util::sync::CancellationToken;
 
-use super::{Block, Outcome, Session, done};
+use super::{Outcome, Session, done};
 use crate::sql::{Query, Reads};
 
 impl Session {
@@ -149,9 +149,7 @@ impl Session {
 
     /// Nobody waits: it is this transaction's commit that fails, if another has written to the table first.
     pub(super) async fn lock(&mut self, names: &[Name], excludes_writes: bool) -> Result<Outcome> {
-        if self.block() == Block::Implicit {
-            return Err(Code::NoTransaction.error("LOCK TABLE can only be used after BEGIN"));
-        }
+        self.check_in_block("LOCK TABLE")?;
         let snapshot = self.snapshot().await?;
         for name in names {
             let table = self.relation_named(&snapshot, name, None)?;

@@ -9,7 +9,7 @@ use futures::{StreamExt, stream};
 use tokio::sync::Mutex;
 
 use super::transaction::{Cursor, check_name_size};
-use super::{Block, Outcome, Session, done};
+use super::{Outcome, Session, done};
 use crate::rows::Rows;
 
 const CURSORS_MAX: usize = 32;
@@ -28,9 +28,10 @@ impl Session {
     }
 
     pub(super) fn check_declare(&self, name: &str, is_held: bool) -> Result<()> {
-        if self.block() == Block::Implicit && !is_held {
-            Err(Code::NoTransaction.error("DECLARE CURSOR can only be used after BEGIN"))
-        } else if self.cursor(name).is_some() {
+        if !is_held {
+            self.check_in_block("DECLARE CURSOR")?;
+        }
+        if self.cursor(name).is_some() {
             Err(Code::DuplicateCursor.error(format!("cursor \"{name}\" already exists")))
         } else if self.transaction.cursors.len() + self.held_cursors.len() == CURSORS_MAX {
             Err(Code::TooComplex.error(format!("a session may have {CURSORS_MAX} open cursors: close one")))

@@ -63,6 +63,8 @@ pub struct Transaction {
     pub times: Option<Times>,
     /// Its only statement is running, and is run again if it conflicts.
     pub is_one_statement: bool,
+    /// It is that of a request with several statements, which stands for a BEGIN before a cursor or a lock.
+    is_script: bool,
     /// Its isolation level is settled once it has.
     pub has_read: bool,
     /// Under REPEATABLE READ, what it reads and since when.
@@ -119,6 +121,19 @@ pub fn aborted() -> Error {
 impl Session {
     pub fn block(&self) -> Block {
         self.transaction.block
+    }
+
+    /// Before each statement of a request that has several.
+    pub fn note_script(&mut self) {
+        self.transaction.is_script = true;
+    }
+
+    /// For a statement whose effect ends with its transaction.
+    pub(super) fn check_in_block(&self, statement: &str) -> Result<()> {
+        match self.block() == Block::Implicit && !self.transaction.is_script {
+            true => Err(Code::NoTransaction.error(format!("{statement} can only be used after BEGIN"))),
+            false => Ok(()),
+        }
     }
 
     pub fn savepoints_made(&self) -> u64 {

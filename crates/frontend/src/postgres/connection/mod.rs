@@ -106,8 +106,12 @@ impl Connection {
     fn receive_when_terminated(&mut self) -> Result<Received> {
         match self.is_committing.then(|| self.wire.receive().now_or_never()).flatten() {
             Some(Ok(sync @ Received::Sync(_))) => Ok(sync),
-            _ => Err(self.wire.fatal(Code::Stopping, "terminating connection due to administrator command")),
+            _ => Err(self.terminate()),
         }
+    }
+
+    fn terminate(&mut self) -> Error {
+        self.wire.fatal(Code::Stopping, "terminating connection due to administrator command")
     }
 
     /// A coordinator that is stopping ends a session only between transactions.
@@ -157,7 +161,13 @@ impl Connection {
             if self.wire.broken {
                 return result;
             }
-            self.report(error);
+            let error = self.session.as_reported(error.clone());
+            // A termination cancels the statement, which is then known not to have committed.
+            if error.code == Code::Cancelled && self.registration.terminated().is_cancelled() {
+                self.is_committing = false;
+                return Err(self.terminate());
+            }
+            self.report(&error);
             self.skipping = true;
         }
         if ends_request {
@@ -178,8 +188,13 @@ impl Connection {
             let interrupt = self.interrupt();
             self.wire.watch(interrupt.guard(sql::check_syntax_after_commit(text))).await?;
         }
+        let mut is_script = false;
         while let Some(text) = statements.next() {
             self.confirm();
+            is_script |= statements.peek().is_some();
+            if is_script {
+                self.session.note_script();
+            }
             let interrupt = self.interrupt();
             if self.wire.is_full() {
                 interrupt.guard(self.flush()).await?;
@@ -299,7 +314,6 @@ impl Connection {
     }
 
     fn report(&mut self, error: &Error) {
-        let error = &self.session.as_reported(error.clone());
         if error.code == Code::Internal {
             tracing::error!(user = &*self.session.login.name, %error, "a statement failed");
         }
