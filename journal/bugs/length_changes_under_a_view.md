@@ -12,4 +12,4 @@
 
 **What failed.** Nothing.
 
-**Left.** A view under which an earlier build let such a change through keeps the old type until it is created again.
+**Left.** A view under which an earlier build let such a change through kept the old type, [at first](view_over_a_retyped_column.md).

@@ -34,6 +34,7 @@ def test_old_data_means_the_same_before_and_after_the_upgrade_is_finished(record
     with Cluster(tmp_path, workers=3) as cluster:
         assert cluster.coordinators[0].metric("berth_feature_version") == 2
         check_feed(cluster, recorded)
+        assert ask(cluster.connect(), "SELECT * FROM counted") == [(1,)]
         for statement in ["FINISH UPGRADE", "VACUUM shop.sales", "VACUUM fed"]:
             cluster.sql(statement)
         check_feed(cluster, recorded)

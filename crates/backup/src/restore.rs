@@ -11,7 +11,7 @@ use berth_catalog::{
 };
 use berth_protocol::backups::{Job, Location, Restore, RestoreWhole, Restored};
 use berth_rpc::Network;
-use berth_types::{Bucket, Code, CommitId, Name, PUBLIC, RelationKind, Result, Table, ViewSource};
+use berth_types::{Bucket, Code, CommitId, Name, PUBLIC, RelationKind, Result, Table};
 use berth_writer::{Imported, Transaction};
 
 use crate::Report;
@@ -237,15 +237,9 @@ fn expiry_notice(saved: &SavedTable, draft: &Table) -> Option<String> {
 /// Earlier builds let a materialized view come to stand on a column of another type that is stored alike. No commit
 /// may do so now, so the view takes the type that its table has.
 fn retype_views_sources(tables: &mut [SavedTable]) {
-    let columns = |SavedTable { definition: it, .. }: &SavedTable| (it.name.clone(), it.columns.clone());
-    let columns = BTreeMap::from_iter(tables.iter().map(columns));
-    let views = tables.iter_mut().filter_map(|saved| saved.definition.view.as_mut());
-    for ViewSource { table, .. } in views.flat_map(|view| &mut view.sources) {
-        for (then, now) in table.columns.iter_mut().zip(columns.get(&table.name).into_iter().flatten()) {
-            if then.kind == now.kind {
-                (then.textual, then.modifier) = (now.textual, now.modifier);
-            }
-        }
+    let sources = Vec::from_iter(tables.iter().map(|saved| saved.definition.clone()));
+    for view in tables.iter_mut().filter_map(|saved| saved.definition.view.as_mut()) {
+        **view = view.with_present_types(|key| sources.iter().find(|table| table.name == key));
     }
 }
 

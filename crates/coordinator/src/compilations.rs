@@ -193,8 +193,9 @@ impl Compilations {
         view: &View,
         compilation: Compilation,
     ) -> impl Future<Output = ()> + use<> {
-        let names = [&table.name, &view.fact_table().name];
-        let tables = Tables::from(names.map(|name| (name.clone(), snapshot.tables[name].clone())));
+        let names = table.sources().chain([table.name.as_str()]);
+        let states = names.filter_map(|name| Some((name.to_owned(), snapshot.tables.get(name)?.clone())));
+        let tables = Tables::from_iter(states);
         let job = Job::CompileView { name: table.name.clone(), sql: view.sql.as_str().into() };
         // Owners take turns.
         let owner = snapshot.access.table(table.id).owner.as_deref().unwrap_or_default();

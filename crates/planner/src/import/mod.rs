@@ -276,7 +276,7 @@ impl Importer<'_> {
         let Some(tables) = self.tables else {
             return not_impl_err!("a materialized view in a fragmented plan");
         };
-        let imported = bind::with_view(view, self.is_wide, |bound| {
+        let imported = bind::with_view(&bind::view_over(view, tables), self.is_wide, |bound| {
             Ok(import(&bound, self.columns, self.other_leaf, Some(tables)))
         });
         let Relation { tree, columns } =

@@ -67,6 +67,7 @@ pub fn define(sql: &str, tables: &Tables, options: &Options) -> Result<(View, Co
 
 /// For its fact table as `tables` has it, which need not be the one that it was created over.
 pub fn compile(view: &View, tables: &Tables) -> Result<Compiled> {
+    let view = &bind::view_over(view, tables);
     let mut fact = view.fact_table().clone();
     let now = tables.get(&fact.name).ok_or_else(|| Error::internal("a view lacks its fact table"))?;
     let read = &view.sources[0].columns;

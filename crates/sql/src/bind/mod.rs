@@ -77,6 +77,11 @@ pub fn bind_result(statement: Statement, parameters: &[ScalarValue], provider: P
     )
 }
 
+/// See [`View::with_present_types`].
+pub fn view_over(view: &View, tables: &crate::Tables) -> View {
+    view.with_present_types(|key| Some(&*tables.get(key)?.table))
+}
+
 /// Binds a materialized view's query as it was meant, and calls `work` with it. What `work` returns must not be deep.
 ///
 /// Its tables have no rows, and the columns that they had when it was created. Any of those may be NULL by now.

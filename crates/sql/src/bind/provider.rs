@@ -183,16 +183,16 @@ impl<'a> Provider<'a> {
 
 /// A materialized view keeps the types that the build which created it gave its query, such as a float for an average.
 /// Nor does it keep which of its columns are `char`s, or are wider for this once.
-fn with_present_types(state: &Arc<TableState>, is_wide: bool) -> Arc<TableState> {
+fn with_present_types(state: &Arc<TableState>, tables: &Tables, is_wide: bool) -> Arc<TableState> {
     let is_cheaper = |kind| matches!(kind, ColumnType::Integer | ColumnType::BigInt | ColumnType::Double);
     let is_char = |modifier: &Option<Modifier>| matches!(modifier, Some(Modifier::Char(_)));
-    let view = state.table.view.as_ref().filter(|view| {
+    let view = state.table.view.as_ref().map(|view| super::view_over(view, tables)).filter(|view| {
         is_wide
             || state.table.columns.iter().any(|it| is_cheaper(it.kind))
             || view.sources.iter().flat_map(|source| &source.table.columns).any(|it| is_char(&it.modifier))
     });
     // Whatever is wrong with the view is reported when it is read.
-    let Some(Ok(now)) = view.map(|view| super::over_sources(view, is_wide, super::describe, Ok)) else {
+    let Some(Ok(now)) = view.map(|view| super::over_sources(&view, is_wide, super::describe, Ok)) else {
         return state.clone();
     };
     let mut table = Table::clone(&state.table);
@@ -216,7 +216,7 @@ impl ContextProvider for Provider<'_> {
             return Err(DataFusionError::External(missing_table(&name).into()));
         };
         self.used.borrow_mut().push(state.table.clone());
-        Ok(Arc::new(Source(with_present_types(state, self.is_wide))))
+        Ok(Arc::new(Source(with_present_types(state, self.tables, self.is_wide))))
     }
 
     fn get_table_function_source(&self, name: &str, args: Vec<Expr>) -> Result<Arc<dyn TableSource>> {

@@ -48,6 +48,21 @@ impl View {
         }
     }
 
+    /// Earlier builds let a column that a view reads become another type that is stored alike. This is the view with
+    /// the types of the tables that `now` finds by their keys.
+    pub fn with_present_types<'a>(&self, now: impl Fn(&str) -> Option<&'a Table>) -> View {
+        let mut view = self.clone();
+        for ViewSource { table, .. } in &mut view.sources {
+            let present = now(&table.name).into_iter().flat_map(|table| &table.columns);
+            for (then, now) in
+                table.columns.iter_mut().zip(present).filter(|(then, now)| then.kind == now.kind)
+            {
+                (then.textual, then.modifier) = (now.textual, now.modifier);
+            }
+        }
+        view
+    }
+
     pub fn fact_table(&self) -> &Table {
         &self.sources[0].table
     }
