@@ -183,3 +183,12 @@ def test_a_table_and_an_index_of_one_name_are_dumped_and_restored(earlier, start
         [(index,)] = target.sql("SELECT indexname FROM pg_indexes")
         assert index != "twin"
         target.sql("DROP TABLE t, twin")
+
+
+def test_the_earlier_build_changes_the_numeric_arrays_that_this_one_wrote(half_upgraded):
+    _, old, new = half_upgraded
+    new.execute("CREATE TABLE quotes (id INT, prices NUMERIC[]); INSERT INTO quotes VALUES (1, '{1.5,NULL}')")
+    new.execute("INSERT INTO quotes SELECT 2, ARRAY[0.25]")
+    assert ask(new, "SELECT prices::text FROM quotes WHERE id = 2") == [("{0.2500000000}",)]
+    assert ask(old, "BEGIN; DELETE FROM quotes; COMMIT") is None
+    assert ask(new, "SELECT count(*) FROM quotes") == [(0,)]

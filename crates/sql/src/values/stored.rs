@@ -11,10 +11,12 @@ use crate::error;
 use crate::functions::modifiers;
 use crate::functions::text::print::printed;
 use crate::functions::text::reading;
-use crate::literals::Zone;
+use crate::literals::{PLAIN_NUMERIC, Zone};
 
 /// A query could not read much more, within the bounds of a function's call.
 const BYTES_MAX: u32 = 100 << 20;
+/// It holds a [`PLAIN_NUMERIC`], and is printed like any other decimal.
+const ALL_PLACES: DataType = DataType::Decimal128(38, 18);
 
 /// Values in the form that `column` stores, fitted to its modifier.
 pub fn fitted(stored: ArrayRef, column: &Column) -> Result<ArrayRef> {
@@ -71,6 +73,11 @@ pub fn stored_text(values: &ArrayRef, kind: Textual, zone: &Zone) -> Result<Arra
     {
         return Err(Code::DatetimeOverflow.error("time out of range"));
     }
+    // Builds up to fcc8f3c delete a row by the text that they would print, which has all of these places.
+    let typed = match kind {
+        Textual::Array(PLAIN_NUMERIC) => strictly(&typed, &DataType::new_list(ALL_PLACES, true))?,
+        _ => typed,
+    };
     let texts = printed(&[typed]).map_err(error)?;
     if texts.as_string_view().lengths().any(|length| length > BYTES_MAX) {
         return Err(Code::TooComplex.error(format!("a value's text may have {} MiB", BYTES_MAX >> 20)));
