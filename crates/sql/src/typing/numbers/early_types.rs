@@ -93,7 +93,7 @@ fn keep_all_floats(rows: &mut Values) -> bool {
 }
 
 /// Beside a decimal, a float was cast to one. Such a cast that was written has a label round it.
-fn keep_floats(cells: Vec<&mut Expr>) -> bool {
+fn keep_floats(mut cells: Vec<&mut Expr>) -> bool {
     let has_type = |value: &Expr, test: fn(&DataType) -> bool| {
         value.get_type(&DFSchema::empty()).is_ok_and(|kind| test(&kind))
     };
@@ -105,12 +105,14 @@ fn keep_floats(cells: Vec<&mut Expr>) -> bool {
     if !cells.iter().any(|cell| is_float_cast(cell)) {
         return false;
     }
-    for cell in cells {
-        let value = match std::mem::take(cell).unalias() {
-            Expr::Cast(to) if has_type(&to.expr, DataType::is_floating) => *to.expr,
-            other => other,
-        };
-        *cell = cast(value, DataType::Float64);
+    let uncast = |cell: &mut &mut Expr| match std::mem::take(*cell).unalias() {
+        Expr::Cast(to) if has_type(&to.expr, DataType::is_floating) => *to.expr,
+        other => other,
+    };
+    let values = Vec::from_iter(cells.iter_mut().map(uncast));
+    let has_double = values.iter().any(|value| has_type(value, |kind| *kind == DataType::Float64));
+    for (cell, value) in cells.into_iter().zip(values) {
+        *cell = cast(value, if has_double { DataType::Float64 } else { DataType::Float32 });
     }
     true
 }
