@@ -261,7 +261,8 @@ fn complete(plan: LogicalPlan, parameters: &[ScalarValue], is_wide: bool) -> Res
         plan = parameters::fill_in(plan, parameters)?;
     }
     let plan = crate::typing::follow_chars(plan)?;
-    let plan = set_operations::widen(sort_inputs::pass_on(plan)?, set_operations::other_kind)?;
+    let wider = if is_wide { set_operations::other_or_wide_kind } else { set_operations::other_kind };
+    let plan = set_operations::widen(sort_inputs::pass_on(plan)?, wider)?;
     set_operations::widen(
         crate::typing::follow_numbers_to_result(plan, is_wide)?,
         set_operations::wider_integer,

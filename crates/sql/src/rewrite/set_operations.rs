@@ -15,7 +15,7 @@ use datafusion::logical_expr::{
 
 use crate::search::is_set_operation;
 use crate::typing::common_type::final_schema;
-use crate::typing::is_padded_copy;
+use crate::typing::{is_padded_copy, may_not_meet};
 
 /// The type that one side's column must take, given its own and the other side's.
 type Wider = fn(&DataType, &DataType) -> Option<DataType>;
@@ -39,6 +39,11 @@ pub fn other_kind(own: &DataType, other: &DataType) -> Option<DataType> {
         }
         _ => None,
     }
+}
+
+/// The same, for a statement that is run again with more digits.
+pub fn other_or_wide_kind(own: &DataType, other: &DataType) -> Option<DataType> {
+    if may_not_meet(own, other) { Some(berth_types::NUMERIC) } else { other_kind(own, other) }
 }
 
 /// This comes after, since the cast would make a bigint of what stands beside a small constant.

@@ -29,7 +29,7 @@ pub use declared::Origin;
 pub(crate) use declared::origin;
 pub use names::type_planner;
 pub use numbers::follow_numbers;
-pub(crate) use numbers::follow_numbers_to_result;
+pub(crate) use numbers::{follow_numbers_to_result, may_not_meet};
 pub(crate) use open_parameters::with_typed_parameters;
 pub use padding::{ANY_CHAR, follow_chars, modifiers};
 pub(crate) use shown_chars::{is_padded_copy, pad_outputs};

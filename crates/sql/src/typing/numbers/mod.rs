@@ -24,7 +24,7 @@ use datafusion::error::Result;
 use datafusion::functions::math::{log10, round};
 use datafusion::logical_expr::{
     BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Projection, RecursiveQuery, Subquery,
-    WindowFunctionDefinition, cast, lit,
+    Union, WindowFunctionDefinition, cast, lit,
 };
 use datafusion::scalar::ScalarValue;
 
@@ -41,6 +41,7 @@ use crate::rules::compares;
 use crate::search::rewrite_node;
 use crate::suffix::as_written;
 use early_types::{check_digits_kept, with_types_found, with_types_kept, without_early_casts};
+pub(crate) use range::may_not_meet;
 
 /// Of two that meet, the later wins.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -107,6 +108,28 @@ fn with_outputs(
         return Ok(plan);
     }
     Projection::try_new(values, Arc::new(plan)).map(LogicalPlan::Projection)
+}
+
+/// Makes plain numerics of the columns in which the arms [`may_not_meet`].
+fn with_wide_arms(union: Union) -> Result<Transformed<LogicalPlan>> {
+    let schemas = Vec::from_iter(union.inputs.iter().map(|arm| final_schema(arm)));
+    let needs_room = |at: usize| {
+        let kinds = || schemas.iter().map(|schema| schema.field(at).data_type());
+        let finest =
+            kinds().max_by_key(|kind| if let DataType::Decimal128(_, scale) = kind { *scale } else { 0 });
+        !kinds().any(DataType::is_floating)
+            && kinds().zip(finest.iter().cycle()).any(|(a, b)| may_not_meet(a, b))
+    };
+    let widened = Vec::from_iter((0..union.schema.fields().len()).map(needs_room));
+    if !widened.contains(&true) {
+        return Ok(Transformed::no(LogicalPlan::Union(union)));
+    }
+    let widen = |value: &mut Expr, at: usize, _: &DFSchema| {
+        widened[at].then(|| *value = cast(std::mem::take(value), berth_types::NUMERIC)).is_some()
+    };
+    let arms =
+        union.inputs.into_iter().map(|arm| with_outputs(Arc::unwrap_or_clone(arm), widen).map(Arc::new));
+    Ok(Transformed::yes(LogicalPlan::Union(Union::try_new_with_loose_types(arms.collect::<Result<_>>()?)?)))
 }
 
 /// Casts a value that has a cheaper type than its kind, and tells whether it did.
@@ -226,7 +249,11 @@ impl Follower {
         }
         let plan = plan
             .transform_data(without_early_casts)?
-            .transform_data(|plan| quoted::in_set_operation(plan, final_schema))?;
+            .transform_data(|plan| quoted::in_set_operation(plan, final_schema))?
+            .transform_data(|plan| match plan {
+                LogicalPlan::Union(union) if self.is_wide => with_wide_arms(union),
+                other => Ok(Transformed::no(other)),
+            })?;
         let this = RefCell::new(&mut *self);
         let mut plan = plan
             .transform_data(|node| rewrite_node(node, |expr, schema| this.borrow_mut().expr(expr, schema)))?;
@@ -321,7 +348,8 @@ impl Follower {
             let is_value = matches!(expr, Expr::ScalarSubquery(_));
             self.pending.push(numbers.first().copied().filter(|_| is_value).unwrap_or(Number::Other));
             let was_quoted = quoted::before_subquery(&mut expr, final_schema)?;
-            return Ok(Transformed::new_transformed(expr, plan.transformed || was_quoted));
+            let was_widened = self.is_wide && range::widen_sought(&mut expr, schema);
+            return Ok(Transformed::new_transformed(expr, plan.transformed || was_quoted || was_widened));
         }
         let was_typed = self.type_outer_column(&mut expr, schema)
             | type_quoted(&mut expr, &mut parts)

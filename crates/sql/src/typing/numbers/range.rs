@@ -3,7 +3,7 @@
 //! A decimal with a quotient's 16 places ends at 1e22, and a product of two at 1e18. Squared averages of bytes, ids or
 //! milliseconds pass that. They are rounded numbers anyway, so they are floats, which [`SHORT`] keeps on short decimals.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use berth_types::NUMERIC;
 use datafusion::common::DFSchema;
 use datafusion::common::tree_node::Transformed;
@@ -17,6 +17,7 @@ use crate::functions::number::casts::AS_NUMERIC;
 use crate::functions::number::digits::SHORT;
 use crate::functions::number::powers::{POWER, SQUARE};
 use crate::functions::text::reading::is_huge;
+use crate::typing::common_type::final_schema;
 
 const TOTALS: [&str; 6] = ["sum", "avg", "stddev", "stddev_pop", "var", "var_pop"];
 const WITH_PEERS: [&str; 5] = ["coalesce", "nullif", "greatest", "least", "make_array"];
@@ -88,6 +89,36 @@ pub(super) fn widen(expr: &mut Expr, schema: &DFSchema) -> bool {
     };
     let decimals = operands.into_iter().filter(|operand| is_decimal(operand));
     decimals.map(|operand| *operand = cast(std::mem::take(operand), NUMERIC)).count() > 0
+}
+
+/// The same for a value that is compared with the rows of a subquery.
+pub(super) fn widen_sought(expr: &mut Expr, schema: &DFSchema) -> bool {
+    let (value, rows) = match expr {
+        Expr::InSubquery(test) => (test.expr.as_mut(), &test.subquery.subquery),
+        Expr::SetComparison(test) => (test.expr.as_mut(), &test.subquery.subquery),
+        _ => return false,
+    };
+    let (Ok(own), [other]) = (value.get_type(schema), &final_schema(rows).fields().to_vec()[..]) else {
+        return false;
+    };
+    let is_widened = !is_huge(value) && may_not_meet(&own, other.data_type());
+    if is_widened {
+        *value = cast(std::mem::take(value), NUMERIC);
+    }
+    is_widened
+}
+
+/// Whether the decimal that both would become may lack the digits for one.
+pub(crate) fn may_not_meet(one: &DataType, other: &DataType) -> bool {
+    let digits = |kind: &DataType| match *kind {
+        DataType::Decimal128(precision, scale) => Some((precision as i8 - scale, scale)),
+        DataType::Int16 => Some((5, 0)),
+        DataType::Int32 => Some((10, 0)),
+        _ => kind.is_integer().then_some((19, 0)),
+    };
+    digits(one).zip(digits(other)).is_some_and(|((whole, places), (other_whole, other_places))| {
+        whole.max(other_whole) + places.max(other_places) > DECIMAL128_MAX_PRECISION as i8
+    })
 }
 
 /// What a widened output must be cast to, for a PostgreSQL client to find the type that it was `told`.

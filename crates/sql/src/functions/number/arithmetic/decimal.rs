@@ -251,7 +251,12 @@ pub fn needs_more_digits(error: &Error) -> bool {
     let message = error.message.strip_prefix("value out of range: ").unwrap_or(&error.message);
     let message =
         message.trim_start_matches(|letter: char| letter.is_ascii_digit() || "-.e ".contains(letter));
-    error.code == Code::OutOfRange && openings.iter().any(|opening| message.starts_with(opening))
+    // An integer that is cast to many places is multiplied by a power of ten that no bigint holds.
+    let factors = message.strip_prefix("Overflow happened on: ").and_then(|rest| rest.split_once(" * 1"));
+    let is_scaled =
+        factors.is_some_and(|(_, zeros)| zeros.len() > 19 && zeros.bytes().all(|digit| digit == b'0'));
+    error.code == Code::OutOfRange
+        && (is_scaled || openings.iter().any(|opening| message.starts_with(opening)))
 }
 
 #[cfg(test)]
