@@ -276,6 +276,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [fcc8f3c could not change the rows with a `NUMERIC[]` that a later build wrote](numeric_arrays_across_builds.md)
 - [`VALUES` made doubles of a `REAL` and a numeric](real_beside_numeric_in_values.md)
 - [A large bigint got `22003` beside a decimal with 30 places](integer_beside_a_fine_decimal.md)
+- [`array_position` and `array_append` refused a quoted constant](quoted_item_beside_an_array.md)
 - [Describe of a portal ran its query](describe_runs_a_portal.md)
 - [Edits did not ask for the feature version](edits_that_ignored_the_feature_version.md)
 - [Errors told a role the columns of a table that it may not see](errors_show_hidden_columns.md)

@@ -11,4 +11,4 @@ Berth holds JSON in those two Arrow types, and took a client's for the same.
 **Test.** `test_an_open_parameter_stands_beside_a_type_that_is_held_as_bytes` in `tests/clients/test_psycopg.py`, and `test_every_kind_of_bytes_is_a_bytea` in `tests/clients/test_flight.py`.
 
 **Cost.** A column of text is now taken beside a `UUID` in those calls, and read as one, where PostgreSQL refuses it. Bad hex in a parameter gets `22023`, as in PostgreSQL.
-`array_position` of a quoted constant among `UUID`s still gets `0A000`.
+`array_position` of a quoted constant among `UUID`s got `0A000` [until later](quoted_item_beside_an_array.md).

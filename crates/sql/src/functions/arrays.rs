@@ -18,7 +18,7 @@ use datafusion::logical_expr::type_coercion::binary::comparison_coercion;
 
 use super::items::{Items, lists};
 use super::keys::canonical;
-use super::scalar::Scalar;
+use super::scalar::{Scalar, has_text_for_uuids};
 
 pub(crate) const REMOVE: Scalar = Scalar {
     name: "array_remove",
@@ -142,6 +142,9 @@ fn look_up(arguments: &[ArrayRef], judge: fn(usize, usize) -> bool) -> Result<Ar
 /// For an array, and values like its items. Quoted constants take the items' type.
 fn with_items(kinds: &[DataType]) -> Option<Vec<DataType>> {
     let [DataType::List(item), others @ ..] = kinds else { return None };
+    if has_text_for_uuids(kinds) {
+        return Some(kinds.to_vec());
+    }
     let mut typed = others.iter().filter(|kind| !kind.is_string());
     let item = typed.try_fold(item.data_type().clone(), |item, other| comparison_coercion(&item, other))?;
     Some([vec![DataType::new_list(item.clone(), true)], vec![item; others.len()]].concat())

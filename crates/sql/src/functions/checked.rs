@@ -21,7 +21,7 @@ use datafusion::scalar::ScalarValue;
 use super::datetime::intervals::INTERVAL;
 use super::datetime::zone::{is_instant, timestamp_for};
 use super::number::floats;
-use super::scalar::{chosen_uuid, is_bytes, is_untyped, uuid_peers};
+use super::scalar::{chosen_uuid, has_text_for_uuids, is_bytes, is_untyped, uuid_peers};
 use crate::error::wrap;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -103,6 +103,9 @@ impl ScalarUDFImpl for Checked {
                 plan_datafusion_err!("{} takes integers, or two instants and an interval", self.name())
             }),
             _ if self.1 == Check::Peers => uuid_peers(kinds).map_or_else(|| peer_types(&self.0, kinds), Ok),
+            _ if matches!(self.1, Check::Seeks | Check::Extends) && has_text_for_uuids(kinds) => {
+                Ok(kinds.to_vec())
+            }
             [items, value, start @ ..]
                 if self.1 == Check::Seeks
                     && let Some(common) = sought_type(items, value) =>
@@ -112,7 +115,7 @@ impl ScalarUDFImpl for Checked {
             }
             [DataType::List(item), value] | [value, DataType::List(item)]
                 if self.1 == Check::Extends
-                    && let Some(common) = common_number(item.data_type(), value) =>
+                    && let Some(common) = with_item(item.data_type(), value) =>
             {
                 let widened = |kind: &DataType| match kind {
                     DataType::List(_) => DataType::new_list(common.clone(), true),
@@ -208,8 +211,17 @@ fn sought_type(items: &DataType, value: &DataType) -> Option<DataType> {
         DataType::List(item) if is_bytes(item.data_type()) && is_untyped(value) => {
             Some(item.data_type().clone())
         }
-        DataType::List(item) => common_number(item.data_type(), value),
+        DataType::List(item) => with_item(item.data_type(), value),
         _ => (is_untyped(items) && is_bytes(value)).then(|| value.clone()),
+    }
+}
+
+/// The common type of an array's items and a value. A quoted constant is bound as an item, and read later.
+fn with_item(item: &DataType, value: &DataType) -> Option<DataType> {
+    match value {
+        DataType::Utf8 if item.is_decimal() => Some(berth_types::NUMERIC),
+        DataType::Utf8 if !is_untyped(item) && !item.is_nested() => Some(item.clone()),
+        _ => common_number(item, value),
     }
 }
 

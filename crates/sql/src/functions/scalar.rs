@@ -94,6 +94,12 @@ pub(crate) fn uuid_peers(kinds: &[DataType]) -> Option<Vec<DataType>> {
     are_uuids.then(|| kinds.iter().map(|kind| if kind.is_null() { UUID } else { kind.clone() }).collect())
 }
 
+/// The same holds for a text beside an array of `uuid`s.
+pub(crate) fn has_text_for_uuids(kinds: &[DataType]) -> bool {
+    kinds.iter().any(DataType::is_string)
+        && kinds.iter().any(|kind| matches!(kind, DataType::List(item) if *item.data_type() == UUID))
+}
+
 /// What a call gives that chooses among [`uuid_peers`], even if the first is still a text.
 pub(crate) fn chosen_uuid(arguments: &[FieldRef]) -> Option<FieldRef> {
     let kinds = Vec::from_iter(arguments.iter().map(|field| field.data_type().clone()));

@@ -13,7 +13,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, cast, lit};
 
 use super::common_type::{typed_and_rewritten, with_final_arms};
 use super::follow_numbers;
-use super::quoted::{WITH_PEERS, in_arms, item_type, stands_for_numeric, taken, time_beside};
+use super::quoted::{WITH_ITEMS, WITH_PEERS, in_arms, item_type, stands_for_numeric, taken, time_beside};
 use crate::functions::number::arithmetic::Arithmetic;
 use crate::functions::number::casts::{AS_NUMERIC, AS_NUMERICS, PLAIN_SCALE_MIN};
 use crate::rules::compares;
@@ -21,16 +21,6 @@ use crate::search::rewrite_node;
 
 /// Its digits come from its value.
 const NUMERIC: DataType = DataType::Decimal128(28, PLAIN_SCALE_MIN);
-/// Each takes one array, and values of its items' type.
-const WITH_ITEMS: [&str; 7] = [
-    "array_append",
-    "array_has",
-    "array_position",
-    "array_positions",
-    "array_prepend",
-    "array_remove",
-    "array_replace",
-];
 
 /// Copies of a bound plan in which each use of a parameter has the type that its place calls for. They are only to be
 /// read, and the first that has a type for a parameter is right.

@@ -37,6 +37,17 @@ pub(super) const WITH_PEERS: [&str; 10] = [
     "nullif",
 ];
 
+/// Each takes one array, and values of its items' type.
+pub(super) const WITH_ITEMS: [&str; 7] = [
+    "array_append",
+    "array_has",
+    "array_position",
+    "array_positions",
+    "array_prepend",
+    "array_remove",
+    "array_replace",
+];
+
 /// A parameter that was declared as text is a `Utf8View`. It must not change the type of a result, which was
 /// described without its value.
 pub(super) fn quoted(expr: &Expr, is_compared: bool) -> Option<&str> {
@@ -158,6 +169,17 @@ pub(crate) fn in_expression(expr: &mut Expr, schema: &DFSchema) -> Result<bool> 
         Expr::ScalarFunction(call) if WITH_PEERS.contains(&call.name()) => {
             let has_arrays = call.name().starts_with("array_");
             self::among(call.args.iter_mut().collect(), false, has_arrays, schema)
+        }
+        Expr::ScalarFunction(call) if WITH_ITEMS.contains(&call.name()) => {
+            let (("array_prepend", [value, items]) | (_, [items, value, ..])) =
+                (call.func.name(), &mut call.args[..])
+            else {
+                return Ok(false);
+            };
+            let array = items.get_type(schema).ok().filter(DataType::is_list);
+            let Some((text, kind)) = quoted(value, false).zip(taken(array.iter())) else { return Ok(false) };
+            *value = typed(text, &kind)?;
+            Ok(true)
         }
         Expr::ScalarFunction(call) if ["age", "date_bin"].contains(&call.name()) => {
             let stride = usize::from(call.name() == "date_bin");

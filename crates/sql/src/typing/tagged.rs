@@ -8,9 +8,10 @@ use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExp
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, SortExpr, cast};
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
+use super::quoted::WITH_ITEMS;
 use crate::functions::json::{self, is_json};
 use crate::functions::keys::holds;
-use crate::functions::scalar::{is_tagged, is_untyped};
+use crate::functions::scalar::{has_text_for_uuids, is_tagged, is_untyped};
 use crate::functions::text::reading::{READ, READ_OR_NULL, STORED};
 use crate::values::{pg_type, sql_name};
 
@@ -90,7 +91,11 @@ pub(super) fn in_expression(expr: &mut Expr, schema: &DFSchema) -> Result<bool> 
         }
         Expr::ScalarFunction(call)
             if ["coalesce", "nullif", "greatest", "least"].contains(&call.name())
-                && call.args.iter().any(|value| tag_of(value, schema) == Some(UUID)) =>
+                && call.args.iter().any(|value| tag_of(value, schema) == Some(UUID))
+                || WITH_ITEMS.contains(&call.name())
+                    && has_text_for_uuids(&Vec::from_iter(
+                        call.args.iter().flat_map(|it| it.get_type(schema)),
+                    )) =>
         {
             let texts = call
                 .args
