@@ -34,9 +34,9 @@ def cut(senders, receivers, both_ways=True):
 
 
 @contextlib.contextmanager
-def dropping(matches):
+def dropping(matches, verdict="drop"):
     """Drops the packets that fit any of these matches of nftables."""
-    rules = "".join(f"{match} drop; " for match in matches)
+    rules = "".join(f"{match} {verdict}; " for match in matches)
     table = f"berth_faults_{os.getpid()}_{next(_tables)}"
     _run("nft", "-f", "-", text=f"table ip {table} {{ chain cut {{ type filter hook input priority 0; {rules}}}; }}")
     try:

@@ -250,6 +250,22 @@ def test_a_leader_of_etcd_that_commits_nothing_is_deposed(start_cluster):
         expect(outcome(db, "SELECT x FROM t") == [(1,)])
 
 
+@pytest.mark.root
+def test_a_connection_that_is_lost_in_its_handshake_is_dialled_again(start_cluster):
+    """The worker's answer to each handshake draws a reset, of which the coordinator hears nothing."""
+    cluster = start_cluster(workers=1)
+    cluster.sql("CREATE TABLE t WITH (buckets = 1) AS SELECT 1 AS x")
+    answers = f"ip saddr {cluster.workers[0].host} ip daddr {cluster.coordinators[0].host} tcp flags & psh == psh"
+    with cluster.connect() as db, ThreadPoolExecutor() as pool:
+        db.execute("SET berth.query_cache = off")
+        with machines.dropping([answers], "reject with tcp reset"):
+            pool.submit(outcome, db, "SELECT x FROM t")
+            time.sleep(1.5)
+        mended = time.monotonic()
+        wait_until(lambda: outcome(db, "INSERT INTO t VALUES (2) RETURNING x") == [(2,)], "a commit")
+        assert time.monotonic() - mended < 15
+
+
 def rot(path, word):
     """Flips one bit wherever the file has `word`, in place."""
     content = path.read_bytes()

@@ -3,7 +3,9 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::rustls::client::{Resumption, verify_server_name};
@@ -14,6 +16,13 @@ use tokio_rustls::rustls::{ClientConfig, CommonState, RootCertStore, ServerConfi
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::identity::{AnyError, Derived, Identity, Renewable};
+
+/// Until a peer has greeted, nothing is written that would draw a reset from a kernel that has lost the connection.
+/// So TCP asks. The kernel of a paused or starved peer answers, and silence is left to the caller's own patience.
+const KEEPALIVE_WHILE_GREETING: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(1))
+    .with_interval(Duration::from_secs(1))
+    .with_retries(100);
 
 pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
@@ -69,11 +78,21 @@ impl Security {
 
     pub async fn introduce(&self, tcp: TcpStream) -> io::Result<Greeted> {
         tcp.set_nodelay(true)?;
+        let socket = SockRef::from(&tcp).try_clone()?;
+        socket.set_tcp_keepalive(&KEEPALIVE_WHILE_GREETING)?;
+        let (stream, is_worker) = self.secure(tcp).await?;
+        let greeted = self.greet(stream, is_worker).await?;
+        socket.set_keepalive(false)?;
+        Ok(greeted)
+    }
+
+    /// The dialler's end of TLS, if it is on, with no greeting. Also says whether the peer is a worker.
+    pub async fn secure(&self, tcp: TcpStream) -> io::Result<(Box<dyn Stream>, bool)> {
+        let Some(tls) = &self.tls else { return Ok((Box::new(tcp), false)) };
         let name = ServerName::try_from(Self::NODE_NAME).expect("a valid name");
-        let Some(tls) = &self.tls else { return self.greet(Box::new(tcp), false).await };
         let stream = tls.get().0.connect(name, tcp).await?;
         let is_worker = is_worker(stream.get_ref().1);
-        self.greet(Box::new(stream), is_worker).await
+        Ok((Box::new(stream), is_worker))
     }
 
     pub async fn accept(&self, tcp: TcpStream) -> io::Result<Greeted> {
