@@ -82,6 +82,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - c13: [`DRAIN WORKER` overlooked dropped tables](c13_drain_forgets_dropped_tables.md)
 - c14: [A cancel was not passed on to a coordinator that had lost etcd](c14_cancel_behind_a_balancer_is_lost.md)
 - c15: [Without etcd, a coordinator's first commits failed in turn](c15_commits_wait_in_turn_for_etcd.md)
+- [A leader of etcd on a link that dropped large packets stopped the cluster](etcd_leader_commits_nothing.md)
 - [A connection that was lost in its handshake shut a coordinator out for 20 s](connection_lost_in_its_handshake.md)
 
 ## Under faults

@@ -12,5 +12,4 @@
 
 **What failed.** Nothing. Deposing a slow leader was not tried: on a loaded host every leader is slow, and each change drops the requests in flight.
 
-**Left.** A leader whose heartbeats arrive for over 18 s, and none of whose entries do, still fails statements, as a tester of the promises showed with a wrong MTU. That is a known issue.
-etcd hands leadership only to a follower that has caught up, so the member's probe would have to pause or end its own etcd. That was not tried.
+**Left.** A leader whose heartbeats arrived for over 18 s, and none of whose entries did, still failed statements. It is [now replaced](etcd_leader_commits_nothing.md).

@@ -15,7 +15,6 @@ import abandon
 import machines
 from clients import STYLES
 from cluster import fill, total, wait_until
-from known_bugs import expect, known_bug
 
 # Ten seconds or so of CPU, in the fragments that read the relays and the skew splits.
 ROWS, KEYS = 60_000, 6
@@ -222,10 +221,14 @@ def test_a_coordinator_that_reaches_only_a_deposed_leader_reads_nothing_old(star
     assert healed == [(count + 1,)]
 
 
+def leader_and_followers(cluster):
+    leader = wait_until(lambda: [node for node in cluster.catalogs if node.metric("etcd_server_is_leader")], "one")[0]
+    return leader, [node for node in cluster.catalogs if node is not leader]
+
+
 def large_packets_of_etcds_leader(cluster):
     """Its heartbeats are small and get through, so it keeps leading, while its entries wait for TCP to send them again."""
-    leader = wait_until(lambda: [node for node in cluster.catalogs if node.metric("etcd_server_is_leader")], "one")[0]
-    followers = (node for node in cluster.catalogs if node is not leader)
+    leader, followers = leader_and_followers(cluster)
     return [f"ip saddr {leader.host} ip daddr {node.host} meta length > 400" for node in followers]
 
 
@@ -242,12 +245,39 @@ def test_a_leader_of_etcd_that_loses_packets_fails_no_statement(start_cluster):
 
 
 @pytest.mark.root
-@known_bug("nothing deposes a leader of etcd whose heartbeats arrive and whose entries do not", race=True)
 def test_a_leader_of_etcd_that_commits_nothing_is_deposed(start_cluster):
     cluster = start_cluster(workers=1, coordinators=2)
     cluster.sql("CREATE TABLE t WITH (buckets = 1) AS SELECT 1 AS x")
     with cluster.connect() as db, machines.dropping(large_packets_of_etcds_leader(cluster)):
-        expect(outcome(db, "SELECT x FROM t") == [(1,)])
+        assert outcome(db, "SELECT x FROM t") == [(1,)]
+
+
+def losing_large_packets(sender, receivers):
+    return machines.dropping(f"ip saddr {sender.host} ip daddr {node.host} meta length > 1500" for node in receivers)
+
+
+# Its entry in the catalog's log is too large for such a link.
+WIDE_TABLE = f"CREATE TABLE wide ({', '.join(f'column_{n} INT' for n in range(200))}) WITH (buckets = 1)"
+
+
+@pytest.mark.root
+def test_a_leader_of_etcd_whose_entries_never_arrive_is_replaced(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=2)
+    leader, followers = leader_and_followers(cluster)
+    with losing_large_packets(leader, followers):
+        cluster.sql(WIDE_TABLE)
+        assert cluster.sql("SELECT count(*) FROM wide", coordinator=1) == [(0,)]
+
+
+@pytest.mark.root
+def test_no_follower_stands_against_a_stalled_leader_without_a_majority(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=2)
+    leader, (follower, lost) = leader_and_followers(cluster)
+    lost.kill()
+    with cluster.connect() as db, ThreadPoolExecutor() as pool, losing_large_packets(leader, [follower]):
+        pool.submit(db.execute, WIDE_TABLE)
+        time.sleep(6.5)
+    assert "standing for election" not in follower.log.read_text()
 
 
 @pytest.mark.root

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use berth_catalog::EtcdConfig;
-use berth_rpc::Security;
+use berth_rpc::{Security, Stream};
 use etcd_client::Client;
 use futures::FutureExt;
 use futures::future::select_ok;
@@ -18,6 +18,8 @@ use super::wire::{PROTOCOL, Request, Wire};
 use crate::credentials::Holder;
 
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// No key has this name, so deleting it is an empty change.
+pub const ABSENT_KEY: &str = "berth-absent";
 
 /// The host of every address that `relay` makes up; they differ in their ports. The nodes' certificate must cover it. A
 /// name would not do: etcd may ask DNS for it, for 30 s.
@@ -142,6 +144,11 @@ impl Members {
         Ok(Wire::new(timeout(ANSWER_TIMEOUT, self.security.accept(tcp)).await??.of_same_build()?))
     }
 
+    /// Dials etcd's port for its peers, as one of them.
+    pub async fn dial_as_peer(&self, etcd_peers: SocketAddr) -> Result<Box<dyn Stream>> {
+        Ok(self.security.secure(TcpStream::connect(etcd_peers).await?).await?.0)
+    }
+
     pub async fn status(&self, member: &Member) -> Result<etcd_client::StatusResponse> {
         in_time(self.connect(member).await?.status()).await
     }
@@ -159,7 +166,7 @@ impl Members {
 
 /// Gives `client` back once its member has put an empty change through the log.
 pub async fn with_quorum(mut client: Client) -> Result<Client> {
-    in_time(client.delete("berth-absent", None)).await?;
+    in_time(client.delete(ABSENT_KEY, None)).await?;
     Ok(client)
 }
 

@@ -26,6 +26,7 @@ mod probe;
 mod raft;
 mod relay;
 mod space;
+mod stall;
 mod trial;
 mod wal;
 mod wire;

@@ -1,6 +1,6 @@
 //! A small child of an etcd member, which lives exactly as long. It does what the wrapper cannot once that
-//! has become etcd: it is the [`Donor`], keeps [room](space), begins the catalog's new era after an
-//! override, and serves `/healthz` and `/metrics` as other nodes do.
+//! has become etcd: it is the [`Donor`], keeps [room](space), replaces a leader that has [stalled](stall),
+//! begins the catalog's new era after an override, and serves `/healthz` and `/metrics` as other nodes do.
 
 use std::io::{BufRead, BufReader, PipeReader, PipeWriter, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
@@ -20,7 +20,7 @@ use tokio::time::sleep;
 use super::disk::Disk;
 use super::donor::{Donor, Waiting};
 use super::members::{Members, in_time};
-use super::{Args, relay, space};
+use super::{Args, relay, space, stall};
 use crate::http;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -70,17 +70,19 @@ async fn serve(args: &Args, members: Arc<Members>) -> Result<()> {
         tokio::spawn(relay::serve(listener.try_into()?, args.node.listen, members.clone()));
     }
     let etcd_metrics = SocketAddr::new(args.node.listen, args.metrics_port);
+    let etcd_peers = SocketAddr::new(args.node.listen, args.node_port);
     let waiting = follow_reasons()?;
     let donor = Donor {
         members: members.clone(),
         disk: Disk(args.node.data_dir.clone()),
-        etcd_peers: SocketAddr::new(args.node.listen, args.node_port),
+        etcd_peers,
         etcd_metrics,
         waiting: waiting.clone(),
     };
     tokio::spawn(donor.serve(args.node.bind(args.catch_up_port, "--catch-up-port")?));
     let (all_members, quota_bytes) = (members.clone(), args.quota.as_u64());
     tokio::spawn(async move { space::keep_room(&all_members, quota_bytes).await });
+    tokio::spawn(stall::replace_stalled_leaders(members.clone(), etcd_peers));
     tokio::spawn(keep_beginning_eras(members.clone()));
 
     let unavailable = |error: anyhow::Error| (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}\n"));

@@ -1,0 +1,146 @@
+//! Replaces a leader whose heartbeats arrive and whose entries do not, as on a link that drops large packets.
+//!
+//! etcd sends the two on separate connections, so such a leader is never deposed, and commits nothing. It cannot hand
+//! over either, since that takes a follower with its whole log. So a follower's probe has its own etcd stand for election.
+//! Raft allows any member that at any time, and the votes are given and saved as in any other election.
+//!
+//! A slow leader must be left alone, so time is no proof. A linearizable read is: it takes a round of heartbeats, and waits
+//! for the disks and the CPU as a write does, but needs no entry. A leader has *stalled* if read after read overtakes a write,
+//! and nothing is committed. The read also shows that this member has every committed entry, and so can win.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use etcd_client::{Client, StatusResponse};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use prost::Message;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::time::{sleep, timeout};
+
+use super::members::{ABSENT_KEY, ANSWER_TIMEOUT, Members, in_time};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+const WRITE_PATIENCE: Duration = Duration::from_millis(500);
+const OVERTAKEN_WRITES_MIN: usize = 4;
+/// Followers that stood together would split the vote, so each leaves this long to every one with a lower id.
+const TURN: Duration = Duration::from_secs(2);
+
+/// What one member knows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct View {
+    member: u64,
+    /// 0 if there is none.
+    leader: u64,
+    commit: u64,
+}
+
+impl View {
+    fn of(status: &StatusResponse) -> View {
+        let member = status.header().map_or(0, |header| header.member_id());
+        View { member, leader: status.leader(), commit: status.raft_index() }
+    }
+
+    async fn ask(member: &mut Client) -> Result<View> {
+        Ok(View::of(&in_time(member.status()).await?))
+    }
+
+    fn follows(self) -> bool {
+        self.leader != 0 && self.leader != self.member
+    }
+}
+
+pub async fn replace_stalled_leaders(members: Arc<Members>, etcd_peers: SocketAddr) {
+    loop {
+        sleep(LOOK_EVERY).await;
+        if let Err(error) = watch(&members, etcd_peers).await {
+            tracing::debug!(error = format!("{error:#}"), "cannot watch etcd's leader");
+        }
+    }
+}
+
+async fn watch(members: &Members, etcd_peers: SocketAddr) -> Result<()> {
+    let mut own = members.connect(members.own()).await?;
+    loop {
+        let view = View::ask(&mut own).await?;
+        sleep(LOOK_EVERY).await;
+        if !view.follows() || !has_stalled(&mut own, view).await? {
+            continue;
+        }
+        // It has the longest log, so it may be elected again. It then answers no read, and the proof stands.
+        while View::ask(&mut own).await?.commit == view.commit {
+            if let Some(turn) = turn(members, view).await {
+                sleep(TURN * turn).await;
+                let status = in_time(own.status()).await?;
+                if View::of(&status) == view {
+                    tracing::warn!(
+                        leader = format!("{:x}", view.leader),
+                        "etcd's leader is heard, but its entries do not arrive: standing for election. Check its network"
+                    );
+                    let standing = timeout(ANSWER_TIMEOUT, stand(members, etcd_peers, &status)).await;
+                    standing.context("no answer in time")??;
+                }
+            }
+            sleep(TURN).await;
+        }
+    }
+}
+
+async fn has_stalled(own: &mut Client, view: View) -> Result<bool> {
+    for _ in 0..OVERTAKEN_WRITES_MIN {
+        if View::ask(own).await? != view
+            || timeout(WRITE_PATIENCE, own.delete(ABSENT_KEY, None)).await.is_ok()
+        {
+            return Ok(false);
+        }
+        in_time(own.get(ABSENT_KEY, None)).await?;
+    }
+    Ok(View::ask(own).await? == view)
+}
+
+/// How many followers stand before this one. None unless they are a majority without the leader, whose vote none would get.
+async fn turn(members: &Members, own: View) -> Option<u32> {
+    let mut answers =
+        FuturesUnordered::from_iter(members.others().iter().map(|member| members.status(member)));
+    let (mut voters, mut turn) = (1, 0);
+    while 2 * voters <= 1 + members.others().len() {
+        let Ok(other) = answers.next().await?.map(|status| View::of(&status)) else { continue };
+        if other.follows() && other.leader == own.leader && other.commit <= own.commit {
+            voters += 1;
+            turn += u32::from(other.commit == own.commit && other.member < own.member);
+        }
+    }
+    Some(turn)
+}
+
+/// The message with which a leader hands over, by the tags of etcd's protocol buffers. It names no term, so it changes none.
+#[derive(Message)]
+struct TimeoutNow {
+    #[prost(int32, tag = 1)]
+    kind: i32,
+    #[prost(uint64, tag = 2)]
+    to: u64,
+    #[prost(uint64, tag = 3)]
+    from: u64,
+}
+
+async fn stand(members: &Members, etcd_peers: SocketAddr, own: &StatusResponse) -> Result<()> {
+    const TIMEOUT_NOW: i32 = 14;
+    let header = own.header().context("no header")?;
+    let body = TimeoutNow { kind: TIMEOUT_NOW, to: header.member_id(), from: own.leader() }.encode_to_vec();
+    let head = format!(
+        "POST /raft HTTP/1.0\r\nX-Etcd-Cluster-ID: {:x}\r\nX-Server-Version: {}\r\nContent-Length: {}\r\n\r\n",
+        header.cluster_id(),
+        own.version(),
+        body.len()
+    );
+    let mut etcd = BufReader::new(members.dial_as_peer(etcd_peers).await?);
+    etcd.write_all(&[head.as_bytes(), &body].concat()).await?;
+    etcd.flush().await?;
+    let mut answer = String::new();
+    etcd.read_line(&mut answer).await?;
+    ensure!(answer.contains(" 204 "), "etcd answers {}", answer.trim());
+    Ok(())
+}
