@@ -6,8 +6,8 @@
 
 **Fix.** The binder lets it through, and the analyser reads it as an item, with all its digits.
 
-**Test.** The last three queries of `tests/slt/quoted_arrays.slt`.
+**Test.** The last four queries of `tests/slt/quoted_arrays.slt`.
 
 **Cost.** None.
 
-**What failed.** Nothing.
+**What failed.** At first a numeric was read in the smallest type that holds it, which was not the type that the call was bound with, and that failed in `VALUES`.

@@ -4,10 +4,12 @@
 
 **Cause.** A column that had a float and a decimal always became a double. In PostgreSQL it is a real, as it [already was](real_beside_decimal.md) in a `CASE` or a `UNION`.
 
-**Fix.** It is a real unless one of its cells is a double (`keep_floats` in `sql/src/typing/numbers/early_types.rs`).
+**Fix.** It is a real unless one of its cells is a double, and no cell goes through the decimal that the binder chose, where a large one got `22003` (`keep_floats` in `sql/src/typing/numbers/early_types.rs`).
 
-**Test.** The last two queries of `tests/slt/number_kinds.slt`.
+**Test.** The last three queries of `tests/slt/number_kinds.slt`.
 
 **Cost.** None.
 
 **What failed.** Nothing.
+
+**Left.** A root, a power or a logarithm of a numeric still counts as a double there, since its type is found later.

@@ -44,5 +44,10 @@ def test_padding_of_mixed_lengths_in_a_table(compare):
     compare([port, made], {"TABLE codes": [("OSL  ",)]})
 
 
+@known_bug("in VALUES, a root of a numeric makes a double of the real beside it")
+def test_a_real_beside_a_root_in_values(compare):
+    compare([], {"SELECT min(x)::text FROM (VALUES (0.1::real), (sqrt(2.0))) v(x)": [("0.1",)]})
+
+
 def test_the_sign_of_zero(compare):
     compare([], {"SELECT sum(DISTINCT f)::text, count(*) FROM (VALUES ('-0'::float8)) v(f)": [("-0", 1)]})

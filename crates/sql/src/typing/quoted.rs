@@ -178,7 +178,9 @@ pub(crate) fn in_expression(expr: &mut Expr, schema: &DFSchema) -> Result<bool> 
             };
             let array = items.get_type(schema).ok().filter(DataType::is_list);
             let Some((text, kind)) = quoted(value, false).zip(taken(array.iter())) else { return Ok(false) };
-            *value = typed(text, &kind)?;
+            let item = typed(text, &kind)?;
+            // The type that the call was bound with.
+            *value = if kind.is_decimal() { cast(item, berth_types::NUMERIC) } else { item };
             Ok(true)
         }
         Expr::ScalarFunction(call) if ["age", "date_bin"].contains(&call.name()) => {

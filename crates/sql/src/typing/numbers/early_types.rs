@@ -106,7 +106,9 @@ fn keep_floats(mut cells: Vec<&mut Expr>) -> bool {
         return false;
     }
     let uncast = |cell: &mut &mut Expr| match std::mem::take(*cell).unalias() {
-        Expr::Cast(to) if has_type(&to.expr, DataType::is_floating) => *to.expr,
+        Expr::Cast(to) if to.field.data_type().is_decimal() && has_type(&to.expr, DataType::is_numeric) => {
+            *to.expr
+        }
         other => other,
     };
     let values = Vec::from_iter(cells.iter_mut().map(uncast));
