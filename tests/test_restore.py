@@ -84,7 +84,7 @@ def test_a_restored_cluster_knows_each_roles_labels_and_views_in_a_circle(start_
         ("id INT, name TEXT, mobile TEXT, more INT", [(1, "Ann")]),
         ("id INT, mobile TEXT, name TEXT", "2BP01"),
         ("id INT, name JSON, mobile TEXT", "2BP01"),
-        (None, [(1, "Ann")]),
+        (None, "2BP01"),
     ],
 )
 def test_a_view_that_is_restored_by_itself_reads_no_other_columns(db, tmp_path, columns, outcome):
@@ -104,6 +104,23 @@ def test_a_view_that_is_restored_by_itself_reads_no_other_columns(db, tmp_path, 
             assert ask(db, """SELECT id, trim('"' FROM name::TEXT) FROM names""") == outcome
     finally:
         db.execute("DROP TABLE staff CASCADE")
+
+
+def test_a_view_reads_no_other_columns_on_a_cluster_that_was_put_back(start_cluster, tmp_path):
+    """There the table that is made next gets the id of the one in the backup."""
+    cluster = start_cluster(workers=1)
+    cluster.down()
+    copies = [node.copy_disk(tmp_path / node.name) for node in cluster.nodes]
+    with cluster.up().connect() as db:
+        db.execute("CREATE TABLE staff (id INT, name TEXT, phone TEXT)")
+        db.execute("CREATE VIEW names AS SELECT id, name FROM staff")
+        back_up(db, tmp_path / "backup")
+    cluster.down()
+    for node, disk in zip(cluster.nodes, copies):
+        node.restore_disk(disk)
+    with cluster.up().connect() as db:
+        db.execute("CREATE TABLE staff (id INT, phone TEXT, name TEXT)")
+        assert ask(db, f"RESTORE TABLE names FROM '{tmp_path}/backup'") == "2BP01"
 
 
 def test_a_view_that_is_replaced_is_checked_as_a_new_one_is(db):

@@ -257,7 +257,8 @@ fn selected(mut manifest: Manifest, selection: &Selection, present: &Snapshot) -
 }
 
 /// A plain view reads by position, so that it follows renames. One that is restored by itself may find another table under
-/// its source's name, which must then have the same columns in the same places.
+/// its source's name, so that must have the same columns in the same places. Its id proves nothing: a cluster that was put
+/// back hands it out again.
 fn check_sources(view: &Table, manifest: &Manifest, present: &Snapshot) -> Result<()> {
     let sources = view.plain_view.iter().flat_map(|view| &view.sources);
     for source in sources.filter(|source| source.binding.key != view.name) {
@@ -266,9 +267,7 @@ fn check_sources(view: &Table, manifest: &Manifest, present: &Snapshot) -> Resul
         let Some(now) = present.tables.get(key).map(|state| &state.table) else {
             return source.check(&view.name, None);
         };
-        let is_same_table =
-            |then: &&Table| then.id == now.id && manifest.cluster == present.cluster.to_string();
-        let Some(then) = then.filter(|then| !is_same_table(then)) else { continue };
+        let Some(then) = then else { continue };
         for seen in source.columns.iter().filter(|seen| seen.read_as.is_some()) {
             let [then, now] =
                 [then, now].map(|it| it.columns.get(seen.position).map(|it| (&it.name, &it.textual)));
