@@ -9,3 +9,6 @@
 **Test.** "16 digits that a double lacks" in `tests/test_load_fidelity.py`, and the unit test in `berth/src/client/columns.rs`.
 
 **Cost.** The guess prints each such number once or twice.
+
+**What failed.** The first fix took any number that a double prints as at that length, and `80000000000000.09` is one by chance. A tester of that fix found it.
+That now counts only with an exponent or over eight places, so a file of very large doubles with 17 digits may get `TEXT`.

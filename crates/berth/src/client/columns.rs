@@ -251,12 +251,15 @@ impl Kind {
     }
 }
 
-/// One with more digits than every double keeps counts only if it is a double that was printed at that length.
+/// One with more digits than every double keeps counts only if it is a double as programs print them: in its shortest
+/// form, or rounded to that length. A large amount with a few places may pass for the latter by chance.
 fn is_double(unsigned: &str) -> bool {
     let digits = |text: &str| {
         let mantissa = text.split(['e', 'E']).next().unwrap_or_default();
         mantissa.replace('.', "").trim_matches('0').to_owned()
     };
+    let is_amount = unsigned.split_once('.').is_none_or(|(_, places)| places.len() <= 8)
+        && !unsigned.contains(['e', 'E']);
     unsigned.parse::<f64>().is_ok_and(|number| {
         let is_kept = |length: usize| number.is_normal() && length <= f64::DIGITS as usize;
         let is_as_printed = |written: String| match written.len() {
@@ -264,7 +267,7 @@ fn is_double(unsigned: &str) -> bool {
             length => {
                 is_kept(length)
                     || digits(&format!("{number:e}")) == written
-                    || length < 100 && digits(&format!("{number:.*e}", length - 1)) == written
+                    || !is_amount && length < 100 && digits(&format!("{number:.*e}", length - 1)) == written
             }
         };
         number.is_finite() && (is_kept(unsigned.len()) || is_as_printed(digits(unsigned)))
@@ -285,6 +288,8 @@ mod tests {
             ("0.0|0.30000000000000004|0.10000000000000001|5e-324", Kind::Double),
             ("99999999999999.99", Kind::Text),
             ("9007199254740993.0", Kind::Text),
+            ("80000000000000.09", Kind::Text),
+            ("123456789012345.59", Kind::Text),
             ("1.234e-323", Kind::Text),
             ("+4712345678", Kind::Text),
             ("01.5", Kind::Text),
