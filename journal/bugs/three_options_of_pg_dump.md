@@ -9,6 +9,7 @@ pg_dump is told that a key is a check, the one kind of constraint that it writes
 
 **What failed.** pg_dump crashed at first: it was told of a check, and its query for checks was taken to have no rows.
 Then `pg_restore --jobs` got `40001`, as it made an index while it loaded the table: `pg_depend` now ties the two.
+A tester of the fix found that a whole dump with quoted names repeats the comment on `public`, and got `0A000` for it, after `--clean` had dropped the tables. That comment is now accepted.
 
 **What was rejected.** Letting `DROP CONSTRAINT` succeed and keep the key. Whoever meant it would have been misled.
 

@@ -55,6 +55,15 @@ def dumped_state(cluster):
     return [cluster.sql(sql) for sql in ["SELECT * FROM dumped.calls, dumped.a_count ORDER BY id", indexes, options]]
 
 
+def test_a_whole_dump_that_quotes_every_name_is_restored(start_cluster, run, tmp_path):
+    cluster = start_cluster(workers=1)
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS n")
+    run("pg_dump", cluster.url, "--clean", "--quote-all-identifiers", "--file", tmp_path / "dump.sql")
+    cluster.sql("INSERT INTO t VALUES (2)")
+    run("psql", cluster.url, "--set=ON_ERROR_STOP=1", "--file", tmp_path / "dump.sql")
+    assert cluster.sql("SELECT n FROM t") == [(1,)]
+
+
 def test_a_dump_may_quote_every_name(cluster, db, url, run, tmp_path):
     cluster.sql("DROP SCHEMA IF EXISTS dumped CASCADE")
     cluster.sql(DEFINITIONS + "; CREATE INDEX ON dumped.calls (port)")

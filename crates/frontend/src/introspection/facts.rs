@@ -45,6 +45,8 @@ const SYSTEM_TABLES: &[&str] = &[
 ];
 pub const SYSTEM_SCHEMAS: [(i32, &str); 3] =
     [(11, "pg_catalog"), (13_000, "information_schema"), (15_000, "system")];
+/// pg_dump would restore any other comment on it.
+pub const PUBLIC_COMMENT: &str = "standard public schema";
 const PUBLIC_OID: i32 = 2200;
 /// Above the ids of tables.
 const FIRST_SCHEMA_OID: i32 = 1 << 30;
@@ -126,8 +128,7 @@ pub fn schemas(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Namespace> {
     let is_open = |name: &str| {
         snapshot.access.schema(name).grants.get(EVERYONE).is_some_and(|held| held.contains(Privileges::USAGE))
     };
-    // pg_dump would restore any other comment on it.
-    let comment = |name| (name == PUBLIC).then(|| "standard public schema".to_owned());
+    let comment = |name| (name == PUBLIC).then(|| PUBLIC_COMMENT.to_owned());
     let fixed = fixed.map(|(oid, name)| Namespace {
         oid,
         name: name.to_owned(),

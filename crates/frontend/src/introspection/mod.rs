@@ -32,7 +32,7 @@ use crate::rows::Rows;
 use crate::settings::Settings;
 use crate::users::Login;
 
-pub use facts::{Effect, Namespace, Relation, SYSTEM_SCHEMAS, relations, schemas};
+pub use facts::{Effect, Namespace, PUBLIC_COMMENT, Relation, SYSTEM_SCHEMAS, relations, schemas};
 pub use run::INTROSPECTOR;
 
 const OF_SESSIONS: [&str; 3] = ["pg_stat_activity", "pg_cancel_backend", "pg_terminate_backend"];

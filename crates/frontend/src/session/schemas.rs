@@ -8,7 +8,7 @@ use berth_sql::suffix::is_made_up;
 use berth_types::{Code, PUBLIC, Result, TEMPORARY};
 
 use super::{Outcome, Session, done};
-use crate::introspection::SYSTEM_SCHEMAS;
+use crate::introspection::{PUBLIC_COMMENT, SYSTEM_SCHEMAS};
 use crate::sql::SchemaStatement;
 
 const DROP_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -59,6 +59,9 @@ impl Session {
                     }
                 }
             }
+            // pg_dump repeats it if it quotes every name.
+            SchemaStatement::Comment { name, text }
+                if name == PUBLIC && text.as_deref() == Some(PUBLIC_COMMENT) => {}
             SchemaStatement::Comment { name, text } => {
                 check_changeable(name).and_then(|()| snapshot.check_schema(name))?;
                 self.writes().edit_schema(name, SchemaEdit::Comment(text.clone()));
