@@ -12,3 +12,7 @@ Berth holds JSON in those two Arrow types, and took a client's for the same.
 
 **Cost.** A column of text is now taken beside a `UUID` in those calls, and read as one, where PostgreSQL refuses it. Bad hex in a parameter gets `22023`, as in PostgreSQL.
 `array_position` of a quoted constant among `UUID`s got `0A000` [until later](quoted_item_beside_an_array.md).
+
+**What failed.** The first fix also made a `BYTEA` of a `UUID` that was bound through Flight SQL, which a text column then stored as `\x80...`. A tester of that fix found it, and
+`test_a_uuid_is_bound_as_it_was_given` shows it. That tester also found that `lag(bytes, 1, '\x00ff')` took its default as six characters, as it always had. A quoted constant now takes
+the type `BYTEA` wherever it takes its neighbours' (`tests/slt/bytea.slt`).

@@ -43,6 +43,15 @@ def test_every_kind_of_bytes_is_a_bytea(cursor):
     assert cursor.fetchall() == [(b"a\xff",)] * 3
 
 
+def test_a_uuid_is_bound_as_it_was_given(cursor):
+    text = "80000000-0000-0000-0000-000000000005"
+    cursor.execute(f"CREATE TABLE tagged AS SELECT '{text}'::UUID AS u, '{text}' AS s")
+    cursor.execute("SELECT u FROM tagged")
+    cursor.executemany("INSERT INTO tagged VALUES ($1, $1)", cursor.fetch_arrow_table())
+    cursor.execute("SELECT u::TEXT, s FROM tagged")
+    assert cursor.fetchall() == [(text, text)] * 2
+
+
 def test_a_large_table_goes_in_and_streams_out(cursor):
     table = pa.table({"n": range(300_000), "word": [f"word number {n}" for n in range(300_000)]})
     assert cursor.adbc_ingest("words", table.slice(0, 1000)) == 1000

@@ -9,7 +9,7 @@ use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExist
 use berth_coordinator::Charge;
 use berth_sql::literals::Zone;
 use berth_sql::values::{Encoder, Form, arrow_type, pg_type};
-use berth_types::{Code, Error, Name, Result};
+use berth_types::{Code, Error, Name, Result, UUID};
 use berth_writer::TableSpec;
 use bytes::Bytes;
 use datafusion::scalar::ScalarValue;
@@ -191,7 +191,9 @@ fn row_as_text(batch: &RecordBatch, row: usize, charge: &mut Charge) -> Result<V
     let mut values = Vec::new();
     for column in batch.columns() {
         let value = column.slice(row, 1);
-        let value = cast(&value, plain_bytes(value.data_type())).map_err(malformed)?;
+        // A `uuid` goes out as 16 bytes, and may come back so.
+        let kind = if *value.data_type() == UUID { &UUID } else { plain_bytes(value.data_type()) };
+        let value = cast(&value, kind).map_err(malformed)?;
         charge.grow(sizes(&value, &Type::TEXT).map_or(0, |sizes| 2 * sizes(0)))?;
         let encoder = Encoder::new(&value, Form::Text, &Zone::default())?;
         let text = encoder.value(0, &mut Vec::new()).map(|text| String::from_utf8_lossy(text).into_owned());

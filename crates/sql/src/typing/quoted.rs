@@ -95,6 +95,7 @@ pub(super) fn taken<'a>(kinds: impl Iterator<Item = &'a DataType>) -> Option<Dat
     let is_one_family = all(DataType::is_numeric)
         || all(DataType::is_temporal)
         || all(|kind| *kind == DataType::Boolean)
+        || all(|kind| *kind == DataType::Binary)
         || all(is_tagged);
     match kinds.iter().max_by_key(|kind| rank(kind)).filter(|_| is_one_family)? {
         DataType::Duration(_) => Some(INTERVAL),
