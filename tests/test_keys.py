@@ -223,6 +223,26 @@ def files_with(cluster, secret):
     return [path for worker in cluster.workers for path in Path(worker.data_dir).rglob("*") if holds(path)]
 
 
+SECRET = "9f3c1b7e5a2d48c6b0e1f7a3d5c9e2b4"
+
+
+def keep_secret(cluster):
+    """In a table `t`, whose packs are too small to be rewritten for their garbage."""
+    cluster.sql("CREATE TABLE t (id INT PRIMARY KEY, secret TEXT) WITH (buckets = 1)")
+    cluster.sql(f"INSERT INTO t VALUES (1, '{SECRET}')")
+    wait_until(lambda: len(files_with(cluster, SECRET)) >= 3, "every worker to have the row")
+
+
+def test_vacuum_without_a_name_purges_a_table_that_has_no_rows_left(start_cluster):
+    cluster = start_cluster(workers=3, flags=["--coordinator-set", "seal-after=2s"])
+    keep_secret(cluster)
+    cluster.sql("DELETE FROM t")
+    rows = "SELECT rows FROM system.storage WHERE table_name = 't'"
+    wait_until(lambda: cluster.sql(rows) == [(0,)], "a seal to find the table empty")
+    cluster.sql("VACUUM")
+    wait_until(lambda: not files_with(cluster, SECRET), "the row to be gone")
+
+
 @pytest.mark.parametrize("hastens", [True, False])
 def test_deleted_rows_leave_every_disk(start_cluster, hastens):
     cluster = start_cluster(flags=[] if hastens else ["--coordinator-set", "purge-after=3s"])

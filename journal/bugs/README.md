@@ -64,6 +64,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - s12: [An UPDATE brought expired rows back](s12_update_revives_expired_rows.md)
 - s13: [One wrong clock emptied the recycle bin](s13_wrong_clock_empties_the_bin.md)
 - s14: [A feed's delete was dropped for an upsert that came late](s14_feed_drops_a_delete.md)
+- [`VACUUM` without a name passed over emptied tables](bare_vacuum_skips_emptied_tables.md)
 
 ## The cluster and the network
 

@@ -9,7 +9,7 @@ use berth_sql::literals::PLAIN_NUMERIC;
 use berth_sql::suffix::check_name;
 use berth_sql::typing::ANY_CHAR;
 use berth_sql::values::{column_for, pg_type};
-use berth_types::{Code, Column, Layout, Modifier, Name, RelationKind, Result, Table, Textual};
+use berth_types::{Code, Column, Head, Layout, Modifier, Name, RelationKind, Result, Table, Textual};
 use berth_writer::TableSpec;
 use datafusion::scalar::ScalarValue;
 use tokio_util::sync::CancellationToken;
@@ -104,8 +104,10 @@ impl Session {
         let mut tables =
             names.iter().map(|name| Ok(self.table_named(&snapshot, name)?.id)).collect::<Result<Vec<_>>>()?;
         if names.is_empty() {
-            tables
-                .extend(snapshot.tables.values().filter(|state| state.rows > 0).map(|state| state.table.id));
+            // One that has no rows left may still have their bytes on the disks.
+            let written =
+                snapshot.tables.values().filter(|it| it.buckets.iter().any(|it| it.head != Head::EMPTY));
+            tables.extend(written.map(|state| state.table.id));
         }
         drop(snapshot);
         self.frontend.coordinator.controller().vacuum(&tables).await.map(|()| done("VACUUM"))
