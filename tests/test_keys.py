@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import random
 import threading
+import time
 from pathlib import Path
 
 import psycopg
@@ -241,6 +242,22 @@ def test_vacuum_without_a_name_purges_a_table_that_has_no_rows_left(start_cluste
     wait_until(lambda: cluster.sql(rows) == [(0,)], "a seal to find the table empty")
     cluster.sql("VACUUM")
     wait_until(lambda: not files_with(cluster, SECRET), "the row to be gone")
+
+
+@pytest.mark.parametrize("absence", ["killed", "paused"])
+def test_vacuumed_rows_leave_a_worker_that_was_away_until_their_table_was_dropped(start_cluster, absence):
+    cluster = start_cluster(workers=3)
+    cluster.sql("CREATE TABLE other WITH (buckets = 1) AS SELECT 1 AS n")
+    keep_secret(cluster)
+    worker = cluster.workers[0]
+    leave, come_back = (worker.kill, worker.start) if absence == "killed" else (worker.pause, worker.resume)
+    leave()
+    for statement in ["DELETE FROM t", "VACUUM t", "DROP TABLE t PURGE"]:
+        cluster.sql(statement)
+    time.sleep(10)  # Until the catalog has forgotten the table.
+    come_back()
+    wait_until(lambda: not files_with(cluster, SECRET), "the row to be gone")
+    assert cluster.sql("SELECT n FROM other") == [(1,)]
 
 
 @pytest.mark.parametrize("hastens", [True, False])

@@ -19,7 +19,8 @@ use crate::Controller;
 use crate::handover::Handovers;
 
 const EVERY: Duration = Duration::from_secs(1);
-/// The watermark trails the pins by this many rounds, for messages that outlive the query that sent them.
+/// The watermark trails the pins by this many rounds, for messages that outlive the query that sent them. Workers
+/// count on it to hear of a dropped table's last purge.
 const WATERMARK_SLACK_ROUNDS: usize = 3;
 /// A new watermark makes every worker look at its disk again.
 const WATERMARK_EVERY_ROUNDS: u64 = 3;

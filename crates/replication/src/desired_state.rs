@@ -11,6 +11,8 @@ use berth_types::{CommitId, Head, Layout, ReplicaKey, TableId, Version};
 /// Much longer than a desired state can be out of date, so that one which predates a move never drops the learner's
 /// copy.
 pub(crate) const READ_REPLICA_LIFETIME: Duration = Duration::from_secs(90);
+/// The watermark trails by this much, so a dropped table stays in the desired state at least this long.
+const DROPPED_RETAINED_MIN: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
 pub(crate) struct Current {
@@ -22,6 +24,8 @@ pub(crate) struct Current {
     pub unpinned: Arc<[Range<Version>]>,
     /// Then idle copies of replicated tables go too, since they may have taken the reserve.
     pub is_short_of_room: bool,
+    /// When it was last found that a table may have left the desired state with a purge that is yet to be swept.
+    pub lost_purges_at: Instant,
 }
 
 impl Current {
@@ -37,12 +41,20 @@ impl Current {
                     last[at.expect("a definition is left out only once it was sent")].table.clone();
             }
         }
-        Current {
+        let current = Current {
             desired_state: Arc::new(desired_state),
             confirmed_at,
             unpinned: Arc::default(),
             is_short_of_room: false,
-        }
+            lost_purges_at: confirmed_at,
+        };
+        let loses_none = |last: &&Current| {
+            let mut purged = last.desired_state.tables.iter().filter(|desired| desired.purges > 0);
+            last.confirmed_at.elapsed() < DROPPED_RETAINED_MIN
+                && !purged.any(|desired| current.is_dropped(desired.table.id))
+        };
+        let lost_purges_at = last.filter(loses_none).map_or(confirmed_at, |last| last.lost_purges_at);
+        Current { lost_purges_at, ..current }
     }
 
     pub fn heads(&self) -> Vec<(ReplicaKey, Head)> {

@@ -4,6 +4,9 @@
 //! read from, in what open commits have staged, among the garbage of packs that are not worth rewriting, and in read
 //! replicas, which are never sealed. So every worker sweeps, and again whenever one of those has let go. It does not
 //! wait for the last, which may be a transaction that began after the purge.
+//!
+//! A dropped table takes its count of purges out of the desired state. So a worker that may have missed one, because it
+//! has just started or was out of touch, sweeps all the dropped tables that it has garbage of.
 
 use std::time::{Duration, Instant};
 
@@ -23,6 +26,10 @@ pub(crate) struct Sweeper {
     purges: FxHashMap<TableId, u32>,
     /// One outlives its table, whose garbage may too.
     pending: FxHashMap<TableId, Purge>,
+    /// The last [`Current::lost_purges_at`] that it has heard of.
+    lost_purges_at: Option<Instant>,
+    /// When the dropped tables are to be swept.
+    dropped_due_at: Option<Instant>,
     /// When it was last asked to catch up, and so to become a voter of what may look like a read replica.
     pub caught_up_at: Option<Instant>,
 }
@@ -55,7 +62,20 @@ impl Sweeper {
         let keeps_read_replicas =
             self.caught_up_at.is_some_and(|at| current.confirmed_at <= at + READ_REPLICA_LIFETIME);
         self.pending.retain(|table, purge| !purge.advance(store, current, *table, keeps_read_replicas));
-        self.pending.values().any(|purge| current.confirmed_at < purge.not_before)
+        self.sweep_dropped(store, current);
+        self.dropped_due_at.is_some()
+            || self.pending.values().any(|purge| current.confirmed_at < purge.not_before)
+    }
+
+    fn sweep_dropped(&mut self, store: &Store, current: &Current) {
+        if self.dropped_due_at.take_if(|at| *at <= current.confirmed_at).is_some() {
+            store.sweep_dropped(current);
+        }
+        if self.dropped_due_at.is_none()
+            && self.lost_purges_at.replace(current.lost_purges_at) != Some(current.lost_purges_at)
+        {
+            self.dropped_due_at = Some(current.confirmed_at + PAUSE);
+        }
     }
 
     fn hear_of_purges(&mut self, current: &Current) {

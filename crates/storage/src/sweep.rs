@@ -33,6 +33,15 @@ impl Store {
         });
     }
 
+    /// As [`Store::sweep`], for all tables that are dropped. Call it after [`Store::collect`].
+    pub fn sweep_dropped(&self, intent: &impl Intent) {
+        for pack in self.log.packs() {
+            if pack.tables().into_iter().any(|table| intent.is_dropped(table)) {
+                pack.is_swept.store(true, SeqCst);
+            }
+        }
+    }
+
     /// Has [`Store::reclaim`] rewrite every pack that has any garbage of the table, however little.
     pub fn sweep(&self, table: TableId) {
         let _tail = self.log.tail();

@@ -131,6 +131,10 @@ impl Pack {
         }
     }
 
+    pub fn tables(&self) -> Vec<TableId> {
+        self.records.lock().keys().copied().collect()
+    }
+
     pub fn records_of(&self, table: TableId) -> u64 {
         self.records.lock().get(&table).copied().unwrap_or(0)
     }
