@@ -66,6 +66,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - s14: [A feed's delete was dropped for an upsert that came late](s14_feed_drops_a_delete.md)
 - [`VACUUM` without a name passed over emptied tables](bare_vacuum_skips_emptied_tables.md)
 - [Vacuumed rows stayed on a worker that was away until their table was dropped](vacuumed_rows_stay_after_a_drop.md)
+- [An open transaction's staged rows were never repaired](open_load_is_never_repaired.md)
 
 ## The cluster and the network
 

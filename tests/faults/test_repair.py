@@ -24,6 +24,10 @@ def state(cluster, name="w0"):
     return dict(cluster.sql("SELECT name, state FROM system.workers"))[name]
 
 
+def packed_bytes(workers):
+    return sum(pack.stat().st_size for worker in workers for pack in Path(worker.data_dir).glob("packs/*.pack"))
+
+
 def node_port(node):
     return tomllib.loads(Path(node.argv[3]).read_text())["node-port"]
 
@@ -165,3 +169,27 @@ def test_one_table_does_not_stop_the_upkeep_of_others(start_cluster):
         db.execute("SET statement_timeout = '30s'; DELETE FROM numbers WHERE n < 100")
         assert ask(db, "VACUUM numbers") is None
     assert is_replaced(without_a_worker("3s", "replicas = 4, buckets = 1"), "w3")
+
+
+@pytest.mark.parametrize("loss", ["wiped", "replaced"])
+def test_an_open_load_outlives_all_of_its_voters_if_they_are_lost_in_turn(start_cluster, loss):
+    cluster = start_cluster(workers=3 if loss == "wiped" else 6, flags=HASTY)
+    with cluster.connect() as db:
+        db.execute("CREATE TABLE numbers (n INT PRIMARY KEY, text TEXT) WITH (buckets = 1)")
+        voters = [cluster.node(name) for (name,) in cluster.sql("SELECT worker FROM system.replicas")]
+        db.execute("BEGIN")
+        db.execute("INSERT INTO numbers SELECT n, md5(n::text) FROM generate_series(1, 50000) g(n)")
+        assert ask(db, "SELECT count(*) FROM numbers") == [(50_000,)]
+        for voter in voters:
+            voter.kill()
+            if loss == "wiped":
+                voter.wipe()
+                voter.start()
+            else:
+                with_a_copy = packed_bytes(cluster.workers) + 0.9 * packed_bytes([voter])
+                assert is_replaced(cluster, voter.name)
+                wait_until(lambda least=with_a_copy: packed_bytes(cluster.workers) > least, "a copy")
+        db.execute("INSERT INTO numbers VALUES (0, '')")
+        assert ask(db, "SELECT count(*) FROM numbers") == [(50_001,)]
+        db.execute("COMMIT")
+    assert cluster.sql("SELECT count(*), sum(n) FROM numbers") == [(50_001, 50_000 * 50_001 // 2)]

@@ -9,6 +9,7 @@ use berth_protocol::data::{Describe, FetchSegments};
 use berth_protocol::proxied::Proxied;
 use berth_protocol::query::ProxyFetch;
 use berth_protocol::seals::{DescribeSeals, FetchRange};
+use berth_protocol::staged::ListStaged;
 use berth_rpc::{Call, Router};
 use berth_types::WorkerId;
 use bytes::Bytes;
@@ -34,6 +35,7 @@ pub(crate) fn route(fleet: Arc<Fleet>, memory: Memory, router: &mut Router) {
     let copies = Proxy { fleet: fleet.clone(), slots: Arc::new(Semaphore::new(COPIES_AT_ONCE)) };
     copies.route::<Describe>(router);
     copies.route::<FetchSegments>(router);
+    copies.route::<ListStaged>(router);
     copies.route::<DescribeSeals>(router);
     copies.route::<FetchRange>(router);
     let pages = Proxy { fleet, slots: Arc::new(Semaphore::new(PAGES_AT_ONCE)) };

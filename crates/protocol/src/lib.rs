@@ -13,6 +13,7 @@ pub mod proxied;
 pub mod query;
 pub mod rollups;
 pub mod seals;
+pub mod staged;
 
 use berth_rpc::{Call, Parties};
 
@@ -22,6 +23,7 @@ const fn parties(number: u16) -> Parties {
         query::ProxyFetch::NUMBER
         | proxied::Proxied::<data::Describe>::NUMBER
         | proxied::Proxied::<data::FetchSegments>::NUMBER
+        | proxied::Proxied::<staged::ListStaged>::NUMBER
         | proxied::Proxied::<seals::DescribeSeals>::NUMBER
         | proxied::Proxied::<seals::FetchRange>::NUMBER
         | coordinators::RelayedCancel::NUMBER
@@ -32,6 +34,7 @@ const fn parties(number: u16) -> Parties {
         query::Fetch::NUMBER
         | data::Describe::NUMBER
         | data::FetchSegments::NUMBER
+        | staged::ListStaged::NUMBER
         | seals::DescribeSeals::NUMBER
         | seals::FetchRange::NUMBER => Parties::Any,
         _ => Parties::FromCoordinator,

@@ -70,6 +70,14 @@ impl Current {
         })
     }
 
+    /// The replicas that have been moved here since `last`, or all without one. Those of a new table miss nothing.
+    pub fn given_since(&self, last: Option<&Current>) -> Vec<ReplicaKey> {
+        let is_given = |key: &ReplicaKey| {
+            last.is_none_or(|last| key.table < last.desired_state.next_table && last.vote(*key).is_none())
+        };
+        self.votes().map(|(key, _)| key).filter(is_given).collect()
+    }
+
     pub fn is_sealing(&self, key: ReplicaKey) -> bool {
         self.vote(key).is_some_and(|vote| vote.seals.next_base.is_some())
     }

@@ -1,20 +1,42 @@
 //! A voter that missed part of a load fetches the staged segments from its peers, so that it can still vote.
+//!
+//! It does so when it is asked to link. But a transaction may stay open for hours, while one copy after another is lost.
+//! So a worker that starts, or is given a bucket, also fetches all that its peers have of the commits that are open.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use berth_protocol::data::FetchSegments;
-use berth_storage::Arrival;
-use berth_types::{ClusterId, CommitId, ReplicaKey, Result, SegmentId};
+use berth_protocol::staged::{ListStaged, Staged};
+use berth_rpc::Router;
+use berth_storage::{Arrival, Intent};
+use berth_types::{ClusterId, Code, CommitId, ReplicaKey, Result, SegmentId};
+use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use rustc_hash::FxHashSet;
 
 use crate::Replicas;
+use crate::desired_state::Current;
+use crate::download::Peers;
 use crate::transfer::SEGMENTS_PER_PAGE_MAX;
 
 /// After fetching for this long the worker replies. The coordinator asks again if the quorum needs it.
 const FILL_FOR: Duration = Duration::from_secs(1);
+/// For a peer's list. A worker that starts is not healthy meanwhile.
+const LIST_WAIT: Duration = Duration::from_secs(2);
+const KEYS_PER_LOCATE: usize = 4096;
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
+
+/// The replicas in which open commits may have staged what this worker lacks.
+#[derive(Default)]
+struct Unrestaged {
+    keys: FxHashSet<ReplicaKey>,
+    /// The peers that have given all that they have of those.
+    done: FxHashSet<SocketAddr>,
+    tried_at: Option<Instant>,
+}
 
 struct Gaps {
     cluster: ClusterId,
@@ -24,6 +46,127 @@ struct Gaps {
 }
 
 impl Replicas {
+    pub(crate) fn route_gaps(self: &Arc<Self>, router: &mut Router) {
+        let this = self.clone();
+        router.on(move |ListStaged { cluster, keys, fences }| {
+            let this = this.clone();
+            async move {
+                this.check_cluster(cluster)?;
+                this.check_disk_answers()?;
+                this.on_disk(move |store| {
+                    let is_open = |commit| fences.may_still_win(commit);
+                    Staged {
+                        segments: keys.iter().flat_map(|key| store.staged_segments(*key, is_open)).collect(),
+                        private_heads: keys
+                            .iter()
+                            .flat_map(|key| store.private_heads(*key, is_open))
+                            .collect(),
+                    }
+                })
+                .await
+            }
+        });
+    }
+
+    pub(crate) async fn keep_restaging(self: &Arc<Self>) {
+        let mut desired_states = self.current.subscribe();
+        let (mut last, mut left) = (None::<Current>, Unrestaged::default());
+        while desired_states.changed().await.is_ok() {
+            let Some(current) = desired_states.borrow_and_update().clone() else { continue };
+            let given = current.given_since(last.as_ref());
+            if !given.is_empty() {
+                left.keys.extend(given);
+                (left.done, left.tried_at) = Default::default();
+            }
+            left.keys.retain(|key| current.vote(*key).is_some());
+            if left.tried_at.is_none_or(|at| at.elapsed() >= ASK_AGAIN_AFTER) {
+                match self.restage(&current, &mut left).await {
+                    Ok(()) => self.has_restaged.store(true, Relaxed),
+                    Err(error) => tracing::debug!(%error, "cannot find the peers that have staged segments"),
+                }
+            }
+            last = Some(current);
+        }
+    }
+
+    /// Tries each peer once.
+    async fn restage(self: &Arc<Self>, current: &Current, left: &mut Unrestaged) -> Result<()> {
+        let (Some(cluster), Some(coordinator)) = (self.identity.cluster(), *self.coordinator.lock()) else {
+            return Err(Code::Unavailable.error("no coordinator is known yet"));
+        };
+        let mut peers = Peers::new();
+        for keys in Vec::from_iter(left.keys.iter().copied()).chunks(KEYS_PER_LOCATE) {
+            for (peer, keys) in self.locate(coordinator, keys.to_vec()).await? {
+                peers.entry(peer).or_default().extend(keys);
+            }
+        }
+        peers.retain(|peer, _| !left.done.contains(peer));
+        let list = |(peer, keys)| async move {
+            let list = ListStaged { cluster, keys, fences: current.desired_state.fences.clone() };
+            let listed = tokio::time::timeout(LIST_WAIT, self.call(peer, &list)).await;
+            (
+                peer,
+                listed.unwrap_or_else(|_| Err(Code::Unavailable.error("it did not answer in time"))),
+                list.keys,
+            )
+        };
+        let lists = join_all(peers.into_iter().map(list)).await;
+        left.keys.clear();
+        for (peer, staged, keys) in lists {
+            match async { self.restage_from(cluster, peer, staged?).await }.await {
+                Ok(()) => _ = left.done.insert(peer),
+                Err(error) => {
+                    tracing::debug!(%error, %peer, "cannot fetch staged segments from a peer");
+                    left.keys.extend(keys);
+                }
+            }
+        }
+        left.tried_at = Some(Instant::now());
+        Ok(())
+    }
+
+    async fn restage_from(
+        self: &Arc<Self>,
+        cluster: ClusterId,
+        peer: SocketAddr,
+        staged: Staged,
+    ) -> Result<()> {
+        let Staged { mut segments, private_heads } = staged;
+        let lacking = self.on_disk(move |store| {
+            segments.retain(|(_, key, id)| !store.has_segment(*key, *id));
+            (segments, store.lacking(private_heads))
+        });
+        let (mut segments, private_heads) = lacking.await?;
+        if segments.is_empty() && private_heads.is_empty() {
+            return Ok(());
+        }
+        while !segments.is_empty() {
+            self.fetch_page(cluster, peer, &mut segments).await?;
+        }
+        // The transaction's next statement reads them, or links on top of them.
+        self.obtain_in_background(&private_heads).await;
+        self.sync().await
+    }
+
+    /// Takes the first of `wanted` out of it, and stages and returns those that the peer has.
+    async fn fetch_page(
+        self: &Arc<Self>,
+        cluster: ClusterId,
+        peer: SocketAddr,
+        wanted: &mut Vec<(CommitId, ReplicaKey, SegmentId)>,
+    ) -> Result<FxHashSet<(ReplicaKey, SegmentId)>> {
+        let segments = wanted.iter().take(SEGMENTS_PER_PAGE_MAX).map(|&(_, key, id)| (key, id)).collect();
+        let page = self.call(peer, &FetchSegments { cluster, segments, even_damaged: false }).await?;
+        let answered = wanted.drain(..page.len().clamp(1, wanted.len())).zip(page);
+        let arrival =
+            |((commit, key, id), bytes): (_, Option<_>)| Some(Arrival { key, id, commit, bytes: bytes? });
+        let arrivals: Vec<Arrival> = answered.filter_map(arrival).collect();
+        let filled = arrivals.iter().map(|new| (new.key, new.id)).collect();
+        let bytes = arrivals.iter().map(|new| new.bytes.len()).sum();
+        self.write(bytes, |store| store.stage(arrivals)).await?;
+        Ok(filled)
+    }
+
     /// Says whether it filled any. Takes them from whichever peers answer first.
     pub(crate) async fn fill(
         self: &Arc<Self>,
@@ -60,21 +203,10 @@ impl Replicas {
         keys: FxHashSet<ReplicaKey>,
         gaps: &mut Gaps,
     ) -> Result<()> {
-        let mut wanted: Vec<_> =
-            gaps.segments.iter().filter(|(key, _)| keys.contains(key)).copied().collect();
+        let wanted = gaps.segments.iter().filter(|(key, _)| keys.contains(key));
+        let mut wanted = Vec::from_iter(wanted.map(|&(key, id)| (gaps.commit, key, id)));
         while !wanted.is_empty() && !gaps.may_stop() {
-            let segments = wanted.iter().take(SEGMENTS_PER_PAGE_MAX).copied().collect();
-            let page = self
-                .call(peer, &FetchSegments { cluster: gaps.cluster, segments, even_damaged: false })
-                .await?;
-            let answered = wanted.drain(..page.len().clamp(1, wanted.len())).zip(page);
-            let arrival = |((key, id), bytes): (_, Option<_>)| {
-                Some(Arrival { key, id, commit: gaps.commit, bytes: bytes? })
-            };
-            let arrivals: Vec<Arrival> = answered.filter_map(arrival).collect();
-            let filled: FxHashSet<_> = arrivals.iter().map(|new| (new.key, new.id)).collect();
-            let bytes = arrivals.iter().map(|new| new.bytes.len()).sum();
-            self.write(bytes, |store| store.stage(arrivals)).await?;
+            let filled = self.fetch_page(gaps.cluster, peer, &mut wanted).await?;
             if !filled.is_empty() {
                 gaps.segments.retain(|gap| !filled.contains(gap));
                 gaps.first_filled_at.get_or_insert_with(Instant::now);

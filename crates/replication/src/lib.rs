@@ -116,6 +116,8 @@ pub struct Replicas {
     /// Notified when no peer has what this worker lacks.
     stuck: Notify,
     has_caught_up: AtomicBool,
+    /// Since it started, it has asked its peers for what open commits have staged.
+    has_restaged: AtomicBool,
     disk_fault: watch::Sender<Option<Fault>>,
     counters: Counters,
 }
@@ -149,6 +151,7 @@ impl Replicas {
             lagging: Mutex::default(),
             stuck: Notify::new(),
             has_caught_up: AtomicBool::new(false),
+            has_restaged: AtomicBool::new(false),
             disk_fault: watch::Sender::new(None),
             counters: Counters::default(),
         }))
@@ -156,6 +159,7 @@ impl Replicas {
 
     pub fn route(self: &Arc<Self>, router: &mut Router) {
         self.route_commits(router);
+        self.route_gaps(router);
         self.route_pulls(router);
         self.route_transfers(router);
         self.route_seals(router);
@@ -169,6 +173,7 @@ impl Replicas {
         tokio::join!(
             self.keep_sending_heartbeats(),
             self.keep_repairing(),
+            self.keep_restaging(),
             self.keep_salvaging(),
             self.keep_installing_seals(),
             self.keep_compacting(),

@@ -36,7 +36,7 @@ impl Replicas {
     /// Whether, since it started, it has fetched all that it lacked, or all of that which its peers give.
     /// Until then another worker's disk may hold the only copy.
     pub fn has_caught_up(&self) -> bool {
-        self.has_caught_up.load(Relaxed)
+        self.has_caught_up.load(Relaxed) && self.has_restaged.load(Relaxed)
     }
 
     pub(crate) async fn keep_repairing(self: &Arc<Self>) {

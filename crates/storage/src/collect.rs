@@ -237,7 +237,7 @@ impl Replica {
     }
 
     /// Those that a transaction has read its own changes from. No catalog names one.
-    fn private_heads(&self) -> impl Iterator<Item = Head> {
+    pub(crate) fn private_heads(&self) -> impl Iterator<Item = Head> {
         // Each with the committed head below, and how many segments it adds to that.
         let mut private = FxHashMap::<Head, (Head, usize)>::default();
         for link in self.entries.iter().map(|entry| &entry.link) {

@@ -46,6 +46,7 @@ mod search;
 pub mod segment;
 mod select;
 mod slices;
+mod staged;
 mod store;
 mod stored;
 mod sweep;

@@ -12,7 +12,7 @@
 //! ```
 //!
 //! A slow worker thus holds up one flush and not all. It fetches what it lacks from its peers: when it is asked to
-//! link, or by repair after the commit.
+//! link, when it starts, or by repair after the commit.
 //!
 //! Invariant: when a flush succeeds, each of its segments is synced on a quorum of its bucket's voters. No commit
 //! counts on that, since a disk may be gone by then: a replica links only the segments that it has.

@@ -1,0 +1,15 @@
+# An open transaction's staged rows were never repaired
+
+**How it showed.** A tester of the core left a large `INSERT` open, and gave each worker in turn an empty disk, waiting until it was healthy. `COMMIT` got `58000`. So it did when three workers were lost for good and replaced in turn.
+
+**Cause.** Repair, moves and `/healthz` knew only committed heads. Staged segments were fetched only for a link, and by then no copy was left.
+
+**Fix.** A worker that starts, or is given a bucket, asks its peers what they have of the commits that may still win, and fetches it (`replication/src/gaps.rs`). It takes the private heads too, since
+the transaction's next statement stands on them. It is not healthy until it has tried each peer once, and asks again every 5 s those that failed.
+
+**Test.** `test_an_open_load_outlives_all_of_its_voters_if_they_are_lost_in_turn` in `faults/test_repair.py`.
+
+**Cost.** A new call between workers, `ListStaged`, which earlier builds decline. A worker that starts is healthy later by the time that the fetch takes, and by up to 2 s if a peer is silent.
+A move does not wait for that fetch, which begins with the learner's next heartbeat. Staged rows that rot are still fetched only for a link.
+
+**What failed.** Nothing.
