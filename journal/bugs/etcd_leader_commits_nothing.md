@@ -9,7 +9,7 @@ are there to vote, it stands for election (`berth/src/etcd/stall.rs`). Its probe
 
 | Not chosen | Why |
 |---|---|
-| A time limit alone | On a starved host or a slow disk every leader is slow. There the read is as slow as the write |
+| A short time limit | On a starved host or a slow disk every leader is slow. There the read is as slow as the write |
 | etcd's `MoveLeader` | It waits until the heir has the leader's whole log |
 | Restarting the leader | It would wait to hear from both others, over that link |
 | Pausing the leader | It would stay paused if its probe died then |
@@ -21,6 +21,7 @@ No follower stood while members were paused for most of a minute in all, or whil
 
 **Cost.** Each follower asks its etcd for its status twice a second, and writes an empty entry about every other second while nothing else is written. We now depend on one message of etcd 3.4's protocol between members.
 
-**What failed.** Nothing.
+**What failed.** At first the reads were the only proof. A tester of that fix had the old leader win an election in the stall's first seconds. A leader answers no read before it has committed in its term,
+so nobody stood. Now 8 s in which a write waits and nothing is committed count too, even on a starved host (`test_a_stalled_leader_that_is_elected_again_is_replaced`).
 
 **Left.** With a second member down, no majority can replace such a leader. An etcd that `berth catalog` does not run has no such watch.

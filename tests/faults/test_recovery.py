@@ -270,6 +270,30 @@ def test_a_leader_of_etcd_whose_entries_never_arrive_is_replaced(start_cluster):
 
 
 @pytest.mark.root
+def test_a_stalled_leader_that_is_elected_again_is_replaced(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=2)
+    leader, followers = leader_and_followers(cluster)
+
+    def parted(one, others):
+        pairs = [pair for other in others for pair in [(one, other), (other, one)]]
+        return machines.dropping(f"ip saddr {a.host} ip daddr {b.host}" for a, b in pairs)
+
+    def leads():
+        return leader.metric("etcd_server_is_leader")
+
+    with cluster.connect() as db, ThreadPoolExecutor() as pool, losing_large_packets(leader, followers):
+        # While the followers cannot vote for each other, only the longest log can win, which is the old leader's.
+        with parted(followers[0], followers[1:]):
+            pool.submit(outcome, db, WIDE_TABLE)
+            time.sleep(1)
+            with parted(leader, followers):
+                wait_until(lambda: not leads(), "the leader to step down")
+            leader_and_followers(cluster)
+        wait_until(lambda: not leads(), "another leader", timeout=30)
+        cluster.sql("CREATE TABLE t WITH (buckets = 1) AS SELECT 1 AS x", coordinator=1)
+
+
+@pytest.mark.root
 def test_no_follower_stands_against_a_stalled_leader_without_a_majority(start_cluster):
     cluster = start_cluster(workers=1, coordinators=2)
     leader, (follower, lost) = leader_and_followers(cluster)

@@ -7,6 +7,7 @@
 //! A slow leader must be left alone, so time is no proof. A linearizable read is: it takes a round of heartbeats, and waits
 //! for the disks and the CPU as a write does, but needs no entry. A leader has *stalled* if read after read overtakes a write,
 //! and nothing is committed. The read also shows that this member has every committed entry, and so can win.
+//! A leader that was elected in its stall answers no read either, and only a much longer time can tell that.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -18,13 +19,15 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use prost::Message;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::members::{ABSENT_KEY, ANSWER_TIMEOUT, Members, in_time};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const WRITE_PATIENCE: Duration = Duration::from_millis(500);
 const OVERTAKEN_WRITES_MIN: usize = 4;
+/// An election costs little after this long without a commit, and coordinators still wait.
+const SILENCE_MAX: Duration = Duration::from_secs(8);
 /// Followers that stood together would split the vote, so each leaves this long to every one with a lower id.
 const TURN: Duration = Duration::from_secs(2);
 
@@ -89,13 +92,14 @@ async fn watch(members: &Members, etcd_peers: SocketAddr) -> Result<()> {
 }
 
 async fn has_stalled(own: &mut Client, view: View) -> Result<bool> {
-    for _ in 0..OVERTAKEN_WRITES_MIN {
+    let (began, mut overtaken) = (Instant::now(), 0);
+    while overtaken < OVERTAKEN_WRITES_MIN && began.elapsed() < SILENCE_MAX {
         if View::ask(own).await? != view
             || timeout(WRITE_PATIENCE, own.delete(ABSENT_KEY, None)).await.is_ok()
         {
             return Ok(false);
         }
-        in_time(own.get(ABSENT_KEY, None)).await?;
+        overtaken = if in_time(own.get(ABSENT_KEY, None)).await.is_ok() { overtaken + 1 } else { 0 };
     }
     Ok(View::ask(own).await? == view)
 }
