@@ -37,9 +37,11 @@ impl Snapshot {
 
     /// The fence keeps replies from coordinators, and not their writes from etcd. So the last change may be one that nobody
     /// was told of, in the place of one that was confirmed, and whoever knows a change of that version has the better one.
+    /// An era that is not settled has no change of its own to doubt.
     pub(crate) fn era_after_override(&self) -> (Snapshot, Change) {
         let (first, change) = self.next_era(self);
-        (Snapshot { era_follows: Some(Version(self.reached().0.saturating_sub(1))), ..first }, change)
+        let kept = Version(self.reached().0.saturating_sub(self.is_era_settled().into()));
+        (Snapshot { era_follows: Some(kept), ..first }, change)
     }
 
     /// Whether nothing has followed the first change of its era.
@@ -74,5 +76,21 @@ impl Snapshot {
 
     fn has_only_skipped(&self) -> bool {
         self.version.0 % VERSIONS_PER_ERA <= 1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overrides_in_a_row_doubt_only_one_change() {
+        let spare = |version| Snapshot { version: Version(version), ..Snapshot::default() };
+        let mut tip = spare(11);
+        for _ in 0..3 {
+            tip = tip.era_after_override().0;
+            tip.version.0 += 1;
+            assert_eq!([10, 11, 12].map(|version| spare(version).is_lost_to(&tip)), [false, true, true]);
+        }
     }
 }
