@@ -259,14 +259,32 @@ def test_a_subquerys_sums_of_floats_are_made_again(cluster, db):
     assert [row[0] for row in rows] == list(range(60000))
 
 
-@known_bug("one kill fails a large result with sums of floats by grouping sets", race=True)
-def test_sums_of_floats_by_grouping_sets_are_made_again(cluster, db):
-    sql = "SELECT n % 60000, repeat(min(body), 4), sum(sqrt(n::FLOAT8)) FROM notes GROUP BY ROLLUP (n % 60000)"
-    try:
-        read_through_a_lost_input(cluster, db, sql, rows := [])
-    except psycopg.errors.SystemError as error:
-        expect(False, error)
-    assert len({row[0] for row in rows}) == len(rows) == 60001
+@pytest.mark.parametrize("order", ["", "ORDER BY 1", "ORDER BY 4"])
+def test_sums_of_floats_by_grouping_sets_are_made_again(cluster, db, order):
+    """A key has a group whose second key is NULL, and a subtotal. Only their sums tell the two apart."""
+    sql = f"""SELECT n % 30000, nullif(n / 120000, 0), repeat('x', 1200), sum(sqrt(n::FLOAT8))
+        FROM notes GROUP BY ROLLUP (n % 30000, nullif(n / 120000, 0)) {order}"""
+    expected = db.execute(sql).fetchall()
+    read_through_a_lost_input(cluster, db, sql, rows := [])
+    assert len(rows) == 90001 and {len(row) for row in rows} == {4}
+    for row, wanted in zip(*(sorted(all, key=lambda row: (row[0] or 0, row[3])) for all in (rows, expected))):
+        assert row[:3] == wanted[:3] and row[3] == pytest.approx(wanted[3], rel=1e-9)
+    if order == "ORDER BY 4":
+        assert all(one[3] <= other[3] for one, other in itertools.pairwise(rows))
+
+
+def test_a_subtotal_is_not_taken_for_a_group_that_was_sent(cluster, db):
+    """The first delivery is partly sent, and comes in another order the second time."""
+    db.execute("RESET berth.wave_bytes")
+    sql = """SELECT n % 30000, nullif(n / 120000, 0), repeat('x', 1200), sum(n / 120000 + 1 + 1e-9 * sqrt(n::FLOAT8))
+        FROM notes GROUP BY ROLLUP (n % 30000, nullif(n / 120000, 0))"""
+    with db.transaction():
+        db.execute(f"DECLARE c CURSOR FOR {sql}")
+        rows = db.execute("FETCH 10 FROM c").fetchall()
+        for node in cluster.workers:
+            node.restart()
+        rows += db.execute("FETCH ALL FROM c").fetchall()
+    assert len(rows) == len({(row[0], row[1], round(row[3])) for row in rows}) == 90001
 
 
 def test_sums_of_floats_over_a_table_function_are_made_again(cluster, db):

@@ -189,7 +189,8 @@ impl Planned {
             |fragment: &berth_types::Fragment| postcard::to_stdvec(&fragment.program).map(Bytes::from);
         let rows = |table: &Table| snapshot.table(table.id).map_or(0, |state| state.rows);
         let result = graph.result();
-        let fields = result.schema.fields().iter().map(|field| field.as_ref().clone().with_nullable(true));
+        let shown = &result.schema.fields()[..result.schema.fields().len() - graph.hidden];
+        let fields = shown.iter().map(|field| field.as_ref().clone().with_nullable(true));
         Ok(Planned {
             schema: Arc::new(Schema::new(fields.collect::<Vec<_>>())),
             programs: graph

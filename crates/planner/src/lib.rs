@@ -58,9 +58,20 @@ pub fn plan_with_views(
     options: &Options,
 ) -> Result<Plan> {
     berth_sql::parse::with_statement(sql, |statement| {
-        let Distributed { bound, columns, root, assembly, result, inexact, tied_by, sorted_by, notes } =
-            distributed(statement, parameters, (tables, views), options)?;
+        let Distributed {
+            bound,
+            columns,
+            root,
+            assembly,
+            result,
+            hidden,
+            inexact,
+            tied_by,
+            sorted_by,
+            notes,
+        } = distributed(statement, parameters, (tables, views), options)?;
         let graph = Graph {
+            hidden,
             inexact,
             tied_by,
             sorted_by,
@@ -105,6 +116,7 @@ struct Distributed {
     assembly: Assembly,
     /// The answer's columns, with their names.
     result: Vec<(Col, String)>,
+    hidden: usize,
     inexact: Vec<usize>,
     tied_by: Vec<usize>,
     sorted_by: Vec<berth_types::SortColumn>,
@@ -120,16 +132,21 @@ fn distributed(
     let mut bound =
         bind::bind_result(statement, parameters, options.provider(tables)).map_err(planning_error)?;
     let mut columns = Columns::default();
-    let Relation { tree, columns: result } =
+    let Relation { tree, columns: mut result } =
         import(&bound, &mut columns, &|_, _| None, Some(tables)).map_err(planning_error)?;
     let is_named = |view: &Candidate| bound.tables.iter().any(|named| named.name == view.name);
     let usable = views.iter().filter(|view| !options.for_export && (options.view_rewrite || is_named(view)));
     let mut rewriter = views::Rewriter::new(usable.cloned(), &mut columns).naming(&bound.tables, tables);
-    let (tree, notes) = (rewriter.rewritten(&tree), rewriter.notes);
+    let (mut tree, notes) = (rewriter.rewritten(&tree), rewriter.notes);
     let sources = bound.tables.iter().filter_map(|table| table.view.as_ref()).flat_map(|view| &view.sources);
     let sources: Vec<_> =
         sources.filter_map(|source| Some(tables.get(&source.table.name)?.table.clone())).collect();
     bound.tables.extend(sources);
+    let shown = result.len();
+    if let Some((with_id, id)) = tree.with_set_id(&result, &columns).filter(|_| !options.for_export) {
+        tree = with_id;
+        result.push(id);
+    }
     let inexact = tree.inexact_columns(&result, &columns);
     let (tied_by, mut sorted_by) = tree.varying_order(&result, &columns);
     if !sorted_by.iter().all(|key| distribute::has_ranges(columns.kind(result[key.column]))) {
@@ -139,7 +156,8 @@ fn distributed(
     let names =
         bound.plan.schema().fields().iter().map(|field| berth_sql::column_name(field.name()).to_owned());
     Ok(Distributed {
-        result: result.into_iter().zip(names).collect(),
+        hidden: result.len() - shown,
+        result: result.into_iter().zip(names.chain(["grouping".to_owned()])).collect(),
         bound,
         columns,
         root,

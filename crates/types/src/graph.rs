@@ -23,6 +23,8 @@ pub struct Graph {
     /// Each after all that it reads. The last, and no other, has [`Output::Result`].
     pub fragments: Vec<Fragment>,
     pub assembly: Assembly,
+    /// So many of the result's last columns only tell its rows apart, and do not go to the client.
+    pub hidden: usize,
     /// The result's columns, such as sums of floats, in which two runs may differ and both be right. A row is known by
     /// the others.
     pub inexact: Vec<usize>,

@@ -396,10 +396,14 @@ fn size_bytes(rows: &RecordBatch) -> usize {
     batch_bytes(rows) + size_of::<RecordBatch>()
 }
 
-/// Exchanges carry neither names nor promises about NULLs.
+/// Exchanges carry neither names nor promises about NULLs. Hidden columns end here.
 fn named(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
     let options =
         RecordBatchOptions::new().with_row_count(Some(batch.num_rows())).with_match_field_names(false);
-    RecordBatch::try_new_with_options(schema.clone(), batch.columns().to_vec(), &options)
-        .map_err(Error::internal)
+    RecordBatch::try_new_with_options(
+        schema.clone(),
+        batch.columns()[..schema.fields().len()].to_vec(),
+        &options,
+    )
+    .map_err(Error::internal)
 }

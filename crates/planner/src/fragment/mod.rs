@@ -43,7 +43,14 @@ pub fn graph(
     for (id, fragment) in (0..).map(FragmentId).zip(&mut fragments) {
         fragment.is_on_demand = !read.contains(&id) && fragment.program.output != Output::Result;
     }
-    Ok(Graph { fragments, assembly, inexact: Vec::new(), tied_by: Vec::new(), sorted_by: Vec::new() })
+    Ok(Graph {
+        fragments,
+        assembly,
+        hidden: 0,
+        inexact: Vec::new(),
+        tied_by: Vec::new(),
+        sorted_by: Vec::new(),
+    })
 }
 
 /// All that is decided about a fragment before its fragment plan is made.

@@ -59,6 +59,7 @@ fn build(specs: &[Spec], tables: &Tables, options: &Options) -> Result<Plan> {
         graph: without_unread(Graph {
             fragments,
             assembly: Default::default(),
+            hidden: 0,
             inexact: Vec::new(),
             tied_by: Vec::new(),
             sorted_by: Vec::new(),

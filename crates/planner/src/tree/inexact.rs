@@ -4,13 +4,37 @@
 //! as right as another's, whatever the other groups got. So where the result has one row for a group and shows its
 //! keys, a row that is made again is known by its other columns. If such a column sorts the result, the rows of two runs
 //! are still in one order as long as they come from different ranges with the same bounds.
+//!
+//! A subtotal has the same keys as a group whose key is NULL. So the rows of grouping sets come to the coordinator with
+//! the id of their set, in a *hidden* column.
 
 use berth_sql::search::ignores_order;
 use datafusion::logical_expr::LogicalPlan;
 
-use super::{Col, ColSet, Columns, Node, Op};
+use super::{Col, ColSet, Columns, Node, Op, Tree};
 
 impl Node {
+    /// The tree with the id of its grouping sets, and that column, if it is all that `result` lacks to tell the rows apart.
+    pub fn with_set_id(self: &Tree, result: &[Col], columns: &Columns) -> Option<(Tree, Col)> {
+        let mut chain = std::iter::successors(Some(self), |node| node.inputs.first());
+        let id = chain.find_map(|node| match &node.op {
+            Op::Aggregate(aggregate) => Some(aggregate.sets.as_ref().map(|sets| sets.id)),
+            _ => None,
+        })??;
+        let is_needed =
+            !result.contains(&id) && !self.inexact_columns(&[result, &[id]].concat(), columns).is_empty();
+        is_needed.then(|| (self.passing_on(id), id))
+    }
+
+    /// `column` is of the first aggregate below.
+    fn passing_on(&self, column: Col) -> Tree {
+        let inputs = match self.op {
+            Op::Aggregate(_) => self.inputs.clone(),
+            _ => vec![self.inputs[0].passing_on(column)],
+        };
+        Node::new(self.op.clone(), inputs).keep(&self.output.iter().copied().chain([column]).collect())
+    }
+
     /// Positions in `result`. Empty unless the other columns tell the rows apart, and decide every order but the last.
     pub fn inexact_columns(&self, result: &[Col], columns: &Columns) -> Vec<usize> {
         let inexact = self.inexact(result, columns).unwrap_or_default();

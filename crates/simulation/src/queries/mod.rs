@@ -67,6 +67,7 @@ impl Query {
             graph: Arc::new(Graph {
                 fragments,
                 assembly: Assembly { is_sorted, ..Assembly::default() },
+                hidden: 0,
                 inexact: Vec::new(),
                 tied_by: Vec::new(),
                 sorted_by: Vec::new(),
