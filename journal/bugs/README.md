@@ -212,6 +212,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [A double in one row of an `INSERT` rounded the numerics of the other rows](double_rounds_the_rows_beside_it.md)
 - [A drain failed a large result](drained_worker_drops_its_outputs.md)
 - [A dropped role read `system.workers`, and no admin could list sessions while etcd was down](dropped_role_on_a_stale_coordinator.md)
+- [A rolling restart failed a long query that had sent no rows yet](restarts_fail_a_query_without_rows.md)
 - [A second override in a row lost a commit that etcd had](second_override_goes_back_further.md)
 - [A table could take the name of an index](table_takes_an_indexs_name.md)
 - [A dump failed beside a new role, and gave objects to the wrong one beside a dropped role](dump_reads_several_versions_of_the_catalog.md)

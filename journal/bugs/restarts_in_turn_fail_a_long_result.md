@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Left.** A query that gives no rows while it loses 16 workers' outputs still gets `58000`, as the guarantees now say.
+**Left.** A query that gives no rows while it loses 16 workers' outputs still got `58000`. That was [mended next](restarts_fail_a_query_without_rows.md).

@@ -6,7 +6,7 @@ use std::time::Duration;
 use berth_catalog::Snapshot;
 use berth_scheduler::placement::{Solution, Unplaceable};
 use berth_scheduler::supervisor::{Cluster, HedgeReason, PlacementRequest};
-use berth_types::{WorkerId, Zone};
+use berth_types::{Version, WorkerId, Zone};
 
 use crate::{Coordinator, Settings};
 
@@ -38,6 +38,11 @@ impl Cluster for Workers {
     fn may_have_lapsed(&self, worker: WorkerId, within: Duration) -> bool {
         let fleet = &self.coordinator.fleet;
         fleet.tracker().may_have_lapsed(fleet.now(), worker, within)
+    }
+
+    fn restarted_at(&self, worker: WorkerId) -> Option<Version> {
+        let start = self.coordinator.catalog.cached().workers.get(worker.index())?.start?;
+        Some(start.joined_at).filter(|joined_at| *joined_at > self.snapshot.version)
     }
 
     fn place(&mut self, demand: &PlacementRequest) -> Result<Solution, Unplaceable> {

@@ -9,7 +9,7 @@ use berth_scheduler::placement::{Policy, ReadReplicas, Solution, Unplaceable};
 use berth_scheduler::supervisor::{Cluster, HedgeReason, PlacementRequest};
 use berth_scheduler::tuning::FIXED_COST_US;
 use berth_scheduler::tuning::lease::{RENEW_EVERY, RENEWAL_TIMEOUT, RETRY_EVERY};
-use berth_types::{WorkerId, Zone};
+use berth_types::{Version, WorkerId, Zone};
 use rand::prelude::*;
 
 use crate::Bug;
@@ -116,6 +116,11 @@ impl Cluster for Workers<'_> {
 
     fn may_have_lapsed(&self, worker: WorkerId, within: Duration) -> bool {
         self.fleet.tracker.may_have_lapsed(self.network.now, worker, within)
+    }
+
+    /// There is no catalog here to record one.
+    fn restarted_at(&self, _: WorkerId) -> Option<Version> {
+        None
     }
 
     fn place(&mut self, demand: &PlacementRequest) -> Result<Solution, Unplaceable> {

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use berth_protocol::query::{Failure, OutputStats};
-use berth_types::{Assignment, AttemptId, BucketMap, Error, FragmentId, GroupId, Program, WorkerId, Zone};
+use berth_types::{
+    Assignment, AttemptId, BucketMap, Error, FragmentId, GroupId, Program, Version, WorkerId, Zone,
+};
 
 use crate::placement::{
     Affinity, Home, Policy, Problem, ReadReplicas, Solution, Unplaceable, Work, WorkerView, place,
@@ -23,6 +25,8 @@ pub trait Cluster {
     fn is_suspected(&self, worker: WorkerId) -> bool;
     /// Its lease from this coordinator may have run out within this time, and its outputs with it.
     fn may_have_lapsed(&self, worker: WorkerId, within: Duration) -> bool;
+    /// The version at which its present process joined, if that came after the query's.
+    fn restarted_at(&self, worker: WorkerId) -> Option<Version>;
     fn place(&mut self, demand: &PlacementRequest) -> Result<Solution, Unplaceable>;
     /// Takes from a budget that all queries share, so that hedging never becomes a storm.
     fn may_hedge(&mut self, why: HedgeReason, cost_us: u64) -> bool;

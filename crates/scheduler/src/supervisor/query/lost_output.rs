@@ -92,6 +92,7 @@ impl Supervisor {
             return Ok(());
         }
         let producer = self.attempts[id].worker;
+        self.recovery.note_restarts(self.now, producer, cluster);
         self.recovery.losses += 1;
         if self.recovery.losses > LOSSES_MAX {
             let fragment = self.attempts[id].task.fragment;

@@ -3,7 +3,7 @@
 //! Met one by one, two hundred of them would use up every bound on retries and lost outputs. So after the first few, a
 //! query takes it for an *outage*: it keeps out of that zone, and the next output that it loses there takes all the others
 //! with it. It does so for one zone at most, since failures everywhere are more likely a shortage of CPU. Once it has
-//! delivered more rows, another zone may take that one's place, as in a restart by zones.
+//! delivered more rows, or a worker is back from a restart, another zone may take that one's place, as in a restart by zones.
 
 use std::collections::BTreeSet;
 

@@ -14,12 +14,14 @@
 //! Invariants: an assignment that is not covered has a running attempt or is listed in `RecoveryState::unplaced`, so
 //! none is forgotten. Every wait and every chain of retries has a bound in `tuning::recovery`, after which the query
 //! fails with 58000, or with 53100 if it is for want of room to spill. The bounds count from the last
-//! delivery of new rows, of which a result has only so many.
+//! delivery of new rows, of which a result has only so many, or from the last restart of a worker that had failed the
+//! query. That explains the failure, and `deaths` ends a query that is itself the cause of restarts.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use berth_protocol::query::Failure;
-use berth_types::{AttemptId, Code, Error, FragmentId, Result, WorkerId};
+use berth_types::{AttemptId, Code, Error, FragmentId, Result, Version, WorkerId};
 
 use super::deaths::Deaths;
 use super::outage::Outage;
@@ -57,13 +59,28 @@ pub(super) struct RecoveryState {
     pub outage: Outage,
     last_error: Option<Error>,
     progressed_at: Duration,
+    /// The workers that have failed it, each with its last restart that has been noted.
+    restarts: BTreeMap<WorkerId, Option<Version>>,
 }
 
 impl RecoveryState {
-    /// The client has more rows, so what has failed until now is no sign that the query cannot end.
+    /// What has failed until now is no sign that the query cannot end.
     pub fn note_progress(&mut self, now: Duration) {
         (self.losses, self.failing, self.progressed_at) = (0, None, now);
         self.outage.note_progress();
+    }
+
+    /// Comes before a failure of `worker` is counted.
+    pub fn note_restarts(&mut self, now: Duration, worker: WorkerId, cluster: &dyn Cluster) {
+        self.restarts.entry(worker).or_default();
+        let mut is_any_back = false;
+        for (worker, noted) in &mut self.restarts {
+            let restart = cluster.restarted_at(*worker);
+            is_any_back |= std::mem::replace(noted, restart) != restart;
+        }
+        if is_any_back {
+            self.note_progress(now);
+        }
     }
 }
 
@@ -114,6 +131,7 @@ impl Supervisor {
         failure: Failure,
         cluster: &mut dyn Cluster,
     ) -> Result<()> {
+        self.recovery.note_restarts(self.now, self.attempts[id].worker, cluster);
         self.recovery.failing.take_if(|failing| self.now - failing.last_seen > FAILURE_FREE_MIN);
         let failing = self.recovery.failing.get_or_insert(Streak { since: self.now, last_seen: self.now });
         failing.last_seen = self.now;
