@@ -15,10 +15,13 @@ import psycopg
 import pytest
 
 from cluster import BERTH, Cluster, ask, wait_until
+from known_bugs import expect, known_bug
 
 MEMORY_MIB = 256
 # The process itself, pages on their way, and what the allocator keeps.
 SLACK_MIB = 256
+# Users share 160 MiB of it, and those who hold much leave an eighth.
+LARGE_USERS_BYTES = 140 << 20
 
 
 @pytest.fixture(scope="module")
@@ -142,16 +145,24 @@ def test_one_users_merges_leave_the_others_their_half(cluster, stack):
     assert peak <= (MEMORY_MIB << 20) / 2
 
 
+def hoard(cluster, db):
+    """Prepares statements until its user is refused, or would have to wait."""
+    text = b"SELECT 1 -- " + b"x" * (200 << 10)
+    for number in range(1000):
+        if cluster.coordinators[0].metric("berth_coordinator_reserved_bytes") + 6 * len(text) > LARGE_USERS_BYTES:
+            break
+        if db.pgconn.prepare(b"s%d" % number, text).status != psycopg.pq.ExecStatus.COMMAND_OK:
+            break
+
+
 def test_a_query_waits_for_a_coordinator_that_other_users_have_filled(cluster, stack):
     """The last of its memory is left to small queries, which do not wait."""
-    second, text = {"user": "second", "password": "a long password"}, b"SELECT 1 -- " + b"x" * (200 << 10)
+    second = {"user": "second", "password": "a long password"}
     cluster.sql("CREATE ROLE second LOGIN PASSWORD 'a long password'")
     hoarders = [as_reader(cluster), as_reader(cluster), cluster.connect(**second)]
     for db in hoarders:
         stack.callback(db.close)
-        for number in range(1000):
-            if db.pgconn.prepare(b"s%d" % number, text).status != psycopg.pq.ExecStatus.COMMAND_OK:
-                break
+        hoard(cluster, db)
     assert cluster.sql("SELECT count(*) FROM notes WHERE id > %s", [0]) == [(100_000,)]
     with ThreadPoolExecutor(1) as pool:
         large = pool.submit(cluster.sql, "SELECT * FROM notes")
@@ -160,6 +171,50 @@ def test_a_query_waits_for_a_coordinator_that_other_users_have_filled(cluster, s
         for db in hoarders:
             db.close()
         assert len(large.result()) == 100_000
+
+
+def beside_one_neighbour(cluster, work):
+    """What `work` gives for a user who has a cursor open, while another holds all that is left for a time."""
+    with cluster.connect() as db, ThreadPoolExecutor(1) as pool:
+        db.execute("BEGIN; SET LOCAL berth.query_cache = off")
+        long = "CASE WHEN id % 20000 = 0 THEN repeat(body, 20000) ELSE repeat(body, 2) END"
+        db.execute(f"DECLARE c CURSOR FOR SELECT {long} FROM notes ORDER BY id; FETCH 1 FROM c")
+        with contextlib.closing(as_reader(cluster)) as neighbour:
+            neighbour.execute("BEGIN")
+            for name in "ab":
+                neighbour.execute(f"DECLARE {name} CURSOR FOR SELECT * FROM notes; FETCH 1 FROM {name}")
+            hoard(cluster, neighbour)
+            answer = pool.submit(work, db)
+            time.sleep(1.5)
+        try:
+            return answer.result()
+        finally:
+            db.rollback()
+
+
+@pytest.mark.parametrize(
+    ("sql", "parameters", "count"),
+    [
+        ("FETCH ALL FROM c", None, 99_999),
+        ("SELECT 1 -- " + "x" * (1 << 20), None, 1),
+        ("SELECT length(%s::TEXT)", ["x" * (1 << 20)], 1),
+    ],
+    ids=["later rows", "a long text", "a long parameter"],
+)
+def test_a_user_with_a_cursor_waits_for_what_one_neighbour_holds(cluster, stack, sql, parameters, count):
+    assert len(beside_one_neighbour(cluster, lambda db: db.execute(sql, parameters).fetchall())) == count
+
+
+@known_bug("a load does not wait for a coordinator's memory", race=True)
+def test_a_load_waits_for_what_one_neighbour_holds(cluster, stack):
+    def load(db):
+        with db.cursor().copy("COPY notes FROM STDIN") as copy:
+            copy.write_row((0, "x" * (4 << 20)))
+
+    try:
+        beside_one_neighbour(cluster, load)
+    except psycopg.errors.InsufficientResources as error:
+        expect(False, error)
 
 
 def test_only_admins_set_overrides(cluster):

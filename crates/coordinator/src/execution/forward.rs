@@ -32,9 +32,13 @@ impl Forwarder {
 
     pub fn keep(&mut self, attempt: AttemptId, rows: Bytes) -> Result<()> {
         // The rows are in memory twice: as they came, and merged.
-        self.charge.grow(2 * rows.len())?;
+        self.charge.owe_to(self.charge.bytes() + 2 * rows.len())?;
         self.outputs.insert(attempt, rows);
         Ok(())
+    }
+
+    pub fn settle(&mut self) -> Result<()> {
+        self.charge.settle()
     }
 
     /// For a reader on a worker, which has a selection if the exchange is partitioned.

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use berth_coordinator::Charge;
+use berth_coordinator::{Charge, patiently};
 use berth_types::{Code, Result};
 use datafusion::scalar::ScalarValue;
 use pgwire::messages::data::{NoData, ParameterDescription};
@@ -90,9 +90,11 @@ impl Portals {
 
 impl Connection {
     pub async fn parse(&mut self, parse: Parse) -> Result<()> {
-        let prepared = self.interrupt().guard(Prepared::new(&parse.query, &parse.type_oids)).await?;
+        let interrupt = self.interrupt();
+        let prepared = interrupt.guard(Prepared::new(&parse.query, &parse.type_oids)).await?;
         self.check_allowed(&prepared)?;
-        self.statements.insert(parse.name.unwrap_or_default(), prepared, &self.session.quota)?;
+        let inserting = self.statements.insert(parse.name.unwrap_or_default(), prepared, &self.session.quota);
+        self.wire.watch(interrupt.guard(inserting)).await?;
         self.wire.send(ParseComplete::new());
         Ok(())
     }
@@ -105,7 +107,7 @@ impl Connection {
         let named = self.statements.get(&bind.statement_name.unwrap_or_default())?;
         let prepared = &named.prepared;
         self.check_allowed(prepared)?;
-        self.make_room_for(prepared)?;
+        self.make_room_for(prepared).await?;
         self.registration.begins(&prepared.excerpt);
         let interrupt = self.interrupt();
         let types = self.wire.watch(interrupt.guard(prepared.parameter_types(&self.session))).await?;
@@ -116,17 +118,19 @@ impl Connection {
         }
         let formats = Formats(bind.parameter_format_codes);
         formats.check(types.len())?;
-        let mut charge = self
-            .session
-            .quota
-            .charge(size_of::<Portal>() + name.len() + size_of_val(&bind.result_column_format_codes[..]))?;
-        let zone = self.session.settings.time_zone();
-        let parameters = types.iter().zip(&bind.parameters).enumerate().map(|(index, (pg, bytes))| {
-            let value = charged_parameter(pg, bytes.as_deref(), formats.form(index), zone, &mut charge);
-            value.map_err(|error| error.at(format_args!("parameter ${}", index + 1)))
-        });
-        let (parameters, formats) =
-            (parameters.collect::<Result<_>>()?, Formats(bind.result_column_format_codes));
+        let portal_bytes =
+            size_of::<Portal>() + name.len() + size_of_val(&bind.result_column_format_codes[..]);
+        let read = |it: &mut Connection| {
+            let (mut charge, zone) =
+                (it.session.quota.charge(portal_bytes)?, it.session.settings.time_zone());
+            let parameters = types.iter().zip(&bind.parameters).enumerate().map(|(index, (pg, bytes))| {
+                let value = charged_parameter(pg, bytes.as_deref(), formats.form(index), zone, &mut charge);
+                value.map_err(|error| error.at(format_args!("parameter ${}", index + 1)))
+            });
+            Ok((parameters.collect::<Result<_>>()?, charge))
+        };
+        let (parameters, charge) = self.patiently(&interrupt, read).await?;
+        let formats = Formats(bind.result_column_format_codes);
         let mut state = State::Bound(parameters);
         // Other statements may come before a named portal's Execute, and its rows are those of now. A query on system
         // tables is left for later, since it may have effects.
@@ -157,7 +161,7 @@ impl Connection {
         let named = self.statements.get(name)?;
         let prepared = &named.prepared;
         self.check_allowed(prepared)?;
-        self.make_room_for(prepared)?;
+        self.make_room_for(prepared).await?;
         let interrupt = self.interrupt();
         let types = self.wire.watch(interrupt.guard(prepared.parameter_types(&self.session))).await?;
         let columns = self.wire.watch(interrupt.guard(prepared.columns(&self.session))).await?;
@@ -172,7 +176,7 @@ impl Connection {
             return self.send_columns(&schema, &Formats::default());
         }
         let mut portal = self.portals.take(&name)?;
-        self.make_room_for(&portal.named.prepared)?;
+        self.make_room_for(&portal.named.prepared).await?;
         let interrupt = self.interrupt();
         if let (State::Bound(parameters), Some(statement @ Statement::Query(query))) =
             (&portal.state, &portal.named.prepared.statement)
@@ -203,7 +207,7 @@ impl Connection {
             return Ok(());
         };
         if is_of_one_run {
-            named.tell(&schema, &[], &self.session.quota)?;
+            patiently(|| named.tell(&schema, &[], &self.session.quota)).await?;
             return self.send_columns(&schema, formats);
         }
         let interrupt = self.interrupt();
@@ -211,7 +215,7 @@ impl Connection {
             .wire
             .watch(interrupt.guard(named.prepared.lasting_modifiers(&schema, &self.session)))
             .await?;
-        named.tell(&schema, &modifiers, &self.session.quota)?;
+        patiently(|| named.tell(&schema, &modifiers, &self.session.quota)).await?;
         self.send_modified_columns(&schema, &modifiers, formats)
     }
 
@@ -226,7 +230,7 @@ impl Connection {
             self.session.check_allowed(statement)?;
         }
         if let State::Bound(_) = state {
-            self.make_room_for(&named.prepared)?;
+            self.make_room_for(&named.prepared).await?;
         }
         self.note_fetch(statement);
         let ends_request = self.session.may_commit_early(statement) && self.wire.next_is_sync().await?;
@@ -277,9 +281,10 @@ impl Connection {
     }
 
     /// To run or describe a prepared statement copies its text, as if it had just been sent.
-    fn make_room_for(&mut self, prepared: &Prepared) -> Result<()> {
+    async fn make_room_for(&mut self, prepared: &Prepared) -> Result<()> {
         let query = prepared.statement.as_ref().and_then(Statement::query);
-        self.wire.make_room((COPIES_OF_A_REQUEST - 1) * query.map_or(0, |query| query.text.len()))
+        let bytes = (COPIES_OF_A_REQUEST - 1) * query.map_or(0, |query| query.text.len());
+        patiently(|| self.wire.make_room(bytes)).await
     }
 
     fn check_allowed(&self, prepared: &Prepared) -> Result<()> {

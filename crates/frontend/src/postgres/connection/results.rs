@@ -159,9 +159,10 @@ impl Connection {
             while !encoding.is_empty() {
                 self.send_first(&mut encoding, interrupt).await?;
             }
-            self.wire.make_room(bytes / count)?;
+            self.patiently(interrupt, |it| it.wire.make_room(bytes / count)).await?;
             for row in 0..count {
-                self.wire.send_with(kind, |out| body(&columns, row, out))?;
+                self.patiently(interrupt, |it| it.wire.send_with(kind, |out| body(&columns, row, out)))
+                    .await?;
                 if self.wire.is_full() {
                     interrupt.guard(self.flush()).await?;
                     // A client that reads fast would otherwise keep this thread from all others.
@@ -178,6 +179,7 @@ impl Connection {
     async fn send_first(&mut self, encoding: &mut VecDeque<Encoding>, interrupt: &Interrupt) -> Result<()> {
         let messages =
             encoding.pop_front().expect("some rows are being encoded").await.map_err(Error::internal)??;
+        self.patiently(interrupt, |it| it.wire.make_room(messages.len())).await?;
         self.wire.send_framed(messages)?;
         if self.wire.is_full() { interrupt.guard(self.flush()).await } else { Ok(()) }
     }
