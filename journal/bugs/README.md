@@ -304,6 +304,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [Deletes in the parts of a CSV file took other rows](deletes_in_parts_take_other_rows.md)
 - [`berth load --create` rounded numbers of 16 or 17 digits](create_rounds_long_decimals.md)
 - [An open parameter or a NULL was refused beside a `UUID`, JSON or a `BYTEA`](open_values_beside_bytes.md)
+- [`information_schema` gave a `VARCHAR` without a length the length -5](varchar_of_length_minus_5.md)
 - [pg_dump failed with an archive or with quoted names, and `--clean` was not restored](three_options_of_pg_dump.md)
 - [Plain pg_dump failed on any database](plain_pg_dump_failed.md)
 - [Queries that waited through an override of etcd missed a confirmed commit](read_of_an_unsettled_era.md)

@@ -189,7 +189,7 @@ SELECT current_database() AS table_catalog, r.schema_name AS table_schema, r.nam
        a.name AS column_name, a.number AS ordinal_position, a.default_sql AS column_default,
        CASE WHEN a.not_null THEN 'NO' ELSE 'YES' END AS is_nullable,
        CASE WHEN t.typcategory = 'A' THEN 'ARRAY' ELSE format_type(a.type_oid, NULL) END AS data_type,
-       CASE WHEN t.typname IN ('varchar', 'bpchar') THEN a.modifier - 4 END::int AS character_maximum_length,
+       CASE WHEN t.typname IN ('varchar', 'bpchar') THEN nullif(a.modifier, -1) - 4 END::int AS character_maximum_length,
        CASE t.typname WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64 WHEN 'float4' THEN 24
             WHEN 'float8' THEN 53 WHEN 'numeric' THEN (nullif(a.modifier, -1) - 4) / 65536 END::int AS numeric_precision,
        CASE WHEN t.typname = 'numeric' THEN 10 WHEN t.typcategory = 'N' THEN 2 END::int AS numeric_precision_radix,
