@@ -171,6 +171,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - n9: [A parameter or a quoted constant took too narrow a type](n9_parameter_takes_too_narrow_a_type.md)
 - n10: [`berth submit --format json` repeated a key](n10_submit_json_repeats_a_key.md)
 - [JDBC rounded decimals to the scale of an earlier run](jdbc_rounds_to_an_earlier_scale.md)
+- [A prepared change was committed before its columns were checked](changed_result_after_the_commit.md)
 - [Infinite dates came in through Parquet and Arrow](infinite_dates_through_arrow.md)
 
 ## Crashes, hangs and memory

@@ -7,8 +7,8 @@
 **Cause.** Every decimal was described with its scale, which follows from a parameter's value. JDBC describes a named statement once, and rounds by what it was told.
 
 **Fix.** A description that may outlast one run has a scale only for a column or a cast, as PostgreSQL's has. If that scale changes, the statement gets the `0A000` on which drivers prepare it again.
-They do so only if the error names the routine that PostgreSQL's does, which it now has, unless the statement has committed a change.
+They do so only if the error names the routine that PostgreSQL's does, which it now has.
 
 **Test.** `scales` in `tests/clients/JdbcClient.java`, and `test_a_prepared_statement_is_told_only_the_scales_that_last` in `tests/sql/test_declared_types.py`.
 
-**Cost.** A prepared statement with a decimal in its result is described once more. The columns of a `RETURNING` have no scale.
+**Cost.** A prepared statement with a decimal in its result is described once more.

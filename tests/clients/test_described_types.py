@@ -48,6 +48,17 @@ def test_a_prepared_statement_does_not_swap_columns(db, prepare):
     assert b"cached plan must not change result type" in run()
 
 
+def test_a_change_whose_columns_have_changed_commits_nothing(cluster, db, prepare):
+    db.execute("CREATE TABLE receipt (paid INT); INSERT INTO receipt VALUES (1)")
+    changes = ["INSERT INTO receipt VALUES (2)", "UPDATE receipt SET paid = 3", "DELETE FROM receipt"]
+    for number, change in enumerate(changes):
+        run = prepare(f"{change} RETURNING *")
+        with cluster.connect() as other:
+            other.execute(f"ALTER TABLE receipt ADD note{number} TEXT")
+            assert b"C0A000\0Mcached plan must not change result type\0" in run()
+            assert other.execute("SELECT paid FROM receipt").fetchall() == [(1,)]
+
+
 def test_a_statement_runs_with_the_columns_that_it_was_described_with(db, prepare):
     db.execute("CREATE TABLE p (id INT, note TEXT) WITH (replicated); INSERT INTO p VALUES (1, 'a')")
     plan = json.dumps({"fragments": [{"id": "a", "sql": "SELECT id, id + 1, * FROM p", "output": "result"}]})

@@ -158,7 +158,12 @@ impl Handle {
             self.use_parameters(&session, used)?;
             count = row_count(
                 session
-                    .run_last(&statement, &values(&self.parameters, &mut charge)?, &session.interrupt())
+                    .run_last(
+                        &statement,
+                        &values(&self.parameters, &mut charge)?,
+                        &|_| Ok(()),
+                        &session.interrupt(),
+                    )
                     .await?,
             );
         }

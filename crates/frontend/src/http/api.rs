@@ -212,7 +212,7 @@ impl Reply {
         self.comma();
         let interrupt = self.session.interrupt();
         let outcome = match is_last {
-            true => self.session.run_last(statement, parameters, &interrupt).await?,
+            true => self.session.run_last(statement, parameters, &|_| Ok(()), &interrupt).await?,
             false => self.session.run(statement, parameters, &interrupt).await?,
         };
         match outcome {

@@ -13,6 +13,7 @@
 
 use std::time::Duration;
 
+use arrow::datatypes::Schema;
 use berth_types::{Code, Error, Result};
 use datafusion::scalar::ScalarValue;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -45,11 +46,13 @@ impl Session {
         }
     }
 
-    /// Like [`Session::run`], for a statement that only [`Session::sync`] will follow. It may commit.
+    /// Like [`Session::run`], for a statement that only [`Session::sync`] will follow. It may commit, but not if
+    /// `check_columns` refuses the rows that it returns.
     pub async fn run_last(
         &mut self,
         statement: &Statement,
         parameters: &[ScalarValue],
+        check_columns: &(dyn Fn(&Schema) -> Result<()> + Sync),
         interrupt: &Interrupt,
     ) -> Result<Outcome> {
         if !self.may_commit_early(statement) {
@@ -78,6 +81,9 @@ impl Session {
                     sleep((4 * run_took).min(YIELD_MAX)).await;
                 }
                 continue;
+            }
+            if let Ok(Outcome::Rows(rows)) = &outcome {
+                check_columns(&rows.schema)?;
             }
             let committed = match outcome {
                 // There is nothing to commit, as after the EXECUTE of a query.

@@ -85,9 +85,8 @@ impl Prepared {
     /// round later runs' decimals by them.
     pub async fn lasting_modifiers(&self, columns: &Schema, session: &Session) -> Result<Vec<i32>> {
         let mut modifiers = type_modifiers(columns);
-        let query = self.statement.as_ref().filter(|statement| !statement.may_change_rows());
-        // A change may be committed before its columns are checked, so it is told none.
-        if let Some(query) = query.and_then(Statement::query).filter(|query| query.reads != Reads::Plan)
+        let query = self.statement.as_ref().and_then(Statement::query);
+        if let Some(query) = query.filter(|query| query.reads != Reads::Plan)
             && self.origins.get().is_none()
             && modifiers.iter().any(|modifier| *modifier != -1)
         {

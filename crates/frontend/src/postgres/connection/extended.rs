@@ -138,7 +138,7 @@ impl Connection {
             (&state, &prepared.statement)
             && !name.is_empty()
             && query.reads != Reads::SystemTables
-            && let Started::Rows(rows) = self.start(statement, parameters, false, &interrupt).await?
+            && let Started::Rows(rows) = self.start(statement, None, parameters, false, &interrupt).await?
         {
             state = State::Suspended(rows);
         }
@@ -181,7 +181,7 @@ impl Connection {
         if let (State::Bound(parameters), Some(statement @ Statement::Query(query))) =
             (&portal.state, &portal.named.prepared.statement)
             && !(query.reads == Reads::SystemTables && may_have_effects(&query.text))
-            && let Started::Rows(rows) = self.start(statement, parameters, false, &interrupt).await?
+            && let Started::Rows(rows) = self.start(statement, None, parameters, false, &interrupt).await?
         {
             portal.state = State::Described(rows, interrupt.clone());
         }
@@ -236,7 +236,9 @@ impl Connection {
         let ends_request = self.session.may_commit_early(statement) && self.wire.next_is_sync().await?;
         let mut interrupt = self.interrupt();
         let started = match state {
-            State::Bound(parameters) => self.start(statement, &parameters, ends_request, &interrupt).await?,
+            State::Bound(parameters) => {
+                self.start(statement, Some(&named), &parameters, ends_request, &interrupt).await?
+            }
             State::Described(rows, earlier) => {
                 interrupt = self.resume(earlier);
                 Started::Rows(rows)
@@ -251,11 +253,7 @@ impl Connection {
         match started {
             Started::Done(tag) => self.unconfirmed = Some(tag),
             Started::Rows(mut rows) => {
-                // What has been committed must not be run again.
-                named.check_as_told(&rows.schema).map_err(|error| match ends_request {
-                    true => error.code.error(format!("{}, but the change was committed", error.message)),
-                    false => error,
-                })?;
+                named.check_as_told(&rows.schema)?;
                 let most = if execute.max_rows > 0 { execute.max_rows as u64 } else { u64::MAX };
                 let sent = self.send_rows(&mut rows, &formats, most, &interrupt).await?;
                 if sent < most {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use self::extended::Portals;
 use self::results::{Formats, row_tag};
+use arrow::datatypes::Schema;
 use berth_coordinator::{Patience, Registration};
 use berth_protocol::coordinators::SessionState;
 use berth_sql::parse::skim;
@@ -20,7 +21,7 @@ use pgwire::messages::startup::ParameterStatus;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use super::statements::Statements;
+use super::statements::{NamedStatement, Statements};
 use super::wire::Wire;
 use crate::interrupt::Interrupt;
 use crate::rows::Rows;
@@ -217,7 +218,7 @@ impl Connection {
             }
             self.registration.begins(sql::as_shown(text));
             let statement = interrupt.guard(sql::parse_off_thread(text)).await?;
-            let started = self.start(&statement, &[], statements.peek().is_none(), &interrupt).await?;
+            let started = self.start(&statement, None, &[], statements.peek().is_none(), &interrupt).await?;
             let interrupt = self.session.interrupt_after(interrupt);
             self.unconfirmed = Some(match started {
                 Started::Done(tag) => tag,
@@ -247,6 +248,7 @@ impl Connection {
     async fn start(
         &mut self,
         statement: &Statement,
+        named: Option<&NamedStatement>,
         parameters: &[ScalarValue],
         ends_request: bool,
         interrupt: &Interrupt,
@@ -254,8 +256,11 @@ impl Connection {
         self.is_committing =
             self.session.would_commit(statement) || ends_request && self.session.may_commit_early(statement);
         self.note_fetch(statement);
+        let as_told = |columns: &Schema| named.map_or(Ok(()), |named| named.check_as_told(columns));
         let outcome = match ends_request {
-            true => self.wire.watch(self.session.run_last(statement, parameters, interrupt)).await?,
+            true => {
+                self.wire.watch(self.session.run_last(statement, parameters, &as_told, interrupt)).await?
+            }
             false => self.wire.watch(self.session.run(statement, parameters, interrupt)).await?,
         };
         self.send_notices();
