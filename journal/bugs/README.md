@@ -127,6 +127,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [`count(DISTINCT v)` got `53200` in a small memory](distinct_values_outgrow_their_set.md)
 - [A submitted plan got `22003` for a tiny product](plans_run_out_of_digits.md)
 - [A `CHAR` was a `TEXT` in the fragment that read it](char_is_text_in_the_next_fragment.md)
+- [A submitted plan sent a padded `VARCHAR` past the equal `CHAR`](varchar_is_sent_past_its_char.md)
 
 ## The dialect
 

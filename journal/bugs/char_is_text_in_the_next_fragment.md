@@ -12,4 +12,4 @@
 
 **Cost.** A plan that an earlier build exported may now show padding for a `CHAR` that its query had cast to `TEXT`.
 
-**What is left.** Rows are sent by a `VARCHAR` as it is, since the sender does not know that it will meet a `CHAR`. `test_a_padded_varchar_is_sent_to_where_its_char_is` is expected to fail.
+[Rows that are sent by a `VARCHAR`](varchar_is_sent_past_its_char.md) came later.

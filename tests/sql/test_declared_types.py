@@ -136,13 +136,23 @@ def test_a_char_stays_one_in_the_next_fragment(db):
         assert submitted(db, exported) == [wanted], exported
 
 
-@known_bug("a submitted plan hashes a VARCHAR with the spaces at its end, though it meets a CHAR", race=True)
-def test_a_padded_varchar_is_sent_to_where_its_char_is(db):
+def test_a_padded_varchar_is_not_sent_to_where_its_char_is_not(db):
     db.execute("CREATE TABLE pairs AS SELECT g::char(5) AS c, (g || ' ')::varchar AS v FROM generate_series(1, 500) g")
-    sent = {"id": "sent", "sql": "SELECT v FROM pairs", "output": {"buckets_of": "pairs", "by": ["v"]}}
-    met = {"id": "met", "sql": "SELECT 1 AS n FROM pairs p JOIN fragment.sent s ON p.c = s.v", "output": "gather"}
     counted = {"id": "counted", "sql": "SELECT count(*) FROM fragment.met", "output": "result"}
-    expect((found := submitted(db, json.dumps({"fragments": [sent, met, counted]}))) == [(500,)], found)
+    chars = {"id": "chars", "sql": "SELECT c FROM pairs", "output": {"hash": ["c"]}}
+
+    def plan(key, output, other, *more):
+        sent = {"id": "sent", "sql": f"SELECT {key} AS v FROM pairs", "output": output}
+        met = {"id": "met", "sql": f"SELECT 1 AS n FROM {other} JOIN fragment.sent s ON c = s.v", "output": "gather"}
+        return json.dumps({"fragments": [sent, met, counted, *more]})
+
+    for way in [({"buckets_of": "pairs", "by": ["v"]}, "pairs"), ({"hash": ["v"]}, "fragment.chars", chars)]:
+        with pytest.raises(psycopg.Error, match="met.*fragment.sent by a VARCHAR"):
+            db.execute(f"SUBMIT $plan${plan('v', *way)}$plan$")
+        assert submitted(db, plan("v::char(5)", *way)) == [(500,)]
+    for test, count in {"a.c = b.v": 500, "a.c::text = b.v": 0, "a.c = b.v::char(5)": 500}.items():
+        ((exported,),) = db.execute(f"EXPLAIN (FORMAT plan) SELECT count(*) FROM pairs a JOIN pairs b ON {test}")
+        assert submitted(db, exported) == [(count,)], test
 
 
 def test_a_prepared_statement_is_told_only_the_scales_that_last(cluster, db):

@@ -126,6 +126,7 @@ fn assemble(spec: &Spec, bound: &Bound, context: &Context) -> Result<(Fragment, 
     let leaves = fragment::leaves(&root).into_iter().map(|node| Leaf::of(node, &context.fragments));
     let leaves = leaves.collect::<Result<Vec<_>>>()?;
     let partitioning = layout::partitioning(&leaves, zone)?;
+    layout::check_padding(&leaves, |from, column| *context.built[from.index()].modifiers.get(column)?)?;
     layout::check_instances(spec, &root, &leaves, &partitioning, by_input.as_ref())?;
     let fields = bound.plan.schema().fields().iter();
     let fields = fields.map(|field| field.as_ref().clone().with_name(berth_sql::column_name(field.name())));

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Schema};
 use berth_sql::literals::Zone;
 use berth_types::{
-    BucketSet, Code, Fragment, FragmentId, Layout, Output, Partitioning, Result, Split, SplitBy, Table,
+    BucketSet, Code, Fragment, FragmentId, Layout, Modifier, Output, Partitioning, Result, Split, SplitBy,
+    Table,
 };
 
 use super::document::{OutputSpec, Spec, Whole, find, refusal};
@@ -70,6 +71,21 @@ impl<'a> Leaf<'a> {
         }
     }
 
+    /// Those of the key by which it is partitioned. `sent` has those of a fragment's output.
+    fn key_modifiers(&self, sent: &impl Fn(FragmentId, usize) -> Option<Modifier>) -> Vec<Option<Modifier>> {
+        match self {
+            Leaf::Scan(scan) if let Layout::Bucketed { key, buckets: 2.. } = &scan.state.table.layout => {
+                key.iter().map(|column| scan.state.table.columns[*column].modifier).collect()
+            }
+            Leaf::Received(from, sender)
+                if let Output::Hash { by } | Output::BucketsOf { by, .. } = &sender.program.output =>
+            {
+                by.iter().map(|column| sent(*from, *column)).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
     fn describe(&self) -> String {
         let how = match (self, self.demand()) {
             (Leaf::Scan(scan), _) => {
@@ -112,6 +128,26 @@ pub fn partitioning(leaves: &[Leaf], zone: &Zone) -> Result<Partitioning> {
         }
     }
     Ok(common)
+}
+
+/// A `varchar` is hashed with the spaces at its end, though it equals a `char` without them.
+pub fn check_padding(leaves: &[Leaf], sent: impl Fn(FragmentId, usize) -> Option<Modifier>) -> Result<()> {
+    let keys = Vec::from_iter(leaves.iter().map(|leaf| (leaf, leaf.key_modifiers(&sent))));
+    let differ = |pair| matches!(pair, (&Some(Modifier::Varchar(_)), &Some(Modifier::Char(_))));
+    for ((one, own), (other, theirs)) in
+        keys.iter().flat_map(|one| keys.iter().map(move |other| (one, other)))
+    {
+        let is_sent = [one, other].iter().any(|leaf| matches!(leaf, Leaf::Received(..)));
+        if is_sent && own.iter().zip(theirs).any(differ) {
+            return Err(refusal(format!(
+                "its inputs are partitioned differently: {} by a VARCHAR, which keeps the spaces at its end, but {} \
+                 by a CHAR. Cast the key where it is sent, to CHAR(n) or to TEXT",
+                one.name(),
+                other.name()
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Refuses a fragment whose output would depend on how many instances it gets.

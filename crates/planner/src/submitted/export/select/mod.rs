@@ -150,10 +150,11 @@ impl<'a> Writer<'a> {
         );
         let schema = table.schema.as_ref().map_or(String::new(), |schema| quoted(schema) + ".");
         let mut select = self.relation(&(schema + &quoted(table.local_name())), read.clone());
-        // The plan reads such a column's text, and SQL would give its value. Nor may SQL pad a `char` a second time.
+        // The plan reads such a column's text, and SQL would give its value. Nor may SQL pad or trim a second time.
         let is_cast = |column: &berth_types::Column| {
+            use berth_types::Modifier::{Char, Varchar};
             column.is_plain_numeric()
-                || column.textual.is_none() && matches!(column.modifier, Some(berth_types::Modifier::Char(_)))
+                || column.textual.is_none() && matches!(column.modifier, Some(Char(_) | Varchar(_)))
         };
         for ((_, name), (_, value)) in read.iter().zip(&mut select.values) {
             if table.position(name).is_some_and(|at| is_cast(&table.columns[at])) {
