@@ -15,7 +15,7 @@ the executor drops the error itself, so that no second run is needed and no plan
 **Cost.** A value under 1e-38 that a query shows, divides by or compares with zero gets `22003`, where it was 0. That includes the square of a quotient's rounding error. A product of two quotients
 under 1e-20 runs twice, or gets `22003` after the first rows of a large result. Plans with plain numerics may call two new functions, which only this build's workers have.
 
-**What is left.** A sum of nothing but such terms is 0, and so is such a factor beside a large one inside `round`. No type here holds 1e-40, and an error would fail everyday sums of squares.
+**What is left.** A sum of nothing but such terms is 0. [A large factor](tiny_product_beside_a_large_factor.md) came later. No type here holds 1e-40, and an error would fail everyday sums of squares.
 `test_a_sum_of_nothing_but_tiny_products_is_not_zero` is expected to fail. A statement that has sent rows is still not run again: the second run's quotients have more places, and its rows come in another order.
 
 A plain `NUMERIC` still shows 2.50 as 2.5, and no safe way was found to mend that. Keys, bucket hashes, indexes and equality all go by the stored text, so one number must have one text.

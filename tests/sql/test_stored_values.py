@@ -296,6 +296,17 @@ def test_a_value_under_the_last_place_is_no_error_where_it_is_negligible(db, tin
     db.execute(f"CREATE TEMP TABLE cents (v DECIMAL(9, 2)); INSERT INTO cents SELECT {tiny} FROM dust")
 
 
+def test_a_large_factor_makes_up_for_a_tiny_product(db):
+    db.execute("CREATE TEMP TABLE dust (v NUMERIC, big NUMERIC); INSERT INTO dust VALUES (1e-20, 1e30)")
+    for value in ["v * v * 1e30", "big * (v * v)", "v / big * big * 1e10", "v * v / 1e-30", "abs(v * v) * big", "p * big"]:
+        assert ask(db, f"SELECT round({value}, 20) FROM (SELECT *, v * v AS p FROM dust) d") == "22003", value
+    assert ask(db, "SELECT round(v * v * 123456, 38) FROM dust") == [(Decimal("1.235e-35"),)]
+    assert ask(db, "SELECT round(v * v / (v - v), 2) FROM dust") == "22012"
+    assert ask(db, "SELECT round(sum(v * v * v * v / big), 2), round(sum(v * v * NULL), 2) FROM dust") == [(0, None)]
+    assert ask(db, "SELECT round(sum(v * v), 2), round(sum(v * v * v), 2) FROM dust") == [(0, 0)]
+    assert ask(db, "SELECT round(100 * p / 3, 2) FROM (SELECT v * v AS p FROM dust) d") == [(0,)]
+
+
 @known_bug("a term under 1e-38 adds nothing to a sum")
 def test_a_sum_of_nothing_but_tiny_products_is_not_zero(db):
     db.execute("CREATE TEMP TABLE dust (v NUMERIC); INSERT INTO dust VALUES (1e-20)")

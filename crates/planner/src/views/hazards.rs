@@ -13,7 +13,7 @@ use crate::tree::{Col, ColSet, Columns};
 /// They fail only by an overflow, and give equal results for 0 and -0.
 const ARITHMETIC: &str =
     "+ - * negate abs signum ceil floor round round_as_numeric round_to_even trunc cast_number
-    numeric_mul_or_zero short_numeric try_cast_number to_plain_numeric coalesce nullif nullif_by_key greatest least isnan";
+    numeric_product_or_zero short_numeric try_cast_number to_plain_numeric coalesce nullif nullif_by_key greatest least isnan";
 /// These fail only by an overflow too.
 const TOTAL: &str = "|| concat concat_ws as_text lower upper initcap character_length octet_length left right reverse btrim ltrim
     rtrim replace strpos starts_with ends_with md5 age date_pli duration_in_days canonical order_key interval_span interval_mul round_timestamp
@@ -78,9 +78,12 @@ fn is_total<'e>(expr: &'e Expr, nonzero: &[&'e Expr], columns: &Columns) -> bool
             is_never_zero(right, nonzero, columns)
         }
         Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
-            ("/" | "%" | "div" | "interval_div" | "numeric_div_or_zero", [_, divisor]) => {
-                is_never_zero(divisor, nonzero, columns)
+            ("numeric_product_or_zero", [Expr::Literal(steps, _), _, operands @ ..]) => {
+                let steps = steps.to_string();
+                let mut steps = steps.chars().zip(operands);
+                steps.all(|(step, operand)| step != '/' || is_never_zero(operand, nonzero, columns))
             }
+            ("/" | "%" | "div" | "interval_div", [_, divisor]) => is_never_zero(divisor, nonzero, columns),
             (name, arguments)
                 if let Some((_, free)) = WITH_CONSTANTS.iter().find(|(known, _)| *known == name) =>
             {

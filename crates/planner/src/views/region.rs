@@ -136,15 +136,14 @@ impl Region {
 
 /// Whether it is NULL wherever all the columns that it uses are. It may say no where it could say yes.
 pub fn is_strict(expr: &Expr) -> bool {
-    const STRICT: [&str; 15] = [
+    const STRICT: [&str; 14] = [
         "+",
         "-",
         "*",
         "/",
         "%",
         "negate",
-        "numeric_mul_or_zero",
-        "numeric_div_or_zero",
+        "numeric_product_or_zero",
         "date_trunc",
         "date_part",
         "exact_date_part",

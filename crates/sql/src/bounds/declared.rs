@@ -13,7 +13,7 @@ const SCALARS: &[(CostBound, &str)] = &[
         CostBound::Fixed,
         "+ - * / % negate abs ceil floor round round_as_numeric round_to_even float_to_numeric trunc signum div gcd lcm
          factorial power sqrt cbrt exp ln log log2 log10 pi random degrees radians isnan iszero nanvl
-         numeric_ln numeric_log numeric_power numeric_sqrt numeric_square short_numeric numeric_mul_or_zero numeric_div_or_zero
+         numeric_ln numeric_log numeric_power numeric_sqrt numeric_square short_numeric
          sin cos tan cot asin acos atan atan2 sinh cosh tanh asinh acosh atanh
          now current_date current_time round_timestamp
          age date_pli duration_in_days interval_div interval_mul interval_span interval_larger interval_smaller
@@ -45,7 +45,7 @@ const SCALARS: &[(CostBound, &str)] = &[
     (
         CostBound::EachArgument,
         "concat_ws greatest least to_date to_time to_timestamp to_timestamp_seconds to_timestamp_millis
-         to_timestamp_micros to_timestamp_nanos to_unixtime",
+         to_timestamp_micros to_timestamp_nanos to_unixtime numeric_product_or_zero",
     ),
     (CostBound::Searches, "strpos contains starts_with split_part substr_index find_in_set btrim ltrim rtrim"),
     (CostBound::ReadsStored, "stored_as"),

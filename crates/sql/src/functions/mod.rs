@@ -51,7 +51,6 @@ const LEFT_OUT: [&str; 6] =
     ["arrow_cast", "arrow_try_cast", "array_dims", "array_remove", "array_replace", "to_char"];
 const OWN_SCALARS: &[scalar::Scalar] = &[
     arithmetic::wide::PRODUCT_OR_ZERO,
-    arithmetic::wide::QUOTIENT_OR_ZERO,
     arrays::CONTAINS,
     arrays::DIMENSIONS,
     arrays::ELEMENTS,

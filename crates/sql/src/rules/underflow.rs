@@ -12,28 +12,45 @@ use datafusion::common::{Column, DFSchema};
 use datafusion::error::Result;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, lit};
 use datafusion::scalar::ScalarValue;
 
 use super::compares;
-use crate::functions::number::arithmetic::wide::{PRODUCT_OR_ZERO, QUOTIENT_OR_ZERO, is_wide};
+use crate::functions::number::arithmetic::wide::{PRODUCT_OR_ZERO, is_wide};
 use crate::functions::number::casts::CAST;
 use crate::search::{any_expression, any_operator};
 
 const TOTALS: [&str; 7] = ["sum", "avg", "max", "stddev", "stddev_pop", "var", "var_pop"];
+/// Enough for a percentage.
+const GAIN_MAX: f64 = 100.0;
 
 /// Call this on an optimised plan.
 pub(crate) fn round_negligible(plan: LogicalPlan) -> Result<LogicalPlan> {
+    if any_operator(&plan, has_numeric)? { in_plan(plan, &[]) } else { Ok(plan) }
+}
+
+/// Whether it may have a product whose first factors must not be computed apart from the others.
+pub(super) fn has_long_product(plan: &LogicalPlan) -> Result<bool> {
+    let is_long = |part: &Expr| factors(part).is_some_and(|all| all.iter().any(|it| factors(it).is_some()));
+    any_operator(plan, |node| Ok(any_expression(node, is_long)? && any_operator(node, has_numeric)?))
+}
+
+fn has_numeric(node: &LogicalPlan) -> Result<bool> {
     let is_numeric = |part: &Expr| match part {
         Expr::Literal(value, _) => is_wide(&value.data_type()),
         Expr::Cast(cast) => is_wide(cast.field.data_type()),
         _ => false,
     };
-    let has_numeric = |node: &LogicalPlan| {
-        Ok(node.schema().fields().iter().any(|field| is_wide(field.data_type()))
-            || any_expression(node, is_numeric)?)
-    };
-    if any_operator(&plan, has_numeric)? { in_plan(plan, &[]) } else { Ok(plan) }
+    Ok(node.schema().fields().iter().any(|field| is_wide(field.data_type()))
+        || any_expression(node, is_numeric)?)
+}
+
+/// Those of a product or a quotient.
+fn factors(expr: &Expr) -> Option<&[Expr]> {
+    match expr {
+        Expr::ScalarFunction(call) if ["*", "/"].contains(&call.name()) => Some(&call.args),
+        _ => None,
+    }
 }
 
 /// `negligible` are the positions of the outputs in which so small a value is.
@@ -100,26 +117,60 @@ struct Reader<'a> {
 }
 
 impl Reader<'_> {
-    fn expr(&mut self, mut expr: Expr, is_negligible: bool) -> Result<Expr> {
+    fn expr(&mut self, expr: Expr, is_negligible: bool) -> Result<Expr> {
         if let Expr::Column(column) = &expr
             && !is_negligible
         {
             self.exact.insert(column.clone());
         }
-        let (operands, mut at) = (negligible_operands(&expr, is_negligible), 0);
-        if is_negligible
-            && matches!(&expr, Expr::ScalarFunction(call) if ["*", "/"].contains(&call.name()))
-            && expr.get_type(self.schema).is_ok_and(|kind| is_wide(&kind))
-            && let Expr::ScalarFunction(call) = &mut expr
-        {
-            call.func = if call.name() == "*" { PRODUCT_OR_ZERO } else { QUOTIENT_OR_ZERO }.function();
+        if is_negligible && self.is_product(&expr) {
+            return self.product(expr);
         }
+        let (operands, mut at) = (negligible_operands(&expr, is_negligible), 0);
         expr.map_children(|operand| {
             at += 1;
             self.expr(operand, at <= operands).map(Transformed::yes)
         })
         .data()
     }
+
+    fn is_product(&self, expr: &Expr) -> bool {
+        factors(expr).is_some() && expr.get_type(self.schema).is_ok_and(|kind| is_wide(&kind))
+    }
+
+    /// As one call, since only the values can tell whether a later factor makes up for a tiny one.
+    fn product(&mut self, mut first: Expr) -> Result<Expr> {
+        let mut factors = Vec::new();
+        while self.is_product(&first) {
+            let Expr::ScalarFunction(call) = first else { unreachable!("a product is a call") };
+            let step = if call.name() == "*" { '*' } else { '/' };
+            let [mut left, mut right] = call.args.try_into().expect("it has two operands");
+            if step == '*' && !self.is_product(&left) && self.is_product(&right) {
+                std::mem::swap(&mut left, &mut right);
+            }
+            factors.push((step, right));
+            first = left;
+        }
+        factors.push(('*', first));
+        factors.reverse();
+        // What is computed elsewhere, as in a subquery, may be zero only beside small constants.
+        let gains = Vec::from_iter(factors.iter().map(|(step, factor)| gain(*step, factor)));
+        let is_alone = gains.iter().filter(|gain| gain.is_none()).count() == 1
+            && gains.iter().flatten().product::<f64>() <= GAIN_MAX;
+        let mut arguments = vec![lit(String::from_iter(factors[1..].iter().map(|(step, _)| step)))];
+        for (step, factor) in factors {
+            arguments.push(self.expr(factor, is_alone && step == '*')?);
+        }
+        Ok(PRODUCT_OR_ZERO.call(arguments))
+    }
+}
+
+/// How many times larger a constant makes a product.
+fn gain(step: char, factor: &Expr) -> Option<f64> {
+    let ScalarValue::Float64(Some(size)) = factor.as_literal()?.cast_to(&DataType::Float64).ok()? else {
+        return None;
+    };
+    Some(if step == '*' { size.abs() } else { size.abs().recip() })
 }
 
 /// In how many of its first operands a value under 1e-38 is negligible.
@@ -149,8 +200,8 @@ fn negligible_operands(expr: &Expr, is_negligible: bool) -> usize {
             ("+" | "-", _) => ALL,
             ("round" | "trunc", _) => 1,
             (name, [_, Expr::Literal(to, _)]) if name == CAST.name && rounds(&to.data_type()) => 1,
-            ("*" | "coalesce" | "greatest" | "least", _) => passed_on(ALL),
-            ("/" | "abs" | "negate", _) => passed_on(1),
+            ("coalesce" | "greatest" | "least", _) => passed_on(ALL),
+            ("abs" | "negate", _) => passed_on(1),
             _ => 0,
         },
         _ => 0,

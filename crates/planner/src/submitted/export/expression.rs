@@ -65,15 +65,16 @@ impl Printer<'_> {
                 (operator @ ("+" | "-" | "*" | "/" | "%" | "||"), [left, right]) => {
                     format!("({} {operator} {})", self.sql(left)?, self.sql(right)?)
                 }
-                ("numeric_mul_or_zero", [left, right]) => {
-                    format!("({} * {})", self.sql(left)?, self.sql(right)?)
+                ("numeric_product_or_zero", [Expr::Literal(steps, _), first, operands @ ..]) => {
+                    let mut text = self.sql(first)?;
+                    for (step, operand) in steps.to_string().chars().zip(operands) {
+                        text = format!("({text} {step} {})", self.sql(operand)?);
+                    }
+                    text
                 }
-                ("numeric_div_or_zero", [left, right]) => {
-                    format!("({} / {})", self.sql(left)?, self.sql(right)?)
-                }
-                // As a `char` it would be padded a second time.
-                (name @ ("cut_char" | "fit_char"), all @ [_, length]) => {
-                    format!("cut_varchar({name}({}), {})", self.list(all)?, self.sql(length)?)
+                // As a `char` it would be padded a second time. This makes plain text of it, also in an array.
+                (name @ ("cut_char" | "fit_char"), all) => {
+                    format!("pad_chars({name}({}), 0)", self.list(all)?)
                 }
                 // A difference is an interval already when it is read again.
                 ("duration_in_days", [duration]) => format!("CAST({} AS INTERVAL)", self.sql(duration)?),

@@ -2,9 +2,10 @@
 //!
 //! It holds every value of every other exact type, so whatever meets it becomes it.
 
+use std::iter::once;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, Datum, Decimal256Array};
+use arrow::array::{Array, ArrayRef, AsArray, Datum, Decimal256Array};
 use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType, Decimal256Type, i256};
 use arrow::error::ArrowError;
 use berth_types::NUMERIC;
@@ -58,25 +59,53 @@ pub(super) fn compute(
     })
 }
 
-/// For where a value under 1e-38 is [negligible](crate::rules::underflow).
+/// Products and quotients from left to right, where a result under 1e-38 is [negligible](crate::rules::underflow).
+/// It takes the operators as one text, and then the operands.
 pub(crate) const PRODUCT_OR_ZERO: Scalar = Scalar {
-    name: "numeric_mul_or_zero",
-    takes: |kinds| (kinds.len() == 2 && meet(kinds)).then(|| vec![NUMERIC; 2]),
+    name: "numeric_product_or_zero",
+    takes: |kinds| {
+        let (steps, operands) = kinds.split_first()?;
+        let taken = once(DataType::Utf8).chain(operands.iter().map(|_| NUMERIC));
+        (steps.is_string() && meet(operands)).then(|| taken.collect())
+    },
     gives: |_| NUMERIC,
-    compute: |arguments| Ok(each_pair(arguments, rounded_product)?),
+    compute: |arguments| {
+        let operands = Vec::from_iter(arguments[1..].iter().map(AsArray::as_primitive::<Decimal256Type>));
+        let each = |(row, steps): (usize, Option<&str>)| {
+            let steps = steps.filter(|_| operands.iter().all(|values| values.is_valid(row)))?;
+            let rest = steps.bytes().zip(operands[1..].iter().map(|values| values.value(row)));
+            Some(product_or_zero(operands[0].value(row), rest))
+        };
+        let rows = arguments[0].as_string::<i32>().iter().enumerate();
+        Ok(checked(rows.map(|row| each(row).transpose()).collect::<Result<_, _>>()?)?)
+    },
 };
 
-pub(crate) const QUOTIENT_OR_ZERO: Scalar = Scalar {
-    name: "numeric_div_or_zero",
-    compute: |arguments| Ok(each_pair(arguments, rounded_quotient)?),
-    ..PRODUCT_OR_ZERO
-};
+fn product_or_zero(mut units: i256, mut steps: impl Iterator<Item = (u8, i256)>) -> Result<i256, ArrowError> {
+    while let Some((step, operand)) = steps.next() {
+        let next =
+            if step == b'/' { rounded_quotient(units, operand) } else { rounded_product(units, operand) }?;
+        if next == i256::ZERO && units != i256::ZERO {
+            return under_the_last_place(units, once((step, operand)).chain(steps));
+        }
+        units = Some(next).filter(|next| digits(*next) <= 2 * PLACES).ok_or_else(too_large)?;
+    }
+    Ok(units)
+}
 
-fn each_pair(
-    arguments: &[ArrayRef],
-    operation: fn(i256, i256) -> Result<i256, ArrowError>,
-) -> Result<ArrayRef, ArrowError> {
-    checked(pairwise::<Decimal256Type>(&arguments[0], &arguments[1], operation)?)
+/// A later operand may make it large again. A double has the digits of a result of so few units, and of no other.
+fn under_the_last_place(units: i256, steps: impl Iterator<Item = (u8, i256)>) -> Result<i256, ArrowError> {
+    const UNITS_MAX: f64 = 1e12;
+    let float = |units: i256| units.to_string().parse::<f64>().expect("it is an integer");
+    let (mut units, one) = (float(units), float(ten_to(PLACES)));
+    for (step, operand) in steps {
+        match step {
+            b'/' if operand == i256::ZERO => return Err(ArrowError::DivideByZero),
+            b'/' => units /= float(operand) / one,
+            _ => units *= float(operand) / one,
+        }
+    }
+    if units.abs() < UNITS_MAX { Ok(i256::from(units.round() as i64)) } else { Err(too_large()) }
 }
 
 fn product(a: i256, b: i256) -> Result<i256, ArrowError> {
