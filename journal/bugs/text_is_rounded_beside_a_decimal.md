@@ -12,4 +12,4 @@
 
 **Cost.** Such a comparison is slower.
 
-**What is left.** A `coalesce` or a `CASE` that chooses between a decimal and a text, which PostgreSQL refuses too, still has the decimal's type.
+[`coalesce`](text_is_rounded_in_a_choice.md) came later.

@@ -399,10 +399,14 @@ def test_a_text_is_not_rounded_to_the_decimal_that_it_is_compared_with(db):
     assert ask(db, "SELECT m FROM near WHERE m = ANY(%s::text[])", [["9.999", "2.5"]]) == [(Decimal("2.50"),)]
 
 
-@known_bug("a choice between a text and a decimal has the decimal's scale")
 def test_a_text_is_not_rounded_to_the_decimal_that_it_stands_in_for(db):
     db.execute("CREATE TEMP TABLE near AS SELECT 10::decimal(5, 2) AS m, '9.999'::text AS s")
-    expect((found := ask(db, "SELECT m FROM near WHERE m = coalesce(s, m)")) != [(10,)], found)
+    choices = ["coalesce(s, m)", "least(m, s)", "nullif(s, m)", "(ARRAY[s, m])[1]"]
+    for choice in [*choices, "coalesce(s, m) * 2 / 2", "CASE m WHEN s THEN 1 ELSE 9.999 END"]:
+        assert ask(db, f"SELECT {choice} FROM near") == [(Decimal("9.999"),)], choice
+    assert ask(db, "SELECT m FROM near WHERE m = coalesce(%s::varchar, m)", ["9.999"]) == []
+    assert ask(db, "SELECT coalesce(%s, m), coalesce(m, '0') FROM near", [None]) == [(10, 10)]
+    assert ask(db, "SELECT CASE WHEN m > 0 THEN s ELSE m END FROM near") == "42804"
 
 
 def test_a_cast_to_a_plain_numeric_makes_such_a_column(db):

@@ -181,7 +181,7 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     }
 }
 
-/// DataFusion reads a text in the scale of the decimal that it is compared with.
+/// DataFusion reads a text in the scale of the decimal beside it.
 fn would_round(own: &DataType, other: &DataType) -> bool {
     own.is_string() && matches!(other, DataType::Decimal128(..))
 }
@@ -225,6 +225,7 @@ fn unify_sought(arguments: &mut [Expr], schema: &DFSchema) -> bool {
 /// Gives one type to the values that `expr` compares or chooses between.
 fn with_common_type(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     let is_comparison = matches!(expr, Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_));
+    let is_case = matches!(expr, Expr::Case(_));
     let is_choice = matches!(&expr, Expr::ScalarFunction(call) if call.name() != "coalesce");
     // An operator compares a real with a numeric as doubles. A list of constants is an array of their common type.
     let has_one_type = match &expr {
@@ -246,9 +247,8 @@ fn with_common_type(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Exp
         _ => Vec::new(),
     };
     let kinds: Vec<_> = peers.iter().map(|peer| peer.get_type(schema).unwrap_or(DataType::Null)).collect();
-    if is_comparison && kinds.iter().any(|own| kinds.iter().any(|other| would_round(own, other))) {
-        peers.into_iter().for_each(|peer| *peer = cast(std::mem::take(peer), berth_types::NUMERIC));
-        return Ok(Transformed::yes(expr));
+    if is_case {
+        final_types::check_matched("CASE", &kinds)?;
     }
     // What is chosen keeps its months, unless a duration is among the choices.
     let is_span = |kind: &DataType| match kind {
@@ -366,6 +366,10 @@ fn may_pass_a_real(value: &Expr, kind: &DataType) -> bool {
 }
 
 fn unify(peers: Vec<&mut Expr>, kinds: &[DataType], has_one_type: bool) -> bool {
+    if kinds.iter().any(|own| kinds.iter().any(|other| would_round(own, other))) {
+        peers.into_iter().for_each(|peer| *peer = cast(std::mem::take(peer), berth_types::NUMERIC));
+        return true;
+    }
     let has_float = kinds.iter().any(|kind| dimensions(kind).1.is_floating());
     let is_real = has_one_type && !kinds.contains(&DataType::Float64);
     let timestamp = common_timestamp(kinds.iter());

@@ -22,7 +22,6 @@ pub(super) fn of_case(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<E
     let results: Vec<_> =
         case.when_then_expr.iter_mut().map(|(_, then)| then).chain(&mut case.else_expr).collect();
     let kinds = results.iter().map(|result| result.get_type(schema)).collect::<Result<Vec<_>>>()?;
-    check_matched("CASE", &kinds)?;
     let (thens, otherwise) = kinds.split_at(kinds.len() - usize::from(has_else));
     let common = get_coerce_type_for_case_expression(thens, otherwise.first());
     let first = results.into_iter().zip(&kinds).find(|(_, kind)| !kind.is_null());
@@ -54,7 +53,7 @@ pub(super) fn is_mixed(union: &Union) -> bool {
 }
 
 /// Quoted constants have been typed by now.
-fn check_matched(form: &str, kinds: &[DataType]) -> Result<()> {
+pub(super) fn check_matched(form: &str, kinds: &[DataType]) -> Result<()> {
     match kinds.iter().find(|kind| kind.is_numeric()).filter(|_| kinds.iter().any(DataType::is_string)) {
         Some(number) => {
             let message = format!("{form} types text and {} cannot be matched", sql_name(&pg_type(number)));
