@@ -157,7 +157,9 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [A `CHAR` missed a padded parameter in `MERGE`, `coalesce` and subqueries](char_misses_a_bound_varchar.md)
 - [`= ANY` of an array parameter was wrong about NULLs beside a constant](any_of_a_folded_array.md)
 - [A text was rounded to the scale of the decimal beside it](text_is_rounded_beside_a_decimal.md)
+- [`coalesce` rounded a text to the decimal beside it](text_is_rounded_in_a_choice.md)
 - [A table from `NULL::numeric` rounded later writes](table_from_a_cast_to_numeric_rounds.md)
+- [A column that was made from a `sum` rounded later writes](computed_column_rounds_later_writes.md)
 - [A first temporary table got `58000` when it was made again with more digits](second_run_loses_the_temporary_schema.md)
 
 ## Drivers, HTTP, Flight SQL and `berth load`

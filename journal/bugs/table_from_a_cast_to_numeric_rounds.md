@@ -12,5 +12,4 @@
 
 **Cost.** Such a column is slower to read. Before `FINISH UPGRADE` it is made as it was.
 
-**What is left.** Other computed decimals keep their scale: `test_a_computed_column_takes_any_places_later` is expected to fail. As plain numerics they would show a sum of 2.50 as 2.5, in every table of totals.
-A decimal that refused to round would fail `SET total = total * 1.05`.
+[Other computed decimals](computed_column_rounds_later_writes.md) came later.

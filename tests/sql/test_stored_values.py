@@ -415,6 +415,34 @@ def test_a_cast_to_a_plain_numeric_makes_such_a_column(db):
     assert ask(db, "UPDATE staged SET a = %s, b = b + %s RETURNING a, b", [small, small]) == [(small, 2 + small)]
 
 
+def test_a_computed_column_rounds_no_later_write(db):
+    outputs = "1 AS k, sum(1.25) AS total, 0.0 AS zero, ARRAY[1.5] AS list, 1::decimal(5, 2) AS declared"
+    db.execute(f"CREATE TEMP TABLE totals AS SELECT {outputs} FROM generate_series(1, 2)")
+    db.execute("CREATE TEMP TABLE copied AS TABLE totals; ALTER TABLE totals ALTER zero SET DEFAULT 0.5")
+    for sql in [
+        "UPDATE totals SET total = total * 1.001",
+        "UPDATE totals SET zero = 0.04::float8",
+        "UPDATE totals SET list = '{1.25}'",
+        "UPDATE copied SET total = '0.125'",
+        "INSERT INTO totals VALUES (2, 0.125, 0)",
+        "INSERT INTO totals SELECT 2, 1 / 3.0",
+        "MERGE INTO totals USING copied ON true WHEN MATCHED THEN UPDATE SET total = 0.125",
+    ]:
+        assert ask(db, sql) == "22003", sql
+    assert ask(db, "INSERT INTO totals VALUES (2, %s, 0)", [Decimal("0.125")]) == "22003"
+    for row in ["2,0.125,{1}", "2,1,{1.25}"]:
+        with pytest.raises(psycopg.errors.NumericValueOutOfRange):
+            with db.cursor().copy("COPY totals (k, total, list) FROM STDIN (FORMAT csv)") as stream:
+                stream.write(row)
+    with db.cursor().copy("COPY totals (k, total, list) FROM STDIN (FORMAT csv)") as stream:
+        stream.write("2,0.5000,{2}")
+    db.execute("UPDATE totals SET total = total * 1.2, zero = %s, declared = 0.125 WHERE k = 1", [5])
+    shown = "SELECT total::text, zero::text, list::text, declared::text FROM totals ORDER BY k"
+    assert ask(db, shown) == [("3.00", "5.0", "{1.5}", "0.13"), ("0.50", "0.5", "{2.0}", None)]
+    db.execute("ALTER TABLE copied ALTER total TYPE DECIMAL(38, 2)")
+    assert ask(db, "UPDATE copied SET total = 0.125 RETURNING total") == [(Decimal("0.13"),)]
+
+
 @known_bug("a table that is made from a query keeps a computed decimal's scale")
 def test_a_computed_column_takes_any_places_later(db):
     db.execute("CREATE TEMP TABLE totals AS SELECT sum(n::bigint) AS total FROM generate_series(1, 2) n")

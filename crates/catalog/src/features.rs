@@ -41,7 +41,8 @@ fn needed_by_edit(edit: &Edit) -> u32 {
 }
 
 fn needed_by_table(table: &Table) -> u32 {
-    if table.columns.iter().any(Column::is_plain_numeric) {
+    let is_unrounded = |column: &Column| matches!(column.modifier, Some(Modifier::Unrounded(_)));
+    if table.columns.iter().any(|column| column.is_plain_numeric() || is_unrounded(column)) {
         return Textual::NUMERIC_SINCE_FEATURE_VERSION;
     }
     if table.columns.iter().any(|column| column.modifier.is_some()) {

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use berth_types::{Column, ColumnType, Textual};
+use berth_types::{Column, ColumnType, Modifier, Textual};
 use datafusion::sql::sqlparser::ast::{
     ArrayElemTypeDef, BinaryOperator, CastKind, DataType, ExactNumberInfo, Expr, Function, FunctionArg,
     FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident, Query, SelectItem, SetExpr, TableFactor,
@@ -141,6 +141,17 @@ pub fn sql_type(column: &Column) -> DataType {
         Some(Textual::Array(item)) => {
             DataType::Array(ArrayElemTypeDef::SquareBracket(stored_type(item).into(), None))
         }
+    }
+}
+
+/// What a value is cast to on its way into `column`, before it is fitted to the modifier.
+pub fn written_type(column: &Column) -> DataType {
+    match (column.modifier, column.textual) {
+        (Some(Modifier::Unrounded(_)), None) => WIDE_NUMERIC,
+        (Some(Modifier::Unrounded(_)), Some(_)) => {
+            DataType::Array(ArrayElemTypeDef::SquareBracket(WIDE_NUMERIC.into(), None))
+        }
+        _ => sql_type(column),
     }
 }
 

@@ -11,7 +11,7 @@ use arrow::datatypes::{
 use arrow::error::ArrowError;
 use arrow::util::display::array_value_to_string;
 use berth_sql::literals::{PLAIN_NUMERIC, Zone, excerpt, is_date, is_timestamp, rounded_decimal};
-use berth_sql::values::{fitted, pg_type, sql_name, stored_text};
+use berth_sql::values::{check_unrounded, fitted, pg_type, sql_name, stored_text};
 use berth_types::{Code, Column, ColumnType, Error};
 
 use super::null_refused;
@@ -26,6 +26,10 @@ pub struct Misfit {
 
 /// Strings are read as COPY reads text. Numbers round to a float or a decimal, but never to an integer.
 pub fn convert(values: &ArrayRef, column: &Column, zone: &Zone) -> Result<ArrayRef, Misfit> {
+    check_unrounded(values, column).map_err(|error| {
+        let row = (0..values.len()).position(|row| check_unrounded(&values.slice(row, 1), column).is_err());
+        Misfit { row: row.unwrap_or(0), error }
+    })?;
     let converted = match column.textual {
         None => to_type(values, column.kind, zone)?,
         Some(textual) => stored_text(values, textual, zone).map_err(|error| {

@@ -7,7 +7,7 @@ use arrow::array::{AsArray, StringArray};
 use arrow::datatypes::*;
 use berth_sql::functions::fitted_text;
 use berth_sql::literals::{self, Zone};
-use berth_sql::values::{fitted, stored_text};
+use berth_sql::values::{check_unrounded, fitted, stored_text};
 use berth_types::{Column, ColumnType, Modifier, Result, Textual};
 
 pub trait TextColumn: Send {
@@ -81,8 +81,9 @@ struct Respelt {
 
 impl TextColumn for Respelt {
     fn push(&mut self, value: Option<&str>) -> Result<()> {
-        let stored =
-            stored_text(&(Arc::new(StringArray::from(vec![value])) as ArrayRef), self.textual, &self.zone)?;
+        let text: ArrayRef = Arc::new(StringArray::from(vec![value]));
+        check_unrounded(&text, &self.column)?;
+        let stored = stored_text(&text, self.textual, &self.zone)?;
         self.values.extend(fitted(stored, &self.column)?.as_string_view());
         Ok(())
     }
@@ -99,13 +100,13 @@ struct Fitted {
 }
 
 impl TextColumn for Fitted {
-    /// A length is checked here, so that its error names the line.
+    /// A length or a scale is checked here, so that its error names the line.
     fn push(&mut self, value: Option<&str>) -> Result<()> {
         self.values.push(value.map(|text| fitted_text(text, self.modifier, false)).transpose()?)
     }
 
     fn finish(&mut self) -> ArrayRef {
-        fitted(self.values.finish(), &self.column).expect("only a length can be refused")
+        fitted(self.values.finish(), &self.column).expect("each value was checked")
     }
 }
 

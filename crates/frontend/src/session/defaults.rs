@@ -2,7 +2,7 @@
 
 use berth_coordinator::Mode;
 use berth_sql::Tables;
-use berth_sql::ast::sql_type;
+use berth_sql::ast::{sql_type, written_type};
 use berth_sql::parse::default_for_dump;
 use berth_types::{Code, Column, Constant, Error, Result};
 use tokio_util::sync::CancellationToken;
@@ -67,7 +67,7 @@ impl Session {
         count: usize,
         cancel: &CancellationToken,
     ) -> Result<Rows> {
-        let value = |column: &&Column| format!("CAST(({}) AS {})", text_of(column), sql_type(column));
+        let value = |column: &&Column| format!("CAST(({}) AS {})", text_of(column), written_type(column));
         let mut text = format!("SELECT {}", columns.iter().map(value).collect::<Vec<_>>().join(", "));
         if count != 1 {
             text += &format!(" FROM generate_series(1, {count})");

@@ -3,13 +3,15 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::datatypes::{FieldRef, Schema};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, FieldRef, Schema};
 use berth_catalog::Snapshot;
 use berth_sql::literals::PLAIN_NUMERIC;
 use berth_sql::suffix::check_name;
-use berth_sql::typing::ANY_CHAR;
+use berth_sql::typing::{ANY_CHAR, Origin};
 use berth_sql::values::{column_for, pg_type};
-use berth_types::{Code, Column, Head, Layout, Modifier, Name, RelationKind, Result, Table, Textual};
+use berth_types::{
+    Code, Column, ColumnType, Head, Layout, Modifier, Name, RelationKind, Result, Table, Textual,
+};
 use berth_writer::TableSpec;
 use datafusion::scalar::ScalarValue;
 use tokio_util::sync::CancellationToken;
@@ -17,6 +19,9 @@ use tokio_util::sync::CancellationToken;
 use super::prepared::with_casts;
 use super::{Block, Outcome, Session, done};
 use crate::sql::Query;
+
+/// Of a column that is made from a constant such as `0.0`. With more, its variance would be a float.
+const WHOLE_DIGITS_MIN: u8 = 11;
 
 /// The columns of a table that can hold such rows.
 pub fn columns_for(schema: &Schema) -> Result<Vec<Column>> {
@@ -55,6 +60,23 @@ pub(super) fn narrow_numeric(column: &mut Column) -> bool {
         _ => return false,
     }
     true
+}
+
+/// PostgreSQL makes a plain numeric of a decimal whose type nobody declared, and so rounds nothing that is written later.
+/// Ours is slow and shows 2.50 as 2.5, so a computed one stays a decimal, which refuses what it would round.
+fn keep_later_digits(column: &mut Column, origin: Origin) {
+    let kind = match &mut column.textual {
+        Some(Textual::Array(item)) => item,
+        _ => &mut column.kind,
+    };
+    match (origin, kind) {
+        (Origin::PlainCast, _) => (column.kind, column.textual) = (ColumnType::Text, Some(Textual::Numeric)),
+        (Origin::Computed, ColumnType::Decimal { precision, scale }) if *scale >= 0 => {
+            *precision = (*precision).max(*scale as u8 + WHOLE_DIGITS_MIN).min(DECIMAL128_MAX_PRECISION);
+            column.modifier = Some(Modifier::Unrounded(*scale as u32));
+        }
+        _ => {}
+    }
 }
 
 /// The columns of the bucket key in whose place the table's group has a plain numeric of an earlier build.
@@ -217,15 +239,12 @@ impl Session {
         let typed = with_casts(&query.text, &Vec::from_iter(types));
         let berth_sql::Description { modifiers, origins, .. } = self.describe(&typed, query.reads).await?;
         let snapshot = self.newest().await?;
-        // The decimal that stands for it in the query would round what is written later.
-        for (column, origin) in spec.columns.iter_mut().zip(origins) {
-            if origin == berth_sql::typing::Origin::PlainCast && !lacks_numerics(&snapshot) {
-                (column.kind, column.textual) = (berth_types::ColumnType::Text, Some(Textual::Numeric));
-            }
-        }
         for (column, modifier) in spec.columns.iter_mut().zip(&modifiers) {
             column.modifier = modifier.filter(|modifier| *modifier != ANY_CHAR);
             self.keep_to_features(column, &snapshot);
+        }
+        for (column, origin) in spec.columns.iter_mut().zip(origins).filter(|_| !lacks_numerics(&snapshot)) {
+            keep_later_digits(column, origin);
         }
         drop(snapshot);
         let Some(table) = self.create_table(&spec, if_not_exists).await? else {

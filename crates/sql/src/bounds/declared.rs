@@ -30,7 +30,7 @@ const SCALARS: &[(CostBound, &str)] = &[
          empty array_min array_max array_sum array_avg array_product array_add array_subtract array_scale
          array_normalize array_distance cosine_distance inner_product map_keys map_values map_entries
          array_elements canonical nullif_by_key shift_left shift_right exclusive_or bytea_length text_to_bytea
-         fit_varchar fit_char pad_chars cut_varchar cut_char round_timestamps items_at_zone
+         fit_varchar fit_char fit_scale pad_chars cut_varchar cut_char round_timestamps items_at_zone
          exact_date_part cast_number try_cast_number as_numeric try_as_numeric as_numerics
          to_plain_numeric read_plain_numeric",
     ),

@@ -5,7 +5,7 @@
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, StringViewArray};
-use arrow::datatypes::{DataType, Int64Type};
+use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType, Decimal256Type, DecimalType, Int64Type, i256};
 use berth_types::{Code, Modifier};
 use datafusion::common::not_impl_err;
 use datafusion::error::Result;
@@ -19,13 +19,15 @@ use super::scalar::{Scalar, is_untyped};
 use crate::ast::{call, whole};
 use crate::bounds::meter;
 use crate::error::wrap;
+use crate::literals::numeric;
+use crate::literals::units::{PLACES, ten_to};
 
 /// PostgreSQL's.
 const LENGTH_MAX: u64 = 10 << 20;
 
 /// Each takes a value and the modifier's number. A cast cuts what is too long, where a column refuses it.
-pub(crate) const FUNCTIONS: [Scalar; 6] =
-    [FIT_VARCHAR, FIT_CHAR, CUT_VARCHAR, CUT_CHAR, FIT_PLACES, PAD_ITEMS];
+pub(crate) const FUNCTIONS: [Scalar; 7] =
+    [FIT_VARCHAR, FIT_CHAR, CUT_VARCHAR, CUT_CHAR, FIT_PLACES, FIT_SCALE, PAD_ITEMS];
 
 pub(crate) const FIT_VARCHAR: Scalar = Scalar {
     name: "fit_varchar",
@@ -76,6 +78,15 @@ const FIT_PLACES: Scalar = Scalar {
     compute: |arguments| by_number(arguments, Modifier::Places, false),
     ..FIT_VARCHAR
 };
+const FIT_SCALE: Scalar = Scalar {
+    name: "fit_scale",
+    takes: |kinds| match kinds {
+        [number, _] if dimensions(number).1.is_decimal() => Some(vec![number.clone(), DataType::Int64]),
+        _ => None,
+    },
+    compute: |arguments| by_number(arguments, Modifier::Unrounded, false),
+    ..FIT_VARCHAR
+};
 
 /// That of a type, or of its items.
 pub fn modifier_of(kind: &ast::DataType) -> berth_types::Result<Option<Modifier>> {
@@ -103,6 +114,7 @@ pub fn fitting(value: ast::Expr, modifier: Modifier, is_array: bool, is_cast: bo
         Modifier::Varchar(length) => (if is_cast { CUT_VARCHAR } else { FIT_VARCHAR }, length),
         Modifier::Char(length) => (if is_cast { CUT_CHAR } else { FIT_CHAR }, length),
         Modifier::Places(places) => (if is_array { FIT_PLACES } else { ROUND }, places),
+        Modifier::Unrounded(places) => (FIT_SCALE, places),
     };
     call(function.name, [value, whole(number.into())])
 }
@@ -158,6 +170,12 @@ pub(crate) fn fitted(values: &ArrayRef, modifier: Modifier, cuts: bool) -> Resul
         Modifier::Places(places) => {
             (ROUND.compute)(&[values.clone(), Arc::new(Int64Array::from_value(places.into(), values.len()))])
         }
+        // Any other decimal has its column's type already.
+        Modifier::Unrounded(places) => {
+            let mut numbers = values.as_primitive_opt::<Decimal256Type>().into_iter().flatten().flatten();
+            numbers.try_for_each(|units| check_places(units, places)).map_err(wrap)?;
+            Ok(values.clone())
+        }
         Modifier::Varchar(length) if values.as_string_view().lengths().all(|bytes| bytes <= length) => {
             Ok(values.clone())
         }
@@ -170,12 +188,26 @@ pub(crate) fn fitted(values: &ArrayRef, modifier: Modifier, cuts: bool) -> Resul
     }
 }
 
+/// Of a plain numeric.
+fn check_places(units: i256, places: u32) -> berth_types::Result<()> {
+    if units % ten_to(PLACES - places.min(PLACES as u32) as i8) == i256::ZERO {
+        return Ok(());
+    }
+    let digits = Decimal256Type::format_decimal(units, DECIMAL256_MAX_PRECISION, PLACES);
+    Err(Code::OutOfRange.error(format!(
+        "value {} has more than the {places} places that CREATE TABLE AS gave its column: round it, or cast the \
+         query's output to NUMERIC",
+        digits.trim_end_matches('0')
+    )))
+}
+
 /// Spaces past the length are always cut.
 pub fn fitted_text(text: &str, modifier: Modifier, cuts: bool) -> berth_types::Result<&str> {
     let (length, name) = match modifier {
         Modifier::Varchar(length) => (length, "character varying"),
         Modifier::Char(length) => (length, "character"),
         Modifier::Places(_) => return Ok(text),
+        Modifier::Unrounded(places) => return check_places(numeric(text)?, places).map(|()| text),
     };
     let (kept, rest) =
         text.split_at(text.char_indices().nth(length as usize).map_or(text.len(), |(at, _)| at));

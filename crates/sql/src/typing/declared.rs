@@ -1,12 +1,14 @@
 //! Where the type of an output comes from.
 
 use arrow::datatypes::DataType;
+use berth_types::Modifier;
 use datafusion::common::Column;
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
 use serde::{Deserialize, Serialize};
 
 use crate::functions::number::casts::AS_NUMERIC;
 use crate::functions::text::reading::STORED;
+use crate::source::Source;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Origin {
@@ -21,10 +23,29 @@ pub enum Origin {
 /// Call this on a plan that was bound from SQL.
 pub(crate) fn origin(plan: &LogicalPlan, position: usize) -> Origin {
     match plan {
-        LogicalPlan::TableScan(_) => Origin::Declared,
+        LogicalPlan::TableScan(scan) => {
+            let at = scan.projection.as_ref().map_or(position, |positions| positions[position]);
+            let is_computed = |Source(state): &Source| {
+                let modifier = state.table.columns.get(at).and_then(|column| column.modifier);
+                state.table.view.is_some() || matches!(modifier, Some(Modifier::Unrounded(_)))
+            };
+            if scan.source.downcast_ref().is_some_and(is_computed) {
+                Origin::Computed
+            } else {
+                Origin::Declared
+            }
+        }
         LogicalPlan::Projection(list) => of_value(&list.expr[position], plan),
         LogicalPlan::Distinct(Distinct::On(list)) => of_value(&list.select_expr[position], plan),
         LogicalPlan::SubqueryAlias(alias) => origin(&alias.input, position),
+        LogicalPlan::Union(union)
+            if union.inputs.iter().all(|arm| {
+                arm.schema().field(position).data_type() == union.schema.field(position).data_type()
+                    && origin(arm, position) == Origin::Declared
+            }) =>
+        {
+            Origin::Declared
+        }
         LogicalPlan::Union(_) | LogicalPlan::RecursiveQuery(_) => Origin::Computed,
         _ => of_value(&Column::from(plan.schema().qualified_field(position)).into(), plan),
     }

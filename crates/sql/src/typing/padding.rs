@@ -7,7 +7,7 @@ use std::mem::take;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use berth_types::Modifier::{self, Char, Places, Varchar};
+use berth_types::Modifier::{self, Char, Places, Unrounded, Varchar};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema};
 use datafusion::error::Result;
@@ -105,6 +105,7 @@ pub fn modifiers(query: &LogicalPlan) -> Vec<Option<Modifier>> {
                 matches!(dimensions(query.schema().field(at).data_type()).1, DataType::Timestamp(..))
             }
             Char(_) | Varchar(_) => true,
+            Unrounded(_) => false,
         })
     };
     (0..query.schema().fields().len()).map(each).collect()
@@ -345,7 +346,7 @@ fn common(
         _ if !has_quoted && rest.all(|other| other == Some(first)) => Some(first),
         Char(_) => Some(ANY_CHAR),
         Varchar(_) => Some(Modifier::ANY_VARCHAR),
-        Places(_) => None,
+        Places(_) | Unrounded(_) => None,
     }
 }
 

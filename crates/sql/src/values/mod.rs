@@ -11,7 +11,7 @@ use berth_types::{Code, Result};
 
 pub use encode::Encoder;
 pub use parameter::{from_binary, parameter, reading_bytes};
-pub use stored::{fitted, stored_text};
+pub use stored::{check_unrounded, fitted, stored_text};
 pub use type_names::type_name;
 pub use types::{
     arrow_type, column_for, declared_type, pg_type, sql_name, type_modifier, type_modifiers, type_size,

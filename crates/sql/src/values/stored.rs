@@ -4,7 +4,7 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::DataType::{self, Duration, List, Null, Utf8View};
 use arrow::datatypes::Time64MicrosecondType;
-use berth_types::{Code, Column, Result, Textual};
+use berth_types::{Code, Column, Modifier, Result, Textual};
 
 use super::{DAY_US, pg_type, sql_name};
 use crate::error;
@@ -28,6 +28,18 @@ pub fn fitted(stored: ArrayRef, column: &Column) -> Result<ArrayRef> {
             .and_then(|arrays| printed(&[fit(&arrays)?])),
     }
     .map_err(error)
+}
+
+/// Refuses values that a column which is [`Modifier::Unrounded`] has too few places for.
+pub fn check_unrounded(values: &ArrayRef, column: &Column) -> Result<()> {
+    let Some(modifier @ Modifier::Unrounded(_)) = column.modifier else { return Ok(()) };
+    if *values.data_type() == column.data_type() {
+        return Ok(());
+    }
+    let (kind, zone) = (column.textual.map_or(Textual::Numeric, |_| Textual::NumericArray), Zone::default());
+    reading::column(&stored_text(values, kind, &zone)?, &kind.arrow(), &zone, false)
+        .and_then(|numbers| modifiers::fitted(&numbers, modifier, false).map(drop))
+        .map_err(error)
 }
 
 /// Text is read as a literal of the type would be, in `zone`. A value whose text would not read back is refused.

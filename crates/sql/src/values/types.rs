@@ -179,7 +179,9 @@ pub fn declared_type(column: &Column) -> (Type, i32) {
         Some(Modifier::Varchar(length)) => (either(Type::VARCHAR, Type::VARCHAR_ARRAY), length as i32 + 4),
         Some(Modifier::Char(length)) => (either(Type::BPCHAR, Type::BPCHAR_ARRAY), length as i32 + 4),
         Some(Modifier::Places(places)) => (pg_type(&column.data_type()), places as i32),
-        None => (pg_type(&column.data_type()), type_modifier(&column.data_type())),
+        None | Some(Modifier::Unrounded(_)) => {
+            (pg_type(&column.data_type()), type_modifier(&column.data_type()))
+        }
     }
 }
 

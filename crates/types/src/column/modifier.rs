@@ -12,6 +12,8 @@ pub enum Modifier {
     Char(u32),
     /// A timestamp is rounded to so many places of a second, which are fewer than six.
     Places(u32),
+    /// A decimal of this scale refuses a value with more places. Nobody declared the scale: a query computed in it.
+    Unrounded(u32),
 }
 
 impl Modifier {
@@ -39,7 +41,7 @@ impl Modifier {
         match (earlier, self) {
             (Varchar(less) | Char(less), Varchar(more)) | (Char(less), Char(more)) => less <= more,
             (Places(less), Places(more)) => less <= more,
-            _ => false,
+            _ => earlier == self,
         }
     }
 }

@@ -7,7 +7,7 @@ use datafusion::sql::sqlparser::ast::{
 
 use super::rows::{Rows, derived};
 use super::{Lowering, syntax};
-use crate::ast::{call, cast, folded, has_part, is_name, plain_arguments, sql_type, whole};
+use crate::ast::{call, cast, folded, has_part, is_name, plain_arguments, whole, written_type};
 use crate::desugar::refusals::if_assignable;
 use crate::resolve::calls::check_one_value_per_row;
 use crate::resolve::scope::{Output, Scope, exact, unsupported};
@@ -203,5 +203,5 @@ fn is_default(value: &Expr) -> bool {
 }
 
 pub(super) fn stored(value: Expr, column: &Column) -> Expr {
-    cast(value, sql_type(column))
+    cast(value, written_type(column))
 }

@@ -192,6 +192,9 @@ impl<'a, 'b> Lowering<'a, 'b> {
     fn add_row(&mut self, rows: &mut Rows, values: Vec<Expr>) -> Vec<Slot> {
         let columns = self.table.columns.iter().zip(values);
         let fitted = |column: &Column, value| match column.modifier {
+            Some(modifier @ berth_types::Modifier::Unrounded(_)) => {
+                cast(fitting(value, modifier, false, false), crate::ast::sql_type(column))
+            }
             Some(modifier) => fitting(value, modifier, column.textual.is_some(), false),
             None => value,
         };
