@@ -298,7 +298,14 @@ def test_a_value_under_the_last_place_is_no_error_where_it_is_negligible(db, tin
 
 def test_a_large_factor_makes_up_for_a_tiny_product(db):
     db.execute("CREATE TEMP TABLE dust (v NUMERIC, big NUMERIC); INSERT INTO dust VALUES (1e-20, 1e30)")
-    for value in ["v * v * 1e30", "big * (v * v)", "v / big * big * 1e10", "v * v / 1e-30", "abs(v * v) * big", "p * big"]:
+    for value in [
+        "v * v * 1e30",
+        "big * (v * v)",
+        "v / big * big * 1e10",
+        "v * v / 1e-30",
+        "abs(v * v) * big",
+        "p * big",
+    ]:
         assert ask(db, f"SELECT round({value}, 20) FROM (SELECT *, v * v AS p FROM dust) d") == "22003", value
     assert ask(db, "SELECT round(v * v * 123456, 38) FROM dust") == [(Decimal("1.235e-35"),)]
     assert ask(db, "SELECT round(v * v / (v - v), 2) FROM dust") == "22012"
@@ -318,6 +325,20 @@ def test_a_tiny_value_that_is_rounded_needs_no_second_run(db):
     sql = "SELECT round(v * v, 2), trunc(1.0 / big, 4), (v / big)::numeric(9, 2) FROM wei"
     assert ask(db, sql) == [(0, 0, 0)]
     assert ask(db, "SELECT count(*) FROM system.queries WHERE sql = %s", [sql]) == [(1,)]
+
+
+def test_a_tiny_product_beside_a_constant_needs_no_second_run(db):
+    db.execute("CREATE TEMP TABLE wei (v DECIMAL(38, 18)); INSERT INTO wei VALUES (1e-12)")
+    for sql in ["SELECT round(v * v * 100, 2) FROM wei", "SELECT round(100 * (v * v) / 3.0, 2) FROM wei"]:
+        assert ask(db, sql) == [(0,)]
+        assert ask(db, "SELECT count(*) FROM system.queries WHERE sql = %s", [sql]) == [(1,)], sql
+    assert ask(db, "SELECT round(v * v * 1e15, 10) FROM wei") == [(Decimal("1e-9"),)]
+
+
+@known_bug("a product under 1e-38 cannot be stored")
+def test_a_plain_numeric_decays_for_ever(db):
+    db.execute("CREATE TEMP TABLE scores (v NUMERIC); INSERT INTO scores VALUES (1e-38)")
+    expect(ask(db, "UPDATE scores SET v = v * 0.2") != "22003")
 
 
 def test_a_statement_that_is_run_again_keeps_the_types_that_it_described(db):

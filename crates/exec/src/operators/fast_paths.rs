@@ -79,22 +79,34 @@ fn rounding_to_zero(expr: &Expr, schema: &Schema) -> Option<Expr> {
     let round =
         expr.downcast_ref::<ScalarFunctionExpr>().filter(|call| ["round", "trunc"].contains(&call.name()))?;
     let mut arguments = round.args().to_vec();
-    let call = arguments[0].downcast_ref::<ScalarFunctionExpr>()?;
+    let places = arguments.get(1).map_or(Some(0.0), constant)?;
+    arguments[0] = product_or_zero(&arguments[0], places, schema)?;
+    expr.clone().with_new_children(arguments).ok()
+}
+
+/// Of a product or a quotient of which only so many `places` matter. Beside a constant, so do only some of its operand's.
+fn product_or_zero(expr: &Expr, places: f64, schema: &Schema) -> Option<Expr> {
+    let call = expr.downcast_ref::<ScalarFunctionExpr>()?;
     let (function, DataType::Decimal128(_, scale)) = (or_zero(call.name())?, call.return_type()) else {
         return None;
     };
-    let places = match arguments.get(1) {
-        Some(places) => {
-            places.downcast_ref::<Literal>()?.value().cast_to(&DataType::Int64).ok()?.try_into().ok()?
-        }
-        None => 0i64,
-    };
     let is_decimal = |operand: &Expr| matches!(operand.data_type(schema), Ok(DataType::Decimal128(..)));
     (places <= (*scale).into() && call.args().iter().all(is_decimal)).then_some(())?;
+    let (mut operands, divides) = (call.args().to_vec(), call.name() == "/");
+    for at in 0..if divides { 1 } else { 2 } {
+        let Some(digits) = constant(&operands[1 - at]).map(|other| other.abs().log10()) else { continue };
+        if let Some(inner) =
+            product_or_zero(&operands[at], places + if divides { -digits } else { digits }, schema)
+        {
+            operands[at] = inner;
+        }
+    }
     let (field, options) = (call.return_field(schema).ok()?, Arc::new(call.config_options().clone()));
-    arguments[0] =
-        Arc::new(ScalarFunctionExpr::new(call.name(), function, call.args().to_vec(), field, options));
-    expr.clone().with_new_children(arguments).ok()
+    Some(Arc::new(ScalarFunctionExpr::new(call.name(), function, operands, field, options)))
+}
+
+fn constant(expr: &Expr) -> Option<f64> {
+    expr.downcast_ref::<Literal>()?.value().cast_to(&DataType::Float64).ok()?.try_into().ok()
 }
 
 fn can_pick(expr: &Expr) -> bool {
