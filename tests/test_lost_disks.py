@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import dataclasses
+import functools
 import re
 import shutil
 import time
@@ -320,6 +321,112 @@ def test_no_coordinator_reads_what_etcd_has_left_however_late_the_era_begins(sta
         vouched.kill()
     cluster.workers[0].start(wait=False)
     assert wait_until(lambda: isinstance(rows := answer(cluster, found), list) and rows, "an answer") == [(1,)]
+
+
+SCHEMA = "SELECT count(*) FROM pg_namespace WHERE nspname = 's'"
+
+
+def first_rows(cluster, sql):
+    return wait_until(lambda: isinstance(rows := answer(cluster, sql), list) and rows, "an answer")
+
+
+def wait_for_spares(cluster, nodes):
+    """Until each has saved one with every commit so far. The first two may have been on their way."""
+    files = [node.data_dir / "spare-catalog" for node in nodes]
+
+    def changed(since):
+        answer(cluster, "CREATE SCHEMA IF NOT EXISTS passing")
+        answer(cluster, "DROP SCHEMA passing")
+        return all(file.exists() and file.stat().st_mtime > since for file in files)
+
+    for _ in range(3):
+        wait_until(functools.partial(changed, time.time()), "the spares")
+
+
+def put_back_two_members(cluster, folder):
+    """Stops all nodes. No member has the schema `s` then, and the first has nothing."""
+    empty, old, left = cluster.catalogs
+    old.kill()
+    old.copy_disk(folder / "old")
+    old.start()
+    left.kill()
+    wait_until(lambda: answer(cluster, "CREATE SCHEMA IF NOT EXISTS s") is None, "a commit")
+    wait_for_spares(cluster, cluster.coordinators)
+    for node in cluster.nodes:
+        node.kill()
+    empty.wipe()
+    old.restore_disk(folder / "old")
+
+
+def test_no_quorum_forms_while_a_member_that_is_vouched_for_waits(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=2)
+    put_back_two_members(cluster, tmp_path)
+    # It knows no better than etcd.
+    cluster.coordinators[0].wipe()
+    berth(*cluster.catalogs[0].argv[1:], "--vouch", "present")
+    for node in cluster.catalogs + cluster.coordinators:
+        node.start(wait=False)
+    vouch = cluster.catalogs[0].data_dir / "vouched"
+    assert not comes_true(lambda: cluster.catalogs[2].is_healthy() and vouch.exists(), 5)
+    cluster.workers[0].start(wait=False)
+    assert first_rows(cluster, SCHEMA) == [(1,)]
+
+
+def test_a_coordinator_does_not_serve_a_catalog_that_is_behind_its_spare(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=2)
+    put_back_two_members(cluster, tmp_path)
+    coordinator, member = cluster.coordinators[0], cluster.catalogs[0]
+    for node in cluster.catalogs + cluster.coordinators:
+        node.start(wait=False)
+    wait_until(lambda: "behind this" in coordinator.log.read_text() or coordinator.is_healthy(), "a verdict")
+    assert answer(cluster, SCHEMA) in ["58000", "lost"]
+    member.wait_healthy()
+    member.kill()
+    berth(*member.argv[1:], "--vouch", "present")
+    member.start(wait=False)
+    cluster.workers[0].start(wait=False)
+    assert first_rows(cluster, SCHEMA) == [(1,)]
+
+
+@pytest.mark.parametrize("coordinators", ["run on", "lose their disks"])
+def test_spares_count_though_the_member_that_is_left_has_missed_an_override(start_cluster, coordinators):
+    cluster = start_cluster(workers=1, coordinators=2)
+    vouched, other, left = cluster.catalogs
+    left.wait_healthy()
+    for member in left, vouched:
+        member.kill()
+    berth(*vouched.argv[1:], "--vouch", "present")
+    vouched.start()
+    wait_until(lambda: answer(cluster, "CREATE TABLE IF NOT EXISTS t AS SELECT 1 AS x") is None, "a commit")
+    wait_for_spares(cluster, cluster.workers)
+    lost = [vouched, other, *(cluster.coordinators if coordinators != "run on" else [])]
+    for node in lost:
+        node.kill()
+        node.wipe()
+    berth(*vouched.argv[1:], "--vouch", "present")
+    for node in left, *lost:
+        node.start(wait=False)
+    assert first_rows(cluster, "SELECT x FROM t") == [(1,)]
+
+
+def test_workers_get_spares_right_after_a_stall_of_etcd(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=2)
+    wait_for_spares(cluster, cluster.workers)
+    spare, stalled = cluster.workers[0].data_dir / "spare-catalog", cluster.catalogs[:2]
+    for number in range(2):
+        cluster.sql(f"CREATE SCHEMA s{number}")
+        for member in stalled:
+            member.pause()
+        try:
+            time.sleep(3.5)
+        finally:
+            for member in stalled:
+                member.resume()
+        wait_until(lambda: answer(cluster, "SELECT count(*) FROM pg_namespace") != "58000", "a quorum")
+        time.sleep(1)
+        before = spare.read_bytes()
+        wait_until(lambda: answer(cluster, f"CREATE SCHEMA IF NOT EXISTS later{number}") is None, "a commit")
+        wait_until(lambda: spare.read_bytes() != before, "a spare", 8)
 
 
 @pytest.mark.parametrize("leader", ["runs on", "restarts"])

@@ -269,11 +269,13 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [A very long result took thousands of round trips](long_result_in_tiny_waves.md)
 - [A view that was read twice computed what nobody reads](shared_view_computes_what_nobody_reads.md)
 - [A worker that was started right after a kill refused to start](restart_meets_the_old_lock.md)
+- [After a stall of etcd, workers got no spare for five times as long](no_spare_after_a_stall.md)
 - [ANY and ALL drew their array several times](any_draws_its_array_again.md)
 - [After `--vouch present`, a table that was being written never read again](merged_commits_that_etcd_lost.md)
 - [After `--vouch present` without a coordinator's spare, confirmed commits were lost though the workers held them](spares_on_workers.md)
 - [One kill failed a large ROLLUP with a sum of floats](one_kill_fails_a_large_rollup.md)
 - [One neighbour's memory failed a result that was under way, or a long request](a_neighbour_fails_a_result_under_way.md)
+- [If the member that was left had missed an override, no spare counted, and the catalog never opened again](era_number_used_twice.md)
 - [Statements got `58000` while etcd's leader lost packets](etcd_leader_loses_packets.md)
 - [A view that was restored by itself read other columns](restored_view_reads_other_columns.md)
 - [A backup had a column's default from a history that was given up](backup_of_another_history.md)
@@ -336,6 +338,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [Two running workers took one name from each other](two_workers_of_one_name.md)
 - [VACUUM waited for a row that no worker could hold](vacuum_waits_for_a_long_row.md)
 - [VACUUM waited for workers that were back](vacuum_waits_for_workers_that_are_back.md)
+- [While a member that was vouched for waited, the other two made a quorum with no fence](quorum_before_an_override.md)
 - [Windows by an interval were refused, and so were some queries that d8 and d13 had changed](intervals_and_instants_refused.md)
 - [`CHAR`s of mixed lengths lost their padding in a group or a subquery](mixed_chars_lose_their_padding.md)
 - [`COPY FROM` refused the intervals that `COPY TO` wrote in Arrow](arrow_interval_refused_by_copy.md)
@@ -347,3 +350,4 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [`berth load` named a bad Parquet file twice](load_named_a_parquet_file_twice.md)
 - [`date_bin` gave NULL past 2262](date_bin_gives_null.md)
 - [`width_bucket` of floats was one too low at some edges](width_bucket_at_an_edge.md)
+- [Workers' spares were not asked for if etcd had lost `FINISH UPGRADE`](spares_unasked_after_a_lost_upgrade.md)

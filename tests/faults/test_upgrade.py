@@ -111,6 +111,32 @@ def half_upgraded(earlier):
         yield cluster, old, new
 
 
+def test_workers_bring_back_their_spares_though_etcd_has_lost_the_end_of_the_upgrade(earlier):
+    cluster, _ = earlier
+    *lost, left = cluster.catalogs
+    for node in cluster.catalogs + cluster.workers + cluster.coordinators:
+        node.stop()
+        node.argv = [str(BERTH), *node.argv[1:]]
+        node.start()
+
+    def answer(sql):
+        with contextlib.suppress(psycopg.OperationalError), cluster.connect() as db:
+            return ask(db, sql) or "done"
+
+    left.wait_healthy()
+    left.kill()
+    wait_until(lambda: answer("CREATE TABLE IF NOT EXISTS u AS SELECT 2 AS x") == "done", "a commit")
+    wait_until(lambda: answer("FINISH UPGRADE") == "done", "the upgrade")
+    wait_until(lambda: all((it.data_dir / "spare-catalog").exists() for it in cluster.workers), "the spares")
+    for node in lost + cluster.coordinators:
+        node.kill()
+        node.wipe()
+    clusters.berth(*lost[0].argv[1:], "--vouch", "present")
+    for node in cluster.catalogs + cluster.coordinators:
+        node.start(wait=False)
+    wait_until(lambda: answer("SELECT x FROM u") == [(2,)], "the row")
+
+
 SWAP = "CREATE TABLE u AS TABLE t; ALTER TABLE t RENAME TO earlier; ALTER TABLE u RENAME TO t"
 MIGRATIONS = [SWAP, "ALTER TABLE t ADD w BIGINT; UPDATE t SET w = v; ALTER TABLE t DROP v; ALTER TABLE t RENAME w TO v"]
 

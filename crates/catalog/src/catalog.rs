@@ -6,12 +6,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, ArcSwapOption};
 use berth_types::{Code, Epochs, Error, Result, Version};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::eras::is_of_later_era;
 use crate::format::{self, decode, encode};
 use crate::log::{CasOutcome, Log};
 use crate::pins::Pins;
@@ -59,6 +60,9 @@ struct Shared {
     trust: watch::Sender<Trust>,
     /// The last era for which the workers' spares have been offered. None if it uses no spares.
     may_settle: parking_lot::Mutex<Option<Version>>,
+    spare_ahead: Option<(Version, Version)>,
+    /// With a version of the era in which it was read.
+    spare_key: ArcSwapOption<(Version, SpareKey)>,
 }
 
 /// A version that stays readable on the workers until this is dropped.
@@ -116,6 +120,8 @@ impl Catalog {
             epochs = log.begin_epoch().await?;
         }
         let shared = Arc::new(Shared {
+            spare_ahead: log.spare_ahead().await,
+            spare_key: ArcSwapOption::empty(),
             log,
             epochs,
             id,
@@ -310,13 +316,23 @@ impl Catalog {
         });
     }
 
+    /// The versions of the log and of this coordinator's spare when it was opened, if the spare's was later.
+    pub fn spare_ahead(&self) -> Option<(Version, Version)> {
+        self.shared.spare_ahead
+    }
+
     /// None if the catalog is embedded, or `snapshot` may still give way to a spare.
     pub async fn spare_for_workers(&self, snapshot: Arc<Snapshot>) -> Result<Option<Vec<u8>>> {
         if self.is_embedded() || !snapshot.is_era_settled() {
             return Ok(None);
         }
-        let key = SpareKey::of(&*self.shared.log.store).await?;
-        spawn_blocking(move || key.encrypt(&snapshot).map(Some)).await.map_err(Error::internal)?
+        // Once in an era, so that the last commits reach the workers while etcd is down too.
+        let key = match self.shared.spare_key.load_full() {
+            Some(key) if !is_of_later_era(snapshot.version, key.0) => key,
+            _ => Arc::new((snapshot.version, SpareKey::of(&*self.shared.log.store).await?)),
+        };
+        self.shared.spare_key.store(Some(key.clone()));
+        spawn_blocking(move || key.1.encrypt(&snapshot).map(Some)).await.map_err(Error::internal)?
     }
 
     /// The cached version, if it begins an era that a spare may still improve on.
@@ -418,8 +434,9 @@ impl Shared {
                 _ => {}
             }
             was_well = outcome.is_ok();
-            if !was_well {
-                self.log.follow_new_era().await;
+            if let Err(failure) = &outcome {
+                // The next renewal fails too if this does.
+                let _ = self.log.follow_new_era(failure).await;
             } else if let Err(error) = self.settle_era().await {
                 tracing::warn!(%error, "cannot settle the new era yet");
             }

@@ -8,6 +8,9 @@
 //! memory or its [spare](crate::spare), begins one more era from that. It may until the era is *settled*, by a change of
 //! its own. Nobody reads it before then. So that the best spare wins, and not the first, that change waits until every
 //! coordinator with a session has met the era, or has lost that session, and until the workers have been asked for theirs.
+//!
+//! What etcd is left with may have missed whole eras, so a new era's number says nothing about what it holds. Of two
+//! snapshots the later is the one that has [reached](Snapshot::reached) the higher version, whatever their eras.
 
 use std::sync::Arc;
 
@@ -21,6 +24,10 @@ const TABLE_IDS_SKIPPED: u32 = 1 << 18;
 
 pub fn is_of_later_era(version: Version, than: Version) -> bool {
     version.0 / VERSIONS_PER_ERA > than.0 / VERSIONS_PER_ERA
+}
+
+pub(crate) fn is_first_of_era(version: Version) -> bool {
+    version.0 > VERSIONS_PER_ERA && version.0 % VERSIONS_PER_ERA == 1
 }
 
 impl Snapshot {
@@ -46,7 +53,7 @@ impl Snapshot {
 
     /// Whether nothing has followed the first change of its era.
     pub(crate) fn begins_era(&self) -> bool {
-        self.era_follows.is_some() && self.version.0 % VERSIONS_PER_ERA == 1
+        self.era_follows.is_some() && is_first_of_era(self.version)
     }
 
     /// False while some coordinator may yet bring back changes that this era has given up.
@@ -56,17 +63,15 @@ impl Snapshot {
 
     /// Whether it begins an era on which every coordinator has had its say.
     pub(crate) fn may_settle_era(&self, sessions: &SessionList) -> bool {
-        let Some(kept) = self.era_follows.filter(|_| self.begins_era()) else { return false };
-        // A reader passes the era's checkpoint before it has decided whether to begin one more.
-        let is_met = |at: Version| is_of_later_era(at, kept) && !at.0.is_multiple_of(VERSIONS_PER_ERA);
-        is_met(sessions.version) && sessions.all().all(|it| is_met(it.session.newest()))
+        // One that is further on has read a log that etcd has lost.
+        self.begins_era()
+            && sessions.version == self.version
+            && sessions.all().all(|it| it.session.newest() == self.version)
     }
 
-    /// Whether this has changes that the era of `tip` has given up.
+    /// Whether this has changes that the era of `tip` has given up, provided that it is not of that era itself.
     pub(crate) fn is_lost_to(&self, tip: &Snapshot) -> bool {
-        self.cluster == tip.cluster
-            && is_of_later_era(tip.version, self.version)
-            && tip.era_follows.is_some_and(|kept| kept < self.reached())
+        self.cluster == tip.cluster && tip.era_follows.is_some_and(|kept| kept < self.reached())
     }
 
     /// Its version, unless that has only skipped ahead.

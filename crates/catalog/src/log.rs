@@ -32,6 +32,7 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use berth_types::{ClusterId, Code, Epochs, Error, Incarnation, Result, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::eras::is_first_of_era;
 use crate::format::{self, Stored, decode, encode};
 use crate::spare::Spare;
 use crate::store::{OVERRIDE, Override, Read, Reply, Store, Transaction, Write};
@@ -185,6 +186,8 @@ impl Log {
 
     /// Begins one more era from `kept`, if the present one lacks it and is unsettled.
     pub async fn bring_back(&self, kept: &Snapshot) -> Result<()> {
+        // Or a spare that was made since the era was settled would seem lost.
+        self.sync().await?;
         loop {
             let base = self.newest.load_full();
             if !(base.snapshot.begins_era() && kept.is_lost_to(&base.snapshot)) {
@@ -198,8 +201,17 @@ impl Log {
     /// The newest version known here, if `tip` begins an era without it.
     async fn lost_to(&self, tip: &Snapshot) -> Option<Arc<Snapshot>> {
         let spare = self.spare.as_ref().filter(|_| tip.begins_era())?;
-        let known = [spare.load().await, self.of_last_era.load_full(), Some(self.cached())];
+        // Another read may have passed `tip` meanwhile.
+        let cached = Some(self.cached()).filter(|it| it.version < tip.version);
+        let known = [spare.load().await, self.of_last_era.load_full(), cached];
         known.into_iter().flatten().filter(|it| it.is_lost_to(tip)).max_by_key(|it| it.reached())
+    }
+
+    /// Its version and its spare's, if that is later. Ask just after a read, and before another spare is saved.
+    pub async fn spare_ahead(&self) -> Option<(Version, Version)> {
+        let (spare, tip) = (self.spare.as_ref()?.load().await?, self.cached());
+        (spare.cluster == tip.cluster && spare.reached() > tip.reached())
+            .then(|| (tip.version, spare.reached()))
     }
 
     pub async fn keep_saving_spare(&self) {
@@ -209,10 +221,32 @@ impl Log {
     }
 
     /// Lets a store that has gone back be read again, if it has begun a new era since.
-    pub async fn follow_new_era(&self) {
-        let own = self.cached().version;
-        let is_new = |tip: &[u8]| decode::<Position>(tip).is_ok_and(|tip| is_of_later_era(tip.version, own));
-        self.store.accept_rollback_if(TIP, &is_new).await;
+    pub async fn follow_new_era(&self, failure: &Error) -> Result<()> {
+        let own = self.newest.load_full();
+        let is_later = |tip: Position| is_of_later_era(tip.version, own.position.version);
+        let is_new = |tip: Position| is_later(tip) || is_first_of_era(tip.version) && tip != own.position;
+        self.store.accept_rollback_if(TIP, &|tip| decode(tip).is_ok_and(is_new)).await;
+        if *failure != rewritten() {
+            return Ok(());
+        }
+        let tip = decode(&self.read_one(TIP).await?)?;
+        if is_new(tip) && !is_later(tip) { self.outbid_era(&own).await } else { Ok(()) }
+    }
+
+    /// A store that has missed an era uses its number again, and versions must not go back here. So this begins one
+    /// more, past both and from the later of the two, if the store's is unsettled.
+    async fn outbid_era(&self, own: &Applied) -> Result<()> {
+        let first = self.load_checkpoint().await?;
+        let reads = tail_after(first.position.version).into();
+        let tail = Tail::take_from(&mut self.store.transact(Transaction::reading(reads)).await?)?;
+        let base = self.replay(&first, &tail.records).await?;
+        let (tip, kept) = (&base.snapshot, &own.snapshot);
+        if !tip.begins_era() || tip.cluster != kept.cluster || own.position == first.position {
+            return Ok(());
+        }
+        tracing::warn!(version = %kept.version, "etcd has missed the era of this coordinator, which begins another");
+        let era = if kept.is_lost_to(tip) { kept.next_era(tip) } else { tip.next_era(kept) };
+        self.store.transact(self.era_after(&base, era).await?).await.map(drop)
     }
 
     pub fn cached(&self) -> Arc<Snapshot> {
@@ -283,10 +317,15 @@ impl Log {
     /// So a coordinator that is still loading it, or is a little behind, finds all that it needs.
     pub async fn checkpoint(&self, entries: u64) -> Result<()> {
         let newest = self.newest.load_full();
-        let stored = self.read_one(CHECKPOINT).await?;
-        let last = decode::<Record>(&stored)?.position.version;
+        let last = decode::<Record>(&self.read_one(CHECKPOINT).await?)?.position.version;
         if newest.position.version.0 < last.0 + entries {
             return Ok(());
+        }
+        // The guard: while a version's entry is in the log, so are all that follow it.
+        let key = entry_key(newest.position.version);
+        let entry = self.read_one(&key).await?;
+        if decode::<Record>(&entry)?.position != newest.position {
+            return Err(rewritten());
         }
         // Under a nonce of its own, since the change that made this version may have chunks too.
         let position = Position { nonce: rand::random(), ..newest.position };
@@ -297,7 +336,7 @@ impl Log {
             Write::Delete(entry_key(Version(0))..entry_key(last)),
             Write::Delete(chunks_key(Version(0))..chunks_key(last)),
         ];
-        let guard = Some((CHECKPOINT.into(), Some(stored)));
+        let guard = Some((key, Some(entry)));
         self.store.transact(Transaction { guard, writes, reads: Vec::new() }).await.map(drop)
     }
 
@@ -347,7 +386,7 @@ impl Log {
 
     fn publish(&self, applied: &Arc<Applied>) {
         let last = self.cached();
-        if last.is_lost_to(&applied.snapshot) {
+        if is_of_later_era(applied.position.version, last.version) && last.is_lost_to(&applied.snapshot) {
             self.of_last_era.store(Some(last));
         }
         let is_newer = |newest: &Applied| applied.position.version > newest.position.version;

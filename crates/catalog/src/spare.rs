@@ -1,11 +1,12 @@
 //! A coordinator's *spare*: a recent snapshot on its own disk, for when etcd has lost the end of the log.
 //!
 //! Workers merge away every version below the watermark, which trails the newest by three seconds or more. So a version
-//! that etcd is left with may be unreadable, while the spare's is not. Nothing else reads it, and it may be lost:
+//! that etcd is left with may be unreadable, while the spare's is not. It also shows a log that has gone back. It may be lost:
 //! some workers keep one too, [encrypted](crate::spare_key).
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::mem;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -19,8 +20,21 @@ use crate::format::{decode, encode};
 use crate::store::{seal, unseal};
 
 const SAVE_EVERY: Duration = Duration::from_secs(1);
-/// It rests this many times as long as a save has taken, if that is longer.
+/// It rests this many times as long as a spare takes to make, if that is longer.
 const REST: u32 = 5;
+
+/// How often spares are made.
+#[derive(Default)]
+pub struct SparePace {
+    last_took: Duration,
+}
+
+impl SparePace {
+    /// By the quicker of the last two, since a stall says nothing about the cost.
+    pub fn rest_after(&mut self, took: Duration) -> Duration {
+        SAVE_EVERY.max(took.min(mem::replace(&mut self.last_took, took)) * REST)
+    }
+}
 
 #[derive(Clone)]
 pub(crate) struct Spare(pub PathBuf);
@@ -36,9 +50,9 @@ impl Spare {
     /// It never goes back, as a coordinator does that starts on what etcd has left.
     pub async fn keep_saving(&self, newest: impl Fn() -> Arc<Snapshot>) {
         let mut saved = self.load().await.map(|it| (it.cluster, it.reached()));
-        let mut has_failed = false;
+        let (mut has_failed, mut pace) = (false, SparePace::default());
         loop {
-            let (began, snapshot) = (Instant::now(), newest());
+            let (began, snapshot, mut rest) = (Instant::now(), newest(), SAVE_EVERY);
             let (this, next) = (self.clone(), (snapshot.cluster, snapshot.reached()));
             if saved.is_none_or(|(cluster, version)| cluster != next.0 || version < next.1) {
                 let outcome = spawn_blocking(move || this.save(&snapshot)).await;
@@ -50,8 +64,9 @@ impl Spare {
                         has_failed = true;
                     }
                 }
+                rest = pace.rest_after(began.elapsed());
             }
-            sleep(SAVE_EVERY.max(began.elapsed() * REST)).await;
+            sleep(rest).await;
         }
     }
 

@@ -20,7 +20,7 @@ const FORMAT: &[u8] = b"berth spare 1";
 pub(crate) struct SpareKey(LessSafeKey);
 
 impl SpareKey {
-    /// Draws one if the store has none. Nobody holds on to it, since an override may lose one that is new.
+    /// Draws one if the store has none. Nobody holds on to it past an era, since an override may lose one that is new.
     pub async fn of(store: &dyn Store) -> Result<SpareKey> {
         let writes = vec![Write::Put(KEY.into(), rand::random::<[u8; 32]>().into())];
         let draw = Transaction { guard: Some((KEY.into(), None)), writes, reads: vec![Read::one(KEY)] };

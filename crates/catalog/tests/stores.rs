@@ -372,6 +372,22 @@ async fn the_read_that_meets_a_new_era_waits_for_the_other_coordinators_too() {
 }
 
 #[tokio::test]
+async fn no_checkpoint_is_written_of_a_version_that_the_log_has_lost() {
+    let members = Members::start();
+    let catalog = members.open().await;
+    append(&catalog, set_up(1)).await;
+    let mut etcd = etcd_client::Client::connect(&members.endpoints, None).await.unwrap();
+    let (kept, tip) =
+        (catalog.cached(), etcd.get("/berth/tip", None).await.unwrap().kvs()[0].value().to_vec());
+    append(&catalog, vec![Change::Fence { writer: WriterId(0), lowest_open: 0 }; 1001]).await;
+    let lost = etcd_client::DeleteOptions::new().with_range("/berth/log0");
+    etcd.delete(format!("/berth/log/{:020}", kept.version.0 + 1), Some(lost)).await.unwrap();
+    etcd.put("/berth/tip", tip, None).await.unwrap();
+    assert!(catalog.checkpoint().await.is_err());
+    assert_eq!(members.open().await.cached(), kept);
+}
+
+#[tokio::test]
 async fn an_override_begins_one_era_however_many_members_see_to_it() {
     let members = Members::start();
     let catalog = members.open().await;

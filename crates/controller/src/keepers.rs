@@ -6,9 +6,10 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use berth_catalog::{Member, Snapshot};
+use berth_catalog::{Member, Snapshot, SparePace};
 use berth_protocol::data::Addressee;
 use berth_protocol::members::{FetchSpare, KeepSpare};
+use berth_rpc::Symptom;
 use berth_types::{Result, Version, WorkerId};
 use bytes::Bytes;
 use futures::future::join_all;
@@ -21,8 +22,6 @@ use crate::Controller;
 const SINCE_FEATURE_VERSION: u32 = 5;
 const KEEPERS: usize = 3;
 const SEND_EVERY: Duration = Duration::from_secs(1);
-/// It rests this many times as long as a spare took to make, if that is longer.
-const REST: u32 = 5;
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 const CALL_TIME_MAX: Duration = Duration::from_secs(30);
@@ -41,6 +40,7 @@ impl Controller {
     }
 
     async fn keep_making_spares(&self, newest: &Newest) {
+        let mut pace = SparePace::default();
         loop {
             let (began, snapshot) = (Instant::now(), self.catalog.cached());
             let (version, mut rest) = (snapshot.version, SEND_EVERY);
@@ -50,7 +50,7 @@ impl Controller {
                 && let Ok(Some(spare)) = self.catalog.spare_for_workers(snapshot).await
             {
                 *newest.lock() = Some((version, spare.into()));
-                rest = rest.max(began.elapsed() * REST);
+                rest = pace.rest_after(began.elapsed());
             }
             sleep(rest).await;
         }
@@ -94,10 +94,11 @@ impl Controller {
         }
     }
 
-    /// Whether enough have answered. All are asked, since the lost changes may have made others the keepers.
+    /// Whether enough have answered. All are asked, since the lost changes may have made others the keepers, or
+    /// raised the feature version.
     async fn recall_spares(&self, era: &Snapshot, first_answer: &mut Option<Instant>) -> Result<bool> {
         let keepers = keepers(era, &[]);
-        if era.feature_version < SINCE_FEATURE_VERSION || keepers.is_empty() {
+        if keepers.is_empty() {
             return Ok(true);
         }
         let mut addresses = self.membership.waiting_for_era();
@@ -105,7 +106,11 @@ impl Controller {
         let ask = async |(name, address): (String, SocketAddr)| {
             let reply =
                 timeout(CALL_TIME_MAX, self.network.peer(address).call(&FetchSpare, SILENCE_MAX)).await;
-            Some((name, reply.ok()?.ok()?.ok()?))
+            match reply.ok()? {
+                // Its build keeps none.
+                Err(error) if error.symptom == Symptom::Declined => Some((name, None)),
+                reply => Some((name, reply.ok()?.ok()?)),
+            }
         };
         let answers =
             join_all(addresses.into_iter().unique().map(ask)).await.into_iter().flatten().collect_vec();

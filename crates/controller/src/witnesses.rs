@@ -2,6 +2,7 @@
 //!
 //! Each heartbeat says which cluster the worker's disk belongs to, and the highest version that it has seen. If that is
 //! later than the catalog's, or of another epoch, the catalog has lost commits, and the coordinator stops serving.
+//! So it does from its start if its own spare is later.
 //! A worker that was wiped along with the catalog remembers nothing, so the coordinator's settings also say whether
 //! the cluster is new.
 
@@ -26,7 +27,18 @@ impl Witnesses {
         if catalog.is_embedded() && !catalog.cached().workers.is_empty() {
             catalog.set_trust(Trust::Unconfirmed);
         }
-        Witnesses { catalog, is_established, heard: Mutex::default(), behind_at: Mutex::default() }
+        let this =
+            Witnesses { catalog, is_established, heard: Mutex::default(), behind_at: Mutex::default() };
+        if let Some((opened_at, spare)) = this.catalog.spare_ahead() {
+            *this.behind_at.lock() = Some(opened_at);
+            this.refuse(format!(
+                "the catalog is behind this coordinator's spare: it was at version {opened_at}, and the spare at \
+                 {spare}. Serving it would lose commits; put the newest copy of the catalog back and restart, or go on \
+                 from the spare: restart an etcd member with `--vouch present`. If the whole cluster was put back on \
+                 purpose, delete `spare-catalog` and restart"
+            ));
+        }
+        this
     }
 
     /// Refuses a worker of another cluster, and stops the catalog if a member has seen what it lacks.

@@ -21,7 +21,7 @@ use super::disk::{Disk, Vouch};
 use super::members::{Member, Members};
 use super::raft::{self, Entry, HardState, Identity, SnapshotFile, Summary};
 use super::wal::Wal;
-use super::wire::{Report, Request, Wire};
+use super::wire::{AWAITS_OVERRIDE, Report, Request, Wire};
 
 /// The term of the entries that list a new cluster's members. Every leader has a later one.
 const FOUNDING_TERM: u64 = 1;
@@ -63,12 +63,14 @@ impl<'a> Survey<'a> {
     /// Fails with the reason why the member must wait.
     pub async fn take(members: &'a Members, disk: &'a Disk) -> Result<Survey<'a>> {
         let vouch = disk.vouched()?;
-        let reports = join_all(members.others().iter().map(|member| ask_for_report(members, member))).await;
+        let is_overridden = vouch == Some(Vouch::Present);
+        let ask = |member| ask_for_report(members, member, is_overridden);
+        let reports = join_all(members.others().iter().map(ask)).await;
         let mut others = Vec::new();
         for (member, report) in members.others().iter().zip(reports) {
             match report {
                 Ok(Report { log }) => others.extend(log.map(|log| (member, log))),
-                Err(_) if vouch == Some(Vouch::Present) => {}
+                Err(_) if is_overridden => {}
                 Err(error) => bail!(
                     "this disk may be old or empty, so the member waits to hear from {} ({error:#}). If that one is \
                      gone for good, see {OVERRIDE}",
@@ -90,11 +92,11 @@ impl<'a> Survey<'a> {
              --vouch new`"
         );
         ensure!(
-            is_unused || 2 * logs.len() > members.others().len() + 1 || vouch == Some(Vouch::Present),
+            is_unused || 2 * logs.len() > members.others().len() + 1 || is_overridden,
             "most members have lost their disks, and with them perhaps some commits. If the disks are gone for good, \
              see {OVERRIDE}"
         );
-        Ok(Survey { members, disk, own, others, is_founding, is_overridden: vouch == Some(Vouch::Present) })
+        Ok(Survey { members, disk, own, others, is_founding, is_overridden })
     }
 
     /// Afterwards the member's log is as new as any that was seen, and it has used its vote in every term seen.
@@ -177,7 +179,10 @@ impl<'a> Survey<'a> {
     }
 }
 
-async fn ask_for_report(members: &Members, member: &Member) -> Result<Report> {
-    let report: Result<Report, String> = members.ask(member, &Request::Report).await?.receive().await?;
+async fn ask_for_report(members: &Members, member: &Member, is_overridden: bool) -> Result<Report> {
+    let mut report: Result<Report, String> = members.ask(member, &Request::Report).await?.receive().await?;
+    if is_overridden && report.as_ref().is_err_and(|why| why == AWAITS_OVERRIDE) {
+        report = members.ask(member, &Request::ReportForOverride).await?.receive().await?;
+    }
     report.map_err(|why| anyhow!(why))
 }

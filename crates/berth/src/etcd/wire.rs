@@ -12,14 +12,14 @@ use tokio::time::timeout;
 use super::raft::Summary;
 
 /// Sent in the handshake instead of the build's version, so that members can be upgraded one at a time. Change it with
-/// any message.
+/// any message, except for a new request that only builds that know it are sent.
 pub const PROTOCOL: &str = "etcd catch-up 2";
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 const MESSAGE_BYTES_MAX: usize = 16 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// For a `Result<Report, String>`.
+    /// For a `Result<Report, String>`, which is [`AWAITS_OVERRIDE`] while the member is yet to make its leap.
     Report,
     /// For an `Option<Summary>`, which is None if the log does not reach back so far, and then each `Entry`.
     EntriesAfter(u64),
@@ -28,7 +28,11 @@ pub enum Request {
     Everything,
     /// For an `Option<u16>`: where its etcd listens for clients, if that is on [trial](super::trial).
     TrialPort,
+    /// As `Report`, to a member that has answered [`AWAITS_OVERRIDE`], from one that will leap too.
+    ReportForOverride,
 }
+
+pub const AWAITS_OVERRIDE: &str = "it has been vouched for, and goes first";
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Report {
