@@ -1,8 +1,9 @@
 # A rolling restart failed a long query that had sent no rows yet
 
 **How it showed.** Its developer found it, while checking what [the fix for long results](restarts_in_turn_fail_a_long_result.md) had left. Six workers were stopped and started in turn under a slow aggregate, which got `58000` after 30 s.
+A tester of that fix met it too, with an unsorted result that was read slowly: one delivery took more than 16 restarts.
 
-**Cause.** The bounds on failures, lost outputs and tries began anew only with a delivery of rows.
+**Cause.** The bounds on failures, lost outputs and tries began anew only with a whole delivery of rows.
 
 **Fix.** They also begin anew when the catalog shows that a worker which had failed the query is back as a new process (`scheduler/src/supervisor/query/recovery.rs`).
 Failures that no restart explains, as with starved workers, are bounded as before.
@@ -11,4 +12,4 @@ Failures that no restart explains, as with starved workers, are bounded as befor
 
 **Cost.** Under restarts that never end, a query runs until its timeout.
 
-**Left.** Workers that end without warning count as deaths, and four under one unfinished part still [end the query](../../docs/guarantees.md#resources): it cannot be told from one that kills them. That took 12 kills of six workers.
+**Left.** Pauses and cuts still add up, as a shortage of CPU does. Workers that end without warning count as deaths, and four under one unfinished part still [end the query](../../docs/guarantees.md#resources): it cannot be told from one that kills them. That took 12 kills of six workers.
