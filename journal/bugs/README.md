@@ -67,6 +67,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [`VACUUM` without a name passed over emptied tables](bare_vacuum_skips_emptied_tables.md)
 - [Vacuumed rows stayed on a worker that was away until their table was dropped](vacuumed_rows_stay_after_a_drop.md)
 - [An open transaction's staged rows were never repaired](open_load_is_never_repaired.md)
+- [Packs of garbage waited a minute for a seal that could not free them](pack_waits_for_an_old_pin.md)
 
 ## The cluster and the network
 

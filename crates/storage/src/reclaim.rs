@@ -24,6 +24,8 @@ const FILE_BYTES_PER_GARBAGE_BYTE: u64 = 20;
 const ALLOWED_GARBAGE_BYTES_MAX: u64 = 1 << 30;
 /// How long a pack waits for a seal under way to free it. That seal may itself be waiting for the room.
 const SEAL_WAIT: Duration = Duration::from_secs(60);
+/// Fewer live bytes are copied at once: they may be a few links that an old pin keeps, which no seal frees.
+const WAITING_BYTES_MIN: u64 = 64 << 10;
 /// A disk with room for fewer packs rewrites one for garbage of only this fraction of its live bytes. Each pack of a
 /// load has some of every bucket, so otherwise half of them would have to be sealed before any room came back.
 const SHORT_OF_ROOM_PACKS: u64 = 4;
@@ -77,7 +79,10 @@ impl Store {
     pub fn reclaim(&self) -> Result<()> {
         self.log.check_directory().map_err(disk_error)?;
         let (live, damaged) = (self.live_bytes(), self.packs_with_damage());
-        let is_passing = |pack: &Pack| live.get(&pack.number).is_some_and(|live| 2 * live.passing > live.all);
+        let is_passing = |pack: &Pack| {
+            live.get(&pack.number)
+                .is_some_and(|live| live.all >= WAITING_BYTES_MIN && 2 * live.passing > live.all)
+        };
         let live = |pack: &Pack| live.get(&pack.number).map_or(0, |live| live.all);
         let garbage = |pack: &Pack| pack.length().saturating_sub(live(pack));
         let mut packs = self.log.packs();
