@@ -177,8 +177,9 @@ def test_a_materialized_view_has_its_tables_chars(db):
     db.execute("CREATE TABLE stop (code CHAR(5)); INSERT INTO stop VALUES ('OSL')")
     db.execute("CREATE MATERIALIZED VIEW stops AS SELECT code, count(*) AS n FROM stop GROUP BY 1")
     assert ask(db, "SELECT * FROM stops WHERE code = 'OSL  '") == [("OSL  ", 1)]
-    db.execute("ALTER TABLE stop ALTER code TYPE CHAR(9); INSERT INTO stop VALUES ('Trondheim')")
-    assert ask(db, "SELECT n FROM stops WHERE code LIKE '%heim'") == [(1,)]
+    assert ask(db, "ALTER TABLE stop ALTER code TYPE CHAR(9)") == "2BP01"
+    db.execute("INSERT INTO stop VALUES ('Hamar')")
+    assert ask(db, "SELECT code, n FROM stops WHERE code LIKE '%mar' OR code LIKE '%L'") == [("Hamar", 1)]
 
 
 @pytest.mark.parametrize("last", ["write", "alter"])
