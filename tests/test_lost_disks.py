@@ -326,8 +326,8 @@ def test_no_coordinator_reads_what_etcd_has_left_however_late_the_era_begins(sta
 SCHEMA = "SELECT count(*) FROM pg_namespace WHERE nspname = 's'"
 
 
-def first_rows(cluster, sql):
-    return wait_until(lambda: isinstance(rows := answer(cluster, sql), list) and rows, "an answer")
+def first_rows(cluster, sql, coordinator=0):
+    return wait_until(lambda: isinstance(rows := answer(cluster, sql, coordinator), list) and rows, "an answer")
 
 
 def wait_for_spares(cluster, nodes):
@@ -385,7 +385,8 @@ def test_a_coordinator_does_not_serve_a_catalog_that_is_behind_its_spare(start_c
     berth(*member.argv[1:], "--vouch", "present")
     member.start(wait=False)
     cluster.workers[0].start(wait=False)
-    assert first_rows(cluster, SCHEMA) == [(1,)]
+    # Also on the one that gets no heartbeat.
+    assert [first_rows(cluster, SCHEMA, coordinator) for coordinator in range(2)] == [[(1,)]] * 2
 
 
 @pytest.mark.parametrize("coordinators", ["run on", "lose their disks"])

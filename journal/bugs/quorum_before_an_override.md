@@ -12,6 +12,6 @@ Those outnumbered the lost ones, so no spare counted, and confirmed rows were go
 **Cost.** Members that start beside such a member wait its 6 s too. There is one more request between members, sent only to one that has refused in the new way.
 Whoever puts a whole cluster back, but not a coordinator's disk, must delete that spare.
 
-**What failed.** Nothing.
+**What failed.** At first only a heartbeat took the refusal back, so a coordinator that the workers had left went on refusing after the override. The new test showed that in its second run. Now each coordinator looks by itself.
 
 **Left.** With two bad disks and no override, a coordinator that has no spare still serves until a worker's heartbeat stops it.

@@ -194,6 +194,10 @@ impl Membership {
         }
     }
 
+    pub fn follow_era(&self) {
+        self.witnesses.follow_era();
+    }
+
     pub fn waiting_for_era(&self) -> Vec<(String, SocketAddr)> {
         self.waiting_for_era.lock().clone().into_iter().collect()
     }

@@ -82,6 +82,7 @@ impl Controller {
         let mut first_answer = None;
         loop {
             sleep(LOOK_EVERY).await;
+            self.membership.follow_era();
             let Some(era) = self.catalog.unsettled_era() else {
                 first_answer = None;
                 continue;

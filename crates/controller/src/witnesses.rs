@@ -41,12 +41,18 @@ impl Witnesses {
         this
     }
 
-    /// Refuses a worker of another cluster, and stops the catalog if a member has seen what it lacks.
-    pub async fn hear(&self, worker: &Heartbeat) -> Result<()> {
-        let mut snapshot = self.catalog.cached();
-        if self.behind_at.lock().take_if(|at| is_of_later_era(snapshot.version, *at)).is_some() {
+    /// Takes back a refusal that a new era has made up for. Workers may send their heartbeats elsewhere by then.
+    pub fn follow_era(&self) {
+        let mut behind_at = self.behind_at.lock();
+        if behind_at.take_if(|at| is_of_later_era(self.catalog.cached().version, *at)).is_some() {
             self.catalog.trust_again();
         }
+    }
+
+    /// Refuses a worker of another cluster, and stops the catalog if a member has seen what it lacks.
+    pub async fn hear(&self, worker: &Heartbeat) -> Result<()> {
+        self.follow_era();
+        let mut snapshot = self.catalog.cached();
         if let Some((cluster, version)) = worker.seen {
             if cluster != snapshot.cluster {
                 return Err(self.other_cluster(&snapshot, worker));
