@@ -157,6 +157,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [A table kept centuries of hours as days](long_intervals_in_tables.md)
 - [`CREATE TABLE AS` gave `22003` before `42501`](value_error_before_the_right_to_create.md)
 - [A `CHAR` missed a padded parameter in `MERGE`, `coalesce` and subqueries](char_misses_a_bound_varchar.md)
+- [A `text` parameter with spaces at its end equalled a `CHAR` behind a subquery](text_parameter_matches_a_char.md)
 - [`= ANY` of an array parameter was wrong about NULLs beside a constant](any_of_a_folded_array.md)
 - [A text was rounded to the scale of the decimal beside it](text_is_rounded_beside_a_decimal.md)
 - [`coalesce` rounded a text to the decimal beside it](text_is_rounded_in_a_choice.md)

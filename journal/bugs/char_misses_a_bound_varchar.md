@@ -10,4 +10,4 @@
 
 **Test.** `test_a_char_that_was_read_finds_its_row_as_a_varchar_parameter` in `tests/sql/test_declared_types.py`.
 
-**Cost.** One that a client declares as `text` loses its spaces there too, as it did directly beside a `CHAR`. Write `$1::text` to keep them.
+**Cost.** One that was no `varchar` lost its spaces there too, [which was mended](text_parameter_matches_a_char.md).

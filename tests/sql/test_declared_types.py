@@ -112,6 +112,24 @@ def test_a_char_that_was_read_finds_its_row_as_a_varchar_parameter(db, change):
     assert ask(db, "TABLE quay") == [("OSL  ", 5)], done.error_message
 
 
+@pytest.mark.parametrize(
+    ("rows", "wanted"),
+    [
+        ("SELECT 1 FROM pier JOIN (VALUES ($1)) s (z) ON code = z", [0, 0, 1]),
+        ("WITH p AS (SELECT $1 AS z) SELECT 1 FROM pier, p WHERE code = z", [0, 0, 1]),
+        ("SELECT 1 FROM pier WHERE code IN (SELECT $1)", [0, 0, 1]),
+        ("SELECT 1 FROM pier WHERE code = (SELECT $1)", [0, 0, 1]),
+        ("SELECT 1 FROM pier WHERE code = coalesce($1, code)", [1, 0, 1]),
+        ("SELECT $1 EXCEPT SELECT code FROM pier", [0, 1, 1]),
+    ],
+)
+def test_a_parameter_meets_a_char_as_its_declared_type(db, rows, wanted):
+    """`wanted` is how many rows there are for no type, for `text` and for `varchar`."""
+    db.execute("CREATE TEMP TABLE pier (code CHAR(5)); INSERT INTO pier VALUES ('OSL')")
+    results = [db.pgconn.exec_params(rows.encode(), [b"OSL "], [oid]) for oid in [0, 25, 1043]]
+    assert [result.error_message or result.ntuples for result in results] == wanted
+
+
 def submitted(db, plan):
     return ask(db, f"SUBMIT $plan${plan}$plan$")
 

@@ -106,6 +106,7 @@ fn describe(runtime: &Runtime, sql: &str, input: Bytes) -> Result<Description> {
 /// Gives its effects, and then its rows as an Arrow stream.
 fn query(runtime: &Runtime, sql: &str, parameters: Vec<ScalarValue>, input: Bytes) -> Result<Bytes> {
     with_plan(runtime, sql, input, async |state, plan, facts| {
+        let parameters = Vec::from_iter(parameters.into_iter().map(berth_sql::values::TextType::removed));
         let plan =
             plan.with_param_values(parameters).and_then(berth_sql::typing::follow_numbers).map_err(error)?;
         let plan = state.optimize(&plan).map_err(error)?;

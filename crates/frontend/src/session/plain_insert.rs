@@ -11,7 +11,7 @@ use arrow::datatypes::DataType;
 use berth_catalog::Privileges;
 use berth_coordinator::patiently;
 use berth_sql::literals::Zone;
-use berth_sql::values::{Form, reading_bytes};
+use berth_sql::values::{Form, TextType, reading_bytes};
 use berth_types::{Column, Result, Table, Textual};
 use datafusion::scalar::ScalarValue;
 use pgwire::api::Type;
@@ -136,7 +136,8 @@ fn value(
             ScalarValue::Utf8View(Some(text.clone()))
         }
         Cell::Quoted(text) => ScalarValue::Utf8View(Some(text.clone())),
-        Cell::Parameter(index) => parameters.get(*index).filter(|value| fits(value.data_type()))?.clone(),
+        Cell::Parameter(index) => Some(TextType::removed(parameters.get(*index)?.clone()))
+            .filter(|value| fits(value.data_type()))?,
         _ => return None,
     };
     convert(&value.to_array().ok()?, column, zone).ok()

@@ -27,7 +27,7 @@ pub struct Prepared {
     /// The memory that it takes, roughly.
     pub bytes: usize,
     /// None where the client left the type to us.
-    declared: Vec<Option<Type>>,
+    pub declared: Vec<Option<Type>>,
     types: OnceLock<Vec<Type>>,
     origins: OnceLock<Vec<Origin>>,
 }

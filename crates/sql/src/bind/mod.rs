@@ -256,11 +256,8 @@ fn complete(plan: LogicalPlan, parameters: &[ScalarValue], is_wide: bool) -> Res
         return not_impl_err!("{}", grouping::TWIN_KEYS);
     }
     // While the arguments of `grouping` are still written as its keys are.
-    let mut plan = ResolveGroupingFunction::new().analyze(plan, SESSION.config_options())?;
-    if !parameters.is_empty() || !plan.get_parameter_names()?.is_empty() {
-        plan = parameters::fill_in(plan, parameters)?;
-    }
-    let plan = crate::typing::follow_chars(plan)?;
+    let plan = ResolveGroupingFunction::new().analyze(plan, SESSION.config_options())?;
+    let plan = crate::typing::follow_chars(plan, parameters, |plan| parameters::fill_in(plan, parameters))?;
     let wider = if is_wide { set_operations::other_or_wide_kind } else { set_operations::other_kind };
     let plan = set_operations::widen(sort_inputs::pass_on(plan)?, wider)?;
     set_operations::widen(

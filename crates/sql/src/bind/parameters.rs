@@ -12,6 +12,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use crate::error::wrap;
 use crate::rewrite::set_operations::{other_kind, widen};
 use crate::typing::with_typed_parameters;
+use crate::values::TextType;
 
 /// PostgreSQL's wire protocol counts parameters in 16 bits.
 const PARAMETERS_MAX: usize = u16::MAX as usize;
@@ -25,6 +26,9 @@ pub fn fields(values: &[ScalarValue]) -> Vec<Option<FieldRef>> {
 }
 
 pub fn fill_in(plan: LogicalPlan, values: &[ScalarValue]) -> Result<LogicalPlan> {
+    if values.is_empty() && plan.get_parameter_names()?.is_empty() {
+        return Ok(plan);
+    }
     // DataFusion would keep the name of a whole grouping set, and not those of its keys.
     let named = |key: Expr| match key {
         Expr::Column(_) | Expr::Alias(_) => Ok(Transformed::no(key)),
@@ -36,7 +40,7 @@ pub fn fill_in(plan: LogicalPlan, values: &[ScalarValue]) -> Result<LogicalPlan>
             other => Ok(Transformed::no(other)),
         })
     })?;
-    plan.data.with_param_values(values.to_vec())
+    plan.data.with_param_values(Vec::from_iter(values.iter().cloned().map(TextType::removed)))
 }
 
 /// From `$1` on. Where one is used twice, the first use that has a type decides.

@@ -6,14 +6,14 @@
 use std::mem::take;
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Field};
 use berth_types::Modifier::{self, Char, Places, Unrounded, Varchar};
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema};
 use datafusion::error::Result;
-use datafusion::logical_expr::expr::{InSubquery, SetComparison};
+use datafusion::logical_expr::expr::{InSubquery, Placeholder, SetComparison};
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
-use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, Projection, cast, lit};
+use datafusion::logical_expr::{Cast, Distinct, Expr, ExprSchemable, LogicalPlan, Projection, cast, lit};
 use datafusion::scalar::ScalarValue;
 
 use super::names::VARCHAR;
@@ -24,6 +24,7 @@ use crate::functions::text::regex;
 use crate::rules::compares;
 use crate::search::{any_expression, any_operator, is_set_operation, rewrite_node};
 use crate::source::{Received, Source};
+use crate::values::TextType;
 
 /// The length of a `char` whose values may have any, as those of a `coalesce` do.
 const ANY_LENGTH: u32 = u32::MAX;
@@ -45,9 +46,46 @@ const PASSING: [&str; 8] = [
     "array_sorted_set",
 ];
 
-/// Call this on a plan that was bound from SQL, when its parameters have been filled in.
-pub fn follow_chars(plan: LogicalPlan) -> Result<LogicalPlan> {
-    if has_char(&plan)? { in_plan(plan, &[]) } else { Ok(plan) }
+/// They name the casts that tell a parameter from a `text`, while `char`s are followed.
+const VARCHAR_PARAMETER: &str = "varchar parameter";
+const OPEN_PARAMETER: &str = "open parameter";
+
+/// Call this on a plan that was bound from SQL. `fill_in` puts in its `parameters`, after which their types are lost.
+pub fn follow_chars(
+    plan: LogicalPlan,
+    parameters: &[ScalarValue],
+    fill_in: impl FnOnce(LogicalPlan) -> Result<LogicalPlan>,
+) -> Result<LogicalPlan> {
+    if !has_char(&plan)? {
+        return fill_in(plan);
+    }
+    let rewrite = |plan: LogicalPlan, change: &dyn Fn(Expr) -> Transformed<Expr>| {
+        if parameters.is_empty() {
+            return Ok(plan);
+        }
+        plan.transform_up_with_subqueries(|node| rewrite_node(node, |part, _| Ok(change(part)))).data()
+    };
+    let plan = fill_in(rewrite(plan, &|part| marked(part, parameters))?)?;
+    rewrite(in_plan(plan, &[])?, &|part| match part {
+        Expr::Cast(to) if is_mark(&to) => Transformed::yes(*to.expr),
+        other => Transformed::no(other),
+    })
+}
+
+fn marked(part: Expr, parameters: &[ScalarValue]) -> Transformed<Expr> {
+    let Expr::Placeholder(Placeholder { id, .. }) = &part else { return Transformed::no(part) };
+    let index = id.strip_prefix('$').and_then(|number| number.parse::<usize>().ok()?.checked_sub(1));
+    let name = match index.and_then(|index| TextType::of(parameters.get(index)?)) {
+        Some(TextType::Varchar) => VARCHAR_PARAMETER,
+        Some(TextType::Open) => OPEN_PARAMETER,
+        Some(TextType::Text) | None => return Transformed::no(part),
+    };
+    let field = Arc::new(Field::new(name, DataType::Utf8View, true));
+    Transformed::yes(Expr::Cast(Cast { expr: Box::new(part), field }))
+}
+
+fn is_mark(cast: &Cast) -> bool {
+    [VARCHAR_PARAMETER, OPEN_PARAMETER].contains(&cast.field.name().as_str())
 }
 
 pub(super) fn has_char(plan: &LogicalPlan) -> Result<bool> {
@@ -90,7 +128,9 @@ pub(super) fn arms_mut(choice: &mut Expr) -> Vec<&mut Expr> {
         }
         Expr::ScalarFunction(call) => match call.func.name() {
             "labelled" => vec![&mut call.args[0]],
-            "coalesce" | "make_array" | "array_concat" => call.args.iter_mut().collect(),
+            "coalesce" | "make_array" | "array_concat" => {
+                call.args.iter_mut().collect()
+            }
             _ => Vec::new(),
         },
         _ => Vec::new(),
@@ -125,13 +165,19 @@ fn in_plan(plan: LogicalPlan, outer: &[&LogicalPlan]) -> Result<LogicalPlan> {
     })?;
     let mut plan = plan.data.map_subqueries(|rows| in_plan(rows, &around).map(Transformed::yes))?.data;
     match &mut plan {
-        // In INTERSECT and EXCEPT the first arm decides the type, even beside `text`.
+        // In INTERSECT and EXCEPT the first arm that has a type decides it, even beside `text`.
         LogicalPlan::Join(join) if is_set_operation(join) => {
             let kinds = |at| [&join.left, &join.right].map(|arm| of_output(arm, at));
             let kinds = Vec::from_iter((0..join.on.len()).map(kinds));
             let may_have_spaces = |own| !matches!(own, Some(Char(length)) if length != ANY_LENGTH);
-            let are_chars =
-                |at: usize| matches!(kinds[at], [Some(Char(_)), _] | [Some(Varchar(_)), Some(Char(_))]);
+            let first = match join.left.as_ref() {
+                LogicalPlan::Distinct(Distinct::All(rows)) => rows.clone(),
+                _ => join.left.clone(),
+            };
+            let are_chars = |at: usize| {
+                let deciding = usize::from(is_constant(&first, at, is_quoted));
+                matches!(kinds[at][deciding], Some(Char(_)))
+            };
             for (side, arm) in [&mut join.left, &mut join.right].into_iter().enumerate() {
                 trim_outputs(arm, |_, at| are_chars(at) && may_have_spaces(kinds[at][side]))?;
             }
@@ -228,6 +274,10 @@ fn in_expression(mut expr: Expr, scope: Scope, schema: &DFSchema) -> Result<Expr
 
 /// Such a pattern stays one by which a scan can skip rows.
 fn ignores_padding(pattern: &Expr) -> bool {
+    let pattern = match pattern {
+        Expr::Cast(to) if is_mark(to) => &to.expr,
+        other => other,
+    };
     let pattern = pattern.as_literal().and_then(ScalarValue::try_as_str).flatten();
     pattern.is_some_and(|text| text.ends_with('%') && !text.contains([' ', '_', '\\']))
 }
@@ -257,7 +307,10 @@ fn constant(value: &mut Expr, may_be_cast: bool) -> Option<&mut String> {
     match value {
         Expr::Literal(ScalarValue::Utf8(text) | ScalarValue::Utf8View(text), _) => text.as_mut(),
         Expr::Alias(alias) => constant(&mut alias.expr, may_be_cast),
-        Expr::Cast(to) if may_be_cast => constant(&mut to.expr, false),
+        Expr::Cast(to) if may_be_cast || is_mark(to) => {
+            let may_be_cast = may_be_cast && is_mark(to);
+            constant(&mut to.expr, may_be_cast)
+        }
         Expr::ScalarFunction(call) if call.name() == "labelled" => constant(&mut call.args[0], may_be_cast),
         _ => None,
     }
@@ -272,9 +325,9 @@ pub(super) fn of_value(value: &Expr, scope: Scope) -> Option<Modifier> {
         Expr::ScalarSubquery(rows) => {
             of_inner_output(&rows.subquery, 0, &[scope.inputs, scope.outer].concat())
         }
-        Expr::Cast(to) if to.field.name() == VARCHAR => Some(Modifier::ANY_VARCHAR),
-        // A parameter, which drivers bind as a `varchar`.
-        Expr::Literal(ScalarValue::Utf8View(Some(_)), _) => Some(Modifier::ANY_VARCHAR),
+        Expr::Cast(to) if [VARCHAR, VARCHAR_PARAMETER].contains(&to.field.name().as_str()) => {
+            Some(Modifier::ANY_VARCHAR)
+        }
         // VALUES casts a parameter to the type of a quoted constant in its column.
         Expr::Cast(to) if *to.field.data_type() == DataType::Utf8 => of_value(&to.expr, scope),
         // The ELSE is the first to be asked for its type.
@@ -332,8 +385,13 @@ fn is_null(value: &Expr) -> bool {
 fn is_quoted(value: &Expr) -> bool {
     match value {
         Expr::Alias(alias) => is_quoted(&alias.expr),
+        Expr::Cast(to) => to.field.name() == OPEN_PARAMETER,
         other => matches!(other, Expr::Literal(ScalarValue::Utf8(_), _)),
     }
+}
+
+fn is_constant(rows: &LogicalPlan, position: usize, test: fn(&Expr) -> bool) -> bool {
+    matches!(rows, LogicalPlan::Projection(list) if test(&list.expr[position]))
 }
 
 /// The `first` value that has a type gives it to all, and a modifier stays if all have it.
@@ -377,9 +435,9 @@ fn of_inner_output(plan: &LogicalPlan, position: usize, outer: &[&LogicalPlan]) 
         LogicalPlan::Distinct(Distinct::On(list)) => of_value(&list.select_expr[position], scope),
         LogicalPlan::SubqueryAlias(alias) => of_output(&alias.input, position),
         LogicalPlan::Union(_) => {
-            let is_constant = |arm: &LogicalPlan, test: fn(&Expr) -> bool| matches!(arm, LogicalPlan::Projection(list) if test(&list.expr[position]));
-            let arms = inputs.iter().copied().filter(|arm| !is_constant(arm, is_null));
-            let (quoted, typed): (Vec<_>, Vec<_>) = arms.partition(|arm| is_constant(arm, is_quoted));
+            let arms = inputs.iter().copied().filter(|arm| !is_constant(arm, position, is_null));
+            let (quoted, typed): (Vec<_>, Vec<_>) =
+                arms.partition(|arm| is_constant(arm, position, is_quoted));
             let mut kinds = typed.into_iter().map(|arm| of_output(arm, position));
             common(kinds.next()??, kinds, !quoted.is_empty())
         }

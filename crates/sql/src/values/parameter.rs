@@ -39,6 +39,44 @@ pub fn parameter(pg: &Type, bytes: Option<&[u8]>, form: Form, zone: &Zone) -> Re
     }
 }
 
+/// What a client declared of a parameter of text, which matters beside a `char`. On its way to the binder, Arrow's
+/// three types of text stand for these.
+#[derive(Clone, Copy)]
+pub enum TextType {
+    Open,
+    Text,
+    Varchar,
+}
+
+impl TextType {
+    /// For a `value` that [`parameter`] gave.
+    pub fn added(value: ScalarValue, declared: Option<&Type>) -> ScalarValue {
+        match (value, declared) {
+            (ScalarValue::Utf8View(text @ Some(_)), Some(&Type::VARCHAR | &Type::BPCHAR)) => {
+                ScalarValue::LargeUtf8(text)
+            }
+            (ScalarValue::Utf8View(text @ Some(_)), Some(_)) => ScalarValue::Utf8(text),
+            (other, _) => other,
+        }
+    }
+
+    pub fn removed(value: ScalarValue) -> ScalarValue {
+        match value {
+            ScalarValue::Utf8(text) | ScalarValue::LargeUtf8(text) => ScalarValue::Utf8View(text),
+            other => other,
+        }
+    }
+
+    pub(crate) fn of(value: &ScalarValue) -> Option<TextType> {
+        match value {
+            ScalarValue::Utf8View(Some(_)) => Some(TextType::Open),
+            ScalarValue::Utf8(Some(_)) => Some(TextType::Text),
+            ScalarValue::LargeUtf8(Some(_)) => Some(TextType::Varchar),
+            _ => None,
+        }
+    }
+}
+
 /// About the most memory that it takes to read these bytes as a value, and to print that. Charge it first: the items of
 /// an array or of `jsonb` take many times their text.
 pub fn reading_bytes(pg: &Type, bytes: &[u8], form: Form) -> usize {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use berth_coordinator::{Charge, patiently};
+use berth_sql::values::TextType;
 use berth_types::{Code, Result};
 use datafusion::scalar::ScalarValue;
 use pgwire::messages::data::{NoData, ParameterDescription};
@@ -125,6 +126,7 @@ impl Connection {
                 (it.session.quota.charge(portal_bytes)?, it.session.settings.time_zone());
             let parameters = types.iter().zip(&bind.parameters).enumerate().map(|(index, (pg, bytes))| {
                 let value = charged_parameter(pg, bytes.as_deref(), formats.form(index), zone, &mut charge);
+                let value = value.map(|value| TextType::added(value, prepared.declared[index].as_ref()));
                 value.map_err(|error| error.at(format_args!("parameter ${}", index + 1)))
             });
             Ok((parameters.collect::<Result<_>>()?, charge))
