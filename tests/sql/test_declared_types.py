@@ -154,6 +154,12 @@ def test_a_char_stays_one_in_the_next_fragment(db):
         assert submitted(db, exported) == [wanted], exported
 
 
+def test_the_greatest_of_mixed_chars_is_exported(db):
+    db.execute("CREATE TABLE docks (code CHAR(5)); INSERT INTO docks VALUES ('OSL'), (NULL)")
+    ((exported,),) = db.execute("EXPLAIN (FORMAT plan) SELECT max(coalesce(code, 'A')) FROM docks")
+    assert submitted(db, exported) == [("OSL  ",)]
+
+
 def test_a_padded_varchar_is_not_sent_to_where_its_char_is_not(db):
     db.execute("CREATE TABLE pairs AS SELECT g::char(5) AS c, (g || ' ')::varchar AS v FROM generate_series(1, 500) g")
     counted = {"id": "counted", "sql": "SELECT count(*) FROM fragment.met", "output": "result"}

@@ -125,14 +125,21 @@ pub(crate) fn padded(value: Expr, length: u32) -> Expr {
     installed("rpad", vec![value, installed("greatest", vec![own, lit(i64::from(length))])])
 }
 
+/// The end of a value in a sort key comes before any character. A zero byte would do, but no exported plan can hold one.
+const END: &str = "\u{1}\u{1}";
+const LEAST: &str = "\u{1}";
+const ESCAPED_LEAST: &str = "\u{1}\u{2}";
+
 /// A text that sorts as a `padded` value does without its spaces, and from which [`from_sort_key`] has it back.
 pub(crate) fn sort_key(padded: Expr) -> Expr {
     let joined = |left, right| binary_expr(left, Operator::StringConcat, right);
-    joined(joined(installed("rtrim", vec![padded.clone()]), lit("\0")), padded)
+    let escaped = installed("replace", vec![padded, lit(LEAST), lit(ESCAPED_LEAST)]);
+    joined(joined(installed("rtrim", vec![escaped.clone()]), lit(END)), escaped)
 }
 
 pub(crate) fn from_sort_key(key: Expr) -> Expr {
-    installed("split_part", vec![key, lit("\0"), lit(2i64)])
+    let escaped = installed("split_part", vec![key, lit(END), lit(2i64)]);
+    installed("replace", vec![escaped, lit(ESCAPED_LEAST), lit(LEAST)])
 }
 
 fn installed(name: &str, arguments: Vec<Expr>) -> Expr {

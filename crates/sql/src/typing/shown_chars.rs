@@ -97,6 +97,10 @@ impl Padder<'_> {
                     when(chosen.clone().eq(arm.clone()), self.value(arm, rows)?).otherwise(other)
                 })
             }
+            Expr::ScalarFunction(call) if call.name() == "nullif" && !call.args.iter().any(may_be_drawn) => {
+                let padded = self.value(call.args[0].clone(), rows)?;
+                when(Expr::ScalarFunction(call).is_not_null(), padded).end()
+            }
             mut choice => {
                 for arm in arms_mut(&mut choice) {
                     *arm = self.value(take(arm), rows)?;
@@ -118,9 +122,8 @@ impl Padder<'_> {
             LogicalPlan::Window(node)
                 if let Some(at) = position.checked_sub(node.input.schema().fields().len()) =>
             {
-                let picked = self.picked(node.window_expr[at].clone(), Arc::make_mut(&mut node.input))?;
-                let Some((call, padded)) = picked else { return Ok(None) };
-                node.window_expr.push(call);
+                let picked = self.picked(&mut node.window_expr, at, Arc::make_mut(&mut node.input))?;
+                let Some(padded) = picked else { return Ok(None) };
                 *node = Window::try_new(take(&mut node.window_expr), node.input.clone())?;
                 padded
             }
@@ -210,9 +213,8 @@ impl Padder<'_> {
             LogicalPlan::Aggregate(node)
                 if let Some(at) = position.checked_sub(node.schema.fields().len() - node.aggr_expr.len()) =>
             {
-                let picked = self.picked(node.aggr_expr[at].clone(), Arc::make_mut(&mut node.input))?;
-                let Some((call, padded)) = picked else { return Ok(None) };
-                node.aggr_expr.push(call);
+                let picked = self.picked(&mut node.aggr_expr, at, Arc::make_mut(&mut node.input))?;
+                let Some(padded) = picked else { return Ok(None) };
                 *node = Aggregate::try_new(
                     node.input.clone(),
                     take(&mut node.group_expr),
@@ -239,9 +241,9 @@ impl Padder<'_> {
         }))
     }
 
-    /// For a call that picks among the values of `rows`: one that picks among padded ones, and what reads its output.
-    fn picked(&mut self, call: Expr, rows: &mut LogicalPlan) -> Result<Option<(Expr, Expr)>> {
-        let (mut call, name) = (call.unalias(), self.name());
+    /// The call `at` picks among the values of `rows`. Has one of `calls` pick among padded ones, and reads its output.
+    fn picked(&mut self, calls: &mut Vec<Expr>, at: usize, rows: &mut LogicalPlan) -> Result<Option<Expr>> {
+        let mut call = calls[at].clone().unalias();
         if may_be_drawn(&call) {
             return Ok(None);
         }
@@ -259,8 +261,14 @@ impl Padder<'_> {
             let padded = self.value(take(argument), rows)?;
             *argument = if compares { sort_key(padded) } else { padded };
         }
-        let output = if compares { from_sort_key(ident(&name)) } else { ident(&name) };
-        Ok(Some((call.alias(name), output)))
+        // DataFusion would take two equal window calls for a common expression, and compute it below the window.
+        let twin = calls.iter().position(|other| other.clone().unalias() == call).unwrap_or_else(|| {
+            calls.push(call.alias(self.name()));
+            calls.len() - 1
+        });
+        let (relation, name) = calls[twin].qualified_name();
+        let output = Column::new(relation, name).into();
+        Ok(Some(if compares { from_sort_key(output) } else { output }))
     }
 
     /// All the columns of `rows`, and then that at `position` again, padded, under this `name`.
