@@ -155,6 +155,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [A `sum(DISTINCT ...)` of nothing but -0 was 0](distinct_sum_of_negative_zeros.md)
 - [`CHAR`s of mixed lengths lost their padding in `min`, a window or a subquery](mixed_chars_after_more_operators.md)
 - [A window function over `CHAR`s of mixed lengths failed if its value was shown twice](window_over_mixed_chars_fails.md)
+- [`array_append` made a `TEXT[]` of an array of `CHAR`s](array_append_loses_padding.md)
 - [A table kept centuries of hours as days](long_intervals_in_tables.md)
 - [`CREATE TABLE AS` gave `22003` before `42501`](value_error_before_the_right_to_create.md)
 - [A `CHAR` missed a padded parameter in `MERGE`, `coalesce` and subqueries](char_misses_a_bound_varchar.md)

@@ -128,7 +128,7 @@ pub(super) fn arms_mut(choice: &mut Expr) -> Vec<&mut Expr> {
         }
         Expr::ScalarFunction(call) => match call.func.name() {
             "labelled" => vec![&mut call.args[0]],
-            "coalesce" | "make_array" | "array_concat" => {
+            "coalesce" | "make_array" | "array_concat" | "array_append" | "array_prepend" => {
                 call.args.iter_mut().collect()
             }
             _ => Vec::new(),
@@ -346,7 +346,7 @@ pub(super) fn of_value(value: &Expr, scope: Scope) -> Option<Modifier> {
                     Varchar(_) => Some(Modifier::ANY_VARCHAR),
                     own => Some(own).filter(|own| matches!(own, Char(_))),
                 },
-                "make_array" | "array_concat" => {
+                "make_array" | "array_concat" | "array_append" | "array_prepend" => {
                     of_choice(call.args.iter(), scope).filter(|modifier| matches!(modifier, Char(_)))
                 }
                 "coalesce" | "greatest" | "least" => of_choice(call.args.iter(), scope),
