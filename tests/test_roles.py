@@ -267,6 +267,25 @@ def test_queries_that_run_together_are_not_shared_with_one_who_may_not_read(clus
         list(pool.map(ask, ["etl", "ann"] * 4))
 
 
+def test_the_privileges_of_a_named_role_are_its_own(cluster, etl, ann):
+    def each(db, call):
+        return ask(db, f"SELECT {', '.join(call.format(role) for role in ['etl', 'ann', 'bob', 'public'])}")
+
+    hidden = "SELECT has_table_privilege('etl', 'sales.{}', 'select')"
+    assert ask(ann, hidden.format("orders")) == ask(ann, hidden.format("none")) == "42P01"
+    etl.execute("GRANT SELECT ON sales.orders TO analysts")
+    with cluster.connect(1) as admin:
+        for db in [admin, ann]:
+            assert each(db, "has_table_privilege('{}', 'sales.orders', 'select')") == [(True, True, False, False)]
+            assert each(db, "has_column_privilege('{}', 'sales.orders', 'id', 'update')") == [(True, *[False] * 3)]
+            assert each(db, "has_schema_privilege('{}', 'sales', 'usage')") == [(True, True, False, False)]
+            assert each(db, "has_database_privilege('{}', 'berth', 'create')") == [(False,) * 4]
+            deleting = "SELECT rolname FROM pg_roles WHERE has_table_privilege(oid, 'sales.orders', 'delete')"
+            assert ask(db, deleting + " AND NOT rolsuper") == [("etl",)]
+            assert ask(db, "SELECT has_table_privilege('sales.orders', 'delete')") == [(db is admin,)]
+            assert ask(db, "SELECT has_table_privilege('nobody', 'sales.orders', 'select')") == "42704"
+
+
 def test_each_change_of_rows_needs_its_own_privilege(etl, ann):
     def copy(options, line):
         with ann.cursor().copy(f"COPY sales.orders FROM STDIN (FORMAT csv{options})") as stream:

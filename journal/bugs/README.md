@@ -9,6 +9,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 
 ## Logins and grants
 
+- [`has_table_privilege` answered for the caller, whichever role it named](privilege_of_another_role.md)
 - a1: [A role with no grant could change any table](a1_write_without_any_grant.md)
 - a2: [A view's reader could replace the tables inside it](a2_with_query_inside_a_view.md)
 - a3: [A default could read the tables under a view](a3_default_reads_under_a_view.md)

@@ -56,7 +56,9 @@ mod unchecked;
 mod views;
 mod zones;
 
-pub use access::{Access, AccessEdit, Acl, EVERYONE, Object, Principal, Privileges, Role, RoleChange};
+pub use access::{
+    Access, AccessEdit, Acl, EVERYONE, Object, Principal, Privileges, READ_ALL_DATA, Role, RoleChange,
+};
 pub use audit::whole_version;
 pub use catalog::{Catalog, Pinned, Trust, begin_era, coordinators_in};
 pub use change::{

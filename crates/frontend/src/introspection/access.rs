@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use arrow::array::{AsArray, BooleanArray, RecordBatch};
 use arrow::compute::{filter_record_batch, nullif};
-use berth_catalog::{Access, Object, Privileges, Snapshot};
-use berth_types::{Error, Name, Result};
+use berth_catalog::{Access, EVERYONE, Object, Privileges, READ_ALL_DATA, Snapshot};
+use berth_types::{Error, Name, Result, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::users::{Login, Role};
@@ -17,13 +17,21 @@ pub struct RoleFacts {
     pub can_login: bool,
 }
 
-/// What the asker may do, if it is a role of the catalog.
+/// What each role may do.
 #[derive(Serialize, Deserialize)]
 pub struct Held {
-    database: Privileges,
-    schemas: BTreeMap<String, Privileges>,
+    of_file: BTreeMap<String, Role>,
+    access: Access,
     /// By key.
-    tables: BTreeMap<String, Privileges>,
+    tables: BTreeMap<String, TableId>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Holder<'a> {
+    Admin,
+    /// Any other user of the file.
+    Reader,
+    Role(&'a str),
 }
 
 /// Those of the coordinator's file first.
@@ -36,34 +44,41 @@ pub fn roles(of_file: &[Login], snapshot: &Snapshot) -> Vec<RoleFacts> {
 }
 
 impl Held {
-    pub fn by(login: &Login, snapshot: &Snapshot, access: &Access) -> Result<Option<Held>> {
-        let Some(principal) = &login.principal else { return Ok(None) };
-        let rights = access.rights(principal)?;
-        let schemas = snapshot.objects().filter_map(|object| match &object {
-            Object::Schema(name) => Some((name.clone(), rights.on(&object))),
-            _ => None,
-        });
-        let tables =
-            snapshot.tables.iter().map(|(key, it)| (key.clone(), rights.on(&Object::Table(it.table.id))));
-        Ok(Some(Held {
-            database: rights.on(&Object::Database),
-            schemas: schemas.collect(),
-            tables: tables.collect(),
-        }))
+    /// `snapshot` has only the tables that the asker sees, and the asker may read the grants on those.
+    pub fn of(of_file: &[Login], snapshot: &Snapshot, access: &Access) -> Held {
+        let mut access = access.clone();
+        access.roles.values_mut().for_each(|role| role.verifier = None);
+        Held {
+            of_file: of_file.iter().map(|user| (user.name.to_string(), user.role)).collect(),
+            access,
+            tables: snapshot.tables.iter().map(|(key, it)| (key.clone(), it.table.id)).collect(),
+        }
     }
 
-    pub fn on_database(&self) -> Privileges {
-        self.database
+    /// None for a table of the system.
+    pub fn table(&self, schema: &str, name: &str) -> Option<Object> {
+        self.tables.get(&Name::key(schema, name)).map(|id| Object::Table(*id))
     }
 
-    /// All may use the system's schemas.
-    pub fn on_schema(&self, name: &str) -> Privileges {
-        self.schemas.get(name).copied().unwrap_or(Privileges::USAGE)
+    /// The role by this name, if there is one.
+    pub fn holder<'a>(&self, name: &'a str) -> Option<Holder<'a>> {
+        let made = self.access.roles.get(name);
+        match self.of_file.get(name) {
+            Some(Role::Admin) => Some(Holder::Admin),
+            Some(_) => Some(Holder::Reader),
+            None if made.is_some_and(|role| role.is_admin) => Some(Holder::Admin),
+            None if made.is_some() || [EVERYONE, READ_ALL_DATA].contains(&name) => Some(Holder::Role(name)),
+            None => None,
+        }
     }
 
-    /// For one that is listed. All may read the system's tables.
-    pub fn on_table(&self, schema: &str, name: &str) -> Privileges {
-        self.tables.get(&Name::key(schema, name)).copied().unwrap_or(Privileges::SELECT)
+    /// Without an `object`, on the system's schemas and tables, which all may read.
+    pub fn by(&self, holder: Holder, object: Option<&Object>) -> Privileges {
+        match (holder, object) {
+            (Holder::Admin, _) => Privileges::OF_TABLES | Privileges::OF_SCHEMAS,
+            (Holder::Role(name), Some(object)) => self.access.rights_of(name).on(object),
+            _ => Privileges::SELECT | Privileges::USAGE,
+        }
     }
 }
 

@@ -68,6 +68,7 @@ pub struct Facts {
     /// What the query's functions have asked for.
     pub effects: Mutex<Vec<Effect>>,
     pub users: Vec<RoleFacts>,
+    /// If the query asks about privileges.
     pub held: Option<Held>,
     pub login: Login,
     pub settings: Settings,

@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::{Array, ArrayRef, AsArray, ListBuilder, StringArray, StringBuilder};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, FieldRef, Int32Type};
-use berth_catalog::Privileges;
+use berth_catalog::{Object, Privileges};
 use berth_protocol::coordinators::SignalSession;
 use berth_sql::functions::text::quoting::identifier;
 use berth_sql::parse::{Meant, default_for_dump, for_dump, skim};
@@ -20,10 +20,11 @@ use datafusion::logical_expr::{
 use datafusion_pg_catalog::pg_catalog::array_bounds_udf;
 use pgwire::api::Type;
 
-use super::access::Held;
-use super::facts::{COMMENT, Effect, FIRST_USER_OID, Facts, Namespace, OWNER, POSTGRES, Relation};
+use super::access::{Held, Holder};
+use super::facts::{
+    COMMENT, Effect, FIRST_USER_OID, Facts, Namespace, OWNER, POSTGRES, Relation, SYSTEM_SCHEMAS,
+};
 use super::indexes::Index;
-use crate::users::Role;
 
 /// Gets no call if the first argument is NULL. A later NULL is the empty string.
 type Body = fn(&Facts, &[&str]) -> Result<Option<String>>;
@@ -119,13 +120,13 @@ const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
     }),
     ("has_column_privilege", BOOLEAN, 3, |facts, arguments| has_on_table(facts, arguments, 3)),
     ("has_schema_privilege", BOOLEAN, 2, |facts, arguments| {
-        let schema = schema(facts, arguments[arguments.len() - 2]);
-        has_privilege(facts, arguments, |held| {
-            schema.map_or(Privileges::NONE, |schema| held.on_schema(&schema.name))
+        has_privilege(facts, arguments, 2, Code::UndefinedSchema, |_, id_or_name| {
+            let Namespace { oid, name, .. } = schema(facts, id_or_name)?;
+            Some(SYSTEM_SCHEMAS.iter().all(|(own, _)| own != oid).then(|| Object::Schema(name.clone())))
         })
     }),
     ("has_database_privilege", BOOLEAN, 2, |facts, arguments| {
-        has_privilege(facts, arguments, Held::on_database)
+        has_privilege(facts, arguments, 2, Code::UndefinedObject, |_, _| Some(Some(Object::Database)))
     }),
     ("pg_table_is_visible", BOOLEAN, 1, |facts, arguments| {
         let indexed = || index(facts, arguments[0]).map(|(table, _)| table);
@@ -244,31 +245,59 @@ fn ask_for(facts: &Facts, effect: Effect) -> Result<()> {
 }
 
 fn user_name(facts: &Facts, arguments: &[&str]) -> Result<Option<String>> {
-    let index = arguments[0].parse::<usize>().ok().and_then(|oid| oid.checked_sub(FIRST_USER_OID as usize));
-    some(index.and_then(|index| facts.users.get(index)).map_or(OWNER.1, |user| &user.name))
+    some(name_of_role(facts, arguments[0]).unwrap_or(OWNER.1))
 }
 
-/// The table is so many arguments from the end.
-fn has_on_table(facts: &Facts, arguments: &[&str], from_end: usize) -> Result<Option<String>> {
-    let table = relation(facts, arguments[arguments.len() - from_end]);
-    has_privilege(facts, arguments, |held| {
-        table.map_or(Privileges::NONE, |it| held.on_table(&it.schema, &it.name))
+fn name_of_role<'a>(facts: &'a Facts, id: &str) -> Option<&'a str> {
+    match id.parse::<i32>().ok()? {
+        oid if oid == OWNER.0 => Some(OWNER.1),
+        oid => Some(&facts.users.get(usize::try_from(oid.checked_sub(FIRST_USER_OID)?).ok()?)?.name),
+    }
+}
+
+fn has_on_table(facts: &Facts, arguments: &[&str], count: usize) -> Result<Option<String>> {
+    has_privilege(facts, arguments, count, Code::UndefinedTable, |held, id_or_name| {
+        relation(facts, id_or_name).map(|table| held.table(&table.schema, &table.name))
     })
 }
 
-/// Whether the session's user has any of those in the last argument, whichever user the first may name.
+/// Whether a role has any of those in the last argument. It is the session's, unless one is named before the `count`
+/// arguments that start with the object.
 fn has_privilege(
     facts: &Facts,
     arguments: &[&str],
-    of: impl Fn(&Held) -> Privileges,
+    count: usize,
+    missing: Code,
+    find: impl Fn(&Held, &str) -> Option<Option<Object>>,
 ) -> Result<Option<String>> {
-    let held = facts.held.as_ref().map_or(Privileges::SELECT | Privileges::USAGE, of);
+    let held =
+        facts.held.as_ref().ok_or_else(|| Code::Unsupported.error("spell the function's name plainly"))?;
+    if arguments.contains(&"") {
+        return Ok(None);
+    }
+    let (named, arguments) = arguments.split_at(arguments.len() - count);
+    let given = named.first().copied().unwrap_or(&facts.login.name);
+    let role = held.holder(given).map_or_else(|| name_of_role(facts, given).unwrap_or(given), |_| given);
+    let is_own = role == &*facts.login.name;
+    let holder = held
+        .holder(role)
+        .or((role == OWNER.1).then_some(Holder::Admin))
+        .ok_or_else(|| Code::UndefinedObject.error(format!("role \"{role}\" does not exist")))?;
+    let granted = match find(held, arguments[0]) {
+        Some(object) => held.by(holder, object.as_ref()),
+        // PostgreSQL's own catalog is not listed.
+        None if holder == Holder::Admin || is_own && holder == Holder::Reader => held.by(holder, None),
+        None if is_own => Privileges::NONE,
+        // One that the asker may not see is like one that there is not.
+        None if arguments[0].parse::<i32>().is_ok() => return Ok(None),
+        None => return Err(missing.error(format!("\"{}\" does not exist", arguments[0]))),
+    };
     let is_held = |word: &str| {
         ["connect", "temp", "temporary"].contains(&word)
-            || Privileges::named(word).is_some_and(|it| held.contains(it))
+            || Privileges::named(word).is_some_and(|it| granted.contains(it))
     };
-    let asked = arguments[arguments.len() - 1].to_lowercase();
-    some(facts.login.role == Role::Admin || asked.split(',').map(str::trim).any(is_held))
+    let asked = arguments[count - 1].to_lowercase();
+    some(holder == Holder::Admin || asked.split(',').map(str::trim).any(is_held))
 }
 
 /// By id, or by a name as it is written in SQL.

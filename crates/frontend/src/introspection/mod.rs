@@ -111,6 +111,10 @@ pub fn concerns_cluster(sql: &str) -> bool {
     system_tables_in(sql).iter().any(|name| name != "queries")
 }
 
+fn asks_for_privileges(sql: &str) -> bool {
+    skim::lexemes(sql).any(|(lexeme, _)| lexeme.name().is_some_and(|name| name.ends_with("_privilege")))
+}
+
 fn lists_sessions(sql: &str) -> bool {
     skim::lexemes(sql).any(|(lexeme, _)| lexeme.name().is_some_and(|name| OF_SESSIONS.contains(&&*name)))
 }
@@ -166,7 +170,7 @@ impl Introspection {
             pid,
             times: times.unwrap_or_else(Times::now),
             users: access::roles(&self.users, &snapshot),
-            held: access::Held::by(login, &snapshot, &newest.access)?,
+            held: asks_for_privileges(sql).then(|| access::Held::of(&self.users, &snapshot, &newest.access)),
             login: login.clone(),
             settings: settings.all().map(|(name, value)| (name.to_owned(), value)).collect(),
             sessions: Vec::new(),
