@@ -15,6 +15,7 @@ import pytest
 
 from cluster import ask, berth, by_hand, comes_true, free_port, wait_until
 from faults.machines import dropping
+from known_bugs import expect, known_bug
 
 
 def node_address(node):
@@ -211,7 +212,7 @@ def lose_a_merged_commit(cluster, coordinators):
         node.kill()
     for node in lost + (cluster.coordinators if coordinators.startswith("lose") else []):
         node.wipe()
-    if coordinators in ("run on", "restart", "start just after one without a spare"):
+    if coordinators in ("run on", "restart", "start just after one without a spare", "lose every spare"):
         worker.kill()
         (worker.data_dir / "spare-catalog").write_bytes(b"damaged")
         worker.start(wait=False)
@@ -262,6 +263,16 @@ def test_workers_bring_back_the_commits_that_no_coordinator_has(start_cluster, c
     lose_a_merged_commit(cluster, coordinators)
     rows = "SELECT x FROM t UNION ALL SELECT x FROM u ORDER BY x"
     wait_until(lambda: answer(cluster, rows) == [(1,), (2,), (2,)], "every row", 30)
+
+
+@known_bug("after `--vouch present` with every spare lost, a table whose lost commits were merged never reads")
+def test_a_table_keeps_its_earlier_rows_when_an_operator_gives_up_its_later_commits(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=2)
+    lose_a_merged_commit(cluster, "lose every spare")
+    with cluster.connect(options="-c statement_timeout=5s") as db:
+        found = ask(db, "SELECT x FROM t")
+    assert found in ([(1,)], "58000", "57014")
+    expect(found == [(1,)], found)
 
 
 def test_a_coordinator_that_was_away_reads_nothing_before_the_era_of_an_override(start_cluster):

@@ -163,6 +163,10 @@ def test_a_query_waits_for_a_coordinator_that_other_users_have_filled(cluster, s
     for db in hoarders:
         stack.callback(db.close)
         hoard(cluster, db)
+    # It is the coordinator that must keep the rest from them.
+    text = b"SELECT 1 -- " + b"x" * (200 << 10)
+    statuses = (hoarders[-1].pgconn.prepare(b"more%d" % number, text).status for number in range(1000))
+    assert psycopg.pq.ExecStatus.FATAL_ERROR in statuses
     assert cluster.sql("SELECT count(*) FROM notes WHERE id > %s", [0]) == [(100_000,)]
     with ThreadPoolExecutor(1) as pool:
         large = pool.submit(cluster.sql, "SELECT * FROM notes")

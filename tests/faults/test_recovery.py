@@ -233,11 +233,17 @@ def large_packets_of_etcds_leader(cluster):
 
 
 @pytest.mark.root
-def test_a_leader_of_etcd_that_loses_packets_fails_no_statement(start_cluster):
+@pytest.mark.parametrize("followers", ["may elect another", "are parted"])
+def test_a_leader_of_etcd_that_loses_packets_fails_no_statement(start_cluster, followers):
+    """Where no election can end the stall, the coordinators must wait for it."""
     cluster = start_cluster(workers=1, coordinators=2)
     cluster.sql("CREATE TABLE t WITH (buckets = 1) AS SELECT 1 AS x")
+    losses = large_packets_of_etcds_leader(cluster)
+    if followers == "are parted":
+        _, (one, other) = leader_and_followers(cluster)
+        losses += [f"ip saddr {a.host} ip daddr {b.host}" for a, b in [(one, other), (other, one)]]
     with cluster.connect(0) as writer, cluster.connect(1) as reader, ThreadPoolExecutor(2) as pool:
-        with machines.dropping(large_packets_of_etcds_leader(cluster)):
+        with machines.dropping(losses):
             inserted = pool.submit(outcome, writer, "INSERT INTO t VALUES (2) RETURNING x")
             read = pool.submit(outcome, reader, "SELECT min(x) FROM t")
             time.sleep(5.5)

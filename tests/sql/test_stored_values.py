@@ -285,6 +285,13 @@ def test_no_product_is_zero(db):
         assert ask(db, f"SELECT {value} FROM (SELECT plain * plain AS p FROM dust) d") == "22003", value
 
 
+@known_bug("a product under 1e-38 cannot be compared with zero")
+def test_a_tiny_product_is_over_zero(db):
+    db.execute("CREATE TEMP TABLE dust (big BIGINT, plain NUMERIC); INSERT INTO dust VALUES (1e11, 1e-20)")
+    assert ask(db, "SELECT (1.0 / big) * (1.0 / big) > 0 FROM dust") == [(True,)]
+    expect((found := ask(db, "SELECT plain * plain > 0 FROM dust")) == [(True,)], found)
+
+
 @pytest.mark.parametrize("tiny", ["v * v", "v / 1e20"])
 def test_a_value_under_the_last_place_is_no_error_where_it_is_negligible(db, tiny):
     db.execute("CREATE TEMP TABLE dust (k INT, v NUMERIC); INSERT INTO dust VALUES (1, 1e-20)")
