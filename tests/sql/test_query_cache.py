@@ -30,6 +30,8 @@ def create_sales(cluster):
             repeat(md5(n::TEXT), 8) FROM generate_series(1, {ROWS_A_YEAR}) t(n)"""
         )
     cluster.sql("VACUUM sales")
+    # Replicas install the new files a second or two later, and have no partials of those.
+    wait_until(lambda: not any(worker.metric("berth_replicas_sealing") for worker in cluster.workers), "the seals")
 
 
 @pytest.fixture(scope="module")
