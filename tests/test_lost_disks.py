@@ -400,6 +400,35 @@ def test_a_coordinator_does_not_serve_a_catalog_that_is_behind_its_spare(start_c
     assert [first_rows(cluster, SCHEMA, coordinator) for coordinator in range(2)] == [[(1,)]] * 2
 
 
+@known_bug("with two of etcd's disks bad, a coordinator that has no spare serves what etcd has left", race=True)
+def test_a_coordinator_without_a_spare_does_not_serve_a_catalog_that_went_back(start_cluster, tmp_path):
+    """The other coordinator's spare and the worker know better, and are not up yet."""
+    cluster = start_cluster(workers=1, coordinators=2)
+    put_back_two_members(cluster, tmp_path)
+    cluster.coordinators[0].wipe()
+    for node in *cluster.catalogs, cluster.coordinators[0]:
+        node.start(wait=False)
+    expect(not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 15), "the schema is gone")
+
+
+@known_bug("commits on what two bad disks have left of etcd take the place of those that it lost", race=True)
+def test_a_coordinator_without_a_spare_does_not_commit_over_lost_commits(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=2)
+    put_back_two_members(cluster, tmp_path)
+    first, second = cluster.coordinators
+    first.wipe()
+    for node in *cluster.catalogs, first:
+        node.start(wait=False)
+    if comes_true(first.is_healthy, 15):
+        for number in range(100):
+            if answer(cluster, f"CREATE SCHEMA n{number}") is not None:
+                break
+    for node in second, *cluster.workers:
+        node.start(wait=False)
+    comes_true(lambda: all(node.is_healthy() for node in cluster.nodes), 10)
+    expect(answer(cluster, SCHEMA, coordinator=1) != [(0,)], "the schema is gone")
+
+
 @pytest.mark.parametrize("coordinators", ["run on", "lose their disks"])
 def test_spares_count_though_the_member_that_is_left_has_missed_an_override(start_cluster, coordinators):
     cluster = start_cluster(workers=1, coordinators=2)

@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**What is left.** `array_replace` still shows no padding.
+**What is left.** `array_replace` still shows no padding, nor does `$1 UNION SELECT code` with an untyped parameter. `lag(code, 1, 'zz ') || '|'` keeps the space.
+Each has a test in `tests/sql/test_differences.py` that is expected to fail.

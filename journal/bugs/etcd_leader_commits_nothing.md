@@ -25,3 +25,6 @@ No follower stood while members were paused for most of a minute in all, or whil
 so nobody stood. Now 8 s in which a write waits and nothing is committed count too, even on a starved host (`test_a_stalled_leader_that_is_elected_again_is_replaced`).
 
 **Left.** With a second member down, no majority can replace such a leader. An etcd that `berth catalog` does not run has no such watch.
+
+A tester of this fix found that a member that restarts is as good as down. It waits for the leader's report, which never comes over that link, while the other follower needs its vote. Statements got `58000` for all of 41 s.
+`test_a_member_that_restarts_helps_to_replace_a_stalled_leader` is expected to fail.

@@ -13,3 +13,4 @@ Failures that no restart explains, as with starved workers, are bounded as befor
 **Cost.** Under restarts that never end, a query runs until its timeout.
 
 **Left.** Pauses and cuts still add up, as a shortage of CPU does. Workers that end without warning count as deaths, and four under one unfinished part still [end the query](../../docs/guarantees.md#resources): it cannot be told from one that kills them. That took 12 kills of six workers.
+`test_a_long_query_outlives_four_kills_in_turn`, in `faults/test_recovery.py`, is expected to fail.

@@ -13,4 +13,4 @@
 **Cost.** None.
 
 **What is left.** The tester found more errors that the earlier fix had put in the place of a zero. They stay, since that zero can be a wrong answer. Beside a factor that is no constant, or where two outputs share it, such a product still needs
-the second run. A materialized view that sums one is not built, and its queries read the table. A product under 1e-38 cannot be shown or stored: `test_a_plain_numeric_decays_for_ever` is expected to fail.
+the second run. A materialized view that sums one is not built, and its queries read the table (`test_a_view_of_squared_quotients_is_built`). A product under 1e-38 cannot be shown or stored: `test_a_plain_numeric_decays_for_ever`. Both tests are expected to fail.

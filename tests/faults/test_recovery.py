@@ -14,7 +14,8 @@ import pytest
 import abandon
 import machines
 from clients import STYLES
-from cluster import fill, total, wait_until
+from cluster import ask, comes_true, fill, total, wait_until
+from known_bugs import expect, known_bug
 
 # Ten seconds or so of CPU, in the fragments that read the relays and the skew splits.
 ROWS, KEYS = 60_000, 6
@@ -44,6 +45,26 @@ def test_a_query_outlives_its_relay_or_the_worker_of_a_skew_split(start_cluster,
         cluster.node(name).kill() if how == signal.SIGKILL else cluster.node(name).pause()
         assert not answer.done(), "the loss came too late to matter"
         assert answer.result() == [(KEYS * (ROWS // KEYS) ** 2 // 2,)]
+
+
+@known_bug("four kills under one unfinished part of a query end it, whatever their cause", race=True)
+def test_a_long_query_outlives_four_kills_in_turn(start_cluster):
+    cluster = start_cluster(workers=3, flags=["--worker-set", "threads=1"])
+    cluster.sql("CREATE TABLE texts WITH (buckets = 1) AS SELECT md5(n::text) AS s FROM generate_series(1, 15000) g(n)")
+    endless = "SELECT sum(levenshtein(repeat(s, 700), repeat(reverse(s), 7))) FROM texts"
+
+    def busy():
+        return [node for node in cluster.workers if any(it["kind"] == "instance" for it in node.instances())]
+
+    with cluster.connect(options="-c statement_timeout=60s") as db, ThreadPoolExecutor() as pool:
+        db.execute("SET berth.hedging = off; SET berth.skew_splitting = off")
+        answer = pool.submit(ask, db, endless)
+        for _ in range(4):
+            for node in comes_true(busy, 5)[:1]:
+                node.restart()
+        if not comes_true(answer.done, 3):
+            db.cancel()
+    expect(answer.result() != "58000")
 
 
 @pytest.mark.parametrize("stage", ["f0", "f2"], ids=["finding matches", "pairing"])
@@ -297,6 +318,21 @@ def test_a_stalled_leader_that_is_elected_again_is_replaced(start_cluster):
             leader_and_followers(cluster)
         wait_until(lambda: not leads(), "another leader", timeout=30)
         cluster.sql("CREATE TABLE t WITH (buckets = 1) AS SELECT 1 AS x", coordinator=1)
+
+
+@pytest.mark.root
+@known_bug("a member of etcd that starts waits for a stalled leader, which only its vote could replace", race=True)
+def test_a_member_that_restarts_helps_to_replace_a_stalled_leader(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=2)
+    restarted, others = leader_and_followers(cluster)
+    with cluster.connect() as db, ThreadPoolExecutor() as pool:
+        restarted.kill()
+        leader = wait_until(lambda: [node for node in others if node.metric("etcd_server_is_leader")], "a leader")[0]
+        with losing_large_packets(leader, [node for node in cluster.catalogs if node is not leader]):
+            restarted.start(wait=False)
+            made = pool.submit(ask, db, WIDE_TABLE)
+            is_made = comes_true(made.done, 15) and made.result() is None
+    expect(is_made, "nothing was committed")
 
 
 @pytest.mark.root

@@ -44,6 +44,25 @@ def test_padding_of_mixed_lengths_in_a_table(compare):
     compare([port, made], {"TABLE codes": [("OSL  ",)]})
 
 
+@known_bug("array_replace shows no padding")
+def test_padding_after_array_replace(compare):
+    port = "CREATE TABLE port (codes CHAR(5)[]); INSERT INTO port VALUES ('{OSL,BGO}')"
+    compare([port], {"SELECT array_replace(codes, 'BGO', 'TRD') FROM port": [(["OSL  ", "TRD"],)]})
+
+
+@known_bug("a CHAR shows no padding in a UNION that begins with a parameter without a type")
+def test_padding_beside_a_parameter_in_a_union(db):
+    db.execute("CREATE TEMP TABLE port (code CHAR(5)); INSERT INTO port VALUES ('OSL')")
+    found = ask(db, "SELECT %s UNION SELECT code FROM port ORDER BY 1", ["TRD"])
+    expect(found == [("OSL  ",), ("TRD",)], found)
+
+
+@known_bug("the default of a lag of CHARs keeps the spaces at its end when it becomes text")
+def test_a_padded_default_of_a_lag(compare):
+    port = "CREATE TABLE port (code CHAR(5)); INSERT INTO port VALUES ('OSL')"
+    compare([port], {"SELECT lag(code, 1, 'zz ') OVER (ORDER BY code) || '|' FROM port": [("zz|",)]})
+
+
 @known_bug("GROUP BY tells a CHAR from a constant that was mixed with it and has spaces at its end")
 def test_a_group_of_a_char_and_a_padded_constant(compare):
     quay = "CREATE TABLE quay (code CHAR(5)); INSERT INTO quay VALUES ('OSL'), (NULL)"

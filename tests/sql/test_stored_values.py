@@ -8,7 +8,7 @@ import pyarrow
 import pyarrow.parquet
 import pytest
 
-from cluster import ask
+from cluster import ask, comes_true
 from known_bugs import expect, known_bug
 
 TIME, DATES, TIMESTAMPS = 1083, 1182, 1115
@@ -340,6 +340,18 @@ def test_a_tiny_product_beside_a_constant_needs_no_second_run(db):
         assert ask(db, sql) == [(0,)]
         assert ask(db, "SELECT count(*) FROM system.queries WHERE sql = %s", [sql]) == [(1,)], sql
     assert ask(db, "SELECT round(v * v * 1e15, 10) FROM wei") == [(Decimal("1e-9"),)]
+
+
+@known_bug("a materialized view that sums the square of a quotient's rounding error is not built", race=True)
+def test_a_view_of_squared_quotients_is_built(db):
+    db.execute("CREATE TABLE shares (a DECIMAL(10, 2), b DECIMAL(10, 2)) WITH (buckets = 1)")
+    db.execute("INSERT INTO shares SELECT 20, 3 FROM generate_series(1, 20000)")
+    error = "(a / b - (10 / b + 10 / b))"
+    db.execute(f"CREATE MATERIALIZED VIEW squares AS SELECT sum({error} * {error}) FROM shares")
+    state = "SELECT error FROM system.views WHERE name = 'squares' AND (error IS NOT NULL OR built = 1 AND rows > 0)"
+    found = comes_true(lambda: ask(db, state), 15)
+    db.execute("DROP TABLE shares CASCADE")
+    expect(found == [(None,)], found)
 
 
 @known_bug("a product under 1e-38 cannot be stored")
