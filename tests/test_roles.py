@@ -283,6 +283,7 @@ def test_the_privileges_of_a_named_role_are_its_own(cluster, etl, ann):
             deleting = "SELECT rolname FROM pg_roles WHERE has_table_privilege(oid, 'sales.orders', 'delete')"
             assert ask(db, deleting + " AND NOT rolsuper") == [("etl",)]
             assert ask(db, "SELECT has_table_privilege('sales.orders', 'delete')") == [(db is admin,)]
+            assert each(db, "has_table_privilege('{}', 'pg_class', 'select')") == [(True,) * 4]
             assert ask(db, "SELECT has_table_privilege('nobody', 'sales.orders', 'select')") == "42704"
 
 

@@ -11,3 +11,5 @@
 **Test.** `test_the_privileges_of_a_named_role_are_its_own` in `tests/test_roles.py`.
 
 **Cost.** Such a query reads the newest catalog, so it needs etcd. Other queries on the catalog no longer compute the caller's rights.
+
+**A later miss.** A tester of this fix got `42P01` for `pg_class`, which is not listed among the tables. All roles now have `SELECT` on such names.

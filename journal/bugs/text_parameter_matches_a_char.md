@@ -13,3 +13,6 @@
 **Cost.** Two more passes over a plan that has both `CHAR`s and parameters. Those of HTTP and Flight SQL count as having no type.
 
 **What is left.** Directly beside a `CHAR`, a `text` parameter still loses its spaces, as `docs/sql.md` says.
+
+**A later miss.** A tester of this fix declared a parameter as `bpchar`. It was taken for a `varchar`, so `$1 INTERSECT` a `CHAR` lost its row. It now loses its padding as it is bound, like any `CHAR`,
+and so `SELECT $1` shows none (`test_the_padding_of_a_char_parameter_does_not_count`). `array_prepend` of an open parameter still shows its item without padding.

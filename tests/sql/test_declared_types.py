@@ -130,6 +130,20 @@ def test_a_parameter_meets_a_char_as_its_declared_type(db, rows, wanted):
     assert [result.error_message or result.ntuples for result in results] == wanted
 
 
+@pytest.mark.parametrize(
+    ("sql", "wanted"),
+    [
+        ("SELECT count(*) FROM (SELECT $1 INTERSECT SELECT code FROM pier) s", b"1"),
+        ("SELECT count(*) FROM (SELECT $1 EXCEPT SELECT code FROM pier) s", b"0"),
+        ("SELECT count(*) FROM pier JOIN (VALUES ($1)) s (z) ON code = z", b"1"),
+        ("SELECT $1 || '|'", b"OSL|"),
+    ],
+)
+def test_the_padding_of_a_char_parameter_does_not_count(db, sql, wanted):
+    db.execute("CREATE TEMP TABLE pier (code CHAR(5)); INSERT INTO pier VALUES ('OSL')")
+    assert db.pgconn.exec_params(sql.encode(), [b"OSL "], [1042]).get_value(0, 0) == wanted
+
+
 def submitted(db, plan):
     return ask(db, f"SUBMIT $plan${plan}$plan$")
 

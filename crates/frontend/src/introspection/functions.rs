@@ -257,7 +257,10 @@ fn name_of_role<'a>(facts: &'a Facts, id: &str) -> Option<&'a str> {
 
 fn has_on_table(facts: &Facts, arguments: &[&str], count: usize) -> Result<Option<String>> {
     has_privilege(facts, arguments, count, Code::UndefinedTable, |held, id_or_name| {
-        relation(facts, id_or_name).map(|table| held.table(&table.schema, &table.name))
+        // PostgreSQL's own catalog is not listed.
+        let is_of_catalog = ["pg_", "information_schema."].iter().any(|start| id_or_name.starts_with(start));
+        let table = relation(facts, id_or_name).map(|table| held.table(&table.schema, &table.name));
+        table.or(is_of_catalog.then_some(None))
     })
 }
 
