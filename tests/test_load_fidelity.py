@@ -53,6 +53,7 @@ STORED = {
         ["00:00:00.000002", "00:00:00.002", "00:00:02", "00:33:20"],
     ),
     "a duration as its count": ("a BIGINT", {"1.parquet": parquet(a=pa.array([90], pa.duration("ms")))}, ["90"]),
+    "a duration as a numeric": ("a NUMERIC", {"1.parquet": parquet(a=pa.array([90], pa.duration("ms")))}, ["90"]),
     "floats as decimals": (
         "a DECIMAL(30, 10)",
         {"1.parquet": parquet(a=[98765432101.0]), "2.parquet": parquet(a=pa.array([0.1], pa.float32()))},

@@ -292,6 +292,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [BETWEEN typed a quoted bound by the other bound](between_types_a_bound_by_the_other.md)
 - [A table that one transaction truncated and dropped could not be brought back](truncated_table_skips_the_bin.md)
 - [`berth load --create` made a `BIGINT` of a Parquet file's durations](parquet_durations_lose_their_unit.md)
+- [A Parquet duration no longer loaded into a plain `NUMERIC`](duration_misses_a_plain_numeric.md)
 - [A statement whose session was terminated got `57014`](terminated_statement_is_told_of_a_cancel.md)
 - [`DECLARE` and `LOCK` got `25P01` in a request of several statements](cursor_in_a_request_of_several.md)
 - [A materialized view answered by the old type of a column that an earlier build had retyped](view_over_a_retyped_column.md)

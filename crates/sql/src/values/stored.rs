@@ -62,6 +62,10 @@ pub fn stored_text(values: &ArrayRef, kind: Textual, zone: &Zone) -> Result<Arra
         (_, Textual::Numeric) if from.is_numeric() && *from != to => {
             read(printed(std::slice::from_ref(values)).map_err(error)?)?
         }
+        // In its own unit, as in any column of numbers.
+        (Duration(_), Textual::Numeric) => {
+            return stored_text(&strictly(values, &DataType::Int64)?, kind, zone);
+        }
         (Duration(_), Textual::Interval) => read(printed(std::slice::from_ref(values)).map_err(error)?)?,
         // Through text, so that items are rounded and checked as they are anywhere else.
         (List(_), Textual::Array(_) | Textual::NumericArray) if *from != to => {
