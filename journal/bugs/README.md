@@ -298,6 +298,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [A materialized view answered by the old type of a column that an earlier build had retyped](view_over_a_retyped_column.md)
 - [fcc8f3c could not change the rows with a `NUMERIC[]` that a later build wrote](numeric_arrays_across_builds.md)
 - [`VALUES` made doubles of a `REAL` and a numeric](real_beside_numeric_in_values.md)
+- [`sqrt` of a `REAL` narrowed its column of `VALUES`](computed_real_narrows_values.md)
 - [A large bigint got `22003` beside a decimal with 30 places](integer_beside_a_fine_decimal.md)
 - [`array_position` and `array_append` refused a quoted constant](quoted_item_beside_an_array.md)
 - [Describe of a portal ran its query](describe_runs_a_portal.md)

@@ -6,7 +6,7 @@
 
 **Fix.** It is a real unless one of its cells is a double, and no cell goes through the decimal that the binder chose, where a large one got `22003` (`keep_floats` in `sql/src/typing/numbers/early_types.rs`).
 
-**Test.** The last three queries of `tests/slt/number_kinds.slt`.
+**Test.** The queries of `VALUES` at the end of `tests/slt/number_kinds.slt`.
 
 **Cost.** None.
 

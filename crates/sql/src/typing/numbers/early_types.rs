@@ -15,7 +15,7 @@ use datafusion::logical_expr::{
 use crate::error::wrap;
 use crate::functions::datetime::extract;
 use crate::functions::datetime::zone::is_instant;
-use crate::functions::number::casts::PLAIN_SCALE_MIN;
+use crate::functions::number::casts::{CAST, PLAIN_SCALE_MIN};
 use crate::typing::common_type::typed_and_rewritten;
 use crate::values::{pg_type, sql_name};
 
@@ -112,11 +112,24 @@ fn keep_floats(mut cells: Vec<&mut Expr>) -> bool {
         other => other,
     };
     let values = Vec::from_iter(cells.iter_mut().map(uncast));
-    let has_double = values.iter().any(|value| has_type(value, |kind| *kind == DataType::Float64));
+    let has_double = values.iter().any(|value| {
+        has_type(value, |kind| *kind == DataType::Float64)
+            || has_type(value, DataType::is_floating) && is_computed(value)
+    });
     for (cell, value) in cells.into_iter().zip(values) {
         *cell = cast(value, if has_double { DataType::Float64 } else { DataType::Float32 });
     }
     true
+}
+
+/// What is computed from a real is mostly a double in PostgreSQL, whatever the binder takes it for.
+fn is_computed(value: &Expr) -> bool {
+    match value {
+        Expr::Negative(operand) => is_computed(operand),
+        Expr::ScalarFunction(call) if call.name() == "labelled" => is_computed(&call.args[0]),
+        Expr::ScalarFunction(call) => call.name() != CAST.name,
+        _ => matches!(value, Expr::BinaryExpr(_) | Expr::Case(_)),
+    }
 }
 
 /// The table of a recursive query has been bound with its first term's types.
