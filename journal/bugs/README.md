@@ -152,6 +152,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - d17: [A long `(a, b) IN (...)` ignored the session's zone](d17_long_list_of_keys_ignores_the_zone.md)
 - [A product under 1e-38 was 0, and such a quotient an error even inside `round`](products_under_the_last_place.md)
 - [A tiny product was 0 though a large factor followed](tiny_product_beside_a_large_factor.md)
+- [A weighted sum of squares through a CTE got `22003`](weighted_squares_get_22003.md)
 - [A rounded product failed a large result](rounded_product_fails_late.md)
 - [A `sum(DISTINCT ...)` of nothing but -0 was 0](distinct_sum_of_negative_zeros.md)
 - [`CHAR`s of mixed lengths lost their padding in `min`, a window or a subquery](mixed_chars_after_more_operators.md)

@@ -310,8 +310,8 @@ def test_a_large_factor_makes_up_for_a_tiny_product(db):
         "big * (v * v)",
         "v / big * big * 1e10",
         "v * v / 1e-30",
-        "abs(v * v) * big",
-        "p * big",
+        "abs(v * v) * 1e30",
+        "p * 1e30",
     ]:
         assert ask(db, f"SELECT round({value}, 20) FROM (SELECT *, v * v AS p FROM dust) d") == "22003", value
     assert ask(db, "SELECT round(v * v * 123456, 38) FROM dust") == [(Decimal("1.235e-35"),)]
@@ -319,6 +319,20 @@ def test_a_large_factor_makes_up_for_a_tiny_product(db):
     assert ask(db, "SELECT round(sum(v * v * v * v / big), 2), round(sum(v * v * NULL), 2) FROM dust") == [(0, None)]
     assert ask(db, "SELECT round(sum(v * v), 2), round(sum(v * v * v), 2) FROM dust") == [(0, 0)]
     assert ask(db, "SELECT round(100 * p / 3, 2) FROM (SELECT v * v AS p FROM dust) d") == [(0,)]
+
+
+def test_a_tiny_product_from_elsewhere_may_be_weighted(db):
+    db.execute("CREATE TEMP TABLE dust (v NUMERIC, w NUMERIC); INSERT INTO dust VALUES (1e-20, 5), (1, 1)")
+    squares = "WITH s AS (SELECT *, v * v AS p FROM dust)"
+    for term in ["w * p", "p / w", "p * 1000 / 1000", "abs(v * v) * w", "(v * v) * (v * v)", "CASE WHEN w > 0 THEN p END * w"]:
+        assert ask(db, f"{squares} SELECT round(sum({term}), 4) FROM s") == [(1,)], term
+
+
+@known_bug("a subquery's product under 1e-38 is 0 beside a column of large numbers")
+def test_a_large_column_makes_up_for_a_tiny_product_from_elsewhere(db):
+    db.execute("CREATE TEMP TABLE dust (v NUMERIC, big NUMERIC); INSERT INTO dust VALUES (1e-20, 1e30)")
+    found = ask(db, "SELECT round(p * big, 20) FROM (SELECT *, v * v AS p FROM dust) d")
+    expect(found != [(0,)], found)
 
 
 @known_bug("a term under 1e-38 adds nothing to a sum")

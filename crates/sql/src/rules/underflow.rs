@@ -21,8 +21,8 @@ use crate::functions::number::casts::CAST;
 use crate::search::{any_expression, any_operator};
 
 const TOTALS: [&str; 7] = ["sum", "avg", "max", "stddev", "stddev_pop", "var", "var_pop"];
-/// Enough for a percentage.
-const GAIN_MAX: f64 = 100.0;
+/// It leaves what was lost under 1e-26.
+const GAIN_MAX: f64 = 1e12;
 
 /// Call this on an optimised plan.
 pub(crate) fn round_negligible(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -153,13 +153,13 @@ impl Reader<'_> {
         }
         factors.push(('*', first));
         factors.reverse();
-        // What is computed elsewhere, as in a subquery, may be zero only beside small constants.
-        let gains = Vec::from_iter(factors.iter().map(|(step, factor)| gain(*step, factor)));
-        let is_alone = gains.iter().filter(|gain| gain.is_none()).count() == 1
-            && gains.iter().flatten().product::<f64>() <= GAIN_MAX;
+        // What is computed elsewhere, as in a subquery, may be zero unless constants make it large again. Other factors
+        // are taken for weights: by then such a zero cannot be told from a true one.
+        let gains = factors.iter().filter_map(|(step, factor)| gain(*step, factor));
+        let stays_small = gains.product::<f64>() <= GAIN_MAX;
         let mut arguments = vec![lit(String::from_iter(factors[1..].iter().map(|(step, _)| step)))];
         for (step, factor) in factors {
-            arguments.push(self.expr(factor, is_alone && step == '*')?);
+            arguments.push(self.expr(factor, stays_small && step == '*')?);
         }
         Ok(PRODUCT_OR_ZERO.call(arguments))
     }
