@@ -167,6 +167,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [`coalesce` rounded a text to the decimal beside it](text_is_rounded_in_a_choice.md)
 - [A table from `NULL::numeric` rounded later writes](table_from_a_cast_to_numeric_rounds.md)
 - [A column that was made from a `sum` rounded later writes](computed_column_rounds_later_writes.md)
+- [A table from `CREATE TABLE AS` refused the rows of its own query](table_refuses_its_own_query.md)
 - [A first temporary table got `58000` when it was made again with more digits](second_run_loses_the_temporary_schema.md)
 
 ## Drivers, HTTP, Flight SQL and `berth load`

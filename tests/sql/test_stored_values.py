@@ -324,7 +324,14 @@ def test_a_large_factor_makes_up_for_a_tiny_product(db):
 def test_a_tiny_product_from_elsewhere_may_be_weighted(db):
     db.execute("CREATE TEMP TABLE dust (v NUMERIC, w NUMERIC); INSERT INTO dust VALUES (1e-20, 5), (1, 1)")
     squares = "WITH s AS (SELECT *, v * v AS p FROM dust)"
-    for term in ["w * p", "p / w", "p * 1000 / 1000", "abs(v * v) * w", "(v * v) * (v * v)", "CASE WHEN w > 0 THEN p END * w"]:
+    for term in [
+        "w * p",
+        "p / w",
+        "p * 1000 / 1000",
+        "abs(v * v) * w",
+        "(v * v) * (v * v)",
+        "CASE WHEN w > 0 THEN p END * w",
+    ]:
         assert ask(db, f"{squares} SELECT round(sum({term}), 4) FROM s") == [(1,)], term
 
 
@@ -495,6 +502,51 @@ def test_a_computed_column_rounds_no_later_write(db):
     assert ask(db, shown) == [("3.00", "5.0", "{1.5}", "0.13"), ("0.50", "0.5", "{2.0}", None)]
     db.execute("ALTER TABLE copied ALTER total TYPE DECIMAL(38, 2)")
     assert ask(db, "UPDATE copied SET total = 0.125 RETURNING total") == [(Decimal("0.13"),)]
+
+
+def test_a_table_takes_the_rows_of_its_own_query(db):
+    db.execute("CREATE TEMP TABLE parts (a DECIMAL(20, 2), h DECIMAL(38, 18)); INSERT INTO parts VALUES (1, 1)")
+    query = "SELECT a / 3 AS third, h / 7 AS part FROM parts"
+    # The tiny value gives the statement a second run, whose quotients have more places.
+    db.execute(f"CREATE TEMP TABLE ratios AS {query}; INSERT INTO parts VALUES (1, 1e-18)")
+    db.execute(f"INSERT INTO ratios {query}; UPDATE ratios SET third = third * 1.1")
+    assert ask(db, "SELECT round(third, 15), count(*) FROM ratios GROUP BY 1") == [(Decimal("0.366666666666667"), 3)]
+
+
+def test_a_choice_among_values_of_one_declared_type_keeps_it(db):
+    db.execute("CREATE TEMP TABLE pairs (d DECIMAL(10, 2), e DECIMAL(10, 2), f DECIMAL(10, 1))")
+    for output, wanted in {
+        "coalesce(d, e) FROM pairs": [(Decimal("1.23"),)],
+        "greatest(d, e) FROM pairs": [(Decimal("1.23"),)],
+        "CASE WHEN d > 0 THEN d ELSE e END FROM pairs": [(Decimal("1.23"),)],
+        "nullif(d, 0) FROM pairs": [(Decimal("1.23"),)],
+        "d FROM pairs FULL JOIN pairs other USING (d)": [(Decimal("1.23"),)],
+        "(SELECT d FROM pairs)": [(Decimal("1.23"),)],
+        "coalesce(d, f) FROM pairs": "22003",
+        "coalesce(d, 0) FROM pairs": "22003",
+    }.items():
+        db.execute(f"CREATE TEMP TABLE chosen AS SELECT {output}")
+        assert ask(db, "INSERT INTO chosen VALUES (1.234) RETURNING *") == wanted, output
+        db.execute("DROP TABLE chosen")
+
+
+@known_bug("a materialized view's decimal key, and a cast in VALUES, count as computed")
+@pytest.mark.parametrize("rows", ["by_fare", "(VALUES (1::decimal(10, 2))) v(d)"])
+def test_a_table_from_a_view_or_from_values_rounds(db, rows):
+    db.execute("CREATE TABLE fares (d DECIMAL(10, 2))")
+    try:
+        db.execute("CREATE MATERIALIZED VIEW by_fare AS SELECT d, count(*) FROM fares GROUP BY d")
+        db.execute(f"CREATE TEMP TABLE known_fares AS SELECT d FROM {rows}")
+        found = ask(db, "INSERT INTO known_fares VALUES (1.234) RETURNING d")
+    finally:
+        db.execute("DROP TABLE fares CASCADE")
+    expect(found == [(Decimal("1.23"),)], found)
+
+
+@known_bug("a table that is made from a query rounds to a quotient's places")
+def test_a_column_of_quotients_rounds_no_later_write(db):
+    db.execute("CREATE TEMP TABLE ratios AS SELECT n / 3.0 AS third FROM generate_series(1, 2) n")
+    expect((found := ask(db, "INSERT INTO ratios VALUES (1e-19) RETURNING third")) != [(0,)], found)
 
 
 @known_bug("a table that is made from a query keeps a computed decimal's scale")

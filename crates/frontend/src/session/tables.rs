@@ -22,6 +22,8 @@ use crate::sql::Query;
 
 /// Of a column that is made from a constant such as `0.0`. With more, its variance would be a float.
 const WHOLE_DIGITS_MIN: u8 = 11;
+/// A quotient's. With so many a column has rounded values already, and its own query may give more places next time.
+const ROUNDED_PLACES_MIN: u32 = 16;
 
 /// The columns of a table that can hold such rows.
 pub fn columns_for(schema: &Schema) -> Result<Vec<Column>> {
@@ -73,7 +75,8 @@ fn keep_later_digits(column: &mut Column, origin: Origin) {
         (Origin::PlainCast, _) => (column.kind, column.textual) = (ColumnType::Text, Some(Textual::Numeric)),
         (Origin::Computed, ColumnType::Decimal { precision, scale }) if *scale >= 0 => {
             *precision = (*precision).max(*scale as u8 + WHOLE_DIGITS_MIN).min(DECIMAL128_MAX_PRECISION);
-            column.modifier = Some(Modifier::Unrounded(*scale as u32));
+            let places = *scale as u32;
+            column.modifier = (places < ROUNDED_PLACES_MIN).then_some(Modifier::Unrounded(places));
         }
         _ => {}
     }

@@ -3,7 +3,8 @@
 use arrow::datatypes::DataType;
 use berth_types::Modifier;
 use datafusion::common::Column;
-use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan};
 use serde::{Deserialize, Serialize};
 
 use crate::functions::number::casts::AS_NUMERIC;
@@ -63,6 +64,19 @@ fn of_value(value: &Expr, node: &LogicalPlan) -> Origin {
             of_value(&call.args[0], node)
         }
         Expr::ScalarFunction(call) if call.name() == AS_NUMERIC.name => Origin::PlainCast,
+        Expr::ScalarFunction(call) if ["coalesce", "greatest", "least"].contains(&call.name()) => {
+            of_choice(value, &call.args, node)
+        }
+        // An integer changes no scale.
+        Expr::ScalarFunction(call) if call.name() == "nullif" => match call.args[1].as_literal() {
+            Some(other) if other.data_type().is_integer() => of_value(&call.args[0], node),
+            _ => of_choice(value, &call.args[..1], node),
+        },
+        Expr::Case(case) if let Some(otherwise) = &case.else_expr => {
+            let results = case.when_then_expr.iter().map(|(_, result)| result).chain([otherwise]);
+            of_choice(value, results.map(AsRef::as_ref), node)
+        }
+        Expr::ScalarSubquery(rows) if origin(&rows.subquery, 0) == Origin::Declared => Origin::Declared,
         Expr::Column(column) => {
             let in_input =
                 |input: &LogicalPlan| Some(origin(input, input.schema().maybe_index_of_column(column)?));
@@ -70,4 +84,16 @@ fn of_value(value: &Expr, node: &LogicalPlan) -> Origin {
         }
         _ => Origin::Computed,
     }
+}
+
+/// A `choice` among values of one declared type has that type.
+fn of_choice<'a>(choice: &Expr, values: impl IntoIterator<Item = &'a Expr>, node: &LogicalPlan) -> Origin {
+    let schema = merge_schema(&node.inputs());
+    let mut values = Vec::from_iter(values).into_iter();
+    // Finding a type reads the whole expression, so it is left to the last.
+    let is_declared = values.clone().all(|value| of_value(value, node) == Origin::Declared)
+        && choice
+            .get_type(&schema)
+            .is_ok_and(|kind| values.all(|value| value.get_type(&schema).is_ok_and(|own| own == kind)));
+    if is_declared { Origin::Declared } else { Origin::Computed }
 }
