@@ -13,3 +13,7 @@ the transaction's next statement stands on them. It is not healthy until it has 
 A move does not wait for that fetch, which begins with the learner's next heartbeat. Staged rows that rot are still fetched only for a link.
 
 **What failed.** Nothing.
+
+**Left.** Another developer tried both gaps. One bit rotted on each voter in turn, 68 s apart. The scrub found the first two, and `COMMIT` still got `58000`. With reads in between, the rows were repaired.
+With no time for the scrub, `COMMIT` succeeded and the table gave `58000`: `test_an_open_load_that_has_rotted_on_each_voter_is_not_confirmed` is expected to fail.
+The move did not show, so it has no test. Three voters of 2 million staged rows were drained, in turn and at once, and killed 12 s apart. Each learner had its copy by then, and the commit was whole.

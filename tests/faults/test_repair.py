@@ -10,6 +10,7 @@ import pytest
 
 import machines
 from cluster import Cluster, ask, berth, by_hand, comes_true, fill, settings, total, wait_until
+from known_bugs import expect, known_bug
 
 HASTY = settings(worker="threads=1", coordinator="replace-after=4s")
 REPLACED_WITHIN_S = 45
@@ -193,3 +194,24 @@ def test_an_open_load_outlives_all_of_its_voters_if_they_are_lost_in_turn(start_
         assert ask(db, "SELECT count(*) FROM numbers") == [(50_001,)]
         db.execute("COMMIT")
     assert cluster.sql("SELECT count(*), sum(n) FROM numbers") == [(50_001, 50_000 * 50_001 // 2)]
+
+
+@known_bug("staged rows that rot are not repaired unless they are read, and a commit does not check them", race=True)
+def test_an_open_load_that_has_rotted_on_each_voter_is_not_confirmed(start_cluster):
+    cluster = start_cluster(workers=3)
+    with cluster.connect() as db:
+        db.execute("CREATE TABLE numbers (n INT PRIMARY KEY, text TEXT) WITH (buckets = 1)")
+        db.execute("BEGIN")
+        db.execute("INSERT INTO numbers SELECT n, md5(n::text) FROM generate_series(1, 50000) g(n)")
+        time.sleep(0.5)
+        for voter in cluster.workers:
+            voter.kill()
+            for pack in voter.data_dir.glob("packs/*.pack"):
+                if len(content := bytearray(pack.read_bytes())) > 100_000:
+                    content[len(content) // 2] ^= 1
+                    pack.write_bytes(content)
+            voter.start()
+        is_confirmed = ask(db, "COMMIT") is None
+    with cluster.connect(options="-c statement_timeout=10s") as db:
+        found = ask(db, "SELECT count(*), min(length(text)) FROM numbers")
+    expect(not is_confirmed or found == [(50_000, 32)], found)
