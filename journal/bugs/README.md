@@ -281,7 +281,7 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [After `--vouch present`, a table that was being written never read again](merged_commits_that_etcd_lost.md)
 - [After `--vouch present` without a coordinator's spare, confirmed commits were lost though the workers held them](spares_on_workers.md)
 - [One kill failed a large ROLLUP with a sum of floats](one_kill_fails_a_large_rollup.md)
-- [One neighbour's memory failed a result that was under way, or a long request](a_neighbour_fails_a_result_under_way.md)
+- [One neighbour's memory failed a result that was under way, or a long request](a_neighbour_fails_a_result_under_way.md): open, since its fix was undone
 - [If the member that was left had missed an override, no spare counted, and the catalog never opened again](era_number_used_twice.md)
 - [Statements got `58000` while etcd's leader lost packets](etcd_leader_loses_packets.md)
 - [A view that was restored by itself read other columns](restored_view_reads_other_columns.md)

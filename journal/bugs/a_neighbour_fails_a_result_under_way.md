@@ -5,10 +5,15 @@ Another, who had one cursor open, got `53000` at once for its later rows, for a 
 
 **Cause.** The only way to wait was to start the query anew. That cannot be done after its first rows, or before its text is read.
 
-**Fix.** These charges now wait where they are, for up to 20 s (`coordinator/src/client_memory.rs`). A page or a reply that has already arrived is owed, and its query takes no further step until that is settled.
+**The fix that failed.** These charges were made to wait where they are, for up to 20 s. A tester of that fix found two bugs in it, both worse than an explicit `53000`:
 
-**Test.** `faults/test_hostile_clients.py` has the three cases. Its hoarders now stop just short of a full coordinator, since they too would wait there.
+- A request that waited while it was being read heard no cancel, timeout or disconnect. An `INSERT` that was cancelled after 1 s committed after 5 s, and a client that had left kept its cursor and its transaction for 20 s.
+- A request or a reply is charged bit by bit, and kept its part while it waited for the rest. Six users who each sent 12 MiB waited for each other for 20 s, and so did a bystander. Four replies of 30 MB over HTTP did the same.
 
-**Cost.** Whoever waits keeps what it holds, and one page or reply that is not counted. A wait for the text of a request, or in a reply over HTTP, does not hear a cancel or a disconnect.
+**Undone,** all of it. A wait must hear a cancel, a timeout and a disconnect, and must hold nothing that others wait for. Some of these waits did listen, but nearly all held a request's text, a result's buffers or its pages meanwhile.
+The wait that is left is that of a query that has sent no rows, which starts anew.
 
-**Left.** The rows of a load, parameters through Flight SQL, `PREPARE`, what a large transaction keeps, and the copies of a large plan for later waves. They are charged where nothing can wait. The README lists them.
+**Test.** In `faults/test_hostile_clients.py`, `test_a_request_that_is_crowded_out_does_not_outlive_its_end` and `test_users_who_each_hold_a_part_do_not_wait_for_each_other` fail with those waits.
+The three first cases, and a load, are there as known bugs.
+
+**Left.** The bug itself, which the README lists. A request could be charged whole, by the length in its header, before any of it is read. A result has no known length, so only one holder at a time could be let wait.

@@ -12,4 +12,4 @@ A query that is crowded out before its first rows gives back all that it holds, 
 
 **Cost.** A merge may have three eighths of `memory`, as the documents say of any statement, where it had half. A query that waits does its work again at each try, about 15 times in 20 s, and each is in `system.queries`.
 
-**Left.** A result whose first rows had gone out did not wait, and neither did the text of a request: see [the next fix](a_neighbour_fails_a_result_under_way.md). A merge's batches in transit are charged to the node alone.
+**Left.** A result whose first rows have gone out does not wait, and neither does the text of a request: [a fix was undone](a_neighbour_fails_a_result_under_way.md). A merge's batches in transit are charged to the node alone.

@@ -2,12 +2,14 @@
 
 import base64
 import contextlib
+import json
 import resource
 import socket
 import struct
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
+from http.client import HTTPConnection
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -146,7 +148,7 @@ def test_one_users_merges_leave_the_others_their_half(cluster, stack):
 
 
 def hoard(cluster, db):
-    """Prepares statements until its user is refused, or would have to wait."""
+    """Prepares statements until its user is refused, or the coordinator is all but full."""
     text = b"SELECT 1 -- " + b"x" * (200 << 10)
     for number in range(1000):
         if cluster.coordinators[0].metric("berth_coordinator_reserved_bytes") + 6 * len(text) > LARGE_USERS_BYTES:
@@ -179,23 +181,27 @@ def test_a_query_waits_for_a_coordinator_that_other_users_have_filled(cluster, s
 
 def beside_one_neighbour(cluster, work):
     """What `work` gives for a user who has a cursor open, while another holds all that is left for a time."""
-    with cluster.connect() as db, ThreadPoolExecutor(1) as pool:
+    with contextlib.closing(cluster.connect()) as db, contextlib.closing(as_reader(cluster)) as neighbour:
         db.execute("BEGIN; SET LOCAL berth.query_cache = off")
         long = "CASE WHEN id % 20000 = 0 THEN repeat(body, 20000) ELSE repeat(body, 2) END"
         db.execute(f"DECLARE c CURSOR FOR SELECT {long} FROM notes ORDER BY id; FETCH 1 FROM c")
-        with contextlib.closing(as_reader(cluster)) as neighbour:
-            neighbour.execute("BEGIN")
-            for name in "ab":
-                neighbour.execute(f"DECLARE {name} CURSOR FOR SELECT * FROM notes; FETCH 1 FROM {name}")
-            hoard(cluster, neighbour)
+        neighbour.execute("BEGIN")
+        for name in "ab":
+            neighbour.execute(f"DECLARE {name} CURSOR FOR SELECT * FROM notes; FETCH 1 FROM {name}")
+        hoard(cluster, neighbour)
+        with ThreadPoolExecutor(1) as pool:
             answer = pool.submit(work, db)
-            time.sleep(1.5)
+            wait([answer], timeout=1.5)
+            neighbour.close()
         try:
             return answer.result()
-        finally:
-            db.rollback()
+        except psycopg.OperationalError as error:
+            # A client that is still sending may see only that its connection was closed.
+            expect(error.sqlstate not in {"53000", None}, error)
+            raise
 
 
+@known_bug("later rows and long requests do not wait for a coordinator's memory", race=True)
 @pytest.mark.parametrize(
     ("sql", "parameters", "count"),
     [
@@ -215,10 +221,68 @@ def test_a_load_waits_for_what_one_neighbour_holds(cluster, stack):
         with db.cursor().copy("COPY notes FROM STDIN") as copy:
             copy.write_row((0, "x" * (4 << 20)))
 
-    try:
-        beside_one_neighbour(cluster, load)
-    except psycopg.errors.InsufficientResources as error:
-        expect(False, error)
+    beside_one_neighbour(cluster, load)
+
+
+@pytest.mark.parametrize("ending", ["cancel", "timeout", "disconnect"])
+def test_a_request_that_is_crowded_out_does_not_outlive_its_end(cluster, stack, ending):
+    """It would otherwise run once the neighbours have left."""
+    other = {"user": f"beside_a_{ending}", "password": "a long password"}
+    cluster.sql(f"CREATE ROLE {other['user']} LOGIN PASSWORD 'a long password'")
+    with contextlib.ExitStack() as held:
+        pool = held.enter_context(ThreadPoolExecutor(1))
+        db = stack.enter_context(contextlib.closing(cluster.connect()))
+        db.execute("BEGIN; DECLARE c CURSOR FOR SELECT id, repeat(body, 4) FROM notes; FETCH 1 FROM c")
+        for neighbour in [as_reader(cluster), as_reader(cluster), cluster.connect(**other)]:
+            held.callback(neighbour.close)
+            hoard(cluster, neighbour)
+        if ending == "timeout":
+            db.execute("SET statement_timeout = '1s'")
+        session = f"SELECT 1 FROM pg_stat_activity WHERE pid = {db.info.backend_pid}"
+        assert cluster.sql(session)
+        with socket.fromfd(db.fileno(), socket.AF_INET, socket.SOCK_STREAM) as client:
+            answer = pool.submit(db.execute, f"INSERT INTO notes VALUES (0, '{'x' * (2 << 20)}')")
+            wait([answer], timeout=1)
+            if ending == "cancel":
+                db.cancel()
+            if ending == "disconnect":
+                with contextlib.suppress(OSError):
+                    client.shutdown(socket.SHUT_RDWR)
+                wait_until(lambda: not cluster.sql(session), "the session to end", 10)
+            assert wait([answer], timeout=10).done
+
+
+@pytest.mark.parametrize("what", ["texts", "replies"])
+def test_users_who_each_hold_a_part_do_not_wait_for_each_other(cluster, stack, what):
+    """Together they need more than there is. Such a deadlock lasted 20 s."""
+    users, password = [f"{what}{number}" for number in range(6)], "a long password"
+    for user in users:
+        cluster.sql(f"CREATE ROLE {user} LOGIN PASSWORD '{password}'")
+    together = threading.Barrier(len(users), timeout=60)
+
+    def send_a_text(user):
+        with contextlib.closing(cluster.connect(user=user, password=password)) as db:
+            together.wait()
+            try:
+                db.execute("SELECT 1 -- " + "x" * (12 << 20))
+            except psycopg.OperationalError as error:
+                assert error.sqlstate in {"53000", None}
+
+    def read_a_reply(user):
+        secret = base64.b64encode(f"{user}:{password}".encode()).decode()
+        headers = {"Authorization": f"Basic {secret}", "Content-Type": "application/json"}
+        sql = "SELECT n, repeat('x', 10000) || n FROM generate_series(1, 3000) g(n)"
+        with contextlib.closing(HTTPConnection(*address(cluster.coordinators[0].http))) as client:
+            together.wait()
+            client.request("POST", "/v1/sql", json.dumps({"sql": sql}), headers)
+            reply = client.getresponse()
+            body = reply.read()
+            assert reply.status == 200 or b"53000" in body
+
+    began = time.monotonic()
+    with ThreadPoolExecutor(len(users)) as pool:
+        list(pool.map(send_a_text if what == "texts" else read_a_reply, users))
+    assert time.monotonic() - began < 18
 
 
 def test_only_admins_set_overrides(cluster):

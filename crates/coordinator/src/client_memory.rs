@@ -4,23 +4,17 @@
 //! It counts against the coordinator's `--memory`, and one user may have half of that. The last quarter of a
 //! user's half is for small things only, because many dashboards may share a login with one greedy client. Likewise
 //! the last of the coordinator's memory is for users who hold little.
-//!
-//! A statement that others have *crowded out* waits. Bytes that have already arrived are *owed* meanwhile, and their
-//! holder takes no more until it has settled.
 
 use std::collections::HashMap;
-use std::time::Duration;
 
-use berth_exec::{MEMORY_WAIT_MAX, Memory, QueryMemory, Reservation};
+use berth_exec::{Memory, QueryMemory, Reservation};
 use berth_types::{Code, Error, Result};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
 
 /// More than a dashboard's statement or its result takes.
-pub(crate) const SMALL_BYTES_MAX: usize = 1 << 20;
+const SMALL_BYTES_MAX: usize = 1 << 20;
 /// Without logins, any name is a user. Those beyond this many share one quota.
 const USERS_MAX: usize = 10_000;
-const ASK_AGAIN_EVERY: Duration = Duration::from_millis(100);
 const CROWDED_OUT: &str = "other statements fill this coordinator's memory: try again in a few seconds";
 
 pub(crate) struct Quotas {
@@ -40,38 +34,6 @@ pub struct Quota {
 pub struct Charge {
     quota: Quota,
     reservation: Reservation,
-    owed_bytes: usize,
-}
-
-/// One wait for memory that other users hold.
-#[derive(Default)]
-pub struct Patience {
-    since: Option<Instant>,
-}
-
-impl Patience {
-    /// Returns when it is time to ask again, or gives the `refusal` back.
-    pub async fn pause(&mut self, refusal: Error) -> Result<()> {
-        if !is_crowded_out(&refusal)
-            || self.since.get_or_insert_with(Instant::now).elapsed() > MEMORY_WAIT_MAX
-        {
-            return Err(refusal);
-        }
-        sleep(ASK_AGAIN_EVERY).await;
-        Ok(())
-    }
-}
-
-/// Repeats `charging` while it is crowded out.
-pub async fn patiently<T>(mut charging: impl FnMut() -> Result<T>) -> Result<T> {
-    let mut patience = Patience::default();
-    loop {
-        let refusal = match charging() {
-            Ok(charged) => return Ok(charged),
-            Err(refusal) => refusal,
-        };
-        patience.pause(refusal).await?;
-    }
 }
 
 impl Quotas {
@@ -118,7 +80,7 @@ impl Quota {
     }
 
     pub fn empty_charge(&self) -> Charge {
-        Charge { quota: self.clone(), reservation: self.pool.reserve(), owed_bytes: 0 }
+        Charge { quota: self.clone(), reservation: self.pool.reserve() }
     }
 
     pub fn charge(&self, bytes: usize) -> Result<Charge> {
@@ -129,7 +91,7 @@ impl Quota {
 
 impl Charge {
     pub fn bytes(&self) -> usize {
-        self.reservation.bytes() + self.owed_bytes
+        self.reservation.bytes()
     }
 
     /// Fails with 53200 if this charge could never fit, and with 53000 if others are in its way.
@@ -144,28 +106,13 @@ impl Charge {
                 "a request or its result needs more than the {limit_mib} MiB that a user may hold on this coordinator"
             )));
         }
-        if pool.used_bytes() + self.owed_bytes + bytes > limit_bytes {
+        if pool.used_bytes() + bytes > limit_bytes {
             return Err(Code::Busy.error(format!(
                 "requests, prepared statements and unread results fill the {limit_mib} MiB of this coordinator's \
                  memory that one user may hold: close some cursors, or try again in a few seconds"
             )));
         }
-        self.reservation.try_grow(self.owed_bytes + bytes).map_err(|_| crowded_out())?;
-        self.owed_bytes = 0;
-        Ok(())
-    }
-
-    /// Like `grow_to`, but owes what other users are in the way of.
-    pub(crate) fn owe_to(&mut self, bytes: usize) -> Result<()> {
-        match self.grow_to(bytes) {
-            Err(refusal) if is_crowded_out(&refusal) => self.owed_bytes = bytes - self.reservation.bytes(),
-            outcome => outcome?,
-        }
-        Ok(())
-    }
-
-    pub(crate) fn settle(&mut self) -> Result<()> {
-        if self.owed_bytes > 0 { self.grow(0) } else { Ok(()) }
+        self.reservation.try_grow(bytes).map_err(|_| crowded_out())
     }
 
     pub fn grow_to(&mut self, bytes: usize) -> Result<()> {
@@ -178,9 +125,8 @@ impl Charge {
     }
 
     pub fn shrink_to(&mut self, bytes: usize) {
-        self.owed_bytes = self.owed_bytes.min(bytes.saturating_sub(self.reservation.bytes()));
-        if bytes < self.reservation.bytes() {
-            self.reservation.shrink(self.reservation.bytes() - bytes);
+        if bytes < self.bytes() {
+            self.reservation.shrink(self.bytes() - bytes);
         }
     }
 }

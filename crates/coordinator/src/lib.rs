@@ -40,7 +40,7 @@ mod workers;
 pub use advice::Advice;
 pub use berth_planner::Description;
 pub use berth_scheduler::admission::{AdmissionLimits, ResourceGroup};
-pub use client_memory::{Charge, Patience, Quota, patiently};
+pub use client_memory::{Charge, Quota};
 pub use coordinator::{Config, Coordinator, Limits};
 pub use overview::Overview;
 pub use planners::{Introspector, serve as serve_as_planner};

@@ -31,7 +31,7 @@ use crate::plans::Planned;
 use crate::records::Live;
 use crate::results::Shared;
 use crate::workers::Workers;
-use crate::{Answer, Charge, Coordinator, Mode, Request, Settings, Source, explain, patiently};
+use crate::{Answer, Charge, Coordinator, Mode, Request, Settings, Source, explain};
 
 /// A query that is expected to take this much CPU is profiled unasked, for the console. A dashboard takes less.
 const PROFILED_COST_US_MIN: u64 = 500_000;
@@ -497,8 +497,7 @@ impl Admitted {
             tokio::select! {
                 biased;
                 Ok(room) = batches.reserve(), if has_rows => {
-                    let (batch, mut charge) = execution.outbox.pop()?.expect("it has rows");
-                    patiently(|| charge.settle()).await?;
+                    let (batch, charge) = execution.outbox.pop()?.expect("it has rows");
                     execution.live.record().totals.rows += batch.num_rows() as u64;
                     room.send((batch, charge));
                     unread_since = Instant::now();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use berth_coordinator::{Charge, Quota, patiently};
+use berth_coordinator::{Charge, Quota};
 use berth_sql::functions::with_blocks_as_days;
 use berth_types::{Error, JSON, JSONB, Result, batch_bytes};
 
@@ -26,9 +26,9 @@ fn portable_type(data_type: &DataType) -> DataType {
 }
 
 /// For the copies that it takes to send a batch as Arrow. A result's own charge covers those of the usual size.
-pub async fn charge_copies(batch: &RecordBatch, quota: &Quota) -> Result<Charge> {
+pub fn charge_copies(batch: &RecordBatch, quota: &Quota) -> Result<Charge> {
     const USUAL_BYTES: usize = 2 << 20;
-    patiently(|| quota.charge(2 * batch_bytes(batch).saturating_sub(USUAL_BYTES))).await
+    quota.charge(2 * batch_bytes(batch).saturating_sub(USUAL_BYTES))
 }
 
 pub fn portable(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {

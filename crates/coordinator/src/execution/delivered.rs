@@ -21,7 +21,6 @@ use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Charge;
-use crate::client_memory::SMALL_BYTES_MAX;
 
 /// 128 MiB of digests.
 const ROWS_MAX: usize = 8 << 20;
@@ -60,15 +59,11 @@ impl Delivered {
         self.charge.shrink_to(0);
     }
 
-    pub fn settle(&mut self) -> Result<()> {
-        self.charge.settle()
-    }
-
     /// Begins another run.
     pub fn rewind(&mut self) -> Result<()> {
         let digests = self.digests.as_ref().expect("only what is known is made again");
         // The list, and a table that is at least half full.
-        charge_to(&mut self.charge, digests.len() * 5 * size_of::<Digest>())?;
+        self.charge.grow_to(digests.len() * 5 * size_of::<Digest>())?;
         self.expected = FxHashMap::default();
         digests.iter().for_each(|digest| *self.expected.entry(*digest).or_default() += 1);
         Ok(())
@@ -104,16 +99,10 @@ impl Delivered {
     pub fn add(&mut self, more: Vec<Digest>) {
         self.digests = self.digests.take().and_then(|mut digests| {
             digests.extend(more);
-            let fits =
-                digests.len() <= ROWS_MAX && charge_to(&mut self.charge, size_of_val(&digests[..])).is_ok();
+            let fits = digests.len() <= ROWS_MAX && self.charge.grow_to(size_of_val(&digests[..])).is_ok();
             fits.then_some(digests)
         });
     }
-}
-
-/// The few digests of a preview are needed without any fault, and so are worth a wait.
-fn charge_to(charge: &mut Charge, bytes: usize) -> Result<()> {
-    if bytes <= SMALL_BYTES_MAX { charge.owe_to(bytes) } else { charge.grow_to(bytes) }
 }
 
 /// Some rows in any order, however many: their count, and the sum of their digests.

@@ -123,7 +123,7 @@ impl Outbox {
         !self.ready.is_empty() || !self.spooled.is_empty()
     }
 
-    /// The next rows, with a charge for their [`excess`], which is yet to be settled.
+    /// The next rows, with a charge for their [`excess`].
     pub fn pop(&mut self) -> Result<Option<(RecordBatch, Charge)>> {
         let rows = match self.spool.as_ref().zip(self.spooled.pop_front()) {
             Some((spool, extent)) => Some(named(&spool.read(extent)?, &self.schema)?),
@@ -131,13 +131,8 @@ impl Outbox {
         };
         let Some(rows) = rows else { return Ok(None) };
         self.charge.shrink_to(STREAMING_BYTES.max(self.ready_bytes + self.held_bytes));
-        let mut charge = self.quota.empty_charge();
-        charge.owe_to(excess(batch_bytes(&rows)))?;
+        let charge = self.quota.charge(excess(batch_bytes(&rows)))?;
         Ok(Some((rows, charge)))
-    }
-
-    pub(super) fn settle(&mut self) -> Result<()> {
-        self.charge.settle().and_then(|()| self.delivered.settle())
     }
 
     /// After the last rows have been popped: what covers the two batches that may not have reached the client.
@@ -236,7 +231,7 @@ impl Outbox {
         }
         self.held_bytes += size_bytes(&rows);
         self.held.push(rows);
-        self.charge.owe_to(self.ready_bytes + self.held_bytes)?;
+        self.charge.grow_to(self.ready_bytes + self.held_bytes)?;
         if !is_passed_on {
             return Ok(());
         }

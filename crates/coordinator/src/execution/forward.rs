@@ -32,13 +32,9 @@ impl Forwarder {
 
     pub fn keep(&mut self, attempt: AttemptId, rows: Bytes) -> Result<()> {
         // The rows are in memory twice: as they came, and merged.
-        self.charge.owe_to(self.charge.bytes() + 2 * rows.len())?;
+        self.charge.grow(2 * rows.len())?;
         self.outputs.insert(attempt, rows);
         Ok(())
-    }
-
-    pub fn settle(&mut self) -> Result<()> {
-        self.charge.settle()
     }
 
     /// For a reader on a worker, which has a selection if the exchange is partitioned.

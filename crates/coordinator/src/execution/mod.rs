@@ -40,7 +40,7 @@ use crate::plans::Planned;
 use crate::records::Live;
 use crate::repeats::Fingerprint;
 use crate::workers::Workers;
-use crate::{Charge, Quota, explain, patiently};
+use crate::{Charge, Quota, explain};
 
 const TICK: Duration = Duration::from_millis(50);
 /// A smaller result is whole before its first row goes out, however many waves it takes.
@@ -138,19 +138,12 @@ impl QueryExecution {
         self.supervise(Event::Tick)?;
         while !self.outbox.is_finished() && self.outbox.ready_bytes() < FIRST_BYTES {
             self.step().await?;
-            // Until it has sent rows, a query that is crowded out does better to start anew.
-            self.settle()?;
         }
         self.outbox.take_ready()
     }
 
-    fn settle(&mut self) -> Result<()> {
-        self.outbox.settle().and_then(|()| self.forwarder.settle())
-    }
-
     /// Waits for one thing to happen, and acts on it. Nothing is lost if the future is dropped.
     pub async fn step(&mut self) -> Result<()> {
-        patiently(|| self.settle()).await?;
         let event = tokio::select! {
             Some((attempt, reply)) = self.calls.next() => Some(self.hear(attempt, reply)?),
             page = self.outbox.next_page() => self.read(page)?,

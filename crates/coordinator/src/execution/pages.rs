@@ -20,7 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::delivered::{Digest, digests};
 use super::{QueryExecution, TIMEOUT_MAX, forward};
 use crate::client_memory::blame;
-use crate::{Charge, Quota, patiently};
+use crate::{Charge, Quota};
 
 /// A result's own charge covers this much of each page on its way. Long values make larger ones.
 pub const USUAL_PAGE_BYTES: usize = 1 << 20;
@@ -168,7 +168,7 @@ impl Wanted {
     }
 
     async fn fetch(mut self) -> Result<Fetched, Unread> {
-        let mut charge = patiently(|| self.quota.charge(excess(self.likely_bytes))).await?;
+        let mut charge = self.quota.charge(excess(self.likely_bytes))?;
         self.fetch.room_bytes = u32::try_from(self.likely_bytes + LEEWAY_BYTES).unwrap_or(u32::MAX);
         let page = self.holder.call(&self.fetch, self.timeout).await;
         let page = page.ok().flatten().ok_or(Unread::Lost(self.fetch.attempt))?;
@@ -176,9 +176,9 @@ impl Wanted {
             return Ok(Fetched::TooLarge(Box::new(Wanted { likely_bytes: page.bytes as usize, ..self })));
         }
         let encoded = page.rows.ok_or_else(|| Error::internal("a page of a result is empty"))?;
-        patiently(|| charge.grow_to(excess(encoded.len()))).await?;
+        charge.grow_to(excess(encoded.len()))?;
         let page = decode(encoded, self.inexact.as_deref())?;
-        patiently(|| charge.resize(excess(batch_bytes(&page.rows)))).await?;
+        charge.resize(excess(batch_bytes(&page.rows)))?;
         Ok(Fetched::Page(Page { charge: Some(charge), ..page }))
     }
 }

@@ -6,7 +6,7 @@ use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use arrow_flight::FlightData;
 use arrow_flight::sql::server::PeekableFlightDataStream as Upload;
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
-use berth_coordinator::{Charge, patiently};
+use berth_coordinator::Charge;
 use berth_sql::literals::Zone;
 use berth_sql::values::{Encoder, Form, arrow_type, pg_type};
 use berth_types::{Code, Error, Name, Result, UUID};
@@ -142,7 +142,7 @@ impl Handle {
         let statement = self.statement().await?;
         let (mut messages, mut count) = (Messages::default(), 0);
         let (mut dictionaries, mut charge) = (session.quota.empty_charge(), session.quota.empty_charge());
-        let _parsed = patiently(|| session.quota.charge(statement.bytes(&self.sql))).await?;
+        let _parsed = session.quota.charge(statement.bytes(&self.sql))?;
         while let Some(upload) = &mut upload
             && let Some(batch) = next_batch(upload, &mut messages, &mut dictionaries).await?
         {

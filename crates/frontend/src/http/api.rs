@@ -8,7 +8,7 @@ use axum::extract::rejection::{JsonRejection, QueryRejection};
 use axum::extract::{self, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use berth_coordinator::{Charge, Mode, patiently};
+use berth_coordinator::{Charge, Mode};
 use berth_sql::literals::Zone;
 use berth_sql::parse::skim;
 use berth_sql::values::{Encoder, Form, pg_type, sql_name};
@@ -93,7 +93,7 @@ pub async fn sql(
         reply.run_all(&request.sql).await.map_err(|error| reply.as_reported(error))?;
     } else {
         let prepared = Prepared::new(&request.sql, &[]).await?;
-        let mut charge = patiently(|| reply.session.quota.charge(prepared.bytes)).await?;
+        let mut charge = reply.session.quota.charge(prepared.bytes)?;
         let values = parameters(
             prepared.parameter_types(&reply.session).await?,
             &request.parameters,
@@ -208,7 +208,7 @@ impl Reply {
         if matches!(statement, Statement::CopyFrom { .. } | Statement::CopyTo { .. }) {
             return Err(Code::Unsupported.error("COPY needs the PostgreSQL protocol"));
         }
-        self.make_room(0).await?;
+        self.make_room(0)?;
         self.comma();
         let interrupt = self.session.interrupt();
         let outcome = match is_last {
@@ -233,14 +233,14 @@ impl Reply {
     }
 
     /// Charges the reply so far, and what is about to be added.
-    async fn make_room(&mut self, coming_bytes: usize) -> Result<()> {
+    fn make_room(&mut self, coming_bytes: usize) -> Result<()> {
         let bytes = self.json.len() + self.notices.len() + coming_bytes;
         if bytes > REPLY_BYTES_MAX {
             return Err(
                 Code::OutOfMemory.error("the reply is larger than 64 MiB: give a limit, or use a driver")
             );
         }
-        patiently(|| self.charge.grow_to(bytes.max(self.json.capacity()))).await
+        self.charge.grow_to(bytes.max(self.json.capacity()))
     }
 
     async fn rows(&mut self, mut rows: Rows, interrupt: &Interrupt) -> Result<()> {
@@ -265,12 +265,12 @@ impl Reply {
                     if let Some(long) = text.filter(|text| text.len() > SHORT_BYTES_MAX) {
                         // JSON spells most control characters in six.
                         let is_spelt = |byte: &&u8| **byte < b' ' && !b"\n\r\t".contains(byte);
-                        self.make_room(long.len() + 5 * long.iter().filter(is_spelt).count()).await?;
+                        self.make_room(long.len() + 5 * long.iter().filter(is_spelt).count())?;
                     }
                     self.value(pg, text);
                 }
                 self.json.push(b']');
-                self.make_room(0).await?;
+                self.make_room(0)?;
             }
             tokio::task::yield_now().await;
         }
@@ -309,7 +309,7 @@ impl Reply {
             return Err(Code::InvalidStatement.error("the request ends inside BEGIN, which is rolled back"));
         }
         // Charged before the commit, after which nothing may fail.
-        self.make_room(0).await.map_err(|error| self.session.as_reported(error))?;
+        self.make_room(0).map_err(|error| self.session.as_reported(error))?;
         self.session.sync(&self.session.interrupt()).await
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::body::Body;
-use berth_coordinator::{Charge, patiently};
+use berth_coordinator::Charge;
 use berth_types::{Code, Error, Result};
 use bytes::Bytes;
 use futures::StreamExt;
@@ -20,22 +20,19 @@ impl Upload {
     pub fn charge(body: Body, charge: Charge) -> (Body, Upload) {
         let shared = Arc::new(Mutex::new(Ok(charge)));
         let (upload, mut received_bytes) = (Upload(shared.clone()), 0);
-        let charged = body.into_data_stream().then(move |data| {
-            received_bytes = (received_bytes + data.as_ref().map_or(0, Bytes::len)).min(REQUEST_BYTES_MAX);
-            let shared = shared.clone();
-            async move {
-                // Without its cause, by which tonic would take a client's cancel for the end of a whole upload.
-                let data = data.map_err(|cause| {
-                    axum::Error::new(
-                        Code::ProtocolViolation.error(format!("the request was cut short: {cause}")),
-                    )
-                })?;
-                let grow = |charge: &mut Charge| charge.grow_to(COPIES_OF_A_REQUEST * received_bytes);
-                if let Err(refusal) = patiently(|| shared.lock().as_mut().map_or(Ok(()), grow)).await {
-                    *shared.lock() = Err(refusal);
-                }
-                shared.lock().as_ref().map(|_| data).map_err(|refusal| axum::Error::new(refusal.clone()))
+        let charged = body.into_data_stream().map(move |data| {
+            // Without its cause, by which tonic would take a client's cancel for the end of a whole upload.
+            let data = data.map_err(|cause| {
+                axum::Error::new(Code::ProtocolViolation.error(format!("the request was cut short: {cause}")))
+            })?;
+            received_bytes = (received_bytes + data.len()).min(REQUEST_BYTES_MAX);
+            let mut state = shared.lock();
+            if let Ok(charge) = &mut *state
+                && let Err(refusal) = charge.grow_to(COPIES_OF_A_REQUEST * received_bytes)
+            {
+                *state = Err(refusal);
             }
+            state.as_ref().map(|_| data).map_err(|refusal| axum::Error::new(refusal.clone()))
         });
         (Body::from_stream(charged), upload)
     }

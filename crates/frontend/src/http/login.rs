@@ -9,7 +9,6 @@ use axum::http::request::Parts;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
-use berth_coordinator::patiently;
 use berth_types::{Code, Error, Result};
 
 use super::bodies::Upload;
@@ -72,8 +71,7 @@ pub async fn require_login(State(frontend): State<Arc<Frontend>>, request: Reque
             head.extensions.get::<Arc<Client>>().expect("the listener describes every client").clone();
         let login = frontend.log_in(&mut head, &client).await?;
         client.logged_in(&frontend, &login)?;
-        let quota = frontend.coordinator.quota(&login.name);
-        let charge = patiently(|| quota.charge(REQUEST_OVERHEAD_BYTES)).await?;
+        let charge = frontend.coordinator.quota(&login.name).charge(REQUEST_OVERHEAD_BYTES)?;
         let (body, upload) = Upload::charge(body, charge);
         head.extensions.insert(login);
         let response = next.run(Request::from_parts(head, body)).await;

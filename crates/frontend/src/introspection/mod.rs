@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use self::run::Input;
 use berth_catalog::{Edit, Pinned};
-use berth_coordinator::{Charge, Coordinator, patiently, system_schema};
+use berth_coordinator::{Charge, Coordinator, system_schema};
 use berth_planner::Description;
 use berth_sql::parse::skim::{self, Lexeme};
 use berth_sql::times::Times;
@@ -144,7 +144,7 @@ impl Introspection {
     ) -> Result<(Rows, Vec<Effect>)> {
         let (input, mut charge) = self.input(sql, &asker).await?;
         let rows = self.coordinator.introspect(&asker.login.name, sql, parameters, input).await?;
-        patiently(|| charge.grow_to(rows.len())).await?;
+        charge.grow(rows.len().saturating_sub(charge.bytes()))?;
         let (effects, rows) = postcard::take_from_bytes(&rows).map_err(Error::internal)?;
         let (schema, batches) = run::decode(rows)?;
         Ok((Rows::held(schema, batches, charge), effects))
@@ -185,7 +185,7 @@ impl Introspection {
         let (input, mut charge) =
             (postcard::to_stdvec(&input), self.coordinator.quota(&login.name).empty_charge());
         let input = input.map_err(Error::internal)?;
-        patiently(|| charge.grow(COPIES_OF_AN_INPUT * input.len())).await?;
+        charge.grow(COPIES_OF_AN_INPUT * input.len())?;
         Ok((input.into(), charge))
     }
 

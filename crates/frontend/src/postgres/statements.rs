@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
-use berth_coordinator::{Charge, Quota, patiently};
+use berth_coordinator::{Charge, Quota};
 use berth_sql::values::{pg_type, type_modifiers};
 use berth_types::{Code, Result};
 use parking_lot::Mutex;
@@ -73,7 +73,7 @@ pub struct Statements {
 }
 
 impl Statements {
-    pub async fn insert(&mut self, name: String, prepared: Prepared, quota: &Quota) -> Result<()> {
+    pub fn insert(&mut self, name: String, prepared: Prepared, quota: &Quota) -> Result<()> {
         if name.is_empty() {
             self.remove("");
         }
@@ -86,7 +86,7 @@ impl Statements {
         if self.bytes + bytes > BYTES_MAX || self.by_name.len() == COUNT_MAX {
             return Err(Code::OutOfMemory.error("this session has too many prepared statements: close some"));
         }
-        let charge = patiently(|| quota.charge(bytes)).await?;
+        let charge = quota.charge(bytes)?;
         self.bytes += bytes;
         let is_unnamed = name.is_empty();
         self.by_name

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use berth_coordinator::{Charge, patiently};
+use berth_coordinator::Charge;
 use berth_types::{Code, Error, Result};
 use bytes::{Buf, BytesMut};
 use pgwire::messages::copy::{CopyData, MESSAGE_TYPE_BYTE_COPY_DATA};
@@ -107,8 +107,7 @@ impl Wire {
 
     pub async fn receive(&mut self) -> Result<PgWireFrontendMessage> {
         loop {
-            let charged = patiently(|| self.charge_at_least(COPIES_OF_A_REQUEST * self.input.len())).await;
-            if let Err(refusal) = charged {
+            if let Err(refusal) = self.charge_at_least(COPIES_OF_A_REQUEST * self.input.len()) {
                 return Err(self.fatal(refusal.code, refusal.message));
             }
             match self.decode() {

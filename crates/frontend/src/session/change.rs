@@ -4,7 +4,6 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
-use berth_coordinator::patiently;
 use berth_sql::change::{Kind, Parts};
 use berth_sql::functions::needs_more_digits;
 use berth_sql::values::pg_type;
@@ -73,7 +72,7 @@ impl Session {
             count += batch.num_rows() as u64;
             let Parts { old_keys, new_rows, returned: more } = change.split(&batch)?;
             if statement.returns {
-                patiently(|| charge.grow(batch_bytes(&more))).await?;
+                charge.grow(batch_bytes(&more))?;
                 returned.push(more);
             }
             // Such a lock would end as it is taken.

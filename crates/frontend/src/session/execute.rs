@@ -2,7 +2,7 @@
 
 use std::sync::OnceLock;
 
-use berth_coordinator::{Charge, patiently};
+use berth_coordinator::Charge;
 use berth_sql::parse::skim::{self, Lexeme};
 use berth_sql::values::{pg_type, sql_name};
 use berth_types::{Code, Result};
@@ -73,9 +73,9 @@ impl Session {
         let inferred = if (0..arguments.len()).any(is_open) { self.inferred(kept).await? } else { &[] };
         let kind = |at: usize| types.get(at).or_else(|| inferred.get(at)?.as_ref().filter(|_| is_open(at)));
         let filled = filled(sql, |at| (arguments[at].clone(), kind(at)))?;
-        let mut charge = patiently(|| self.quota.charge(COPIES_OF_A_REQUEST * filled.len())).await?;
+        let mut charge = self.quota.charge(COPIES_OF_A_REQUEST * filled.len())?;
         let statement = sql::parse_off_thread(&filled).await?;
-        patiently(|| charge.grow(statement.cells_bytes())).await.map(|()| (statement, charge))
+        charge.grow(statement.cells_bytes()).map(|()| (statement, charge))
     }
 
     /// None for a numeric, which keeps the digits that it is given.

@@ -30,7 +30,7 @@ use std::sync::Arc;
 
 use arrow::array::{RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
-use berth_coordinator::{Answer, Mode, Quota, Request, Source, patiently};
+use berth_coordinator::{Answer, Mode, Quota, Request, Source};
 use berth_planner::Description;
 use berth_sql::times::Times;
 use berth_types::{Code, Result};
@@ -158,10 +158,8 @@ impl Session {
         interrupt: &Interrupt,
     ) -> Result<Outcome> {
         self.transaction.seen.clear();
-        let _cells = match statement.cells_bytes() {
-            0 => None,
-            bytes => Some(interrupt.guard(patiently(|| self.quota.charge(bytes))).await?),
-        };
+        let _cells =
+            (statement.cells_bytes() > 0).then(|| self.quota.charge(statement.cells_bytes())).transpose()?;
         if !matches!(statement, Statement::Control(_)) {
             self.refresh_login(statement.operation().is_some() || matches!(statement, Statement::Access(_)))
                 .await?;

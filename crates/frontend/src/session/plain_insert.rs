@@ -9,7 +9,6 @@ use arrow::array::{ArrayRef, AsArray, RecordBatch, new_null_array};
 use arrow::compute::concat;
 use arrow::datatypes::DataType;
 use berth_catalog::Privileges;
-use berth_coordinator::patiently;
 use berth_sql::literals::Zone;
 use berth_sql::values::{Form, TextType, reading_bytes};
 use berth_types::{Column, Result, Table, Textual};
@@ -40,7 +39,7 @@ impl Session {
         if bytes > ROWS_BYTES_MAX {
             return Ok(None);
         }
-        let _charge = patiently(|| self.quota.charge(bytes)).await?;
+        let _charge = self.quota.charge(bytes)?;
         let Some(rows) = rows_of(insert, &table, parameters, self.settings.time_zone()) else {
             return Ok(None);
         };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use arrow::ipc::writer::StreamWriter;
-use berth_coordinator::{Charge, patiently};
+use berth_coordinator::Charge;
 use berth_sql::values::Encoder;
 use berth_types::{Code, Error, Result, batch_bytes};
 use futures::{TryStreamExt, stream};
@@ -75,7 +75,7 @@ impl Connection {
         let batches = stream::try_unfold(start, async |(mut rows, quota, turns)| {
             let mut turn = turns.clone().acquire_owned().await.map_err(Error::internal)?;
             let Some(batch) = rows.next(u64::MAX).await? else { return Ok(None) };
-            let charge = charge_copies(&batch, &quota).await?;
+            let charge = charge_copies(&batch, &quota)?;
             // One that needs a charge of its own is sent before the next is taken.
             if charge.bytes() > 0 {
                 let others = turns.clone().acquire_many_owned(BATCHES_AT_ONCE as u32 - 1);
@@ -94,7 +94,6 @@ impl Connection {
         while let Some((message, rows, charge, _turn)) = self.wire.watch(messages.try_next()).await? {
             drop(charge);
             sent += rows;
-            patiently(|| self.wire.make_room(message.len())).await?;
             self.wire.send_framed(message)?;
             self.flush().await?;
         }

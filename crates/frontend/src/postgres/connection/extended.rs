@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use berth_coordinator::{Charge, patiently};
+use berth_coordinator::Charge;
 use berth_sql::values::TextType;
 use berth_types::{Code, Result};
 use datafusion::scalar::ScalarValue;
@@ -91,11 +91,9 @@ impl Portals {
 
 impl Connection {
     pub async fn parse(&mut self, parse: Parse) -> Result<()> {
-        let interrupt = self.interrupt();
-        let prepared = interrupt.guard(Prepared::new(&parse.query, &parse.type_oids)).await?;
+        let prepared = self.interrupt().guard(Prepared::new(&parse.query, &parse.type_oids)).await?;
         self.check_allowed(&prepared)?;
-        let inserting = self.statements.insert(parse.name.unwrap_or_default(), prepared, &self.session.quota);
-        self.wire.watch(interrupt.guard(inserting)).await?;
+        self.statements.insert(parse.name.unwrap_or_default(), prepared, &self.session.quota)?;
         self.wire.send(ParseComplete::new());
         Ok(())
     }
@@ -108,7 +106,7 @@ impl Connection {
         let named = self.statements.get(&bind.statement_name.unwrap_or_default())?;
         let prepared = &named.prepared;
         self.check_allowed(prepared)?;
-        self.make_room_for(prepared).await?;
+        self.make_room_for(prepared)?;
         self.registration.begins(&prepared.excerpt);
         let interrupt = self.interrupt();
         let types = self.wire.watch(interrupt.guard(prepared.parameter_types(&self.session))).await?;
@@ -119,20 +117,18 @@ impl Connection {
         }
         let formats = Formats(bind.parameter_format_codes);
         formats.check(types.len())?;
-        let portal_bytes =
-            size_of::<Portal>() + name.len() + size_of_val(&bind.result_column_format_codes[..]);
-        let read = |it: &mut Connection| {
-            let (mut charge, zone) =
-                (it.session.quota.charge(portal_bytes)?, it.session.settings.time_zone());
-            let parameters = types.iter().zip(&bind.parameters).enumerate().map(|(index, (pg, bytes))| {
-                let value = charged_parameter(pg, bytes.as_deref(), formats.form(index), zone, &mut charge);
-                let value = value.map(|value| TextType::added(value, prepared.declared[index].as_ref()));
-                value.map_err(|error| error.at(format_args!("parameter ${}", index + 1)))
-            });
-            Ok((parameters.collect::<Result<_>>()?, charge))
-        };
-        let (parameters, charge) = self.patiently(&interrupt, read).await?;
-        let formats = Formats(bind.result_column_format_codes);
+        let mut charge = self
+            .session
+            .quota
+            .charge(size_of::<Portal>() + name.len() + size_of_val(&bind.result_column_format_codes[..]))?;
+        let zone = self.session.settings.time_zone();
+        let parameters = types.iter().zip(&bind.parameters).enumerate().map(|(index, (pg, bytes))| {
+            let value = charged_parameter(pg, bytes.as_deref(), formats.form(index), zone, &mut charge);
+            let value = value.map(|value| TextType::added(value, prepared.declared[index].as_ref()));
+            value.map_err(|error| error.at(format_args!("parameter ${}", index + 1)))
+        });
+        let (parameters, formats) =
+            (parameters.collect::<Result<_>>()?, Formats(bind.result_column_format_codes));
         let mut state = State::Bound(parameters);
         // Other statements may come before a named portal's Execute, and its rows are those of now. A query on system
         // tables is left for later, since it may have effects.
@@ -163,7 +159,7 @@ impl Connection {
         let named = self.statements.get(name)?;
         let prepared = &named.prepared;
         self.check_allowed(prepared)?;
-        self.make_room_for(prepared).await?;
+        self.make_room_for(prepared)?;
         let interrupt = self.interrupt();
         let types = self.wire.watch(interrupt.guard(prepared.parameter_types(&self.session))).await?;
         let columns = self.wire.watch(interrupt.guard(prepared.columns(&self.session))).await?;
@@ -178,7 +174,7 @@ impl Connection {
             return self.send_columns(&schema, &Formats::default());
         }
         let mut portal = self.portals.take(&name)?;
-        self.make_room_for(&portal.named.prepared).await?;
+        self.make_room_for(&portal.named.prepared)?;
         let interrupt = self.interrupt();
         if let (State::Bound(parameters), Some(statement @ Statement::Query(query))) =
             (&portal.state, &portal.named.prepared.statement)
@@ -209,7 +205,7 @@ impl Connection {
             return Ok(());
         };
         if is_of_one_run {
-            patiently(|| named.tell(&schema, &[], &self.session.quota)).await?;
+            named.tell(&schema, &[], &self.session.quota)?;
             return self.send_columns(&schema, formats);
         }
         let interrupt = self.interrupt();
@@ -217,7 +213,7 @@ impl Connection {
             .wire
             .watch(interrupt.guard(named.prepared.lasting_modifiers(&schema, &self.session)))
             .await?;
-        patiently(|| named.tell(&schema, &modifiers, &self.session.quota)).await?;
+        named.tell(&schema, &modifiers, &self.session.quota)?;
         self.send_modified_columns(&schema, &modifiers, formats)
     }
 
@@ -232,7 +228,7 @@ impl Connection {
             self.session.check_allowed(statement)?;
         }
         if let State::Bound(_) = state {
-            self.make_room_for(&named.prepared).await?;
+            self.make_room_for(&named.prepared)?;
         }
         self.note_fetch(statement);
         let ends_request = self.session.may_commit_early(statement) && self.wire.next_is_sync().await?;
@@ -281,10 +277,9 @@ impl Connection {
     }
 
     /// To run or describe a prepared statement copies its text, as if it had just been sent.
-    async fn make_room_for(&mut self, prepared: &Prepared) -> Result<()> {
+    fn make_room_for(&mut self, prepared: &Prepared) -> Result<()> {
         let query = prepared.statement.as_ref().and_then(Statement::query);
-        let bytes = (COPIES_OF_A_REQUEST - 1) * query.map_or(0, |query| query.text.len());
-        patiently(|| self.wire.make_room(bytes)).await
+        self.wire.make_room((COPIES_OF_A_REQUEST - 1) * query.map_or(0, |query| query.text.len()))
     }
 
     fn check_allowed(&self, prepared: &Prepared) -> Result<()> {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use self::extended::Portals;
 use self::results::{Formats, row_tag};
 use arrow::datatypes::Schema;
-use berth_coordinator::{Patience, Registration};
+use berth_coordinator::Registration;
 use berth_protocol::coordinators::SessionState;
 use berth_sql::parse::skim;
 use berth_types::{Code, Error, Result};
@@ -126,22 +126,6 @@ impl Connection {
             self.receive_in_time().await
         } else {
             self.wire.receive().await
-        }
-    }
-
-    /// Repeats `charging` while other users crowd it out, unless the client cancels or leaves.
-    async fn patiently<T>(
-        &mut self,
-        interrupt: &Interrupt,
-        mut charging: impl FnMut(&mut Connection) -> Result<T>,
-    ) -> Result<T> {
-        let mut patience = Patience::default();
-        loop {
-            let refusal = match charging(self) {
-                Ok(charged) => return Ok(charged),
-                Err(refusal) => refusal,
-            };
-            self.wire.watch(interrupt.guard(patience.pause(refusal))).await?;
         }
     }
 

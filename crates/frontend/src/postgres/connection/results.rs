@@ -159,10 +159,9 @@ impl Connection {
             while !encoding.is_empty() {
                 self.send_first(&mut encoding, interrupt).await?;
             }
-            self.patiently(interrupt, |it| it.wire.make_room(bytes / count)).await?;
+            self.wire.make_room(bytes / count)?;
             for row in 0..count {
-                self.patiently(interrupt, |it| it.wire.send_with(kind, |out| body(&columns, row, out)))
-                    .await?;
+                self.wire.send_with(kind, |out| body(&columns, row, out))?;
                 if self.wire.is_full() {
                     interrupt.guard(self.flush()).await?;
                     // A client that reads fast would otherwise keep this thread from all others.
@@ -179,7 +178,6 @@ impl Connection {
     async fn send_first(&mut self, encoding: &mut VecDeque<Encoding>, interrupt: &Interrupt) -> Result<()> {
         let messages =
             encoding.pop_front().expect("some rows are being encoded").await.map_err(Error::internal)??;
-        self.patiently(interrupt, |it| it.wire.make_room(messages.len())).await?;
         self.wire.send_framed(messages)?;
         if self.wire.is_full() { interrupt.guard(self.flush()).await } else { Ok(()) }
     }
