@@ -7,6 +7,8 @@ Random faults had found almost none of them. Most needed no fault at all, or two
 adversary. They had a few causes in common: a check that was made when a statement ran and not when it committed; a second reading of a statement's text; a name
 where an identity was meant, of a table, a role or a disk; and a library's behaviour that was trusted and not compared with PostgreSQL's.
 
+Those with an id were found at fcc8f3c, by readers who wrote none of the code. The others were found while those were mended, most by testers of the fixes.
+
 ## Logins and grants
 
 - [`has_table_privilege` answered for the caller, whichever role it named](privilege_of_another_role.md)
@@ -26,6 +28,20 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - a14: [Eight small breaches of logins, the audit log and what a role sees](a14_logins_and_audit.md)
 - a15: [One role's views failed everybody's aggregates](a15_analysts_views_fail_all_queries.md)
 - a16: [Connections without a login filled a coordinator, and kept real logins out](a16_strangers_fill_the_coordinator.md)
+- [A default, a view or an index's name ran as statements when a dump was restored](a_default_or_a_name_ran_in_a_restore.md)
+- [A dropped role read `system.workers`, and no admin could list sessions while etcd was down](dropped_role_on_a_stale_coordinator.md)
+- [A dump passed on a role's own spelling of its views and defaults](a_dump_passed_on_a_roles_own_spelling.md)
+- [A former admin saw and stopped others' work, on a coordinator that had not heard](former_admin_on_a_stale_coordinator.md)
+- [A login that was refused unchecked left no audit line](unchecked_logins_are_not_logged.md)
+- [A read-only transaction could be made writable](read_only_transaction_made_writable.md)
+- [A reader took all of a table's places for materialized views](reader_takes_all_views.md)
+- [A restore that went on after an error ran a role's text as statements](a_restore_ran_rows_after_an_error.md)
+- [A role could lock any table, and learn its columns by altering it](alter_and_lock_of_hidden_tables.md)
+- [A role with no grant ended a coordinator with DDL on a temporary table](ddl_fills_the_coordinator.md)
+- [A stranger's temporary tables failed everybody's queries](strangers_tables_fail_every_plan.md)
+- [A terminated session could run one more statement](terminated_session_runs_one_more.md)
+- [Errors told a role the columns of a table that it may not see](errors_show_hidden_columns.md)
+- [Restoring a dump ran statements that a role had hidden in it](a_dump_ran_a_roles_statements.md)
 
 ## Transactions, loads, backups and the catalog
 
@@ -48,6 +64,31 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - t16: [During an upgrade, one dead worker failed all queries of a new coordinator](t16_dead_worker_during_an_upgrade.md)
 - t17: [An old catalog that had caught up in numbers was never noticed](t17_old_catalog_is_never_noticed.md)
 - t18: [Parameters got a column's old type](t18_parameters_get_the_old_types.md)
+- [A column's rename let rows that were under way through](column_rename_let_open_rows_through.md)
+- [A commit went on waiting after its client had gone](abandoned_commit_keeps_waiting.md)
+- [A coordinator answered from what etcd had left, just before an override's era began](reads_before_an_era_begins.md)
+- [A coordinator still answered from what etcd had left, if an override's era began late](reads_of_what_an_override_left.md)
+- [A second override in a row lost a commit that etcd had](second_override_goes_back_further.md)
+- [A table could take the name of an index](table_takes_an_indexs_name.md)
+- [A restore could take another backup than the newest](restore_takes_the_wrong_backup.md)
+- [A restore made huge segments of long values](restore_makes_huge_segments.md)
+- [A rolling restart failed an open UPDATE](restarts_fail_an_open_update.md)
+- [After a stall of etcd, workers got no spare for five times as long](no_spare_after_a_stall.md)
+- [After `--vouch present`, a table that was being written never read again](merged_commits_that_etcd_lost.md)
+- [After `--vouch present` without a coordinator's spare, confirmed commits were lost though the workers held them](spares_on_workers.md)
+- [If the member that was left had missed an override, no spare counted, and the catalog never opened again](era_number_used_twice.md)
+- [A view that was restored by itself read other columns](restored_view_reads_other_columns.md)
+- [A backup had a column's default from a history that was given up](backup_of_another_history.md)
+- [A table that one transaction truncated and dropped could not be brought back](truncated_table_skips_the_bin.md)
+- [fcc8f3c could not change the rows with a `NUMERIC[]` that a later build wrote](numeric_arrays_across_builds.md)
+- [Edits did not ask for the feature version](edits_that_ignored_the_feature_version.md)
+- [One role's names kept `read-backup` from reading any table](read_backup_fails_on_a_roles_names.md)
+- [Queries that waited through an override of etcd missed a confirmed commit](read_of_an_unsettled_era.md)
+- [Restored rows expired with no word](restored_rows_expire_at_once.md)
+- [Some backups did not cross from one build to the other](backups_do_not_cross_builds.md)
+- [While a member that was vouched for waited, the other two made a quorum with no fence](quorum_before_an_override.md)
+- [`UNDROP` took the wrong one of two namesakes](undrop_takes_the_wrong_namesake.md)
+- [Workers' spares were not asked for if etcd had lost `FINISH UPGRADE`](spares_unasked_after_a_lost_upgrade.md)
 
 ## Storage
 
@@ -69,6 +110,17 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [Vacuumed rows stayed on a worker that was away until their table was dropped](vacuumed_rows_stay_after_a_drop.md)
 - [An open transaction's staged rows were never repaired](open_load_is_never_repaired.md)
 - [Packs of garbage waited a minute for a seal that could not free them](pack_waits_for_an_old_pin.md)
+- [A bucket could grow too large to be purged](large_bucket_cannot_be_purged.md)
+- [A commit on full disks got 58000](full_disks_58000.md)
+- [A move lost a bucket's only replica](wiped_learner_loses_the_only_replica.md)
+- [A read replica became a voter without the pinned versions](read_replica_votes_without_history.md)
+- [A restart undid a repair](restart_prefers_a_damaged_shortcut.md)
+- [A snapshot failed once its voters had all been replaced](snapshot_outlives_its_voters.md)
+- [An old snapshot kept every later row of a table without a key](snapshot_keeps_later_keyless_rows.md)
+- [An old snapshot kept every later version](snapshot_keeps_later_versions.md)
+- [Hundreds of open transactions kept the garbage of others](shared_fences_keep_garbage.md)
+- [VACUUM waited for a row that no worker could hold](vacuum_waits_for_a_long_row.md)
+- [VACUUM waited for workers that were back](vacuum_waits_for_workers_that_are_back.md)
 
 ## The cluster and the network
 
@@ -89,6 +141,14 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - c15: [Without etcd, a coordinator's first commits failed in turn](c15_commits_wait_in_turn_for_etcd.md)
 - [A leader of etcd on a link that dropped large packets stopped the cluster](etcd_leader_commits_nothing.md)
 - [A connection that was lost in its handshake shut a coordinator out for 20 s](connection_lost_in_its_handshake.md)
+- [A graceful stop still cut replies on a slow link](stop_resets_slow_links.md)
+- [A heartbeat from a stranger stopped a coordinator](stranger_heartbeat_stops_coordinator.md)
+- [A large load starved its own connections on a slow link](load_starves_its_own_connections.md)
+- [A replaced worker took its name back while its successor restarted](replaced_worker_takes_its_name_back.md)
+- [A worker that was started right after a kill refused to start](restart_meets_the_old_lock.md)
+- [Statements got `58000` while etcd's leader lost packets](etcd_leader_loses_packets.md)
+- [Sound workers were given up as an outage of etcd ended](outage_gives_up_sound_workers.md)
+- [Two running workers took one name from each other](two_workers_of_one_name.md)
 
 ## Under faults
 
@@ -97,6 +157,20 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - p3: [A coordinator that started without etcd held its clients](p3_starting_coordinator_holds_clients.md)
 - p4: [One lost worker stopped all backups](p4_one_lost_worker_stops_backups.md)
 - p5: [A delayed query read NULLs that were never stored](p5_delayed_query_reads_nulls.md)
+- [A commit that no majority could check said that replicas were missing](abstentions_under_a_feed.md)
+- [A drain failed a large result](drained_worker_drops_its_outputs.md)
+- [A rolling restart failed a long query that had sent no rows yet](restarts_fail_a_query_without_rows.md)
+- [A query was taken for the killer of a zone's workers](zone_outage_blamed_on_a_query.md)
+- [A sorted result that was made again came out of order](remade_result_out_of_order.md)
+- [A test of large results sometimes lost a worker that no longer mattered](a_test_lost_a_worker_that_held_nothing.md)
+- [One kill failed a large ROLLUP with a sum of floats](one_kill_fails_a_large_rollup.md)
+- [Full workers failed joins with a replicated table](full_worker_fails_replicated_joins.md)
+- [One kill failed a result that was sorted by long keys, or by a sum of floats](sorted_result_dies_with_its_sample.md)
+- [One kill failed a large result with sums of floats over a series](float_sums_over_a_series.md)
+- [One kill still failed a result that a sum of floats sorts](sum_sorts_a_partly_sent_delivery.md)
+- [Restarts in turn failed a long result that was making progress](restarts_in_turn_fail_a_long_result.md)
+- [The loss of a large zone failed queries](large_zone_uses_up_retries.md)
+- [Two lost messages, 12 s apart, had a result made again](old_complaint_loses_an_output.md)
 
 ## Views and conditions
 
@@ -109,6 +183,12 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - v7: [Lists that the planner made told -0 from 0](v7_lists_made_by_the_planner.md)
 - v8: [`x % 1` was 0 for a decimal that cannot be NULL](v8_remainder_of_one_is_zero.md)
 - v9: [A grouped `bit_xor(DISTINCT x)` ignored the word](v9_distinct_bit_xor.md)
+- [A fragment was split though its partials were cached](cached_fragment_is_split.md)
+- [A view that was read twice computed what nobody reads](shared_view_computes_what_nobody_reads.md)
+- [A column could become a `CHAR(n)` under a materialized view, which answered by the old type](length_changes_under_a_view.md)
+- [An earlier build's view or default is read in each reader's zone](earlier_definitions_have_no_zone.md)
+- [An earlier build's view with `tags || 'x'` no longer read](earlier_view_appends_a_quoted_item.md)
+- [A materialized view answered by the old type of a column that an earlier build had retyped](view_over_a_retyped_column.md)
 
 ## The planner and the executor
 
@@ -130,6 +210,16 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [A submitted plan got `22003` for a tiny product](plans_run_out_of_digits.md)
 - [A `CHAR` was a `TEXT` in the fragment that read it](char_is_text_in_the_next_fragment.md)
 - [A submitted plan sent a padded `VARCHAR` past the equal `CHAR`](varchar_is_sent_past_its_char.md)
+- [A Substrait plan read dropped columns, and found views empty](substrait_reads_dropped_columns.md)
+- [A correlated WITH query was drawn for each row of a subquery that read it](correlated_with_is_drawn_for_inner_rows.md)
+- [A percentile in a subquery ran out of memory or time](percentile_goes_with_each_row.md)
+- [A value that had served as a key came out changed, or in the wrong order](values_that_served_as_keys.md)
+- [A very long result took thousands of round trips](long_result_in_tiny_waves.md)
+- [ANY and ALL drew their array several times](any_draws_its_array_again.md)
+- [ORDER BY (1) did not sort](position_in_brackets_does_not_sort.md)
+- [ROLLUP told a key from a cast of it that changes nothing](rollup_of_a_key_and_its_cast.md)
+- [Subqueries over series with other bounds were taken for one](series_with_other_bounds_are_taken_for_one.md)
+- [`SET (a, b) = (SELECT ...)` ran its subquery once for each column](row_subquery_runs_for_each_column.md)
 
 ## The dialect
 
@@ -169,6 +259,42 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [A column that was made from a `sum` rounded later writes](computed_column_rounds_later_writes.md)
 - [A table from `CREATE TABLE AS` refused the rows of its own query](table_refuses_its_own_query.md)
 - [A first temporary table got `58000` when it was made again with more digits](second_run_loses_the_temporary_schema.md)
+- [A `CHAR(n)` was shown without its padding, and missed a padded `VARCHAR`](char_shown_without_padding.md)
+- [A `RANGE` of days was refused with hours, or beside a change of the clocks](range_of_days_in_a_zone.md)
+- [A `REAL` beside a decimal became a double](real_beside_decimal.md)
+- [A comparison with a large constant was an error](large_constant_overflows_a_comparison.md)
+- [A double in one row of an `INSERT` rounded the numerics of the other rows](double_rounds_the_rows_beside_it.md)
+- [A group of nothing but -0 showed 0](group_of_negative_zeros.md)
+- [A plain `NUMERIC` refused everyday numbers](plain_numeric_is_too_narrow.md)
+- [A plain `NUMERIC` refused ordinary doubles, and dropped an 18th place](plain_numeric_refuses_doubles.md)
+- [A plain `NUMERIC` stored 1e-20 as 0](plain_numeric_stores_zero.md)
+- [A plain `NUMERIC` was refused where other columns may stand](plain_numeric_is_no_column.md)
+- [A quoted array was refused beside an array](quoted_arrays.md)
+- [A quoted array was refused in `VALUES`, `ARRAY[...]` and `IS DISTINCT FROM`](quoted_arrays_in_lists.md)
+- [A small quotient was 0, and a large power or multiple was refused](decimals_run_out_of_digits.md)
+- [A string after `E'...'` in the next line was taken for an alias](continued_string_loses_its_escapes.md)
+- [A sum of nothing but -0 was 0](sum_of_negative_zeros.md)
+- [A sum of over 292 years of hours had days](long_sums_of_intervals.md)
+- [A tiny product was 0](tiny_product_is_zero.md)
+- [BETWEEN typed a quoted bound by the other bound](between_types_a_bound_by_the_other.md)
+- [`VALUES` made doubles of a `REAL` and a numeric](real_beside_numeric_in_values.md)
+- [`sqrt` of a `REAL` narrowed its column of `VALUES`](computed_real_narrows_values.md)
+- [A large bigint got `22003` beside a decimal with 30 places](integer_beside_a_fine_decimal.md)
+- [`array_position` and `array_append` refused a quoted constant](quoted_item_beside_an_array.md)
+- [Padded values no longer found a `CHAR`](padded_values_miss_a_char.md)
+- [RESET ALL changed the isolation level, and pg_temp had no place on the search path](settings_that_changed_a_transaction.md)
+- [Rare forms were refused, accepted or rounded](rare_forms.md)
+- [Recursion, quoted numbers and `ANY` were refused with numerics](numerics_that_were_refused.md)
+- [Statistics of large numbers failed, once they were decimals](large_statistics_overflow.md)
+- [The items of a `text[]` lost their spaces beside a `CHAR`, and an argument of `EXECUTE` kept its own](texts_are_trimmed_beside_a_char.md)
+- [The second run with more digits changed types, and missed large changes](second_run_with_more_digits.md)
+- [The variance of plain numerics lost its digits](spread_of_plain_numerics_is_zero.md)
+- [Windows by an interval were refused, and so were some queries that d8 and d13 had changed](intervals_and_instants_refused.md)
+- [`CHAR`s of mixed lengths lost their padding in a group or a subquery](mixed_chars_lose_their_padding.md)
+- [`EXECUTE` did not convert an argument to the type of an undeclared parameter](execute_keeps_its_arguments_types.md)
+- [`TRY_CAST` failed on an overflow](try_cast_fails_on_overflow.md)
+- [`date_bin` gave NULL past 2262](date_bin_gives_null.md)
+- [`width_bucket` of floats was one too low at some edges](width_bucket_at_an_edge.md)
 
 ## Drivers, HTTP, Flight SQL and `berth load`
 
@@ -185,6 +311,23 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - [JDBC rounded decimals to the scale of an earlier run](jdbc_rounds_to_an_earlier_scale.md)
 - [A prepared change was committed before its columns were checked](changed_result_after_the_commit.md)
 - [Infinite dates came in through Parquet and Arrow](infinite_dates_through_arrow.md)
+- [A dump failed beside a new role, and gave objects to the wrong one beside a dropped role](dump_reads_several_versions_of_the_catalog.md)
+- [A plain `NUMERIC` changed on its way through Arrow](plain_numeric_changes_through_arrow.md)
+- [A restored view had other columns than the one that was dumped](a_restored_view_had_other_columns.md)
+- [`berth load --create` made a `BIGINT` of a Parquet file's durations](parquet_durations_lose_their_unit.md)
+- [A Parquet duration no longer loaded into a plain `NUMERIC`](duration_misses_a_plain_numeric.md)
+- [A statement whose session was terminated got `57014`](terminated_statement_is_told_of_a_cancel.md)
+- [`DECLARE` and `LOCK` got `25P01` in a request of several statements](cursor_in_a_request_of_several.md)
+- [Describe of a portal ran its query](describe_runs_a_portal.md)
+- [Deletes in the parts of a CSV file took other rows](deletes_in_parts_take_other_rows.md)
+- [`berth load --create` rounded numbers of 16 or 17 digits](create_rounds_long_decimals.md)
+- [An open parameter or a NULL was refused beside a `UUID`, JSON or a `BYTEA`](open_values_beside_bytes.md)
+- [`information_schema` gave a `VARCHAR` without a length the length -5](varchar_of_length_minus_5.md)
+- [pg_dump failed with an archive or with quoted names, and `--clean` was not restored](three_options_of_pg_dump.md)
+- [Plain pg_dump failed on any database](plain_pg_dump_failed.md)
+- [`COPY FROM` refused the intervals that `COPY TO` wrote in Arrow](arrow_interval_refused_by_copy.md)
+- [`DateStyle=NonEuropean` was refused](date_style_synonyms_refused.md)
+- [`berth load` named a bad Parquet file twice](load_named_a_parquet_file_twice.md)
 
 ## Crashes, hangs and memory
 
@@ -204,159 +347,15 @@ where an identity was meant, of a table, a role or a disk; and a library's behav
 - r14: [A few idle cursors had everyone's costly queries refused](r14_idle_cursors_refuse_queries.md)
 - r15: [A long sum planned in cubic time](r15_sum_plans_in_cubic_time.md)
 - r16: [A GROUP BY of chosen keys ignored its cancel](r16_colliding_groups_ignore_cancel.md)
-
-## Found while mending those
-
-- [A Substrait plan read dropped columns, and found views empty](substrait_reads_dropped_columns.md)
-- [A `CHAR(n)` was shown without its padding, and missed a padded `VARCHAR`](char_shown_without_padding.md)
-- [A `RANGE` of days was refused with hours, or beside a change of the clocks](range_of_days_in_a_zone.md)
-- [A `REAL` beside a decimal became a double](real_beside_decimal.md)
-- [A bucket could grow too large to be purged](large_bucket_cannot_be_purged.md)
-- [A column's rename let rows that were under way through](column_rename_let_open_rows_through.md)
-- [A commit on full disks got 58000](full_disks_58000.md)
-- [A commit that no majority could check said that replicas were missing](abstentions_under_a_feed.md)
-- [A commit went on waiting after its client had gone](abandoned_commit_keeps_waiting.md)
-- [A comparison with a large constant was an error](large_constant_overflows_a_comparison.md)
-- [A coordinator answered from what etcd had left, just before an override's era began](reads_before_an_era_begins.md)
-- [A coordinator still answered from what etcd had left, if an override's era began late](reads_of_what_an_override_left.md)
 - [A coordinator grew by most of a result that only passed through it](cursor_leaves_pages_in_every_arena.md)
-- [A correlated WITH query was drawn for each row of a subquery that read it](correlated_with_is_drawn_for_inner_rows.md)
-- [A default, a view or an index's name ran as statements when a dump was restored](a_default_or_a_name_ran_in_a_restore.md)
-- [A double in one row of an `INSERT` rounded the numerics of the other rows](double_rounds_the_rows_beside_it.md)
-- [A drain failed a large result](drained_worker_drops_its_outputs.md)
-- [A dropped role read `system.workers`, and no admin could list sessions while etcd was down](dropped_role_on_a_stale_coordinator.md)
-- [A rolling restart failed a long query that had sent no rows yet](restarts_fail_a_query_without_rows.md)
-- [A second override in a row lost a commit that etcd had](second_override_goes_back_further.md)
-- [A table could take the name of an index](table_takes_an_indexs_name.md)
-- [A dump failed beside a new role, and gave objects to the wrong one beside a dropped role](dump_reads_several_versions_of_the_catalog.md)
-- [A dump passed on a role's own spelling of its views and defaults](a_dump_passed_on_a_roles_own_spelling.md)
-- [A former admin saw and stopped others' work, on a coordinator that had not heard](former_admin_on_a_stale_coordinator.md)
-- [A fragment was split though its partials were cached](cached_fragment_is_split.md)
-- [A graceful stop still cut replies on a slow link](stop_resets_slow_links.md)
-- [A group of nothing but -0 showed 0](group_of_negative_zeros.md)
-- [A heartbeat from a stranger stopped a coordinator](stranger_heartbeat_stops_coordinator.md)
-- [A large load starved its own connections on a slow link](load_starves_its_own_connections.md)
-- [A login that was refused unchecked left no audit line](unchecked_logins_are_not_logged.md)
 - [A long row reached a coordinator before it had room](pages_reach_a_coordinator_unreserved.md)
-- [A move lost a bucket's only replica](wiped_learner_loses_the_only_replica.md)
-- [A percentile in a subquery ran out of memory or time](percentile_goes_with_each_row.md)
-- [A plain `NUMERIC` changed on its way through Arrow](plain_numeric_changes_through_arrow.md)
-- [A plain `NUMERIC` refused everyday numbers](plain_numeric_is_too_narrow.md)
-- [A plain `NUMERIC` refused ordinary doubles, and dropped an 18th place](plain_numeric_refuses_doubles.md)
-- [A plain `NUMERIC` stored 1e-20 as 0](plain_numeric_stores_zero.md)
-- [A plain `NUMERIC` was refused where other columns may stand](plain_numeric_is_no_column.md)
 - [A plan was decoded before it had memory](plans_are_decoded_unreserved.md)
-- [A query was taken for the killer of a zone's workers](zone_outage_blamed_on_a_query.md)
-- [A quoted array was refused beside an array](quoted_arrays.md)
-- [A quoted array was refused in `VALUES`, `ARRAY[...]` and `IS DISTINCT FROM`](quoted_arrays_in_lists.md)
-- [A read replica became a voter without the pinned versions](read_replica_votes_without_history.md)
-- [A read-only transaction could be made writable](read_only_transaction_made_writable.md)
-- [A reader took all of a table's places for materialized views](reader_takes_all_views.md)
 - [A repeated array was measured again for each row](repeated_array_is_measured_for_each_row.md)
-- [A replaced worker took its name back while its successor restarted](replaced_worker_takes_its_name_back.md)
-- [A restart undid a repair](restart_prefers_a_damaged_shortcut.md)
-- [A restore could take another backup than the newest](restore_takes_the_wrong_backup.md)
-- [A restore made huge segments of long values](restore_makes_huge_segments.md)
-- [A restore that went on after an error ran a role's text as statements](a_restore_ran_rows_after_an_error.md)
-- [A restored view had other columns than the one that was dumped](a_restored_view_had_other_columns.md)
-- [A role could lock any table, and learn its columns by altering it](alter_and_lock_of_hidden_tables.md)
-- [A role with no grant ended a coordinator with DDL on a temporary table](ddl_fills_the_coordinator.md)
-- [A rolling restart failed an open UPDATE](restarts_fail_an_open_update.md)
-- [A small quotient was 0, and a large power or multiple was refused](decimals_run_out_of_digits.md)
-- [A snapshot failed once its voters had all been replaced](snapshot_outlives_its_voters.md)
-- [A sorted result that was made again came out of order](remade_result_out_of_order.md)
-- [A stranger's temporary tables failed everybody's queries](strangers_tables_fail_every_plan.md)
-- [A string after `E'...'` in the next line was taken for an alias](continued_string_loses_its_escapes.md)
-- [A sum of nothing but -0 was 0](sum_of_negative_zeros.md)
-- [A sum of over 292 years of hours had days](long_sums_of_intervals.md)
-- [A terminated session could run one more statement](terminated_session_runs_one_more.md)
-- [A test of large results sometimes lost a worker that no longer mattered](a_test_lost_a_worker_that_held_nothing.md)
-- [A tiny product was 0](tiny_product_is_zero.md)
-- [A value that had served as a key came out changed, or in the wrong order](values_that_served_as_keys.md)
-- [A very long result took thousands of round trips](long_result_in_tiny_waves.md)
-- [A view that was read twice computed what nobody reads](shared_view_computes_what_nobody_reads.md)
-- [A worker that was started right after a kill refused to start](restart_meets_the_old_lock.md)
-- [After a stall of etcd, workers got no spare for five times as long](no_spare_after_a_stall.md)
-- [ANY and ALL drew their array several times](any_draws_its_array_again.md)
-- [After `--vouch present`, a table that was being written never read again](merged_commits_that_etcd_lost.md)
-- [After `--vouch present` without a coordinator's spare, confirmed commits were lost though the workers held them](spares_on_workers.md)
-- [One kill failed a large ROLLUP with a sum of floats](one_kill_fails_a_large_rollup.md)
 - [One neighbour's memory failed a result that was under way, or a long request](a_neighbour_fails_a_result_under_way.md): open, since its fix was undone
-- [If the member that was left had missed an override, no spare counted, and the catalog never opened again](era_number_used_twice.md)
-- [Statements got `58000` while etcd's leader lost packets](etcd_leader_loses_packets.md)
-- [A view that was restored by itself read other columns](restored_view_reads_other_columns.md)
-- [A backup had a column's default from a history that was given up](backup_of_another_history.md)
-- [A column could become a `CHAR(n)` under a materialized view, which answered by the old type](length_changes_under_a_view.md)
-- [An earlier build's view or default is read in each reader's zone](earlier_definitions_have_no_zone.md)
-- [An earlier build's view with `tags || 'x'` no longer read](earlier_view_appends_a_quoted_item.md)
-- [An old snapshot kept every later row of a table without a key](snapshot_keeps_later_keyless_rows.md)
-- [An old snapshot kept every later version](snapshot_keeps_later_versions.md)
-- [BETWEEN typed a quoted bound by the other bound](between_types_a_bound_by_the_other.md)
-- [A table that one transaction truncated and dropped could not be brought back](truncated_table_skips_the_bin.md)
-- [`berth load --create` made a `BIGINT` of a Parquet file's durations](parquet_durations_lose_their_unit.md)
-- [A Parquet duration no longer loaded into a plain `NUMERIC`](duration_misses_a_plain_numeric.md)
-- [A statement whose session was terminated got `57014`](terminated_statement_is_told_of_a_cancel.md)
-- [`DECLARE` and `LOCK` got `25P01` in a request of several statements](cursor_in_a_request_of_several.md)
-- [A materialized view answered by the old type of a column that an earlier build had retyped](view_over_a_retyped_column.md)
-- [fcc8f3c could not change the rows with a `NUMERIC[]` that a later build wrote](numeric_arrays_across_builds.md)
-- [`VALUES` made doubles of a `REAL` and a numeric](real_beside_numeric_in_values.md)
-- [`sqrt` of a `REAL` narrowed its column of `VALUES`](computed_real_narrows_values.md)
-- [A large bigint got `22003` beside a decimal with 30 places](integer_beside_a_fine_decimal.md)
-- [`array_position` and `array_append` refused a quoted constant](quoted_item_beside_an_array.md)
-- [Describe of a portal ran its query](describe_runs_a_portal.md)
-- [Edits did not ask for the feature version](edits_that_ignored_the_feature_version.md)
-- [Errors told a role the columns of a table that it may not see](errors_show_hidden_columns.md)
-- [Full workers failed joins with a replicated table](full_worker_fails_replicated_joins.md)
-- [Hundreds of open transactions kept the garbage of others](shared_fences_keep_garbage.md)
 - [Loads lay outside a coordinator's memory, and idle ones held up others](loads_lay_outside_memory.md)
 - [Long keys ended a worker, again at each start](long_keys_end_a_starting_worker.md)
-- [ORDER BY (1) did not sort](position_in_brackets_does_not_sort.md)
-- [One kill failed a result that was sorted by long keys, or by a sum of floats](sorted_result_dies_with_its_sample.md)
-- [One kill failed a large result with sums of floats over a series](float_sums_over_a_series.md)
-- [One kill still failed a result that a sum of floats sorts](sum_sorts_a_partly_sent_delivery.md)
 - [One user's merges filled a coordinator, and others were refused at once](merges_are_charged_to_nobody.md)
-- [One role's names kept `read-backup` from reading any table](read_backup_fails_on_a_roles_names.md)
-- [Padded values no longer found a `CHAR`](padded_values_miss_a_char.md)
 - [Pages for a paused reader outlived their queries](pages_wait_for_a_paused_reader.md)
-- [Deletes in the parts of a CSV file took other rows](deletes_in_parts_take_other_rows.md)
-- [`berth load --create` rounded numbers of 16 or 17 digits](create_rounds_long_decimals.md)
-- [An open parameter or a NULL was refused beside a `UUID`, JSON or a `BYTEA`](open_values_beside_bytes.md)
-- [`information_schema` gave a `VARCHAR` without a length the length -5](varchar_of_length_minus_5.md)
-- [pg_dump failed with an archive or with quoted names, and `--clean` was not restored](three_options_of_pg_dump.md)
-- [Plain pg_dump failed on any database](plain_pg_dump_failed.md)
-- [Queries that waited through an override of etcd missed a confirmed commit](read_of_an_unsettled_era.md)
-- [RESET ALL changed the isolation level, and pg_temp had no place on the search path](settings_that_changed_a_transaction.md)
-- [ROLLUP told a key from a cast of it that changes nothing](rollup_of_a_key_and_its_cast.md)
-- [Rare forms were refused, accepted or rounded](rare_forms.md)
-- [Recursion, quoted numbers and `ANY` were refused with numerics](numerics_that_were_refused.md)
 - [Resource groups got equal shares, whatever their weights](resource_groups_ignore_weights.md)
 - [Weights counted only among queries of one class of cost](weights_count_within_one_class.md)
-- [Restored rows expired with no word](restored_rows_expire_at_once.md)
-- [Restarts in turn failed a long result that was making progress](restarts_in_turn_fail_a_long_result.md)
-- [Restoring a dump ran statements that a role had hidden in it](a_dump_ran_a_roles_statements.md)
 - [Shuffles and plans that waited for memory held all of it](waiters_hold_all_memory_in_transit.md)
-- [Some backups did not cross from one build to the other](backups_do_not_cross_builds.md)
-- [Sound workers were given up as an outage of etcd ended](outage_gives_up_sound_workers.md)
-- [Statistics of large numbers failed, once they were decimals](large_statistics_overflow.md)
-- [Subqueries over series with other bounds were taken for one](series_with_other_bounds_are_taken_for_one.md)
-- [The items of a `text[]` lost their spaces beside a `CHAR`, and an argument of `EXECUTE` kept its own](texts_are_trimmed_beside_a_char.md)
-- [The loss of a large zone failed queries](large_zone_uses_up_retries.md)
-- [The second run with more digits changed types, and missed large changes](second_run_with_more_digits.md)
-- [The variance of plain numerics lost its digits](spread_of_plain_numerics_is_zero.md)
-- [Two lost messages, 12 s apart, had a result made again](old_complaint_loses_an_output.md)
-- [Two running workers took one name from each other](two_workers_of_one_name.md)
-- [VACUUM waited for a row that no worker could hold](vacuum_waits_for_a_long_row.md)
-- [VACUUM waited for workers that were back](vacuum_waits_for_workers_that_are_back.md)
-- [While a member that was vouched for waited, the other two made a quorum with no fence](quorum_before_an_override.md)
-- [Windows by an interval were refused, and so were some queries that d8 and d13 had changed](intervals_and_instants_refused.md)
-- [`CHAR`s of mixed lengths lost their padding in a group or a subquery](mixed_chars_lose_their_padding.md)
-- [`COPY FROM` refused the intervals that `COPY TO` wrote in Arrow](arrow_interval_refused_by_copy.md)
-- [`DateStyle=NonEuropean` was refused](date_style_synonyms_refused.md)
-- [`EXECUTE` did not convert an argument to the type of an undeclared parameter](execute_keeps_its_arguments_types.md)
-- [`SET (a, b) = (SELECT ...)` ran its subquery once for each column](row_subquery_runs_for_each_column.md)
-- [`TRY_CAST` failed on an overflow](try_cast_fails_on_overflow.md)
-- [`UNDROP` took the wrong one of two namesakes](undrop_takes_the_wrong_namesake.md)
-- [`berth load` named a bad Parquet file twice](load_named_a_parquet_file_twice.md)
-- [`date_bin` gave NULL past 2262](date_bin_gives_null.md)
-- [`width_bucket` of floats was one too low at some edges](width_bucket_at_an_edge.md)
-- [Workers' spares were not asked for if etcd had lost `FINISH UPGRADE`](spares_unasked_after_a_lost_upgrade.md)
