@@ -400,7 +400,6 @@ def test_a_coordinator_does_not_serve_a_catalog_that_is_behind_its_spare(start_c
     assert [first_rows(cluster, SCHEMA, coordinator) for coordinator in range(2)] == [[(1,)]] * 2
 
 
-@known_bug("with two of etcd's disks bad, a coordinator that has no spare serves what etcd has left", race=True)
 def test_a_coordinator_without_a_spare_does_not_serve_a_catalog_that_went_back(start_cluster, tmp_path):
     """The other coordinator's spare and the worker know better, and are not up yet."""
     cluster = start_cluster(workers=1, coordinators=2)
@@ -408,10 +407,10 @@ def test_a_coordinator_without_a_spare_does_not_serve_a_catalog_that_went_back(s
     cluster.coordinators[0].wipe()
     for node in *cluster.catalogs, cluster.coordinators[0]:
         node.start(wait=False)
-    expect(not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 15), "the schema is gone")
+    assert not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 15), "the schema is gone"
+    assert not (cluster.coordinators[0].data_dir / "spare-catalog").exists(), "a restart would trust it"
 
 
-@known_bug("commits on what two bad disks have left of etcd take the place of those that it lost", race=True)
 def test_a_coordinator_without_a_spare_does_not_commit_over_lost_commits(start_cluster, tmp_path):
     cluster = start_cluster(workers=1, coordinators=2)
     put_back_two_members(cluster, tmp_path)
@@ -426,7 +425,35 @@ def test_a_coordinator_without_a_spare_does_not_commit_over_lost_commits(start_c
     for node in second, *cluster.workers:
         node.start(wait=False)
     comes_true(lambda: all(node.is_healthy() for node in cluster.nodes), 10)
-    expect(answer(cluster, SCHEMA, coordinator=1) != [(0,)], "the schema is gone")
+    assert answer(cluster, SCHEMA, coordinator=1) != [(0,)], "the schema is gone"
+
+
+@known_bug("with two of etcd's disks bad, a coordinator whose spare is as old serves what etcd has left", race=True)
+def test_a_coordinator_with_an_old_spare_does_not_serve_a_catalog_that_went_back(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=2)
+    first = cluster.coordinators[0]
+    wait_until((first.data_dir / "spare-catalog").exists, "a spare")
+    first.kill()
+    first.copy_disk(tmp_path / "first")
+    first.start()
+    put_back_two_members(cluster, tmp_path)
+    first.restore_disk(tmp_path / "first")
+    for node in *cluster.catalogs, first:
+        node.start(wait=False)
+    expect(not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 15), "the schema is gone")
+
+
+def test_a_wiped_coordinator_serves_on_the_word_of_another_or_of_the_workers(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=2)
+    (first, second), worker = cluster.coordinators, cluster.workers[0]
+    cluster.sql("CREATE SCHEMA s")
+    for gone, back in (worker, []), (second, [worker]):
+        for node in first, gone:
+            node.kill()
+        first.wipe()
+        for node in first, *back:
+            node.start(wait=False)
+        assert first_rows(cluster, SCHEMA) == [(1,)]
 
 
 @pytest.mark.parametrize("coordinators", ["run on", "lose their disks"])

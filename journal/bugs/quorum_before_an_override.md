@@ -16,4 +16,4 @@ Whoever puts a whole cluster back, but not a coordinator's disk, must delete tha
 
 **Left.** With two bad disks and no override, a coordinator that has no spare still serves until a worker's heartbeat stops it.
 The developer who wrote the test for that found worse. After 40 commits on such a catalog, the worker and the other coordinator's spare took it for the later one, and a confirmed commit was gone for good.
-Both `test_a_coordinator_without_a_spare_...` in `test_lost_disks.py` are expected to fail.
+That is [mended since](a_coordinator_without_a_spare.md), unless a coordinator has a spare that is as old.

@@ -119,6 +119,7 @@ impl Catalog {
             log.store.transact(Transaction::writing(vec![Write::Delete(sessions::read_all().keys)])).await?;
             epochs = log.begin_epoch().await?;
         }
+        let trust = if log.is_in_doubt().await { Trust::Unconfirmed } else { Trust::Confirmed };
         let shared = Arc::new(Shared {
             spare_ahead: log.spare_ahead().await,
             spare_key: ArcSwapOption::empty(),
@@ -132,7 +133,7 @@ impl Catalog {
             sessions: ArcSwap::default(),
             pins: Pins::default(),
             loads: Pins::default(),
-            trust: watch::Sender::new(Trust::Confirmed),
+            trust: watch::Sender::new(trust),
             may_settle: may_settle.into(),
         });
         // Before the first pin, so that any watermark that overlooks this session is below its pins.
@@ -142,7 +143,11 @@ impl Catalog {
         tasks.spawn(shared.clone().serve_readers(queue));
         tasks.spawn(shared.clone().keep_renewing());
         let saver = shared.clone();
-        tasks.spawn(async move { saver.log.keep_saving_spare().await });
+        tasks.spawn(async move {
+            // Or a restart would take the spare for proof.
+            let _ = saver.trust.subscribe().wait_for(|it| *it == Trust::Confirmed).await;
+            saver.log.keep_saving_spare().await
+        });
         Ok(Catalog { shared, readers, _tasks: Arc::new(tasks) })
     }
 
@@ -179,7 +184,8 @@ impl Catalog {
         }
     }
 
-    async fn read(&self) -> Result<()> {
+    /// Brings the cached version up to date, whether or not it is trusted.
+    pub async fn read(&self) -> Result<()> {
         let (reader, outcome) = oneshot::channel();
         let mut read = std::pin::pin!(async {
             self.readers.send(reader).await.map_err(Error::internal)?;
@@ -456,7 +462,7 @@ impl Shared {
         let mut session = self.session.lock().await;
         let began = Instant::now();
         session.renewal += 1;
-        session.reach = self.reach.lock().clone();
+        session.reach = self.reach();
         session.oldest_pin = self.pins.oldest(&self.log);
         session.unpinned = self.pins.gaps(&self.log);
         session.oldest_load = self.loads.oldest(&self.log);
@@ -466,7 +472,27 @@ impl Shared {
         let sessions = Arc::new(self.sessions.load().next(version, sessions_in(reply)?));
         self.sessions.store(sessions.clone());
         *self.last_renewal_began.lock() = began;
+        // Workers keep to a coordinator that answers, so this one may never hear them. An era asks them by itself.
+        if !self.log.store.is_exclusive() && (sessions.vouches() || self.log.cached().begins_era()) {
+            self.trust.send_if_modified(|trust| {
+                let is_due = *trust == Trust::Unconfirmed;
+                if is_due {
+                    *trust = Trust::Confirmed;
+                }
+                is_due
+            });
+        }
         self.end_sessions(sessions.expired().collect()).await
+    }
+
+    fn reach(&self) -> Reach {
+        if *self.trust.borrow() != Trust::Confirmed {
+            return Reach::Unknown;
+        }
+        match self.reach.lock().clone() {
+            Reach::Unknown => Reach::AllBut(self.log.cached().members().map(|(worker, _)| worker).collect()),
+            reach => reach,
+        }
     }
 
     /// Deletes these sessions, except any that was renewed since it was read.

@@ -214,6 +214,13 @@ impl Log {
             .then(|| (tip.version, spare.reached()))
     }
 
+    /// Whether it should have a spare, and has none that is of this cluster and no later than the log.
+    pub async fn is_in_doubt(&self) -> bool {
+        let (Some(spare), tip) = (&self.spare, self.cached()) else { return false };
+        let agrees = |spare: Arc<Snapshot>| spare.cluster == tip.cluster && spare.reached() <= tip.reached();
+        tip.active_members().next().is_some() && !spare.load().await.is_some_and(agrees)
+    }
+
     pub async fn keep_saving_spare(&self) {
         if let Some(spare) = &self.spare {
             spare.keep_saving(|| self.cached()).await

@@ -2,7 +2,7 @@
 //!
 //! Each heartbeat says which cluster the worker's disk belongs to, and the highest version that it has seen. If that is
 //! later than the catalog's, or of another epoch, the catalog has lost commits, and the coordinator stops serving.
-//! So it does from its start if its own spare is later.
+//! So it does from its start if its own spare is later. One that has no spare waits for the workers, or another coordinator.
 //! A worker that was wiped along with the catalog remembers nothing, so the coordinator's settings also say whether
 //! the cluster is new.
 
@@ -58,7 +58,10 @@ impl Witnesses {
                 return Err(self.other_cluster(&snapshot, worker));
             }
             if version > snapshot.version && !self.catalog.is_embedded() {
-                snapshot = self.catalog.sync().await?;
+                snapshot = match self.catalog.trust() {
+                    Trust::Unconfirmed => self.catalog.read().await.map(|()| self.catalog.cached())?,
+                    _ => self.catalog.sync().await?,
+                };
             }
             if version > snapshot.version
                 || self.catalog.epochs().exclude(Mark { version, epoch: worker.seen_epoch })
@@ -82,7 +85,8 @@ impl Witnesses {
     }
 
     /// Most workers were told of every confirmed change, so any half of them includes one that knows the
-    /// last. If so many have lost their disks that no half is left, all have to say so.
+    /// last. With etcd they know what their heartbeats told them.
+    /// If so many have lost their disks that no half is left, all have to say so.
     fn count(&self, snapshot: &Snapshot, worker: &Heartbeat) {
         let mut heard = self.heard.lock();
         if snapshot.member_named(&worker.name).is_some() {
