@@ -12,3 +12,6 @@
 
 **Cost.** Such a product is 0 again beside a column of large numbers, which is off by at most 1e-38 times those. `test_a_large_column_makes_up_for_a_tiny_product_from_elsewhere` is expected to fail.
 Its case, and one like it, stood in `test_a_large_factor_makes_up_for_a_tiny_product`, where a constant has taken the column's place.
+
+**What failed.** At first a divisor counted as a weight too. A tester of this fix got 0 for `x / sum(x) OVER ()`, where all were tiny. A division by anything but a constant now gets `22003` again
+(`test_a_small_divisor_makes_up_for_a_tiny_product_from_elsewhere`), and so does `sum(sq / w)`, which has become a test that is expected to fail.

@@ -326,13 +326,27 @@ def test_a_tiny_product_from_elsewhere_may_be_weighted(db):
     squares = "WITH s AS (SELECT *, v * v AS p FROM dust)"
     for term in [
         "w * p",
-        "p / w",
+        "p / 1",
         "p * 1000 / 1000",
         "abs(v * v) * w",
         "(v * v) * (v * v)",
         "CASE WHEN w > 0 THEN p END * w",
     ]:
         assert ask(db, f"{squares} SELECT round(sum({term}), 4) FROM s") == [(1,)], term
+
+
+@pytest.mark.parametrize("share", ["p / sum(p) OVER ()", "p / v / v"])
+def test_a_small_divisor_makes_up_for_a_tiny_product_from_elsewhere(db, share):
+    db.execute("CREATE TEMP TABLE dust (v NUMERIC); INSERT INTO dust VALUES (1e-20), (1e-19)")
+    found = ask(db, f"SELECT round({share}, 2) FROM (SELECT *, v * v AS p FROM dust) d")
+    assert found == "22003" or (0,) not in found
+
+
+@known_bug("a subquery's product under 1e-38 is an error if it is divided by a column, however large that is")
+def test_a_tiny_product_from_elsewhere_may_be_divided(db):
+    db.execute("CREATE TEMP TABLE dust (v NUMERIC, w NUMERIC); INSERT INTO dust VALUES (1e-20, 5), (1, 1)")
+    found = ask(db, "SELECT round(sum(p / w), 4) FROM (SELECT *, v * v AS p FROM dust) d")
+    expect(found == [(1,)], found)
 
 
 @known_bug("a subquery's product under 1e-38 is 0 beside a column of large numbers")

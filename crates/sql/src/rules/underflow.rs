@@ -154,9 +154,10 @@ impl Reader<'_> {
         factors.push(('*', first));
         factors.reverse();
         // What is computed elsewhere, as in a subquery, may be zero unless constants make it large again. Other factors
-        // are taken for weights: by then such a zero cannot be told from a true one.
+        // are taken for weights: by then such a zero cannot be told from a true one. A divisor may be as small as it is.
         let gains = factors.iter().filter_map(|(step, factor)| gain(*step, factor));
-        let stays_small = gains.product::<f64>() <= GAIN_MAX;
+        let is_divided = factors.iter().any(|(step, factor)| *step == '/' && gain(*step, factor).is_none());
+        let stays_small = !is_divided && gains.product::<f64>() <= GAIN_MAX;
         let mut arguments = vec![lit(String::from_iter(factors[1..].iter().map(|(step, _)| step)))];
         for (step, factor) in factors {
             arguments.push(self.expr(factor, stays_small && step == '*')?);

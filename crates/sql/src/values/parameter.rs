@@ -52,11 +52,8 @@ impl TextType {
     /// For a `value` that [`parameter`] gave.
     pub fn added(value: ScalarValue, declared: Option<&Type>) -> ScalarValue {
         match (value, declared) {
-            (ScalarValue::Utf8View(text @ Some(_)), Some(&Type::VARCHAR)) => ScalarValue::LargeUtf8(text),
-            // A `char` is held without its padding.
-            (ScalarValue::Utf8View(Some(mut text)), Some(&Type::BPCHAR)) => {
-                text.truncate(text.trim_end_matches(' ').len());
-                ScalarValue::LargeUtf8(Some(text))
+            (ScalarValue::Utf8View(text @ Some(_)), Some(&Type::VARCHAR | &Type::BPCHAR)) => {
+                ScalarValue::LargeUtf8(text)
             }
             (ScalarValue::Utf8View(text @ Some(_)), Some(_)) => ScalarValue::Utf8(text),
             (other, _) => other,
