@@ -3,7 +3,7 @@
 Berth's own fault tests were written beside the code, and can share its blind spots. [`tests/audit`](../tests/audit)
 was written from the requirements, the README and `docs/`, without reading the code or its tests. Only the idea of killing
 one etcd member while another returns came from elsewhere. **Under faults it has found no wrong or stale row and no lost commit,** but on `fcc8f3c`, once it had been taught that build's bugs.
-[The latest check](#the-fifth-repeat), [the fourth](#the-fourth-repeat), [the third](#the-third-repeat) and [the second](#the-second-repeat) give the verdicts of the [list of promises](../docs/promises.md). They repeat [one](#the-repeat-after-the-fixes) that added other recorders and aimed cases.
+[The latest check](#the-sixth-repeat), [the fifth](#the-fifth-repeat), [the fourth](#the-fourth-repeat), [the third](#the-third-repeat) and [the second](#the-second-repeat) give the verdicts of the [list of promises](../docs/promises.md). They repeat [one](#the-repeat-after-the-fixes) that added other recorders and aimed cases.
 [The one before those](#keys-seals-views-and-caches) covers rows that change, and left one breach, [since mended](bugs/r10_worker_memory_grows_with_queries.md):
 [five statements at once that make values of tens of megabytes take a worker past its memory's room](#memory-again), by 150 MiB.
 [The two before that](#ddl-disks-and-a-hostile-reader) found three breaches by aimed cases, and the earlier ones [four needless errors](#what-was-found).
@@ -38,6 +38,53 @@ table and makes it again every few seconds, in one of four shapes, while two rea
 Each statement also returns the set of batches that it saw. Batches never join with each other, so the right answer follows
 from the sum of each batch's own, which SQLite gives. The checker objects to all of 34 doctored records, such as a repeated
 row, a torn commit, a lost one, an old answer, a dropped table's rows, a slow worker, a failure during a drain and an answer without its lost bucket.
+
+## The sixth repeat
+
+Two readers who wrote none of the code repeated the check with new seeds: one on `c64ead9c`, before the fixes, and one on `d65458b9` and `8bd49d57`. **No recorded answer was wrong or stale, and no confirmed commit was lost.**
+Two records of `c64ead9c` failed on availability, and none of the later builds. **Aimed cases still break 14 promises,** where the first reader counted 22. The host's 32 cores had a load of 20 to 150.
+**No run met `54418f8e`,** which changes when a coordinator without a spare serves, or any later commit.
+
+| Build | Load | Faults | Seeds | Count | Answers | Commits | Breaches |
+|---|---|---|---|---|---|---|---|
+| `c64ead9c` | All recorders, and `tests/audit` | Those below, and more | 1001 to 1050 | 1,423 | 446,364 | 106,555 | **15, in two runs** |
+| `d65458b9` | Commits and reads | Mixed; etcd's bad links | 2001, 2032 | 60 | 9,537 | 3,407 | 0 |
+| `d65458b9` | Features and changes, with two restores | Storm, singles, resets, I/O errors, all nodes at once | 2002, 2005, 2006, 2021, 2041 | 333 | 135,135 | 36,927 | 0 |
+| `d65458b9` | Large transactions beside PostgreSQL | Mixed, moves, little memory, all nodes at once | 2022, 2026, 2030, 2040 | 306 | 9,757 | 1,173 | 0 |
+| `d65458b9` | `tests/audit` | `storm`, upgrade from `fcc8f3c`, `vouched`, `damaged_member`, `hostile` twice | 2004, 2012, 2036, 2045, 929, 2008 | 92 | 121,086 | 15,431 | 0 |
+| `8bd49d57` | Commits and reads; large transactions on an embedded catalog | Mixed, resets, I/O errors, storms | 3001, 2023, 2028 | 118 | 13,296 | 4,382 | 0 |
+| `8bd49d57` | Changes and views, with a restore | Storm | 3005 | 63 | 30,133 | 8,955 | 0 |
+| `8bd49d57` | `tests/audit` | `storm`, the upgrade, `vouched`, `unreadable`, `catalog`, `hostile` | 3004, 3012, 3036, 2038, 2035, 929 | 73 | 118,999 | 13,334 | 0 |
+
+On `d65458b9` these held too: overload, freeing, a lost bucket, resource groups, changes of membership, the model of tables under power cuts, grants, and random queries and transactions beside PostgreSQL.
+Three of 27 cursors got `58000` beside faults and `ALTER`s (2014), which that check allows. In the three hostile runs workers held 775 MiB at most, and coordinators 654. These are all the runs that failed:
+
+- **On `c64ead9c`,** seed 1021 found [a connection that is lost in its handshake](bugs/connection_lost_in_its_handshake.md), and 1032 [a leader that commits nothing](bugs/etcd_leader_commits_nothing.md), with 14 errors. Both scripts now pass.
+  A bound on the spread of CPU failed on nearly idle workers, and held under load. A run that changes a row behind the checker's back failed, as it must.
+- **Of the 134 cases, 133 passed on both later builds.** t7 is out of date, as before. On `c64ead9c` c2 was also undecided, probably for an address that an earlier cut still dropped, and passed when run again.
+- **Of 47 scripts of the testers' finds, 10 still showed something on `8bd49d57`.** Two came from fixes that `0a9a5937` has since undone, one in part, and six are known issues. The other two are refusals that the documents now state:
+  16 fixed bytes for a `BYTEA` through Flight SQL, and the restore of a view alone after its column's rename. On `d65458b9`, 7 of 46 showed something, and one lacked its arguments.
+  Three scripts on waits for memory showed no wait on `8bd49d57`, and then met our time limit. Earlier, so did two on `VACUUM`, and one lacked an argument; those three now pass.
+
+**Not run:** real machines, wrong clocks, torn blocks, delayed packets, S3, over about ten workers, P9 and P78.
+
+### The changed tests, from `c64ead9c` to `7c268075`
+
+**Seven changes were less strict in some way.** The first four have their strict forms again, since `c5a23ecb`.
+
+| Commit | Test | What it would have missed |
+|---|---|---|
+| `7d9e2135` | A table's earlier rows after an override | Its expected failure went, though with every spare lost the table still never reads. That is a known issue again, and the test also refuses other rows |
+| `03ca184d` | `test_no_product_is_zero` | It demands `22003` where it wanted PostgreSQL's `true`. That is an expected failure again |
+| `f8a1fc90` | A leader that loses packets | An election now satisfies it, and it passed once on `c64ead9c`. A second form parts the followers, and fails on that build |
+| `4886f6ed` | A coordinator that others have filled | The hoarders stopped by themselves, so nothing showed that the last eighth is kept from them. One now goes on until it is refused |
+| `a07e8218` | A large factor beside a tiny product | Two of its columns became constants, since **the fix gives 0 where it gave `22003`**. `0a9a5937` undid that for a divisor. For a factor it is a known issue, with a test |
+| `8bd49d57` | Waits beside a neighbour | With their fix undone they are expected failures, and a closed connection counts as the refusal |
+| `9b8af586` | A view that is restored by itself | It wants `2BP01` after a column's rename, where it wanted the rows. No wrong answer can pass, but a restore that worked is refused |
+
+The others are as strict. The tests of lost disks delete or damage the workers' spares so as to lose as much as before. The test of a 2 s wait after an outage went with that wait, and its successor holds the era back for longer.
+`bea35d42` wants the `2BP01` that views.md promises. The tests of pg_dump now restore too, and one wants psql to lose the table after a failed `COPY`, as it did on PostgreSQL. The cache's tests wait for their seals.
+`0a9a5937` made an undone fix's test an expected failure. Each promise that guarantees.md narrowed has a known issue, but for a slower `58000`: 20 s for 5 s, under a leader that commits nothing.
 
 ## The fifth repeat
 
