@@ -1,6 +1,7 @@
 # Any role could push out everybody's labels
 
 **How it showed.** After 10,000 empty labelled `COPY`s into a temporary table, another role's repeated load was stored twice.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** One queue of 10,000 served all roles.
 

@@ -1,6 +1,7 @@
 # Views in a circle spoiled every backup
 
 **How it showed.** After two views were made to read each other, a whole restore failed with `42P16`.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A restore published each view after all that it reads, and a circle has no such order.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** A temporary view of another session's temporary table outlived it when that coordinator ended. Every commit
 with an edit then failed with `2BP01`.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A session could name any `pg_temp_N`, and the drop of a temporary schema takes only its own tables.
 

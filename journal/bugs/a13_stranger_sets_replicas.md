@@ -2,6 +2,7 @@
 
 **How it showed.** A temporary table founded a `colocate_with` group with one replica and one bucket. The admin's next table of that
 group got those, with no notice.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A table took whatever it did not name from any group of that name.
 

@@ -1,6 +1,7 @@
 # One role's views failed everybody's aggregates
 
 **How it showed.** Beside 16 views that were slow to bind, the admin's `count(*)` of their table got `54001` each time.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Every aggregate bound the SQL of all its table's views, within its own budget.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** 900 HTTP/2 connections, each with 64 requests under wrong passwords, took a coordinator with 1 GiB of `memory` to 3.7 GiB. Beside 2,000 of
 them, a first login took 49 s.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Every request waited in one queue for two turns at deriving keys, with its headers and copies of its password. Nothing counted those.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** `MERGE INTO t USING (SELECT $1$'$1$) s ON true WHEN MATCHED THEN DELETE` emptied a table for a role that had no
 privilege on it.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** The privileges were found by skimming the text for verbs, and the skim ended that constant elsewhere than the parser
 did. `SELECT` was asked for only if a scan was left in the plan.

@@ -2,6 +2,7 @@
 
 **How it showed.** A `WITH` query that was named like the internal spelling of a view's table took that table's place, and so
 showed the rows that the view hides. `WITH "sales.t"` also hid the table `sales.t`.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** DataFusion's binder joins a table's name with dots and looks it up among the `WITH` queries first. Clients could write
 the character that marks internal names.

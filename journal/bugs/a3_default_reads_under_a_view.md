@@ -2,6 +2,7 @@
 
 **How it showed.** With `SELECT` on a view of `count(*)` alone, a role got the table's salaries from a subquery in the default of
 a temporary table.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Defaults were checked by a skim for `SELECT`, and by running all of a table's as one joined text, in which one could
 comment out the next. A stored default was then resolved without the check for internal names.

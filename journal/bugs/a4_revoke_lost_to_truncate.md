@@ -2,6 +2,7 @@
 
 **How it showed.** A confirmed `REVOKE`, `GRANT` or `OWNER TO` had no effect if a `TRUNCATE` committed during it. Under
 `REPEATABLE READ`, a role went on reading a truncated table after a `REVOKE`.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** `TRUNCATE` gives a table a new id, and grants go by id. The edit changed the list of the old id, and the old reader was
 checked by it.

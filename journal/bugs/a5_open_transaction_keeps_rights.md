@@ -2,6 +2,7 @@
 
 **How it showed.** After `BEGIN; ALTER ROLE eve SUPERUSER`, demoting eve did not stop her reads, and her `COMMIT` undid it. A
 dropped role's open transaction set the password of a new role of its name. Schemas and grants did likewise.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** An edit was checked once, named roles and schemas without their ids, and was laid over the newest grants before each
 later check.

@@ -3,6 +3,7 @@
 **How it showed.** A role without `USAGE` read a table through a temporary view that it replaced, and one with no grant kept an owner
 from dropping a column. A member of a `SUPERUSER` role, or of one named like an admin of `users.toml`, read anything by giving it a
 view.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Only a new view's sources were checked. Giving a view away asked only for membership, and an admin's members are no admins.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** Its readers got rows that its owner had lost the right to: after `RESTORE TABLE`, and in an older transaction that
 still saw the dropped view.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A missing owner became `None`, which stands for the admins, and the grants stayed.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** A role with no grant used a label with the digest of another role's next one. That load then succeeded and stored
 nothing.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** The digest was two chains of an unkeyed 64-bit mix, which can be run backwards, and all roles' digests lay in one queue.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** A role that dropped 1,000 empty tables purged everybody else's. Three namesakes purged one, and
 `public."sales.orders"` counted as a namesake of `sales.orders`.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Both limits were counted over all roles' tables, and names were compared by their keys.
 

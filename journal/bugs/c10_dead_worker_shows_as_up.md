@@ -1,6 +1,7 @@
 # A dead worker was `up` if another had its address
 
 **How it showed.** `berth status` succeeded, and its replicas were `ok`.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A renewal named no addressee.
 

@@ -1,6 +1,7 @@
 # An open transaction held up repair
 
 **How it showed.** Moves to new workers waited for a load. A worker died, and its buckets that had such a move were not repaired.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A bucket has one move at a time, and the one that came first was kept. A dead worker that an operator had drained did not count as lost.
 

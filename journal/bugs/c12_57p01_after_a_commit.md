@@ -2,6 +2,7 @@
 
 **How it showed.** `pg_terminate_backend` met a commit that was past its compare-and-swap. By the extended protocol the client got `57P01`,
 which invites it to send the statement again.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** The connection's loop obeyed the termination between Execute and Sync, and dropped the tag. Its other exits did the like: a
 client that closed its sending side during a commit read `57014`, and so could one that cancelled while the reply to a `COMMIT` was flushed.

@@ -1,6 +1,7 @@
 # `DRAIN WORKER` overlooked dropped tables
 
 **How it showed.** With three workers and only a dropped table, a drain was accepted and never ended.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** The workers needed were counted over visible tables.
 

@@ -1,6 +1,7 @@
 # A cancel was not passed on to a coordinator that had lost etcd
 
 **How it showed.** The query ran on, and `pg_cancel_backend` gave false.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Cancels went only to the coordinators that the catalog listed.
 

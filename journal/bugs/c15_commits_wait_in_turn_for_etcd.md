@@ -1,6 +1,7 @@
 # Without etcd, a coordinator's first commits failed in turn
 
 **How it showed.** The last of twelve got its `58000` after 56 s.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Each tried to register a writer, under one lock, until its own timeout.
 

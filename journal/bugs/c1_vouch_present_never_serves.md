@@ -2,6 +2,7 @@
 
 **How it showed.** Two etcd disks were lost, and the third lacked a few changes. After the documented override, every coordinator said for good that
 the catalog was behind its workers.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Nothing told the coordinators that an operator had given those changes up.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** The coordinator whose name sorts first was cut off from the workers, but not from etcd. Nothing was replaced, drained or sealed, and it was healthy.
 Cut off from one worker, it moved all buckets off that one.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** The leader was chosen by name alone, and judged workers by its own probes alone.
 

@@ -1,6 +1,7 @@
 # One full disk stopped the repair of a lost worker
 
 **How it showed.** Half of a dead worker's buckets were dealt to a full one, and stayed at two replicas.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Learners were picked by count alone. A move that made no progress was kept, and one to a learner out of reach was dropped with none in its place.
 

@@ -1,6 +1,7 @@
 # A large load failed on a busy link
 
 **How it showed.** At 100 Mbit/s to nine healthy workers, a `COPY` of 40 MB ended in `58000`, "silent for 4.8s".
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A probe waits behind the frames that are being sent, so a frame that took 3 s counted as silence, and was then sent again.
 

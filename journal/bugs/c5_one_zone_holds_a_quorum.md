@@ -2,6 +2,7 @@
 
 **How it showed.** A zone's only worker was replaced, which gave every bucket two replicas in another zone. Those two confirmed a commit, that zone lost
 its disks, and the table never read again. Nothing had warned.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Quorums counted voters, and not zones.
 

@@ -1,6 +1,7 @@
 # A worker whose heartbeats arrived nowhere fell behind, and looked well
 
 **How it showed.** The coordinators that a worker's settings named were replaced. It missed a commit and never fetched it, while every sign was good.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A worker knew coordinators only from its settings, and nobody minded how old its desired state was.
 

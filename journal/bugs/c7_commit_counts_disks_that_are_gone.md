@@ -2,6 +2,7 @@
 
 **How it showed.** A coordinator was paused after its links had been acknowledged. The workers got new disks in turn, each healthy before the next. The
 coordinator woke and confirmed a commit that no disk had, and the bucket gave `58000` for good.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** An acknowledgement was kept for as long as its parent stayed the same. Repair knows only the heads that the catalog names, so a new disk was
 healthy without the link. A promotion's `CatchUp` and a seal's holders were kept in the same way.

@@ -1,6 +1,7 @@
 # A worker that nobody could call was not replaced
 
 **How it showed.** Its port was blocked, but its heartbeats got out, and it kept all its buckets.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Each heartbeat made it a member again, before a move was planned.
 

@@ -1,6 +1,7 @@
 # Workers that could not reach each other could not read a replicated table
 
 **How it showed.** Shuffles went through the coordinator, but a join with a replicated table that had had a commit gave `58000` after 40 s.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A worker fetched replicas only from its peers directly.
 

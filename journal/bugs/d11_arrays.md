@@ -2,6 +2,7 @@
 
 **How it showed.** `tags || '{b,c}'` appended one item. `VALUES (f), (0.5)` rounded the float. `= ANY ('{...}'::timestamp[])` lost its cast.
 `'{a,}'` was an array, `array_ndims('{}')` was 1, an array of arrays came as one of texts, and `a[1:1][1:1]` sliced one dimension twice.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** DataFusion takes a quoted constant for text, and an array of two dimensions for one of arrays. Its binder casts the cells of `VALUES` early,
 and hands over one subscript at a time.

@@ -2,6 +2,7 @@
 
 **How it showed.** `1.0 = 1` held for `jsonb`, but not in `GROUP BY`, `DISTINCT`, `PARTITION BY`, `NOT IN`, `EXCEPT`, `CASE x WHEN` or `nullif`.
 `1 day` was not `24 hours` in an array, or for a recursive `UNION`.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Floats, intervals and `jsonb` each had their own correction, applied in a different set of places, and only floats inside arrays.
 

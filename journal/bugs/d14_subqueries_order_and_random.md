@@ -2,6 +2,7 @@
 
 **How it showed.** `DISTINCT ON` over a sorted subquery took any row, and `DISTINCT ON (1)` of a subquery kept one row in all. `gen_random_uuid()` beside `unnest`
 was drawn once for all items. The rest is [x6](x6_one_draw_for_many_rows.md).
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** The sort was dropped as unseen, the position stayed a constant, and the binder computes all other outputs below the `unnest`.
 

@@ -1,6 +1,7 @@
 # pg_dump lost the scale of an array of decimals
 
 **How it showed.** A `DECIMAL(20,15)[]` was dumped as `numeric[]`, and restored with 10 places.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** `type_modifier` had no arm for arrays.
 

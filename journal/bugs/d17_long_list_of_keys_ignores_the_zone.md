@@ -2,6 +2,7 @@
 
 **How it showed.** From some 500 rows on, times were read in UTC and `'2.254'` was rounded to its column's scale. A `DELETE` by
 keys removed the wrong rows.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A long list stays one of structs, and Arrow cast those whole.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** `DELETE FROM public.orders WHERE EXISTS (SELECT 1 FROM staging.orders WHERE staging.orders.id =
 public.orders.id)` deleted every row.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** The resolver kept only the last two words of a name, and took the nearest relation that had the first of those.
 

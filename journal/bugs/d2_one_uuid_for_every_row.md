@@ -2,6 +2,7 @@
 
 **How it showed.** `COPY` and `ADD COLUMN` computed it once. As the key of a `COPY` in upsert mode, three rows were confirmed and
 one was kept.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Volatility was judged by looking a text's words up among the registered functions, and `gen_random_uuid` is written in
 terms of another.

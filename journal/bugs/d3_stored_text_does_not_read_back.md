@@ -3,6 +3,7 @@
 **How it showed.** A `TEXT[]` lost a no-break space at either end, and in a table without a key its row could then not be changed
 or deleted. An array of over 2²⁰ items, `-infinity` in a `DATE[]` or a `TIME` of 25 hours was committed, and every read of the
 column failed. So it did with a `BYTEA` of over 5 MB or a `JSONB` of over 10 MB.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** The reader of arrays trimmed Unicode's spaces, and the writer quoted only ASCII's. Nothing checked that a text could be
 read. A row was found by printing its values again. Reading a stored value had the bound of parsing JSON, 52 times its length.

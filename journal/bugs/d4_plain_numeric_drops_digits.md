@@ -2,6 +2,7 @@
 
 **How it showed.** 0.000000000012345 was stored as 0, `x::numeric = x` was false for a `DECIMAL(30,15)`, and `10::numeric || '
 kg'` had ten zeros.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Columns and casts alike were `DECIMAL(38,10)`, but for casts of some constants.
 

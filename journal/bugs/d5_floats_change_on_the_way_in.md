@@ -2,6 +2,7 @@
 
 **How it showed.** `WHERE f = 0.059115343500130396` missed the row that Berth had printed so, and `UPDATE` stored the neighbouring
 double. So did a parameter over HTTP. `ARRAY[1.5, 2.5]` went into an `INT[]` as `{1,2}`.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A literal is a decimal, and Arrow rounds twice on the way to a float. The HTTP API printed a parsed double again. Casts
 of arrays were left to Arrow, which cuts fractions off.

@@ -2,6 +2,7 @@
 
 **How it showed.** `round(avg(flag) * 100)` was 28 for 28.5%, `floor(log(1000.0))` was 2, and `power(1.1, 2)` was not 1.21. A minute
 that `CREATE TABLE AS` had kept was divided as an integer. `7 / nullif(cardinality(a), 0)` had a fraction.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** These were computed in DataFusion's types. The kind that PostgreSQL has was tracked, but only a few operations asked for it.
 

@@ -1,6 +1,7 @@
 # A prepared statement swapped columns
 
 **How it showed.** After a table was replaced by one with `(owed, paid)` for `(paid, owed)`, asyncpg read each value under the other's name.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A result was held only to the types that the client had been told.
 

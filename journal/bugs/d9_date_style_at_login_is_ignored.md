@@ -2,6 +2,7 @@
 
 **How it showed.** With `PGDATESTYLE='ISO, DMY'`, `01/02/2024` was loaded as January 2. Asked for `serializable` at login, a session got `READ
 COMMITTED`.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Every setting of the startup message that could not be had was passed over, for the sake of those that drivers send unasked.
 

@@ -1,6 +1,7 @@
 # `berth submit --format json` repeated a key
 
 **How it showed.** For `SELECT sum(a), sum(b)` a reader got one of the two sums.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Each column's name was its key.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** After a `FETCH` got `58000` or `22012`, the next had no rows and no error. After one that timed out, the next went on
 behind the rows that it had taken.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A held cursor outlived the error, and `Rows` took the end of a stream that had failed for the end of its rows.
 

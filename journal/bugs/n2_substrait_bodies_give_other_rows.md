@@ -2,6 +2,7 @@
 
 **How it showed.** A view was read as an empty table, and a table as its namesake in another schema. A count in two phases counted the partial
 rows. Options of functions, a window's `DISTINCT` and declared types were passed over, and an interval column was read as text.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** DataFusion's consumer skips the fields that it does not know, and knows columns by name.
 

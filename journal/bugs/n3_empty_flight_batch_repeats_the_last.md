@@ -2,6 +2,7 @@
 
 **How it showed.** After `execute(debit, [100, 1])`, an empty table or batch for the same statement took the 100 again. A query answered for
 the earlier parameters.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A handle keeps the parameters that were bound last, and they were used whenever no row arrived.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** They gave the rows that had been rolled back. A portal read the version of its first Execute, so asyncpg's cursor lacked
 rows that were deleted after it was opened. An error closed even the cursors from before the savepoint.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Nothing recorded when a cursor or a portal was opened, and Bind started nothing.
 

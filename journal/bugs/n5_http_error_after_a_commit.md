@@ -2,6 +2,7 @@
 
 **How it showed.** `BEGIN; INSERT ...; COMMIT; SELECT * FROM misspelt` was answered by `42P01` alone, and the row was there. By either
 protocol, a syntax error after the `COMMIT` did not prevent it. The console said "Cancelled." of a request that might still commit.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** The reply is whole or an error, and the error did not depend on what had been committed. Statements were parsed one at a time.
 

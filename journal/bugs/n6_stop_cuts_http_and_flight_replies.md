@@ -1,6 +1,7 @@
 # A graceful stop cut replies over HTTP and Flight SQL
 
 **How it showed.** A client that was two seconds behind got a broken connection, also for a committed `UPDATE`.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** The drain waited for sessions and queries, which end before the reply has left.
 

@@ -3,6 +3,7 @@
 **How it showed.** `--create` lost the column of `region=north` folders, and cut later values to fit its guess: a time of day, an offset, a
 leading zero. Half a header became a row, and parts without a header had their columns swapped. A missing JSON key was NULL or the default,
 by what the other lines had. A zero byte in Parquet's text was stored.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Nothing held the rest of the input to what was guessed from its start.
 

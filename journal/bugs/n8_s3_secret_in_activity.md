@@ -1,6 +1,7 @@
 # `pg_stat_activity` showed S3 secrets and passwords
 
 **How it showed.** While `berth backup` ran, any admin could read its secret key there. So too for `RESTORE` and `PASSWORD '...'`.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A session's activity was the start of its statement's text, as it came.
 

@@ -1,6 +1,7 @@
 # A parameter or a quoted constant took too narrow a type
 
 **How it showed.** `sum(CASE WHEN free THEN 0 ELSE price END * $1)` was 0 for 0.25 with asyncpg, since `$1` was described as an integer. `coalesce(day, instant) < $1` dropped `+09` with any driver, and so did a quoted constant beside a `CASE`. A parameter that was declared as text made text of a `CASE` or a `UNION` of numbers, whose `max` was then 9 and not 10.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Until the plan is coerced, a `CASE` or a `UNION` claims the type of its first arm. Parameters, quoted constants, the operands of arithmetic and the sides of `INTERSECT` and `EXCEPT` all took their types from that claim. A function's parameter got the first type that it would accept.
 

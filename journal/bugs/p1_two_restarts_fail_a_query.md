@@ -1,6 +1,7 @@
 # Two restarts in turn failed a harmless query
 
 **How it showed.** One worker was killed and came back, and then another was killed. A long query got `58000`, as the likely killer.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Any two deaths were held against a query, however far apart.
 

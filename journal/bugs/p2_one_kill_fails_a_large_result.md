@@ -1,6 +1,7 @@
 # One kill failed a result with a sum of floats, or one whose reader had paused
 
 **How it showed.** A cursor got `58000` after 101,000 rows of `SELECT body, sum(f) ... GROUP BY 1`. So did a plain listing that had rested for half a minute while its table changed.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** No digests were kept of a result with a float aggregate, and no such input was made again. An idle cursor let go of its version while its rows were still on the workers.
 

@@ -1,6 +1,7 @@
 # A coordinator that started without etcd held its clients
 
 **How it showed.** A client that named two coordinators waited 47 s on the first, though the second was well.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** It listened on its ports before it opened the catalog.
 

@@ -1,6 +1,7 @@
 # One lost worker stopped all backups
 
 **How it showed.** With one worker of three killed, every `BACKUP` failed with `58000` after 30 s.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Each round began with the workers in the order of their ids. The lost one claimed the last bucket, the others found nothing
 to do, and only then did its call fail.

@@ -2,6 +2,7 @@
 
 **How it showed.** With 672 MiB allowed, forty scans of values of 40 MB took a worker to 1,240 MiB, and forty plans of 14 MB to 1,930. Five statements that made
 values of tens of megabytes passed the room by 70 to 150 MiB in the audit's `hostile` and `hostile_writer`.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Only operators reserved memory, and expressions for the length of one poll. Nobody counted a plan, a row group that was being decoded, a batch in a paused
 driver, the copies that a buffer makes, a page that was being served or fetched, or a reply that waited for its socket.

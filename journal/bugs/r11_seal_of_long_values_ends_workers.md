@@ -2,6 +2,7 @@
 
 **How it showed.** The sixteenth row of 60 MB took each worker in turn past its limits. On small workers so did long keys, several
 buckets with a long row each, a tail whose rows were nearly all deleted, and a backup or a restore of long rows.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Upkeep bounded what it held by files' totals and by counts, and not by bytes.
 

@@ -1,6 +1,7 @@
 # A disconnect behind a long pipeline freed nothing
 
 **How it showed.** With 330 KB sent behind a query, it ran until its timeout.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A disconnect was noticed only by reading, which stops 256 KiB ahead.
 

@@ -1,6 +1,7 @@
 # One join's shuffle filled a worker's disk
 
 **How it showed.** A reader's join took all 2,200 MiB, a dozen times over, and ended in `58000`. Other sessions' commits failed meanwhile.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Only operators counted what they spilled. Exchange buffers did not, and the limit knew nothing of what the tables had taken since the start.
 

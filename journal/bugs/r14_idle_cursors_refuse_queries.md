@@ -1,6 +1,7 @@
 # A few idle cursors had everyone's costly queries refused
 
 **How it showed.** Beside five cursors that nobody read, and an idle worker, another user's query got `53000`.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A query's estimate counted as work in flight until its last row had been read.
 

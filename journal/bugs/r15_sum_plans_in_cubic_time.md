@@ -1,6 +1,7 @@
 # A long sum planned in cubic time
 
 **How it showed.** A sum of a hundred `IN` subqueries took over 4 s to plan, and a list of them 0.5 s.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Checked arithmetic is a call. DataFusion finds a call's type through `to_field`, which prints the name of everything below at every level, and its rules ask for the type at every level.
 

@@ -1,6 +1,7 @@
 # A GROUP BY of chosen keys ignored its cancel
 
 **How it showed.** With 262,144 pairs of bigints that all had one hash, the instance lived on for 20 s after its cancel.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** The hash was fixed, and the table grows in one step, which for such keys takes time by their square.
 

@@ -1,6 +1,7 @@
 # A cast to `bigint[2000000000]` ended workers and coordinators
 
 **How it showed.** A `LEFT JOIN` with a column of that type aborted workers, and as a materialized view it did so at each start.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** DataFusion makes a `FixedSizeList` of it, whose every NULL takes that many items.
 

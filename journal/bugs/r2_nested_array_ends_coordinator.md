@@ -1,6 +1,7 @@
 # Thirty nested arrays ended a coordinator
 
 **How it showed.** `SELECT ARRAY[ARRAY[...'"'...]]` of 220 bytes took gigabytes while its row was encoded.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Each level quoted the text of the one inside, which doubled its backslashes.
 

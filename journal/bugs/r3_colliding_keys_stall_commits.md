@@ -2,6 +2,7 @@
 
 **How it showed.** Two COPYs of 500,000 chosen bigints kept a worker busy for minutes after their timeouts. One row for another table failed meanwhile.
 The check of an ordinary load of 50 million keys also went on long after its cancel.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A change's keys went into a table by the bucket hash, which can be inverted. It also takes a decimal for its nearest double, so wide decimals collided
 with nobody choosing them. A check ran to its end on a blocking thread, and held one of the worker's few turns for all that time.

@@ -2,6 +2,7 @@
 
 **How it showed.** A role with no grant added a column with a default of 50 MB to each of eleven temporary tables. Every heartbeat then failed, and a worker that
 restarted never came back.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Every heartbeat's reply has all retained definitions in one frame, and nothing limited a name, an added column's value, or the number of tables and buckets.
 

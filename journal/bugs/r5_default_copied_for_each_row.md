@@ -1,6 +1,7 @@
 # A text default was copied for every row
 
 **How it showed.** With a default of 100 KB, reading 30,000 older rows ended the worker, and a `COPY` of 170 KB the coordinator.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A batch's rows share a default's bytes, so the batch is small until something copies each row's. The scan did, and so did a
 load's encoder, which was let through with a buffer of any size. Seals and backups added defaults to a whole row group, after sizing it.

@@ -2,6 +2,7 @@
 
 **How it showed.** An `EXECUTE` with 40,000 arguments behind a comment of 15 MB took an hour to parse. Two of them held both turns for long statements, and
 those that waited ignored their timeouts.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** The tokeniser gives lines and columns. To cut each argument out of the text, `Reader::offset` counted characters from the statement's start. And the
 wait for a turn was outside the statement's interrupt.

@@ -2,6 +2,7 @@
 
 **How it showed.** A view with a slow function kept a core for hours after it was rolled back, and no other view was built. A slow
 seal of a dropped table did the same to all sealing.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Nobody cancelled a build, and a pass awaited all of its builds. A seal had no way to be cancelled.
 

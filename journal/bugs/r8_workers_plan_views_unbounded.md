@@ -2,6 +2,7 @@
 
 **How it showed.** A view of 2 kB, with one constant of 1 MB in 80 measures, took a worker that was allowed 416 MiB to 1,190, at
 each start. Much of that stayed after the drop.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Workers planned views with no budget, and every process remembered the last 1,024.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** With 784 MiB allowed, each of eight cases reached 970 MiB or more: a repeated parameter, a short INSERT into a wide table, names of savepoints,
 long errors, prepared INSERTs, idle cursors, one `jsonb`, and 800 comments.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Quotas charged what a client had sent, and not what was made of it.
 

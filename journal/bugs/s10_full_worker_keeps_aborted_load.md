@@ -1,6 +1,7 @@
 # A worker that was full and behind stayed so
 
 **How it showed.** A load filled one worker, which then missed commits. After the rollback it kept the load, and had no room to catch up.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A replica that lacks its head collects nothing: what looks like garbage may be the only copy of a commit.
 

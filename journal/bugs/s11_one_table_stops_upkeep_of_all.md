@@ -1,6 +1,7 @@
 # With one worker away, one table stopped the upkeep of all
 
 **How it showed.** 2,048 seals of a table with two replicas could not end, and no other table was sealed. A table with a replica on every worker kept a lost one from being replaced for any.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Every seal that had begun took a place. The workers needed were those of the widest table.
 

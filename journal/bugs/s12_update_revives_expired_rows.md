@@ -1,6 +1,7 @@
 # An UPDATE brought expired rows back
 
 **How it showed.** A block moved a row of a table with a key to a later partition. The row expired before the block committed, and was then back for good.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** The check for conflicts left expiries out, since they have no keys to look up.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** A coordinator ran for ten seconds with its clock two days fast, and `UNDROP` gave `42P01`. A slow clock did the same to the tables
 that it dropped, a fast one put off the purge of the rows that it deleted, and one slow worker stopped a table's expiry.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Drops and deletes were dated by one clock, and judged by another one. Expiry asked several, but took the earliest of all.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** One `COPY` with a key's delete and then an upsert left the old row in place, if the replicas knew of a newer delete.
 In two commits the row went.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** `feed::reduce` kept one change for each key. The writer cannot know whether that upsert is late.
 

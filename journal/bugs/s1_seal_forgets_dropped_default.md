@@ -2,6 +2,7 @@
 
 **How it showed.** A column was added with `DEFAULT 7` and later dropped. After the next seal, a reader from before the drop found NULL
 in the older rows. In a table without a key, deleted rows came back for good, if the drop fell between a seal's beginning and its build.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A seal fills in older rows from the newest definition, and `drop_column` threw away what those rows have in the column.
 Tombstones name whole rows, with the 7, and no longer found them.

@@ -2,6 +2,7 @@
 
 **How it showed.** Three replicas each had one bit flipped, in different segments of a tail or in different blocks of a sealed file under
 128 KiB. Every block had two good copies, and yet queries got `58000` from then on.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A peer offered a head only if it could prove all of it. The one fallback was for sealed files of their own.
 

@@ -1,6 +1,7 @@
 # Full disks never recovered, even after a table was dropped
 
 **How it showed.** Commits filled three disks. `DROP TABLE ... PURGE` made three quarters of every pack garbage, and nothing was freed. `DELETE` got `53100` too.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A pack is deleted only after its live bytes are copied, and commits, merges and pulls took the last byte. Nothing kept room for a seal either.
 

@@ -1,6 +1,7 @@
 # Deleted rows stayed on the disks after VACUUM
 
 **How it showed.** The text stayed if a transaction was open during the `VACUUM`, if an older reader fetched a replicated table afterwards, or if the bucket had moved away.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A worker rewrote its packs once, as soon as its own replicas had the new seals, and not at all without a replica.
 

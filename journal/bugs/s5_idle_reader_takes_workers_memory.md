@@ -1,6 +1,7 @@
 # Beside one idle reader, a feed took the workers' memory
 
 **How it showed.** Beside an idle `REPEATABLE READ` transaction, a worker limited to 192 MiB had 1 GiB after 1,122 commits of 123 keys.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Every head from the watermark on kept its own list of parts, and the blocks of delete bitmaps that its commit had touched. Nothing counted them.
 

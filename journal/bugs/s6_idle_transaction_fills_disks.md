@@ -1,6 +1,7 @@
 # One open transaction kept all later garbage on the disks
 
 **How it showed.** Beside a transaction that had written one row and read it, a table of 2 MiB that was overwritten 20 times took 78.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Workers keep all segments of commits above their writer's fence, and a coordinator had one writer, whose fence was its oldest open commit.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** Between an `UNDROP` and its `COMMIT`, another session brought the table back, widened a column, wrote and
 dropped it. A `BIGINT` was then read as its low 32 bits.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** The edit carries the definition that it saw, and was applied to whatever lay in the bin under that id. `PURGE` went by
 id alone too.

@@ -1,6 +1,7 @@
 # Rotten links and manifests were never found while a worker ran
 
 **How it showed.** One bit of a manifest rotted on each worker, and a whole scrub passed. After a restart the table was gone.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** The scrub read only segments. A running worker has the links in memory, so their damage added up unseen over the replicas.
 

@@ -1,6 +1,7 @@
 # A worker without its `cluster-ID` file deleted its packs on another cluster's word
 
 **How it showed.** A folder that had lost that file was started with another cluster's settings. Within 15 s its replicas were collected.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Only that file said whose the packs were, and without it the first cluster to answer owned the disk. Likewise only `worker-name` said
 which worker's they were.

@@ -2,6 +2,7 @@
 
 **How it showed.** Under `version_by`: after a restore, and after a `COPY` that had both a key's delete and a newer upsert, once SQL
 had deleted that row.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A backup had only live rows, and none of the markers. The second case is [that of the dropped
 delete](s14_feed_drops_a_delete.md).

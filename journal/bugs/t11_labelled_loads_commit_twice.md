@@ -2,6 +2,7 @@
 
 **How it showed.** A loader repeated its last load on a restored cluster, and the rows were there twice. A repeat that overlapped its
 first try got `23505`. And the documents said that all users share labels, though each role had its own.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** The manifest had no labels. A transaction looked for its label when it set it and when it committed, but not when it checked
 its keys in between.

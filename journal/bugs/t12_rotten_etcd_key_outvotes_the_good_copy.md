@@ -2,6 +2,7 @@
 
 **How it showed.** One member had one rotten byte in the key `tip`, and another had lost its disk. The empty one copied the rotten one. The third,
 which was sound, found two hashes against its own and replaced its database. All three were then healthy, and no coordinator could start.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** When hashes differed, a member was believed if its values passed their checksums. No checksum covers a key, so the rotten member was believed, and the
 majority decided.

@@ -1,6 +1,7 @@
 # A transaction of n updates took memory by the square of n
 
 **How it showed.** 4,000 one-row `UPDATE`s in one transaction took 700 MiB on each replica of the bucket, and 8,000 took 2.4 GB.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Each statement leaves a private head, whose contents listed all parts, and stayed until the transaction ended.
 

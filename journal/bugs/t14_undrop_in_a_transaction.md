@@ -2,6 +2,7 @@
 
 **How it showed.** `BEGIN; DROP TABLE t; UNDROP TABLE t; COMMIT` swapped in an older `t`, and `DROP TABLE t; PURGE TABLE t` kept
 the newest. A write after `UNDROP` ended in `XX000`.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** `as_edited` passed over `Edit::Recycle`. And a commit adds its rows before its edits, when the table is still in the
 bin.

@@ -2,6 +2,7 @@
 
 **How it showed.** A block updated a row. Another session updated it too, and inserted one with the old values. The block committed, and the outcome
 was that of no serial order.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Tombstones named the head that they had read only in a table with a key. Without one, any equal row satisfied them.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** An embedded catalog was rolled back with two of three workers, and made as many versions as it had lost. The third worker was let in,
 and gave up the only copy of confirmed rows. Two coordinators on copies of one catalog both confirmed commits, for the same reason.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Workers remembered only the number of a version.
 

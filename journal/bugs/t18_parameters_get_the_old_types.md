@@ -1,6 +1,7 @@
 # Parameters got a column's old type
 
 **How it showed.** For half a second after DDL on another coordinator, a new statement's timestamp was stored as midnight.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Parameters were described by the cached catalog.
 

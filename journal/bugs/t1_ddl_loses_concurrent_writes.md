@@ -3,6 +3,7 @@
 **How it showed.** A transaction that copied a table and dropped it, moved a column's values to a new column, or truncated,
 destroyed rows that another session committed meanwhile. So did an `INSERT` that was open across the migration, even under `LOCK`.
 Nobody got an error.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Edits were checked when they were written. At the commit a drop went by id alone, nothing asked whether rows had come
 since, and added rows asked nothing of the definition.

@@ -1,6 +1,7 @@
 # FOR UPDATE was ignored
 
 **How it showed.** Two sessions read a balance under it, wrote it back and committed, and one deposit was gone.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Nothing looked at a query's locking clauses.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** After a long pause of the coordinator, or after a labelled transaction that made a temporary table was
 repeated, `TRUNCATE`, `DROP` and `INSERT` hit the lasting table of that name.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Only the planner checked that the session's temporary schema exists.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** One that set every column from `excluded` overwrote an `UPDATE` that was confirmed later than it, if it was in
 a block. Through a view of its own table it lost most concurrent increments.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Such a statement was a blind upsert unless its text had the table's name, whatever transaction it was in.
 

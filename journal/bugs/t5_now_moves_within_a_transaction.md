@@ -2,6 +2,7 @@
 
 **How it showed.** A job that copied old rows to an archive, and deleted them by the same condition, deleted rows that it had not
 copied.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Each plan read the clock for itself.
 

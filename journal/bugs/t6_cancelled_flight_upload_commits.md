@@ -2,6 +2,7 @@
 
 **How it showed.** A prepared update whose client cancelled, passed its deadline, or whose source of rows raised, stored the rows sent so
 far. An ingest did so now and then.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** tonic reports a request body that fails with HTTP/2's CANCEL as the end of the stream.
 

@@ -3,6 +3,7 @@
 **How it showed.** Lines that end in CR gave no rows or one. INT96 timestamps wrapped around. A page that failed its checksum, and an empty
 `.gz`, were loaded. The double 98765432101 became 98765432101.0000003072 in a `DECIMAL`. `--create` dropped the zone of `10:00 PST`. A `\.`
 inside a line of the text format became a dot.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Each reader took what it did not know for something that it did.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** The first block that inserted a key after a coordinator's start failed. So did the `EXECUTE` of an `UPDATE`
 that lost a race, and a large transaction that updated a row and lasted 20 s beside a feed.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Private links looked for their writer in a version from before it registered. `EXECUTE` was not among the statements
 that are run again. And a large transaction let go of the version that its keys are checked against.

@@ -2,6 +2,7 @@
 
 **How it showed.** A view that was replaced by one with two columns of one name failed every whole restore with `42P16`. And one rotten
 byte in a shared file spoiled every later backup in that place, each of which reported success.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** `CREATE OR REPLACE VIEW` skipped the checks of columns, which a restore then applied. A backup trusted a file's name and
 size.

@@ -2,6 +2,7 @@
 
 **How it showed.** `a LEFT JOIN b ON b.id = a.id AND 1 = a.id` matched nothing, and of `x >= 2.5 AND 2.5 < x` only the first was
 kept. A `DELETE` took rows that it should have left.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** DataFusion's `simplify_predicates` takes two equalities for a contradiction unless they are spelt alike, and breaks a
 tie by the operator as it is written. Three more of its assumptions are wrong for us: it orders NULL before every constant, -0

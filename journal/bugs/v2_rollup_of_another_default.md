@@ -2,6 +2,7 @@
 
 **How it showed.** After a table was made anew with another default for an added column, `sum(fee)` was 5,000 for 500,000, also in
 queries that did not name the view.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A recipe read old rows by the view's own copy of the table, a rollup's name left that out, and every view was built for
 every table of its name, drafts and recycled ones too.

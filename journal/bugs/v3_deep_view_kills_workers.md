@@ -2,6 +2,7 @@
 
 **How it showed.** A reader made a materialized view of 15 kB whose WITH queries came to one expression 2,900 deep. All workers
 overflowed their stacks, again after each restart.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Each worker bound every view's SQL in its own process, drafts too, on a thread with the default stack.
 

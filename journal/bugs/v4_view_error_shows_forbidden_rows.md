@@ -2,6 +2,7 @@
 
 **How it showed.** `system.views.error` quoted any chosen value of a recycled table, or of one on which SELECT was revoked. A role
 with INSERT on a table saw everybody's views of it, and `EXPLAIN` printed their filters.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Views were built for every table of a name, and `system.views` was filtered by any privilege on the fact table.
 

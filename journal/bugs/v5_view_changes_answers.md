@@ -2,6 +2,7 @@
 
 **How it showed.** Queries failed for rows that their join dropped, as with `sum(a / b) FILTER (WHERE a > 0)`. An average with 20
 places had zeros after 16. `f::text = '-0'` found nothing.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** `may_fail` listed what can fail, and trusted every `CASE` and `nullif`. An average was divided at the scale of the
 value under its cast. Grouping merges -0 with 0.

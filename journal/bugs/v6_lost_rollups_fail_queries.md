@@ -2,6 +2,7 @@
 
 **How it showed.** With the folder `rollups` deleted under the only replica, queries failed with `58000`. A file that had
 another's bytes gave a count of 100,041 for 100,000.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** An attempt that could not read a rollup was retried only on other workers, and nothing in a file said whose it was.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** `f = 0 OR f = 1 OR f = 2 OR f = 3` missed -0, as did a join with a side that had `f = 0 OR f = 1`. A date `IN`
 a subquery of timestamps failed on `9999-12-31`.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Zeros are merged by the analyser, and these IN lists are made later. DataFusion compares a date with a timestamp in
 nanoseconds.

@@ -2,6 +2,7 @@
 
 **How it showed.** Beside another `DISTINCT` call it counted repeats, and it failed with `22P02` once its partial aggregate was to
 be cached.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** DataFusion's accumulator for groups has no `DISTINCT`, and says that it supports the call.
 

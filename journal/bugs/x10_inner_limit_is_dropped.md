@@ -1,6 +1,7 @@
 # In a correlated subquery, an OFFSET dropped the LIMIT below it
 
 **How it showed.** "The second and third of each customer's first three" gave all but the first.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Decorrelation turns a limit over a sort into a row number. It took the sort's order and input, and forgot that the sort had a limit of its
 own.

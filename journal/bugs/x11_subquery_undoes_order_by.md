@@ -2,6 +2,7 @@
 
 **How it showed.** `SELECT DISTINCT ON (k) k, (SELECT ...) FROM a ORDER BY k DESC, id LIMIT 10` came back unsorted, and a LIMIT above such a subquery
 picked other rows.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** The subquery becomes a join. The planner sorted again after it only if the sort below had no limit, and the optimiser pushes limits into
 sorts.

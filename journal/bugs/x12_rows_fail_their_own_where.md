@@ -1,6 +1,7 @@
 # Rows came back that failed their own WHERE
 
 **How it showed.** `SELECT * FROM (SELECT (SELECT status ... ORDER BY day DESC LIMIT 1) status ...) q WHERE status = 'open'` gave `done` rows, where days were tied.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Every hidden subquery was declared stable. So filters took copies of it through projections, into the arms of unions and across joins, and each copy was
 evaluated by itself.

@@ -2,6 +2,7 @@
 
 **How it showed.** `WITH w AS (... sum(price) ...) ... WHERE s = (SELECT max(s) FROM w)` found no row in 12 runs of 20, unless every use had an
 alias. Conversely, two WITH queries of one name and text shared one `random()`.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Uses were recognised by equal plans. A use without an alias had other functional dependencies than one with, and nothing told namesakes
 apart.

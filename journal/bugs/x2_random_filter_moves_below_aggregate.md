@@ -1,6 +1,7 @@
 # A sample of groups was a sample of their input
 
 **How it showed.** `GROUP BY customer HAVING random() < 0.5` gave every customer, with half its total. Windows, joins and `unnest` were wrong likewise.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** DataFusion moves a condition wherever its columns are, and a condition on a key gets a copy of that key.
 

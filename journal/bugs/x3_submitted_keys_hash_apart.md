@@ -2,6 +2,7 @@
 
 **How it showed.** Joins gave 5 to 9% of their rows: a `TIMESTAMP` or `DATE` beside a `TIMESTAMPTZ` outside UTC, `INTEGER[]` beside `BIGINT[]`,
 and `1 day` beside `24 hours`.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Intervals and arrays were hashed by their bytes. The check of two keys took all instants for one kind, and any two arrays too.
 

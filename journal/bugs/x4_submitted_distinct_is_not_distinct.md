@@ -1,6 +1,7 @@
 # Within one run of a submitted body, DISTINCT was not distinct
 
 **How it showed.** `SELECT DISTINCT port ... ORDER BY port LIMIT 10`, merged by a second fragment, gave ten values on 20,000 rows and two on 2 million.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** An aggregate, a window or a join was started again for each morsel, while the operators above saw all morsels together. That is
 right only for the SQL planner's trees. The cache of partial results did the like: it joined each bucket to only that bucket of another input.

@@ -2,6 +2,7 @@
 
 **How it showed.** `1 IN (SELECT k FROM two ORDER BY random() LIMIT 1)` over 1 and NULL was false in a quarter of runs. `(VALUES (random()))` beside a correlated
 subquery lost every row, as did a correlated WITH query that was read twice.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Spelling out NULLs copied the subquery and the left side. Every VALUES counted as repeatable, a correlated WITH query was never shared, and a
 correlated FULL JOIN read both sides twice.

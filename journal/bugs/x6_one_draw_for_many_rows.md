@@ -1,6 +1,7 @@
 # Rows with equal arguments shared one draw
 
 **How it showed.** `(SELECT van FROM vans WHERE depot = j.depot ORDER BY random() LIMIT 1)` gave 1,000 jobs 2 vans.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A correlated subquery is evaluated for each distinct value of its arguments.
 

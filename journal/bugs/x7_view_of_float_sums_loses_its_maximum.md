@@ -1,6 +1,7 @@
 # A view of float sums did not have its own maximum
 
 **How it showed.** `SELECT ... FROM totals WHERE total = (SELECT max(total) FROM totals)` found no row in up to 37% of runs on a busy cluster.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Each use of a view was planned by itself, and added in its own order.
 

@@ -1,6 +1,7 @@
 # One kill failed large sorted and ranked results
 
 **How it showed.** A cursor over `JOIN ... ORDER BY`, `GROUP BY ... ORDER BY`, `ORDER BY id LIMIT 1400000` or `rank()` got `58000` when a worker died, though each has one answer.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** The sample of the ranges reads the lost shuffle, so it was drawn again, and calls `random()`. And any window or limit in an input counted as unrepeatable, which failed the query at once.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** `array_agg(id ORDER BY f, id)`, `mode`, `count(DISTINCT (k, f))` and `ARRAY[f] IN (SELECT ...)` told the zeros apart, and
 `GROUP BY f, f::text` did not. `ORDER BY a NULLS FIRST` put `{NULL}` first, and `<` did so always. `array_agg(DISTINCT k ORDER BY k, k)` was `22P02`.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** Each operator had its own list of corrections. Arrow applies a sort's options to an array's items too. DataFusion drops a group key that is
 computed from another, and takes just one key in a `DISTINCT` aggregate.

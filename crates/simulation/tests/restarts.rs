@@ -131,3 +131,10 @@ fn restarts_only_delay_it() {
 fn losses_that_no_restart_explains_end_it() {
     assert!(!goes_on(false));
 }
+
+/// A known issue, so this is expected to fail: workers that are paused in turn look like starved ones.
+#[test]
+#[should_panic(expected = "a known bug")]
+fn pauses_only_delay_it() {
+    assert!(goes_on(false), "a known bug: the 17th lost output ends the query");
+}
