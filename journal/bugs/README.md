@@ -61,7 +61,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - t13: [A transaction of n updates took memory by the square of n](t13_many_updates_take_workers_memory.md)
 - t14: [UNDROP and PURGE did not see their transaction's drops](t14_undrop_in_a_transaction.md)
 - t15: [An UPDATE without a key took an equal row that was inserted since](t15_keyless_update_takes_another_row.md)
-- t16: [During an upgrade, one dead worker failed all queries of a new coordinator](t16_dead_worker_during_an_upgrade.md)
+- t16: [During an upgrade, one dead worker failed all queries of a new coordinator](t16_one_failure_during_an_upgrade.md)
 - t17: [An old catalog that had caught up in numbers was never noticed](t17_old_catalog_is_never_noticed.md)
 - t18: [Parameters got a column's old type](t18_parameters_get_the_old_types.md)
 - [A column's rename let rows that were under way through](column_rename_let_open_rows_through.md)
@@ -231,12 +231,12 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - d5: [One double in ten changed when it was written as a number](d5_floats_change_on_the_way_in.md)
 - d6: [Floats and integers stood where PostgreSQL has numerics](d6_numbers_of_the_wrong_kind.md)
 - d7: [A prepared statement swapped columns](d7_prepared_statement_swaps_columns.md)
-- d8: [Views and defaults were read in the reader's zone, and `date_trunc` of a date had none](d8_wrong_time_zone.md)
+- d8: [Views and defaults were read in the reader's zone, and `date_trunc` of a date had none](d8_the_wrong_time_zone.md)
 - d9: [A setting that Berth lacks was ignored at login](d9_date_style_at_login_is_ignored.md)
-- d10: [Clauses and type modifiers that were accepted and did nothing](d10_clauses_that_do_nothing.md)
+- d10: [Clauses and type modifiers that were accepted and did nothing](d10_clauses_that_are_passed_over.md)
 - d11: [Arrays were joined, cast, read and sent wrongly](d11_arrays.md)
 - d12: [Equal `jsonb` values and intervals were told apart](d12_equal_values_are_told_apart.md)
-- d13: [A difference of timestamps was not an interval](d13_differences_are_not_intervals.md)
+- d13: [A difference of timestamps was not an interval](d13_differences_of_timestamps.md)
 - d14: [DISTINCT ON ignored the order of its subquery](d14_subqueries_order_and_random.md)
 - d15: [pg_dump lost the scale of an array of decimals](d15_pg_dump_loses_digits.md)
 - d16: [Six rare values differed from PostgreSQL's](d16_rare_values.md)

@@ -1,6 +1,6 @@
 # Eight small breaches of logins, the audit log and what a role sees
 
-**How it showed**, the **cause**, and the **fix** of each:
+A reader who wrote none of the code found them at fcc8f3c. **How it showed**, the **cause**, and the **fix** of each:
 
 | Seen | Cause | Fix |
 |---|---|---|

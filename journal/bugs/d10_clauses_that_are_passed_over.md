@@ -2,6 +2,7 @@
 
 **How it showed.** A padded `CHAR(5)` was not found by `code = 'OSL'`, `VARCHAR(3)` took any length, and `TIMESTAMP(0)` kept its fraction.
 `count(DISTINCT t.*)` was 1. `FILTER` on `row_number()` and the lengths of `char varying(2)` and `varchar(2)[]` were dropped.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A column had no place for a modifier, and DataFusion's binder passes over these clauses.
 

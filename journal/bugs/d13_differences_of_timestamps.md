@@ -1,6 +1,7 @@
 # A difference of timestamps was not an interval
 
 **How it showed.** For two trips of 18 hours, `extract(hour FROM sum(ended - began))` was 12, not 36. `least(ended - began, '1 year')` was 360 days.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** A difference was Arrow's duration, which was split into days and hours only when it was used.
 

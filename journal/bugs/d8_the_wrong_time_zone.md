@@ -2,6 +2,7 @@
 
 **How it showed.** A view with `at >= '2024-01-01'` had other rows for a reader in Tokyo, and `DEFAULT '2024-01-01 00:00'` stored another
 instant. `date_trunc('month', day) AT TIME ZONE ...` turned the wrong way. `date_bin` and series of dates had no zone either.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** The catalog keeps a definition as text, which each statement read anew. The functions took a date for a `TIMESTAMP`.
 

@@ -1,6 +1,7 @@
 # During an upgrade, one dead worker failed all queries of a new coordinator
 
 **How it showed.** The coordinator's build had one zone. With a worker of it dead, it stayed healthy and gave `58000`, though another could answer.
+A reader who wrote none of the code found it at fcc8f3c.
 
 **Cause.** It stood aside by the builds that workers last ran, dead or not.
 
