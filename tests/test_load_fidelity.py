@@ -157,6 +157,17 @@ def test_deletes_in_parts_go_by_the_order_of_the_key(cluster, db, tmp_path, head
     assert ("another order than the primary key" in done.stderr) == (header == "a,b"), done.stderr
 
 
+@pytest.mark.parametrize("nulls", ["mask", "encode"])
+def test_a_null_in_an_arrow_dictionary_stays_one(db, nulls):
+    db.execute("DROP TABLE IF EXISTS t; CREATE TABLE t (a TEXT)")
+    rows, sink = pa.table({"a": pa.array(["a", None, ""]).dictionary_encode(nulls)}), pa.BufferOutputStream()
+    with pa.ipc.new_stream(sink, rows.schema) as stream:
+        stream.write(rows)
+    with db.cursor().copy("COPY t FROM STDIN (FORMAT arrow)") as copy:
+        copy.write(sink.getvalue().to_pybytes())
+    assert ask(db, "SELECT a FROM t ORDER BY a") == [("",), ("a",), (None,)]
+
+
 def test_submit_gives_each_column_a_key_of_its_own(cluster):
     cluster.sql("CREATE TABLE sums WITH (replicated = true) AS SELECT 100 AS paid, 7 AS owed")
     sql = "SELECT sum(paid), sum(owed), count(*) AS sum_2 FROM sums"

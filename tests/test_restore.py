@@ -123,6 +123,20 @@ def test_a_view_reads_no_other_columns_on_a_cluster_that_was_put_back(start_clus
         assert ask(db, f"RESTORE TABLE names FROM '{tmp_path}/backup'") == "2BP01"
 
 
+def test_a_materialized_view_never_stands_on_a_plain_one(cluster, db, tmp_path):
+    make = "CREATE MATERIALIZED VIEW totals AS SELECT port, sum(n) FROM sales GROUP BY 1"
+    replace = "DROP TABLE sales; CREATE VIEW sales AS SELECT 1::INT AS port, 5::INT AS n"
+    db.execute("CREATE TABLE sales (port INT, n INT); INSERT INTO sales VALUES (1, 5)")
+    with cluster.connect() as other:
+        other.execute(f"BEGIN; {replace}")
+        db.execute(make)
+        assert ask(other, "COMMIT") == "2BP01"
+    back_up(db, tmp_path)
+    db.execute(f"DROP MATERIALIZED VIEW totals; {replace}")
+    assert ask(db, f"RESTORE TABLE totals FROM '{tmp_path}'") == "2BP01"
+    db.execute("DROP VIEW sales")
+
+
 def test_a_view_that_is_replaced_is_checked_as_a_new_one_is(db):
     db.execute("CREATE VIEW twice AS SELECT 1 AS x")
     assert ask(db, "CREATE OR REPLACE VIEW twice (x, x) AS SELECT 1 AS x, 2 AS y") == "42P16"

@@ -45,6 +45,8 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 
 ## Transactions, loads, backups and the catalog
 
+- [A dump gave a table as few replicas as its cluster had workers](dump_lowers_replicas.md)
+- [A view from a dump read columns that its tables had gained since](dumped_view_binds_later_columns.md)
 - t1: [During an upgrade, a migration lost the open rows of an old coordinator](t1_during_an_upgrade.md)
 - t1: [Migrations lost rows that others had committed](t1_ddl_loses_concurrent_writes.md)
 - t2: [FOR UPDATE was ignored](t2_for_update_is_ignored.md)
@@ -175,6 +177,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 
 ## Views and conditions
 
+- [A materialized view stood on a plain view, and was empty](materialized_view_over_a_view.md)
 - v1: [A comparison with its constant on the left gave no rows, or too many](v1_constant_on_the_left.md)
 - v2: [A view took up rollups that held another default](v2_rollup_of_another_default.md)
 - v3: [A deep view ended every worker, at every start](v3_deep_view_kills_workers.md)
@@ -224,6 +227,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 
 ## The dialect
 
+- [`EXECUTE` cut its arguments to the lengths in `PREPARE`](execute_cuts_its_arguments.md)
 - d1: [The schema in a column's name was ignored](d1_schema_in_a_column_name_is_ignored.md)
 - d2: [DEFAULT gen_random_uuid() gave every row one UUID](d2_one_uuid_for_every_row.md)
 - d3: [Values that are stored as text did not read back](d3_stored_text_does_not_read_back.md)
@@ -299,6 +303,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 
 ## Drivers, HTTP, Flight SQL and `berth load`
 
+- [A NULL among an Arrow dictionary's values was stored as an empty text](null_in_a_dictionary.md)
 - n1: [A cursor `WITH HOLD` ended as if it were whole after it had failed](n1_held_cursor_hides_missing_rows.md)
 - n2: [Substrait bodies gave other rows than they asked for](n2_substrait_bodies_give_other_rows.md)
 - n3: [A Flight SQL statement with no row of parameters ran again with the earlier ones](n3_empty_flight_batch_repeats_the_last.md)

@@ -11,6 +11,7 @@ import psycopg
 import pytest
 
 from cluster import Cluster, ask, fetch
+from known_bugs import expect, known_bug
 
 DEFINITIONS = """
 CREATE SCHEMA dumped;
@@ -212,6 +213,42 @@ def test_a_restored_view_has_the_columns_that_it_had(cluster, url, run, tmp_path
     cluster.sql("DROP SCHEMA cols CASCADE")
     run("psql", url, "--set=ON_ERROR_STOP=1", "--file", tmp_path / "dump.sql")
     assert read() == before
+
+
+QUALIFIED = known_bug("a dump does not follow a renamed table into a column's name that has its schema")
+
+
+@pytest.mark.parametrize(
+    "query, change",
+    [
+        ("SELECT id FROM t WHERE EXISTS (SELECT FROM u WHERE customer = cid)", "u ADD cid INT"),
+        ("SELECT id FROM t WHERE EXISTS (SELECT FROM u WHERE customer = cid)", "u RENAME x TO cid"),
+        ("SELECT id, x FROM t NATURAL JOIN u", "t ADD name TEXT DEFAULT 'a'"),
+        ("SELECT id, name FROM t JOIN u ON customer = cid", "t ADD name TEXT"),
+        ("SELECT id % 2 AS odd, count(*) FROM t GROUP BY odd", "t ADD odd INT"),
+        ("SELECT c FROM t AS listed (a, b, c)", "t DROP cid"),
+        pytest.param("SELECT later.t.id FROM later.t", "t RENAME TO t2", marks=QUALIFIED),
+    ],
+)
+def test_a_restored_view_reads_no_column_that_came_later(cluster, url, run, tmp_path, query, change):
+    cluster.sql(f"""DROP SCHEMA IF EXISTS later CASCADE; CREATE SCHEMA later; SET search_path = later;
+        CREATE TABLE t (id INT, cid INT, amount INT, tax INT); INSERT INTO t VALUES (1, 1, 10, 3), (2, 2, 20, 4);
+        CREATE TABLE u (customer INT, x INT, name TEXT); INSERT INTO u VALUES (1, 5, 'a'), (7, 6, 'b');
+        CREATE VIEW v AS {query}""")
+    cluster.sql(f"ALTER TABLE later.{change}")
+    with cluster.connect() as db:
+        before = sorted(db.execute("SELECT * FROM later.v"))
+        run("pg_dump", url, "--schema=later", "--file", tmp_path / "dump.sql")
+        db.execute("DROP SCHEMA later CASCADE")
+        run("psql", url, "--file", tmp_path / "dump.sql")
+        after = ask(db, "SELECT * FROM later.v")
+    expect(sorted(after) == before, after)
+
+
+def test_a_dump_has_the_replicas_that_a_table_wants(start_cluster, run):
+    cluster = start_cluster(workers=1)
+    cluster.sql("CREATE TABLE t (n INT)")
+    assert "replicas='3'" in run("pg_dump", cluster.url)
 
 
 def test_an_open_schema_is_dumped_whatever_its_owner_is_called(cluster, url, run):

@@ -36,8 +36,8 @@ impl Snapshot {
         }
     }
 
-    /// Fails if `edits` would make a materialized view stand on a column that is stored as its own was, but has another
-    /// type. The log has such commits from earlier builds, so this is no part of applying one.
+    /// Fails if `edits` would make a materialized view stand on a plain view, or on a column that is stored as its own was,
+    /// but has another type. The log has such commits from earlier builds, so this is no part of applying one.
     pub fn check_views_types(self: &Arc<Self>, edits: &[Edit]) -> Result<()> {
         let Some(after) = self.as_edited(edits).ok().filter(|_| !edits.is_empty()) else { return Ok(()) };
         let check = |snapshot: &Snapshot, table: &Table| {

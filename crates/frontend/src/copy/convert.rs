@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array};
 use arrow::compute::kernels::cmp::distinct;
-use arrow::compute::{CastOptions, cast, cast_with_options};
+use arrow::compute::{CastOptions, cast, cast_with_options, take};
 use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Float32Type, Float64Type, TimeUnit, TimestampMicrosecondType,
 };
@@ -89,7 +89,13 @@ fn to_type(values: &ArrayRef, kind: ColumnType, zone: &Zone) -> Result<ArrayRef,
     };
     match (values.data_type(), &to) {
         (Null, _) => strictly(&to),
-        (Dictionary(_, plain), _) if plain.is_string() => to_type(&strictly(&Utf8View)?, kind, zone),
+        // Views share the dictionary's bytes. Arrow's own cast to them overlooks a NULL among its values.
+        (Dictionary(_, plain), _) if plain.is_string() => {
+            let dictionary = values.as_any_dictionary();
+            let texts =
+                cast(dictionary.values(), &Utf8View).and_then(|texts| take(&texts, dictionary.keys(), None));
+            to_type(&texts.map_err(whole_column)?, kind, zone)
+        }
         (Dictionary(_, plain), _) => to_type(&strictly(plain)?, kind, zone),
         (Utf8 | LargeUtf8 | Utf8View | Binary | LargeBinary | BinaryView, Utf8View) => strictly(&to),
         (Utf8 | LargeUtf8 | Utf8View, _) => {

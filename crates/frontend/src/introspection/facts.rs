@@ -1,6 +1,6 @@
 //! What the catalog tables and functions are made from. Object ids are the same on every coordinator.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{
@@ -12,8 +12,11 @@ use berth_catalog::{EVERYONE, Privileges, Snapshot, free_name};
 use berth_coordinator::system_schema;
 use berth_protocol::coordinators::{Activity, SessionState, SignalSession};
 use berth_sql::functions::text::quoting::{identifier, quoted_identifier};
+use berth_sql::parse::{FormerColumns, skim};
 use berth_sql::values::{declared_type, pg_type, type_modifier, type_size};
-use berth_types::{Binding, Column, Layout, Name, PUBLIC, PlainSource, RelationKind, TEMPORARY, Table, UTC};
+use berth_types::{
+    Binding, Column, Layout, Name, PUBLIC, PlainSource, RelationKind, SeenColumn, TEMPORARY, Table, UTC,
+};
 use datafusion_pg_catalog::pg_catalog::PgCatalogStaticTables;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -105,12 +108,9 @@ pub struct Relation {
     pub sources: Vec<i32>,
     /// Which of those its `definition` means by each name.
     pub bindings: Vec<(Name, i32)>,
-    /// For the names whose columns it would no longer find as it did.
+    /// For the names whose columns have changed.
     pub former_columns: Vec<(Name, FormerColumns)>,
 }
-
-/// Each column's name now, unless it was dropped, and the name by which a view knows it.
-type FormerColumns = Vec<(Option<String>, String)>;
 
 #[derive(Serialize, Deserialize)]
 pub struct Namespace {
@@ -201,9 +201,9 @@ pub fn relations(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Relation> 
             former_columns: table
                 .plain_view
                 .iter()
-                .flat_map(|view| &view.sources)
-                .filter_map(|source| {
-                    Some((source.binding.written.clone(), former_columns(source, snapshot)?))
+                .flat_map(|view| view.sources.iter().map(move |source| (view, source)))
+                .filter_map(|(view, source)| {
+                    Some((source.binding.written.clone(), former_columns(&view.sql, source, snapshot)?))
                 })
                 .collect(),
         }
@@ -231,18 +231,27 @@ pub fn relations(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Relation> 
     users.chain(system).collect()
 }
 
-/// If one that the view reads has been renamed, or a `*` of its might take in one that was added.
-fn former_columns(source: &PlainSource, snapshot: &Snapshot) -> Option<FormerColumns> {
+/// If they have changed since the view was made of `sql`.
+fn former_columns(sql: &str, source: &PlainSource, snapshot: &Snapshot) -> Option<FormerColumns> {
     let table = &snapshot.tables.get(&source.binding.key)?.table;
     let visible: HashMap<_, _> = table.visible_columns().map(|(at, column)| (at, &column.name)).collect();
+    let is_kept = |seen: &&SeenColumn| visible.get(&seen.position) == Some(&&seen.name);
+    let kept: HashSet<_> = source.columns.iter().filter(is_kept).map(|seen| &seen.name).collect();
+    if kept.len() == visible.len().max(source.columns.len()) {
+        return None;
+    }
     let mut read = source.columns.iter().filter(|seen| seen.read_as.is_some());
-    let may_grow = read.clone().count() == source.columns.len() && visible.len() > source.columns.len();
-    let is_renamed = read.any(|seen| visible.get(&seen.position) != Some(&&seen.name));
-    let both = source
+    let may_grow = read.clone().count() == source.columns.len();
+    let is_renamed = !read.all(|seen| is_kept(&seen));
+    let new: HashSet<_> =
+        visible.values().filter(|name| !kept.contains(*name)).map(|it| it.as_str()).collect();
+    let may_mean_a_new_one = skim::lexemes(sql)
+        .any(|(it, _)| it.is_word("natural") || it.name().is_some_and(|name| new.contains(&*name)));
+    let names = source
         .columns
         .iter()
         .map(|seen| (visible.get(&seen.position).map(|now| shown(now)), shown(&seen.name)));
-    (may_grow || is_renamed).then(|| both.collect())
+    Some(FormerColumns { names: names.collect(), are_needed: may_grow || is_renamed || may_mean_a_new_one })
 }
 
 /// Each field has its column's default, comment and declared type as metadata.
@@ -271,7 +280,7 @@ fn options(table: &Table, snapshot: &Snapshot) -> Vec<String> {
         Layout::Replicated => vec!["replicated=true".to_owned()],
         Layout::Bucketed { key, buckets } => {
             let group = &snapshot.groups[&table.group];
-            let replicas = group.map.replicas();
+            let replicas = group.replicas_wanted;
             let layout = [
                 format!("bucket_by={}", names(key)),
                 format!("buckets={buckets}"),

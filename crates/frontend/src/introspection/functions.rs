@@ -332,8 +332,7 @@ fn definition(facts: &Facts, view: &Relation) -> Option<Result<String>> {
         let is_found = relation_named(facts, written).is_some_and(|found| found.oid == *oid);
         let former = view.former_columns.iter().find(|(name, _)| is_restored && name == written);
         let name = Name { schema: Some(meant.schema.clone()), table: meant.name.clone() };
-        (!is_found || former.is_some())
-            .then(|| Meant { name, columns: former.map(|(_, columns)| &columns[..]) })
+        (!is_found || former.is_some()).then(|| Meant { name, columns: former.map(|(_, columns)| columns) })
     };
     let names = Vec::from_iter(view.columns.fields().iter().map(|field| field.name().as_str()));
     // It has the view's columns, so that those over it are restored, and fails when it is read.

@@ -37,7 +37,8 @@ impl Session {
         }
         let _charge =
             self.quota.charge(name.len() + types.concat().len() + size_of_val(types) + sql.len())?;
-        let kept = Kept { types: types.to_vec(), sql: sql.to_owned(), inferred: OnceLock::new(), _charge };
+        let types = types.iter().map(|written| without_modifier(written)).collect();
+        let kept = Kept { types, sql: sql.to_owned(), inferred: OnceLock::new(), _charge };
         self.prepared.insert(name.to_owned(), kept);
         Ok(done("PREPARE"))
     }
@@ -98,6 +99,26 @@ impl Session {
     }
 }
 
+/// A parameter has no length, scale or precision, so a cast to its type must cut and round nothing.
+fn without_modifier(written: &str) -> String {
+    let (mut words, mut is_inside) = (Vec::new(), false);
+    for (lexeme, place) in skim::lexemes(written) {
+        match lexeme {
+            // Its precision chooses between two types.
+            _ if lexeme.is_word("float") => return written.to_owned(),
+            Lexeme::Symbol(bracket @ (b'(' | b')')) => is_inside = bracket == b'(',
+            _ if !is_inside => words.push(&written[place]),
+            _ => {}
+        }
+    }
+    let is_at = |at: usize, word: &str| words.get(at).is_some_and(|it| it.eq_ignore_ascii_case(word));
+    // Without a length, these have one of 1.
+    if (is_at(0, "char") || is_at(0, "character")) && !is_at(1, "varying") {
+        words[0] = "varchar";
+    }
+    words.join(" ")
+}
+
 fn is_quoted(argument: &str) -> bool {
     argument.trim_end().ends_with('\'') && skim::lexemes(argument).count() == 1
 }
@@ -110,6 +131,8 @@ fn filled<'a>(sql: &str, argument: impl Fn(usize) -> (String, Option<&'a String>
         let before = &sql[copied..place.start];
         filled += &match argument(number - 1) {
             (argument, Some(kind)) => format!("{before} CAST({argument} AS {kind}) "),
+            // Without its sign it would be a position in ORDER BY.
+            (argument, None) if argument.parse::<u16>().is_ok() => format!("{before} (+{argument}) "),
             (argument, None) => format!("{before} ({argument}) "),
         };
         copied = place.end;

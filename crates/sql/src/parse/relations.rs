@@ -8,6 +8,7 @@ use datafusion::sql::sqlparser::ast::{
     self, Expr, Ident, Query, SelectItem, SetExpr, TableFactor, Visit, Visitor,
 };
 use datafusion::sql::sqlparser::tokenizer::{Location, Span};
+use serde::{Deserialize, Serialize};
 
 use super::script::{for_script, quoted};
 use super::{with_expression, with_statement};
@@ -17,8 +18,16 @@ use crate::functions::text::quoting::identifier;
 /// The table that a view means by a name.
 pub struct Meant<'a> {
     pub name: Name,
-    /// If the view would no longer find them as it did: each column's name now, unless it was dropped, and its name then.
-    pub columns: Option<&'a [(Option<String>, String)]>,
+    pub columns: Option<&'a FormerColumns>,
+}
+
+/// The columns of a table that has changed since a view was made.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FormerColumns {
+    /// Each one's name now, unless it was dropped, and its name then.
+    pub names: Vec<(Option<String>, String)>,
+    /// Whether a name or a `*` in the view might now mean another column. A list of aliases always might.
+    pub are_needed: bool,
 }
 
 /// A view's query for a dump. `renamed` gives `None` for a name that is to stay. With `columns`, it yields those names.
@@ -81,9 +90,10 @@ fn with_tables_renamed<'a>(sql: &str, renamed: impl Fn(&Name) -> Option<Meant<'a
     tables.found.retain(|(parts, _)| has_place(parts));
     tables.found.sort_by_key(|(parts, _)| parts[0].span.start);
     let (mut out, mut copied) = (String::new(), 0);
-    for (parts, has_alias) in tables.found {
+    for (parts, alias) in tables.found {
         let written = Name::of_parts(parts.iter().map(folded).collect())?;
         let Some(Meant { name: now, columns }) = renamed(&written) else { continue };
+        let columns = columns.filter(|it| it.are_needed || alias.is_some_and(|listed| listed > 0));
         let place = offset(sql, parts[0].span.start).zip(offset(sql, parts[parts.len() - 1].span.end));
         let (start, end) = place
             .filter(|(start, _)| *start >= copied)
@@ -98,11 +108,14 @@ fn with_tables_renamed<'a>(sql: &str, renamed: impl Fn(&Name) -> Option<Meant<'a
         };
         out += &match columns {
             Some(columns) => {
-                format!("(SELECT {} FROM {name})", Vec::from_iter(columns.iter().map(as_then)).join(", "))
+                format!(
+                    "(SELECT {} FROM {name})",
+                    Vec::from_iter(columns.names.iter().map(as_then)).join(", ")
+                )
             }
             None => name,
         };
-        if (now.table != written.table || columns.is_some()) && !has_alias {
+        if (now.table != written.table || columns.is_some()) && alias.is_none() {
             out += &format!(" AS {}", identifier(&written.table));
         }
         out += gap(sql[end..].chars().next());
@@ -128,8 +141,8 @@ fn offset(sql: &str, Location { line, column }: Location) -> Option<usize> {
 struct Tables {
     /// For each open query, the names of its WITH queries, and how many of those are in sight.
     with_names: Vec<(Vec<String>, usize)>,
-    /// The parts of each name, and whether it has an alias.
-    found: Vec<(Vec<Ident>, bool)>,
+    /// The parts of each name, and how many columns its alias lists.
+    found: Vec<(Vec<Ident>, Option<usize>)>,
 }
 
 impl Tables {
@@ -166,7 +179,7 @@ impl Visitor for Tables {
             let mut in_sight = self.with_names.iter().flat_map(|(names, count)| names.iter().take(*count));
             if parts.len() > 1 || parts.first().is_some_and(|only| in_sight.all(|with| *with != folded(only)))
             {
-                self.found.push((parts, alias.is_some()));
+                self.found.push((parts, alias.as_ref().map(|alias| alias.columns.len())));
             }
         }
         ControlFlow::Continue(())

@@ -96,8 +96,11 @@ impl ViewSource {
         })
     }
 
-    /// Fails if a column that is stored as it was has another type in `now`.
+    /// Fails if `now` is stored as the source was, but is a plain view, which has no rows, or has a column of another type.
     pub fn check_types(&self, view: &str, now: &Table) -> Result<()> {
+        if now.plain_view.is_some() {
+            return Err(depends(view, format!("table \"{}\"", self.table.name)));
+        }
         self.check_columns(view, now, |now, then| {
             (now.textual, now.modifier) == (then.textual, then.modifier)
         })
