@@ -112,6 +112,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [`VACUUM` without a name passed over emptied tables](bare_vacuum_skips_emptied_tables.md)
 - [Vacuumed rows stayed on a worker that was away until their table was dropped](vacuumed_rows_stay_after_a_drop.md)
 - [An open transaction's staged rows were never repaired](open_load_is_never_repaired.md)
+- [A commit was confirmed on staged rows that had rotted](commit_of_rotted_staged_rows.md)
 - [Packs of garbage waited a minute for a seal that could not free them](pack_waits_for_an_old_pin.md)
 - [A bucket could grow too large to be purged](large_bucket_cannot_be_purged.md)
 - [A commit on full disks got 58000](full_disks_58000.md)

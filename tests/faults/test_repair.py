@@ -10,7 +10,6 @@ import pytest
 
 import machines
 from cluster import Cluster, ask, berth, by_hand, comes_true, fill, settings, total, wait_until
-from known_bugs import expect, known_bug
 
 HASTY = settings(worker="threads=1", coordinator="replace-after=4s")
 REPLACED_WITHIN_S = 45
@@ -196,7 +195,6 @@ def test_an_open_load_outlives_all_of_its_voters_if_they_are_lost_in_turn(start_
     assert cluster.sql("SELECT count(*), sum(n) FROM numbers") == [(50_001, 50_000 * 50_001 // 2)]
 
 
-@known_bug("staged rows that rot are not repaired unless they are read, and a commit does not check them", race=True)
 def test_an_open_load_that_has_rotted_on_each_voter_is_not_confirmed(start_cluster):
     cluster = start_cluster(workers=3)
     with cluster.connect() as db:
@@ -214,4 +212,76 @@ def test_an_open_load_that_has_rotted_on_each_voter_is_not_confirmed(start_clust
         is_confirmed = ask(db, "COMMIT") is None
     with cluster.connect(options="-c statement_timeout=10s") as db:
         found = ask(db, "SELECT count(*), min(length(text)) FROM numbers")
-    expect(not is_confirmed or found == [(50_000, 32)], found)
+    assert not is_confirmed or found == [(50_000, 32)], found
+
+
+def begin_load(cluster, db, key=""):
+    db.execute(f"CREATE TABLE numbers (n INT {key}, text TEXT) WITH (buckets = 1)")
+    db.execute("BEGIN")
+    db.execute("INSERT INTO numbers SELECT n, md5(n::text) FROM generate_series(1, 50000) g(n)")
+    assert ask(db, "SELECT count(*) FROM numbers") == [(50_000,)]
+    wait_until(lambda: all(packed_bytes([voter]) > 700_000 for voter in cluster.workers), "the load to be staged")
+
+
+def rot(voter, offset=400_000):
+    with open(max(voter.data_dir.glob("packs/*.pack"), key=lambda pack: pack.stat().st_size), "r+b") as pack:
+        pack.seek(offset)
+        pack.write(bytes(4096))
+
+
+def sound_rows(cluster):
+    with cluster.connect(options="-c statement_timeout=30s") as db:
+        return ask(db, "SELECT count(*) FROM numbers WHERE text = md5(n::text)")
+
+
+@pytest.mark.parametrize("key", ["PRIMARY KEY", ""])
+def test_a_load_that_has_rotted_alike_on_running_voters_commits_nothing(start_cluster, key):
+    cluster = start_cluster(workers=3)
+    with cluster.connect() as db:
+        begin_load(cluster, db, key)
+        for voter in cluster.workers:
+            rot(voter)
+        assert ask(db, "COMMIT") == "58000"
+    assert sound_rows(cluster) == [(0,)]
+
+
+@pytest.mark.parametrize("key", ["PRIMARY KEY", ""])
+def test_a_voter_mends_a_rotted_load_before_it_votes(start_cluster, key):
+    cluster = start_cluster(workers=3)
+    with cluster.connect() as db:
+        begin_load(cluster, db, key)
+        for voter in cluster.workers[:2]:
+            rot(voter)
+        db.execute("COMMIT")
+    cluster.workers[2].kill()
+    assert sound_rows(cluster) == [(50_000,)]
+
+
+def test_a_load_that_has_rotted_elsewhere_on_each_voter_is_pieced_together(start_cluster):
+    cluster = start_cluster(workers=3)
+    with cluster.connect() as db:
+        begin_load(cluster, db)
+        for voter, offset in zip(cluster.workers, [300_000, 450_000, 600_000], strict=True):
+            rot(voter, offset)
+        db.execute("COMMIT")
+    assert sound_rows(cluster) == [(50_000,)]
+
+
+def test_an_open_load_is_repaired_once_it_is_found_rotted(start_cluster):
+    cluster = start_cluster(workers=3)
+    rotted, wiped, sound = cluster.workers
+    with cluster.connect() as db:
+        begin_load(cluster, db)
+        with_a_copy = 1.9 * packed_bytes([rotted])
+        rot(rotted)
+        # A peer that asks for the load finds the rot, sooner than the scrub would.
+        sound.kill()
+        wiped.kill()
+        wiped.wipe()
+        wiped.start()
+        wait_until(lambda: rotted.metric("berth_segments_damaged_total"), "the rot to be found")
+        sound.start()
+        wait_until(lambda: rotted.metric("berth_written_bytes_total") > with_a_copy, "a good copy", 30)
+        sound.kill()
+        db.execute("COMMIT")
+    assert sound_rows(cluster) == [(50_000,)]

@@ -70,6 +70,19 @@ pub enum LinkedSegments {
     Checked { head: Head, steps: Vec<Step> },
 }
 
+impl Link {
+    /// Whether it lists segments that were sent before it.
+    pub fn lists_staged(&self) -> bool {
+        self.links.iter().flat_map(|link| link.segments.ordinals()).count() > self.stage.segments.len()
+    }
+}
+
+impl BucketLink {
+    pub fn is_private(&self, commit: CommitId) -> bool {
+        matches!(self.segments, LinkedSegments::Checked { head, .. } if head != self.parent.then(commit))
+    }
+}
+
 impl LinkedSegments {
     pub fn ordinals(&self) -> impl Iterator<Item = u32> {
         let (count, steps) = match self {

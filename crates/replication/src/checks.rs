@@ -1,6 +1,6 @@
-//! Links the commits that change rows, once their keys have been looked up and checked.
+//! Links the commits that change rows, once their keys have been looked up and checked. Verifies what a commit has staged.
 //!
-//! A lookup may wait for the disk, so it runs beside the log's writer and not on it. Their segments are staged first.
+//! Both may wait for the disk, so they run beside the log's writer and not on it. The segments are staged first.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use berth_protocol::data::{BucketLink, Linked, LinkedSegments};
 use berth_storage::{Contents, Store, Verdict};
-use berth_types::{Bucket, CommitId, Head, ReplicaKey, Result, TableId};
+use berth_types::{Bucket, CommitId, Head, ReplicaKey, Result, SegmentId, TableId};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -33,6 +33,8 @@ pub(crate) struct Checks {
 pub(crate) struct Check {
     pub commit: CommitId,
     is_stopped: AtomicBool,
+    /// Shared by a commit's calls, so that those which come while one reads the segments wait without a turn.
+    verifying: Arc<tokio::sync::Mutex<()>>,
 }
 
 struct Turn {
@@ -48,8 +50,11 @@ impl Checks {
     }
 
     pub fn begin(&self, commit: CommitId) -> Arc<Check> {
-        let (check, mut begun) = (Arc::new(Check { commit, is_stopped: false.into() }), self.begun.lock());
+        let mut begun = self.begun.lock();
         begun.retain(|check| check.strong_count() > 0);
+        let earlier = begun.iter().filter_map(Weak::upgrade).find(|check| check.commit == commit);
+        let verifying = earlier.map(|check| check.verifying.clone()).unwrap_or_default();
+        let check = Arc::new(Check { commit, is_stopped: false.into(), verifying });
         begun.push(Arc::downgrade(&check));
         check
     }
@@ -87,6 +92,27 @@ impl Turn {
 }
 
 impl Replicas {
+    /// Returns the keys of those links whose segments are not all here and sound. Private ones confirm nothing, and pass.
+    pub(crate) async fn verify_staged(
+        &self,
+        check: &Arc<Check>,
+        links: &[BucketLink],
+    ) -> Result<Vec<ReplicaKey>> {
+        let _verifying = check.verifying.lock().await;
+        let (commit, check) = (check.commit, Arc::downgrade(check));
+        let links = links.iter().filter(|link| !link.is_private(commit));
+        let listed = links.flat_map(|link| link.segments.ordinals().map(|ordinal| (link.key, ordinal)));
+        let failed = self.look_up(listed.collect(), move |store, turn, (key, ordinal)| {
+            turn.give_way_if_over();
+            let goes_on = check.upgrade().is_some_and(|check| !check.is_stopped());
+            let is_sound = goes_on && store.verify_staged(key, SegmentId::staged(commit, ordinal));
+            (!is_sound).then_some(key)
+        });
+        let mut failed = Vec::from_iter(self.unless_disk_fails(failed).await?.into_iter().flatten());
+        failed.dedup();
+        Ok(failed)
+    }
+
     /// Makes those of `links` that need a check and pass it. `refused` are the others' refusals. Nothing is synced.
     pub(crate) async fn link_checked(
         self: &Arc<Self>,

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a worker acknowledges a link only if it can prove the new head, and has synced since. One that missed
 //! earlier commits or staged segments tries to fetch them from its peers first, and refuses the buckets for which it
-//! cannot.
+//! cannot. What was staged earlier may have rotted since, so it is read again first, and counts as missed if it has.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, mpsc};
@@ -64,7 +64,8 @@ impl Replicas {
             }
         });
         let this = self.clone();
-        router.on(move |Link { stage, links, follows }: Link| {
+        router.on(move |link: Link| {
+            let (lists_staged, Link { stage, links, follows }) = (link.lists_staged(), link);
             let (cluster, commit, to_make) = (stage.to.cluster, stage.commit, appended(&links));
             let checked = this.check_addressee(stage.to);
             let written = checked.map(|()| {
@@ -73,7 +74,10 @@ impl Replicas {
             });
             let (this, check) = (this.clone(), this.checks.begin(commit));
             async move {
-                let refused = this.unless_disk_fails(written?).await?;
+                let mut refused = this.unless_disk_fails(written?).await?;
+                if lists_staged {
+                    refused.extend(this.verify_staged(&check, &links).await?);
+                }
                 let linked = this.link_checked(&check, &links, refused).await?;
                 let linked = this.link_again(cluster, &check, links, linked).await?;
                 this.sync().await?;

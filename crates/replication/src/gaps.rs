@@ -1,7 +1,8 @@
 //! A voter that missed part of a load fetches the staged segments from its peers, so that it can still vote.
 //!
 //! It does so when it is asked to link. But a transaction may stay open for hours, while one copy after another is lost.
-//! So a worker that starts, or is given a bucket, also fetches all that its peers have of the commits that are open.
+//! So a worker that starts, is given a bucket, or finds a staged segment damaged, also fetches all that its peers have of
+//! the commits that are open.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use rustc_hash::FxHashSet;
 
 use crate::Replicas;
 use crate::desired_state::Current;
-use crate::download::Peers;
+use crate::download::{Peers, Sources};
 use crate::transfer::SEGMENTS_PER_PAGE_MAX;
 
 /// After fetching for this long the worker replies. The coordinator asks again if the quorum needs it.
@@ -71,11 +72,19 @@ impl Replicas {
     pub(crate) async fn keep_restaging(self: &Arc<Self>) {
         let mut desired_states = self.current.subscribe();
         let (mut last, mut left) = (None::<Current>, Unrestaged::default());
+        let mut damaged_segments = 0;
         while desired_states.changed().await.is_ok() {
             let Some(current) = desired_states.borrow_and_update().clone() else { continue };
-            let given = current.given_since(last.as_ref());
-            if !given.is_empty() {
-                left.keys.extend(given);
+            let mut wanting = current.given_since(last.as_ref());
+            if std::mem::replace(&mut damaged_segments, self.store.damaged_segments()) != damaged_segments {
+                let fences = current.desired_state.fences.clone();
+                let damaged = self.on_disk(move |store| {
+                    store.replicas_with_staged_damage(|commit| fences.may_still_win(commit))
+                });
+                wanting.extend(damaged.await.unwrap_or_default());
+            }
+            if !wanting.is_empty() {
+                left.keys.extend(wanting);
                 (left.done, left.tried_at) = Default::default();
             }
             left.keys.retain(|key| current.vote(*key).is_some());
@@ -179,6 +188,7 @@ impl Replicas {
         let Some(coordinator) = coordinator.filter(|_| !gaps.segments.is_empty()) else { return false };
         let keys: FxHashSet<_> = gaps.segments.iter().map(|(key, _)| *key).collect();
         let voters = self.locate(coordinator, keys.into_iter().collect()).await.unwrap_or_default();
+        let (sources, mut silent) = (Sources::new(cluster, &voters), Vec::from_iter(voters.keys().copied()));
         let nothing = &FetchSegments { cluster, segments: Vec::new(), even_damaged: false };
         let greet = |(peer, keys)| async move { self.call(peer, nothing).await.map(|_| (peer, keys)) };
         let mut answers: FuturesUnordered<_> = voters.into_iter().map(greet).collect();
@@ -187,12 +197,21 @@ impl Replicas {
         {
             let filled = async {
                 let (peer, keys): (_, Vec<_>) = answer?;
+                silent.retain(|other| *other != peer);
                 self.fill_from(peer, keys.into_iter().collect(), &mut gaps).await
             };
             if let Err(error) = filled.await {
                 tracing::debug!(%error, "cannot fetch staged segments from a peer");
                 self.stalls.lock().note_error(&error, Instant::now());
             }
+        }
+        // No peer has a sound copy of the rest, but the damaged ones may make one.
+        while !gaps.may_stop()
+            && let Some((key, id)) = gaps.segments.pop()
+            && self.mend_segment(&sources, &mut silent, key, commit, id).await.is_ok()
+            && self.store.has_segment(key, id)
+        {
+            gaps.first_filled_at.get_or_insert_with(Instant::now);
         }
         gaps.first_filled_at.is_some()
     }

@@ -118,7 +118,7 @@ impl Replicas {
     }
 
     /// `silent` are the peers that have failed to answer, and are not asked again.
-    async fn mend_segment(
+    pub(crate) async fn mend_segment(
         self: &Arc<Self>,
         sources: &Sources,
         silent: &mut Vec<SocketAddr>,

@@ -1,4 +1,6 @@
-//! What a worker has of the commits that are still open, for a peer that has lost or never had it.
+//! What a worker has of the commits that are still open. It may lie here for hours, in which copies are lost or rot.
+
+use std::sync::atomic::Ordering::SeqCst;
 
 use berth_types::{CommitId, Head, ReplicaKey, SegmentId};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -7,6 +9,29 @@ use crate::Store;
 use crate::log::Place;
 
 impl Store {
+    /// Whether a segment is here and sound. Only the first call for each copy reads it, so that a commit which has to
+    /// link again does so quickly.
+    pub fn verify_staged(&self, key: ReplicaKey, id: SegmentId) -> bool {
+        let segment = self.replicas.read().get(&key).and_then(|replica| replica.segment(id).cloned());
+        let Some(segment) = segment else { return false };
+        if !segment.verified.load(SeqCst) {
+            if let Err(error) = segment.check_with(|range| segment.read(range).ok()) {
+                self.quarantine(&segment, &error);
+            }
+            segment.verified.store(true, SeqCst);
+        }
+        segment.is_sound()
+    }
+
+    /// Those with a damaged segment of an open commit.
+    pub fn replicas_with_staged_damage(&self, is_open: impl Fn(CommitId) -> bool) -> Vec<ReplicaKey> {
+        let replicas = self.replicas.read();
+        let damaged = replicas.iter().filter(|(_, replica)| {
+            replica.segments.values().any(|segment| !segment.is_sound() && is_open(segment.label.commit))
+        });
+        damaged.map(|(key, _)| *key).collect()
+    }
+
     pub fn staged_segments(
         &self,
         key: ReplicaKey,

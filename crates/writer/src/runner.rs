@@ -15,7 +15,7 @@ use rustc_hash::FxHashSet;
 use tokio::time::{Instant, sleep_until};
 
 use crate::additions::Additions;
-use crate::commit::{Action, BucketWrite, CommitMachine, Conditions, DURATION_MAX, Event, Proposal, TIMEOUT};
+use crate::commit::{Action, BucketWrite, CommitMachine, Conditions, Event, Proposal, TIMEOUT};
 use crate::ids::OpenCommit;
 use crate::rows::Rows;
 use crate::segments::Encoded;
@@ -103,7 +103,7 @@ pub(crate) async fn link_privately(
         .map(drop)
 }
 
-/// The workers that were asked to check a commit's keys, which for a large load takes long. Dropping this stops them.
+/// The workers that were asked to check a commit's keys or verify its segments, which for a large load takes long. Dropping this stops them.
 struct Checkers<'a> {
     context: &'a Context,
     asked: FxHashSet<(SocketAddr, CommitId)>,
@@ -138,16 +138,17 @@ async fn drive(
             pending.push(match action {
                 Action::Link { call, worker, address, message } => {
                     tracing::trace!(%worker, buckets = message.links.len(), "linking");
-                    if message
-                        .links
-                        .iter()
-                        .any(|link| matches!(link.segments, LinkedSegments::Checked { .. }))
+                    if message.lists_staged()
+                        || message
+                            .links
+                            .iter()
+                            .any(|link| matches!(link.segments, LinkedSegments::Checked { .. }))
                     {
                         checkers.asked.insert((address, message.stage.commit));
                     }
                     // A task, so that the slowest replica's call outlives the commit and is seen to its end.
                     let reply = context.network.peer(address).call(&message, TIMEOUT);
-                    let reply = tokio::spawn(tokio::time::timeout(DURATION_MAX, reply));
+                    let reply = tokio::spawn(tokio::time::timeout(machine.duration_max, reply));
                     let reply = async { reply.await.map_err(Error::internal)?.map_err(Error::internal)?? };
                     reply.map(move |reply| Event::Linked(call, reply)).boxed()
                 }

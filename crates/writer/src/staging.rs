@@ -113,7 +113,7 @@ impl Staging {
                 let needed = std::mem::take(&mut withheld).into_iter();
                 deliveries.extend(needed.map(|(worker, segments)| flush.deliver(worker, segments)));
             } else if flush.progressed.lock().elapsed() >= DURATION_MAX {
-                return Err(too_slow());
+                return Err(too_slow(DURATION_MAX));
             } else {
                 stuck_since = None;
             }

@@ -55,6 +55,8 @@ pub(crate) struct Segment {
     pub place: Mutex<Place>,
     /// It failed a check. It stays on disk until a good copy replaces it, but completes no link.
     pub damaged: AtomicBool,
+    /// See [`Store::verify_staged`](crate::Store::verify_staged).
+    pub verified: AtomicBool,
     pub warmed: AtomicBool,
     /// As Arrow, once a seal has written or measured it.
     pub longest_row_bytes: OnceLock<u64>,
@@ -133,6 +135,7 @@ impl Segment {
             never_null: outline.never_null,
             place: Mutex::new(place),
             damaged: AtomicBool::new(false),
+            verified: AtomicBool::new(false),
             warmed: AtomicBool::new(false),
             longest_row_bytes: OnceLock::new(),
             sort_zone: outline.sort_zone,
@@ -251,7 +254,7 @@ impl Segment {
         Ok(bytes.into())
     }
 
-    fn check_with<B: AsRef<[u8]>>(&self, read: impl Fn(Range<u64>) -> Option<B>) -> Result<()> {
+    pub fn check_with<B: AsRef<[u8]>>(&self, read: impl Fn(Range<u64>) -> Option<B>) -> Result<()> {
         match self.summary(&read)?.damaged_ranges(read).into_iter().next() {
             Some(range) => Err(self.damage(range, "a checksum does not match")),
             None => Ok(()),

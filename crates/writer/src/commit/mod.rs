@@ -47,6 +47,8 @@ const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(3);
 pub(crate) const STUCK_MAX: Duration = Duration::from_secs(8);
 /// For workers that are alive but never answer.
 pub(crate) const DURATION_MAX: Duration = Duration::from_secs(120);
+/// A commit gets a second more for each so many bytes of its rows, which the replicas read again before they vote.
+const VERIFIED_BYTES_PER_S: u64 = 20 << 20;
 const RELINKS_BEFORE_QUEUEING: u32 = 2;
 
 /// The entry for the catalog's log, and what the workers must hold before it is appended.
@@ -123,6 +125,7 @@ pub(crate) struct CommitMachine {
     is_private: bool,
     /// It has ended with the version of an earlier commit that had its label.
     pub is_repeat: bool,
+    pub duration_max: Duration,
     snapshot: Arc<Snapshot>,
     /// Whether the quorums are yet to be brought up to `snapshot`.
     is_new_snapshot: bool,
@@ -142,8 +145,10 @@ pub(crate) struct CommitMachine {
 impl CommitMachine {
     /// Time starts at zero.
     pub fn new(Proposal { commit, writes }: Proposal, snapshot: Arc<Snapshot>) -> CommitMachine {
+        let bytes: u64 = commit.tables.iter().flat_map(|table| &table.buckets).map(|it| it.bytes).sum();
         CommitMachine {
             is_repeat: false,
+            duration_max: DURATION_MAX + Duration::from_secs(bytes / VERIFIED_BYTES_PER_S),
             is_private: writes.iter().any(|write| write.private.is_some()),
             quorums: Quorums::new(commit.id, writes),
             waiter: LockWaiter::new(
@@ -170,7 +175,7 @@ impl CommitMachine {
 
     /// None while the catalog's answer, which comes in bounded time, is all that matters.
     pub fn wake_at(&self) -> Option<Duration> {
-        self.awaiting.is_none().then(|| self.refresh_at.unwrap_or(DURATION_MAX))
+        self.awaiting.is_none().then(|| self.refresh_at.unwrap_or(self.duration_max))
     }
 
     /// While the CAS is in flight, the commit may have happened. At any other time, abandoning the machine aborts it.
@@ -221,8 +226,8 @@ impl CommitMachine {
     }
 
     fn advance(&mut self, now: Duration) -> Result<Vec<Action>> {
-        if now >= DURATION_MAX {
-            return Err(too_slow());
+        if now >= self.duration_max {
+            return Err(too_slow(self.duration_max));
         }
         if let Some(version) = self.commit.label.and_then(|label| self.snapshot.committed_as(label)) {
             self.is_repeat = true;
@@ -344,9 +349,9 @@ pub(crate) fn fenced() -> Error {
     Code::Conflict.error("this coordinator was away for so long that its commits were aborted; try again")
 }
 
-pub(crate) fn too_slow() -> Error {
+pub(crate) fn too_slow(limit: Duration) -> Error {
     Code::Unavailable
-        .error(format!("the workers did not store the rows within {DURATION_MAX:?}; nothing was committed"))
+        .error(format!("the workers did not store the rows within {limit:?}; nothing was committed"))
 }
 
 pub(crate) fn dropped(snapshot: &Snapshot, table: TableId) -> Error {
