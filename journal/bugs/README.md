@@ -167,6 +167,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [A query was taken for the killer of a zone's workers](zone_outage_blamed_on_a_query.md)
 - [A sorted result that was made again came out of order](remade_result_out_of_order.md)
 - [A test of large results sometimes lost a worker that no longer mattered](a_test_lost_a_worker_that_held_nothing.md)
+- [A test of etcd sometimes began with a dead member](a_test_of_etcd_lost_a_port.md)
 - [One kill failed a large ROLLUP with a sum of floats](one_kill_fails_a_large_rollup.md)
 - [Full workers failed joins with a replicated table](full_worker_fails_replicated_joins.md)
 - [One kill failed a result that was sorted by long keys, or by a sum of floats](sorted_result_dies_with_its_sample.md)

@@ -2,8 +2,9 @@
 
 mod support;
 
-use std::net::TcpListener;
-use std::process::{Child, Command, Stdio};
+use std::fs::File;
+use std::panic::Location;
+use std::process::{Child, Command};
 use std::time::Duration;
 
 use berth_catalog::*;
@@ -11,21 +12,30 @@ use berth_types::*;
 use futures::future::join_all;
 use support::*;
 use tempfile::TempDir;
+use tokio::net::TcpSocket;
 
 struct Members {
     processes: Vec<Child>,
     endpoints: Vec<String>,
-    _dir: TempDir,
+    dir: TempDir,
+    _ports: Vec<TcpSocket>,
 }
 
 impl Members {
     fn start() -> Members {
         let dir = TempDir::new().unwrap();
-        // An address of its own, so that no other test takes a port before etcd does.
         let host = format!("127.77.{}.{}", rand::random::<u8>(), rand::random_range(1..255));
-        let ports: Vec<_> = (0..6).map(|_| TcpListener::bind((host.as_str(), 0)).unwrap()).collect();
+        // Kept bound, so that nobody else is given them. They never listen, or etcd could not: closing a listener does
+        // not free its port while another test's child has a copy, between fork and exec.
+        let reserve = |_| {
+            let port = TcpSocket::new_v4().unwrap();
+            port.set_reuseaddr(true).unwrap();
+            port.bind(format!("{host}:0").parse().unwrap()).unwrap();
+            port
+        };
+        let ports: Vec<_> = (0..6).map(reserve).collect();
         let urls: Vec<_> =
-            ports.into_iter().map(|port| format!("http://{}", port.local_addr().unwrap())).collect();
+            ports.iter().map(|port| format!("http://{}", port.local_addr().unwrap())).collect();
         let (clients, peers) = urls.split_at(3);
         let cluster: Vec<_> =
             peers.iter().enumerate().map(|(index, url)| format!("e{index}={url}")).collect();
@@ -36,11 +46,11 @@ impl Members {
                 .args(["--listen-peer-urls", &peers[index], "--initial-advertise-peer-urls", &peers[index]])
                 .arg("--data-dir")
                 .arg(dir.path().join(index.to_string()))
-                .stderr(Stdio::null())
+                .stderr(File::create(dir.path().join(format!("{index}.log"))).unwrap())
                 .spawn()
                 .expect("these tests need etcd: run scripts/setup")
         };
-        Members { processes: (0..3).map(start).collect(), endpoints: clients.to_vec(), _dir: dir }
+        Members { processes: (0..3).map(start).collect(), endpoints: clients.to_vec(), dir, _ports: ports }
     }
 
     fn config(&self) -> EtcdConfig {
@@ -70,15 +80,27 @@ impl Members {
 
 impl Drop for Members {
     fn drop(&mut self) {
-        for process in &mut self.processes {
+        for (index, process) in self.processes.iter_mut().enumerate() {
+            if std::thread::panicking() {
+                let log =
+                    std::fs::read_to_string(self.dir.path().join(format!("{index}.log"))).unwrap_or_default();
+                let lines = Vec::from_iter(log.lines());
+                let last = lines[lines.len().saturating_sub(20)..].join("\n");
+                eprintln!(
+                    "member {index}, whose exit status is {:?}, last said:\n{last}",
+                    process.try_wait()
+                );
+            }
             let _ = process.kill();
             let _ = process.wait();
         }
     }
 }
 
-async fn eventually<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
-    let attempts = async {
+#[track_caller]
+fn eventually<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> impl Future<Output = T> {
+    let caller = Location::caller();
+    let attempts = async move {
         loop {
             match attempt().await {
                 Some(value) => return value,
@@ -86,7 +108,10 @@ async fn eventually<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
             }
         }
     };
-    tokio::time::timeout(Duration::from_secs(90), attempts).await.expect("it never happened")
+    async move {
+        let outcome = tokio::time::timeout(Duration::from_secs(90), attempts).await;
+        outcome.unwrap_or_else(|_| panic!("what {caller} waits for never happened"))
+    }
 }
 
 async fn append(catalog: &Catalog, changes: impl IntoIterator<Item = Change>) {
