@@ -255,6 +255,9 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [`CHAR`s of mixed lengths lost their padding in `min`, a window or a subquery](mixed_chars_after_more_operators.md)
 - [A window function over `CHAR`s of mixed lengths failed if its value was shown twice](window_over_mixed_chars_fails.md)
 - [`array_append` made a `TEXT[]` of an array of `CHAR`s](array_append_loses_padding.md)
+- [A constant that had become a `CHAR` kept its spaces in a group and as text](spaces_of_mixed_chars_count.md)
+- [A parameter that was a `CHAR` was taken for a `VARCHAR` or a `TEXT`](char_parameter_is_a_varchar.md)
+- [`array_replace`, `nullif`, `string_agg(DISTINCT ...)`, `IN` and `LIKE` mistook the type of a `CHAR`](functions_mistake_a_char.md)
 - [A table kept centuries of hours as days](long_intervals_in_tables.md)
 - [`CREATE TABLE AS` gave `22003` before `42501`](value_error_before_the_right_to_create.md)
 - [A `CHAR` missed a padded parameter in `MERGE`, `coalesce` and subqueries](char_misses_a_bound_varchar.md)

@@ -12,5 +12,4 @@
 
 **Cost.** None.
 
-**What is left.** `array_replace` still shows no padding, nor does `$1 UNION SELECT code` with an untyped parameter. `lag(code, 1, 'zz ') || '|'` keeps the space.
-Each has a test in `tests/sql/test_differences.py` that is expected to fail.
+[`array_replace`](functions_mistake_a_char.md), [parameters](char_parameter_is_a_varchar.md) and [the default of `lag`](spaces_of_mixed_chars_count.md) came later.

@@ -14,5 +14,5 @@
 
 **What is left.** Directly beside a `CHAR`, a `text` parameter still loses its spaces, as `docs/sql.md` says.
 
-**A later miss.** A tester of this fix declared a parameter as `bpchar`. It is taken for a `varchar`, so `$1 INTERSECT` a `CHAR` loses its row (`test_the_padding_of_a_char_parameter_does_not_count`, expected to fail).
-Trimming it as it is bound was undone: another tester found that it then missed a `VARCHAR` with the same spaces, and a `DELETE` took the wrong rows. It needs a mark of its own, as a `varchar` has. `array_prepend` of an open parameter still shows its item without padding.
+**A later miss.** A tester of this fix declared a parameter as `bpchar`. It was taken for a `varchar`, so `$1 INTERSECT` a `CHAR` lost its row.
+Trimming it as it is bound was undone: another tester found that it then missed a `VARCHAR` with the same spaces, and a `DELETE` took the wrong rows. It now has [a mark of its own](char_parameter_is_a_varchar.md).

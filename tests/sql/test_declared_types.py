@@ -135,11 +135,66 @@ def test_a_char_parameter_finds_a_varchar_with_its_spaces(db):
     assert db.pgconn.exec_params(b"SELECT 1 FROM pier WHERE code = $1", [b"OSL "], [1042]).ntuples == 1
 
 
-@known_bug("a parameter that is declared as a bpchar is taken for a varchar")
-def test_the_padding_of_a_char_parameter_does_not_count(db):
-    db.execute("CREATE TEMP TABLE pier (code CHAR(5)); INSERT INTO pier VALUES ('OSL')")
-    found = db.pgconn.exec_params(b"SELECT $1 INTERSECT SELECT code FROM pier", [b"OSL "], [1042])
+@pytest.mark.parametrize(
+    ("sql", "wanted"),
+    [
+        ("SELECT $1", ["OSL "]),
+        ("SELECT $1 || '|'", ["OSL|"]),
+        ("SELECT concat($1, '|')", ["OSL |"]),
+        ("SELECT count(*) FROM (SELECT $1 INTERSECT SELECT code FROM pier) s", ["1"]),
+        ("SELECT $1 EXCEPT SELECT code FROM pier", []),
+        ("SELECT n FROM pier JOIN (VALUES ($1)) s (z) ON code = z", ["1"]),
+        ("SELECT n FROM pier WHERE name = $1 ORDER BY n", ["1", "2"]),
+        ("SELECT n FROM pier WHERE name IN ($1, 'x')", ["1"]),
+        ("SELECT ARRAY[code] || $1 FROM pier WHERE n = 1", ['{"OSL  ","OSL "}']),
+        ("DELETE FROM pier WHERE note = $1 RETURNING n", ["1"]),
+        ("INSERT INTO pier (note) VALUES ($1) RETURNING note", ["OSL"]),
+    ],
+)
+def test_the_padding_of_a_char_parameter_does_not_count(db, sql, wanted):
+    db.execute("CREATE TEMP TABLE pier (n INT, code CHAR(5), name VARCHAR(5), note TEXT)")
+    db.execute("INSERT INTO pier VALUES (1, 'OSL', 'OSL', 'OSL'), (2, 'BGO', 'OSL  ', 'OSL ')")
+    found = db.pgconn.exec_params(sql.encode(), [b"OSL "], [1042])
+    assert (found.error_message or [found.get_value(row, 0).decode() for row in range(found.ntuples)]) == wanted
+
+
+def test_a_char_parameter_is_inserted_as_text_without_its_padding(db):
+    db.execute("CREATE TEMP TABLE pier (note TEXT)")
+    db.pgconn.exec_params(b"INSERT INTO pier VALUES ($1)", [b"OSL "], [1042])
+    assert ask(db, "TABLE pier") == [("OSL",)]
+
+
+def test_an_open_parameter_becomes_a_char_beside_one(db):
+    db.execute("CREATE TEMP TABLE pier (codes CHAR(5)[]); INSERT INTO pier VALUES ('{OSL}')")
+    found = ask(db, "SELECT array_prepend(%s, codes), coalesce(%s, codes[1]) || '|' FROM pier", ["x ", "y "])
+    assert found == [(["x ", "OSL  "], "y|")]
+
+
+@known_bug("a parameter without a type that is compared with a CHAR is no CHAR where it is used again")
+def test_an_open_parameter_has_one_type_in_all_its_uses(db):
+    db.execute("CREATE TEMP TABLE pier (code CHAR(5), note TEXT); INSERT INTO pier VALUES ('OSL')")
+    db.pgconn.exec_params(b"UPDATE pier SET note = $1 WHERE code = $1", [b"OSL "])
+    found = ask(db, "SELECT note FROM pier")
+    expect(found == [("OSL",)], found)
+
+
+@known_bug("a VARCHAR keeps its spaces beside an array of bpchar parameters")
+def test_a_varchar_among_char_parameters(db):
+    db.execute("CREATE TEMP TABLE pier (name VARCHAR(5)); INSERT INTO pier VALUES ('OSL ')")
+    found = db.pgconn.exec_params(b"SELECT 1 FROM pier WHERE name = ANY(ARRAY[$1, $1])", [b"OSL"], [1042])
     expect(found.ntuples == 1, found.error_message)
+
+
+@known_bug("a UNION that begins with a NULL parameter shows no padding")
+def test_padding_beside_a_null_parameter(db):
+    found = ask(db, "SELECT %s UNION SELECT 'N'::char(2) ORDER BY 1", [None])
+    expect(found == [("N ",), (None,)], found)
+
+
+def test_a_table_has_the_type_in_which_nullif_compares(db):
+    db.execute("CREATE TEMP TABLE pier (code CHAR(2), name VARCHAR(2), note TEXT)")
+    db.execute("CREATE TEMP TABLE made AS SELECT nullif(code, note) AS a, nullif(name, '') AS b FROM pier")
+    assert ask(db, "INSERT INTO made VALUES ('long', 'long') RETURNING *") == [("long", "long")]
 
 
 def submitted(db, plan):

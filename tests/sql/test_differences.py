@@ -44,26 +44,45 @@ def test_padding_of_mixed_lengths_in_a_table(compare):
     compare([port, made], {"TABLE codes": [("OSL  ",)]})
 
 
-@known_bug("array_replace shows no padding")
+@known_bug("a materialized view has CHARs of mixed lengths without their padding")
+def test_padding_of_mixed_lengths_in_a_materialized_view(compare):
+    port = "CREATE TABLE port (code CHAR(5)); INSERT INTO port VALUES ('OSL')"
+    made = "CREATE MATERIALIZED VIEW codes AS SELECT coalesce(code, 'none') AS code, count(*) FROM port GROUP BY 1"
+    compare([port, made], {"SELECT code FROM codes": [("OSL  ",)]})
+
+
+@known_bug("a few operators miss the padding of CHARs of mixed lengths, or count their spaces")
+@pytest.mark.parametrize(
+    ("sql", "wanted"),
+    [
+        ("SELECT cardinality(array_agg(DISTINCT z)) FROM mixed", 1),
+        ("SELECT count(*) FROM mixed WHERE EXISTS (SELECT FROM port WHERE z LIKE '% ')", 2),
+        ("SELECT ARRAY[code]::text FROM mixed WHERE code = 'OSL'", '{"OSL  "}'),
+        ("SELECT array_replace(ARRAY[z], 'x', 'y') FROM mixed WHERE code = 'OSL'", ["OSL  "]),
+    ],
+)
+def test_mixed_lengths_after_rare_operators(db, sql, wanted):
+    db.execute("CREATE TEMP TABLE port (code CHAR(5)); INSERT INTO port VALUES ('OSL'), (NULL)")
+    found = ask(db, f"WITH mixed AS (SELECT code, coalesce(code, 'OSL ') AS z FROM port) {sql}")
+    expect(found == [(wanted,)], found)
+
+
 def test_padding_after_array_replace(compare):
     port = "CREATE TABLE port (codes CHAR(5)[]); INSERT INTO port VALUES ('{OSL,BGO}')"
     compare([port], {"SELECT array_replace(codes, 'BGO', 'TRD') FROM port": [(["OSL  ", "TRD"],)]})
 
 
-@known_bug("a CHAR shows no padding in a UNION that begins with a parameter without a type")
 def test_padding_beside_a_parameter_in_a_union(db):
     db.execute("CREATE TEMP TABLE port (code CHAR(5)); INSERT INTO port VALUES ('OSL')")
     found = ask(db, "SELECT %s UNION SELECT code FROM port ORDER BY 1", ["TRD"])
     expect(found == [("OSL  ",), ("TRD",)], found)
 
 
-@known_bug("the default of a lag of CHARs keeps the spaces at its end when it becomes text")
 def test_a_padded_default_of_a_lag(compare):
     port = "CREATE TABLE port (code CHAR(5)); INSERT INTO port VALUES ('OSL')"
     compare([port], {"SELECT lag(code, 1, 'zz ') OVER (ORDER BY code) || '|' FROM port": [("zz|",)]})
 
 
-@known_bug("GROUP BY tells a CHAR from a constant that was mixed with it and has spaces at its end")
 def test_a_group_of_a_char_and_a_padded_constant(compare):
     quay = "CREATE TABLE quay (code CHAR(5)); INSERT INTO quay VALUES ('OSL'), (NULL)"
     compare([quay], {"SELECT count(*) FROM quay GROUP BY coalesce(code, 'OSL  ')": [(2,)]})

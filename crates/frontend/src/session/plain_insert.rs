@@ -135,7 +135,7 @@ fn value(
             ScalarValue::Utf8View(Some(text.clone()))
         }
         Cell::Quoted(text) => ScalarValue::Utf8View(Some(text.clone())),
-        Cell::Parameter(index) => Some(TextType::removed(parameters.get(*index)?.clone()))
+        Cell::Parameter(index) => Some(TextType::as_text(parameters.get(*index)?.clone()))
             .filter(|value| fits(value.data_type()))?,
         _ => return None,
     };

@@ -7,8 +7,8 @@ use arrow::datatypes::{DECIMAL128_MAX_PRECISION, FieldRef, Schema};
 use berth_catalog::Snapshot;
 use berth_sql::literals::PLAIN_NUMERIC;
 use berth_sql::suffix::check_name;
-use berth_sql::typing::{ANY_CHAR, Origin};
-use berth_sql::values::{column_for, pg_type};
+use berth_sql::typing::{Origin, is_mixed};
+use berth_sql::values::{TextType, column_for, pg_type};
 use berth_types::{
     Code, Column, ColumnType, Head, Layout, Modifier, Name, RelationKind, Result, Table, Textual,
 };
@@ -237,13 +237,13 @@ impl Session {
         let mut rows = rows?;
         spec.columns = named_columns(&rows.schema, spec.columns.iter().map(|column| &column.name))?;
         // Text is left open, as it was for the rows.
-        let kinds = parameters.iter().map(ScalarValue::data_type);
+        let kinds = parameters.iter().map(TextType::bare_type);
         let types = kinds.map(|kind| (!kind.is_string() && !kind.is_null()).then(|| pg_type(&kind)));
         let typed = with_casts(&query.text, &Vec::from_iter(types));
         let berth_sql::Description { modifiers, origins, .. } = self.describe(&typed, query.reads).await?;
         let snapshot = self.newest().await?;
         for (column, modifier) in spec.columns.iter_mut().zip(&modifiers) {
-            column.modifier = modifier.filter(|modifier| *modifier != ANY_CHAR);
+            column.modifier = modifier.filter(|modifier| !is_mixed(Some(*modifier)));
             self.keep_to_features(column, &snapshot);
         }
         for (column, origin) in spec.columns.iter_mut().zip(origins).filter(|_| !lacks_numerics(&snapshot)) {

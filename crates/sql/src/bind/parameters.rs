@@ -19,7 +19,7 @@ const PARAMETERS_MAX: usize = u16::MAX as usize;
 
 /// What the binder is told of them. Text is left open, to be read as whatever it stands beside.
 pub fn fields(values: &[ScalarValue]) -> Vec<Option<FieldRef>> {
-    let kinds = values.iter().map(ScalarValue::data_type);
+    let kinds = values.iter().map(TextType::bare_type);
     kinds
         .map(|kind| (!kind.is_string() && !kind.is_null()).then(|| Arc::new(Field::new("", kind, true))))
         .collect()

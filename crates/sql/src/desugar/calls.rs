@@ -292,7 +292,9 @@ fn sorted_set(aggregate: &Function, arguments: &[Expr]) -> Option<Expr> {
         }
         _ => return None,
     };
-    let mut set = Function { filter: aggregate.filter.clone(), ..function("array_agg", [value.clone()]) };
+    // An array of `char`s would be joined with their padding.
+    let item = if separator.is_empty() { value.clone() } else { cast(value.clone(), DataType::Text) };
+    let mut set = Function { filter: aggregate.filter.clone(), ..function("array_agg", [item]) };
     if let FunctionArguments::List(own) = &mut set.args {
         own.duplicate_treatment = list.duplicate_treatment;
     }

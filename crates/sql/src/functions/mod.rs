@@ -14,6 +14,7 @@ pub(crate) mod datetime;
 pub(crate) mod items;
 pub(crate) mod json;
 pub(crate) mod keys;
+pub(crate) mod labelled;
 pub(crate) mod modifiers;
 pub(crate) mod number;
 mod only_row;

@@ -8,9 +8,9 @@ use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Value,
 };
 
-use super::labels::LABELLED;
 use crate::ast::{call, text};
 use crate::desugar::quantified::elements;
+use crate::functions::labelled::LABELLED;
 use crate::once::{COPIED, MOVED_IN};
 use crate::resolve::is_volatile;
 

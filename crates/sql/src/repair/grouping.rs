@@ -11,8 +11,8 @@ use datafusion::sql::sqlparser::ast::{
     Distinct, Expr, GroupByExpr, Select, SelectItem, Value, ValueWithSpan,
 };
 
-use super::labels::LABELLED;
 use crate::ast::{folded, has_subquery, item_value};
+use crate::functions::labelled::LABELLED;
 
 /// Each set gets a copy of its keys, and a cube has two to the power of this many sets.
 const PARTS_MAX: usize = 6;

@@ -16,25 +16,16 @@ use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::mem::{discriminant, replace, take};
 use std::ops::ControlFlow;
-use std::sync::{Arc, LazyLock};
 
-use arrow::datatypes::{DataType, FieldRef};
-use datafusion::common::{Result, internal_err};
-use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
-use datafusion::logical_expr::{
-    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
-};
 use datafusion::sql::sqlparser::ast::{
     self, ObjectName, Query, Select, SetExpr, TableFactor, TableFunctionArgs, Value, VisitMut, VisitorMut,
 };
 
 use crate::ast::{call, has_part, quoted, text};
+use crate::functions::labelled::LABELLED;
 use crate::once::COPIED;
 use crate::session::SESSION;
 use crate::suffix::NAME_SUFFIX;
-
-pub static LABELLED: LazyLock<Arc<ScalarUDF>> =
-    LazyLock::new(|| Arc::new(Labelled(Signature::any(2, Volatility::Immutable)).into()));
 
 pub fn add(statement: &mut ast::Statement) {
     let _ = statement.visit(&mut Labeller);
@@ -243,7 +234,7 @@ fn is_operation(expr: &ast::Expr) -> bool {
     )
 }
 
-/// A cast needs no digest: see [`Labelled::schema_name`].
+/// A cast needs no digest: [`LABELLED`] prints its type.
 fn wrap(expr: &mut ast::Expr, digest: Option<u64>) {
     let label = text(digest.map(|digest| format!("{digest:x}")).unwrap_or_default());
     *expr = call(LABELLED.name(), [replace(expr, ast::Expr::value(Value::Null)), label]);
@@ -257,45 +248,5 @@ fn unwrap(expr: &mut ast::Expr) {
         && !quoted(label).is_some_and(|label| label.starts_with(COPIED))
     {
         *expr = replace(inner, ast::Expr::value(Value::Null));
-    }
-}
-
-#[derive(Debug, PartialEq, Eq, Hash)]
-struct Labelled(Signature);
-
-impl ScalarUDFImpl for Labelled {
-    fn name(&self) -> &str {
-        "labelled"
-    }
-
-    fn signature(&self) -> &Signature {
-        &self.0
-    }
-
-    /// With a cast's type as it was bound, so that `::int` and `::integer` are one group.
-    fn schema_name(&self, args: &[Expr]) -> Result<String> {
-        Ok(match args {
-            [Expr::Cast(cast), label] => {
-                format!("labelled({}, {}, {label})", cast.expr.schema_name(), cast.field.data_type())
-            }
-            [value, label] => format!("labelled({}, {label})", value.schema_name()),
-            _ => self.name().to_owned(),
-        })
-    }
-
-    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
-        internal_err!("its type comes with its field")
-    }
-
-    fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
-        Ok(call.arg_fields[0].clone())
-    }
-
-    fn simplify(&self, mut args: Vec<Expr>, _: &SimplifyContext) -> Result<ExprSimplifyResult> {
-        Ok(ExprSimplifyResult::Simplified(args.swap_remove(0)))
-    }
-
-    fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        Ok(call.args.swap_remove(0))
     }
 }

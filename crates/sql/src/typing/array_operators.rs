@@ -18,7 +18,7 @@ use crate::functions::checked::{checked, common_number};
 use crate::functions::scalar::is_untyped;
 
 /// Names the cast of a parameter beside `||` that has no type, or is text. The binder is not told which.
-const OPEN_OPERAND: &str = "item or array";
+pub(super) const OPEN_OPERAND: &str = "item or array";
 
 /// Operators that no statement can spell, for what is written before types are known.
 const LIKE_ITS_PEER: &str = "as an array if this is one";

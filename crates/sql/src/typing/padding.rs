@@ -1,54 +1,35 @@
 //! Spaces at the end of a `char` mean nothing, and its values are kept without them. So what is compared with one
 //! loses its own, unless that is `text`, and it gets them back where PostgreSQL sees them, as in `LIKE` and in a result.
 //!
-//! Upstream gap: there is no such type, so a value is followed back to its column or its cast.
+//! A value of another type that has become a `char`, as in `coalesce(code, 'OSL  ')`, keeps its spaces for as long as
+//! it is only passed on. It loses them where it is compared, serves as a key, or becomes `text`.
 
 use std::mem::take;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field};
-use berth_types::Modifier::{self, Char, Places, Unrounded, Varchar};
+use berth_types::Modifier::{self, Char, Varchar};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema};
 use datafusion::error::Result;
-use datafusion::logical_expr::expr::{InSubquery, Placeholder, SetComparison};
-use datafusion::logical_expr::utils::grouping_set_to_exprlist;
+use datafusion::functions_nested::expr_fn::make_array;
+use datafusion::logical_expr::expr::{InList, InSubquery, Placeholder, SetComparison};
 use datafusion::logical_expr::{Cast, Distinct, Expr, ExprSchemable, LogicalPlan, Projection, cast, lit};
 use datafusion::scalar::ScalarValue;
 
-use super::names::VARCHAR;
+use super::array_operators::OPEN_OPERAND;
+use super::lengths::{
+    ANY_LENGTH, CHAR_PARAMETER, OPEN_PARAMETER, SPACED_CHAR, Scope, VARCHAR_PARAMETER, constant_at, is_mixed,
+    is_quoted, of_inner_output, of_output, of_value,
+};
 use crate::functions::arrays::dimensions;
-use crate::functions::datetime::time::ROUND;
-use crate::functions::modifiers::{CUT_CHAR, CUT_VARCHAR, FIT_CHAR, FIT_VARCHAR, PAD_ITEMS, padded};
+use crate::functions::labelled::LABELLED;
+use crate::functions::modifiers::{CUT_CHAR, FIT_CHAR, PAD_ITEMS, padded};
+use crate::functions::scalar::is_untyped;
 use crate::functions::text::regex;
 use crate::rules::compares;
 use crate::search::{any_expression, any_operator, is_set_operation, rewrite_node};
-use crate::source::{Received, Source};
 use crate::values::TextType;
-
-/// The length of a `char` whose values may have any, as those of a `coalesce` do.
-const ANY_LENGTH: u32 = u32::MAX;
-/// No column has it.
-pub const ANY_CHAR: Modifier = Char(ANY_LENGTH);
-
-/// The functions over rows that give values of their first argument.
-const PICKING: [&str; 8] =
-    ["min", "max", "first_value", "last_value", "nth_value", "lag", "lead", "array_agg"];
-/// The same among the others. An array has the modifier of its items.
-const PASSING: [&str; 8] = [
-    "stored_as",
-    "array_element",
-    "array_slice",
-    "array_remove",
-    "array_elements",
-    "array_mode",
-    "array_percentile_disc",
-    "array_sorted_set",
-];
-
-/// They name the casts that tell a parameter from a `text`, while `char`s are followed.
-const VARCHAR_PARAMETER: &str = "varchar parameter";
-const OPEN_PARAMETER: &str = "open parameter";
 
 /// Call this on a plan that was bound from SQL. `fill_in` puts in its `parameters`, after which their types are lost.
 pub fn follow_chars(
@@ -56,7 +37,7 @@ pub fn follow_chars(
     parameters: &[ScalarValue],
     fill_in: impl FnOnce(LogicalPlan) -> Result<LogicalPlan>,
 ) -> Result<LogicalPlan> {
-    if !has_char(&plan)? {
+    if !parameters.iter().any(|value| TextType::of(value) == Some(TextType::Char)) && !has_char(&plan)? {
         return fill_in(plan);
     }
     let rewrite = |plan: LogicalPlan, change: &dyn Fn(Expr) -> Transformed<Expr>| {
@@ -67,6 +48,9 @@ pub fn follow_chars(
     };
     let plan = fill_in(rewrite(plan, &|part| marked(part, parameters))?)?;
     rewrite(in_plan(plan, &[])?, &|part| match part {
+        Expr::Cast(to) if to.field.name() == CHAR_PARAMETER => {
+            Transformed::yes(LABELLED.call(vec![*to.expr, lit(CHAR_PARAMETER)]))
+        }
         Expr::Cast(to) if is_mark(&to) => Transformed::yes(*to.expr),
         other => Transformed::no(other),
     })
@@ -77,15 +61,32 @@ fn marked(part: Expr, parameters: &[ScalarValue]) -> Transformed<Expr> {
     let index = id.strip_prefix('$').and_then(|number| number.parse::<usize>().ok()?.checked_sub(1));
     let name = match index.and_then(|index| TextType::of(parameters.get(index)?)) {
         Some(TextType::Varchar) => VARCHAR_PARAMETER,
+        Some(TextType::Char) => CHAR_PARAMETER,
         Some(TextType::Open) => OPEN_PARAMETER,
         Some(TextType::Text) | None => return Transformed::no(part),
     };
-    let field = Arc::new(Field::new(name, DataType::Utf8View, true));
-    Transformed::yes(Expr::Cast(Cast { expr: Box::new(part), field }))
+    Transformed::yes(Expr::Cast(Cast { expr: Box::new(part), field: mark(name) }))
+}
+
+fn mark(name: &str) -> Arc<Field> {
+    Arc::new(Field::new(name, DataType::Utf8View, true))
+}
+
+/// A parameter without a type takes that of the `char`s that it is mixed with.
+fn take_for_char(value: &mut Expr) {
+    match value {
+        Expr::Alias(alias) => take_for_char(&mut alias.expr),
+        Expr::Cast(to) if to.field.name() == OPEN_PARAMETER => to.field = mark(CHAR_PARAMETER),
+        _ => {}
+    }
+}
+
+fn is_char_parameter(value: &Expr) -> bool {
+    matches!(value, Expr::Cast(to) if to.field.name() == CHAR_PARAMETER)
 }
 
 fn is_mark(cast: &Cast) -> bool {
-    [VARCHAR_PARAMETER, OPEN_PARAMETER].contains(&cast.field.name().as_str())
+    [VARCHAR_PARAMETER, CHAR_PARAMETER, OPEN_PARAMETER].contains(&cast.field.name().as_str())
 }
 
 pub(super) fn has_char(plan: &LogicalPlan) -> Result<bool> {
@@ -101,7 +102,8 @@ pub(super) fn has_char(plan: &LogicalPlan) -> Result<bool> {
 /// With its padding, if it is a `char` whose length is known here.
 pub(super) fn shown(mut value: Expr, scope: Scope, schema: &DFSchema) -> Result<Expr> {
     match (of_value(&value, scope), &mut value) {
-        (Some(ANY_CHAR), choice) => {
+        (kind, choice) if is_mixed(kind) => {
+            pad_replaced(choice, scope, schema)?;
             for arm in arms_mut(choice) {
                 *arm = shown(take(arm), scope, schema)?;
             }
@@ -118,6 +120,19 @@ pub(super) fn shown(mut value: Expr, scope: Scope, schema: &DFSchema) -> Result<
     Ok(value)
 }
 
+/// In an `array_replace` whose items have one length, pads them all, and so the one that is sought too.
+pub(super) fn pad_replaced(value: &mut Expr, scope: Scope, schema: &DFSchema) -> Result<()> {
+    if let Expr::ScalarFunction(call) = value
+        && let ("array_replace", [items, sought, _]) = (call.func.name(), &mut call.args[..])
+        && let kind @ Some(Char(length)) = of_value(items, scope)
+        && !is_mixed(kind)
+    {
+        *items = shown(take(items), scope, schema)?;
+        *sought = padded(cast(take(sought), DataType::Utf8View), length);
+    }
+    Ok(())
+}
+
 /// The values that it chooses between, if it is a choice.
 pub(super) fn arms_mut(choice: &mut Expr) -> Vec<&mut Expr> {
     match choice {
@@ -128,6 +143,7 @@ pub(super) fn arms_mut(choice: &mut Expr) -> Vec<&mut Expr> {
         }
         Expr::ScalarFunction(call) => match call.func.name() {
             "labelled" => vec![&mut call.args[0]],
+            "array_replace" => call.args.iter_mut().skip(2).collect(),
             "coalesce" | "make_array" | "array_concat" | "array_append" | "array_prepend" => {
                 call.args.iter_mut().collect()
             }
@@ -135,20 +151,6 @@ pub(super) fn arms_mut(choice: &mut Expr) -> Vec<&mut Expr> {
         },
         _ => Vec::new(),
     }
-}
-
-/// Those that the values of a table's columns are fitted to if it is made from this query.
-pub fn modifiers(query: &LogicalPlan) -> Vec<Option<Modifier>> {
-    let each = |at| {
-        of_output(query, at).filter(|modifier| match modifier {
-            Places(_) => {
-                matches!(dimensions(query.schema().field(at).data_type()).1, DataType::Timestamp(..))
-            }
-            Char(_) | Varchar(_) => true,
-            Unrounded(_) => false,
-        })
-    };
-    (0..query.schema().fields().len()).map(each).collect()
 }
 
 /// `outer` are the plans whose columns it can refer to as a subquery, the nearest first.
@@ -164,22 +166,27 @@ fn in_plan(plan: LogicalPlan, outer: &[&LogicalPlan]) -> Result<LogicalPlan> {
         in_plan(input, &[left, outer].concat()).map(Transformed::yes)
     })?;
     let mut plan = plan.data.map_subqueries(|rows| in_plan(rows, &around).map(Transformed::yes))?.data;
+    let is_united_char =
+        |at| matches!(plan, LogicalPlan::Union(_)) && is_text(&plan, at) && is_char(of_output(&plan, at));
+    let united_chars = Vec::from_iter((0..plan.schema().fields().len()).map(is_united_char));
     match &mut plan {
         // In INTERSECT and EXCEPT the first arm that has a type decides it, even beside `text`.
         LogicalPlan::Join(join) if is_set_operation(join) => {
             let kinds = |at| [&join.left, &join.right].map(|arm| of_output(arm, at));
             let kinds = Vec::from_iter((0..join.on.len()).map(kinds));
-            let may_have_spaces = |own| !matches!(own, Some(Char(length)) if length != ANY_LENGTH);
+            let may_have_spaces = |own| !is_char(own) || is_mixed(own);
             let first = match join.left.as_ref() {
                 LogicalPlan::Distinct(Distinct::All(rows)) => rows.clone(),
                 _ => join.left.clone(),
             };
             let are_chars = |at: usize| {
-                let deciding = usize::from(is_constant(&first, at, is_quoted));
-                matches!(kinds[at][deciding], Some(Char(_)))
+                let deciding = usize::from(constant_at(&first, at, is_quoted).is_some());
+                is_char(kinds[at][deciding])
             };
             for (side, arm) in [&mut join.left, &mut join.right].into_iter().enumerate() {
-                trim_outputs(arm, |_, at| are_chars(at) && may_have_spaces(kinds[at][side]))?;
+                trim_outputs(arm, |_, at| {
+                    kinds[at][side] == Some(SPACED_CHAR) || are_chars(at) && may_have_spaces(kinds[at][side])
+                })?;
             }
         }
         LogicalPlan::Join(join) => {
@@ -190,11 +197,53 @@ fn in_plan(plan: LogicalPlan, outer: &[&LogicalPlan]) -> Result<LogicalPlan> {
         }
         // It may have come from a `text` or a constant, as in a UNION.
         LogicalPlan::Distinct(Distinct::All(rows)) => {
-            trim_outputs(rows, |rows, at| of_output(rows, at) == Some(ANY_CHAR))?
+            trim_outputs(rows, |rows, at| is_mixed(of_output(rows, at)))?
+        }
+        LogicalPlan::Distinct(Distinct::On(list)) => {
+            let order = list.sort_expr.iter_mut().flatten().map(|key| &mut key.expr);
+            order.chain(&mut list.on_expr).for_each(|key| trim_spaced(key, scope))
+        }
+        LogicalPlan::Sort(sort) => sort.expr.iter_mut().for_each(|key| trim_spaced(&mut key.expr, scope)),
+        LogicalPlan::Aggregate(node) => {
+            node.group_expr = take(&mut node.group_expr)
+                .into_iter()
+                .map(|key| as_group_key(key, scope))
+                .collect::<Result<_>>()?
+        }
+        LogicalPlan::Union(union) => {
+            for arm in &mut union.inputs {
+                if let LogicalPlan::Projection(list) = Arc::make_mut(arm) {
+                    let chars = list.expr.iter_mut().zip(&united_chars).filter(|(_, is_char)| **is_char);
+                    chars.for_each(|(value, _)| take_for_char(value));
+                }
+                trim_outputs(arm, |arm, at| {
+                    !united_chars[at] && is_text(arm, at) && of_output(arm, at) == Some(SPACED_CHAR)
+                })?;
+            }
         }
         _ => {}
     }
     Ok(rewrite_node(plan, |expr, schema| in_expression(expr, scope, schema).map(Transformed::yes))?.data)
+}
+
+fn is_char(kind: Option<Modifier>) -> bool {
+    matches!(kind, Some(Char(_)))
+}
+
+/// Or a parameter, which has no type in the schema.
+fn is_text(rows: &LogicalPlan, position: usize) -> bool {
+    is_untyped(dimensions(rows.schema().field(position).data_type()).1)
+}
+
+fn as_group_key(key: Expr, scope: Scope) -> Result<Expr> {
+    if let Expr::GroupingSet(_) = key {
+        return key.map_children(|key| as_group_key(key, scope).map(Transformed::yes)).data();
+    }
+    if of_value(&key, scope) != Some(SPACED_CHAR) {
+        return Ok(key);
+    }
+    let (relation, name) = key.qualified_name();
+    Ok(trimmed(key.unalias()).alias_qualified(relation, name))
 }
 
 fn trim_outputs(rows: &mut Arc<LogicalPlan>, is_wanted: impl Fn(&LogicalPlan, usize) -> bool) -> Result<()> {
@@ -209,29 +258,29 @@ fn trim_outputs(rows: &mut Arc<LogicalPlan>, is_wanted: impl Fn(&LogicalPlan, us
     Ok(())
 }
 
-#[derive(Clone, Copy)]
-pub(super) struct Scope<'a> {
-    pub inputs: &'a [&'a LogicalPlan],
-    pub outer: &'a [&'a LogicalPlan],
-}
-
-impl Scope<'_> {
-    fn only(self, input: usize) -> Self {
-        Scope { inputs: &self.inputs[input..=input], ..self }
-    }
-}
-
 fn in_expression(mut expr: Expr, scope: Scope, schema: &DFSchema) -> Result<Expr> {
     let compare = |peers: Vec<&mut Expr>| {
         let kinds = Vec::from_iter(peers.iter().map(|peer| of_value(peer, scope)));
         trim(peers, &kinds)
     };
-    let pad = |value: &mut Expr| shown(take(value), scope, schema).map(|shown| *value = shown);
+    let gives_char = is_char(of_value(&expr, scope));
+    if gives_char {
+        arms_mut(&mut expr).into_iter().for_each(take_for_char);
+    }
+    let mut passes_spaces = gives_char;
+    for value in seen_padded(&mut expr) {
+        *value = shown(take(value), scope, schema)?;
+        passes_spaces = true;
+    }
     match &mut expr {
         Expr::BinaryExpr(test) if compares(test.op) => compare(vec![&mut test.left, &mut test.right]),
-        Expr::BinaryExpr(test) if regex::is_operator(test.op) => pad(&mut test.left)?,
-        Expr::Like(test) if !ignores_padding(&test.pattern) => pad(&mut test.expr)?,
+        Expr::BinaryExpr(test) if regex::is_operator(test.op) => trim_spaced(&mut test.right, scope),
+        Expr::Like(test) => trim_spaced(&mut test.pattern, scope),
         Expr::Between(test) => compare(vec![&mut test.expr, &mut test.low, &mut test.high]),
+        Expr::InList(test) if is_among_texts(test, scope) => {}
+        Expr::Cast(to) if to.field.name() == OPEN_OPERAND && is_char_parameter(&to.expr) => {
+            return Ok(make_array(vec![take(&mut to.expr)]));
+        }
         Expr::InList(test) => compare(test.list.iter_mut().chain([test.expr.as_mut()]).collect()),
         Expr::Case(case) if case.expr.is_some() => {
             let tested = case.when_then_expr.iter_mut().map(|(when, _)| when).chain(&mut case.expr);
@@ -241,7 +290,9 @@ fn in_expression(mut expr: Expr, scope: Scope, schema: &DFSchema) -> Result<Expr
         | Expr::SetComparison(SetComparison { expr: value, subquery, .. }) => {
             let rows = &mut subquery.subquery;
             let column = Column::from(rows.schema().qualified_field(0));
-            let (kinds, mut item) = ([of_value(value, scope), of_output(rows, 0)], column.clone().into());
+            let kinds =
+                [of_value(value, scope), of_inner_output(rows, 0, &[scope.inputs, scope.outer].concat())];
+            let mut item = column.clone().into();
             trim(vec![value, &mut item], &kinds);
             if !matches!(item, Expr::Column(_)) {
                 let item = item.alias_qualified(column.relation, column.name);
@@ -250,26 +301,95 @@ fn in_expression(mut expr: Expr, scope: Scope, schema: &DFSchema) -> Result<Expr
             }
         }
         Expr::ScalarFunction(call) => match (call.func.name(), &mut call.args[..]) {
-            ("nullif", peers) => compare(peers.iter_mut().collect()),
-            (
-                "concat" | "concat_ws" | "octet_length" | "as_json" | "as_json_key" | "format_identifier"
-                | "format_literal",
-                values,
-            ) => values.iter_mut().try_for_each(pad)?,
-            ("array_to_string", [items, ..]) => pad(items)?,
+            ("nullif", [value, other]) => {
+                // It is shown with its spaces, so they must not be cut from the constant itself.
+                if gives_char && is_quoted(value) {
+                    *value = trimmed(take(value));
+                }
+                compare(vec![value, other])
+            }
+            ("greatest" | "least", values) if gives_char => values.iter_mut().for_each(take_for_char),
+            ("concat_ws", [separator, ..]) => trim_spaced(separator, scope),
+            ("array_to_string", [_, texts @ ..]) => {
+                texts.iter_mut().for_each(|text| trim_spaced(text, scope))
+            }
             ("array_has", [items, value])
                 if !items.any_column_refs() && matches!(of_value(value, scope), Some(Char(_))) =>
             {
                 *items = trimmed(cast(take(items), DataType::new_list(DataType::Utf8View, true)));
             }
-            ("array_has" | "array_position" | "array_positions" | "array_remove", [items, value]) => {
-                compare(vec![items, value])
+            ("array_has", [items, value]) => compare(vec![items, value]),
+            // What is sought takes the type of the items, even if it is a `text`.
+            ("array_position" | "array_positions" | "array_remove" | "array_replace", [items, value, ..]) => {
+                match of_value(items, scope) {
+                    Some(Char(_)) if of_value(value, scope).is_none() && value.as_literal().is_none() => {
+                        *value = trimmed(take(value));
+                        compare(vec![items, value])
+                    }
+                    Some(Varchar(_)) => {}
+                    _ => compare(vec![items, value]),
+                }
             }
             _ => {}
         },
+        // The order of distinct values must stay written as they are.
+        Expr::AggregateFunction(call) if !call.params.distinct => {
+            call.params.order_by.iter_mut().for_each(|key| trim_spaced(&mut key.expr, scope))
+        }
+        Expr::WindowFunction(call) => {
+            let order = call.params.order_by.iter_mut().map(|key| &mut key.expr);
+            order.chain(&mut call.params.partition_by).for_each(|key| trim_spaced(key, scope));
+            call.params.args.iter_mut().step_by(2).filter(|_| gives_char).for_each(take_for_char)
+        }
         _ => {}
     }
-    Ok(expr)
+    if passes_spaces {
+        return Ok(expr);
+    }
+    // An array that becomes text is printed with the spaces of its items.
+    let is_cast_of_items = matches!(&expr, Expr::Cast(to) if to.field.data_type().is_list());
+    let as_text = |mut part: Expr| {
+        if of_value(&part, scope) == Some(SPACED_CHAR)
+            && (is_cast_of_items || part.get_type(schema).is_ok_and(|kind| is_untyped(&kind)))
+        {
+            trim_spaced(&mut part, scope);
+        }
+        Ok(Transformed::yes(part))
+    };
+    expr.map_children(as_text).data()
+}
+
+/// A `text` is compared as one with each item. So is a `varchar` with several constants, which take its type.
+fn is_among_texts(InList { expr, list, .. }: &InList, scope: Scope) -> bool {
+    match of_value(expr, scope) {
+        None => expr.any_column_refs(),
+        Some(Varchar(_)) => {
+            list.len() > 1 && list.iter().any(is_char_parameter) && !list.iter().any(Expr::any_column_refs)
+        }
+        Some(_) => false,
+    }
+}
+
+/// Those of its operands that it sees with their padding.
+pub(super) fn seen_padded(expr: &mut Expr) -> Vec<&mut Expr> {
+    match expr {
+        Expr::BinaryExpr(test) => Vec::from_iter(regex::is_operator(test.op).then_some(test.left.as_mut())),
+        Expr::Like(test) => Vec::from_iter((!ignores_padding(&test.pattern)).then_some(test.expr.as_mut())),
+        Expr::ScalarFunction(call) => match call.func.name() {
+            "concat" | "octet_length" | "as_json" | "as_json_key" | "format_identifier"
+            | "format_literal" => call.args.iter_mut().collect(),
+            "concat_ws" => call.args.iter_mut().skip(1).collect(),
+            "array_to_string" => call.args.iter_mut().take(1).collect(),
+            _ => Vec::new(),
+        },
+        _ => Vec::new(),
+    }
+}
+
+fn trim_spaced(value: &mut Expr, scope: Scope) {
+    if of_value(value, scope) == Some(SPACED_CHAR) {
+        *value = trimmed(take(value));
+    }
 }
 
 /// Such a pattern stays one by which a scan can skip rows.
@@ -294,7 +414,8 @@ fn trim(peers: Vec<&mut Expr>, kinds: &[Option<Modifier>]) {
     for (peer, kind) in peers.into_iter().zip(kinds) {
         let is_quoted_array =
             matches!(&*peer, Expr::Cast(to) if is_quoted(&to.expr) && to.field.data_type().is_list());
-        if is_quoted_array || matches!(kind, Some(Varchar(_) | ANY_CHAR)) && peer.as_literal().is_none() {
+        let may_have_spaces = matches!(kind, Some(Varchar(_))) || is_mixed(*kind);
+        if is_quoted_array || may_have_spaces && peer.as_literal().is_none() {
             *peer = trimmed(take(peer));
         } else if let Some(text) = constant(peer, true) {
             text.truncate(text.trim_end_matches(' ').len());
@@ -303,7 +424,7 @@ fn trim(peers: Vec<&mut Expr>, kinds: &[Option<Modifier>]) {
 }
 
 /// One cast is taken for one to `varchar`, which drivers write. [`desugar`](crate::desugar) doubles one to `text`.
-fn constant(value: &mut Expr, may_be_cast: bool) -> Option<&mut String> {
+pub(super) fn constant(value: &mut Expr, may_be_cast: bool) -> Option<&mut String> {
     match value {
         Expr::Literal(ScalarValue::Utf8(text) | ScalarValue::Utf8View(text), _) => text.as_mut(),
         Expr::Alias(alias) => constant(&mut alias.expr, may_be_cast),
@@ -313,155 +434,5 @@ fn constant(value: &mut Expr, may_be_cast: bool) -> Option<&mut String> {
         }
         Expr::ScalarFunction(call) if call.name() == "labelled" => constant(&mut call.args[0], may_be_cast),
         _ => None,
-    }
-}
-
-pub(super) fn of_value(value: &Expr, scope: Scope) -> Option<Modifier> {
-    let char_in = |value| of_value(value, scope).filter(|modifier| matches!(modifier, Char(_)));
-    match value {
-        Expr::Alias(alias) => of_value(&alias.expr, scope),
-        Expr::Column(column) => of_column(scope.inputs, column, scope.outer),
-        Expr::OuterReferenceColumn(_, column) => of_column(scope.outer, column, &[]),
-        Expr::ScalarSubquery(rows) => {
-            of_inner_output(&rows.subquery, 0, &[scope.inputs, scope.outer].concat())
-        }
-        Expr::Cast(to) if [VARCHAR, VARCHAR_PARAMETER].contains(&to.field.name().as_str()) => {
-            Some(Modifier::ANY_VARCHAR)
-        }
-        // VALUES casts a parameter to the type of a quoted constant in its column.
-        Expr::Cast(to) if *to.field.data_type() == DataType::Utf8 => of_value(&to.expr, scope),
-        // The ELSE is the first to be asked for its type.
-        Expr::Case(case) => of_choice(
-            case.else_expr.iter().chain(case.when_then_expr.iter().map(|(_, then)| then)).map(Box::as_ref),
-            scope,
-        ),
-        Expr::ScalarFunction(call) => {
-            let number = || match call.args.get(1)?.as_literal()? {
-                ScalarValue::Int64(number) => u32::try_from((*number)?).ok(),
-                _ => None,
-            };
-            match call.name() {
-                "labelled" | "nullif" => of_value(&call.args[0], scope),
-                name if PASSING.contains(&name) => match of_value(&call.args[0], scope)? {
-                    Varchar(_) => Some(Modifier::ANY_VARCHAR),
-                    own => Some(own).filter(|own| matches!(own, Char(_))),
-                },
-                "make_array" | "array_concat" | "array_append" | "array_prepend" => {
-                    of_choice(call.args.iter(), scope).filter(|modifier| matches!(modifier, Char(_)))
-                }
-                "coalesce" | "greatest" | "least" => of_choice(call.args.iter(), scope),
-                name if name == CUT_CHAR.name || name == FIT_CHAR.name => number().map(Char),
-                name if name == CUT_VARCHAR.name || name == FIT_VARCHAR.name => number().map(Varchar),
-                name if name == ROUND.name => number().filter(|places| *places < 6).map(Places),
-                _ => None,
-            }
-        }
-        Expr::AggregateFunction(call) if PICKING.contains(&call.func.name()) => char_in(&call.params.args[0]),
-        Expr::WindowFunction(call) if PICKING.contains(&call.fun.name()) => {
-            // The third is the default of `lag` or `lead`.
-            of_choice(call.params.args.iter().step_by(2), scope)
-                .filter(|modifier| matches!(modifier, Char(_)))
-        }
-        _ => None,
-    }
-}
-
-fn of_choice<'a>(values: impl Iterator<Item = &'a Expr>, scope: Scope) -> Option<Modifier> {
-    let values = values.filter(|value| !is_null(value));
-    let (quoted, typed): (Vec<_>, Vec<_>) = values.partition(|value| is_quoted(value));
-    match of_value(typed.first()?, scope)? {
-        Varchar(_) => Some(Modifier::ANY_VARCHAR),
-        first => common(first, typed[1..].iter().map(|value| of_value(value, scope)), !quoted.is_empty()),
-    }
-}
-
-fn is_null(value: &Expr) -> bool {
-    match value {
-        Expr::Alias(alias) => is_null(&alias.expr),
-        other => other.as_literal().is_some_and(ScalarValue::is_null),
-    }
-}
-
-fn is_quoted(value: &Expr) -> bool {
-    match value {
-        Expr::Alias(alias) => is_quoted(&alias.expr),
-        Expr::Cast(to) => to.field.name() == OPEN_PARAMETER,
-        other => matches!(other, Expr::Literal(ScalarValue::Utf8(_), _)),
-    }
-}
-
-fn is_constant(rows: &LogicalPlan, position: usize, test: fn(&Expr) -> bool) -> bool {
-    matches!(rows, LogicalPlan::Projection(list) if test(&list.expr[position]))
-}
-
-/// The `first` value that has a type gives it to all, and a modifier stays if all have it.
-fn common(
-    first: Modifier,
-    mut rest: impl Iterator<Item = Option<Modifier>>,
-    has_quoted: bool,
-) -> Option<Modifier> {
-    match first {
-        _ if !has_quoted && rest.all(|other| other == Some(first)) => Some(first),
-        Char(_) => Some(ANY_CHAR),
-        Varchar(_) => Some(Modifier::ANY_VARCHAR),
-        Places(_) | Unrounded(_) => None,
-    }
-}
-
-fn of_column(plans: &[&LogicalPlan], column: &Column, outer: &[&LogicalPlan]) -> Option<Modifier> {
-    let place = |plan: &LogicalPlan| plan.schema().maybe_index_of_column(column);
-    plans.iter().find_map(|plan| Some(of_inner_output(plan, place(plan)?, outer)))?
-}
-
-pub(super) fn of_output(plan: &LogicalPlan, position: usize) -> Option<Modifier> {
-    of_inner_output(plan, position, &[])
-}
-
-fn of_inner_output(plan: &LogicalPlan, position: usize, outer: &[&LogicalPlan]) -> Option<Modifier> {
-    let inputs = plan.inputs();
-    let (scope, of_output) =
-        (Scope { inputs: &inputs, outer }, |input, at| of_inner_output(input, at, outer));
-    let column = || Column::from(plan.schema().qualified_field(position));
-    match plan {
-        LogicalPlan::TableScan(scan) => {
-            let at = scan.projection.as_ref().map_or(position, |positions| positions[position]);
-            if let Some(Received { modifiers, .. }) = scan.source.downcast_ref() {
-                return *modifiers.get(at)?;
-            }
-            let Source(state) = scan.source.downcast_ref()?;
-            state.table.columns.get(at)?.modifier
-        }
-        LogicalPlan::Projection(list) => of_value(&list.expr[position], scope),
-        LogicalPlan::Distinct(Distinct::On(list)) => of_value(&list.select_expr[position], scope),
-        LogicalPlan::SubqueryAlias(alias) => of_output(&alias.input, position),
-        LogicalPlan::Union(_) => {
-            let arms = inputs.iter().copied().filter(|arm| !is_constant(arm, position, is_null));
-            let (quoted, typed): (Vec<_>, Vec<_>) =
-                arms.partition(|arm| is_constant(arm, position, is_quoted));
-            let mut kinds = typed.into_iter().map(|arm| of_output(arm, position));
-            common(kinds.next()??, kinds, !quoted.is_empty())
-        }
-        LogicalPlan::Subquery(lateral) => of_output(&lateral.subquery, position),
-        LogicalPlan::Join(join) if !join.left.schema().has_column(&column()) => {
-            of_column(&inputs[1..], &column(), &[&inputs[..1], outer].concat())
-        }
-        LogicalPlan::Unnest(node) => of_output(&node.input, node.dependency_indices[position]),
-        LogicalPlan::RecursiveQuery(query) => of_output(&query.static_term, position),
-        LogicalPlan::Values(list) => of_choice(list.values.iter().map(|row| &row[position]), scope),
-        LogicalPlan::Window(node)
-            if let Some(after) = position.checked_sub(node.input.schema().fields().len()) =>
-        {
-            of_value(&node.window_expr[after], scope)
-        }
-        LogicalPlan::Aggregate(node)
-            if let Some(after) =
-                position.checked_sub(plan.schema().fields().len() - node.aggr_expr.len()) =>
-        {
-            of_value(&node.aggr_expr[after], scope)
-        }
-        LogicalPlan::Aggregate(node) => {
-            of_value(grouping_set_to_exprlist(&node.group_expr).ok()?.get(position)?, scope)
-        }
-        _ => of_column(&inputs, &column(), outer),
     }
 }

@@ -3,11 +3,12 @@
 //! Where lengths are mixed, as by `coalesce(code, 'none')`, only the place of the choice knows a value's own. From
 //! there it goes up, padded, in a column of its own, so that the values which are grouped and joined stay without.
 
+use std::cell::RefCell;
 use std::mem::take;
 use std::sync::Arc;
 
 use berth_types::Modifier::Char;
-use datafusion::common::tree_node::TreeNode;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, RecursionUnnestOption};
 use datafusion::error::Result;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
@@ -16,11 +17,12 @@ use datafusion::logical_expr::{
     Unnest, Window, ident, when,
 };
 
-use super::padding::{ANY_CHAR, Scope, arms_mut, has_char, of_output, of_value, shown};
+use super::lengths::{Scope, is_mixed, of_output, of_value};
+use super::padding::{arms_mut, constant, has_char, pad_replaced, seen_padded, shown};
 use crate::functions::aggregate::MAX;
 use crate::functions::modifiers::{CUT_CHAR, from_sort_key, sort_key};
 use crate::once::{may_differ, value_may_differ};
-use crate::search::any_operator;
+use crate::search::{any_operator, rewrite_node};
 use crate::suffix::{NAME_SUFFIX, Named};
 
 /// The query with its `char`s as a client is shown them, from the output at `first` on.
@@ -28,8 +30,8 @@ pub(crate) fn pad_outputs(query: LogicalPlan, first: usize) -> Result<LogicalPla
     if !has_char(&query)? {
         return Ok(query);
     }
-    let (mut rows, mut padder) = (query.clone(), Padder { query: &query, added: 0, outer: Vec::new() });
-    let mut values = Vec::new();
+    let mut padder = Padder { query: &query, added: 0, outer: Vec::new() };
+    let (mut rows, mut values) = (padder.operands(query.clone())?, Vec::new());
     for (position, column) in query.schema().columns().into_iter().enumerate() {
         values.push(match of_output(&query, position) {
             Some(Char(_)) if position >= first => {
@@ -39,7 +41,7 @@ pub(crate) fn pad_outputs(query: LogicalPlan, first: usize) -> Result<LogicalPla
         });
     }
     if values.iter().all(|value| value.try_as_col().is_some()) {
-        return Ok(query);
+        return Ok(rows);
     }
     Projection::try_new(values, rows.into()).map(LogicalPlan::Projection)
 }
@@ -65,13 +67,46 @@ impl Padder<'_> {
         format!("{NAME_SUFFIX}{PADDED}{}", self.added)
     }
 
+    /// Gives `LIKE`, `concat` and their kin the padding of values whose lengths were mixed in an operator below.
+    fn operands(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        match &plan {
+            LogicalPlan::Subquery(_) | LogicalPlan::RecursiveQuery(_) => return Ok(plan),
+            LogicalPlan::SubqueryAlias(alias) if self.is_shared(alias)? => return Ok(plan),
+            _ => {}
+        }
+        let plan = plan.map_children(|input| self.operands(input).map(Transformed::yes))?.data;
+        if !matches!(plan, LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::Aggregate(_)) {
+            return Ok(plan);
+        }
+        let columns = plan.schema().clone();
+        let state = RefCell::new((self, plan.inputs()[0].clone()));
+        let plan = rewrite_node(plan, |mut expr, _| {
+            let (padder, rows) = &mut *state.borrow_mut();
+            for value in seen_padded(&mut expr) {
+                if is_mixed(of_value(value, Scope { inputs: &[rows], outer: &[] })) && !may_be_drawn(value) {
+                    *value = padder.value(take(value), rows)?;
+                }
+            }
+            Ok(Transformed::yes(expr))
+        })?;
+        let (_, mut rows) = state.into_inner();
+        let plan = plan.data.map_children(|_| Ok(Transformed::yes(take(&mut rows))))?.data;
+        // A filter passes on the columns that its input has gained.
+        if plan.schema().fields().len() == columns.fields().len() {
+            return Ok(plan);
+        }
+        Ok(LogicalPlan::Projection(Projection::new_from_schema(plan.into(), columns)))
+    }
+
     /// A value over `rows`, with its padding. They may gain columns for it, at any position.
     fn value(&mut self, value: Expr, rows: &mut LogicalPlan) -> Result<Expr> {
         let scope = Scope { inputs: &[rows], outer: &Vec::from_iter(self.outer.iter().rev()) };
-        if of_value(&value, scope) != Some(ANY_CHAR) {
+        if !is_mixed(of_value(&value, scope)) {
             return shown(value, scope, rows.schema());
         }
-        match value.unalias() {
+        let mut value = value.unalias();
+        pad_replaced(&mut value, scope, rows.schema())?;
+        match value {
             Expr::Column(column) => Ok(self.column(&column, rows)?.unwrap_or(column.into())),
             Expr::ScalarFunction(mut call) if call.name() == CUT_CHAR.name => {
                 self.value(call.args.swap_remove(0), rows)
@@ -102,7 +137,12 @@ impl Padder<'_> {
                 when(Expr::ScalarFunction(call).is_not_null(), padded).end()
             }
             mut choice => {
+                let is_coalesce = matches!(&choice, Expr::ScalarFunction(call) if call.name() == "coalesce");
                 for arm in arms_mut(&mut choice) {
+                    // The rest is never reached. Padding it would make a twin that turns out equal to its call.
+                    if is_coalesce && constant(arm, false).is_some() {
+                        break;
+                    }
                     *arm = self.value(take(arm), rows)?;
                 }
                 Ok(choice)
