@@ -557,10 +557,19 @@ def test_a_table_from_a_view_or_from_values_rounds(db, rows):
     expect(found == [(Decimal("1.23"),)], found)
 
 
-@known_bug("a table that is made from a query rounds to a quotient's places")
 def test_a_column_of_quotients_rounds_no_later_write(db):
-    db.execute("CREATE TEMP TABLE ratios AS SELECT n / 3.0 AS third FROM generate_series(1, 2) n")
-    expect((found := ask(db, "INSERT INTO ratios VALUES (1e-19) RETURNING third")) != [(0,)], found)
+    db.execute("CREATE TEMP TABLE ratios AS SELECT n / 4.0, ARRAY[n / 4.0] AS list FROM generate_series(1, 1) n")
+    db.execute("INSERT INTO ratios VALUES (1e-19, '{1e-19}'), (1e25, '{1e25}')")
+    values = map(Decimal, ["1e-19", "0.25", "1e25"])
+    assert ask(db, "SELECT * FROM ratios ORDER BY 1") == [(value, [value]) for value in values]
+
+
+def test_a_quotient_may_be_a_version_or_a_key_beside_a_decimal(db):
+    db.execute("CREATE TABLE rates (rate DECIMAL(38, 16)); INSERT INTO rates VALUES (0.25)")
+    for options in ["colocate_with = 'rates'", "primary_key = 'n', version_by = 'rate'"]:
+        db.execute(f"CREATE TABLE quarters WITH ({options}) AS SELECT n / 4.0 AS rate, n FROM generate_series(1, 2) n")
+        assert ask(db, "SELECT n FROM quarters JOIN rates USING (rate)") == [(1,)], options
+        db.execute("DROP TABLE quarters")
 
 
 @known_bug("a table that is made from a query keeps a computed decimal's scale")
