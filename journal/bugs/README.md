@@ -301,6 +301,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [The second run with more digits changed types, and missed large changes](second_run_with_more_digits.md)
 - [The variance of plain numerics lost its digits](spread_of_plain_numerics_is_zero.md)
 - [Windows by an interval were refused, and so were some queries that d8 and d13 had changed](intervals_and_instants_refused.md)
+- [Two window calls that turned out equal got `0A000`](equal_window_calls_are_refused.md)
 - [`CHAR`s of mixed lengths lost their padding in a group or a subquery](mixed_chars_lose_their_padding.md)
 - [`EXECUTE` did not convert an argument to the type of an undeclared parameter](execute_keeps_its_arguments_types.md)
 - [`TRY_CAST` failed on an overflow](try_cast_fails_on_overflow.md)

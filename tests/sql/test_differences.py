@@ -88,16 +88,9 @@ def test_a_group_of_a_char_and_a_padded_constant(compare):
     compare([quay], {"SELECT count(*) FROM quay GROUP BY coalesce(code, 'OSL  ')": [(2,)]})
 
 
-@known_bug("two window calls that are equal once their constants are computed get 0A000")
-def test_window_calls_that_turn_out_equal(compare):
-    compare(
-        [], {"SELECT lag(1 + 1) OVER w, lag(2) OVER w FROM (VALUES (1)) v(n) WINDOW w AS (ORDER BY n)": [(None, None)]}
-    )
-
-
-@known_bug("in VALUES, a root of a numeric makes a double of the real beside it")
-def test_a_real_beside_a_root_in_values(compare):
-    compare([], {"SELECT min(x)::text FROM (VALUES (0.1::real), (sqrt(2.0))) v(x)": [("0.1",)]})
+@known_bug("in VALUES, a root of a numeric makes a double of a real if an integer is there too")
+def test_a_real_beside_a_root_and_an_integer(compare):
+    compare([], {"SELECT min(x)::text FROM (VALUES (0.1::real), (3), (sqrt(2.0))) v(x)": [("0.1",)]})
 
 
 def test_the_sign_of_zero(compare):

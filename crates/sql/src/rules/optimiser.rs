@@ -8,6 +8,7 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use datafusion::common::cse::NormalizeEq;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, ExprSchema, JoinType, NullEquality, ScalarValue};
 use datafusion::error::Result;
@@ -43,7 +44,9 @@ pub(crate) fn rules() -> Vec<Rule> {
             "extract_equijoin_predicate" => keep_null_safe_keys_out,
             "eliminate_cross_join" => keep_wide_keys,
             "single_distinct_aggregation_to_group_by" => keep_types,
-            "common_sub_expression_eliminate" => |plan, rewrite| match underflow::has_long_product(&plan)? {
+            "common_sub_expression_eliminate" => |plan, rewrite| match underflow::has_long_product(&plan)?
+                || any_operator(&plan, |node| Ok(has_equal_windows(node)))?
+            {
                 true => Ok(Transformed::no(plan)),
                 false => keep_zones_apart(plan, rewrite),
             },
@@ -142,6 +145,16 @@ fn keep_marks_named(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<L
         _ => Ok(false),
     };
     if any_operator(&plan, marks_outer_join)? { Ok(Transformed::no(plan)) } else { rewrite(plan) }
+}
+
+/// The rule would move such a call into a projection, where no window is computed.
+fn has_equal_windows(mut node: &LogicalPlan) -> bool {
+    let mut calls = Vec::new();
+    while let LogicalPlan::Window(window) = node {
+        calls.extend(window.window_expr.iter().map(|call| call.clone().unalias_nested().data));
+        node = &window.input;
+    }
+    calls.iter().enumerate().any(|(at, call)| calls[..at].iter().any(|other| call.normalize_eq(other)))
 }
 
 /// DataFusion finds a `timestamp` constant `a` equal to a `timestamptz` constant `b` with the same number, so the rule
