@@ -290,6 +290,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [BETWEEN typed a quoted bound by the other bound](between_types_a_bound_by_the_other.md)
 - [`VALUES` made doubles of a `REAL` and a numeric](real_beside_numeric_in_values.md)
 - [`sqrt` of a `REAL` narrowed its column of `VALUES`](computed_real_narrows_values.md)
+- [A choice among `REAL`s, or a root beside one, made doubles in `VALUES`](chosen_real_widens_values.md)
 - [A large bigint got `22003` beside a decimal with 30 places](integer_beside_a_fine_decimal.md)
 - [`array_position` and `array_append` refused a quoted constant](quoted_item_beside_an_array.md)
 - [Padded values no longer found a `CHAR`](padded_values_miss_a_char.md)

@@ -10,4 +10,4 @@
 
 **Test.** The query with `sqrt(4::real)` in `tests/slt/number_kinds.slt`.
 
-**Cost.** The column is also a double beside `abs` of a real, or a sum of two, where PostgreSQL's is a real.
+**Cost.** The column was also a double beside `abs` of a real, or a sum of two, [until later](chosen_real_widens_values.md).

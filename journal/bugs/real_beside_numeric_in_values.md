@@ -12,4 +12,4 @@
 
 **What failed.** Nothing.
 
-**Left.** A root, a power or a logarithm of a numeric still counts as a double there, since its type is found later.
+**Left.** A root, a power or a logarithm of a numeric counted as a double there, [until later](chosen_real_widens_values.md).

@@ -19,6 +19,8 @@ use crate::functions::number::casts::{CAST, PLAIN_SCALE_MIN};
 use crate::typing::common_type::typed_and_rewritten;
 use crate::values::{pg_type, sql_name};
 
+const CHOICES: [&str; 4] = ["coalesce", "nullif", "greatest", "least"];
+
 /// The binder has cast each cell of VALUES to what it took for its column's type. That is done again.
 pub(super) fn without_early_casts(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let LogicalPlan::Values(rows) = &mut plan else { return Ok(Transformed::no(plan)) };
@@ -27,14 +29,15 @@ pub(super) fn without_early_casts(mut plan: LogicalPlan) -> Result<Transformed<L
             && value.get_type(&DFSchema::empty()).is_ok_and(|kind| kind == DataType::Int32)
     };
     // A cast of these that a client wrote has a label round it.
-    let retyped = [extract::EXACT, "date_part", "ln", "log", "log10", "power", "sqrt"];
-    let is_retyped =
-        |part: &Expr| Ok(matches!(part, Expr::ScalarFunction(call) if retyped.contains(&call.name())));
+    let is_retyped = |part: &Expr| {
+        Ok(is_root(part)
+            || matches!(part, Expr::ScalarFunction(call) if [extract::EXACT, "date_part"].contains(&call.name())))
+    };
     let mut changed = false;
     for cell in rows.values.iter_mut().flatten() {
         // A cast that the statement has written is inside a label.
         let uncast = if let Expr::Cast(to) = &*cell { to.expr.as_ref() } else { &*cell };
-        if matches!(uncast, Expr::Case(_))
+        if (matches!(uncast, Expr::Case(_)) || is_choice_of_floats(uncast))
             && let Ok(typed) =
                 uncast.clone().transform_up(|part| typed_and_rewritten(part, &DFSchema::empty()))
             && typed.transformed
@@ -49,7 +52,15 @@ pub(super) fn without_early_casts(mut plan: LogicalPlan) -> Result<Transformed<L
             (*cell, changed) = (std::mem::take(to.expr.as_mut()), true);
         }
     }
-    changed |= keep_all_floats(rows);
+    for column in 0..rows.schema.fields().len() {
+        let cells = Vec::from_iter(rows.values.iter_mut().map(|row| &mut row[column]));
+        // A `date_part` is a double, which its own type will not show.
+        let is_open = cells.iter().any(|cell| is_root(cell))
+            && !cells
+                .iter()
+                .any(|cell| matches!(cell, Expr::ScalarFunction(call) if call.name() == "date_part"));
+        changed |= if is_open { uncast_floats(cells) } else { keep_floats(cells) };
+    }
     // Beside a date, a timestamp was cast to nanoseconds without a zone, a type that no statement can name.
     for (column, field) in rows.schema.fields().iter().enumerate() {
         if !matches!(field.data_type(), DataType::Timestamp(TimeUnit::Nanosecond, _)) {
@@ -92,11 +103,44 @@ fn keep_all_floats(rows: &mut Values) -> bool {
     changed
 }
 
-/// Beside a decimal, a float was cast to one. Such a cast that was written has a label round it.
+/// With a decimal among its operands, the binder takes it for one.
+fn is_choice_of_floats(cell: &Expr) -> bool {
+    matches!(cell, Expr::ScalarFunction(call) if CHOICES.contains(&call.name())
+        && call.args.iter().any(|operand| has_type(operand, DataType::is_floating)))
+}
+
+/// A root, a power or a logarithm, which the binder takes for a double even if it is of a numeric.
+fn is_root(cell: &Expr) -> bool {
+    matches!(cell, Expr::ScalarFunction(call) if ["ln", "log", "log10", "power", "sqrt"].contains(&call.name()))
+}
+
+/// So that their column's type is found when that of the [root](is_root) beside them is known.
+fn uncast_floats(mut cells: Vec<&mut Expr>) -> bool {
+    let mut changed = uncast_decimals(&mut cells);
+    for cell in cells {
+        // The cast of a constant or a parameter may have been written, though it has no label.
+        if let Expr::Cast(to) = cell
+            && *to.field.data_type() == DataType::Float64
+            && !matches!(*to.expr, Expr::Literal(..) | Expr::Alias(_) | Expr::Placeholder(_))
+            && has_type(&to.expr, DataType::is_floating)
+        {
+            (*cell, changed) = (std::mem::take(to.expr.as_mut()), true);
+        }
+    }
+    changed
+}
+
 fn keep_floats(mut cells: Vec<&mut Expr>) -> bool {
-    let has_type = |value: &Expr, test: fn(&DataType) -> bool| {
-        value.get_type(&DFSchema::empty()).is_ok_and(|kind| test(&kind))
-    };
+    if !uncast_decimals(&mut cells) {
+        return false;
+    }
+    let kind = if cells.iter().any(|cell| is_double(cell)) { DataType::Float64 } else { DataType::Float32 };
+    cells.into_iter().for_each(|cell| *cell = cast(std::mem::take(cell), kind.clone()));
+    true
+}
+
+/// Beside a decimal, a float was cast to one. Such a cast that was written has a label round it.
+fn uncast_decimals(cells: &mut [&mut Expr]) -> bool {
     // Filling in a parameter leaves its name round the cell.
     let is_float_cast = |cell: &Expr| {
         let cell = if let Expr::Alias(alias) = cell { &alias.expr } else { cell };
@@ -105,31 +149,44 @@ fn keep_floats(mut cells: Vec<&mut Expr>) -> bool {
     if !cells.iter().any(|cell| is_float_cast(cell)) {
         return false;
     }
-    let uncast = |cell: &mut &mut Expr| match std::mem::take(*cell).unalias() {
-        Expr::Cast(to) if to.field.data_type().is_decimal() && has_type(&to.expr, DataType::is_numeric) => {
-            *to.expr
-        }
-        other => other,
-    };
-    let values = Vec::from_iter(cells.iter_mut().map(uncast));
-    let has_double = values.iter().any(|value| {
-        has_type(value, |kind| *kind == DataType::Float64)
-            || has_type(value, DataType::is_floating) && is_computed(value)
-    });
-    for (cell, value) in cells.into_iter().zip(values) {
-        *cell = cast(value, if has_double { DataType::Float64 } else { DataType::Float32 });
+    for cell in cells {
+        **cell = match std::mem::take(*cell).unalias() {
+            Expr::Cast(to)
+                if to.field.data_type().is_decimal() && has_type(&to.expr, DataType::is_numeric) =>
+            {
+                *to.expr
+            }
+            other => other,
+        };
     }
     true
 }
 
-/// What is computed from a real is mostly a double in PostgreSQL, whatever the binder takes it for.
-fn is_computed(value: &Expr) -> bool {
+/// Whether it is one in PostgreSQL. Most of what is computed from a real is, whatever the binder takes it for.
+fn is_double(value: &Expr) -> bool {
+    let is_float = |value: &Expr| has_type(value, DataType::is_floating);
     match value {
-        Expr::Negative(operand) => is_computed(operand),
-        Expr::ScalarFunction(call) if call.name() == "labelled" => is_computed(&call.args[0]),
-        Expr::ScalarFunction(call) => call.name() != CAST.name,
-        _ => matches!(value, Expr::BinaryExpr(_) | Expr::Case(_)),
+        Expr::Alias(alias) => is_double(&alias.expr),
+        Expr::Negative(operand) => is_double(operand),
+        Expr::Case(case) => {
+            let mut results = case.when_then_expr.iter().map(|(_, then)| then).chain(&case.else_expr);
+            results.any(|result| is_double(result))
+        }
+        Expr::BinaryExpr(BinaryExpr { left, right, .. }) => {
+            is_float(value) && [left, right].iter().any(|side| !is_float(side) || is_double(side))
+        }
+        Expr::ScalarFunction(call) if call.name() != CAST.name => match (call.name(), &call.args[..]) {
+            ("labelled" | "abs", [operand, ..]) => is_double(operand),
+            ("nullif", [first, _]) if is_float(first) => is_double(first),
+            ("coalesce" | "greatest" | "least", choices) => choices.iter().any(is_double),
+            _ => is_float(value),
+        },
+        _ => has_type(value, |kind| *kind == DataType::Float64),
     }
+}
+
+fn has_type(value: &Expr, test: fn(&DataType) -> bool) -> bool {
+    value.get_type(&DFSchema::empty()).is_ok_and(|kind| test(&kind))
 }
 
 /// The table of a recursive query has been bound with its first term's types.
@@ -183,7 +240,7 @@ pub(super) fn check_digits_kept(query: &RecursiveQuery) -> Result<()> {
 /// Until coercion, it may only claim to be text.
 fn may_be_quoted(value: &Expr) -> bool {
     match value {
-        Expr::ScalarFunction(call) => ["coalesce", "nullif", "greatest", "least"].contains(&call.name()),
+        Expr::ScalarFunction(call) => CHOICES.contains(&call.name()),
         other => matches!(other, Expr::Literal(..) | Expr::Placeholder(_) | Expr::Case(_)),
     }
 }
