@@ -323,6 +323,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - n9: [A parameter or a quoted constant took too narrow a type](n9_parameter_takes_too_narrow_a_type.md)
 - n10: [`berth submit --format json` repeated a key](n10_submit_json_repeats_a_key.md)
 - [JDBC rounded decimals to the scale of an earlier run](jdbc_rounds_to_an_earlier_scale.md)
+- [A prepared `INSERT ... RETURNING` was told no scale](prepared_insert_is_told_no_scale.md)
 - [A prepared change was committed before its columns were checked](changed_result_after_the_commit.md)
 - [Infinite dates came in through Parquet and Arrow](infinite_dates_through_arrow.md)
 - [A dump failed beside a new role, and gave objects to the wrong one beside a dropped role](dump_reads_several_versions_of_the_catalog.md)

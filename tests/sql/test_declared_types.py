@@ -256,6 +256,15 @@ def test_a_prepared_statement_is_told_only_the_scales_that_last(cluster, db):
         assert [told.fmod(at) for at in range(6)] == [*declared, -1, -1, -1]
 
 
+def test_a_prepared_insert_is_told_the_scales_of_its_table(db):
+    db.execute("CREATE TEMP TABLE paid (k INT PRIMARY KEY, price DECIMAL(10, 2), parts DECIMAL(10, 2)[])")
+    for rest in ["", ", (2, 0.5, NULL)", "ON CONFLICT (k) DO UPDATE SET price = paid.price + 1"]:
+        sql = f"INSERT INTO paid VALUES (1, $1, $2) {rest} RETURNING price, parts, price * 2"
+        db.pgconn.prepare(b"", sql.encode())
+        told, declared = db.pgconn.describe_prepared(b""), (10 << 16 | 2) + 4
+        assert [told.fmod(at) for at in range(3)] == [declared, declared, -1], rest
+
+
 def test_any_of_an_array_parameter_beside_a_constant(db):
     cases = [(None, [], False), (None, [1], None), (1, [2, None], None), (1, [1, None], True), (1, None, None)]
     for value, items, wanted in cases:

@@ -23,7 +23,7 @@ mod update;
 use std::mem::replace;
 use std::sync::Arc;
 
-use berth_types::{Code, Column, Layout, Result, Table};
+use berth_types::{Code, Column, ColumnType, Layout, Result, Table, Textual};
 use datafusion::sql::planner::object_name_to_table_reference;
 use datafusion::sql::sqlparser::ast::{
     DataType, Expr, Function, FunctionArguments, ObjectName, Query, SelectItem, SetExpr, Statement,
@@ -214,7 +214,17 @@ impl<'a, 'b> Lowering<'a, 'b> {
         if returning.is_some() && !new_row.is_empty() {
             // So that what is returned is what is stored, even if it is random.
             rows.nest(&mut self.fields);
-            let stored = self.table.visible_columns().map(|(position, _)| rows.value(&new_row[position]));
+            // The cast shows that the table declares a decimal's scale, wherever the value came from.
+            let stored = self.table.visible_columns().map(|(position, column)| {
+                let value = rows.value(&new_row[position]);
+                match (column.kind, column.textual) {
+                    (ColumnType::Decimal { .. }, _)
+                    | (_, Some(Textual::Array(ColumnType::Decimal { .. }))) => {
+                        cast(value, crate::ast::sql_type(column))
+                    }
+                    _ => value,
+                }
+            });
             for (index, value) in stored.collect::<Vec<_>>().into_iter().enumerate() {
                 rows.scope.relations[0].columns[index].value = value.clone();
                 rows.scope.columns[index].value = value;
