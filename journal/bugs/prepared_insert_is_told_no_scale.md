@@ -2,7 +2,7 @@
 
 **How it showed.** A `DECIMAL(10,2)` column that `INSERT ... VALUES` returned was described with no precision or scale, though [an earlier fix](changed_result_after_the_commit.md) says otherwise.
 
-**Who found it.** A tester of the clients.
+**Who found it.** It was a known gap of that fix.
 
 **Cause.** The returned value was followed back to `VALUES`, whose decimals count as computed.
 

@@ -18,5 +18,8 @@ under 1e-20 runs twice, or gets `22003` after the first rows of a large result. 
 **What is left.** A sum of nothing but such terms is 0. [A large factor](tiny_product_beside_a_large_factor.md) came later. No type here holds 1e-40, and an error would fail everyday sums of squares.
 `test_a_sum_of_nothing_but_tiny_products_is_not_zero` is expected to fail. A statement that has sent rows is still not run again: the second run's quotients have more places, and its rows come in another order.
 
+Two more ways were weighed against PostgreSQL, and not built. An error only where such a sum comes to 0 would fail the squared errors of an exact fit: `sum((v / 3 * 3 - v) * (v / 3 * 3 - v))` of two ones is 2e-40 there.
+Counting each such term as 1e-38 would keep the sum over zero, but put false digits at the end of every other sum. And `SET score = score * 0.2` could only store 0 in the end, which trades an error for a lost value.
+
 A plain `NUMERIC` still shows 2.50 as 2.5, and no safe way was found to mend that. Keys, bucket hashes, indexes and equality all go by the stored text, so one number must have one text.
 A scale beside each value would need a second column in every format, and would have to pass through each of DataFusion's operators, which know one scale for a column.
