@@ -8,7 +8,7 @@
 
 **Fix.** Such a column, or an array of them, is a plain `NUMERIC`, as in PostgreSQL.
 
-**Test.** `test_a_column_of_quotients_rounds_no_later_write` in `tests/sql/test_stored_values.py`. The test after it is of the two exceptions below.
+**Test.** `test_a_column_of_quotients_rounds_no_later_write` in `tests/sql/test_stored_values.py`. `test_a_quotient_may_be_a_version_or_a_key_beside_a_decimal` in `tests/sql/test_declared_types.py` is of the two exceptions below.
 
 **Cost.** The column shows 2.5 where PostgreSQL shows 2.5000000000000000. It is slower to read, is a `decimal256` in Arrow, and is text in a backup. A cast to `DECIMAL(p,s)` in the query avoids all that. No format has changed.
 

@@ -265,6 +265,14 @@ def test_a_prepared_insert_is_told_the_scales_of_its_table(db):
         assert [told.fmod(at) for at in range(3)] == [declared, declared, -1], rest
 
 
+def test_a_quotient_may_be_a_version_or_a_key_beside_a_decimal(db):
+    db.execute("CREATE TABLE rates (rate DECIMAL(38, 16)); INSERT INTO rates VALUES (0.25)")
+    for options in ["colocate_with = 'rates'", "primary_key = 'n', version_by = 'rate'"]:
+        db.execute(f"CREATE TABLE quarters WITH ({options}) AS SELECT n / 4.0 AS rate, n FROM generate_series(1, 2) n")
+        assert ask(db, "SELECT n FROM quarters JOIN rates USING (rate)") == [(1,)], options
+        db.execute("DROP TABLE quarters")
+
+
 def test_any_of_an_array_parameter_beside_a_constant(db):
     cases = [(None, [], False), (None, [1], None), (1, [2, None], None), (1, [1, None], True), (1, None, None)]
     for value, items, wanted in cases:

@@ -564,14 +564,6 @@ def test_a_column_of_quotients_rounds_no_later_write(db):
     assert ask(db, "SELECT * FROM ratios ORDER BY 1") == [(value, [value]) for value in values]
 
 
-def test_a_quotient_may_be_a_version_or_a_key_beside_a_decimal(db):
-    db.execute("CREATE TABLE rates (rate DECIMAL(38, 16)); INSERT INTO rates VALUES (0.25)")
-    for options in ["colocate_with = 'rates'", "primary_key = 'n', version_by = 'rate'"]:
-        db.execute(f"CREATE TABLE quarters WITH ({options}) AS SELECT n / 4.0 AS rate, n FROM generate_series(1, 2) n")
-        assert ask(db, "SELECT n FROM quarters JOIN rates USING (rate)") == [(1,)], options
-        db.execute("DROP TABLE quarters")
-
-
 @known_bug("a table that is made from a query keeps a computed decimal's scale")
 def test_a_computed_column_takes_any_places_later(db):
     db.execute("CREATE TEMP TABLE totals AS SELECT sum(n::bigint) AS total FROM generate_series(1, 2) n")
