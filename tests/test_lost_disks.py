@@ -428,7 +428,6 @@ def test_a_coordinator_without_a_spare_does_not_commit_over_lost_commits(start_c
     assert answer(cluster, SCHEMA, coordinator=1) != [(0,)], "the schema is gone"
 
 
-@known_bug("with two of etcd's disks bad, a coordinator whose spare is as old serves what etcd has left", race=True)
 def test_a_coordinator_with_an_old_spare_does_not_serve_a_catalog_that_went_back(start_cluster, tmp_path):
     cluster = start_cluster(workers=1, coordinators=2)
     first = cluster.coordinators[0]
@@ -440,7 +439,7 @@ def test_a_coordinator_with_an_old_spare_does_not_serve_a_catalog_that_went_back
     first.restore_disk(tmp_path / "first")
     for node in *cluster.catalogs, first:
         node.start(wait=False)
-    expect(not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 15), "the schema is gone")
+    assert not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 15), "the schema is gone"
 
 
 def test_a_wiped_coordinator_serves_on_the_word_of_another_or_of_the_workers(start_cluster):

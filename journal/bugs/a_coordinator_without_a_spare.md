@@ -13,5 +13,5 @@ Until then it saves no spare, which a restart would take for proof (`catalog/src
 
 **Cost.** A new or wiped coordinator waits about a second for another, or else for half of the workers. No format has changed, but a coordinator that has just started now says that it reaches no worker, and `Reach::Unknown` only means that it is not trusted.
 
-**Left.** A spare that is as old as the catalog still counts as proof: `test_a_coordinator_with_an_old_spare_...` is expected to fail. Making every start wait for workers would close that. It was not tried.
+**Left.** A spare that is as old as the catalog still counted as proof. That is [mended since](a_coordinator_with_an_old_spare.md).
 Workers know only what their heartbeats told them, so they can miss the last two seconds, and more if they were away. A coordinator of fcc8f3c trusts any catalog, and its word counts.

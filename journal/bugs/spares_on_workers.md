@@ -18,3 +18,7 @@ has answered, and for up to 60 s more while most of the three are away. There ar
 
 **Left.** With two of etcd's disks, every coordinator's and those three workers' lost or away at once, the override gives the commits up, as the operator was told. So it does if a snapshot takes so long
 to save that every spare is older than the watermark, or if the member that is left has been away since before the key was drawn.
+
+A table whose lost commits were merged then gives `58000`, and we found no fix for that. A merge keeps neither which commit a row came from nor the rows that were deleted, so the version that etcd is left with is on no disk.
+The version that is on the disks is in no catalog. Taking each bucket's newest head [shows halves of transactions](merged_commits_that_etcd_lost.md), and may show a commit that never was. That would be a wrong answer in the place of an error.
+Only a watermark that waits for etcd's slowest member would keep the old version, and it would stop all compaction for as long as one is down.

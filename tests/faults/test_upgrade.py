@@ -137,6 +137,21 @@ def test_workers_bring_back_their_spares_though_etcd_has_lost_the_end_of_the_upg
     wait_until(lambda: answer("SELECT x FROM u") == [(2,)], "the row")
 
 
+def test_a_doubt_is_cleared_though_the_workers_keep_to_a_coordinator_that_knows_of_none(earlier):
+    cluster, _ = earlier
+    upgraded = cluster.coordinators[1]
+    for node in upgraded, cluster.workers[0], *cluster.catalogs:
+        node.kill()
+        node.argv = [str(BERTH), *node.argv[1:]]
+    cluster.catalogs[0].wipe()
+    for member in cluster.catalogs:
+        member.start(wait=False)
+    for worker in cluster.workers:
+        worker.restart()
+    upgraded.start()
+    wait_until(lambda: upgrade.attempt(cluster.sql, "SELECT k FROM t", coordinator=1) == [(1,)], "the row")
+
+
 SWAP = "CREATE TABLE u AS TABLE t; ALTER TABLE t RENAME TO earlier; ALTER TABLE u RENAME TO t"
 MIGRATIONS = [SWAP, "ALTER TABLE t ADD w BIGINT; UPDATE t SET w = v; ALTER TABLE t DROP v; ALTER TABLE t RENAME w TO v"]
 

@@ -14,13 +14,15 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::eras::is_of_later_era;
 use crate::format::{self, decode, encode};
-use crate::log::{CasOutcome, Log};
+use crate::log::{CasOutcome, Log, outcome_unknown};
 use crate::pins::Pins;
 use crate::sessions::{self, ObservedSession, RENEW_EVERY, Session};
 use crate::spare::Spare;
 use crate::spare_key::SpareKey;
 use crate::store::{self, Embedded, Etcd, Reply, Store, Transaction, Write};
-use crate::{Change, EtcdConfig, Override, Presence, Reach, SessionId, SessionList, Snapshot, VersionGuard};
+use crate::{
+    Change, Doubt, EtcdConfig, Override, Presence, Reach, SessionId, SessionList, Snapshot, VersionGuard,
+};
 
 const READERS_MAX: usize = 4096;
 const READ_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -29,6 +31,8 @@ const SLOW_READ_WAIT_MAX: Duration = Duration::from_secs(15);
 const CONFIRMATION_WAIT_MAX: Duration = Duration::from_secs(12);
 /// Well over the time in which the session of a coordinator that stays away expires.
 const ERA_WAIT_MAX: Duration = Duration::from_secs(40);
+/// A coordinator stops vouching with the first reply that shows it a doubt. One that goes on is of an earlier build.
+const VOUCHES_TO_CLEAR_A_DOUBT: u32 = 4;
 const RECENT_FOR: Duration = Duration::from_secs(1);
 const CHANGE_TRIES: u32 = 100;
 /// A coordinator that starts replays this many at most, and the store keeps twice as many.
@@ -57,7 +61,10 @@ struct Shared {
     sessions: ArcSwap<SessionList>,
     pins: Pins,
     loads: Pins,
+    /// Apart from any doubt of the store.
     trust: watch::Sender<Trust>,
+    /// Renewals in a row that have found another coordinator vouching in spite of one.
+    vouches_in_doubt: parking_lot::Mutex<u32>,
     /// The last era for which the workers' spares have been offered. None if it uses no spares.
     may_settle: parking_lot::Mutex<Option<Version>>,
     spare_ahead: Option<(Version, Version)>,
@@ -134,6 +141,7 @@ impl Catalog {
             pins: Pins::default(),
             loads: Pins::default(),
             trust: watch::Sender::new(trust),
+            vouches_in_doubt: 0.into(),
             may_settle: may_settle.into(),
         });
         // Before the first pin, so that any watermark that overlooks this session is below its pins.
@@ -176,9 +184,9 @@ impl Catalog {
             if !self.is_embedded() {
                 self.read().await?;
             }
-            // That very read may have met a new era.
+            // That very read may have met a new era, or a doubt.
             let snapshot = self.cached();
-            if snapshot.is_era_settled() {
+            if snapshot.is_era_settled() && self.doubt().is_none() {
                 return Ok(snapshot);
             }
         }
@@ -204,7 +212,8 @@ impl Catalog {
     pub async fn recent(&self) -> Result<Arc<Snapshot>> {
         let is_recent = self.shared.last_renewal_began.lock().elapsed() < RECENT_FOR;
         let cached = self.cached();
-        if is_recent && cached.is_era_settled() { Ok(cached) } else { self.sync().await }
+        let is_sound = cached.is_era_settled() && self.doubt().is_none();
+        if is_recent && is_sound { Ok(cached) } else { self.sync().await }
     }
 
     /// Like [`Catalog::sync`], and the watermark stays at or below it for as long as it is held.
@@ -238,7 +247,11 @@ impl Catalog {
         let (shared, change) = (self.shared.clone(), change.clone());
         // It runs to its end even if the caller leaves, or the cached snapshot could miss what was written.
         let append = tokio::spawn(async move { shared.log.append(version, &change).await });
-        append.await.map_err(|error| Code::OutcomeUnknown.error(error.to_string()))?
+        let outcome = append.await.map_err(|error| Code::OutcomeUnknown.error(error.to_string()))??;
+        if outcome != CasOutcome::Lost && self.doubt().is_some() {
+            self.confirmed().await.map_err(|error| outcome_unknown(error.message))?;
+        }
+        Ok(outcome)
     }
 
     /// Appends what `decide` makes of the newest snapshot, asking again whenever another change comes first.
@@ -305,7 +318,17 @@ impl Catalog {
     }
 
     pub fn trust(&self) -> Trust {
-        self.shared.trust.borrow().clone()
+        self.shared.trust()
+    }
+
+    /// While there is one, the catalog is not [`Trust::Confirmed`].
+    pub fn doubt(&self) -> Option<Doubt> {
+        self.shared.log.store.doubt()
+    }
+
+    /// Tells every coordinator that, since `doubt` was raised, enough workers have known nothing later than `version`.
+    pub async fn clear_doubt(&self, doubt: Doubt, version: Version) -> Result<()> {
+        self.shared.log.clear_doubt(doubt, version).await
     }
 
     /// Takes back a refusal, for a catalog that has begun a new era since.
@@ -381,9 +404,9 @@ impl Catalog {
             }
             sleep(RENEW_EVERY / 5).await;
         }
-        if self.trust() == Trust::Unconfirmed {
-            let mut trust = self.shared.trust.subscribe();
-            let _ = timeout(CONFIRMATION_WAIT_MAX, trust.wait_for(|it| *it != Trust::Unconfirmed)).await;
+        let began = Instant::now();
+        while self.trust() == Trust::Unconfirmed && began.elapsed() < CONFIRMATION_WAIT_MAX {
+            sleep(RENEW_EVERY / 10).await;
         }
         self.trust().check()
     }
@@ -402,6 +425,13 @@ impl Trust {
 }
 
 impl Shared {
+    fn trust(&self) -> Trust {
+        match self.trust.borrow().clone() {
+            Trust::Confirmed if self.log.store.doubt().is_some() => Trust::Unconfirmed,
+            trust => trust,
+        }
+    }
+
     /// Each read answers those who asked before it began.
     async fn serve_readers(self: Arc<Self>, mut queue: mpsc::Receiver<oneshot::Sender<Result<()>>>) {
         let mut readers = Vec::new();
@@ -482,11 +512,28 @@ impl Shared {
                 is_due
             });
         }
+        self.clear_doubt_without_workers(&sessions).await?;
         self.end_sessions(sessions.expired().collect()).await
     }
 
+    /// If there are none, or an era asks them by itself, or they keep to a coordinator that knows nothing of doubts.
+    async fn clear_doubt_without_workers(&self, sessions: &SessionList) -> Result<()> {
+        let (doubt, tip) = (self.log.store.doubt(), self.log.cached());
+        let is_vouched_for = {
+            let mut vouches = self.vouches_in_doubt.lock();
+            *vouches = if doubt.is_some() && sessions.vouches() { *vouches + 1 } else { 0 };
+            *vouches >= VOUCHES_TO_CLEAR_A_DOUBT
+        };
+        match doubt {
+            Some(doubt) if is_vouched_for || tip.begins_era() || tip.active_members().next().is_none() => {
+                self.log.clear_doubt(doubt, tip.version).await
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn reach(&self) -> Reach {
-        if *self.trust.borrow() != Trust::Confirmed {
+        if self.trust() != Trust::Confirmed {
             return Reach::Unknown;
         }
         match self.reach.lock().clone() {

@@ -77,5 +77,5 @@ pub use room::{check_definition_size, check_name_size, check_name_sizes, memory_
 pub use sessions::{Presence, Reach, SessionId, SessionList};
 pub use snapshot::{Group, Member, MemberState, Registration, Schema, SealState, Snapshot, Start};
 pub use spare::SparePace;
-pub use store::{EtcdConfig, Override, override_without_era};
+pub use store::{Doubt, EtcdConfig, Override, override_without_era};
 pub use summary::ColumnSummary;

@@ -7,6 +7,7 @@
 //! | `checkpoint` | a snapshot, onto which the later entries can be replayed |
 //! | `chunk/VERSION/NONCE/N` | parts of a change or a snapshot that is too large for one request |
 //! | `override` | the last override of etcd for which an era has begun |
+//! | `doubt` | the last doubt of etcd's members that has been cleared |
 //! | `spare-key` | what the spares on workers are encrypted with |
 //! | `epochs` | of an embedded catalog: which opening of it made which versions |
 //!
@@ -35,7 +36,7 @@ use serde::{Deserialize, Serialize};
 use crate::eras::is_first_of_era;
 use crate::format::{self, Stored, decode, encode};
 use crate::spare::Spare;
-use crate::store::{OVERRIDE, Override, Read, Reply, Store, Transaction, Write};
+use crate::store::{DOUBT, Doubt, OVERRIDE, Override, Read, Reply, Store, Transaction, Write};
 use crate::{Change, Snapshot, is_of_later_era};
 
 pub(crate) const TIP: &str = "tip";
@@ -219,6 +220,17 @@ impl Log {
         let (Some(spare), tip) = (&self.spare, self.cached()) else { return false };
         let agrees = |spare: Arc<Snapshot>| spare.cluster == tip.cluster && spare.reached() <= tip.reached();
         tip.active_members().next().is_some() && !spare.load().await.is_some_and(agrees)
+    }
+
+    /// Does nothing unless `version` is the tip, since that is what was vouched for.
+    pub async fn clear_doubt(&self, doubt: Doubt, version: Version) -> Result<()> {
+        let position = self.newest.load().position;
+        if position.version != version {
+            return Ok(());
+        }
+        let guard = Some((TIP.into(), Some(encode(&position))));
+        let writes = vec![Write::Put(DOUBT.into(), doubt.record())];
+        self.sync_with(Transaction { guard, writes, reads: Vec::new() }).await.map(drop)
     }
 
     pub async fn keep_saving_spare(&self) {
@@ -475,7 +487,7 @@ fn rewritten() -> Error {
     )
 }
 
-fn outcome_unknown(cause: impl std::fmt::Display) -> Error {
+pub(crate) fn outcome_unknown(cause: impl std::fmt::Display) -> Error {
     Code::OutcomeUnknown
         .error(format!("it is unknown whether this took effect, so check before repeating it: {cause}"))
 }

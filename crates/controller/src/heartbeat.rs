@@ -22,6 +22,7 @@ const JOINERS_MAX: usize = 2048;
 const NAME_BYTES_MAX: usize = 255;
 const REPORT_LIFE: Duration = Duration::from_secs(10);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const LOOK_FOR_DOUBT_EVERY: Duration = Duration::from_millis(200);
 const NAME_KEPT_FOR: Duration = Duration::from_secs(30);
 
 type JoinRequest = (Joiner, oneshot::Sender<Result<()>>);
@@ -57,7 +58,21 @@ impl Membership {
         }
     }
 
+    /// It fails if a doubt is raised meanwhile, or it would wait for the heartbeats that it holds up.
     pub async fn heartbeat(&self, call: Heartbeat) -> Result<HeartbeatReply> {
+        let known = self.catalog.doubt();
+        let new_doubt = async {
+            while self.catalog.doubt().is_none_or(|doubt| Some(doubt) == known) {
+                tokio::time::sleep(LOOK_FOR_DOUBT_EVERY).await;
+            }
+        };
+        tokio::select! {
+            reply = self.answer(call) => reply,
+            () = new_doubt => Err(Code::Unavailable.error("etcd may have lost changes: send another heartbeat")),
+        }
+    }
+
+    async fn answer(&self, call: Heartbeat) -> Result<HeartbeatReply> {
         if self.catalog.unsettled_era().is_some_and(|era| era.member_named(&call.name).is_some()) {
             self.waiting_for_era.lock().insert(call.name.clone(), call.address);
         }

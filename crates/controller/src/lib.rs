@@ -26,7 +26,7 @@ mod witnesses;
 use std::sync::Arc;
 use std::time::Duration;
 
-use berth_catalog::{Catalog, Change, MemberState, Snapshot};
+use berth_catalog::{Catalog, Change, MemberState, Snapshot, Trust};
 use berth_protocol::members::{Heartbeat, Locate};
 use berth_rpc::{Network, Router};
 use berth_types::{Code, Incarnation, ReplicaKey, Result, WorkerId};
@@ -131,6 +131,15 @@ impl Controller {
     /// An error if this coordinator must not serve, because its catalog is or may be behind its workers.
     pub fn check(&self) -> Result<()> {
         self.catalog.trust().check()
+    }
+
+    /// Not while the catalog may be a stray copy. But only heartbeats clear a doubt, and workers may know no other address.
+    pub fn invites_heartbeats(&self) -> bool {
+        match self.catalog.trust() {
+            Trust::Confirmed => true,
+            Trust::Unconfirmed => self.catalog.doubt().is_some(),
+            Trust::Refused(_) => false,
+        }
     }
 
     /// As reported lately by the workers that send their heartbeats to this coordinator.

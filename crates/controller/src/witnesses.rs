@@ -3,10 +3,11 @@
 //! Each heartbeat says which cluster the worker's disk belongs to, and the highest version that it has seen. If that is
 //! later than the catalog's, or of another epoch, the catalog has lost commits, and the coordinator stops serving.
 //! So it does from its start if its own spare is later. One that has no spare waits for the workers, or another coordinator.
+//! All of them wait for the workers once etcd's members have raised a [`Doubt`].
 //! A worker that was wiped along with the catalog remembers nothing, so the coordinator's settings also say whether
 //! the cluster is new.
 
-use berth_catalog::{Catalog, Snapshot, Trust, is_of_later_era};
+use berth_catalog::{Catalog, Doubt, Snapshot, Trust, is_of_later_era};
 use berth_protocol::members::Heartbeat;
 use berth_types::{Code, Error, Mark, Result, TableId, Version};
 use parking_lot::Mutex;
@@ -15,8 +16,9 @@ use rustc_hash::FxHashMap;
 pub(crate) struct Witnesses {
     catalog: Catalog,
     is_established: bool,
-    /// The workers that have had no objection, and whether each remembered anything when it first came.
-    heard: Mutex<FxHashMap<String, bool>>,
+    /// The workers that have had no objection, and whether each remembered anything when it first came. They
+    /// count only against the doubt under which they were heard.
+    heard: Mutex<(Option<Doubt>, FxHashMap<String, bool>)>,
     /// The version that was found to be behind. A new era makes up for that.
     behind_at: Mutex<Option<Version>>,
 }
@@ -52,7 +54,7 @@ impl Witnesses {
     /// Refuses a worker of another cluster, and stops the catalog if a member has seen what it lacks.
     pub async fn hear(&self, worker: &Heartbeat) -> Result<()> {
         self.follow_era();
-        let mut snapshot = self.catalog.cached();
+        let (doubt, mut snapshot) = (self.catalog.doubt(), self.catalog.cached());
         if let Some((cluster, version)) = worker.seen {
             if cluster != snapshot.cluster {
                 return Err(self.other_cluster(&snapshot, worker));
@@ -78,25 +80,28 @@ impl Witnesses {
                     .into(),
             );
         }
-        if self.catalog.trust() == Trust::Unconfirmed {
-            self.count(&snapshot, worker);
+        if self.catalog.trust() == Trust::Unconfirmed && self.count(doubt, &snapshot, worker) {
+            if let Some(doubt) = doubt {
+                self.catalog.clear_doubt(doubt, snapshot.version).await?;
+            }
+            self.catalog.set_trust(Trust::Confirmed);
         }
         self.catalog.trust().check()
     }
 
-    /// Most workers were told of every confirmed change, so any half of them includes one that knows the
-    /// last. With etcd they know what their heartbeats told them.
+    /// Whether enough have been heard. Most workers were told of every confirmed change, so any half of them
+    /// includes one that knows the last. With etcd they know what their heartbeats told them.
     /// If so many have lost their disks that no half is left, all have to say so.
-    fn count(&self, snapshot: &Snapshot, worker: &Heartbeat) {
-        let mut heard = self.heard.lock();
+    fn count(&self, doubt: Option<Doubt>, snapshot: &Snapshot, worker: &Heartbeat) -> bool {
+        let (heard_under, heard) = &mut *self.heard.lock();
+        if std::mem::replace(heard_under, doubt) != doubt {
+            heard.clear();
+        }
         if snapshot.member_named(&worker.name).is_some() {
             heard.entry(worker.name.clone()).or_insert(worker.seen.is_some());
         }
-        if snapshot.half_of_the_workers(|member| heard.get(&member.name) == Some(&true))
+        snapshot.half_of_the_workers(|member| heard.get(&member.name) == Some(&true))
             || snapshot.active_members().all(|(_, member)| heard.contains_key(&member.name))
-        {
-            self.catalog.set_trust(Trust::Confirmed);
-        }
     }
 
     fn behind(&self, snapshot: &Snapshot, name: &str, seen: Version) -> Error {

@@ -41,7 +41,7 @@ impl Coordinator {
                 let renewal = Renewal {
                     cluster: snapshot.cluster,
                     worker: member.name.clone(),
-                    coordinator: self.controller.check().is_ok().then_some(self.address),
+                    coordinator: self.controller.invites_heartbeats().then_some(self.address),
                     renew: self.records.renewal(),
                 };
                 let reply = self.fleet.peer(worker).call(&renewal, RENEWAL_TIMEOUT).await;

@@ -7,19 +7,21 @@
 //!    donor's snapshot, database and log instead.
 //! 4. Either way it records the highest term seen, with a vote for itself, so that it cannot vote twice in that term.
 //!    After an operator's [`Override`] it records a far later one, which keeps coordinators off what etcd has left.
+//!    If the survey shows that some disk has forgotten, another may have too, so the term raises a [`Doubt`].
 
 use std::cmp::Reverse;
 use std::fs::File;
 use std::io::Write;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use berth_catalog::Override;
+use berth_catalog::{Doubt, Override};
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 
 use super::disk::{Disk, Vouch};
 use super::members::{Member, Members};
 use super::raft::{self, Entry, HardState, Identity, SnapshotFile, Summary};
+use super::trial::reach;
 use super::wal::Wal;
 use super::wire::{AWAITS_OVERRIDE, Report, Request, Wire};
 
@@ -37,6 +39,8 @@ pub struct Survey<'a> {
     pub is_founding: bool,
     /// The operator has given up what the members that answer lack.
     pub is_overridden: bool,
+    /// A disk has lost entries, and nothing proves that the others have them all.
+    is_in_doubt: bool,
 }
 
 /// The databases that a member has had since it started.
@@ -62,6 +66,29 @@ impl Databases {
 impl<'a> Survey<'a> {
     /// Fails with the reason why the member must wait.
     pub async fn take(members: &'a Members, disk: &'a Disk) -> Result<Survey<'a>> {
+        let first = Survey::ask_all(members, disk).await?;
+        if first.is_overridden || first.logs().all(|log| log.last.term <= FOUNDING_TERM) {
+            return Ok(first);
+        }
+        if first.logs().count() <= members.others().len() {
+            return Ok(Survey { is_in_doubt: !have_quorum(members).await, ..first });
+        }
+        let commit = first.logs().map(|log| log.commit).max().unwrap_or(0);
+        if first.most_logs_reach(commit) {
+            return Ok(first);
+        }
+        // A member may have answered just before it got that entry.
+        let second = Survey::ask_all(members, disk).await?;
+        let is_in_doubt = !second.most_logs_reach(commit) || second.logs().count() < first.logs().count();
+        Ok(Survey { is_in_doubt, ..second })
+    }
+
+    /// They do for a committed entry, unless a disk has forgotten it.
+    fn most_logs_reach(&self, index: u64) -> bool {
+        2 * self.logs().filter(|log| log.last.index >= index).count() > self.members.others().len() + 1
+    }
+
+    async fn ask_all(members: &'a Members, disk: &'a Disk) -> Result<Survey<'a>> {
         let vouch = disk.vouched()?;
         let is_overridden = vouch == Some(Vouch::Present);
         let ask = |member| ask_for_report(members, member, is_overridden);
@@ -96,11 +123,16 @@ impl<'a> Survey<'a> {
             "most members have lost their disks, and with them perhaps some commits. If the disks are gone for good, \
              see {OVERRIDE}"
         );
-        Ok(Survey { members, disk, own, others, is_founding, is_overridden })
+        Ok(Survey { members, disk, own, others, is_founding, is_overridden, is_in_doubt: false })
     }
 
     /// Afterwards the member's log is as new as any that was seen, and it has used its vote in every term seen.
     pub async fn catch_up(&self, databases: &mut Databases) -> Result<()> {
+        if self.is_in_doubt {
+            tracing::warn!(
+                "a member's disk is empty or old, so coordinators will wait for half of the workers"
+            );
+        }
         let newest = self.others.iter().max_by_key(|(_, log)| log.last);
         if let Some(own) = self.own.filter(|_| !databases.is_unfit) {
             let fetched = match newest.filter(|(_, log)| log.last > own.last) {
@@ -170,13 +202,23 @@ impl<'a> Survey<'a> {
     /// The member may have forgotten a vote in the last term, and a vote for itself keeps it from giving another.
     fn hard_state(&self, own: Identity, log: Summary) -> HardState {
         let term = self.logs().map(|seen| seen.term).fold(log.term, u64::max);
-        let term = if self.is_overridden { Override::term_after(term) } else { term };
+        let term = match (self.is_overridden, self.is_in_doubt) {
+            (true, _) => Override::term_after(term),
+            (false, true) => Doubt::term_after(term),
+            (false, false) => term,
+        };
         HardState { term, vote: own.member, commit: log.commit }
     }
 
     fn logs(&self) -> impl Iterator<Item = Summary> {
         self.others.iter().map(|(_, log)| *log).chain(self.own)
     }
+}
+
+/// Whether the others commit without this member. The first try may go to a leader that is gone.
+async fn have_quorum(members: &Members) -> bool {
+    let ask = || try_join_all(members.others().iter().map(|member| reach(members, member)));
+    ask().await.is_ok() || ask().await.is_ok()
 }
 
 async fn ask_for_report(members: &Members, member: &Member, is_overridden: bool) -> Result<Report> {

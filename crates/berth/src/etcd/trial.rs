@@ -140,7 +140,7 @@ async fn compare(members: &Members, member: &Member, revision: i64, own: &HashKv
 
 /// With whether it is on trial. This ends in time if the member is cut off, which a hash, that may rightly take long,
 /// would not.
-async fn reach(members: &Members, member: &Member) -> Result<(Client, bool)> {
+pub async fn reach(members: &Members, member: &Member) -> Result<(Client, bool)> {
     let trial_port: Option<u16> = members.ask(member, &Request::TrialPort).await?.receive().await?;
     Ok((with_quorum(members.connect_to_port(member, trial_port).await?).await?, trial_port.is_some()))
 }

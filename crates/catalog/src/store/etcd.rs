@@ -23,6 +23,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
 
+use super::doubts::{DOUBT, Doubt, Doubts};
 use super::overrides::{OVERRIDE, Override};
 use super::{Read, Reply, Store, Transaction, Write, seal, unseal};
 
@@ -71,6 +72,7 @@ pub(crate) struct Etcd {
     has_gone_back: AtomicBool,
     /// Whether it refuses the replies between an override and its era.
     is_fenced: bool,
+    doubts: Doubts,
     revision_at_last_reclaim: AtomicI64,
     /// Whether the last put that etcd answered was refused for lack of space. Every lease renewal is a put.
     is_full: watch::Sender<bool>,
@@ -94,6 +96,7 @@ impl Etcd {
             highest_revision: AtomicI64::new(0),
             has_gone_back: AtomicBool::new(false),
             is_fenced: true,
+            doubts: Doubts::default(),
             revision_at_last_reclaim: AtomicI64::new(0),
             is_full: watch::Sender::new(false),
         })
@@ -120,10 +123,12 @@ impl Etcd {
                 tracing::error!(member = self.members[member], "{DAMAGED}");
                 DAMAGED.to_owned()
             })?;
+            let cleared = reply.pop().unwrap_or_default();
             let recorded = reply.pop().unwrap_or_default();
             if self.is_fenced && Override::of_term(term).lacks_era(&recorded) {
                 return Err(OVERRIDDEN.to_owned());
             }
+            self.doubts.note(term, &cleared);
             self.highest_revision.fetch_max(revision, Relaxed);
             Ok(reply)
         });
@@ -239,6 +244,10 @@ impl Store for Etcd {
         }
     }
 
+    fn doubt(&self) -> Option<Doubt> {
+        self.doubts.open()
+    }
+
     fn is_exclusive(&self) -> bool {
         false
     }
@@ -327,7 +336,7 @@ impl EtcdConfig {
     }
 }
 
-/// Its last read is of [`OVERRIDE`].
+/// Its last reads are of [`OVERRIDE`] and [`DOUBT`].
 fn request(Transaction { guard, writes, reads }: Transaction) -> Txn {
     let key = |key: String| format!("{PREFIX}{key}");
     let guard = guard.map(|(guarded, expected)| match expected {
@@ -340,7 +349,7 @@ fn request(Transaction { guard, writes, reads }: Transaction) -> Txn {
             TxnOp::delete(key(keys.start), Some(DeleteOptions::new().with_range(key(keys.end))))
         }
     });
-    let reads = reads.into_iter().chain([Read::one(OVERRIDE)]).map(|read| {
+    let reads = reads.into_iter().chain([Read::one(OVERRIDE), Read::one(DOUBT)]).map(|read| {
         let options = GetOptions::new().with_range(key(read.keys.end)).with_limit(read.limit as i64);
         TxnOp::get(key(read.keys.start), Some(options))
     });

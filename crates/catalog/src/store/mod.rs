@@ -1,5 +1,6 @@
 //! All that the catalog asks of a database: one kind of transaction over ordered keys.
 
+mod doubts;
 mod embedded;
 mod etcd;
 mod overrides;
@@ -9,6 +10,8 @@ use std::ops::Range;
 use async_trait::async_trait;
 use berth_types::Result;
 
+pub(crate) use doubts::DOUBT;
+pub use doubts::Doubt;
 pub(crate) use embedded::Embedded;
 pub(crate) use etcd::{Etcd, for_each_pair};
 pub use etcd::{EtcdConfig, override_without_era};
@@ -28,6 +31,11 @@ pub(crate) trait Store: Send + Sync {
 
     /// A store that has gone back fails every transaction. This ends that, if `key`'s value shows that it was meant.
     async fn accept_rollback_if(&self, _key: &str, _is_meant: &(dyn for<'a> Fn(&'a [u8]) -> bool + Sync)) {}
+
+    /// One that a reply has shown, and that nobody is known to have cleared.
+    fn doubt(&self) -> Option<Doubt> {
+        None
+    }
 
     /// Whether this process is the only one that can write.
     fn is_exclusive(&self) -> bool;

@@ -8,7 +8,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 pub(crate) const OVERRIDE: &str = "override";
 /// More than elections can use up.
-const TERMS_PER_OVERRIDE: u64 = 1 << 30;
+pub(super) const TERMS_PER_OVERRIDE: u64 = 1 << 30;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Override(pub u64);
