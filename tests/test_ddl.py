@@ -137,6 +137,20 @@ def test_of_two_that_race_under_if_not_exists_the_second_fails_only_if_it_has_ro
         db.execute("COMMIT")
 
 
+@pytest.mark.parametrize("kind, free", [
+    ("", "ALTER TABLE t RENAME TO t_old"),
+    ("", "CREATE SCHEMA archive; ALTER TABLE t SET SCHEMA archive"),
+    ("TEMP", "ALTER TABLE t RENAME TO t_old"),
+    ("TEMP", "DISCARD TEMP"),
+])  # fmt: skip
+def test_if_not_exists_makes_a_table_under_a_name_that_its_transaction_has_freed(db, other, kind, free):
+    if kind:
+        db.execute("CREATE TEMP TABLE t (n INT)")
+    db.execute(f"BEGIN; {free}; CREATE {kind} TABLE IF NOT EXISTS t (n INT); COMMIT")
+    assert values(db, "t") == [] and values(other, "t") == [1] * bool(kind)
+    db.execute("DROP SCHEMA IF EXISTS archive CASCADE; DISCARD TEMP")
+
+
 def test_a_colocation_group_is_made_and_remade_with_its_tables(db, other):
     def create(table, buckets):
         return f"CREATE TABLE {table} (n INT) WITH (colocate_with = 'g', buckets = {buckets});"

@@ -45,6 +45,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 
 ## Transactions, loads, backups and the catalog
 
+- [A commit left out a table that `IF NOT EXISTS` had made](commit_leaves_out_a_table.md)
 - [A dump gave a table as few replicas as its cluster had workers](dump_lowers_replicas.md)
 - [A view from a dump read columns that its tables had gained since](dumped_view_binds_later_columns.md)
 - t1: [During an upgrade, a migration lost the open rows of an old coordinator](t1_during_an_upgrade.md)
@@ -230,6 +231,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 
 ## The dialect
 
+- [A `VARCHAR` became a `CHAR` with the spaces at its end](varchar_becomes_a_char_with_its_spaces.md)
 - [`EXECUTE` cut its arguments to the lengths in `PREPARE`](execute_cuts_its_arguments.md)
 - d1: [The schema in a column's name was ignored](d1_schema_in_a_column_name_is_ignored.md)
 - d2: [DEFAULT gen_random_uuid() gave every row one UUID](d2_one_uuid_for_every_row.md)

@@ -327,3 +327,15 @@ def test_arrow_gets_a_long_sum_of_intervals_at_its_length(cluster, db):
     with flight.connect(address, db_kwargs=login, autocommit=True) as link, link.cursor() as cursor:
         cursor.execute("SELECT sum(interval '2000000 hours') FROM generate_series(1, 2)")
         assert cursor.fetchone() == ((0, 166_666, 16 * 3600 * 10**9),)
+
+
+@pytest.mark.parametrize("earlier", ["TEXT", "VARCHAR", "VARCHAR(5)"])
+@pytest.mark.parametrize("array", ["", "[]"])
+def test_no_value_with_spaces_at_its_end_becomes_a_char(db, earlier, array):
+    db.execute(f"DROP TABLE IF EXISTS padded; CREATE TABLE padded (k INT, code {earlier}{array})")
+    value = "ARRAY[{}]" if array else "{}"
+    db.execute(f"INSERT INTO padded VALUES (1, {value.format(repr('OSL'))}), (2, {value.format(repr('OSL  '))})")
+    narrow = f"ALTER TABLE padded ALTER code TYPE CHAR(5){array}"
+    assert ask(db, narrow) == "0A000"
+    db.execute(f"DELETE FROM padded WHERE k = 2; {narrow}")
+    assert ask(db, f"SELECT k FROM padded WHERE code = {value.format(repr('OSL') + '::CHAR(5)')}") == [(1,)]

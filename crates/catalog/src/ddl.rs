@@ -81,10 +81,11 @@ impl Snapshot {
     }
 
     /// Leaves out of `edits` the publication of each `optional` draft whose name would not be free.
-    pub fn without_taken_names(&self, edits: &[Edit], optional: &BTreeSet<TableId>) -> Vec<Edit> {
+    pub fn without_taken_names(self: &Arc<Self>, edits: &[Edit], optional: &BTreeSet<TableId>) -> Vec<Edit> {
         let is_taken = |draft: &TableId, earlier: &[Edit]| {
-            let owner = self.drafts.get(draft).and_then(|draft| self.tables.get(&draft.state.table.name));
-            owner.is_some_and(|owner| !earlier.contains(&Edit::Drop(owner.table.id)))
+            let Some(draft) = self.drafts.get(draft) else { return false };
+            let has_name = |view: &Snapshot| view.tables.contains_key(&draft.state.table.name);
+            has_name(self) && self.as_edited(earlier).is_ok_and(|view| has_name(&view))
         };
         let mut kept = Vec::new();
         for edit in edits {

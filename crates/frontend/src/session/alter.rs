@@ -126,7 +126,11 @@ impl Session {
             let value = quoted(&earlier.name);
             let fitted = fitting(Expr::Identifier(value.clone()), modifier, column.textual.is_some(), false);
             let table = format!("{}.{}", quoted(before.schema_name()), quoted(before.local_name()));
-            let text = format!("SELECT 1 FROM {table} WHERE {value} <> {fitted} LIMIT 1");
+            // Beside a CHAR, a VARCHAR would lose the very spaces that are looked for.
+            let is_char = matches!(modifier, Modifier::Char(_));
+            let cast = if column.textual.is_some() { "::TEXT[]" } else { "::TEXT" };
+            let cast = if is_char { cast } else { "" };
+            let text = format!("SELECT 1 FROM {table} WHERE {value}{cast} <> {fitted}{cast} LIMIT 1");
             self.writes().lock_table(before.id, snapshot.version);
             let mut changed =
                 self.rows(&Query { text, reads: Reads::Tables, mode: Mode::Run }, &[], false, cancel).await?;
