@@ -231,6 +231,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 
 ## The dialect
 
+- [A column that is made from a quotient rounds later writes (open)](column_of_quotients_rounds.md)
 - [A `VARCHAR` became a `CHAR` with the spaces at its end](varchar_becomes_a_char_with_its_spaces.md)
 - [`EXECUTE` cut its arguments to the lengths in `PREPARE`](execute_cuts_its_arguments.md)
 - d1: [The schema in a column's name was ignored](d1_schema_in_a_column_name_is_ignored.md)
@@ -271,7 +272,6 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [A table from `NULL::numeric` rounded later writes](table_from_a_cast_to_numeric_rounds.md)
 - [A column that was made from a `sum` rounded later writes](computed_column_rounds_later_writes.md)
 - [A table from `CREATE TABLE AS` refused the rows of its own query](table_refuses_its_own_query.md)
-- [A column that was made from a quotient rounded later writes](column_of_quotients_rounds.md)
 - [A first temporary table got `58000` when it was made again with more digits](second_run_loses_the_temporary_schema.md)
 - [A `CHAR(n)` was shown without its padding, and missed a padded `VARCHAR`](char_shown_without_padding.md)
 - [A `RANGE` of days was refused with hours, or beside a change of the clocks](range_of_days_in_a_zone.md)

@@ -12,6 +12,6 @@
 
 **What failed.** At first `nullif(d, 0)` still refused, since the binder widens its type for the integer. A try for `VALUES` did nothing, and was taken out: a cast that was written looks like the binder's own there.
 
-**Cost.** A write of 1e-19 into a column of quotients was 0 again, until [such a column became a plain `NUMERIC`](column_of_quotients_rounds.md).
+**Cost.** A write of 1e-19 into a column of quotients is 0 again: `test_a_column_of_quotients_rounds_no_later_write` is expected to fail.
 
 **What is left.** A materialized view does not say which of its columns are keys, so all count as computed, as those of `VALUES` do: `test_a_table_from_a_view_or_from_values_rounds` is expected to fail.

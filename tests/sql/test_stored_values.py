@@ -557,11 +557,10 @@ def test_a_table_from_a_view_or_from_values_rounds(db, rows):
     expect(found == [(Decimal("1.23"),)], found)
 
 
+@known_bug("a table that is made from a query rounds to a quotient's places")
 def test_a_column_of_quotients_rounds_no_later_write(db):
-    db.execute("CREATE TEMP TABLE ratios AS SELECT n / 4.0, ARRAY[n / 4.0] AS list FROM generate_series(1, 1) n")
-    db.execute("INSERT INTO ratios VALUES (1e-19, '{1e-19}'), (1e25, '{1e25}')")
-    values = map(Decimal, ["1e-19", "0.25", "1e25"])
-    assert ask(db, "SELECT * FROM ratios ORDER BY 1") == [(value, [value]) for value in values]
+    db.execute("CREATE TEMP TABLE ratios AS SELECT n / 3.0 AS third FROM generate_series(1, 2) n")
+    expect((found := ask(db, "INSERT INTO ratios VALUES (1e-19) RETURNING third")) != [(0,)], found)
 
 
 @known_bug("a table that is made from a query keeps a computed decimal's scale")

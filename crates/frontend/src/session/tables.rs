@@ -22,8 +22,8 @@ use crate::sql::Query;
 
 /// Of a column that is made from a constant such as `0.0`. With more, its variance would be a float.
 const WHOLE_DIGITS_MIN: u8 = 11;
-/// A quotient's. With so many, the zeros at a value's end say nothing, and its query may give more places next time.
-const ROUNDED_PLACES_MIN: i8 = 16;
+/// A quotient's. With so many a column has rounded values already, and its own query may give more places next time.
+const ROUNDED_PLACES_MIN: u32 = 16;
 
 /// The columns of a table that can hold such rows.
 pub fn columns_for(schema: &Schema) -> Result<Vec<Column>> {
@@ -65,32 +65,29 @@ pub(super) fn narrow_numeric(column: &mut Column) -> bool {
 }
 
 /// PostgreSQL makes a plain numeric of a decimal whose type nobody declared, and so rounds nothing that is written later.
-/// Ours is slow and shows 2.50 as 2.5, so a computed one of few places stays a decimal, which refuses what it would round.
-fn keep_later_digits(column: &mut Column, origin: Origin, must_be_decimal: bool) {
-    let (kind, plain) = match &mut column.textual {
-        Some(Textual::Array(item)) => (item, Textual::NumericArray),
-        _ => (&mut column.kind, Textual::Numeric),
+/// Ours is slow and shows 2.50 as 2.5, so a computed one stays a decimal, which refuses what it would round.
+fn keep_later_digits(column: &mut Column, origin: Origin) {
+    let kind = match &mut column.textual {
+        Some(Textual::Array(item)) => item,
+        _ => &mut column.kind,
     };
     match (origin, kind) {
-        (Origin::Computed, ColumnType::Decimal { scale: ROUNDED_PLACES_MIN.., .. }) if must_be_decimal => {}
-        (Origin::PlainCast, _)
-        | (Origin::Computed, ColumnType::Decimal { scale: ROUNDED_PLACES_MIN.., .. }) => {
-            (column.kind, column.textual) = (ColumnType::Text, Some(plain))
-        }
+        (Origin::PlainCast, _) => (column.kind, column.textual) = (ColumnType::Text, Some(Textual::Numeric)),
         (Origin::Computed, ColumnType::Decimal { precision, scale }) if *scale >= 0 => {
             *precision = (*precision).max(*scale as u8 + WHOLE_DIGITS_MIN).min(DECIMAL128_MAX_PRECISION);
-            column.modifier = Some(Modifier::Unrounded(*scale as u32));
+            let places = *scale as u32;
+            column.modifier = (places < ROUNDED_PLACES_MIN).then_some(Modifier::Unrounded(places));
         }
         _ => {}
     }
 }
 
-/// The columns of the bucket key in whose place the table's group has a type that passes the `test`.
-fn keys_beside(spec: &TableSpec, snapshot: &Snapshot, test: fn(ColumnType) -> bool) -> Option<Vec<usize>> {
+/// The columns of the bucket key in whose place the table's group has a plain numeric of an earlier build.
+fn keys_beside_decimals(spec: &TableSpec, snapshot: &Snapshot) -> Option<Vec<usize>> {
     let peer = &snapshot.tables_in(snapshot.group_named(spec.colocate_with.as_ref()?)?).next()?.table;
     let Layout::Bucketed { key, .. } = &peer.layout else { return None };
     let pairs = spec.bucket_key().ok()?.into_iter().zip(key);
-    Some(pairs.filter(|(_, at)| test(peer.columns[**at].kind)).map(|(own, _)| own).collect())
+    Some(pairs.filter(|(_, at)| peer.columns[**at].kind == PLAIN_NUMERIC).map(|(own, _)| own).collect())
 }
 
 impl Session {
@@ -188,8 +185,7 @@ impl Session {
             owner: self.login.principal.as_ref().map(|principal| principal.name.to_string()),
             ..spec.clone()
         };
-        let hashed_as_decimals =
-            keys_beside(&spec, &snapshot, |kind| kind == PLAIN_NUMERIC).unwrap_or_default();
+        let hashed_as_decimals = keys_beside_decimals(&spec, &snapshot).unwrap_or_default();
         for (at, column) in spec.columns.iter_mut().enumerate() {
             // Versions are compared as they are stored, and the texts of numbers are in another order.
             let is_version = spec.version_by.as_ref() == Some(&column.name);
@@ -250,12 +246,8 @@ impl Session {
             column.modifier = modifier.filter(|modifier| !is_mixed(Some(*modifier)));
             self.keep_to_features(column, &snapshot);
         }
-        let is_decimal = |kind| matches!(kind, ColumnType::Decimal { .. });
-        let hashed_as_decimals = keys_beside(&spec, &snapshot, is_decimal).unwrap_or_default();
-        let columns = spec.columns.iter_mut().enumerate().zip(origins);
-        for ((at, column), origin) in columns.filter(|_| !lacks_numerics(&snapshot)) {
-            let is_version = spec.version_by.as_ref() == Some(&column.name);
-            keep_later_digits(column, origin, is_version || hashed_as_decimals.contains(&at));
+        for (column, origin) in spec.columns.iter_mut().zip(origins).filter(|_| !lacks_numerics(&snapshot)) {
+            keep_later_digits(column, origin);
         }
         drop(snapshot);
         let Some(table) = self.create_table(&spec, if_not_exists).await? else {
