@@ -134,6 +134,16 @@ def test_a_new_view_reads_nothing_else_than_it_was_defined_on(scene):
     assert scene.error("A COMMIT") == "40001"
 
 
+@pytest.mark.parametrize("first", ["", "TRUNCATE t;", "TRUNCATE t; TRUNCATE t;"])
+def test_a_view_that_is_made_during_a_swap_reads_no_other_column(scene, first):
+    swap = f"{first} CREATE TABLE new AS SELECT id, 'other'::TEXT AS other, n FROM t; {SWAP}"
+    scene.run(f"A BEGIN; {swap}", "B CREATE VIEW v AS SELECT n FROM t")
+    assert scene.error("A COMMIT") == "2BP01" and scene.run("B TABLE v") == [("10",)]
+    scene.run(f"A BEGIN; CREATE OR REPLACE VIEW v AS SELECT 'own'::TEXT AS n; {swap}; COMMIT")
+    scene.run("A BEGIN; TRUNCATE t", "B CREATE TEMP VIEW w AS SELECT n FROM t", "A COMMIT")
+    scene.run(f"B BEGIN; DISCARD TEMP; {COPY}; {SWAP}; COMMIT")
+
+
 def test_harmless_ddl_conflicts_with_no_writer(scene):
     harmless = """ALTER TABLE t ADD {0} INT DEFAULT 5; ALTER TABLE t ALTER {0} TYPE BIGINT; CREATE INDEX ON t ({0});
         COMMENT ON TABLE t IS '{0}'; GRANT SELECT ON t TO PUBLIC; ALTER TABLE t RENAME {0} TO {0}2"""

@@ -106,6 +106,16 @@ def test_a_view_that_is_restored_by_itself_reads_no_other_columns(db, tmp_path, 
         db.execute("DROP TABLE staff CASCADE")
 
 
+def test_a_restored_view_reads_no_other_column_of_a_view_with_a_list_of_names(db, tmp_path):
+    db.execute("""CREATE TABLE lines (n INT, m INT); CREATE VIEW named (price, tax) AS SELECT n, m FROM lines;
+                  CREATE VIEW prices AS SELECT price FROM named""")
+    back_up(db, tmp_path)
+    db.execute(f"DROP VIEW prices; RESTORE TABLE prices FROM '{tmp_path}'")
+    db.execute("DROP VIEW named CASCADE; CREATE VIEW named (tax, price) AS SELECT m, n FROM lines")
+    assert ask(db, f"RESTORE TABLE prices FROM '{tmp_path}'") == "2BP01"
+    db.execute("DROP TABLE lines CASCADE")
+
+
 def test_a_view_reads_no_other_columns_on_a_cluster_that_was_put_back(start_cluster, tmp_path):
     """There the table that is made next gets the id of the one in the backup."""
     cluster = start_cluster(workers=1)

@@ -45,6 +45,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 
 ## Transactions, loads, backups and the catalog
 
+- [A restored view read another column of a view with a list of names](restored_view_over_a_listed_view.md)
 - [A commit left out a table that `IF NOT EXISTS` had made](commit_leaves_out_a_table.md)
 - [A dump gave a table as few replicas as its cluster had workers](dump_lowers_replicas.md)
 - [A view from a dump read columns that its tables had gained since](dumped_view_binds_later_columns.md)
@@ -181,6 +182,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 
 ## Views and conditions
 
+- [A view that was made during a table's swap read another column](view_made_during_a_swap.md)
 - [A materialized view stood on a plain view, and was empty](materialized_view_over_a_view.md)
 - v1: [A comparison with its constant on the left gave no rows, or too many](v1_constant_on_the_left.md)
 - v2: [A view took up rollups that held another default](v2_rollup_of_another_default.md)

@@ -227,6 +227,7 @@ QUALIFIED = known_bug("a dump does not follow a renamed table into a column's na
         ("SELECT id, name FROM t JOIN u ON customer = cid", "t ADD name TEXT"),
         ("SELECT id % 2 AS odd, count(*) FROM t GROUP BY odd", "t ADD odd INT"),
         ("SELECT c FROM t AS listed (a, b, c)", "t DROP cid"),
+        ("SELECT price FROM named", "named RENAME price TO net"),
         pytest.param("SELECT later.t.id FROM later.t", "t RENAME TO t2", marks=QUALIFIED),
     ],
 )
@@ -234,7 +235,7 @@ def test_a_restored_view_reads_no_column_that_came_later(cluster, url, run, tmp_
     cluster.sql(f"""DROP SCHEMA IF EXISTS later CASCADE; CREATE SCHEMA later; SET search_path = later;
         CREATE TABLE t (id INT, cid INT, amount INT, tax INT); INSERT INTO t VALUES (1, 1, 10, 3), (2, 2, 20, 4);
         CREATE TABLE u (customer INT, x INT, name TEXT); INSERT INTO u VALUES (1, 5, 'a'), (7, 6, 'b');
-        CREATE VIEW v AS {query}""")
+        CREATE VIEW named (price) AS SELECT amount FROM t; CREATE VIEW v AS {query}""")
     cluster.sql(f"ALTER TABLE later.{change}")
     with cluster.connect() as db:
         before = sorted(db.execute("SELECT * FROM later.v"))

@@ -268,10 +268,10 @@ fn check_sources(view: &Table, manifest: &Manifest, present: &Snapshot) -> Resul
             return source.check(&view.name, None);
         };
         let Some(then) = then else { continue };
-        for seen in source.columns.iter().filter(|seen| seen.read_as.is_some()) {
-            let [then, now] =
-                [then, now].map(|it| it.columns.get(seen.position).map(|it| (&it.name, &it.textual)));
-            if let Some((column, _)) = then.filter(|_| then != now) {
+        for seen in source.columns.iter().filter(|seen| seen.may_be_read(then)) {
+            let [then, now] = [then, now]
+                .map(|it| it.columns.get(seen.position).map(|it| (&it.name, it.kind, &it.textual)));
+            if let Some((column, ..)) = then.filter(|_| then != now) {
                 return Err(Code::DependentObjects.error(format!(
                     "view \"{}\" depends on column \"{column}\" of \"{key}\", which now has another column in its place: \
                      create the view again",

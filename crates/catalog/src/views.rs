@@ -4,10 +4,10 @@
 //! Invariant: every visible view has the tables and columns that it reads. It names tables by their keys, so one may
 //! be replaced by another of the same definition within a commit. A rename is written into the views too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use berth_types::{Result, Table, TableId, View};
+use berth_types::{Code, Result, Table, TableId, View};
 
 use crate::{Edit, Snapshot};
 
@@ -36,10 +36,11 @@ impl Snapshot {
         }
     }
 
-    /// Fails if `edits` would make a materialized view stand on a plain view, or on a column that is stored as its own was,
-    /// but has another type. The log has such commits from earlier builds, so this is no part of applying one.
-    pub fn check_views_types(self: &Arc<Self>, edits: &[Edit]) -> Result<()> {
+    /// Fails if `edits` would leave a view reading something else than it did, which only is stored alike. The log has
+    /// such commits from earlier builds, so this is no part of applying one.
+    pub fn check_views(self: &Arc<Self>, edits: &[Edit]) -> Result<()> {
         let Some(after) = self.as_edited(edits).ok().filter(|_| !edits.is_empty()) else { return Ok(()) };
+        self.check_drops(edits, &after)?;
         let check = |snapshot: &Snapshot, table: &Table| {
             table.view.iter().flat_map(|view| &view.sources).try_for_each(|source| {
                 let now = snapshot.tables.get(&source.table.name);
@@ -48,6 +49,33 @@ impl Snapshot {
         };
         let was_sound = |id| self.visible_table(id).is_none_or(|before| check(self, &before.table).is_ok());
         after.views().filter(|(table, _)| was_sound(table.id)).try_for_each(|(table, _)| check(&after, table))
+    }
+
+    /// A plain view that was made while a `DROP` was open would read whatever takes the name, by position.
+    fn check_drops(&self, edits: &[Edit], after: &Snapshot) -> Result<()> {
+        let (mut truncated_from, mut dropped, mut altered) =
+            (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
+        for (at, edit) in edits.iter().enumerate() {
+            let origin = |id| truncated_from.get(&id).copied().unwrap_or(id);
+            match edit {
+                Edit::Replace { old, new } => _ = truncated_from.insert(*new, origin(old.id)),
+                Edit::Drop(_) if matches!(edits[..at].last(), Some(Edit::Replace { .. })) => {}
+                Edit::Drop(id) => dropped.extend(self.visible_table(origin(*id)).map(|it| &*it.table.name)),
+                Edit::Alter { before, .. } => _ = altered.insert(before.id),
+                _ => {}
+            }
+        }
+        let views = self.tables.values().map(|state| &state.table).filter(|it| it.plain_view.is_some());
+        for view in views.filter(|view| !altered.contains(&view.id) && after.visible_table(view.id).is_some())
+        {
+            if let Some(key) = view.sources().find(|key| dropped.contains(key)) {
+                return Err(Code::DependentObjects.error(format!(
+                    "cannot drop \"{key}\", because view \"{}\" has meanwhile come to depend on it; nothing was committed",
+                    view.name
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Called after a transaction's edits, which it refuses if they leave a view without what it reads.

@@ -240,7 +240,7 @@ fn former_columns(sql: &str, source: &PlainSource, snapshot: &Snapshot) -> Optio
     if kept.len() == visible.len().max(source.columns.len()) {
         return None;
     }
-    let mut read = source.columns.iter().filter(|seen| seen.read_as.is_some());
+    let mut read = source.columns.iter().filter(|seen| seen.may_be_read(table));
     let may_grow = read.clone().count() == source.columns.len();
     let is_renamed = !read.all(|seen| is_kept(&seen));
     let new: HashSet<_> =

@@ -88,6 +88,13 @@ impl Table {
     }
 }
 
+impl SeenColumn {
+    /// `read_as` misses the columns of a `source` that is a view, if its query gives them other names.
+    pub fn may_be_read(&self, source: &Table) -> bool {
+        self.read_as.is_some() || source.kind() != RelationKind::Table
+    }
+}
+
 impl PlainSource {
     /// Fails unless `now` has all that the view called `view` reads.
     pub fn check(&self, view: &str, now: Option<&Table>) -> Result<()> {

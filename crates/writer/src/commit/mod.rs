@@ -298,7 +298,7 @@ impl CommitMachine {
             self.relinks += 1;
             self.linked_at = now;
         }
-        self.snapshot.check_views_types(&self.commit.edits)?;
+        self.snapshot.check_views(&self.commit.edits)?;
         if let Some(key) = uncheckable {
             return Err(violated(&self.snapshot, key.table, Violation::Conflict));
         }
