@@ -310,6 +310,8 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [Two window calls that turned out equal got `0A000`](equal_window_calls_are_refused.md)
 - [`CHAR`s of mixed lengths lost their padding in a group or a subquery](mixed_chars_lose_their_padding.md)
 - [`EXECUTE` did not convert an argument to the type of an undeclared parameter](execute_keeps_its_arguments_types.md)
+- [`ON CONFLICT ... RETURNING` gave its rows in another order](upsert_returns_rows_in_another_order.md)
+- [`DO NOTHING` kept another row than the first](do_nothing_keeps_the_wrong_row.md)
 - [`TRY_CAST` failed on an overflow](try_cast_fails_on_overflow.md)
 - [`date_bin` gave NULL past 2262](date_bin_gives_null.md)
 - [`width_bucket` of floats was one too low at some edges](width_bucket_at_an_edge.md)

@@ -24,7 +24,7 @@ struct Proposed {
     rows: Rows,
     /// All of the table's columns.
     row: Vec<Slot>,
-    /// Each row's place in the statement, if that was asked for and the statement gives them an order.
+    /// Each row's place in the statement, if that was asked for.
     place: Option<Slot>,
 }
 
@@ -45,8 +45,12 @@ pub(super) fn lower(resolver: &mut Resolver, insert: Insert) -> Result<(Box<Quer
     let action = on_conflict.map(|clause| lowering.on_conflict(clause)).transpose()?.flatten();
     lowering.needs.insert = true;
     lowering.needs.update = matches!(action, Some(OnConflictAction::DoUpdate(_)));
-    let is_ordered = action == Some(OnConflictAction::DoNothing);
+    // Looking for conflicts reorders the rows. But the first of a key is the one to keep, and clients match what is
+    // returned to what they sent by position.
+    let returns_reordered = action.is_some() && insert.returning.is_some();
+    let is_ordered = returns_reordered || action == Some(OnConflictAction::DoNothing);
     let proposed = lowering.proposed(&insert.columns, insert.source, is_ordered)?;
+    lowering.order = proposed.place.clone().filter(|_| returns_reordered);
     let mut lowered = match action {
         None => {
             let Proposed { rows, row, .. } = proposed;
@@ -109,7 +113,6 @@ impl Lowering<'_, '_> {
     ) -> Result<Proposed> {
         let (mut rows, mut given, mut place) = (Rows::default(), Vec::new(), None);
         if let Some(mut source) = source {
-            let is_sorted = source.order_by.is_some();
             let list = values_list(&mut source);
             let filled = list.map(|list| self.resolve_list(names, list, is_ordered)).transpose()?;
             let fields = match &filled {
@@ -135,7 +138,7 @@ impl Lowering<'_, '_> {
                 None => {
                     let filled = self.filled(names, fields.len())?.into_iter().zip(values);
                     given.extend(filled.map(|(at, value)| (at, stored(value, &self.table.columns[at]))));
-                    is_sorted.then(|| row_number(Vec::new(), None))
+                    Some(row_number(Vec::new(), None))
                 }
             };
             rows = Rows::new(vec![derived(source, Some(relation))], Scope::default());

@@ -30,7 +30,7 @@ use datafusion::sql::sqlparser::ast::{
     TableAlias, TableFactor, TableWithJoins,
 };
 
-use self::rows::{Fields, Rows, Slot};
+use self::rows::{Fields, Rows, Slot, order_by};
 use super::calls::check_one_value_per_row;
 use super::scope::{Origin, Resolver, exact, unsupported};
 use crate::ast::{call, cast, plain_arguments, query, whole};
@@ -46,6 +46,8 @@ struct Lowering<'a, 'b> {
     /// Whether a new row may get a key that the statement has not looked up.
     sets_key: bool,
     needs: Needs,
+    /// What the result is sorted by.
+    order: Option<Slot>,
 }
 
 /// The table that a statement changes, as one of the relations that it reads.
@@ -116,7 +118,7 @@ impl<'a, 'b> Lowering<'a, 'b> {
         };
         state.table.check_writable()?;
         let (table, fields, needs) = (state.table.clone(), Fields::default(), Needs::default());
-        Ok(Lowering { table, resolver, fields, sets_key: false, needs })
+        Ok(Lowering { table, resolver, fields, sets_key: false, needs, order: None })
     }
 
     /// Also gives the table's alias.
@@ -240,7 +242,9 @@ impl<'a, 'b> Lowering<'a, 'b> {
             outputs.extend(columns.into_iter().map(|column| (column.name, column.value)));
         }
         let outputs = outputs.into_iter().map(|(name, value)| (self.fields.named(&name), value));
-        Ok((rows.select(outputs.collect()), self.into_change(kind)))
+        let mut query = rows.select(outputs.collect());
+        query.order_by = self.order.as_ref().map(|slot| order_by(rows.value(slot)));
+        Ok((query, self.into_change(kind)))
     }
 
     /// Once all of the statement is resolved.

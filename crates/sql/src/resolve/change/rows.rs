@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::mem::take;
 
 use datafusion::sql::sqlparser::ast::{
-    CaseWhen, Expr, Function, Ident, Join, JoinConstraint, JoinOperator, OrderByExpr, Query, SelectItem,
-    SetExpr, TableAlias, TableFactor, TableWithJoins, WindowSpec, WindowType,
+    CaseWhen, Expr, Function, Ident, Join, JoinConstraint, JoinOperator, OrderBy, OrderByExpr, OrderByKind,
+    Query, SelectItem, SetExpr, TableAlias, TableFactor, TableWithJoins, WindowSpec, WindowType,
     helpers::attached_token::AttachedToken,
 };
 
@@ -135,9 +135,16 @@ pub fn derived(subquery: Box<Query>, name: Option<Ident>) -> TableWithJoins {
     TableWithJoins { relation, joins: Vec::new() }
 }
 
+fn ascending(expr: Expr) -> OrderByExpr {
+    OrderByExpr { expr, options: Default::default(), with_fill: None }
+}
+
+pub fn order_by(key: Expr) -> OrderBy {
+    OrderBy { kind: OrderByKind::Expressions(vec![ascending(key)]), interpolate: None }
+}
+
 /// `row_number() OVER (PARTITION BY ... ORDER BY ...)`, which needs no more memory for many rows than for few.
 pub fn row_number(partition_by: Vec<Expr>, order_by: Option<Expr>) -> Expr {
-    let ascending = |expr| OrderByExpr { expr, options: Default::default(), with_fill: None };
     let order_by = order_by.into_iter().map(ascending).collect();
     let window = WindowSpec { window_name: None, partition_by, order_by, window_frame: None };
     Expr::Function(Function { over: Some(WindowType::WindowSpec(window)), ..function("row_number", []) })
