@@ -179,6 +179,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [Restarts in turn failed a long result that was making progress](restarts_in_turn_fail_a_long_result.md)
 - [The loss of a large zone failed queries](large_zone_uses_up_retries.md)
 - [Two lost messages, 12 s apart, had a result made again](old_complaint_loses_an_output.md)
+- [One kill failed a large `MERGE` into a table without a key](one_kill_fails_a_large_merge.md)
 
 ## Views and conditions
 

@@ -3,6 +3,7 @@
 import itertools
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
@@ -322,6 +323,48 @@ def test_a_limit_does_not_end_a_result_that_came_out_otherwise(cluster, db):
     db.execute(WHOLE_BUCKETS)
     with pytest.raises(psycopg.OperationalError, match="the rest of the result"):
         read_through_a_loss(cluster, db, "SELECT n, body, random() FROM bulky LIMIT 110000", signal.SIGKILL)
+
+
+def write_through_a_loss(cluster, db, sql):
+    """Restarts a worker once the writer has had the statement's first rows. Gives its count of rows."""
+    has_rows = "SELECT 1 FROM system.queries WHERE state = 'running' AND rows > 0 AND sql LIKE '%lots%'"
+    db.execute("SET berth.always_split = on; SET berth.inline_bytes = '1MB'")
+    with ThreadPoolExecutor(1) as pool:
+        statement = pool.submit(db.execute, sql)
+        wait_until(lambda: statement.done() or cluster.sql(has_rows), "the first rows", timeout=120)
+        (next_holder(cluster) or cluster.workers[0]).restart()
+        wait_until(lambda: cluster.sql("SELECT bool_and(state = 'up') FROM system.workers")[0][0], "all to be up")
+        return statement.result().rowcount
+
+
+@pytest.fixture
+def lots(db):
+    """Has no key, so a change that joins it tells its rows apart by random numbers."""
+    db.execute("CREATE TABLE lots WITH (bucket_by = 'n', buckets = 12) AS SELECT n, 0 AS v, body FROM notes")
+    yield
+    db.execute("DROP TABLE lots")
+
+
+MERGE = "MERGE INTO lots USING notes ON notes.n = lots.n WHEN MATCHED THEN UPDATE SET v = v + 1"
+
+
+def test_a_change_whose_rows_come_out_otherwise_is_run_again(cluster, db, lots):
+    with db.transaction():
+        db.execute("INSERT INTO lots VALUES (-1, 1, 'earlier')")
+        assert write_through_a_loss(cluster, db, MERGE) == ROWS
+    assert db.execute("SELECT v, count(*), count(DISTINCT n) FROM lots GROUP BY v").fetchall() == [
+        (1, ROWS + 1, ROWS + 1)
+    ]
+
+
+@known_bug("one kill fails a large change in a transaction that has already written over 1 MiB", race=True)
+def test_a_change_in_a_large_transaction_is_run_again(cluster, db, lots):
+    try:
+        with db.transaction():
+            db.execute("INSERT INTO lots SELECT -n - 1, 1, body FROM notes WHERE n < 10000")
+            assert write_through_a_loss(cluster, db, MERGE) == ROWS
+    except psycopg.errors.SystemError as error:
+        expect(False, error)
 
 
 def test_the_workers_wait_for_a_client_that_does_not_read(cluster, db):

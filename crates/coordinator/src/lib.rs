@@ -42,6 +42,7 @@ pub use berth_planner::Description;
 pub use berth_scheduler::admission::{AdmissionLimits, ResourceGroup};
 pub use client_memory::{Charge, Quota};
 pub use coordinator::{Config, Coordinator, Limits};
+pub use execution::lost_the_rest;
 pub use overview::Overview;
 pub use planners::{Introspector, serve as serve_as_planner};
 pub use request::{Answer, Caller, Mode, Request, Source, Viewer};

@@ -380,6 +380,11 @@ impl QueryExecution {
     }
 }
 
+/// Whether a query failed only because rows had gone out already: by this module's errors, or the supervisor's.
+pub fn lost_the_rest(error: &Error) -> bool {
+    error.code == Code::Unavailable && error.message.contains("the rest of the result")
+}
+
 fn came_out_otherwise() -> Error {
     Code::Unavailable.error(
         "a worker was lost with the rest of the result, and the rows that were sent do not come out the same a \

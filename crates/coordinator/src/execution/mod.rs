@@ -5,6 +5,8 @@ mod delivery;
 mod forward;
 mod pages;
 
+pub use delivery::lost_the_rest;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};

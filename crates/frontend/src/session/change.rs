@@ -4,6 +4,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
+use berth_coordinator::lost_the_rest;
 use berth_sql::change::{Kind, Parts};
 use berth_sql::functions::needs_more_digits;
 use berth_sql::values::pg_type;
@@ -18,10 +19,13 @@ use crate::sql::{Change, Statement};
 
 /// A statement that changes more is unlikely to be one of many that all want the same rows.
 const CONTENDED_ROWS_MAX: u64 = 100;
+/// The statement itself may be what kills the workers.
+const RERUNS_AFTER_LOSS_MAX: u32 = 3;
 
 impl Session {
-    /// Runs a change or a CREATE TABLE AS. The coordinator tries more digits only until it has given us rows. The
-    /// client has seen none of those, so the statement can still be undone and run again.
+    /// Runs a change or a CREATE TABLE AS. Once the coordinator has given us rows, it cannot try more digits, nor
+    /// always make up for a lost worker. The client has seen none of those rows, so the statement can still be undone
+    /// and run again.
     pub(super) async fn write_rows(
         &mut self,
         statement: &Statement,
@@ -30,7 +34,7 @@ impl Session {
     ) -> Result<Outcome> {
         let before = self.transaction.writes.as_ref().map(berth_writer::Transaction::savepoint);
         let temporary = self.settings.query.search_path().temporary.clone();
-        let (notices, mut is_wide) = (self.notices.len(), false);
+        let (notices, mut is_wide, mut losses) = (self.notices.len(), false, 0);
         loop {
             let outcome = match statement {
                 Statement::Change(change) => self.change(change, parameters, is_wide, cancel).await,
@@ -40,8 +44,12 @@ impl Session {
                 }
                 _ => unreachable!("the statement writes no query's rows"),
             };
-            let may_succeed = !is_wide && outcome.as_ref().is_err_and(needs_more_digits);
-            if !may_succeed || self.transaction.undo_writes(before).is_err() {
+            match &outcome {
+                Err(error) if !is_wide && needs_more_digits(error) => is_wide = true,
+                Err(error) if losses < RERUNS_AFTER_LOSS_MAX && lost_the_rest(error) => losses += 1,
+                _ => return outcome,
+            }
+            if self.transaction.undo_writes(before).is_err() {
                 return outcome;
             }
             // The temporary schema is undone too, if the statement made it.
@@ -49,7 +57,6 @@ impl Session {
                 self.search_first(temporary.clone());
             }
             self.notices.truncate(notices);
-            is_wide = true;
         }
     }
 
