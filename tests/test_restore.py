@@ -253,3 +253,27 @@ def test_a_backup_succeeds_without_any_one_worker(start_cluster, tmp_path):
         worker.kill()
         assert cluster.sql(f"BACKUP TO '{tmp_path}/without-{worker.name}'")[0][2] == 1
         worker.start()
+
+
+def test_a_restore_outlasts_a_drain_that_began_before_it(start_cluster, tmp_path):
+    cluster = start_cluster(workers=4)
+    leaving, rows = cluster.workers[0], "SELECT * FROM generate_series(1, 1000)"
+    state = f"SELECT state FROM system.workers WHERE name = '{leaving.name}'"
+
+    def copies():
+        return sum(worker.metric("berth_replicas") for worker in cluster.workers)
+
+    with cluster.connect() as db, cluster.connect() as load:
+        db.execute(f"CREATE TABLE t WITH (replicas = 1, buckets = 8, colocate_with = 'g') AS {rows}")
+        back_up(db, tmp_path / "backups")
+        # It holds the moves up, as their size would.
+        load.execute(f"BEGIN; CREATE TABLE z WITH (colocate_with = 'g') AS {rows}; SELECT count(*) FROM z")
+        before = copies()
+        db.execute(f"DRAIN WORKER '{leaving.name}'")
+        wait_until(lambda: copies() > before, "a learner to copy its bucket")
+        db.execute(f"BEGIN; RESTORE TABLE t AS u FROM '{tmp_path / 'backups'}'")
+        load.execute("COMMIT")
+        wait_until(lambda: cluster.sql(state) == [("removed",)], "the drain to end")
+        leaving.kill()
+        db.execute("COMMIT")
+    assert cluster.sql("SELECT count(*) FROM u") == [(1000,)]

@@ -6,11 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use berth_catalog::{Catalog, Member};
+use berth_catalog::{Catalog, Group, Member};
 use berth_protocol::backups::Progress;
 use berth_protocol::data::Addressee;
 use berth_rpc::{Call, Network};
-use berth_types::{Bucket, BucketMap, Code, Error, GroupId, Result, WorkerId};
+use berth_types::{Bucket, Code, Error, GroupId, Result, WorkerId};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -29,7 +29,8 @@ const REST: Duration = Duration::from_millis(500);
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Need {
     AnyVoter,
-    /// All are asked. One that fails gets the rows from its peers after the commit.
+    /// All are asked, and the learner too, whose move may end before the commit. One that fails gets the rows from its
+    /// peers after the commit.
     Majority,
 }
 
@@ -61,7 +62,15 @@ struct Task<T> {
     /// When it was given to a worker that has not replied.
     claimed_at: Option<Instant>,
     done_by: Vec<WorkerId>,
+    /// Its copy does not count.
+    learner: Option<WorkerId>,
     outcome: Option<T>,
+}
+
+impl<T> Task<T> {
+    fn votes(&self) -> usize {
+        self.done_by.iter().filter(|worker| Some(**worker) != self.learner).count()
+    }
 }
 
 #[derive(Default)]
@@ -89,10 +98,10 @@ impl Dispatch<'_> {
                 let gone = || {
                     Code::Conflict.error("this coordinator was away for so long that a table was given up")
                 };
-                state.deal(&snapshot.groups.get(&self.group).ok_or_else(gone)?.map);
+                state.deal(snapshot.groups.get(&self.group).ok_or_else(gone)?);
                 look_at = Instant::now() + REST;
             }
-            let is_done = state.tasks.values().all(|task| task.done_by.len() >= state.needed);
+            let is_done = state.tasks.values().all(|task| task.votes() >= state.needed);
             let is_stuck = state.progressed_at.elapsed() > STUCK_MAX;
             for (worker, buckets) in state.claims(!is_done && !is_stuck) {
                 let message = call(Addressee { cluster: snapshot.cluster, worker }, &buckets);
@@ -137,7 +146,8 @@ impl Dispatch<'_> {
 
 impl<T> State<T> {
     fn new(need: Need, buckets: impl Iterator<Item = Bucket>, stragglers: BTreeSet<WorkerId>) -> State<T> {
-        let task = |bucket| (bucket, Task { claimed_at: None, done_by: Vec::new(), outcome: None });
+        let task =
+            |bucket| (bucket, Task { claimed_at: None, done_by: Vec::new(), learner: None, outcome: None });
         State {
             need,
             needed: 1,
@@ -162,11 +172,12 @@ impl<T> State<T> {
         self.workers.iter().filter(|(_, voter)| voter.is_busy).map(|(&worker, _)| worker)
     }
 
-    fn deal(&mut self, map: &BucketMap) {
-        self.needed = if self.need == Need::AnyVoter { 1 } else { map.majority() };
+    fn deal(&mut self, group: &Group) {
+        self.needed = if self.need == Need::AnyVoter { 1 } else { group.map.majority() };
         self.workers.values_mut().for_each(|voter| voter.buckets.clear());
-        for &bucket in self.tasks.keys() {
-            for &worker in map.voters(bucket) {
+        for (&bucket, task) in &mut self.tasks {
+            task.learner = group.incoming(bucket).filter(|_| self.need == Need::Majority).map(|it| it.to);
+            for &worker in group.map.voters(bucket).iter().chain(&task.learner) {
                 self.workers.entry(worker).or_default().buckets.push(bucket);
             }
         }
@@ -246,13 +257,16 @@ impl<T> State<T> {
 
 #[cfg(test)]
 mod tests {
+    use berth_types::BucketMap;
+
     use super::*;
 
     #[test]
     fn a_straggler_keeps_no_bucket_from_the_other_voters_until_it_has_replied() {
         let [straggler, other] = [0, 1].map(WorkerId);
         let mut state = State::<()>::new(Need::AnyVoter, 0..1, [straggler].into());
-        state.deal(&BucketMap::new(2, vec![straggler, other]));
+        let map = BucketMap::new(2, vec![straggler, other]);
+        state.deal(&Group { name: None, map, replicas_wanted: 2, incoming: Vec::new(), former: Vec::new() });
         assert_eq!(state.claims(true), [(straggler, vec![0]), (other, vec![0])]);
         for worker in [straggler, other] {
             let progress = Progress { copied_bytes: 1, checked_bytes: 0, done: None };
