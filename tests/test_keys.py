@@ -244,6 +244,17 @@ def test_vacuum_without_a_name_purges_a_table_that_has_no_rows_left(start_cluste
     wait_until(lambda: not files_with(cluster, SECRET), "the row to be gone")
 
 
+def test_deleted_rows_leave_though_their_table_is_truncated_before_its_purge(start_cluster):
+    cluster = start_cluster(workers=3)
+    time.sleep(15)  # A worker that has just started sweeps the dropped tables once.
+    cluster.sql("CREATE TABLE other WITH (buckets = 4) AS SELECT n, md5(n::text) FROM generate_series(1, 20000) s(n)")
+    keep_secret(cluster)
+    for statement in ["DELETE FROM t", "TRUNCATE t", "VACUUM t"]:
+        cluster.sql(statement)
+    wait_until(lambda: not files_with(cluster, SECRET), "the row to be gone")
+    assert cluster.sql("SELECT count(*) FROM other") == [(20000,)]
+
+
 @pytest.mark.parametrize("absence", ["killed", "paused"])
 def test_vacuumed_rows_leave_a_worker_that_was_away_until_their_table_was_dropped(start_cluster, absence):
     cluster = start_cluster(workers=3)

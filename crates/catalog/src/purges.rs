@@ -28,6 +28,13 @@ impl Snapshot {
         self.retained.get(&table).map_or(0, |retained| retained.purges)
     }
 
+    /// Whether TRUNCATE took the table away before a purge of its last deletes had ended.
+    pub fn is_truncated_unpurged(&self, table: TableId) -> bool {
+        self.table(table).is_none()
+            && (self.deleted_since_s(table).is_some() || self.buckets_to_purge(table) > 0)
+            && self.retained.range(table..).any(|(_, later)| later.replaces.contains(&table))
+    }
+
     /// Those that the purge under way has yet to seal. It is zero if there is none.
     pub fn buckets_to_purge(&self, table: TableId) -> usize {
         let is_left = |seal: &&SealState| seal.owes_purge || seal.purges && seal.next.is_some();

@@ -75,6 +75,8 @@ impl DesiredStates {
             };
             let replicas = index.buckets.get(&worker).into_iter().flatten().map(replica).collect();
             let is_left_out = sent.number(&state.table) <= held_up_to;
+            // Workers sweep the last of a dropped table's rows only if it has had a purge.
+            let owed_purges = snapshot.is_truncated_unpurged(state.table.id).into();
             DesiredTable {
                 table: if is_left_out {
                     Table { id: state.table.id, ..Table::default() }
@@ -82,7 +84,7 @@ impl DesiredStates {
                     Table::clone(&state.table)
                 },
                 is_left_out,
-                purges: snapshot.purges(state.table.id),
+                purges: snapshot.purges(state.table.id).max(owed_purges),
                 replicas,
             }
         });
