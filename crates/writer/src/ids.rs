@@ -174,9 +174,10 @@ impl Writer {
 }
 
 impl OpenCommit {
-    /// Where the fence can stand once this commit has won.
-    pub fn fence_after(&self) -> u64 {
-        self.writer.lowest_open(Some(self.id.sequence))
+    /// Where the fence can stand once this commit has won. It stays open while a view, as of a cursor WITH HOLD, shares
+    /// it: workers drop the private heads of a commit below the fence.
+    pub fn fence_after(self: &Arc<Self>) -> u64 {
+        self.writer.lowest_open((Arc::strong_count(self) == 1).then_some(self.id.sequence))
     }
 }
 
