@@ -52,6 +52,10 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - t1: [During an upgrade, a migration lost the open rows of an old coordinator](t1_during_an_upgrade.md)
 - t1: [Migrations lost rows that others had committed](t1_ddl_loses_concurrent_writes.md)
 - t2: [FOR UPDATE was ignored](t2_for_update_is_ignored.md)
+- [A transaction's rows went astray if a statement's version lacked their table](own_rows_of_a_table_that_the_base_lacks.md)
+- [After 1 MiB, ROLLBACK TO repeated the error that it was to undo](rollback_to_repeats_an_error.md)
+- [A cursor WITH HOLD got 58000 after its own large COMMIT](held_cursor_loses_own_rows.md)
+- [A drain failed a RESTORE of a table with one replica](drain_fails_a_restore.md)
 - t3: [A lost temporary table exposed the lasting one of its name](t3_lost_temp_table_exposes_the_real_one.md)
 - t4: [ON CONFLICT DO UPDATE could lose updates](t4_on_conflict_loses_updates.md)
 - t5: [now() moved within a transaction](t5_now_moves_within_a_transaction.md)
@@ -98,6 +102,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 
 ## Storage
 
+- [Deleted rows stayed on the disks if their table was truncated before its purge](deleted_then_truncated_rows_stay.md)
 - s1: [A seal after DROP COLUMN forgot the column's default](s1_seal_forgets_dropped_default.md)
 - s2: [One flipped bit on each replica made a bucket unreadable for good](s2_damage_in_different_blocks.md)
 - s3: [Full disks never recovered, even after a table was dropped](s3_full_disk_never_frees.md)

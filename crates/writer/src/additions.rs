@@ -1,6 +1,6 @@
 //! What a commit adds to each bucket, as its segments are made.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use berth_catalog::{BucketDelta, ColumnSummary, Snapshot, TableDelta, VersionGuard};
@@ -20,6 +20,10 @@ pub(crate) struct Additions {
     tables: BTreeMap<TableId, TableAdditions>,
     /// Those that its tombstones were read at. Replicas can tell what was written since only while they are pinned.
     reads: BTreeMap<Version, Arc<VersionGuard>>,
+    /// Drafts that a rollback has undone. None of their rows is entered.
+    undone: BTreeSet<TableId>,
+    /// Entered for a private link that did not reach its quorum, or not yet. They travel with the next links.
+    pub unsent: Vec<StagedSegment>,
 }
 
 /// Rows that a table's replicas have staged themselves, as for a restore.
@@ -68,6 +72,9 @@ impl Additions {
     pub fn enter(&mut self, flush: u32, encoded: Vec<Encoded>) -> Vec<StagedSegment> {
         let mut numbered = Vec::new();
         for Encoded { table, write, statement, segments, columns } in encoded {
+            if self.undone.contains(&table.id) {
+                continue;
+            }
             let additions = self.tables.entry(table.id).or_default();
             additions.columns.resize_with(columns.len().max(additions.columns.len()), ColumnSummary::default);
             additions.columns.iter_mut().zip(&columns).for_each(|(all, added)| all.merge(added));
@@ -95,6 +102,13 @@ impl Additions {
             }
         }
         numbered
+    }
+
+    /// Leaves out all rows of drafts that will never be published.
+    pub fn undo(&mut self, drafts: Vec<TableId>) {
+        self.undone.extend(drafts);
+        self.tables.retain(|table, _| !self.undone.contains(table));
+        self.unsent.retain(|segment| !self.undone.contains(&segment.key.table));
     }
 
     /// Adds segments that the replicas have staged themselves. They are the table's first, and delete no row.
@@ -130,10 +144,10 @@ impl Additions {
         self.tables.iter().map(delta).collect()
     }
 
-    /// For the workers. `unstaged` are the segments that travel with the links.
+    /// For the workers. `unstaged` travel with the links, as the unsent segments do.
     pub fn writes(&self, unstaged: Vec<StagedSegment>) -> Vec<BucketWrite> {
         let mut by_key: BTreeMap<ReplicaKey, Vec<StagedSegment>> = BTreeMap::new();
-        for segment in unstaged {
+        for segment in self.unsent.iter().cloned().chain(unstaged) {
             by_key.entry(segment.key).or_default().push(segment);
         }
         let mut writes = Vec::new();

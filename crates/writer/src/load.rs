@@ -141,24 +141,43 @@ impl BulkLoad {
         Ok(())
     }
 
-    /// Links all that it has onto `base`, and puts the private heads in `view`. They last as long as what it returns.
-    pub async fn overlay(&mut self, base: &Arc<Snapshot>, view: &mut Snapshot) -> Result<Arc<OpenCommit>> {
+    /// Makes segments of all its rows, but for those of the `undone` drafts.
+    pub async fn enter_all(&mut self, undone: Vec<TableId>) -> Result<()> {
         self.flush_all_but_a_little().await?;
         let open = self.take_open().await?;
-        let open = self.open.insert(open).0.clone();
+        let commit = self.open.insert(open).0.id;
         let encoded = self.context.small_encoder.encode(std::mem::take(&mut self.buffer)).await?;
         self.reserved.clear();
         let flush = self.next_flush();
+        let Staged { additions, staging } = &mut *self.staged.lock().await;
+        additions.undo(undone);
+        // Or they would pile up while one overlay after another fails.
+        if additions.unsent.iter().map(|segment| segment.bytes.len()).sum::<usize>() > SMALL_BYTES_MAX {
+            staging.stage(&self.context, commit, std::mem::take(&mut additions.unsent)).await?;
+        }
+        let entered = additions.enter(flush, encoded);
+        additions.unsent.extend(entered);
+        Ok(())
+    }
+
+    /// Links what [`BulkLoad::enter_all`] has made onto `base`, and puts the private heads in `view`. They last as long
+    /// as what it returns. An error, or dropping the future, loses no row.
+    pub async fn overlay(&mut self, base: &Arc<Snapshot>, view: &mut Snapshot) -> Result<Arc<OpenCommit>> {
+        let open = self.open.as_ref().expect("its rows were entered").0.clone();
         let additions = &mut self.staged.lock().await.additions;
-        let unstaged = additions.enter(flush, encoded);
-        let writes = self.private_heads.advance(open.id, base, additions.writes(unstaged));
+        let mut heads = self.private_heads.clone();
+        let writes = heads.advance(open.id, base, additions.writes(Vec::new()));
         runner::link_privately(&self.context, open.id, writes, base.clone()).await?;
-        self.private_heads.overlay(view, &additions.deltas(base, self.context.clock.earliest_s()));
+        self.private_heads = heads;
+        // A table that another has dropped may come back before the commit.
+        additions.unsent.retain(|segment| base.table(segment.key.table).is_none());
+        self.private_heads.overlay(base, view, &additions.deltas(base, self.context.clock.earliest_s()))?;
         Ok(open)
     }
 
     pub async fn commit(
         &mut self,
+        undone: Vec<TableId>,
         terms: Terms,
         interrupt: impl Future<Output = Error>,
     ) -> Result<Committed> {
@@ -167,7 +186,8 @@ impl BulkLoad {
             self.flush_all_but_a_little().await?;
             let (open, guard) = self.take_open().await?;
             _guard = Some(guard);
-            let staged = std::mem::take(&mut self.staged.lock().await.additions);
+            let mut staged = std::mem::take(&mut self.staged.lock().await.additions);
+            staged.undo(undone);
             Ok(Contents {
                 open: Some(open),
                 staged,

@@ -44,6 +44,8 @@ pub struct Transaction {
     appends: usize,
     /// Each table, with the value of `appends` just after its last append.
     written: BTreeMap<TableId, (Arc<Table>, usize)>,
+    /// Drafts that were rolled back, whose rows the load is yet to leave out.
+    undone: Vec<TableId>,
 }
 
 enum State {
@@ -79,6 +81,7 @@ impl Transaction {
             state: State::Small,
             appends: 0,
             written: BTreeMap::new(),
+            undone: Vec::new(),
         }
     }
 
@@ -399,10 +402,12 @@ impl Transaction {
     pub async fn view(&mut self, base: Arc<Pinned>) -> Result<View> {
         let mut view = self.view_without_own_rows(base)?;
         if self.appends > 0 && self.repeats.is_none() {
-            let View { base, snapshot, .. } = &mut view;
-            let overlay =
-                async |load: &mut BulkLoad| load.overlay(base.snapshot(), Arc::make_mut(snapshot)).await;
-            view._open = Some(self.with_load(overlay).await?);
+            let undone = std::mem::take(&mut self.undone);
+            self.with_load(async |load| load.enter_all(undone).await).await?;
+            // Links that fail lose no rows, so a rollback to a savepoint can still go on from here.
+            let State::Loading(tended) = &self.state else { unreachable!("its load has just been used") };
+            let mut load = tended.load.lock().await;
+            view._open = Some(load.overlay(view.base.snapshot(), Arc::make_mut(&mut view.snapshot)).await?);
         }
         Ok(view)
     }
@@ -483,7 +488,7 @@ impl Transaction {
             let tables = self.first_rows.iter().map(|(table, _)| table);
             self.written = tables.zip(1..).map(|(table, count)| (table.id, (table.clone(), count))).collect();
         } else {
-            // A load mixes a table's rows by bucket. Those of a draft that is never published go with the draft.
+            // A load mixes a table's rows by bucket. Only a whole table can be left out.
             let undone = &self.edits[savepoint.edits..];
             let mut later = self.written.values().filter(|(_, appends)| *appends > savepoint.appends);
             if let Some((table, _)) = later.find(|(table, _)| !undone.contains(&Edit::Publish(table.id))) {
@@ -496,7 +501,8 @@ impl Transaction {
             if let State::Failed(error) = &self.state {
                 return Err(error.clone());
             }
-            self.written.retain(|_, (_, appends)| *appends <= savepoint.appends);
+            let drafts = self.written.extract_if(.., |_, (_, appends)| *appends > savepoint.appends);
+            self.undone.extend(drafts.map(|(id, _)| id));
         }
         self.appends = savepoint.appends;
         self.edits.truncate(savepoint.edits);
@@ -540,7 +546,9 @@ impl Transaction {
         let made = |version| Committed { version, is_repeat: false };
         match self.state {
             State::Failed(error) => Err(error),
-            State::Loading(tended) if !is_small => tended.into_load().await.commit(terms, interrupt).await,
+            State::Loading(tended) if !is_small => {
+                tended.into_load().await.commit(self.undone, terms, interrupt).await
+            }
             _ if is_plain && rest.is_empty() => Ok(made(context.catalog.cached().version)),
             _ if is_plain => {
                 group_commit::join(&self.writer.small_commits, rest, terms.conditions.premises, interrupt)

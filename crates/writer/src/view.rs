@@ -13,9 +13,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use berth_catalog::{Pinned, Snapshot, TableDelta};
-use berth_types::{CommitId, Head, ReplicaKey};
+use berth_types::{CommitId, Head, ReplicaKey, Result};
 
-use crate::commit::{BucketWrite, PrivateLink};
+use crate::commit::{BucketWrite, PrivateLink, dropped};
 use crate::ids::OpenCommit;
 
 /// What one statement reads: a version, with its transaction's DDL and changes on top. The workers keep all of it until
@@ -69,10 +69,12 @@ impl PrivateHeads {
         writes.into_iter().filter_map(advance).collect()
     }
 
-    /// Puts them in `snapshot`, with the rows that they may add.
-    pub fn overlay(&self, snapshot: &mut Snapshot, deltas: &[TableDelta]) {
+    /// Puts them in `snapshot`, with the rows that they may add. They were last advanced on `base`.
+    pub fn overlay(&self, base: &Snapshot, snapshot: &mut Snapshot, deltas: &[TableDelta]) -> Result<()> {
         for state in snapshot.tables.values_mut() {
             let Some(delta) = deltas.iter().find(|delta| delta.table == state.table.id) else { continue };
+            // Another has dropped it since it was written, and UNDROP has brought it back without those rows.
+            base.table(delta.table).ok_or_else(|| dropped(base, delta.table))?;
             let state = Arc::make_mut(state);
             for added in &delta.buckets {
                 let bucket = &mut state.buckets[added.bucket as usize];
@@ -83,5 +85,6 @@ impl PrivateHeads {
                 state.bytes += added.bytes;
             }
         }
+        Ok(())
     }
 }
