@@ -222,6 +222,12 @@ impl Settings {
         self
     }
 
+    /// See [`Options::stored_text`].
+    pub fn for_stored_text(mut self, is_stored: bool) -> Settings {
+        self.planner.stored_text = is_stored;
+        self
+    }
+
     pub fn at(mut self, times: Option<Times>) -> Settings {
         self.planner.times = times;
         self

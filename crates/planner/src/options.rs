@@ -26,6 +26,8 @@ pub struct Options {
     pub view_rewrite: bool,
     /// Do arithmetic on decimals with 76 digits, since 38 have been found too few.
     pub wide_numbers: bool,
+    /// The text is from the catalog, and may be what only an earlier build would take from a client.
+    pub stored_text: bool,
     /// A query's limit on each worker, if its session has set one.
     pub memory_bytes: Option<u64>,
     /// The session's.
@@ -46,6 +48,7 @@ impl Default for Options {
             for_export: false,
             view_rewrite: true,
             wide_numbers: false,
+            stored_text: false,
             memory_bytes: None,
             time_zone: Zone::default(),
             search_path: SearchPath::default(),
@@ -61,6 +64,7 @@ impl Options {
             .in_zone(&self.time_zone)
             .in_session(&self.search_path, &self.session)
             .with_wide_numbers(self.wide_numbers)
+            .for_stored_text(self.stored_text)
             .at(self.times)
     }
 }

@@ -11,6 +11,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{Block, Session};
 use crate::copy::{Decoder, Format, Load, Mode, Peak, Target, decoder};
+use crate::sql::Reads;
 
 /// Clients send as little as a row at a time, which is not worth a trip to another thread.
 const GATHER_BYTES: usize = 1 << 20;
@@ -55,7 +56,7 @@ impl Session {
         let peak = Peak::new(self.quota.empty_charge());
         let target = Target::new(input.clone(), columns, self.settings.time_zone().clone(), peak.clone())?;
         let left_out: Vec<&Column> = target.left_out().map(|position| &input.columns[position]).collect();
-        let defaults = self.defaults(&left_out, cancel).await?;
+        let defaults = self.stored_defaults(&left_out, cancel).await?;
         let values = defaults.iter().filter_map(|default| default.value.as_ref());
         let values_bytes: usize =
             values.map(|value| if let Constant::Text(text) = value { text.len() } else { 0 }).sum();
@@ -129,7 +130,9 @@ impl CopyIn {
     async fn write_with_draws(&mut self, session: &mut Session, batch: RecordBatch) -> Result<()> {
         let columns = Vec::from_iter(self.drawn.iter().map(|(_, column)| column));
         // An interrupt drops the whole COPY.
-        let mut draws = session.draw_defaults(&columns, batch.num_rows(), &CancellationToken::new()).await?;
+        let mut draws = session
+            .draw_defaults(&columns, batch.num_rows(), Reads::StoredDefaults, &CancellationToken::new())
+            .await?;
         let mut done = 0;
         while let Some(draw) = draws.next(u64::MAX).await? {
             let mut piece = batch.slice(done, draw.num_rows()).columns().to_vec();

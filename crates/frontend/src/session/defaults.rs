@@ -21,10 +21,28 @@ pub struct Computed {
 }
 
 impl Session {
-    /// Checks each column's default, and computes it.
+    /// Checks each column's new default, and computes it.
     pub(super) async fn defaults(
         &mut self,
         columns: &[&Column],
+        cancel: &CancellationToken,
+    ) -> Result<Vec<Computed>> {
+        self.computed(columns, Reads::Tables, cancel).await
+    }
+
+    /// The same, for those that a table already has.
+    pub(super) async fn stored_defaults(
+        &mut self,
+        columns: &[&Column],
+        cancel: &CancellationToken,
+    ) -> Result<Vec<Computed>> {
+        self.computed(columns, Reads::StoredDefaults, cancel).await
+    }
+
+    async fn computed(
+        &mut self,
+        columns: &[&Column],
+        reads: Reads,
         cancel: &CancellationToken,
     ) -> Result<Vec<Computed>> {
         if columns.iter().all(|column| column.default.is_none()) {
@@ -35,7 +53,7 @@ impl Session {
         let volatile =
             self.frontend.coordinator.check_standalone(&self.login.name, texts, "a DEFAULT").await?;
         // Kept, for its charge.
-        let mut rows = self.draw_defaults(columns, 1, cancel).await?;
+        let mut rows = self.draw_defaults(columns, 1, reads, cancel).await?;
         let row = rows.next(u64::MAX).await?.ok_or_else(|| Error::internal("a default has no value"))?;
         let computed = |((values, column), is_volatile): ((_, &&Column), _)| {
             let stored = convert(
@@ -65,6 +83,7 @@ impl Session {
         &mut self,
         columns: &[&Column],
         count: usize,
+        reads: Reads,
         cancel: &CancellationToken,
     ) -> Result<Rows> {
         let value = |column: &&Column| format!("CAST(({}) AS {})", text_of(column), written_type(column));
@@ -72,7 +91,7 @@ impl Session {
         if count != 1 {
             text += &format!(" FROM generate_series(1, {count})");
         }
-        self.rows(&Query { text, reads: Reads::Tables, mode: Mode::Run }, &[], false, cancel).await
+        self.rows(&Query { text, reads, mode: Mode::Run }, &[], false, cancel).await
     }
 
     /// ADD COLUMN touches no row, so all that there are get one value.

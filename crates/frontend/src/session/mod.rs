@@ -308,7 +308,7 @@ impl Session {
             coordinator.catalog().sync().await?;
         }
         let description = match reads {
-            Reads::Tables | Reads::TablesAndSession => {
+            Reads::Tables | Reads::TablesAndSession | Reads::StoredDefaults => {
                 let (settings, version) = (self.settings_for(sql, reads).await?, self.pinned_version());
                 let version = version.as_deref();
                 let outcome =
@@ -429,7 +429,8 @@ impl Session {
         };
         let (user, settings) =
             (self.login.name.to_string(), self.settings_for(&query.text, query.reads).await?);
-        let settings = settings.with_wide_numbers(is_wide);
+        let settings =
+            settings.with_wide_numbers(is_wide).for_stored_text(query.reads == Reads::StoredDefaults);
         let (cancel, edits) = (cancel.clone(), self.edits().to_vec());
         let (caller, is_alone) = (self.caller(), self.transaction.is_one_statement);
         let application = self.settings.application_name().to_owned();

@@ -215,6 +215,8 @@ pub enum Reads {
     Tables,
     /// The same, with functions such as `current_user`.
     TablesAndSession,
+    /// SQL that computes the defaults which a table already has.
+    StoredDefaults,
     /// SQL over `system`, `pg_catalog` and `information_schema`, which the frontend answers by itself.
     SystemTables,
     /// A fragmented plan, in JSON.

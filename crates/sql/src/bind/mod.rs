@@ -63,7 +63,10 @@ pub struct Bound {
 pub fn bind(statement: Statement, parameters: &[ScalarValue], provider: Provider) -> Result<Bound> {
     let (plan, change) = resolve(statement, parameters, &provider)?;
     let modifiers = if provider.is_submitted() { crate::typing::modifiers(&plan) } else { Vec::new() };
-    Ok(Bound { modifiers, ..optimise(complete(plan, parameters, provider.is_wide)?, change, provider)? })
+    Ok(Bound {
+        modifiers,
+        ..optimise(complete(plan, parameters, provider.is_wide, provider.is_strict())?, change, provider)?
+    })
 }
 
 /// For rows that go to a client, to whom a `char` is shown with its padding.
@@ -71,7 +74,10 @@ pub fn bind_result(statement: Statement, parameters: &[ScalarValue], provider: P
     let (plan, change) = resolve(statement, parameters, &provider)?;
     let first_shown = change.as_ref().map_or(0, Change::first_returned);
     optimise(
-        crate::typing::pad_outputs(complete(plan, parameters, provider.is_wide)?, first_shown)?,
+        crate::typing::pad_outputs(
+            complete(plan, parameters, provider.is_wide, provider.is_strict())?,
+            first_shown,
+        )?,
         change,
         provider,
     )
@@ -191,7 +197,9 @@ pub fn with_offsets<'a>(
 fn analysed(plan: LogicalPlan, provider: &Provider) -> Result<(LogicalPlan, Vec<Option<DataType>>)> {
     let parameters = parameter_types(&plan)?;
     let null = |kind: &Option<DataType>| ScalarValue::try_from(kind.as_ref().unwrap_or(&DataType::Null));
-    let plan = complete(plan, &parameters.iter().map(null).collect::<Result<Vec<_>>>()?, provider.is_wide)?;
+    let nulls = parameters.iter().map(null).collect::<Result<Vec<_>>>()?;
+    // Those types are guesses, and no ground for a refusal.
+    let plan = complete(plan, &nulls, provider.is_wide, provider.is_strict() && nulls.is_empty())?;
     let plan = prepare(plan, &Draws::default())?;
     let analyse = |plan| {
         let plan = analyse(plan, SESSION.config_options())?;
@@ -251,13 +259,21 @@ fn resolve(
 }
 
 /// Fills in the parameters, and settles what depends on their types.
-fn complete(plan: LogicalPlan, parameters: &[ScalarValue], is_wide: bool) -> Result<LogicalPlan> {
+fn complete(
+    plan: LogicalPlan,
+    parameters: &[ScalarValue],
+    is_wide: bool,
+    is_strict: bool,
+) -> Result<LogicalPlan> {
     if any_operator(&plan, |operator| Ok(grouping::has_key_beside_its_cast(operator)))? {
         return not_impl_err!("{}", grouping::TWIN_KEYS);
     }
     // While the arguments of `grouping` are still written as its keys are.
     let plan = ResolveGroupingFunction::new().analyze(plan, SESSION.config_options())?;
     let plan = crate::typing::follow_chars(plan, parameters, |plan| parameters::fill_in(plan, parameters))?;
+    if is_strict {
+        crate::typing::mixing::check(&plan)?;
+    }
     let wider = if is_wide { set_operations::other_or_wide_kind } else { set_operations::other_kind };
     let plan = set_operations::widen(sort_inputs::pass_on(plan)?, wider)?;
     set_operations::widen(

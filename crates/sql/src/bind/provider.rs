@@ -56,6 +56,7 @@ pub struct Provider<'a> {
     /// For the analyser, with the session's time zone.
     pub(super) analysis: Arc<ConfigOptions>,
     pub(super) is_wide: bool,
+    is_stored: bool,
 }
 
 impl<'a> Provider<'a> {
@@ -74,6 +75,7 @@ impl<'a> Provider<'a> {
             instants: RefCell::default(),
             analysis: SESSION.config_options().clone(),
             is_wide: false,
+            is_stored: false,
         }
     }
 
@@ -97,6 +99,11 @@ impl<'a> Provider<'a> {
         Provider { is_wide, ..self }
     }
 
+    /// Whether the statement's text is from the catalog, where an earlier build may have put it.
+    pub fn for_stored_text(self, is_stored: bool) -> Provider<'a> {
+        Provider { is_stored, ..self }
+    }
+
     /// Without them, the statement is a transaction that begins now.
     pub fn at(self, times: Option<Times>) -> Provider<'a> {
         Provider { times: times.unwrap_or(self.times), ..self }
@@ -108,7 +115,7 @@ impl<'a> Provider<'a> {
     }
 
     pub(super) fn with_bindings(self, bindings: Vec<Binding>) -> Provider<'a> {
-        Provider { fixed: Some(bindings), ..self }
+        Provider { fixed: Some(bindings), is_stored: true, ..self }
     }
 
     fn find(&self, name: &TableReference) -> Option<&'a Arc<TableState>> {
@@ -140,6 +147,11 @@ impl<'a> Provider<'a> {
     /// Whether it is for the body of a submitted fragment.
     pub(super) fn is_submitted(&self) -> bool {
         self.fragments.is_some()
+    }
+
+    /// Stored text and submitted fragments may [mix](crate::typing::mixing) numbers and dates.
+    pub(super) fn is_strict(&self) -> bool {
+        !self.is_stored && !self.is_submitted()
     }
 
     pub fn with_fragments(self, fragments: Fragments<'a>) -> Provider<'a> {

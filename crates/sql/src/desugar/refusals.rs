@@ -14,6 +14,7 @@ use datafusion::sql::sqlparser::ast::{
 
 use crate::ast::{folded, has_part, is_name, item_value, text, whole};
 use crate::error::wrap;
+use crate::typing::mixing;
 use crate::values::{pg_type, sql_name};
 
 const ALWAYS: &str = "refused";
@@ -22,6 +23,7 @@ const IF_BYTEA: &str = "refused if it is a bytea";
 const UNLESS_NUMBER: &str = "refused unless it is a number";
 const UNLESS_TIME: &str = "refused unless it is a date or a timestamp";
 const UNLESS_BOOLEAN: &str = "refused unless it is a boolean";
+const NEVER: &str = "not refused";
 
 pub(crate) fn refusal(feature: &str) -> Expr {
     marked(Expr::value(Value::Null), ALWAYS, feature)
@@ -43,6 +45,11 @@ pub(crate) fn if_assignable(value: Expr, column: &Column) -> Expr {
         _ => UNLESS_NUMBER,
     };
     marked(value, operator, &column.name)
+}
+
+/// A stored default, which an earlier build may have taken where this one would not.
+pub(crate) fn excused(default: Expr) -> Expr {
+    marked(default, NEVER, "")
 }
 
 /// None for a type that may yet become another.
@@ -126,6 +133,7 @@ impl ExprPlanner for Refusals {
                     _ => Ok(PlannerResult::Planned(raw.left)),
                 }
             }
+            (NEVER, _) => Ok(PlannerResult::Planned(mixing::excused(raw.left, schema))),
             (IF_INPUT_HAS | IF_BYTEA, _) => Ok(PlannerResult::Planned(raw.left)),
             _ => Ok(PlannerResult::Original(raw)),
         }

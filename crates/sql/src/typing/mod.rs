@@ -6,6 +6,7 @@
 //! |---|---|---|
 //! | while binding | `names`, `operators`, `merged` | `rank()` is a bigint, and not unsigned |
 //! | on the bound plan | `numbers`, which must see where a value came from | `extract(...) / 2` divides numerics |
+//! | on the bound plan | `mixing` | a date is not compared with a number |
 //! | before DataFusion's coercion | `common_type`, `final_types`, `quoted`, `rows` | a float beside a decimal is compared as a float |
 //! | when a statement is described | `open_parameters` | `$1` beside a `CASE` of a date and a timestamp is a timestamp |
 
@@ -15,6 +16,7 @@ mod declared;
 mod final_types;
 mod lengths;
 pub(crate) mod merged;
+pub(crate) mod mixing;
 mod names;
 mod numbers;
 mod open_parameters;

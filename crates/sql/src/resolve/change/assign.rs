@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::ast::{
 use super::rows::{Rows, derived};
 use super::{Lowering, syntax};
 use crate::ast::{call, cast, folded, has_part, is_name, plain_arguments, whole, written_type};
-use crate::desugar::refusals::if_assignable;
+use crate::desugar::refusals::{excused, if_assignable};
 use crate::resolve::calls::check_one_value_per_row;
 use crate::resolve::scope::{Output, Scope, exact, unsupported};
 use crate::resolve::standalone::stored_default;
@@ -59,7 +59,8 @@ impl Lowering<'_, '_> {
         let column = &self.table.columns[position];
         let mut value = column.default.as_deref().map_or(Ok(Expr::value(Value::Null)), stored_default)?;
         self.resolver.expressions(&mut value, &[])?;
-        Ok(stored(value, column))
+        let value = stored(value, column);
+        Ok(if column.default.is_some() { excused(value) } else { value })
     }
 
     /// What the client wrote for a column, which may be DEFAULT, as that column stores it.
