@@ -95,3 +95,10 @@ def test_a_real_beside_a_root_and_an_integer(compare):
 
 def test_the_sign_of_zero(compare):
     compare([], {"SELECT sum(DISTINCT f)::text, count(*) FROM (VALUES ('-0'::float8)) v(f)": [("-0", 1)]})
+
+
+@known_bug("a subquery in an arm of a CASE is run for rows that do not reach that arm")
+def test_a_subquery_in_an_arm(compare):
+    shares = "CREATE TABLE shares (x INTEGER); INSERT INTO shares VALUES (0), (1)"
+    sql = "SELECT sum(CASE WHEN x > 0 THEN (SELECT max(b.x / a.x) FROM shares b) END) FROM shares a"
+    compare([shares], {sql: [(1,)]})

@@ -39,7 +39,8 @@ pub(crate) fn rules() -> Vec<Rule> {
         }
         let guard: Guard = match rule.name() {
             "simplify_expressions" => |plan, rewrite| {
-                keep_lists_apart(with_plain_days(plan)?, rewrite)?.map_data(comparisons::in_lists)
+                let plan = short_circuit::keep_choices(with_plain_days(plan)?)?;
+                keep_lists_apart(plan, rewrite)?.map_data(comparisons::in_lists)
             },
             "extract_equijoin_predicate" => keep_null_safe_keys_out,
             "eliminate_cross_join" => keep_wide_keys,

@@ -4,16 +4,24 @@
 //! could fail, here the divisor, is made NULL in the rows where the left side has decided the answer.
 //!
 //! Upstream difference: both sides are evaluated for the whole batch.
+//!
+//! Upstream bug: the simplifier writes a boolean CASE with AND and OR, so that it no longer protects its arms.
 
 use std::collections::HashSet;
 
+use arrow::datatypes::DataType;
 use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::error::Result;
+use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::utils::split_binary;
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, when};
+use datafusion::logical_expr::{
+    BinaryExpr, Case, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, lit, when,
+};
 
 use crate::functions::text::reading::READ;
+use crate::once::SubqueryCall;
+use crate::search::{any_expression, rewrite_node};
 
 /// For an AND or an OR.
 pub(crate) fn guarded(BinaryExpr { left, op, right }: BinaryExpr, schema: &DFSchema) -> Result<Expr> {
@@ -48,6 +56,129 @@ pub(crate) fn across_filters(mut plan: LogicalPlan) -> Result<LogicalPlan> {
         }
     }
     Ok(plan)
+}
+
+/// For a node that the simplifier is about to see. It leaves `CASE true WHEN ...` whole, which means the same.
+pub(crate) fn keep_choices(plan: LogicalPlan) -> Result<LogicalPlan> {
+    if !any_expression(&plan, protects_an_arm)? {
+        return Ok(plan);
+    }
+    let kept = rewrite_node(plan, |mut expr, schema| {
+        let mut changed = false;
+        if protects_an_arm(&expr) && expr.get_type(schema)? == DataType::Boolean {
+            changed = make_opaque(&mut expr);
+        } else if let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq | Operator::NotEq, right }) =
+            &mut expr
+        {
+            // It moves a comparison with a constant into the arms, which makes them boolean.
+            for side in [left, right].map(|side| unlabelled(side)) {
+                if protects_an_arm(side) && has_constant_results(side) {
+                    changed |= make_opaque(side);
+                }
+            }
+        }
+        Ok(Transformed::new_transformed(expr, changed))
+    });
+    kept.data()
+}
+
+/// Whether it is a choice with a part that could fail, and that some rows do not reach.
+fn protects_an_arm(expr: &Expr) -> bool {
+    let later: Vec<&Expr> = match expr {
+        // The simplifier decides a constant condition first.
+        Expr::Case(Case { expr: None, when_then_expr: arms, else_expr })
+            if arms.iter().any(|(when, _)| varies(when)) =>
+        {
+            arms.iter()
+                .flat_map(|(when, then)| [when, then])
+                .chain(else_expr)
+                .skip(1)
+                .map(Box::as_ref)
+                .collect()
+        }
+        // One with a volatile value stays a call.
+        Expr::ScalarFunction(call)
+            if call.name() == "coalesce" && !call.args.iter().rev().skip(1).any(Expr::is_volatile) =>
+        {
+            call.args.iter().skip(1).collect()
+        }
+        _ => return false,
+    };
+    later.iter().any(|part| may_fail(part)) && !later.iter().any(|part| has_join(part))
+}
+
+/// Whether it has a subquery that takes values of the row. That is joined to all the rows that a CASE is given, while
+/// the conditions of an AND can filter them first.
+fn has_join(expr: &Expr) -> bool {
+    let is_joined = |part: &Expr| {
+        Ok(match part {
+            Expr::InSubquery(_) => true,
+            Expr::Exists(test) => !test.subquery.outer_ref_columns.is_empty(),
+            Expr::ScalarSubquery(subquery) => !subquery.outer_ref_columns.is_empty(),
+            Expr::ScalarFunction(call) => is_subquery(call) && !call.args.is_empty(),
+            _ => false,
+        })
+    };
+    expr.exists(is_joined).unwrap_or(true)
+}
+
+fn is_subquery(call: &ScalarFunction) -> bool {
+    call.func.inner().downcast_ref::<SubqueryCall>().is_some()
+}
+
+fn make_opaque(choice: &mut Expr) -> bool {
+    if let Expr::ScalarFunction(coalesce) = choice {
+        let last = coalesce.args.pop().map(Box::new);
+        let arms = coalesce.args.drain(..).map(|value| (value.clone().is_not_null().into(), value.into()));
+        *choice = Expr::Case(Case::new(None, arms.collect(), last));
+    }
+    let Expr::Case(case) = choice else { unreachable!("it is a CASE or a coalesce") };
+    case.expr.replace(Box::new(lit(true))).is_none()
+}
+
+fn has_constant_results(choice: &Expr) -> bool {
+    matches!(choice, Expr::Case(case)
+        if !case.when_then_expr.iter().map(|(_, then)| then).chain(&case.else_expr).any(|result| varies(result)))
+}
+
+fn unlabelled(value: &mut Expr) -> &mut Expr {
+    if !matches!(value, Expr::ScalarFunction(call) if call.name() == "labelled") {
+        return value;
+    }
+    let Expr::ScalarFunction(call) = value else { unreachable!("it is a call") };
+    unlabelled(&mut call.args[0])
+}
+
+fn varies(expr: &Expr) -> bool {
+    let is_variable = |part: &Expr| {
+        Ok(part.is_volatile_node()
+            || matches!(part, Expr::ScalarFunction(call) if is_subquery(call))
+            || matches!(
+                part,
+                Expr::Column(_)
+                    | Expr::OuterReferenceColumn(..)
+                    | Expr::Placeholder(_)
+                    | Expr::ScalarSubquery(_)
+                    | Expr::Exists(_)
+                    | Expr::InSubquery(_)
+            ))
+    };
+    expr.exists(is_variable).unwrap_or(true)
+}
+
+fn may_fail(expr: &Expr) -> bool {
+    let has_domain = |part: &Expr| {
+        let is_partial = match part {
+            Expr::ScalarFunction(call) => {
+                !["labelled", "coalesce"].contains(&call.name()) && !is_subquery(call)
+            }
+            Expr::BinaryExpr(binary) => binary.op.is_numerical_operators(),
+            Expr::Cast(to) => !to.field.data_type().is_string(),
+            _ => false,
+        };
+        Ok(is_partial && varies(part))
+    };
+    expr.exists(has_domain).unwrap_or(true)
 }
 
 fn operand_with_domain<'a>(expr: &'a mut Expr, schema: &DFSchema) -> Option<&'a mut Expr> {
