@@ -321,6 +321,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [`TRY_CAST` failed on an overflow](try_cast_fails_on_overflow.md)
 - [Numbers passed for dates and timestamps](numbers_pass_for_dates.md)
 - [A boolean `CASE` did not guard its arms](boolean_case_guards_nothing.md)
+- [`unnest` refused two arrays with the same text](unnest_of_twin_arrays.md)
 - [`date_bin` gave NULL past 2262](date_bin_gives_null.md)
 - [`width_bucket` of floats was one too low at some edges](width_bucket_at_an_edge.md)
 

@@ -52,6 +52,9 @@ impl VisitorMut for Labeller {
         {
             *name = ObjectName::from(vec![ast::Ident::new(format!("{name}{NAME_SUFFIX}{}", digest(args)))]);
         }
+        if let TableFactor::UNNEST { array_exprs, .. } = factor {
+            in_arrays(array_exprs);
+        }
         ControlFlow::Continue(())
     }
 
@@ -62,6 +65,18 @@ impl VisitorMut for Labeller {
             wrap(expr, None);
         }
         ControlFlow::Continue(())
+    }
+}
+
+/// Each array of an `unnest` is a column, which needs a name of its own even if another array is the same.
+fn in_arrays(arrays: &mut [ast::Expr]) {
+    let mut namesakes = Namesakes { open: vec![Vec::new()], ..Namesakes::default() };
+    for (position, array) in arrays.iter_mut().enumerate() {
+        let _ = array.visit(&mut namesakes);
+        let (own, earlier) = namesakes.open[0].split_last().expect("it has just been visited");
+        if earlier.iter().any(|other| other.printed == own.printed) {
+            wrap(array, Some(position as u64));
+        }
     }
 }
 
