@@ -74,32 +74,33 @@ pub(crate) fn round_read_by(operator: &LogicalPlan) -> Option<String> {
     Some(source_as_provider(&scan.source).ok()?.downcast_ref::<CteWorkTable>()?.name().to_owned())
 }
 
-/// Whether it, or a subquery in it, names a column of a query around it.
-pub(crate) fn has_outer_columns(plan: &LogicalPlan) -> Result<bool> {
-    fn outer_columns(plan: &LogicalPlan) -> Result<Vec<Column>> {
-        let (mut found, inputs) = (Vec::new(), plan.inputs());
-        plan.apply_subqueries(|subquery| {
-            found.extend(outer_columns(subquery)?);
-            Ok(TreeNodeRecursion::Continue)
-        })?;
-        // The right side of a join may be LATERAL.
-        if let LogicalPlan::Join(join) = plan {
-            found.extend(outer_columns(&join.right)?);
-        }
-        found.retain(|column| !inputs.iter().any(|input| input.schema().has_column(column)));
-        for input in if matches!(plan, LogicalPlan::Join(_)) { &inputs[..1] } else { &inputs } {
-            found.extend(outer_columns(input)?);
-        }
-        plan.apply_expressions(|expr| {
-            expr.apply(|part| {
-                if let Expr::OuterReferenceColumn(_, column) = part {
-                    found.push(column.clone());
-                }
-                Ok(TreeNodeRecursion::Continue)
-            })
-        })?;
-        Ok(found)
+/// The columns of the queries around it that it names, or a subquery in it does.
+pub(crate) fn outer_columns(plan: &LogicalPlan) -> Result<Vec<Column>> {
+    let (mut found, inputs) = (Vec::new(), plan.inputs());
+    plan.apply_subqueries(|subquery| {
+        found.extend(outer_columns(subquery)?);
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    // The right side of a join may be LATERAL.
+    if let LogicalPlan::Join(join) = plan {
+        found.extend(outer_columns(&join.right)?);
     }
+    found.retain(|column| !inputs.iter().any(|input| input.schema().has_column(column)));
+    for input in if matches!(plan, LogicalPlan::Join(_)) { &inputs[..1] } else { &inputs } {
+        found.extend(outer_columns(input)?);
+    }
+    plan.apply_expressions(|expr| {
+        expr.apply(|part| {
+            if let Expr::OuterReferenceColumn(_, column) = part {
+                found.push(column.clone());
+            }
+            Ok(TreeNodeRecursion::Continue)
+        })
+    })?;
+    Ok(found)
+}
+
+pub(crate) fn has_outer_columns(plan: &LogicalPlan) -> Result<bool> {
     Ok(!outer_columns(plan)?.is_empty())
 }
 

@@ -16,12 +16,12 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, JoinType, Result, not_impl_err, plan_err};
-use datafusion::logical_expr::expr::Placeholder;
+use datafusion::logical_expr::expr::{Exists, InSubquery, Placeholder};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{merge_schema, split_conjunction};
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator, ScalarUDF, Signature,
-    Volatility,
+    Aggregate, BinaryExpr, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator, ScalarUDF,
+    Signature, Volatility,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
@@ -30,7 +30,7 @@ use super::outer_zeros;
 use crate::functions::keys::{has_parts, is_told_apart};
 use crate::once::SubqueryCall;
 use crate::once::{Draw, is_volatile, may_differ};
-use crate::search::any_expression;
+use crate::search::{any_expression, outer_columns};
 use crate::session::{SESSION, analyse};
 
 /// DataFusion's checks of a plan take time that doubles with each subquery inside another.
@@ -54,7 +54,7 @@ impl<'a> Hider<'a> {
             LogicalPlan::Values(_) if has_subquery(&plan)? => {
                 return not_impl_err!("a subquery in these VALUES; write UNION ALL");
             }
-            LogicalPlan::Aggregate(node) if node.aggr_expr.iter().any(belongs_to_outer_query) => {
+            LogicalPlan::Aggregate(node) if has_call_of_outer_query(&node)? => {
                 return not_impl_err!(
                     "an aggregate of only an outer query's columns; compute it in that query"
                 );
@@ -185,8 +185,28 @@ fn counted_rows(plan: &LogicalPlan) -> &LogicalPlan {
 }
 
 /// As `max(o.v)` in `SELECT (SELECT max(o.v)) FROM o`, which is of all rows of `o`.
-fn belongs_to_outer_query(call: &Expr) -> bool {
-    call.contains_outer() && !call.any_column_refs()
+/// An aggregate belongs to the nearest query whose columns it names, even in a subquery.
+fn has_call_of_outer_query(node: &Aggregate) -> Result<bool> {
+    for call in node.aggr_expr.iter().filter(|call| !call.any_column_refs()) {
+        let mut named = Vec::new();
+        call.apply(|part| {
+            match part {
+                Expr::ScalarSubquery(rows)
+                | Expr::Exists(Exists { subquery: rows, .. })
+                | Expr::InSubquery(InSubquery { subquery: rows, .. }) => {
+                    named.extend(outer_columns(&rows.subquery)?)
+                }
+                _ => {}
+            }
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        if call.contains_outer()
+            || !named.is_empty() && !named.iter().any(|it| node.input.schema().has_column(it))
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Arguments need their final types, and a union or a CASE has that only after coercion.
