@@ -302,6 +302,11 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [`VALUES` made doubles of a `REAL` and a numeric](real_beside_numeric_in_values.md)
 - [`sqrt` of a `REAL` narrowed its column of `VALUES`](computed_real_narrows_values.md)
 - [A choice among `REAL`s, or a root beside one, made doubles in `VALUES`](chosen_real_widens_values.md)
+- [Functions of a `REAL` were computed in single precision](functions_of_a_real.md)
+- [Computed integers became bigints in a table, so `sum(x) / n` kept its fraction](computed_integers_in_a_table.md)
+- [`count(*) = ANY ('{}')` lost its aggregate](any_of_an_empty_array.md)
+- [An outer query's aggregate was computed in the inner one](outer_aggregate_through_a_subquery.md)
+- [`age` was an hour off for a time that the clocks skip](age_in_a_gap.md)
 - [A large bigint got `22003` beside a decimal with 30 places](integer_beside_a_fine_decimal.md)
 - [`array_position` and `array_append` refused a quoted constant](quoted_item_beside_an_array.md)
 - [Padded values no longer found a `CHAR`](padded_values_miss_a_char.md)

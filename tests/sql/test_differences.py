@@ -93,6 +93,30 @@ def test_a_real_beside_a_root_and_an_integer(compare):
     compare([], {"SELECT min(x)::text FROM (VALUES (0.1::real), (3), (sqrt(2.0))) v(x)": [("0.1",)]})
 
 
+@known_bug("to_char shows a real's digits past the sixth")
+def test_a_real_by_a_template(compare):
+    compare([], {"SELECT to_char(3.3::real, '9.99999999')": [(" 3.30000",)]})
+
+
+@known_bug("a recursive query that starts with a root of a real has reals")
+def test_a_recursive_root_of_a_real(compare):
+    rounds = "WITH RECURSIVE t (x) AS (SELECT sqrt(3.3::real) UNION ALL SELECT x FROM t WHERE x < 0)"
+    compare([], {f"{rounds} SELECT x::text FROM t": [("1.8165901993339841",)]})
+
+
+@known_bug("CREATE TABLE AS makes a bigint of a series, and of arithmetic that might pass an integer")
+@pytest.mark.parametrize(("table", "value"), [("series", "n"), ("sums", "coalesce(n::int, 0) + 2")])
+def test_a_wide_integer_in_a_table(cluster, table, value):
+    cluster.sql(f"CREATE TABLE wide_{table} AS SELECT {value} AS v FROM generate_series(1, 2) n")
+    expect(cluster.sql(f"SELECT sum(v) / 2 * 2 < sum(v) FROM wide_{table}") == [(True,)])
+
+
+@known_bug("a client is sent a bigint for some integers")
+def test_the_type_of_a_computed_integer(cluster):
+    with cluster.connect() as db:
+        expect(db.execute("SELECT coalesce(1::int, 0)").description[0].type_display == "int4")
+
+
 def test_the_sign_of_zero(compare):
     compare([], {"SELECT sum(DISTINCT f)::text, count(*) FROM (VALUES ('-0'::float8)) v(f)": [("-0", 1)]})
 

@@ -90,6 +90,17 @@ fn keys_beside_decimals(spec: &TableSpec, snapshot: &Snapshot) -> Option<Vec<usi
     Some(pairs.filter(|(_, at)| peer.columns[**at].kind == PLAIN_NUMERIC).map(|(own, _)| own).collect())
 }
 
+/// A sum of bigints is a numeric, whose quotient is not truncated. A colocated key stays a bigint, as that of the
+/// other tables of its group may be.
+fn narrow_integers(spec: &mut TableSpec, origins: &[Origin]) {
+    let colocated = spec.colocate_with.as_ref().and_then(|_| spec.bucket_key().ok()).unwrap_or_default();
+    for ((at, column), origin) in spec.columns.iter_mut().enumerate().zip(origins) {
+        if (*origin, column.kind) == (Origin::Integer, ColumnType::BigInt) && !colocated.contains(&at) {
+            column.kind = ColumnType::Integer;
+        }
+    }
+}
+
 impl Session {
     /// A table or a view, found on the search path. It must be of `kind`, if that is given.
     pub(super) fn relation_named(
@@ -246,6 +257,7 @@ impl Session {
             column.modifier = modifier.filter(|modifier| !is_mixed(Some(*modifier)));
             self.keep_to_features(column, &snapshot);
         }
+        narrow_integers(&mut spec, &origins);
         for (column, origin) in spec.columns.iter_mut().zip(origins).filter(|_| !lacks_numerics(&snapshot)) {
             keep_later_digits(column, origin);
         }

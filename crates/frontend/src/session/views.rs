@@ -98,7 +98,7 @@ impl Session {
         }
         let placed =
             Name { schema: Some(self.schema_for_new(written, snapshot)?), table: name.table.clone() };
-        let spec = TableSpec {
+        let mut spec = TableSpec {
             name: name.table.clone(),
             schema: placed.schema.clone(),
             columns,
@@ -108,6 +108,9 @@ impl Session {
         };
         match self.relation_named(snapshot, &placed, Some(RelationKind::View)) {
             Ok(before) if or_replace => {
+                if let (Some(old), Some(new)) = (&before.plain_view, &spec.plain_view) {
+                    berth_sql::bind::keep_floats(&before.columns, &mut spec.columns, [old, new]);
+                }
                 self.check_create(&spec, snapshot)?;
                 spec.check_columns()?;
                 let TableSpec { mut columns, plain_view, .. } = spec;

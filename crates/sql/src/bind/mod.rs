@@ -40,6 +40,7 @@ use crate::session::{SESSION, analyse};
 pub use parameters::parameter_types;
 pub use provider::Provider;
 
+pub use crate::resolve::keep_floats;
 pub use crate::source::{Received, Source};
 
 pub struct Bound {
@@ -214,8 +215,7 @@ pub fn describe(statement: Statement, provider: Provider) -> Result<Description>
     let (plan, change) = resolve(statement, &[], &provider)?;
     let modifiers = if change.is_none() { crate::typing::modifiers(&plan) } else { Vec::new() };
     let first_shown = change.as_ref().map_or(0, Change::first_returned);
-    let origins = (first_shown..plan.schema().fields().len()).map(|at| crate::typing::origin(&plan, at));
-    let origins = origins.collect();
+    let origins = crate::typing::origins(&plan).into_iter().skip(first_shown).collect();
     let (plan, parameters) = analysed(plan, &provider)?;
     let fields = plan.schema().fields().iter();
     let fields = fields.map(|field| Field::new(column_name(field.name()), field.data_type().clone(), true));

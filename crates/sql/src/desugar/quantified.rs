@@ -7,7 +7,8 @@ use datafusion::sql::sqlparser::ast::{
     ArrayElemTypeDef, DataType, Expr, Function, FunctionArguments, UnaryOperator, Value,
 };
 
-use crate::ast::{binary, call, cast, has_part, is_name, joined, plain_arguments, quoted, text};
+use crate::ast::{binary, call, cast, has_part, is_name, joined, nested, plain_arguments, quoted, text};
+use crate::functions::labelled::ARRAY_ITEM;
 use crate::functions::number::casts::{AS_NUMERIC, AS_NUMERICS};
 use crate::functions::text::array_text;
 use crate::functions::text::patterns::LIKE_ESCAPE;
@@ -22,8 +23,18 @@ pub(super) fn comparison(test: Expr) -> Expr {
     };
     let is_all = matches!(test, Expr::AllOp { .. });
     match (padded_texts(right).or_else(|| elements(right)), compare_op, is_all) {
-        (Some(list), ..) if list.is_empty() => return Expr::value(Value::Boolean(is_all)),
-        (Some(list), Eq, false) | (Some(list), NotEq, true) => {
+        (Some(list), ..) if list.is_empty() => {
+            let answer = Expr::value(Value::Boolean(is_all));
+            // An aggregate or a set-returning function still decides how many rows there are.
+            return match has_part(left, |part| matches!(part, Expr::Function(_))) {
+                true => binary(Expr::IsNull(nested(*left.clone())), if is_all { Or } else { And }, answer),
+                false => answer,
+            };
+        }
+        (Some(mut list), Eq, false) | (Some(mut list), NotEq, true) => {
+            if let Some(item) = list.iter_mut().find(|item| has_part(&**item, is_numeric)) {
+                *item = call("labelled", [item.clone(), text(ARRAY_ITEM)]);
+            }
             return Expr::InList { expr: left.clone(), list, negated: is_all };
         }
         (Some(list), ..) if can_copy(left, &list) => {
@@ -96,6 +107,25 @@ pub(super) fn like(mut test: Expr) -> Expr {
 /// So far only `repair::copies` has given labels, and those to what is volatile.
 fn is_drawn(array: &Expr) -> bool {
     matches!(array, Expr::Function(call) if call.name.to_string() == "labelled")
+}
+
+/// The item of an array that has been labelled as one.
+pub(crate) fn unlabelled(call: &Function) -> Option<Expr> {
+    let FunctionArguments::List(list) = &call.args else { return None };
+    (call.name.to_string() == "labelled").then_some(())?;
+    let [item, label] = plain_arguments(&list.args)?.try_into().ok()?;
+    (quoted(&label) == Some(ARRAY_ITEM)).then_some(item)
+}
+
+fn is_numeric(part: &Expr) -> bool {
+    match part {
+        Expr::Value(constant) => {
+            matches!(&constant.value, Value::Number(digits, _) if digits.contains(['.', 'e', 'E']))
+        }
+        Expr::Cast { data_type, .. } => matches!(data_type, DataType::Numeric(_) | DataType::Decimal(_)),
+        Expr::Function(call) => call.name.to_string() == AS_NUMERIC.name,
+        _ => false,
+    }
 }
 
 fn is_variable(part: &Expr) -> bool {

@@ -136,6 +136,11 @@ impl Rewriter<'_> {
             {
                 Expr::Array(Array { elem: Vec::new(), named: true })
             }
+            Expr::Function(function)
+                if let Some(item) = crate::desugar::quantified::unlabelled(&function) =>
+            {
+                item
+            }
             Expr::Function(function) => Expr::Function(Function { name: plain(&function.name), ..function }),
             Expr::Subquery(query) if self.empty.of_query(&query) => Expr::value(Value::Null),
             Expr::Subquery(mut query) => {

@@ -25,7 +25,7 @@ use crate::ast::{call, has_part, quoted, text};
 use crate::functions::labelled::LABELLED;
 use crate::once::COPIED;
 use crate::session::SESSION;
-use crate::suffix::NAME_SUFFIX;
+use crate::suffix::{NAME_SUFFIX, OF_BIGINTS};
 
 pub fn add(statement: &mut ast::Statement) {
     let _ = statement.visit(&mut Labeller);
@@ -50,7 +50,11 @@ impl VisitorMut for Labeller {
         | TableFactor::Function { name, args, .. } = factor
             && SESSION.table_functions().contains_key(&name.to_string())
         {
-            *name = ObjectName::from(vec![ast::Ident::new(format!("{name}{NAME_SUFFIX}{}", digest(args)))]);
+            let width = if has_part(args, is_bigint) { OF_BIGINTS } else { "" };
+            *name = ObjectName::from(vec![ast::Ident::new(format!(
+                "{name}{NAME_SUFFIX}{}{width}",
+                digest(args)
+            ))]);
         }
         if let TableFactor::UNNEST { array_exprs, .. } = factor {
             in_arrays(array_exprs);
@@ -218,6 +222,18 @@ fn digest(value: impl Hash) -> u64 {
 
 fn is_constant(expr: &ast::Expr) -> bool {
     matches!(expr, ast::Expr::Value(_))
+}
+
+fn is_bigint(expr: &ast::Expr) -> bool {
+    match expr {
+        ast::Expr::Cast { data_type, .. } => {
+            matches!(data_type, ast::DataType::BigInt(_) | ast::DataType::Int8(_))
+        }
+        ast::Expr::Value(constant) => {
+            matches!(&constant.value, Value::Number(digits, _) if digits.parse::<i64>().is_ok_and(|whole| whole > i32::MAX.into()))
+        }
+        _ => false,
+    }
 }
 
 /// Whether its name could lack a bracket or a subquery.

@@ -1,5 +1,6 @@
 //! What a FROM clause brings into sight.
 
+use super::floats::may_be_other_float;
 use super::views::may_have_gained_zones;
 use crate::desugar::json;
 use crate::functions::text::reading::STORED;
@@ -7,9 +8,8 @@ use crate::functions::text::reading::STORED;
 use berth_types::{Code, Result};
 use datafusion::sql::planner::object_name_to_table_reference;
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, DataType, Expr, FunctionArg, Join, JoinConstraint, JoinOperator, ObjectName, Query,
-    TableAlias, TableAliasColumnDef, TableFactor, TableFunctionArgs, TableWithJoins, TimezoneInfo, Value,
-    VisitMut,
+    BinaryOperator, Expr, FunctionArg, Join, JoinConstraint, JoinOperator, ObjectName, Query, TableAlias,
+    TableAliasColumnDef, TableFactor, TableFunctionArgs, TableWithJoins, Value, VisitMut,
 };
 
 use super::scope::{Column, Origin, Output, Relation, Resolver, Scope, exact, only, suffixed, unsupported};
@@ -206,7 +206,7 @@ impl Resolver<'_> {
         let first_in_sight = self.open_views.last().map_or(0, |open| open.first_with_query);
         let (mut view, mut all_fields, mut origin) = (None, Vec::new(), None);
         // For each output that is stored as text, a NULL of its type.
-        let (mut types, mut local_times) = (Vec::new(), Vec::new());
+        let (mut types, mut kept) = (Vec::new(), Vec::new());
         let (own, is_bare) = (last_name(name), name.0.len() == 1);
         let outputs = match self.with_queries[first_in_sight..]
             .iter_mut()
@@ -240,7 +240,10 @@ impl Resolver<'_> {
                     && let Some(plain) = &table.plain_view
                 {
                     let (query, outputs) = self.expanded(table, plain)?;
-                    local_times = may_have_gained_zones(table, plain, &columns);
+                    let listed = |index: usize| &table.columns[columns[index].0];
+                    let floats = (0..columns.len()).filter(|index| may_be_other_float(listed(*index), plain));
+                    let changed = may_have_gained_zones(table, plain, &columns).into_iter().chain(floats);
+                    kept.extend(changed.map(|index| (index, sql_type(listed(index)))));
                     (view, all_fields) = (
                         Some((query, Named::View.alias(&table.name, 0))),
                         outputs.into_iter().map(|output| output.field).collect(),
@@ -260,9 +263,8 @@ impl Resolver<'_> {
             scope.columns[index].value = call(STORED.name, [scope.columns[index].value.clone(), null]);
             scope.relations[0].columns[index] = scope.columns[index].clone();
         }
-        for index in local_times {
-            scope.columns[index].value =
-                cast(scope.columns[index].value.clone(), DataType::Timestamp(None, TimezoneInfo::None));
+        for (index, kind) in kept {
+            scope.columns[index].value = cast(scope.columns[index].value.clone(), kind);
             scope.relations[0].columns[index] = scope.columns[index].clone();
         }
         if all_fields.len() > scope.fields.len() {

@@ -25,6 +25,7 @@
 mod calls;
 mod change;
 mod expression;
+mod floats;
 mod from;
 mod query;
 mod scope;
@@ -40,6 +41,7 @@ use datafusion::sql::sqlparser::ast::{SetExpr, Statement};
 use crate::change::Change;
 
 pub use calls::is_volatile;
+pub use floats::keep_floats;
 pub use scope::column_name;
 pub use session::{SESSION_FUNCTIONS, SessionValues};
 pub use standalone::check_standalone;

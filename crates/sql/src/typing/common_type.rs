@@ -26,7 +26,8 @@ use crate::functions::arrays::dimensions;
 use crate::functions::checked::common_number;
 use crate::functions::datetime::interval_order::measure_range;
 use crate::functions::datetime::intervals::SPAN;
-use crate::functions::datetime::zone::is_instant;
+use crate::functions::datetime::zone::{is_instant, timestamp_for};
+use crate::functions::labelled::ARRAY_ITEM;
 use crate::functions::scalar::is_bytes;
 use crate::functions::text::bytea;
 use crate::functions::text::reading::is_huge;
@@ -168,6 +169,20 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             let is_equal = with_common_type(value.clone().eq(other.clone()), schema)?.data;
             when(is_equal.is_not_true(), value.clone()).end().map(Transformed::yes)
         }
+        // A real is compared as a double, and stays a real.
+        Expr::ScalarFunction(call)
+            if let ("nullif", [value, other]) = (call.name(), &call.args[..])
+                && value.get_type(schema)? == DataType::Float32
+                && let kind = other.get_type(schema)?
+                && (kind == DataType::Float64 || kind.is_decimal() || may_pass_a_real(other, &kind)) =>
+        {
+            call.args.iter_mut().for_each(|peer| *peer = cast(std::mem::take(peer), DataType::Float64));
+            Ok(Transformed::yes(cast(expr, DataType::Float32)))
+        }
+        Expr::ScalarFunction(call) if call.name() == "age" => {
+            let changed = as_instants(&mut call.args, schema)?;
+            Ok(Transformed::new_transformed(expr, changed))
+        }
         Expr::Case(case) if case.expr.is_some() => {
             let tested = case.when_then_expr.iter_mut().map(|(when, _)| when).chain(&mut case.expr);
             let changed = unify_all(tested.map(Box::as_mut).collect(), false, schema);
@@ -179,6 +194,25 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
         }
         _ => with_common_type(expr, schema),
     }
+}
+
+/// Where PostgreSQL has the call for instants, a local time that the clocks skip moves past the gap.
+fn as_instants(times: &mut [Expr], schema: &DFSchema) -> Result<bool> {
+    let kinds = times.iter().map(|time| time.get_type(schema)).collect::<Result<Vec<_>>>()?;
+    let common = timestamp_for(&kinds);
+    let is_local = |kind: &DataType| matches!(kind, DataType::Date32 | DataType::Timestamp(_, None));
+    let moved = times.iter_mut().zip(&kinds).filter(|(_, kind)| is_instant(&common) && is_local(kind));
+    Ok(moved.map(|(time, _)| *time = cast(std::mem::take(time), common.clone())).count() > 0)
+}
+
+/// Whether the list is that of an array of numerics, which no real beside it narrows.
+fn is_array_of_numerics(list: &[Expr], schema: &DFSchema) -> bool {
+    let is_marked = |item: &Expr| {
+        matches!(item, Expr::ScalarFunction(call) if call.name() == "labelled"
+            && call.args[1].as_literal().and_then(ScalarValue::try_as_str) == Some(Some(ARRAY_ITEM)))
+    };
+    list.iter().any(is_marked)
+        && !list.iter().any(|item| item.get_type(schema).is_ok_and(|kind| kind.is_floating()))
 }
 
 /// DataFusion reads a text in the scale of the decimal beside it.
@@ -229,7 +263,11 @@ fn with_common_type(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Exp
     let is_choice = matches!(&expr, Expr::ScalarFunction(call) if call.name() != "coalesce");
     // An operator compares a real with a numeric as doubles. A list of constants is an array of their common type.
     let has_one_type = match &expr {
-        Expr::InList(list) => list.list.len() > 1 && !list.list.iter().any(Expr::any_column_refs),
+        Expr::InList(list) => {
+            list.list.len() > 1
+                && !list.list.iter().any(Expr::any_column_refs)
+                && !is_array_of_numerics(&list.list, schema)
+        }
         Expr::ScalarFunction(call) => call.name() != "nullif",
         _ => !is_comparison,
     };

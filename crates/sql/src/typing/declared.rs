@@ -17,12 +17,20 @@ pub enum Origin {
     Declared,
     /// A cast to a plain `numeric`, for which a decimal may stand.
     PlainCast,
+    /// PostgreSQL has an `integer`, for which a bigint may stand. Every value fits.
+    Integer,
     /// It may follow from values.
     Computed,
 }
 
 /// Call this on a plan that was bound from SQL.
-pub(crate) fn origin(plan: &LogicalPlan, position: usize) -> Origin {
+pub(crate) fn origins(plan: &LogicalPlan) -> Vec<Origin> {
+    let each =
+        |(at, bound): (usize, Option<i32>)| bound.map_or_else(|| origin(plan, at), |_| Origin::Integer);
+    super::integers::bounds(plan).into_iter().enumerate().map(each).collect()
+}
+
+fn origin(plan: &LogicalPlan, position: usize) -> Origin {
     match plan {
         LogicalPlan::TableScan(scan) => {
             let at = scan.projection.as_ref().map_or(position, |positions| positions[position]);

@@ -9,6 +9,7 @@
 
 mod early_types;
 mod exact;
+mod operands;
 mod places;
 mod range;
 mod recursion;
@@ -29,7 +30,7 @@ use datafusion::logical_expr::{
 use datafusion::scalar::ScalarValue;
 
 use super::common_type::final_schema;
-use super::operators::without_guess;
+use super::integers::is_unsigned;
 use super::quoted;
 use crate::functions::aggregate::{SQL_SUM, SUM};
 use crate::functions::datetime::extract;
@@ -37,15 +38,18 @@ use crate::functions::number::arithmetic::Arithmetic;
 use crate::functions::number::arithmetic::wide::is_wide;
 use crate::functions::number::bits;
 use crate::functions::number::digits::ROUND_AS_NUMERIC;
-use crate::rules::compares;
 use crate::search::rewrite_node;
-use crate::suffix::as_written;
+use crate::suffix::{as_written, is_of_bigints};
 use early_types::{check_digits_kept, with_types_found, with_types_kept, without_early_casts};
+pub(crate) use operands::ONLY_OF_DOUBLES;
+use operands::{take_own_type, type_operands, type_quoted, widen_reals};
 pub(crate) use range::may_not_meet;
 
 /// Of two that meet, the later wins.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Number {
+    /// An array of integers. It comes first, since one that it meets may be of any numbers.
+    Integers,
     Other,
     Integer,
     Bigint,
@@ -130,89 +134,6 @@ fn with_wide_arms(union: Union) -> Result<Transformed<LogicalPlan>> {
     let arms =
         union.inputs.into_iter().map(|arm| with_outputs(Arc::unwrap_or_clone(arm), widen).map(Arc::new));
     Ok(Transformed::yes(LogicalPlan::Union(Union::try_new_with_loose_types(arms.collect::<Result<_>>()?)?)))
-}
-
-/// Casts a value that has a cheaper type than its kind, and tells whether it did.
-fn take_own_type(value: &mut Expr, number: Number, schema: &DFSchema) -> bool {
-    let has_type = |test: fn(&DataType) -> bool| value.get_type(schema).is_ok_and(|kind| test(&kind));
-    let kind = match number {
-        Number::Whole if has_type(DataType::is_integer) => DataType::Decimal128(20, 0),
-        Number::Double if !has_type(DataType::is_floating) => DataType::Float64,
-        _ => return false,
-    };
-    *value = cast(std::mem::take(value), kind);
-    true
-}
-
-/// A quoted constant beside a numeric is one too, whatever type we have for that numeric.
-fn type_quoted(expr: &mut Expr, parts: &mut [Number]) -> bool {
-    use Number::{Double, Numeric, Whole};
-    let has = |wanted: &[Number]| parts.iter().any(|part| wanted.contains(&part.general()));
-    let (operands, takes_wholes): (Vec<&mut Expr>, bool) = match expr {
-        Expr::ScalarFunction(call)
-            if call.name() == "log" && parts.len() == 2
-                || call.name() == "power" && has(&[Whole, Numeric]) =>
-        {
-            (call.args.iter_mut().collect(), true)
-        }
-        _ if !has(&[Whole, Double]) => return false,
-        Expr::BinaryExpr(pair) if compares(pair.op) || Arithmetic::of(pair.op).is_some() => {
-            (vec![&mut pair.left, &mut pair.right], false)
-        }
-        Expr::Between(test) => (vec![&mut test.expr, &mut test.low, &mut test.high], false),
-        Expr::InList(test) => ([test.expr.as_mut()].into_iter().chain(&mut test.list).collect(), false),
-        _ => return false,
-    };
-    let mut changed = false;
-    for (operand, part) in operands.into_iter().zip(parts) {
-        if let Some(text) = quoted::quoted(without_guess(operand), false)
-            && (takes_wholes || text.trim().parse::<i32>().is_err())
-            && let Ok(number) = quoted::numeric(text)
-        {
-            (*operand, *part, changed) = (lit(number), Numeric, true);
-        }
-    }
-    changed
-}
-
-/// For an operation that would compute something else in the cheaper type.
-fn type_operands(expr: &mut Expr, parts: &mut [Number], schema: &DFSchema) -> bool {
-    const OF_WHOLES: [&str; 4] = ["ceil", "floor", "signum", "trunc"];
-    // The kinds of an array's items are not followed.
-    const INTO_ARRAYS: [&str; 4] = ["make_array", "array_agg", "array_append", "array_prepend"];
-    const OF_DOUBLES: [&str; 9] = ["*", "/", "round", "sum", "avg", "stddev", "stddev_pop", "var", "var_pop"];
-    let (name, operands): (&str, Vec<&mut Expr>) = match expr {
-        // Integers add up as floats do.
-        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Plus | Operator::Minus, right })
-            if parts.contains(&Number::Integer)
-                && [&left, &right].iter().any(|side| side.as_literal().is_some())
-                && [&left, &right]
-                    .iter()
-                    .all(|side| side.get_type(schema).is_ok_and(|kind| kind.is_integer())) =>
-        {
-            return false;
-        }
-        Expr::BinaryExpr(BinaryExpr { left, op, right })
-            if Arithmetic::of(*op).is_some() && !parts.contains(&Number::Other) =>
-        {
-            ("*", vec![left, right])
-        }
-        Expr::ScalarFunction(call) => (call.func.name(), call.args.iter_mut().collect()),
-        Expr::AggregateFunction(call) => (call.func.name(), call.params.args.iter_mut().collect()),
-        Expr::WindowFunction(call) => (call.fun.name(), call.params.args.iter_mut().collect()),
-        _ => return false,
-    };
-    // The second argument of `round` and `trunc` counts places.
-    let count = if ["round", "trunc"].contains(&name) { 1 } else { operands.len() };
-    let of_any = OF_WHOLES.contains(&name) || INTO_ARRAYS.contains(&name);
-    let mut changed = false;
-    for (operand, number) in operands.into_iter().zip(parts).take(count) {
-        if of_any || *number == Number::Double && OF_DOUBLES.contains(&name) {
-            changed |= take_own_type(operand, *number, schema);
-            *number = if *number == Number::Double { Number::Float } else { *number };
-        }
-    }
-    changed
 }
 
 #[derive(Default)]
@@ -315,6 +236,7 @@ impl Follower {
             }
             LogicalPlan::TableScan(scan)
                 if as_written(scan.table_name.table()) == "generate_series()"
+                    && !is_of_bigints(scan.table_name.table())
                     && plan.schema().field(0).data_type().is_integer() =>
             {
                 vec![Number::Integer]
@@ -322,6 +244,13 @@ impl Follower {
             _ => {
                 if matches!(plan, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)) {
                     self.scope().extend(plan.expressions().iter().map(as_column).zip(own));
+                }
+                if let LogicalPlan::Unnest(rows) = plan {
+                    let sources = plan.schema().iter().zip(&rows.dependency_indices);
+                    let items = sources.filter(|((_, field), at)| {
+                        field.data_type().is_integer() && inputs[0].get(**at) == Some(&Number::Integers)
+                    });
+                    self.scope().extend(items.map(|(item, _)| (Column::from(item), Number::Integer)));
                 }
                 let scope = self.scope();
                 let known = |(column, field): (Column, &FieldRef)| {
@@ -353,6 +282,7 @@ impl Follower {
         }
         let was_typed = self.type_outer_column(&mut expr, schema)
             | type_quoted(&mut expr, &mut parts)
+            | widen_reals(&mut expr, &parts)
             | type_operands(&mut expr, &mut parts, schema)
             | range::make_room(&mut expr, &parts, schema);
         let number = match &expr {
@@ -367,6 +297,10 @@ impl Follower {
                     Ok(TreeNodeRecursion::Continue)
                 })?;
                 Some(Number::Other)
+            }
+            // The binder's own cast of `ntile`.
+            Expr::Cast(to) if parts == [Number::Integer] && is_unsigned(&to.expr, schema) => {
+                Some(Number::Integer)
             }
             other => from_parts(other, &parts),
         };
@@ -458,17 +392,24 @@ fn from_parts(expr: &Expr, parts: &[Number]) -> Option<Number> {
 }
 
 fn arithmetic(divides: bool, operands: &[Number]) -> Option<Number> {
-    let widest = operands.iter().copied().max().filter(|_| !operands.contains(&Number::Other))?;
+    let widest = operands.iter().copied().max().filter(|_| operands.iter().all(|it| *it > Number::Other))?;
     Some(if divides && widest == Number::Whole { Number::Numeric } else { widest })
 }
 
 fn of_call(name: &str, arguments: &[Expr], parts: &[Number]) -> Option<Number> {
-    use Number::{Bigint, Double, Float, Integer, Mean, Numeric, Other, Whole, WideMean};
+    use Number::{Bigint, Double, Float, Integer, Integers, Mean, Numeric, Other, Whole, WideMean};
     let parts = parts.get(..arguments.len())?;
     let (first, widest) = (*parts.first()?, *parts.iter().max()?);
     Some(match name {
         "factorial" => Whole,
         "date_part" => Double,
+        "ntile" => Integer,
+        "gcd" | "lcm" | "make_array" | "generate_series" if parts.iter().any(|part| *part != Integer) => {
+            return None;
+        }
+        "gcd" | "lcm" => Integer,
+        "make_array" | "generate_series" => Integers,
+        "array_elements" if first == Integers => Integers,
         extract::EXACT if extract::is_epoch(arguments[0].as_literal()?) => WideMean,
         extract::EXACT if extract::has_fraction(arguments[0].as_literal()?) => Numeric,
         extract::EXACT => Whole,
@@ -476,7 +417,7 @@ fn of_call(name: &str, arguments: &[Expr], parts: &[Number]) -> Option<Number> {
         "nullif" if widest == Bigint => first.max(Integer),
         "coalesce" | "nullif" | "greatest" | "least" | "exclusive_or" => widest,
         "lag" | "lead" => parts.get(2).map_or(first, |default| first.max(*default)),
-        _ if first == Other => return None,
+        _ if first <= Other => return None,
         "labelled" | "abs" | "min" | "max" | "first_value" | "last_value" | "nth_value" | "shift_left"
         | "shift_right" => first,
         "sum" if first == Integer => Bigint,
