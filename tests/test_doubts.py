@@ -6,7 +6,7 @@ import pytest
 
 from cluster import berth, comes_true, wait_until
 from known_bugs import expect, known_bug
-from test_lost_disks import SCHEMA, answer, first_rows
+from test_lost_disks import SCHEMA, answer, first_rows, wait_for_spares
 
 
 def commit(cluster, schema):
@@ -18,6 +18,10 @@ def copy_of(member, folder):
     copy = member.copy_disk(folder / member.name)
     member.start()
     return copy
+
+
+def keepers_of(cluster):
+    return [worker for worker in cluster.workers if (worker.data_dir / "spare-catalog").exists()]
 
 
 def stop_with_a_spare(coordinator):
@@ -57,6 +61,55 @@ def test_a_coordinator_that_was_away_as_long_waits_for_the_workers(start_cluster
     worker.start(wait=False)
     wait_until(lambda: "behind its workers" in away.log.read_text(), "a verdict")
     assert answer(cluster, SCHEMA, coordinator=1) in ["58000", "lost"]
+
+
+@pytest.mark.parametrize(("workers", "disk"), [(1, "kept"), (1, "wiped"), (7, "wiped")])
+def test_the_keepers_know_the_last_commit_before_two_bad_disks(start_cluster, tmp_path, workers, disk):
+    """No spare has the commit, and no heartbeat has had the time to tell of it. Of seven, the keepers come last."""
+    cluster = start_cluster(workers=workers, coordinators=2)
+    (empty, old, left), (knowing, away) = cluster.catalogs, cluster.coordinators
+    stop_with_a_spare(away)
+    wait_for_spares(cluster, [knowing])
+    wait_until(lambda: len(keepers_of(cluster)) >= min(workers, 3), "the workers' spares")
+    (knowing.data_dir / "spare-catalog.next").mkdir()
+    left.wait_healthy()
+    left.kill()
+    commit(cluster, "earlier")
+    old.pause()
+    copy = old.copy_disk(tmp_path / "old")
+    old.resume()
+    commit(cluster, "s")
+    for node in knowing, empty, old:
+        node.kill()
+    empty.wipe()
+    old.restore_disk(copy)
+    if disk == "wiped":
+        knowing.wipe()
+
+    def is_gone():
+        return [(0,)] in (answer(cluster, SCHEMA, coordinator) for coordinator in range(2))
+
+    late = keepers_of(cluster) if workers > 3 else []
+    with contextlib.ExitStack() as stack:
+        for keeper in late:
+            keeper.pause()
+            stack.callback(keeper.resume)
+        for node in cluster.catalogs + cluster.coordinators:
+            node.start(wait=False)
+        for member in cluster.catalogs:
+            member.wait_healthy()
+        assert not (late and comes_true(away.is_healthy, 5)), "it did not wait for the keepers"
+    wait_until(lambda: is_gone() or "behind its workers" in away.log.read_text(), "a verdict")
+    assert not is_gone(), "the schema is gone"
+
+
+def test_commits_go_on_while_the_keepers_hang(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=2)
+    cluster.workers[0].pause()
+    try:
+        cluster.sql("CREATE SCHEMA s")
+    finally:
+        cluster.workers[0].resume()
 
 
 def test_a_restart_waits_for_half_of_the_workers_only_with_a_bad_disk(start_cluster):

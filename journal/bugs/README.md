@@ -97,6 +97,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [While a member that was vouched for waited, the other two made a quorum with no fence](quorum_before_an_override.md)
 - [A coordinator without a spare served a catalog that had gone back](a_coordinator_without_a_spare.md)
 - [A coordinator whose spare was as old served a catalog that had gone back](a_coordinator_with_an_old_spare.md)
+- [Two bad disks of etcd lost the last second's commits, and nobody noticed](the_last_second_before_two_bad_disks.md)
 - [`UNDROP` took the wrong one of two namesakes](undrop_takes_the_wrong_namesake.md)
 - [Workers' spares were not asked for if etcd had lost `FINISH UPGRADE`](spares_unasked_after_a_lost_upgrade.md)
 

@@ -27,6 +27,6 @@ A script that is not kept then restarted two or three members under commits 12 t
 - Logs that are put back to one and the same moment are, byte for byte, those of a restart. Only the wait at every start would find that out.
 - Workers hear of a version by their heartbeats, so half of them may have missed the last two seconds, or more if they were away. A commit's links are no better witness. They are made *before* the compare-and-swap, so
   after every power cut there are links of commits that never were, and nothing on the worker tells the two apart. DDL and grants link nothing. Telling most workers before each confirmation, as an embedded catalog does, would close it.
-  But that is a sync on hundreds of workers for each commit, and no commit while most are down.
+  But that is a sync on hundreds of workers for each commit, and no commit while most are down. [Three of them are told now](the_last_second_before_two_bad_disks.md).
 - A request that was under way before the doubt can still take effect. A commit is then not confirmed before the workers are heard, but its version may hide exactly one that was lost.
   A read that lay in the log of a paused leader may be answered in its old term. No test shows these.

@@ -76,6 +76,6 @@ pub use rights::Rights;
 pub use room::{check_definition_size, check_name_size, check_name_sizes, memory_for_edits};
 pub use sessions::{Presence, Reach, SessionId, SessionList};
 pub use snapshot::{Group, Member, MemberState, Registration, Schema, SealState, Snapshot, Start};
-pub use spare::SparePace;
+pub use spare::{KEEPERS, SparePace};
 pub use store::{Doubt, EtcdConfig, Override, override_without_era};
 pub use summary::ColumnSummary;

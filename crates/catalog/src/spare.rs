@@ -12,16 +12,28 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use berth_types::WorkerId;
+use itertools::Itertools;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
-use crate::Snapshot;
 use crate::format::{decode, encode};
 use crate::store::{seal, unseal};
+use crate::{Member, Snapshot};
 
+pub const KEEPERS: usize = 3;
 const SAVE_EVERY: Duration = Duration::from_secs(1);
 /// It rests this many times as long as a spare takes to make, if that is longer.
 const REST: u32 = 5;
+
+impl Snapshot {
+    /// The workers that keep spares and are told of each commit, in as many zones as there are. `away` is ascending.
+    pub fn keepers(&self, away: &[WorkerId]) -> Vec<(WorkerId, &Member)> {
+        let present = || self.active_members().filter(|(worker, _)| away.binary_search(worker).is_err());
+        let by_zone = present().unique_by(|(_, member)| &member.zone);
+        by_zone.chain(present()).unique_by(|(worker, _)| *worker).take(KEEPERS).collect()
+    }
+}
 
 /// How often spares are made.
 #[derive(Default)]

@@ -6,11 +6,11 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use berth_catalog::{Member, Snapshot, SparePace};
+use berth_catalog::{KEEPERS, Snapshot, SparePace};
 use berth_protocol::data::Addressee;
 use berth_protocol::members::{FetchSpare, KeepSpare};
 use berth_rpc::Symptom;
-use berth_types::{Result, Version, WorkerId};
+use berth_types::{Result, Version};
 use bytes::Bytes;
 use futures::future::join_all;
 use itertools::Itertools;
@@ -20,7 +20,6 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::Controller;
 
 const SINCE_FEATURE_VERSION: u32 = 5;
-const KEEPERS: usize = 3;
 const SEND_EVERY: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const SILENCE_MAX: Duration = Duration::from_secs(2);
@@ -63,7 +62,7 @@ impl Controller {
             sleep(LOOK_EVERY).await;
             let Some((version, spare)) = newest.lock().clone().filter(|_| self.is_leader()) else { continue };
             let snapshot = self.catalog.cached();
-            let Some((worker, member)) = keepers(&snapshot, &self.away.lock()).get(place).copied() else {
+            let Some((worker, member)) = snapshot.keepers(&self.away.lock()).get(place).copied() else {
                 continue;
             };
             if kept == Some((worker, version)) {
@@ -98,7 +97,7 @@ impl Controller {
     /// Whether enough have answered. All are asked, since the lost changes may have made others the keepers, or
     /// raised the feature version.
     async fn recall_spares(&self, era: &Snapshot, first_answer: &mut Option<Instant>) -> Result<bool> {
-        let keepers = keepers(era, &[]);
+        let keepers = era.keepers(&[]);
         if keepers.is_empty() {
             return Ok(true);
         }
@@ -129,11 +128,4 @@ impl Controller {
             _ => waited >= MOST_KEEPERS_WAIT_MAX,
         })
     }
-}
-
-/// `away` is ascending.
-fn keepers<'a>(snapshot: &'a Snapshot, away: &[WorkerId]) -> Vec<(WorkerId, &'a Member)> {
-    let present = || snapshot.active_members().filter(|(worker, _)| away.binary_search(worker).is_err());
-    let by_zone = present().unique_by(|(_, member)| &member.zone);
-    by_zone.chain(present()).unique_by(|(worker, _)| *worker).take(KEEPERS).collect()
 }

@@ -7,20 +7,32 @@
 //! A worker that was wiped along with the catalog remembers nothing, so the coordinator's settings also say whether
 //! the cluster is new.
 
-use berth_catalog::{Catalog, Doubt, Snapshot, Trust, is_of_later_era};
+use std::time::{Duration, Instant};
+
+use berth_catalog::{Catalog, Doubt, Member, Snapshot, Trust, is_of_later_era};
 use berth_protocol::members::Heartbeat;
 use berth_types::{Code, Error, Mark, Result, TableId, Version};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+/// Counted from when half of the workers have been heard, since keepers may be gone for good.
+const KEEPERS_WAIT_MAX: Duration = Duration::from_secs(30);
+
 pub(crate) struct Witnesses {
     catalog: Catalog,
     is_established: bool,
-    /// The workers that have had no objection, and whether each remembered anything when it first came. They
-    /// count only against the doubt under which they were heard.
-    heard: Mutex<(Option<Doubt>, FxHashMap<String, bool>)>,
+    heard: Mutex<Heard>,
     /// The version that was found to be behind. A new era makes up for that.
     behind_at: Mutex<Option<Version>>,
+}
+
+/// Workers count only against the doubt under which they were heard.
+#[derive(Default)]
+struct Heard {
+    doubt: Option<Doubt>,
+    /// Those that have had no objection, and whether each remembered anything when it first came.
+    workers: FxHashMap<String, bool>,
+    half_since: Option<Instant>,
 }
 
 impl Witnesses {
@@ -90,18 +102,27 @@ impl Witnesses {
     }
 
     /// Whether enough have been heard. Most workers were told of every confirmed change, so any half of them
-    /// includes one that knows the last. With etcd they know what their heartbeats told them.
-    /// If so many have lost their disks that no half is left, all have to say so.
+    /// includes one that knows the last. With etcd that holds of the keepers, and the rest know what their heartbeats
+    /// told them. If so many have lost their disks that no half is left, all have to say so.
     fn count(&self, doubt: Option<Doubt>, snapshot: &Snapshot, worker: &Heartbeat) -> bool {
-        let (heard_under, heard) = &mut *self.heard.lock();
-        if std::mem::replace(heard_under, doubt) != doubt {
-            heard.clear();
+        let mut heard = self.heard.lock();
+        if heard.doubt != doubt {
+            *heard = Heard { doubt, ..Heard::default() };
         }
+        let Heard { workers, half_since, .. } = &mut *heard;
         if snapshot.member_named(&worker.name).is_some() {
-            heard.entry(worker.name.clone()).or_insert(worker.seen.is_some());
+            workers.entry(worker.name.clone()).or_insert(worker.seen.is_some());
         }
-        snapshot.half_of_the_workers(|member| heard.get(&member.name) == Some(&true))
-            || snapshot.active_members().all(|(_, member)| heard.contains_key(&member.name))
+        let remembers = |member: &Member| workers.get(&member.name) == Some(&true);
+        let has_come = |(_, member): (_, &Member)| workers.contains_key(&member.name);
+        if !snapshot.half_of_the_workers(remembers) {
+            return snapshot.active_members().all(has_come);
+        }
+        let keepers = snapshot.keepers(&[]);
+        self.catalog.is_embedded()
+            || 2 * keepers.iter().filter(|(_, keeper)| remembers(keeper)).count() >= keepers.len()
+            || keepers.into_iter().all(has_come)
+            || half_since.get_or_insert_with(Instant::now).elapsed() >= KEEPERS_WAIT_MAX
     }
 
     fn behind(&self, snapshot: &Snapshot, name: &str, seen: Version) -> Error {

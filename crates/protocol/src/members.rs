@@ -115,7 +115,7 @@ pub struct Fences {
     pub open: Vec<(WriterId, u64)>,
 }
 
-/// Tells of a version that an embedded catalog has reached. The reply means that it is synced, and that
+/// Tells of a version that the catalog has reached. The reply means that it is synced, and that
 /// every later [`Heartbeat`] will report it. A worker that follows another copy of the catalog refuses, with
 /// [`Forbidden`](berth_types::Code::Forbidden).
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -1,13 +1,19 @@
-//! Protects an embedded catalog against rollback. It is one file, which an old copy can replace.
+//! Protects the catalog against rollback. An embedded one is one file, which an old copy can replace.
 //!
 //! So workers act as its *witnesses*: before a change is confirmed to a client, a majority of them sync its version. A
 //! coordinator that starts asks half of them, and refuses to serve if one has seen a later version than its file has.
 //! A worker follows one copy's history only, so of two copies that run at once, only one can have a majority.
+//!
+//! etcd goes back only if two of its disks go bad. There the three keepers are the witnesses, so that the cost does not grow
+//! with the cluster, and a commit goes on without them if they do not answer.
+
+use std::future::ready;
+use std::time::Duration;
 
 use berth_catalog::Trust;
 use berth_protocol::data::Addressee;
 use berth_protocol::members::Remember;
-use berth_types::{Code, Result, Version};
+use berth_types::{Code, Epochs, Result, Version};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rustc_hash::FxHashSet;
@@ -17,10 +23,12 @@ use crate::Context;
 use crate::commit::{ASK_AGAIN_AFTER, STUCK_MAX, TIMEOUT};
 
 const REPLIES_AT_ONCE: usize = 256;
+const KEEPERS_WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// Returns `version` once it may be confirmed to a client.
 pub(crate) async fn tell(context: &Context, version: Version) -> Result<Version> {
     if !context.catalog.is_embedded() {
+        tell_keepers(context, version).await;
         return Ok(version);
     }
     let snapshot = context.catalog.cached();
@@ -61,4 +69,20 @@ pub(crate) async fn tell(context: &Context, version: Version) -> Result<Version>
         )
     })?;
     Ok(version)
+}
+
+/// Returns once most have synced `version`, or cannot.
+async fn tell_keepers(context: &Context, version: Version) {
+    let snapshot = context.catalog.cached();
+    let cluster = snapshot.cluster;
+    let replies: FuturesUnordered<_> = snapshot
+        .keepers(&[])
+        .into_iter()
+        .map(|(worker, member)| async move {
+            let remember = Remember { to: Addressee { cluster, worker }, version, epochs: Epochs::default() };
+            matches!(context.network.peer(member.address).call(&remember, TIMEOUT).await, Ok(Ok(())))
+        })
+        .collect();
+    let most = replies.len() / 2 + 1;
+    let _ = timeout(KEEPERS_WAIT_MAX, replies.filter(|&is_told| ready(is_told)).take(most).count()).await;
 }
