@@ -13,4 +13,5 @@ stay each role's own, and the documents say so: if they were shared, any role co
 **Test.** `test_a_restored_cluster_knows_each_roles_labels_and_views_in_a_circle` in `tests/test_restore.py`, and
 `test_a_repeat_that_overlaps_its_first_try_succeeds` in `tests/test_keys.py`.
 
-**Cost.** `Edit::Labels` needs feature version 3, so a whole backup that has labels is restored only after `FINISH UPGRADE`.
+**Cost.** `Edit::Labels` needs feature version 3, so a whole backup that has labels is restored only after `FINISH UPGRADE`,
+[unless it is the cluster's own](labels_stop_a_restore_during_an_upgrade.md).

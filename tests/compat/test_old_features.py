@@ -5,8 +5,9 @@ import tarfile
 
 import pytest
 
+from archives import rows_of
 from cluster import Cluster, ask
-from features import FOLDERS, answers, feed
+from features import FOLDERS, LONG, QUERIES, answers, feed
 
 
 @pytest.fixture
@@ -73,3 +74,14 @@ def test_a_backup_is_in_the_earlier_builds_format_while_the_cluster_can_go_back(
     target = start_cluster(workers=1)
     target.sql(f"RESTORE FROM '{tmp_path}/backup' BACKUP '{name}'")
     check_feed(target, recorded)
+
+
+def test_a_backup_with_labels_is_restored_while_the_cluster_can_go_back(recorded, tmp_path):
+    with Cluster(tmp_path, workers=3) as cluster, cluster.connect() as db:
+        db.execute(f"DROP SCHEMA {LONG} CASCADE; DROP TABLE spans CASCADE")
+        db.execute(f"BACKUP TO '{tmp_path}/own'")
+        db.execute(f"DROP TABLE fed; DROP SCHEMA shop CASCADE; RESTORE FROM '{tmp_path}/own'")
+        assert cluster.coordinators[0].metric("berth_feature_version") == 2
+        assert rows_of(db, "SELECT * FROM fed") == recorded[QUERIES.index("SELECT * FROM fed")]
+        with cluster.connect(user="ann", password="p") as ann:
+            assert feed(ann, "MODE upsert, LABEL 'monday'", 8, 3, 4) == 0

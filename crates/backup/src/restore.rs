@@ -194,7 +194,10 @@ fn surroundings(manifest: &Manifest, present: &Snapshot, notices: &mut Vec<Strin
     edits.extend(
         acls.into_iter().map(|(object, acl)| Edit::Access(AccessEdit::Restore { object, acl: acl.clone() })),
     );
-    if !manifest.labels.is_empty() {
+    let is_own = manifest.cluster == present.cluster.to_string();
+    if !manifest.labels.is_empty()
+        && (!is_own || present.needs_own_labels(&manifest.labels, manifest.version))
+    {
         edits.push(Edit::Labels(manifest.labels.clone()));
     }
     edits

@@ -25,6 +25,14 @@ impl Snapshot {
         self.weak_labels.all().chain(self.labels.all()).collect()
     }
 
+    /// Whether a restore of this cluster's own backup, which has these `labels` as of `version`, must bring them back.
+    /// It cannot until the upgrade is over, and need not if the cluster has had them all, though it forgets the oldest.
+    pub fn needs_own_labels(&self, labels: &[Label], version: Version) -> bool {
+        let has_newest = labels.last().is_none_or(|&newest| self.committed_as(newest).is_some());
+        self.feature_version >= SINCE_FEATURE_VERSION
+            || !(has_newest || self.weak_labels.is_full_since(version))
+    }
+
     pub(crate) fn check_labels_restorable(&self) -> Result<()> {
         match self.feature_version >= SINCE_FEATURE_VERSION {
             true => Ok(()),
@@ -87,6 +95,21 @@ mod tests {
             let found = [0, 1].map(|number| snapshot.committed_as(label("etl", number)));
             assert_eq!(found, [None, Some(Version(2))]);
         }
+    }
+
+    #[test]
+    fn only_labels_that_were_lost_must_be_restored_during_an_upgrade() {
+        let mut snapshot = Snapshot::default();
+        add(&mut snapshot, "etl", 1);
+        let mut put_back = snapshot.clone();
+        add(&mut snapshot, "ann", LABELS_MAX);
+        let (labels, version) = (snapshot.labels(), snapshot.version);
+        for (role, count) in [("bob", 0), ("cat", 1), ("dan", LABELS_MAX)] {
+            add(&mut snapshot, role, count);
+            assert!(!snapshot.needs_own_labels(&labels, version));
+        }
+        add(&mut put_back, "bob", LABELS_MAX);
+        assert!(put_back.needs_own_labels(&labels, version));
     }
 
     #[test]
