@@ -5,6 +5,7 @@ import runpy
 import shutil
 import tarfile
 
+import duckdb
 import pytest
 
 from cluster import ROOT, ask, wait_until
@@ -277,3 +278,13 @@ def test_a_restore_outlasts_a_drain_that_began_before_it(start_cluster, tmp_path
         leaving.kill()
         db.execute("COMMIT")
     assert cluster.sql("SELECT count(*) FROM u") == [(1000,)]
+
+
+def test_a_backup_is_read_though_columns_differ_only_in_case(start_cluster, tmp_path):
+    source = start_cluster(workers=1)
+    source.sql('CREATE TABLE people AS SELECT 1 AS "Name", 2 AS name, 3 AS "name#2", 4 AS age')
+    source.sql(f"BACKUP TO '{tmp_path}/backup'")
+    duck = read_backup(tmp_path / "backup")
+    assert duck.sql('SELECT "Name#1", "name#2#2", "name#2", age FROM people').fetchall() == [(1, 2, 3, 4)]
+    with pytest.raises(duckdb.BinderException):
+        duck.sql("SELECT name FROM people")
