@@ -35,6 +35,7 @@ def load(cluster, db, tmp_path):
 INT96 = {"use_deprecated_int96_timestamps": True}
 ENDS = [datetime(1, 1, 1), datetime(9999, 12, 31)]
 TEXTS = "a TEXT, b TEXT"
+CENTS = parquet(a=pa.array([Decimal("1.25")], pa.decimal128(10, 2)))
 
 STORED = {
     "lines that end in CR": ("a INT, b TEXT", {"1.csv": b"a,b\r1,x\r2,y\r"}, ["1", "2"]),
@@ -52,6 +53,12 @@ STORED = {
         {f"{unit}.parquet": parquet(a=pa.array([2000], pa.duration(unit))) for unit in ["s", "ms", "us", "ns"]},
         ["00:00:00.000002", "00:00:00.002", "00:00:02", "00:33:20"],
     ),
+    "later places that are zeros": (
+        None,
+        {"1.parquet": CENTS, "2.csv": b"a\n2.500\n300e-4\n0.000\n"},
+        ["0.00", "0.03", "1.25", "2.50"],
+    ),
+    "a span of hours": (None, {"1.csv": b"a\n2024-01-01 10:00-11:00\n"}, ["2024-01-01 10:00-11:00"]),
     "a duration as its count": ("a BIGINT", {"1.parquet": parquet(a=pa.array([90], pa.duration("ms")))}, ["90"]),
     "a duration as a numeric": ("a NUMERIC", {"1.parquet": parquet(a=pa.array([90], pa.duration("ms")))}, ["90"]),
     "floats as decimals": (
@@ -130,6 +137,18 @@ REFUSED = {
         None,
         {"1.parquet": parquet(a=pa.array([1], pa.float32())), "2.parquet": parquet(a=[0.1234567890123])},
         "2.parquet: column a",
+    ),
+    "later places in CSV": (None, {"1.parquet": CENTS, "2.csv": b"a\n1.50\n1.234\n"}, "2.csv: line 3, column a"),
+    "later places in JSON": (None, {"1.parquet": CENTS, "2.jsonl": b'{"a": "15e-4"}\n'}, "2.jsonl: line 1, column a"),
+    "later places in an array": (
+        None,
+        {"1.parquet": parquet(a=[[Decimal("1.25")]]), "2.csv": b'a\n"{1,NULL}"\n"{1,1.234}"\n'},
+        "2.csv: line 3, column a",
+    ),
+    "later digits for a real": (
+        None,
+        {"1.parquet": parquet(a=pa.array([1], pa.float32())), "2.csv": b"a\n0.1\n0.1234567890123\n"},
+        "2.csv: line 3, column a",
     ),
     "no header to make a table from": (None, {"1.csv": b"1,x\n2,y\n"}, "1.csv: 1 in line 1"),
     "half a header": (TEXTS, {"1.csv": b"country,a\nNO,Oslo\n"}, "1.csv: line 1"),

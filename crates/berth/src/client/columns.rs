@@ -57,11 +57,15 @@ impl Columns {
     pub fn check(&self, file: &Plain, options: &csv::Options) -> Result<()> {
         let made: HashMap<_, _> = self.0.iter().map(|(name, kind)| (name.as_str(), kind)).collect();
         let check = |line: u64, name: &str, text: &str, kind_of: fn(&str) -> Kind| match made.get(name) {
-            Some(&column) if !column.is_string() && !kind_of(text).fits(column) => bail!(
-                "line {line}, column {name}: {} does not fit the type {}, which is from the first file: {ADVICE}",
-                excerpt(text),
-                sql_name(column)
-            ),
+            Some(&column)
+                if !(column.is_string() || kind_of(text).fits(column) && keeps_digits(column, text)) =>
+            {
+                bail!(
+                    "line {line}, column {name}: {} does not fit the type {}, which is from the first file: {ADVICE}",
+                    excerpt(text),
+                    sql_name(column)
+                )
+            }
             _ => Ok(()),
         };
         match file.format {
@@ -108,6 +112,33 @@ fn is_within(kind: &DataType, column: &DataType) -> bool {
         (_, Null) => kind.is_string(),
         _ => kind == column || kind.is_integer() && (column.is_integer() || column.is_decimal()),
     }
+}
+
+/// Whether a type that only Parquet declares would round none of the numbers in `text`, which is of CSV or of JSON.
+fn keeps_digits(column: &DataType, text: &str) -> bool {
+    let text = text.trim_matches(|it: char| it == '"' || it.is_whitespace());
+    match column {
+        DataType::List(item) => {
+            text.split(['{', '}', '[', ']', ',']).all(|it| keeps_digits(item.data_type(), it))
+        }
+        DataType::Decimal128(_, scale) => places(text).is_none_or(|places| places <= i64::from(*scale)),
+        // In its shortest form, or as the double that it is.
+        DataType::Float32 => {
+            text.parse::<f32>().ok().zip(text.parse::<f64>().ok()).is_none_or(|(real, double)| {
+                real.is_nan() || f64::from(real) == double || real.to_string().parse() == Ok(double)
+            })
+        }
+        _ => true,
+    }
+}
+
+/// How far behind the point the last digit stands that is not zero, if it is a number that has one.
+fn places(text: &str) -> Option<i64> {
+    text.parse::<f64>().ok()?;
+    let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let zeros = whole.bytes().chain(fraction.bytes()).rev().position(|digit| matches!(digit, b'1'..=b'9'))?;
+    Some((fraction.len() as i64 - zeros as i64).saturating_sub(exponent.parse().ok()?))
 }
 
 fn of_parquet(path: &Path) -> Result<Vec<(String, DataType)>> {
@@ -199,7 +230,15 @@ impl Kind {
             let elsewhere = Zone::of_session("9").expect("an offset is a zone");
             literals::timestamptz(text, &Zone::default()) == literals::timestamptz(text, &elsewhere)
         };
+        // PostgreSQL takes the end of `10:00-11:00` for an offset. Programs that write one write the seconds too.
+        let is_span = |time: &str| {
+            time.split_once('-').is_some_and(|(start, end)| {
+                let colons = |part: &str| part.matches(':').count();
+                is_plain(start, b" :.") && is_plain(end, b" :.") && colons(start) == colons(end)
+            })
+        };
         match text.split_at_checked(10) {
+            Some((_, time)) if is_span(time) => Kind::Text,
             Some((day, time)) if day.as_bytes()[4] == b'-' && literals::timestamp(text).is_ok() => match time
             {
                 "" if is_plain(day, b"-") => Kind::Date,
@@ -236,7 +275,7 @@ impl Kind {
         }
     }
 
-    /// A type that no text is taken for was declared by a Parquet file, and reads a value as any table's column does.
+    /// A type that no text is taken for was declared by a Parquet file, and need only [keep the digits](keeps_digits).
     fn fits(self, column: &DataType) -> bool {
         let widest = match column {
             _ if column.is_integer() => Kind::Long,
@@ -295,6 +334,9 @@ mod tests {
             ("01.5", Kind::Text),
             ("2024-01-01|2024-01-01 10:00 PM", Kind::Timestamp),
             ("2024-01-01 10:00 PST", Kind::TimestampTz),
+            ("2024-01-01 10:00-11:00", Kind::Text),
+            ("2024-01-01 10:00:00 - 11:00:00", Kind::Text),
+            ("2024-01-01 10:00:00-11:00|2024-01-01T10:00-11:00|2024-01-01 10:00-05", Kind::TimestampTz),
             ("2024-01-01t10:00:00z", Kind::TimestampTz),
         ] {
             assert_eq!(values.split('|').map(Kind::of).reduce(Kind::with), Some(kind), "{values}");
