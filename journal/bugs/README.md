@@ -94,6 +94,8 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [Queries that waited through an override of etcd missed a confirmed commit](read_of_an_unsettled_era.md)
 - [Restored rows expired with no word](restored_rows_expire_at_once.md)
 - [Some backups did not cross from one build to the other](backups_do_not_cross_builds.md)
+- [One labelled load kept a cluster's own backup from being restored until `FINISH UPGRADE`](labels_stop_a_restore_during_an_upgrade.md)
+- [`read-backup` gave the column `"Name"` for `name`](read_backup_takes_a_namesake_column.md)
 - [While a member that was vouched for waited, the other two made a quorum with no fence](quorum_before_an_override.md)
 - [A coordinator without a spare served a catalog that had gone back](a_coordinator_without_a_spare.md)
 - [A coordinator whose spare was as old served a catalog that had gone back](a_coordinator_with_an_old_spare.md)
@@ -205,6 +207,8 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [A column could become a `CHAR(n)` under a materialized view, which answered by the old type](length_changes_under_a_view.md)
 - [An earlier build's view or default is read in each reader's zone](earlier_definitions_have_no_zone.md)
 - [An earlier build's view with `tags || 'x'` no longer read](earlier_view_appends_a_quoted_item.md)
+- [A view that fcc8f3c made lost rows after `pg_dump` and a restore, outside UTC](dump_of_an_earlier_builds_view.md)
+- [Three statements that fcc8f3c took failed after the upgrade](earlier_definitions_after_an_upgrade.md)
 - [A materialized view answered by the old type of a column that an earlier build had retyped](view_over_a_retyped_column.md)
 
 ## The planner and the executor
@@ -358,6 +362,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [Describe of a portal ran its query](describe_runs_a_portal.md)
 - [Deletes in the parts of a CSV file took other rows](deletes_in_parts_take_other_rows.md)
 - [`berth load --create` rounded numbers of 16 or 17 digits](create_rounds_long_decimals.md)
+- [`berth load --create` rounded a later file's numbers, and took a span of hours for an instant](create_changes_later_numbers_and_spans.md)
 - [An open parameter or a NULL was refused beside a `UUID`, JSON or a `BYTEA`](open_values_beside_bytes.md)
 - [`information_schema` gave a `VARCHAR` without a length the length -5](varchar_of_length_minus_5.md)
 - [pg_dump failed with an archive or with quoted names, and `--clean` was not restored](three_options_of_pg_dump.md)

@@ -230,6 +230,22 @@ impl Coordinator {
         self.planners.run(user, &job, tables).await?.decode()
     }
 
+    /// What a dump is to have in place of `sql`, the query of the plain view `key`.
+    pub async fn restorable_query(
+        &self,
+        user: &str,
+        key: &str,
+        sql: &str,
+        tables: &Tables,
+    ) -> Result<String> {
+        let job = Job::DumpView { key: key.into(), sql: sql.into() };
+        match self.planners.run(user, &job, tables).await.and_then(|reply| reply.decode()) {
+            // One view that cannot be planned must not fail the dump of all the rest.
+            Err(error) if !matches!(error.code, Code::Busy | Code::Unavailable) => Ok(sql.to_owned()),
+            outcome => outcome,
+        }
+    }
+
     /// Fails unless each of `texts` is an expression that may stand in `place`. Says which are volatile.
     pub async fn check_standalone(&self, user: &str, texts: Vec<String>, place: &str) -> Result<Vec<bool>> {
         if texts.is_empty() {

@@ -74,7 +74,9 @@ use arrow::datatypes::{DataType, SchemaRef};
 use berth_types::TableState;
 
 pub use error::{error, planning_error};
-pub use resolve::{SESSION_FUNCTIONS, SessionValues, check_standalone, column_name};
+pub use resolve::{
+    SESSION_FUNCTIONS, SessionValues, check_standalone, column_name, may_gain_zones, with_uncast_view,
+};
 
 /// By key.
 pub type Tables = BTreeMap<String, Arc<TableState>>;

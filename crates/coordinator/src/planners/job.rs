@@ -42,6 +42,8 @@ pub enum Job {
     DefinePlainView { sql: Arc<str>, options: Options },
     /// Gives what [`berth_planner::with_offsets`] does.
     WriteOffsets { sql: Arc<str>, options: Options },
+    /// Gives what [`berth_sql::bind::restorable_query`] does, for the plain view that has this key and query.
+    DumpView { key: String, sql: Arc<str> },
     /// Gives, for each, what [`berth_sql::check_standalone`] does.
     CheckStandalone { texts: Vec<String>, place: String },
     /// Gives the bytes of [`Introspector::query`].
@@ -101,6 +103,7 @@ impl Job {
             | Job::CompileView { sql, .. }
             | Job::Named { sql, .. }
             | Job::WriteOffsets { sql, .. }
+            | Job::DumpView { sql, .. }
             | Job::DefinePlainView { sql, .. } => sql,
             Job::Describe { sql, .. }
             | Job::Introspect { sql, .. }
@@ -149,7 +152,10 @@ impl Job {
             Job::CompileView { .. } => true,
             _ => !table.is_temporary(),
         };
-        let is_wanted = |table: &Table| is_named(table.local_name()) && is_in_reach(table);
+        let is_wanted = |table: &Table| match self {
+            Job::DumpView { key, .. } => table.name == *key,
+            _ => is_named(table.local_name()) && is_in_reach(table),
+        };
         let mut wanted: Vec<_> = tables.iter().filter(|(_, state)| is_wanted(&state.table)).collect();
         let mut named = Tables::new();
         while let Some((name, state)) = wanted.pop() {
@@ -210,6 +216,7 @@ impl Job {
             Job::WriteOffsets { sql, options } => {
                 message(&berth_planner::with_offsets(&sql, tables, &options))
             }
+            Job::DumpView { key, .. } => message(&berth_sql::bind::restorable_query(tables, &key)),
             Job::CheckStandalone { texts, place } => message(
                 &texts
                     .iter()

@@ -19,7 +19,7 @@ use berth_coordinator::{Charge, Coordinator, system_schema};
 use berth_planner::Description;
 use berth_sql::parse::skim::{self, Lexeme};
 use berth_sql::times::Times;
-use berth_types::{Code, Error, Result};
+use berth_types::{Code, Error, Name, Result};
 use bytes::Bytes;
 use datafusion::common::TableReference;
 use datafusion::scalar::ScalarValue;
@@ -161,7 +161,7 @@ impl Introspection {
         let read =
             version.as_ref().map_or(Ok(newest.clone()), |version| version.snapshot().as_edited(edits))?;
         let newest = newest.with_grants_for(&read);
-        let snapshot = read.as_seen_under(&newest.access, login.principal.as_ref())?;
+        let snapshot = read.clone().as_seen_under(&newest.access, login.principal.as_ref())?;
         let temporary = settings.query.search_path().temporary.clone();
         let mut input = Input {
             relations: relations(&snapshot, temporary.as_deref()),
@@ -176,6 +176,18 @@ impl Introspection {
             sessions: Vec::new(),
             system_tables: Vec::new(),
         };
+        // pg_dump asks for one view at a time, by its number.
+        if settings.is_dumping() && sql.contains("pg_get_viewdef") {
+            for view in input.relations.iter_mut().filter(|it| it.kind == 'v') {
+                if let Some(query) = &mut view.definition
+                    && sql.contains(&format!("'{}'", view.oid))
+                {
+                    let key = Name::key(&view.schema, &view.name);
+                    *query =
+                        self.coordinator.restorable_query(&login.name, &key, query, &read.tables).await?;
+                }
+            }
+        }
         if lists_sessions(sql) {
             input.sessions = self.coordinator.activity(login.viewer()).await;
         }

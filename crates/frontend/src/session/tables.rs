@@ -24,6 +24,9 @@ use crate::sql::Query;
 const WHOLE_DIGITS_MIN: u8 = 11;
 /// A quotient's. With so many a column has rounded values already, and its own query may give more places next time.
 const ROUNDED_PLACES_MIN: u32 = 16;
+/// What builds up to fcc8f3c made of a plain numeric.
+const FIRST_PLAIN_NUMERIC: ColumnType = ColumnType::Decimal { precision: 38, scale: FIRST_PLACES };
+const FIRST_PLACES: i8 = 10;
 
 /// The columns of a table that can hold such rows.
 pub fn columns_for(schema: &Schema) -> Result<Vec<Column>> {
@@ -82,12 +85,12 @@ fn keep_later_digits(column: &mut Column, origin: Origin) {
     }
 }
 
-/// The columns of the bucket key in whose place the table's group has a plain numeric of an earlier build.
-fn keys_beside_decimals(spec: &TableSpec, snapshot: &Snapshot) -> Option<Vec<usize>> {
+/// The columns of the bucket key in whose place the table's group has one of this `kind`.
+fn keys_beside(spec: &TableSpec, snapshot: &Snapshot, kind: ColumnType) -> Option<Vec<usize>> {
     let peer = &snapshot.tables_in(snapshot.group_named(spec.colocate_with.as_ref()?)?).next()?.table;
     let Layout::Bucketed { key, .. } = &peer.layout else { return None };
     let pairs = spec.bucket_key().ok()?.into_iter().zip(key);
-    Some(pairs.filter(|(_, at)| peer.columns[**at].kind == PLAIN_NUMERIC).map(|(own, _)| own).collect())
+    Some(pairs.filter(|(_, at)| peer.columns[**at].kind == kind).map(|(own, _)| own).collect())
 }
 
 /// A sum of bigints is a numeric, whose quotient is not truncated. A colocated key stays a bigint, as that of the
@@ -157,6 +160,7 @@ impl Session {
         cancel: &CancellationToken,
     ) -> Result<Outcome> {
         let snapshot = self.newest().await?;
+        self.keep_to_earlier_keys(&mut spec, &snapshot);
         spec.columns.iter_mut().for_each(|column| self.keep_to_features(column, &snapshot));
         drop(snapshot);
         self.defaults(&Vec::from_iter(&spec.columns), cancel).await?;
@@ -164,6 +168,22 @@ impl Session {
             self.write_offsets(column).await?;
         }
         self.create_table(&spec, if_not_exists).await.map(|_| done("CREATE TABLE"))
+    }
+
+    /// A plain numeric must hash as the one that it is colocated with.
+    fn keep_to_earlier_keys(&mut self, spec: &mut TableSpec, snapshot: &Snapshot) {
+        for at in keys_beside(spec, snapshot, FIRST_PLAIN_NUMERIC).unwrap_or_default() {
+            let column = &mut spec.columns[at];
+            if column.textual == Some(Textual::Numeric) {
+                (column.kind, column.textual) = (FIRST_PLAIN_NUMERIC, None);
+                column.modifier =
+                    (!lacks_numerics(snapshot)).then_some(Modifier::Unrounded(FIRST_PLACES as u32));
+                self.notices.push(format!(
+                    "column \"{}\" is made with 28 digits before its point and 10 after it, as the key that it is colocated with",
+                    column.name
+                ));
+            }
+        }
     }
 
     /// While the cluster may go back to a build that knows no modifiers or plain numerics, a column is made as that would make it.
@@ -196,7 +216,7 @@ impl Session {
             owner: self.login.principal.as_ref().map(|principal| principal.name.to_string()),
             ..spec.clone()
         };
-        let hashed_as_decimals = keys_beside_decimals(&spec, &snapshot).unwrap_or_default();
+        let hashed_as_decimals = keys_beside(&spec, &snapshot, PLAIN_NUMERIC).unwrap_or_default();
         for (at, column) in spec.columns.iter_mut().enumerate() {
             // Versions are compared as they are stored, and the texts of numbers are in another order.
             let is_version = spec.version_by.as_ref() == Some(&column.name);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use berth_catalog::{Object, Premise, Snapshot};
 use berth_coordinator::{DefinedView, Source};
 use berth_sql::suffix::check_name;
+use berth_sql::{may_gain_zones, with_uncast_view};
 use berth_types::{Code, Column, Name, RelationKind, Result, TEMPORARY, Table};
 use berth_writer::TableSpec;
 use datafusion::sql::sqlparser::ast::Ident;
@@ -114,7 +115,7 @@ impl Session {
                 self.check_create(&spec, snapshot)?;
                 spec.check_columns()?;
                 let TableSpec { mut columns, plain_view, .. } = spec;
-                if !self.keeps_columns(&before, &columns, snapshot).await {
+                if !self.keeps_columns(&before, &columns, sql, snapshot).await {
                     return Err(Code::InvalidDefinition
                         .error("cannot drop, rename or change the columns of a view by replacing it"));
                 }
@@ -134,8 +135,15 @@ impl Session {
         }
     }
 
-    /// The catalog lists the types that a view's query had in the build which created it. Readers get those it has now.
-    async fn keeps_columns(&self, view: &Table, columns: &[Column], snapshot: &Snapshot) -> bool {
+    /// The catalog lists the types that a view's query had in the build which created it. Readers get those it has now,
+    /// but for local times, which a `new_query` that [may gain zones](may_gain_zones) too is also cast to.
+    async fn keeps_columns(
+        &self,
+        view: &Table,
+        columns: &[Column],
+        new_query: &str,
+        snapshot: &Snapshot,
+    ) -> bool {
         let keeps = |earlier: &[Column]| {
             let is_kept =
                 |(old, new): (&Column, &Column)| (&old.name, old.data_type()) == (&new.name, new.data_type());
@@ -147,8 +155,15 @@ impl Session {
         let quoted = |name: &str| Ident::with_quote('"', name);
         let sql = format!("SELECT * FROM {}.{}", quoted(view.schema_name()), quoted(view.local_name()));
         let (coordinator, settings) = (&self.frontend.coordinator, &self.settings.query);
-        let read = coordinator.define_plain_view(&self.login.name, &sql, settings, &snapshot.tables).await;
-        read.and_then(|(_, now)| named_columns(&now.schema, [].iter())).is_ok_and(|now| keeps(&now))
+        let old = view.plain_view.as_ref().filter(|_| may_gain_zones(new_query));
+        let uncast = old.map(|old| with_uncast_view(&snapshot.tables, &view.name, &old.sql));
+        for tables in std::iter::once(&snapshot.tables).chain(&uncast) {
+            let read = coordinator.define_plain_view(&self.login.name, &sql, settings, tables).await;
+            if read.and_then(|(_, now)| named_columns(&now.schema, [].iter())).is_ok_and(|now| keeps(&now)) {
+                return true;
+            }
+        }
+        false
     }
 
     /// Other transactions may take as many of the table's places as this one leaves.

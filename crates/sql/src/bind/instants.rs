@@ -40,6 +40,8 @@ struct Constant {
     /// As an instant in the session's zone.
     fixed: String,
     is_array: bool,
+    /// As in `TIMESTAMPTZ '...'`, where no expression can take its place.
+    follows_its_type: bool,
     /// A digest of the expression that has it. Copies of one agree in that, however their columns are qualified.
     beside: Option<u64>,
 }
@@ -49,6 +51,31 @@ pub(super) fn with_offsets(
     sql: &str,
     zone: &Zone,
     instants_in: impl Fn(&str) -> Result<HashSet<i64>>,
+) -> Result<String> {
+    with_instants_as(sql, zone, instants_in, |each| format!("'{}'", each.fixed))
+}
+
+/// Only an earlier build's view has such constants, which are read in each reader's zone. Cast from local times they
+/// still are, in whatever zone the view is made again.
+pub(super) fn with_local_times(
+    sql: &str,
+    instants_in: impl Fn(&str) -> Result<HashSet<i64>>,
+) -> Result<String> {
+    with_instants_as(sql, &Zone::default(), instants_in, |each| {
+        let (written, brackets) = (&sql[each.place.clone()], if each.is_array { "[]" } else { "" });
+        if each.follows_its_type {
+            written.to_owned()
+        } else {
+            format!("CAST(CAST({written} AS TIMESTAMP{brackets}) AS TIMESTAMPTZ{brackets})")
+        }
+    })
+}
+
+fn with_instants_as(
+    sql: &str,
+    zone: &Zone,
+    instants_in: impl Fn(&str) -> Result<HashSet<i64>>,
+    spelt: impl Fn(&Constant) -> String,
 ) -> Result<String> {
     let constants = with_statement(sql, |statement| {
         let mut finder = Finder { sql, zone, open: Vec::new(), found: BTreeMap::new() };
@@ -79,7 +106,7 @@ pub(super) fn with_offsets(
     let instants: Result<_> =
         instants_among((0..constants.len()).collect()).or_else(|_| instants_among(shared()));
     match instants {
-        Ok(instants) => Ok(replaced(sql, instants.into_iter().map(|each| (each, each.fixed.clone())))),
+        Ok(instants) => Ok(replaced(sql, instants.into_iter().map(|each| (each, spelt(each))))),
         Err(_) => Err(instants_in(sql).err().unwrap_or_else(|| {
             Code::Unsupported.error("not supported: these times without an offset in a view or a default")
         })),
@@ -95,7 +122,7 @@ impl Constant {
     fn marked(&self, mark: usize) -> String {
         let Date { year, month, day } = Date::of(day_of(mark));
         let time = format!("{year}{month:02}{day:02}{}", if self.text.contains(':') { " 00:00" } else { "" });
-        if self.is_array { format!("{{{time}}}") } else { time }
+        if self.is_array { format!("'{{{time}}}'") } else { format!("'{time}'") }
     }
 }
 
@@ -106,7 +133,7 @@ fn replaced<'a>(sql: &str, constants: impl Iterator<Item = (&'a Constant, String
         let before = &sql[done..place.start];
         // After a word, a quote could make that a prefix.
         let space = if before.ends_with(char::is_alphanumeric) { " " } else { "" };
-        new += &format!("{before}{space}'{text}'");
+        new += &format!("{before}{space}{text}");
         done = place.end;
     }
     new + &sql[done..]
@@ -204,7 +231,8 @@ impl Finder<'_> {
         let is_array = text.trim_start().starts_with('{');
         let fixed = if is_array { self.fixed_array(&text) } else { self.fixed(text.as_bytes()) };
         let fixed = String::from_utf8(fixed.filter(|(_, differs)| *differs)?.0).ok()?;
-        Some(Constant { place: self.offset(start)?..self.offset(end)?, text, fixed, is_array, beside: None })
+        let place = self.offset(start)?..self.offset(end)?;
+        Some(Constant { place, text, fixed, is_array, follows_its_type: false, beside: None })
     }
 }
 
@@ -241,7 +269,9 @@ impl Visitor for Finder<'_> {
                 ControlFlow::<()>::Continue(())
             });
             for start in own {
-                self.found.get_mut(&start).expect("it was found").beside = Some(digest.finish());
+                let constant = self.found.get_mut(&start).expect("it was found");
+                constant.beside = Some(digest.finish());
+                constant.follows_its_type = matches!(expr, ast::Expr::TypedString(_));
             }
         }
         ControlFlow::Continue(())

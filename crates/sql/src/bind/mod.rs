@@ -14,7 +14,8 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use berth_types::{
-    Binding, Code, Column, Modifier, PlainSource, PlainView, SeenColumn, Table, TableState, View, ViewSource,
+    Binding, Code, Column, ColumnType, Modifier, PlainSource, PlainView, SeenColumn, Table, TableState, View,
+    ViewSource,
 };
 use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::error::DataFusionError;
@@ -25,7 +26,6 @@ use datafusion::sql::parser::Statement;
 use datafusion::sql::planner::{ParserOptions, PlannerContext, SqlToRel};
 use datafusion::sql::sqlparser::ast::{self, visit_expressions};
 
-use crate::Description;
 use crate::change::Change;
 use crate::functions::number::arithmetic::chain;
 use crate::literals::Zone;
@@ -36,6 +36,7 @@ use crate::rewrite::subquery::Hider;
 use crate::rewrite::{fence, prepare, set_operations, shared, shared_views, sort_inputs};
 use crate::search::{any_expression, any_operator};
 use crate::session::{SESSION, analyse};
+use crate::{Description, Tables, may_gain_zones, with_uncast_view};
 
 pub use parameters::parameter_types;
 pub use provider::Provider;
@@ -192,6 +193,42 @@ pub fn with_offsets<'a>(
     instants::with_offsets(sql, zone, |sql| {
         crate::parse::with_statement(sql, |statement| instants_in(statement).map_err(crate::planning_error))
     })
+}
+
+/// The query of the plain view `key`, such that a view which is made of it gives the same. An earlier build's has
+/// constants without offsets, and outputs that are [cast](may_gain_zones) for its readers.
+pub fn restorable_query(tables: &Tables, key: &str) -> berth_types::Result<String> {
+    let found = tables.get(key).and_then(|state| Some((&state.table, state.table.plain_view.as_ref()?)));
+    let (table, view) = found.ok_or_else(|| berth_types::Error::internal("a view to dump is missing"))?;
+    let quoted = |name: &str| ast::Ident::with_quote('"', name).to_string();
+    let reading = format!("SELECT * FROM {}.{}", quoted(table.schema_name()), quoted(table.local_name()));
+    let types_and_instants = |sql: &str| {
+        let tables = with_uncast_view(tables, key, sql);
+        crate::parse::with_statement(&reading, |statement| {
+            let provider = Provider::new(&tables);
+            let plan = resolve(statement, &[], &provider).and_then(|(plan, _)| analysed(plan, &provider));
+            let (plan, _) = plan.map_err(crate::planning_error)?;
+            let types = Vec::from_iter(plan.schema().fields().iter().map(|field| field.data_type().clone()));
+            Ok((types, provider.instants.take()))
+        })
+    };
+    let sql = instants::with_local_times(&view.sql, |sql| Ok(types_and_instants(sql)?.1))?;
+    if sql == view.sql && !may_gain_zones(&sql) {
+        return Ok(sql);
+    }
+    let (types, _) = types_and_instants(&sql)?;
+    let names = Vec::from_iter(table.columns.iter().map(|column| quoted(&column.name)));
+    let output = |(at, name): (usize, &String)| match (&types[at], table.columns[at].kind) {
+        (DataType::Timestamp(_, Some(_)), ColumnType::Timestamp) if may_gain_zones(&sql) => {
+            format!("CAST({name} AS TIMESTAMP) AS {name}")
+        }
+        _ => name.clone(),
+    };
+    let outputs = Vec::from_iter(names.iter().enumerate().map(output));
+    if outputs == names {
+        return Ok(sql);
+    }
+    Ok(format!("SELECT {} FROM (\n{sql}\n) AS named ({})", outputs.join(", "), names.join(", ")))
 }
 
 /// With NULLs for its parameters, whose types it also gives.

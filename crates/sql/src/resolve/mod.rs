@@ -39,6 +39,7 @@ use datafusion::logical_expr::planner::ContextProvider;
 use datafusion::sql::sqlparser::ast::{SetExpr, Statement};
 
 use crate::change::Change;
+pub use views::{may_gain_zones, with_uncast_view};
 
 pub use calls::is_volatile;
 pub use floats::keep_floats;

@@ -4,12 +4,13 @@
 use std::ops::ControlFlow;
 
 use berth_types::{Code, Error, Result};
-use datafusion::sql::sqlparser::ast::{Expr, Query, Value, Visit, Visitor};
+use datafusion::sql::sqlparser::ast::{Expr, Query, Value, Visit, Visitor, visit_expressions_mut};
 
 use super::calls::{Call, check_one_value_per_row, is_volatile};
 use super::expression::is_value_word;
 use super::scope::unsupported;
 use crate::parse::with_expression;
+use crate::typing::array_operators::keep_quoted_item;
 
 /// Fails unless `sql` is one. Says whether it is volatile. `place` is what it is for, as in "a DEFAULT".
 pub fn check_standalone(sql: &str, place: &str) -> Result<bool> {
@@ -18,7 +19,14 @@ pub fn check_standalone(sql: &str, place: &str) -> Result<bool> {
 
 /// It is checked at each use, since the catalog may be older than the check.
 pub(super) fn stored_default(sql: &str) -> Result<Expr> {
-    with_expression(sql, |value| check(&value, "a DEFAULT").map(|()| value))
+    with_expression(sql, |mut value| {
+        check(&value, "a DEFAULT")?;
+        let _ = visit_expressions_mut(&mut value, |part| {
+            keep_quoted_item(part);
+            ControlFlow::<()>::Continue(())
+        });
+        Ok(value)
+    })
 }
 
 fn check(value: &Expr, place: &str) -> Result<()> {

@@ -7,6 +7,7 @@ use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{self, ObjectName, Query};
 
 use super::scope::{OpenView, Output, Resolver, exact};
+use crate::Tables;
 use crate::ast::folded;
 use crate::source::BY_KEY;
 
@@ -48,17 +49,33 @@ impl Resolver<'_> {
     }
 }
 
-/// Earlier builds took some functions of a date for local times, and their views keep that type. Gives the indexes,
-/// among `columns`, of those that must be cast to it.
+/// Earlier builds took some functions of a date for local times, and their views keep that type.
+pub fn may_gain_zones(sql: &str) -> bool {
+    let sql = sql.to_ascii_lowercase();
+    ["date_trunc", "date_bin", "generate_series"].iter().any(|name| sql.contains(name))
+}
+
+/// Gives the indexes, among `columns`, of those that must be cast to [local times](may_gain_zones).
 pub(super) fn may_have_gained_zones(
     table: &Table,
     view: &PlainView,
     columns: &[(usize, String)],
 ) -> Vec<usize> {
-    let sql = view.sql.to_ascii_lowercase();
-    let calls_one = ["date_trunc", "date_bin", "generate_series"].iter().any(|name| sql.contains(name));
+    let calls_one = may_gain_zones(&view.sql);
     let is_local = |index: &usize| table.columns[columns[*index].0].kind == ColumnType::Timestamp;
     (0..columns.len()).filter(|_| calls_one).filter(is_local).collect()
+}
+
+/// The tables, in which the plain view `key` has the query `sql`, and gives its outputs without that cast.
+pub fn with_uncast_view(tables: &Tables, key: &str, sql: &str) -> Tables {
+    let mut tables = tables.clone();
+    if let Some(state) = tables.get_mut(key) {
+        let table = Arc::make_mut(&mut Arc::make_mut(state).table);
+        table.plain_view.iter_mut().for_each(|view| view.sql = sql.to_owned());
+        let local_times = table.columns.iter_mut().filter(|column| column.kind == ColumnType::Timestamp);
+        local_times.for_each(|column| column.kind = ColumnType::TimestampTz);
+    }
+    tables
 }
 
 fn not_a_query() -> Error {

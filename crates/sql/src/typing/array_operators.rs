@@ -65,8 +65,8 @@ pub(crate) fn distinct_from_quoted(test: &ast::Expr) -> Option<ast::Expr> {
     })
 }
 
-/// Earlier builds took the constant of `tags || 'x'` for an item, and their views keep that meaning. No view can be made
-/// so any more, as it is no array.
+/// Earlier builds took the constant of `tags || 'x'` for an item, and their views and defaults keep that meaning. None can
+/// be made so any more, as it is no array.
 pub(crate) fn keep_quoted_item(expr: &mut ast::Expr) {
     if let ast::Expr::BinaryOp { left, op: op @ BinaryOperator::StringConcat, right } = expr
         && [left, right].iter().any(|side| quoted(side).is_some() && !looks_like_array(side))

@@ -1,0 +1,88 @@
+"""Views, defaults and keys that fcc8f3c defined work as they did. `definitions.py` made them."""
+
+import shutil
+import subprocess
+
+import pytest
+
+from cluster import ask
+from definitions import BACKUP, VIEWS
+from known_bugs import expect, known_bug
+
+
+@pytest.fixture
+def old(start_cluster, tmp_path):
+    shutil.unpack_archive(BACKUP, tmp_path / "old")
+    cluster = start_cluster(workers=1)
+    cluster.sql(f"RESTORE FROM '{tmp_path}/old'")
+    return cluster
+
+
+def dump(cluster, *flags):
+    return subprocess.run(["pg_dump", cluster.url, *flags], capture_output=True, check=True).stdout
+
+
+def restore(cluster, script):
+    done = subprocess.run(["psql", cluster.url, "--set=ON_ERROR_STOP=1"], input=script, capture_output=True)
+    return done.stderr if done.returncode else None
+
+
+def answers(cluster):
+    found = {}
+    with cluster.connect() as db:
+        for zone in ["Europe/Oslo", "UTC", "America/Lima"]:
+            db.execute(f"SET TIME ZONE '{zone}'")
+            found |= {(zone, view): db.execute(f"SELECT * FROM {view} ORDER BY 1").fetchall() for view in VIEWS}
+    return found
+
+
+def test_old_views_give_the_same_in_every_zone_after_a_dump(old):
+    before = answers(old)
+    assert before["Europe/Oslo", "march"] == [(1, "2024-03-01")]
+    old.sql("DROP SCHEMA rare CASCADE")
+    first = dump(old, "--clean")
+    assert restore(old, first) is None
+    assert answers(old) == before
+    assert dump(old).count(b"CAST(") == first.count(b"CAST(")
+
+
+def test_an_old_view_is_replaced_by_its_own_text(old):
+    before = answers(old)
+    with old.connect() as db:
+        for _ in range(2):
+            db.execute(f"CREATE OR REPLACE VIEW monthly AS {VIEWS['monthly']}")
+        assert answers(old) == before
+        assert ask(db, "CREATE OR REPLACE VIEW monthly AS SELECT id, at AS month FROM calls") == "42P16"
+        db.execute("CREATE VIEW new AS SELECT date_trunc('month', day::timestamp) AS month FROM calls")
+        assert ask(db, "CREATE OR REPLACE VIEW new AS SELECT date_trunc('month', at) AS month FROM calls") == "42P16"
+
+
+def test_a_numeric_is_colocated_with_an_old_one(old):
+    with old.connect() as db:
+        db.execute("CREATE TABLE more (k NUMERIC) WITH (buckets = 4, colocate_with = 'money')")
+        db.execute("INSERT INTO more VALUES (1.5), (2), (3.25), (1e22)")
+        assert ask(db, "SELECT count(*) FROM accounts JOIN more USING (k)") == [(3,)]
+        assert ask(db, "INSERT INTO more VALUES (0.12345678901)") == "22003"
+
+
+def test_an_old_default_still_appends_its_item(old):
+    with old.connect() as db:
+        assert ask(db, "INSERT INTO rare.parcels (id) VALUES (1) RETURNING tags") == [(["a", "x"],)]
+        assert ask(db, "CREATE TABLE new (tags TEXT[] DEFAULT array['a'] || 'x')") == "22P02"
+
+
+@known_bug("only a statement with a plan of its own reads the constant of an old default as an item")
+def test_an_old_default_appends_its_item_in_a_copy(old):
+    done = subprocess.run(["psql", old.url, "-c", "COPY rare.parcels (id) FROM STDIN"], input=b"1\n")
+    expect(done.returncode == 0)
+
+
+@known_bug("a dump has the text of an old definition, whose constant is now an array")
+def test_an_old_default_that_appends_an_item_is_restored_from_a_dump(old):
+    expect(restore(old, dump(old, "--clean", "--table=rare.parcels")) is None)
+
+
+@known_bug("fcc8f3c passed over FOR UPDATE in a view, and no view can lock rows")
+def test_an_old_view_that_asks_for_locks_is_read(old):
+    with old.connect() as db:
+        expect(ask(db, "SELECT count(*) FROM rare.locked") == [(2,)])
