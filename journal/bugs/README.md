@@ -328,6 +328,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [`EXECUTE` did not convert an argument to the type of an undeclared parameter](execute_keeps_its_arguments_types.md)
 - [`ON CONFLICT ... RETURNING` gave its rows in another order](upsert_returns_rows_in_another_order.md)
 - [`DO NOTHING` kept another row than the first](do_nothing_keeps_the_wrong_row.md)
+- [Queries on system tables gave wrong rows for `USING`, `EXCEPT ALL` and `generate_series`](system_queries_skip_the_repairs.md)
 - [`TRY_CAST` failed on an overflow](try_cast_fails_on_overflow.md)
 - [Numbers passed for dates and timestamps](numbers_pass_for_dates.md)
 - [A boolean `CASE` did not guard its arms](boolean_case_guards_nothing.md)

@@ -96,7 +96,7 @@ impl Input {
 fn describe(runtime: &Runtime, sql: &str, input: Bytes) -> Result<Description> {
     with_plan(runtime, sql, input, async |state, plan, _| {
         let parameters = berth_sql::bind::parameter_types(&plan).map_err(error)?;
-        let plan = berth_sql::typing::follow_numbers(plan).map_err(error)?;
+        let plan = pg_catalog::typed(plan).map_err(error)?;
         let coerced = state.analyzer().execute_and_check(plan.clone(), state.config_options(), |_, _| {});
         let schema = with_plain_names(coerced.unwrap_or(plan).schema().inner());
         Ok(Description { parameters, schema, modifiers: Vec::new(), origins: Vec::new(), named: Vec::new() })
@@ -106,9 +106,7 @@ fn describe(runtime: &Runtime, sql: &str, input: Bytes) -> Result<Description> {
 /// Gives its effects, and then its rows as an Arrow stream.
 fn query(runtime: &Runtime, sql: &str, parameters: Vec<ScalarValue>, input: Bytes) -> Result<Bytes> {
     with_plan(runtime, sql, input, async |state, plan, facts| {
-        let parameters = Vec::from_iter(parameters.into_iter().map(berth_sql::values::TextType::removed));
-        let plan =
-            plan.with_param_values(parameters).and_then(berth_sql::typing::follow_numbers).map_err(error)?;
+        let plan = pg_catalog::complete(plan, &parameters).map_err(error)?;
         let plan = state.optimize(&plan).map_err(error)?;
         let mut writer = writer(&with_plain_names(plan.schema().inner()))?;
         // A cancel kills this process.
@@ -145,7 +143,7 @@ fn with_plan<T>(
         for table in state.resolve_table_references(&statement).map_err(error)? {
             tables::provide(&state, &table, &facts).await?;
         }
-        let plan = state.statement_to_plan(statement).await.map_err(error)?;
+        let plan = pg_catalog::bind(statement, &mut state).await?;
         berth_sql::parse::check_size(&plan).map_err(error)?;
         let only_queries =
             SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
@@ -157,7 +155,7 @@ fn with_plan<T>(
 
 fn with_plain_names(schema: &Schema) -> SchemaRef {
     let plain = |field: &Arc<Field>| {
-        Field::new(field.name().trim_end_matches(pg_catalog::REPEATED), field.data_type().clone(), true)
+        Field::new(berth_sql::column_name(field.name()), field.data_type().clone(), true)
     };
     Arc::new(Schema::new(schema.fields().iter().map(plain).collect::<Vec<_>>()))
 }

@@ -27,11 +27,13 @@ pub fn reads(sql: &str) -> Result<Reads> {
     }
     let is_long = is_long(sql);
     let tables = if is_long { first_after_from(sql) } else { read_by(sql)? };
+    let is_known = tables.iter().any(|table| introspection::knows_word(table.table()));
     let tables = tables.into_iter().filter(|table| !introspection::is_table_function(table));
     let (system, users): (Vec<_>, Vec<_>) = tables.partition(introspection::has_table);
     match (system.first(), users.first()) {
-        (_, None) => Ok(Reads::SystemTables),
-        (None, Some(_)) => Ok(of_users_tables(sql)),
+        (Some(_), None) => Ok(Reads::SystemTables),
+        (None, None) if is_long || is_known || uses_catalog(sql)? => Ok(Reads::SystemTables),
+        (None, _) => Ok(of_users_tables(sql)),
         // The other names may be those of WITH queries.
         (Some(_), Some(_)) if is_long => Ok(Reads::SystemTables),
         (Some(system), Some(users)) => Err(Code::Unsupported
@@ -69,6 +71,13 @@ fn read_by(sql: &str) -> Result<Vec<TableReference>> {
     })
 }
 
+/// A word alone does not tell, as `version` may be an alias.
+fn uses_catalog(sql: &str) -> Result<bool> {
+    berth_sql::parse::with_statement(sql, |statement| {
+        Ok(berth_sql::pg_catalog::has_function_or_type(&statement, introspection::knows_word))
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -81,6 +90,15 @@ mod tests {
             Ok(Reads::SystemTables)
         );
         assert_eq!(reads("SELECT * FROM system.workers, builds").unwrap_err().code, Code::Unsupported);
+    }
+
+    #[test]
+    fn a_query_without_tables_goes_by_what_it_calls() {
+        assert_eq!(reads("SELECT 1 AS system, 2 AS pg_x"), Ok(Reads::Tables));
+        assert_eq!(reads("SELECT version FROM (VALUES (1)) v (version)"), Ok(Reads::TablesAndSession));
+        for used in ["version()", "user", "current_schema", "'t'::regclass", "* FROM pg_get_keywords()"] {
+            assert_eq!(reads(&format!("SELECT {used}")), Ok(Reads::SystemTables), "{used}");
+        }
     }
 
     #[test]

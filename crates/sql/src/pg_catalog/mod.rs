@@ -3,6 +3,7 @@
 //! Such a query runs over a few tables in memory, without the planner, which alone could decorrelate its subqueries.
 //! So the parts that read only empty tables are removed (`emptiness`), and `'t'::regclass` becomes `to_regclass('t')`.
 
+mod binding;
 mod emptiness;
 mod idioms;
 
@@ -19,8 +20,10 @@ use crate::ast::{call, folded, has_part, is_name, joined};
 use crate::desugar::desugar;
 use emptiness::{Emptiness, last_name};
 
+pub use binding::{bind, complete, typed};
+
 /// Ends a column's name once for each earlier column of that name, since DataFusion wants them unique.
-pub const REPEATED: char = '\u{1}';
+const REPEATED: char = crate::suffix::NAME_SUFFIX;
 
 /// What the caller's `pg_catalog` holds, by name.
 #[derive(Clone, Copy)]
@@ -46,7 +49,22 @@ pub fn rewrite(
     desugar(statement);
     let _ = VisitMut::visit(statement, &mut Rewriter { contents, empty: Emptiness { state, contents } });
     times.write_into(statement);
-    crate::desugar::check_available(statement, state)
+    Ok(())
+}
+
+/// Whether an expression in it calls a function, or casts to a type, whose name or schema passes the test.
+pub fn has_function_or_type(statement: &Statement, test: fn(&str) -> bool) -> bool {
+    let Statement::Statement(statement) = statement else { return false };
+    let passes =
+        |name: &ObjectName| name.0.iter().filter_map(|part| part.as_ident()).any(|it| test(&it.value));
+    has_part(statement, |part| match part {
+        Expr::Function(call) => passes(&call.name),
+        Expr::Identifier(word) => crate::resolve::is_value_word(word) && test(&word.value),
+        Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. }) => {
+            data_type.to_string().split(['.', '"', '[', '(']).any(test)
+        }
+        _ => false,
+    })
 }
 
 struct Refusals;
@@ -99,6 +117,9 @@ impl VisitorMut for Rewriter<'_> {
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
         if self.empty.of_query(query) {
             query.order_by = None;
+        }
+        if let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = &mut query.order_by {
+            keys.iter_mut().for_each(|key| crate::resolve::drop_brackets_of_position(&mut key.expr));
         }
         ControlFlow::Continue(())
     }

@@ -27,15 +27,24 @@ use crate::desugar::desugar;
 const ROWS_OF_ONE_SIDE: &str = "count(t.*) with an outer join; count a column of t that is never NULL";
 
 pub fn repair(statement: &mut Statement) -> Result<()> {
-    if let ControlFlow::Break(feature) = statement.visit(&mut Repairs { labels: 0 }) {
-        return not_impl_err!("{feature}");
-    }
-    desugar(statement);
-    Ok(())
+    Repairs { labels: 0, has_planner: true }.make(statement).map(|()| desugar(statement))
+}
+
+/// For a query on the system's tables, which is desugared already.
+pub fn repair_system_query(statement: &mut Statement) -> Result<()> {
+    Repairs { labels: 0, has_planner: false }.make(statement)
 }
 
 struct Repairs {
     labels: usize,
+    /// Only the planner can run a lateral subquery, or evaluate the copies of an operand once.
+    has_planner: bool,
+}
+
+impl Repairs {
+    fn make(mut self, statement: &mut Statement) -> Result<()> {
+        statement.visit(&mut self).break_value().map_or(Ok(()), |feature| not_impl_err!("{feature}"))
+    }
 }
 
 impl VisitorMut for Repairs {
@@ -91,7 +100,8 @@ impl VisitorMut for Repairs {
             | TableFactor::UNNEST { with_ordinality: true, .. } => {
                 return ControlFlow::Break("WITH ORDINALITY");
             }
-            _ => series::in_from(factor),
+            _ if self.has_planner => series::in_from(factor),
+            _ => {}
         }
         ControlFlow::Continue(())
     }
@@ -113,7 +123,9 @@ impl VisitorMut for Repairs {
             _ => series::in_expression(expr),
         }
         flatten_coalesce(expr);
-        copies::label(expr, &mut self.labels);
+        if self.has_planner {
+            copies::label(expr, &mut self.labels);
+        }
         ControlFlow::Continue(())
     }
 }

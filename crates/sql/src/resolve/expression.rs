@@ -86,7 +86,7 @@ impl Resolver<'_> {
         let name = folded(word);
         if is_value_word(word) {
             let refusal = || Err(unsupported(format!("{} in this place", name.to_uppercase())));
-            return self.session.of(&name, &[]).unwrap_or_else(refusal);
+            return self.session.and_then(|session| session.of(&name, &[])).unwrap_or_else(refusal);
         }
         match self.column(&name)? {
             Some(value) => Ok(value),
@@ -199,7 +199,7 @@ impl VisitorMut for Names<'_, '_> {
             Expr::CompoundIdentifier(words) => self.resolver.qualified(words),
             Expr::Function(call) => {
                 drop_catalog(&mut call.name);
-                match self.resolver.session.of_call(call) {
+                match self.resolver.session.and_then(|session| session.of_call(call)) {
                     Some(value) => value,
                     None => return flow(self.whole_rows(&mut call.args)),
                 }

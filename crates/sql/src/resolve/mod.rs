@@ -36,16 +36,26 @@ mod views;
 
 use berth_types::Result;
 use datafusion::logical_expr::planner::ContextProvider;
-use datafusion::sql::sqlparser::ast::{SetExpr, Statement};
+use datafusion::sql::sqlparser::ast::{Query, SetExpr, Statement};
 
 use crate::change::Change;
 pub use views::{may_gain_zones, with_uncast_view};
 
 pub use calls::is_volatile;
+pub use expression::is_value_word;
 pub use floats::keep_floats;
 pub use scope::column_name;
+pub use select::drop_brackets_of_position;
 pub use session::{SESSION_FUNCTIONS, SessionValues};
 pub use standalone::check_standalone;
+
+/// For a query on the system's tables, where the functions of the session stay calls.
+pub fn resolve_system_names(query: &mut Query, tables: &dyn ContextProvider) -> Result<()> {
+    let no_values = SessionValues::default();
+    let mut resolver = scope::Resolver::new(tables, &no_values, false);
+    resolver.session = None;
+    resolver.query(query).map(drop)
+}
 
 /// Leaves a query, also in the place of a statement that changes or locks rows. `is_view` is for the query of a
 /// materialized view that exists.

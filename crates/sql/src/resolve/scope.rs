@@ -18,7 +18,8 @@ pub struct Resolver<'a> {
     pub with_queries: Vec<WithQuery>,
     /// In the whole statement, in scope or not.
     pub with_queries_declared: usize,
-    pub session: &'a SessionValues,
+    /// Without them, the functions of the session stay calls.
+    pub session: Option<&'a SessionValues>,
     /// The plain views whose queries are being resolved, from the outermost.
     pub open_views: Vec<OpenView>,
     /// How many have been opened.
@@ -106,7 +107,7 @@ impl<'a> Resolver<'a> {
             relation_names: Vec::new(),
             with_queries: Vec::new(),
             with_queries_declared: 0,
-            session,
+            session: Some(session),
             open_views: Vec::new(),
             expansions: 0,
             is_view,

@@ -12,7 +12,7 @@
 //! | [`Draw`] | a value that is computed once for each row, however often it is written |
 //! | [`Fence`] | its input, unchanged |
 
-mod distinct_on;
+pub(crate) mod distinct_on;
 pub(crate) mod fence;
 mod inner_order;
 mod lateral;
