@@ -367,6 +367,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [An open parameter or a NULL was refused beside a `UUID`, JSON or a `BYTEA`](open_values_beside_bytes.md)
 - [`information_schema` gave a `VARCHAR` without a length the length -5](varchar_of_length_minus_5.md)
 - [pg_dump failed with an archive or with quoted names, and `--clean` was not restored](three_options_of_pg_dump.md)
+- [Statements that ORMs send every day failed](statements_of_orms_fail.md)
 - [Plain pg_dump failed on any database](plain_pg_dump_failed.md)
 - [`COPY FROM` refused the intervals that `COPY TO` wrote in Arrow](arrow_interval_refused_by_copy.md)
 - [`DateStyle=NonEuropean` was refused](date_style_synonyms_refused.md)

@@ -173,3 +173,28 @@ def test_a_decimal_is_looked_for_in_a_parameter(db):
         assert db.pgconn.describe_prepared(b"").nparams == 1, test
         rows = db.pgconn.exec_prepared(b"", [b"{1.25,2.001}"])
         assert [rows.get_value(row, 0) for row in range(rows.ntuples)] == [b"t", b"f"], test
+
+
+@pytest.mark.parametrize(
+    ("sql", "parameters", "rows"),
+    [
+        ("SELECT $1 || id FROM quay ORDER BY id", [(0, "#")], ["#1", "#2", "#3"]),
+        ("SELECT id || $1 FROM quay WHERE id = 1", [(1043, "#")], ["1#"]),
+        ("SELECT (id || $1)::interval FROM quay WHERE id = 2", [(0, " days")], ["2 days"]),
+        ("SELECT id FROM quay ORDER BY id FETCH FIRST $1 ROWS ONLY", [(23, "1")], ["1"]),
+        ("SELECT id FROM quay ORDER BY id OFFSET $1 ROWS FETCH NEXT $2 ROWS ONLY", [(0, "1"), (0, "1")], ["2"]),
+        ("SELECT id FROM quay ORDER BY id FETCH FIRST ($1::INTEGER) ROWS ONLY", [(21, "1")], ["1"]),
+        ("SELECT id FROM quay WHERE name LIKE $1 ESCAPE $2", [(1043, "!a%"), (1043, "!")], ["2"]),
+        ("SELECT string_agg(DISTINCT name, $1 ORDER BY name DESC) FROM quay", [(0, ",")], ["b,a"]),
+        ("SELECT string_agg(DISTINCT name, $1) FROM quay", [(1043, ",")], ["a,b"]),
+        ("SELECT string_agg(DISTINCT name, $1) FROM quay", [(0, None)], ["ab"]),
+        ("SELECT string_agg(name, $1 ORDER BY id) FROM quay", [(0, ",")], ["b,a,b"]),
+    ],
+)
+def test_parameters_where_orms_put_them(db, sql, parameters, rows):
+    db.execute("CREATE TEMP TABLE quay (id INT, name TEXT); INSERT INTO quay VALUES (1, 'b'), (2, 'a'), (3, 'b')")
+    prepared = db.pgconn.prepare(b"", sql.encode(), [oid for oid, _ in parameters])
+    described = db.pgconn.describe_prepared(b"")
+    assert described.nfields == 1, prepared.error_message or described.error_message
+    found = db.pgconn.exec_prepared(b"", [value and value.encode() for _, value in parameters])
+    assert [found.get_value(row, 0).decode() for row in range(found.ntuples)] == rows, found.error_message

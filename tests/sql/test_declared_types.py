@@ -339,3 +339,10 @@ def test_no_value_with_spaces_at_its_end_becomes_a_char(db, earlier, array):
     assert ask(db, narrow) == "0A000"
     db.execute(f"DELETE FROM padded WHERE k = 2; {narrow}")
     assert ask(db, f"SELECT k FROM padded WHERE code = {value.format(repr('OSL') + '::CHAR(5)')}") == [(1,)]
+
+
+@known_bug("a primary key that USING has merged does not stand for its table's columns")
+def test_a_merged_primary_key_stands_for_its_columns(db):
+    db.execute("CREATE TEMP TABLE pier (id INT PRIMARY KEY, name TEXT); INSERT INTO pier VALUES (1, 'a')")
+    found = ask(db, "SELECT name, count(*) FROM pier JOIN (VALUES (1)) v (id) USING (id) GROUP BY id")
+    expect(found == [("a", 1)], found)

@@ -177,6 +177,11 @@ pub fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
     *nested(Expr::BinaryOp { left: nested(left), op, right: nested(right) })
 }
 
+/// Without its brackets.
+pub(crate) fn bare(value: &Expr) -> &Expr {
+    if let Expr::Nested(inner) = value { bare(inner) } else { value }
+}
+
 pub(crate) fn nested(expr: Expr) -> Box<Expr> {
     Box::new(Expr::Nested(Box::new(expr)))
 }

@@ -138,13 +138,17 @@ fn lists_of_ids(sql: &str) -> Vec<usize> {
 /// The planner describes text alone, so the types that are known are written into it.
 pub(super) fn with_casts(sql: &str, types: &[Option<Type>]) -> String {
     let (mut out, mut copied) = (String::with_capacity(sql.len()), 0);
+    // The parser takes no cast in `FETCH FIRST $1` or `ESCAPE $1`, where no other type depends on it.
+    let mut must_be_bare = false;
     for (lexeme, place) in skim::lexemes(sql) {
         if let Lexeme::Parameter(number @ 1..) = lexeme
             && let Some(Some(pg)) = types.get(number - 1)
+            && !must_be_bare
         {
             out += &format!("{} CAST(${number} AS {}) ", &sql[copied..place.start], sql_name(pg));
             copied = place.end;
         }
+        must_be_bare = ["first", "next", "escape"].iter().any(|word| lexeme.is_word(word));
     }
     out + &sql[copied..]
 }

@@ -15,8 +15,8 @@ use datafusion::sql::sqlparser::ast::{
 
 use super::{literals, refusals};
 use crate::ast::{
-    binary, call, cast, folded, function, has_part, has_subquery, interval, is_name, joined, nested,
-    plain_arguments, quoted, whole,
+    bare, binary, call, cast, folded, function, has_part, has_subquery, interval, is_name, joined, nested,
+    plain_arguments, quoted, text, whole,
 };
 use crate::functions::aggregate::distributions::{INTERPOLATE, MODE, PERCENTILE};
 use crate::functions::arrays;
@@ -127,9 +127,10 @@ fn rewritten(name: &str, arguments: Vec<Expr>, function: Function) -> Expr {
         ("string_agg", [value, separator], []) => {
             let mut function = function;
             if let FunctionArguments::List(list) = &mut function.args {
-                list.args = [text_to_join(value), separator.clone()]
-                    .map(|each| FunctionArg::Unnamed(each.into()))
-                    .into();
+                list.args =
+                    [text_to_join(value), given_separator(separator).unwrap_or_else(|| separator.clone())]
+                        .map(|each| FunctionArg::Unnamed(each.into()))
+                        .into();
             }
             Expr::Function(function)
         }
@@ -315,8 +316,17 @@ fn sorted_set(aggregate: &Function, arguments: &[Expr]) -> Option<Expr> {
         [separator] if quoted(separator).is_some() => {
             Some(call("array_to_string", [sorted, separator.clone()]))
         }
+        [separator] => Some(call("array_to_string", [sorted, given_separator(separator)?])),
         _ => None,
     }
+}
+
+/// For one that is a parameter, whose type may be open. A NULL joins with nothing between.
+fn given_separator(separator: &Expr) -> Option<Expr> {
+    let is_parameter =
+        |part: &Expr| matches!(part, Expr::Value(value) if matches!(value.value, Value::Placeholder(_)));
+    (has_part(separator, is_parameter) && !has_part(separator, is_name) && !has_subquery(separator))
+        .then(|| call("coalesce", [cast(separator.clone(), DataType::Text), text("")]))
 }
 
 fn made_interval(arguments: &[FunctionArg]) -> Option<Expr> {
@@ -334,10 +344,6 @@ fn made_interval(arguments: &[FunctionArg]) -> Option<Expr> {
         Some(binary(interval(&format!("1 {unit}")), BinaryOperator::Multiply, count.clone()))
     };
     joined(arguments.iter().enumerate().map(part).collect::<Option<_>>()?, &BinaryOperator::Plus)
-}
-
-fn bare(value: &Expr) -> &Expr {
-    if let Expr::Nested(inner) = value { bare(inner) } else { value }
 }
 
 /// Those that an ordered-set aggregate is given, as an array.

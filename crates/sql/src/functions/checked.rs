@@ -21,7 +21,7 @@ use datafusion::scalar::ScalarValue;
 use super::datetime::intervals::INTERVAL;
 use super::datetime::zone::{is_instant, timestamp_for};
 use super::number::floats;
-use super::scalar::{chosen_uuid, has_text_for_uuids, is_bytes, is_untyped, uuid_peers};
+use super::scalar::{chosen_uuid, has_text_for_uuids, is_bytes, is_tagged, is_untyped, uuid_peers};
 use crate::error::wrap;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -46,6 +46,8 @@ enum Check {
     Extends,
     /// Its arguments have one type, which a quoted constant takes from an array or an interval beside it.
     Peers,
+    /// It joins the texts of its arguments. DataFusion would take a `uuid` or JSON for bytes.
+    Joins,
 }
 
 /// Leaves out the function's own simplifications, such as `log(x, 1) = 0`, which ignore its domain.
@@ -67,6 +69,7 @@ pub(crate) fn checked(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
         }
         "array_subtract" | "array_sum" | "cosine_distance" | "inner_product" => Check::Lax,
         "array_concat" | "greatest" | "least" | "nullif" => Check::Peers,
+        "concat" | "concat_ws" => Check::Joins,
         _ => return function,
     };
     Arc::new(Checked(function, check).into())
@@ -89,7 +92,13 @@ impl ScalarUDFImpl for Checked {
         static OWN: LazyLock<Signature> = LazyLock::new(|| Signature::user_defined(Volatility::Immutable));
         if matches!(
             self.1,
-            Check::Carries | Check::Counts | Check::Peers | Check::Powers | Check::Seeks | Check::Extends
+            Check::Carries
+                | Check::Counts
+                | Check::Peers
+                | Check::Powers
+                | Check::Seeks
+                | Check::Extends
+                | Check::Joins
         ) {
             &OWN
         } else {
@@ -124,6 +133,9 @@ impl ScalarUDFImpl for Checked {
                 own_types(&self.0, kinds.iter().map(widened))
             }
             _ if matches!(self.1, Check::Seeks | Check::Extends) => own_types(&self.0, kinds.iter().cloned()),
+            // `typing::tagged` casts them to text.
+            _ if self.1 == Check::Joins && kinds.iter().any(is_tagged) => Ok(kinds.to_vec()),
+            _ if self.1 == Check::Joins => own_types(&self.0, kinds.iter().cloned()),
             _ if self.1 == Check::Powers => {
                 let read =
                     |kind: &DataType| if *kind == DataType::Utf8 { DataType::Float64 } else { kind.clone() };
@@ -144,6 +156,9 @@ impl ScalarUDFImpl for Checked {
     }
 
     fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
+        if self.1 == Check::Joins && call.arg_fields.iter().any(|field| is_tagged(field.data_type())) {
+            return Ok(Arc::new(Field::new(self.name(), DataType::Utf8View, true)));
+        }
         let chosen = (self.1 == Check::Peers).then(|| chosen_uuid(call.arg_fields)).flatten();
         chosen.map_or_else(|| self.0.return_field_from_args(call), Ok)
     }
@@ -152,6 +167,7 @@ impl ScalarUDFImpl for Checked {
         match self.1 {
             // A constant array becomes a list, by which scans skip.
             Check::Seeks => self.0.simplify(arguments, context),
+            Check::Joins => self.0.simplify(arguments, context),
             _ => Ok(ExprSimplifyResult::Original(arguments)),
         }
     }

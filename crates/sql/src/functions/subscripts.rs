@@ -50,6 +50,9 @@ impl ExprPlanner for Subscripts {
         let is_positive = |index: &Expr| matches!(index, Expr::Literal(ScalarValue::Int64(Some(1..)), _));
         let bound = |index: Box<Expr>| Box::new(SUBSCRIPT.call(vec![*index]));
         let kind = expr.get_type(schema).unwrap_or(DataType::Null);
+        if kind == berth_types::JSONB {
+            return not_impl_err!("a subscript of a jsonb; use ->");
+        }
         let (count, element) = dimensions(&kind);
         let null = |kind: &DataType| Ok(PlannerResult::Planned(lit(ScalarValue::try_from(kind)?)));
         let field_access = match field_access {

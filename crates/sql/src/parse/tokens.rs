@@ -52,6 +52,8 @@ pub fn repaired(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             {
                 vec![]
             }
+            // It takes no brackets in `FETCH FIRST (n) ROWS ONLY`.
+            word if is_word(word, "only") && done.fetch_as_limit() => vec![],
             word if is_word(word, "nothing") && done.ends_with(&["then", "do"]) => {
                 done.0.pop();
                 let (keyword, mark) = (Token::make_keyword, Token::make_word(DO_NOTHING, Some('"')));
@@ -106,6 +108,28 @@ pub fn is_word(token: &Token, wanted: &str) -> bool {
 struct Done(Vec<TokenWithSpan>);
 
 impl Done {
+    /// Makes `LIMIT (n)` of a `FETCH FIRST (n) ROWS` at its end, and says whether there was one.
+    fn fetch_as_limit(&mut self) -> bool {
+        let [.., close, rows] = &self.0[..] else { return false };
+        if close.token != Token::RParen || !["row", "rows"].iter().any(|word| is_word(&rows.token, word)) {
+            return false;
+        }
+        let mut depth = 0;
+        let open = self.0[..self.0.len() - 1].iter().rposition(|each| {
+            depth += i32::from(each.token == Token::RParen) - i32::from(each.token == Token::LParen);
+            depth == 0
+        });
+        let Some(at) = open.and_then(|open| open.checked_sub(2)) else { return false };
+        let is_fetch = is_word(&self.0[at].token, "fetch")
+            && ["first", "next"].iter().any(|word| is_word(&self.0[at + 1].token, word));
+        if is_fetch {
+            self.0.pop();
+            self.0.remove(at + 1);
+            self.0[at].token = Token::make_keyword("LIMIT");
+        }
+        is_fetch
+    }
+
     /// Each of `pattern` is a token, or several to choose from with `|` between them.
     fn ends_with(&self, pattern: &[&str]) -> bool {
         self.has_before(0, pattern)

@@ -19,7 +19,7 @@ pub enum Call {
 }
 
 impl Call {
-    fn of(call: &Function) -> Option<Call> {
+    pub(super) fn of(call: &Function) -> Option<Call> {
         let is = |test: fn(&str) -> bool| calls_made_for(call, |part| test(&name_of(part)));
         if call.over.is_some() {
             Some(Call::Window)

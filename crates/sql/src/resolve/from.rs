@@ -144,6 +144,10 @@ impl Resolver<'_> {
             return Ok(scope);
         }
         match relation {
+            // Before its alias is found to name one column too many.
+            TableFactor::Table { with_ordinality: true, .. }
+            | TableFactor::Function { with_ordinality: true, .. }
+            | TableFactor::UNNEST { with_ordinality: true, .. } => Err(unsupported("WITH ORDINALITY")),
             TableFactor::Table { name, args: None, alias, sample, .. } => {
                 let (scope, view) = self.table(name, alias)?;
                 if let Some((subquery, own)) = view {
@@ -189,6 +193,7 @@ impl Resolver<'_> {
                         columns: scope.columns.clone(),
                         is_scalar: false,
                         origin: None,
+                        primary_key: Vec::new(),
                     }];
                 }
                 Ok(scope)
@@ -205,6 +210,7 @@ impl Resolver<'_> {
     ) -> Result<(Scope, Option<ViewQuery>)> {
         let first_in_sight = self.open_views.last().map_or(0, |open| open.first_with_query);
         let (mut view, mut all_fields, mut origin) = (None, Vec::new(), None);
+        let mut primary_key = None;
         // For each output that is stored as text, a NULL of its type.
         let (mut types, mut kept) = (Vec::new(), Vec::new());
         let (own, is_bare) = (last_name(name), name.0.len() == 1);
@@ -253,12 +259,15 @@ impl Resolver<'_> {
                         column.textual.map(|_| cast(Expr::value(Value::Null), sql_type(column)))
                     };
                     types.extend(columns.iter().map(|(at, _)| typed_null(&table.columns[*at])));
+                    let place = |key: &usize| columns.iter().position(|(at, _)| at == key);
+                    primary_key = table.primary_key.iter().map(place).collect();
                 }
                 columns.into_iter().map(|(at, name)| Output { field: all_fields[at].clone(), name }).collect()
             }
         };
         let mut scope = self.named(&own, outputs, alias)?;
         scope.relations[0].origin = origin;
+        scope.relations[0].primary_key = primary_key.unwrap_or_default();
         for (index, null) in types.into_iter().enumerate().filter_map(|(index, null)| Some((index, null?))) {
             scope.columns[index].value = call(STORED.name, [scope.columns[index].value.clone(), null]);
             scope.relations[0].columns[index] = scope.columns[index].clone();
@@ -320,7 +329,13 @@ impl Resolver<'_> {
         let columns: Vec<Column> = outputs.iter().map(column).collect();
         *alias = Some(TableAlias { explicit: true, name: relation, columns: Vec::new(), at: None });
         Ok(Scope {
-            relations: vec![Relation { name, columns: columns.clone(), is_scalar: false, origin: None }],
+            relations: vec![Relation {
+                name,
+                columns: columns.clone(),
+                is_scalar: false,
+                origin: None,
+                primary_key: Vec::new(),
+            }],
             columns,
             fields: outputs.into_iter().map(|output| output.field).collect(),
         })

@@ -27,6 +27,7 @@ mod change;
 mod expression;
 mod floats;
 mod from;
+mod keys;
 mod query;
 mod scope;
 mod select;

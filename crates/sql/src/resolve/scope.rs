@@ -54,6 +54,8 @@ pub struct Relation {
     pub is_scalar: bool,
     /// For a table or a view without an alias, whose columns may be named with its schema.
     pub origin: Option<Origin>,
+    /// The places in `columns` of a table's primary key.
+    pub primary_key: Vec<usize>,
 }
 
 #[derive(Clone)]

@@ -8,8 +8,9 @@ use datafusion::sql::sqlparser::ast::{
     SelectItemQualifiedWildcardKind, SetExpr, TimezoneInfo, TrimWhereField, Value,
 };
 
+use super::keys::dependent_columns;
 use super::scope::{Column, Output, Resolver, Scope, ambiguous, exact, only, suffixed, unsupported};
-use crate::ast::{WIDE_NUMERIC, folded, has_subquery};
+use crate::ast::{WIDE_NUMERIC, bare, folded, has_subquery};
 use crate::functions::text::reading::stored_parts;
 
 /// The list of a SELECT.
@@ -65,6 +66,16 @@ impl Resolver<'_> {
         }
         self.expressions(&mut select.having, &list.references)?;
         self.expressions(&mut select.qualify, &list.references)?;
+        // A materialized view's keys are those of its stored rollups.
+        if let GroupByExpr::Expressions(keys, _) = &select.group_by
+            && !self.is_view
+        {
+            let values = Vec::from_iter(keys.iter().map(|key| bare(list.value_of(bare(key)))));
+            let more = dependent_columns(self.input(), &values, select, order);
+            if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
+                keys.extend(more);
+            }
+        }
         if let GroupByExpr::Expressions(keys, _) = &mut select.group_by
             && (has_subquery(&select.projection) || has_subquery(&select.having) || has_subquery(order))
         {

@@ -1,7 +1,7 @@
 //! Removes functional dependencies from a plan's schemas, before each rule that would act on them.
 //!
 //! A *functional dependency* says that some columns determine others, so that `ORDER BY k, w` may become `ORDER BY k`.
-//! Berth's tables have no unique keys, so DataFusion derives dependencies only from GROUP BY, and little is lost.
+//! DataFusion is not told of primary keys, so it derives dependencies only from GROUP BY, and little is lost.
 //!
 //! Upstream bug: a key of a grouped subquery is taken to determine all the columns of any later aggregate, whatever
 //! was joined in between, and to stay unique under an outer join. Keys of sorts and groups are then dropped or added.

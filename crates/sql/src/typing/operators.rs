@@ -48,7 +48,9 @@ impl ExprPlanner for Operators {
                 let left = cast(raw.left, DataType::Utf8View);
                 return Ok(PlannerResult::Original(RawBinaryExpr { left, ..raw }));
             }
-            BinaryOperator::StringConcat => return Ok(PlannerResult::Original(beside_bytes(raw, schema))),
+            BinaryOperator::StringConcat => {
+                return Ok(PlannerResult::Original(with_text_parameter(beside_bytes(raw, schema), schema)));
+            }
             BinaryOperator::PGBitwiseShiftLeft => return planned(bits::SHIFT_LEFT, raw),
             BinaryOperator::PGBitwiseShiftRight => return planned(bits::SHIFT_RIGHT, raw),
             BinaryOperator::PGBitwiseXor => return planned(bits::XOR, raw),
@@ -135,6 +137,20 @@ fn beside_bytes(mut raw: RawBinaryExpr, schema: &DFSchema) -> RawBinaryExpr {
             && operands[bytes].get_type(schema).is_ok_and(|kind| kind.is_binary())
         {
             *operands[constant] = cast(std::mem::take(operands[constant]), DataType::Binary);
+        }
+    }
+    raw
+}
+
+/// An open parameter beside `||` is text. DataFusion would give it the type of the other operand.
+fn with_text_parameter(mut raw: RawBinaryExpr, schema: &DFSchema) -> RawBinaryExpr {
+    for (other, parameter) in [(0, 1), (1, 0)] {
+        let operands = [&mut raw.left, &mut raw.right];
+        let has_own_operator = |kind: DataType| kind.is_string() || kind.is_binary() || kind.is_nested();
+        if matches!(operands[parameter], Expr::Placeholder(open) if open.field.is_none())
+            && !operands[other].get_type(schema).is_ok_and(has_own_operator)
+        {
+            *operands[parameter] = cast(std::mem::take(operands[parameter]), DataType::Utf8View);
         }
     }
     raw

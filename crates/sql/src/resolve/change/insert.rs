@@ -179,7 +179,13 @@ impl Lowering<'_, '_> {
         };
         let columns: Vec<Column> = self.table.visible_columns().map(column).collect();
         Scope {
-            relations: vec![Relation { is_scalar: false, name, columns: columns.clone(), origin: None }],
+            relations: vec![Relation {
+                is_scalar: false,
+                name,
+                columns: columns.clone(),
+                origin: None,
+                primary_key: Vec::new(),
+            }],
             columns,
             fields: Vec::new(),
         }
