@@ -195,3 +195,73 @@ def test_a_reader_leaves_others_room_for_views(db, ann, etl):
         assert [ask(db, view.format(f"owners{number}")) for number in range(65)] == [None] * 64 + ["54001"]
     finally:
         db.execute("DROP TABLE viewed CASCADE")
+
+
+@pytest.mark.parametrize("make", [
+    "CREATE TABLE IF NOT EXISTS allowed (n INT); INSERT INTO allowed VALUES (42)",
+    "CREATE TABLE hers AS SELECT 42::INT AS n; ALTER TABLE hers RENAME TO allowed",
+])  # fmt: skip
+@pytest.mark.parametrize("attack", ["SELECT * FROM guarded", "DROP TABLE allowed CASCADE"])
+def test_an_uncommitted_table_takes_no_others_place_in_a_view(db, ann, make, attack):
+    db.execute("GRANT CREATE ON SCHEMA public TO ann")
+    ann.execute(f"BEGIN; {make}")
+    db.execute("""CREATE TABLE allowed (n INT); CREATE VIEW guarded AS SELECT * FROM secret JOIN allowed USING (n);
+                  GRANT SELECT ON guarded TO ann""")
+    seen = ask(ann, attack)
+    ann.execute("ROLLBACK")
+    db.execute("DROP TABLE allowed CASCADE; REVOKE CREATE ON SCHEMA public FROM ann")
+    assert seen == "40001"
+
+
+def test_a_view_is_not_committed_on_the_rival_of_its_table(db, ann):
+    ann.execute("BEGIN; CREATE TABLE IF NOT EXISTS ann.raced (n INT); CREATE VIEW ann.hers AS TABLE ann.raced")
+    db.execute("CREATE TABLE ann.raced (other INT)")
+    assert ask(ann, "COMMIT") == "42P07"
+
+
+def test_a_new_grant_opens_no_earlier_definition(db, ann):
+    db.execute("""CREATE VIEW masked AS SELECT n FROM secret; CREATE TABLE cut AS SELECT 1 AS k, n FROM secret;
+                  CREATE TABLE emptied AS TABLE secret; CREATE TABLE same AS SELECT 1 AS n""")
+    ann.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM pg_class; SAVEPOINT s")
+    db.execute("""CREATE OR REPLACE VIEW masked AS SELECT 0 AS n; ALTER TABLE cut DROP n; TRUNCATE emptied;
+                  GRANT SELECT ON masked, cut, emptied, same TO ann""")
+    for table in "masked", "cut", "emptied":
+        assert ask(ann, f"SELECT * FROM {table}") == "42501", table
+        ann.execute("ROLLBACK TO s")
+    assert ask(ann, "SELECT * FROM same") == [(1,)]
+    assert ask(ann, "SELECT relname FROM pg_class WHERE relname IN ('masked', 'same')") == [("same",)]
+    ann.execute("ROLLBACK")
+
+
+def test_a_schema_of_the_same_name_gives_no_right_to_purge(db, ann):
+    db.execute("GRANT CREATE ON DATABASE berth TO ann; CREATE SCHEMA fin; CREATE TABLE fin.ledger AS TABLE secret")
+    db.execute("DROP SCHEMA fin CASCADE")
+    ann.execute("CREATE SCHEMA fin; CREATE TABLE fin.ledger (n INT)")
+    assert ask(ann, "PURGE TABLE fin.ledger") == "42501"
+    ann.execute("DROP TABLE fin.ledger")
+    ann.execute("PURGE TABLE fin.ledger")
+    db.execute("UNDROP TABLE fin.ledger; REVOKE CREATE ON DATABASE berth FROM ann")
+
+
+def test_ddl_tells_nothing_of_hidden_tables_and_takes_none_of_their_names(db, ann):
+    db.execute("""CREATE SCHEMA hr; CREATE TABLE hr.pay (n INT); CREATE VIEW hr.layoffs AS TABLE hr.pay;
+                  GRANT CREATE ON SCHEMA public TO ann""")
+    ann.execute('CREATE TABLE "no.schema" (n INT)')
+    told = []
+    ann.add_notice_handler(told.append)
+    for statement in [
+        "DROP SCHEMA hr",
+        "DROP SCHEMA hr CASCADE",
+        "DROP TABLE hr.pay",
+        "DROP TABLE hr.pay CASCADE",
+        "DROP VIEW hr.pay",
+        "TRUNCATE hr.layoffs",
+        "REFRESH MATERIALIZED VIEW hr.pay",
+        "CREATE MATERIALIZED VIEW IF NOT EXISTS hr.pay AS SELECT 1",
+        'CREATE TABLE "hr.next" (n INT)',
+        'ALTER TABLE "no.schema" RENAME TO "hr.next"',
+    ]:
+        assert (ask(ann, statement), told) == ("42501", []), statement
+    ann.execute('DROP TABLE "no.schema"')
+    db.execute("""CREATE SCHEMA no; CREATE TABLE no.schema (n INT); REVOKE CREATE ON SCHEMA public FROM ann""")
+    assert ask(ann, "SELECT * FROM system.storage WHERE table_name = 'no.schema'") == []

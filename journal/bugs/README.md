@@ -11,6 +11,10 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 
 ## Logins and grants
 
+- [DDL told a stranger of hidden tables, and could take their names](ddl_tells_of_hidden_tables.md)
+- [Whoever could create a schema could purge the tables of a dropped one](namesake_schema_purges_the_bin.md)
+- [A new grant opened an earlier definition](new_grant_on_an_old_definition.md)
+- [A role's uncommitted table took another's place in that one's views](own_table_in_anothers_view.md)
 - [`has_table_privilege` answered for the caller, whichever role it named](privilege_of_another_role.md)
 - a1: [A role with no grant could change any table](a1_write_without_any_grant.md)
 - a2: [A view's reader could replace the tables inside it](a2_with_query_inside_a_view.md)

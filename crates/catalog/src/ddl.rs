@@ -33,13 +33,14 @@ const REPLACED_IDS_MAX: usize = 16;
 
 impl Snapshot {
     /// The tables as a transaction sees them that has made `edits` and not committed them. Its own table hides one
-    /// of that name which another has committed meanwhile.
+    /// of that name which another has committed meanwhile, but [not from views](Self::check_not_read).
     pub fn as_edited(self: &Arc<Self>, edits: &[Edit]) -> Result<Arc<Snapshot>> {
         let mut view = self.clone();
         for edit in edits {
             match *edit {
                 Edit::Publish(id) => {
                     let state = &self.drafts.get(&id).ok_or_else(draft_is_gone)?.state;
+                    view.check_not_read(&state.table)?;
                     Arc::make_mut(&mut view).tables.insert(state.table.name.clone(), state.clone());
                 }
                 Edit::Drop(id) => {
@@ -52,7 +53,10 @@ impl Snapshot {
                         }
                     }
                 }
-                Edit::Alter { ref before, ref after } => Arc::make_mut(&mut view).alter(before, after)?,
+                Edit::Alter { ref before, ref after } => {
+                    view.check_not_read(after)?;
+                    Arc::make_mut(&mut view).alter(before, after)?
+                }
                 Edit::Replace { ref old, new } => {
                     view.check_definition(old)?;
                     Arc::make_mut(&mut view).copy_acl(old.id, new);
@@ -63,6 +67,7 @@ impl Snapshot {
                     if view.retained_table(table.id).is_some_and(|now| now.table.columns != table.columns) {
                         return Err(overtaken(format_args!("brought back table \"{}\"", table.name)));
                     }
+                    view.check_not_read(table)?;
                     Arc::make_mut(&mut view).undrop(table)?
                 }
                 Edit::Access(ref edit) => Arc::make_mut(&mut view).edit_access(edit)?,
@@ -80,12 +85,33 @@ impl Snapshot {
         Ok(view)
     }
 
-    /// Leaves out of `edits` the publication of each `optional` draft whose name would not be free.
+    /// Fails if a view reads another table that has the key of `own`. It would read `own`, with its owner's rights.
+    fn check_not_read(&self, own: &Table) -> Result<()> {
+        let is_taken = self.tables.get(&own.name).is_some_and(|it| it.table.id != own.id);
+        match is_taken && self.dependents(&own.name).next().is_some() {
+            true => Err(overtaken(format_args!("taken the name \"{}\"", own.name))),
+            false => Ok(()),
+        }
+    }
+
+    /// Leaves out of `edits` the publication of each `optional` draft whose name would not be free, unless a view of
+    /// theirs would then read its rival.
     pub fn without_taken_names(self: &Arc<Self>, edits: &[Edit], optional: &BTreeSet<TableId>) -> Vec<Edit> {
+        let defined = |edit: &Edit| match edit {
+            Edit::Publish(id) => {
+                let table = &self.drafts.get(id)?.state.table;
+                (!optional.contains(id) || !self.tables.contains_key(&table.name)).then(|| table.clone())
+            }
+            Edit::Alter { after, .. } => Some(after.clone()),
+            _ => None,
+        };
+        let is_read = |key: &str| edits.iter().filter_map(defined).any(|it| it.sources().any(|it| it == key));
         let is_taken = |draft: &TableId, earlier: &[Edit]| {
             let Some(draft) = self.drafts.get(draft) else { return false };
             let has_name = |view: &Snapshot| view.tables.contains_key(&draft.state.table.name);
-            has_name(self) && self.as_edited(earlier).is_ok_and(|view| has_name(&view))
+            has_name(self)
+                && !is_read(&draft.state.table.name)
+                && self.as_edited(earlier).is_ok_and(|view| has_name(&view))
         };
         let mut kept = Vec::new();
         for edit in edits {
@@ -178,6 +204,11 @@ impl Snapshot {
             return Ok(());
         }
         Err(overtaken(format_args!("altered, truncated or dropped table \"{}\"", table.name)))
+    }
+
+    /// Whether it has this table, of an earlier version, as it was.
+    pub fn has_unchanged(&self, table: &Table) -> bool {
+        self.tables.get(&table.name).is_some_and(|now| *now.table == *table)
     }
 
     /// Fails if the table lives on under another id, so that a statement that named it may be run again.

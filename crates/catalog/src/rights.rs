@@ -19,18 +19,20 @@ pub struct Rights<'a> {
 impl Snapshot {
     /// Without the tables and views that are not listed for `principal`. None sees all.
     pub fn as_seen_by(self: Arc<Self>, principal: Option<&Principal>) -> Result<Arc<Snapshot>> {
-        self.clone().as_seen_under(&self.access, principal)
+        self.clone().as_seen_under(&self, principal)
     }
 
-    /// The same by the grants of a later version.
+    /// The same by the grants of a later version. Those open no definition that had been replaced by then.
     pub fn as_seen_under(
         self: Arc<Self>,
-        access: &Access,
+        newest: &Snapshot,
         principal: Option<&Principal>,
     ) -> Result<Arc<Snapshot>> {
         let Some(principal) = principal else { return Ok(self) };
-        let (rights, mut seen) = (access.rights(principal)?, Snapshot::clone(&self));
-        seen.tables.retain(|_, state| rights.sees(&state.table));
+        let (rights, mut seen) = (newest.access.rights(principal)?, Snapshot::clone(&self));
+        let saw = |table| self.access.rights(principal).is_ok_and(|then| then.sees(table));
+        let is_seen = |table| rights.sees(table) && (saw(table) || newest.has_unchanged(table));
+        seen.tables.retain(|key, _| is_seen(&self.tables[key].table));
         Ok(Arc::new(seen))
     }
 
@@ -106,6 +108,15 @@ impl Rights<'_> {
         self.check(self.access.schema(schema), needed, format_args!("schema {schema}"))
     }
 
+    /// To give a table this name. In `public`, one like `"sales.orders"` takes that name in `sales` too.
+    pub fn check_place(&self, schema: &str, name: &str, snapshot: &Snapshot) -> Result<()> {
+        self.check_schema(schema, Privileges::CREATE)?;
+        match name.split_once('.').filter(|(other, _)| schema == PUBLIC && snapshot.has_schema(other)) {
+            Some((other, _)) => self.check_schema(other, Privileges::CREATE),
+            None => Ok(()),
+        }
+    }
+
     /// To name a table also takes USAGE on its schema.
     pub fn check_table(&self, table: &Table, needed: Privileges) -> Result<()> {
         if !table.is_temporary() {
@@ -157,14 +168,16 @@ impl Rights<'_> {
     /// when it is drafted, and a grant when it is written.
     pub fn check_edit(&self, edit: &Edit, statement: &[Edit], before: &Snapshot) -> Result<()> {
         let table = |id: &TableId| before.retained_table(*id).map(|state| &*state.table);
-        let check_move = |from: &Table, to: &Table| match from.schema == to.schema {
-            true => self.check_owner(from),
-            false => {
-                self.check_owner(from).and_then(|()| self.check_schema(to.schema_name(), Privileges::CREATE))
-            }
+        let check_place = |table: &Table| self.check_place(table.schema_name(), table.local_name(), before);
+        let check_move = |from: &Table, to: &Table| {
+            self.check_owner(from)?;
+            let may_take_anothers = from.name != to.name && to.schema.is_none() && to.name.contains('.');
+            if from.schema != to.schema || may_take_anothers { check_place(to) } else { Ok(()) }
         };
         match edit {
-            Edit::Drop(id) | Edit::Purge(id) => table(id).map_or(Ok(()), |dropped| {
+            // Not for a schema's owner: the schema that the table was dropped from may have been another of that name.
+            Edit::Purge(id) => table(id).map_or(Ok(()), |dropped| self.check_owner(dropped)),
+            Edit::Drop(id) => table(id).map_or(Ok(()), |dropped| {
                 let goes_too = |key| {
                     before.tables.get(key).is_some_and(|it| statement.contains(&Edit::Drop(it.table.id)))
                 };
@@ -182,9 +195,9 @@ impl Rights<'_> {
                 let mut sources = sources.filter_map(|key| before.tables.get(key));
                 sources.try_for_each(|source| self.check_table(&source.table, Privileges::SELECT))
             }
-            Edit::Undrop(new) => table(&new.id).map_or(Ok(()), |old| {
-                self.check_owner(old).and_then(|()| self.check_schema(new.schema_name(), Privileges::CREATE))
-            }),
+            Edit::Undrop(new) => {
+                table(&new.id).map_or(Ok(()), |old| self.check_owner(old).and_then(|()| check_place(new)))
+            }
             Edit::Replace { old, .. } => self.check_table(old, Privileges::TRUNCATE),
             // Only an admin's RESTORE makes one.
             Edit::Labels(_) => Ok(()),

@@ -15,7 +15,16 @@ impl Caller {
     /// `planned` is valid in `read`. The grants are those of `newest`, which is the same unless `read` is a
     /// transaction's old version.
     pub(crate) fn check(&self, planned: &Planned, read: &Snapshot, newest: &Snapshot) -> Result<()> {
-        let (rights, mut checked) = (newest.access.rights(&self.principal)?, BTreeSet::new());
+        self.check_by(planned, read, newest)?;
+        // A grant may have been made because a column or a view had just been replaced.
+        if !std::ptr::eq(read, newest) && !planned.tables().all(|table| newest.has_unchanged(table)) {
+            self.check_by(planned, read, read)?;
+        }
+        Ok(())
+    }
+
+    fn check_by(&self, planned: &Planned, read: &Snapshot, granting: &Snapshot) -> Result<()> {
+        let (rights, mut checked) = (granting.access.rights(&self.principal)?, BTreeSet::new());
         let target = planned.change.as_ref().map(|change| &change.table);
         if let Some(change) = &planned.change {
             rights.check_table(&change.table, privileges(change.needs))?;

@@ -88,9 +88,10 @@ pub fn without_hidden_tables(rows: RecordBatch, login: &Login, snapshot: &Snapsh
         return Ok(rows);
     };
     let (rights, recycled) = (snapshot.access.rights(principal)?, snapshot.recycled_tables());
-    let is_seen = |name: &str| {
-        let namesakes = recycled.iter().map(|(state, _)| *state).filter(|state| state.table.name == name);
-        snapshot.tables.get(name).into_iter().chain(namesakes).any(|state| rights.sees(&state.table))
+    let lists_dropped = rows.column_by_name("dropped_at").is_some();
+    let is_seen = |name: &str| match snapshot.tables.get(name).filter(|_| !lists_dropped) {
+        Some(state) => rights.sees(&state.table),
+        None => recycled.iter().any(|(state, _)| state.table.name == name && rights.sees(&state.table)),
     };
     let seen =
         BooleanArray::from_iter(names.as_string::<i32>().iter().map(|name| Some(name.is_none_or(is_seen))));

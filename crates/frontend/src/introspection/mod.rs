@@ -161,7 +161,7 @@ impl Introspection {
         let read =
             version.as_ref().map_or(Ok(newest.clone()), |version| version.snapshot().as_edited(edits))?;
         let newest = newest.with_grants_for(&read);
-        let snapshot = read.clone().as_seen_under(&newest.access, login.principal.as_ref())?;
+        let snapshot = read.clone().as_seen_under(&newest, login.principal.as_ref())?;
         let temporary = settings.query.search_path().temporary.clone();
         let mut input = Input {
             relations: relations(&snapshot, temporary.as_deref()),

@@ -72,11 +72,11 @@ impl Session {
         let read =
             self.pinned_version().map(|version| version.snapshot().as_edited(self.edits())).transpose()?;
         let read = read.as_ref().unwrap_or(&newest);
-        self.check(&newest.clone().with_grants_for(read), |rights| {
-            keys.iter()
-                .filter_map(|key| read.tables.get(key))
-                .try_for_each(|state| rights.check_seen(&state.table))
-        })
+        let tables = || keys.iter().filter_map(|key| Some(&*read.tables.get(key)?.table));
+        let granting = newest.clone().with_grants_for(read);
+        self.check(&granting, |rights| tables().try_for_each(|table| rights.check_seen(table)))?;
+        let mut changed = tables().filter(|table| !newest.has_unchanged(table));
+        self.check(read, |rights| changed.try_for_each(|table| rights.check_seen(table)))
     }
 
     /// Nor may it learn them from a mistake in `source`, whose planning has this outcome.
@@ -91,12 +91,19 @@ impl Session {
         self.frontend.coordinator.concealing(outcome, caller.as_ref(), planned, (self.edits(), version)).await
     }
 
+    /// Before it is told anything about a table that DDL names. A schema's owner may drop what it does not see.
+    pub(super) fn check_known(&self, table: &Table, snapshot: &Snapshot) -> Result<()> {
+        self.check(snapshot, |it| {
+            it.check_schema_owner(table.schema_name()).or_else(|_| it.check_seen(table))
+        })
+    }
+
     /// Before anything is loaded into it.
     pub(super) fn check_create(&self, spec: &TableSpec, snapshot: &Snapshot) -> Result<()> {
         self.check(snapshot, |rights| {
             let schema = spec.schema.as_deref().unwrap_or(PUBLIC);
             if !schema.starts_with(TEMPORARY) {
-                rights.check_schema(schema, Privileges::CREATE)?;
+                rights.check_place(schema, &spec.name, snapshot)?;
             }
             Ok(())
         })?;

@@ -47,18 +47,15 @@ impl Session {
         };
         let found =
             self.settings.query.search_path().schemas_for(name).map(in_schema).find(|it| !it.is_empty());
-        found.map(|namesakes| self.own_first(namesakes, snapshot)).ok_or_else(|| {
+        found.map(|namesakes| self.own(namesakes, snapshot)).ok_or_else(|| {
             Code::UndefinedTable.error(format!("no table \"{name}\" is in system.dropped_tables"))
         })
     }
 
-    /// So that another role's tables of that name are not in the way. Those are left out if it may not purge them.
-    fn own_first<'a>(&self, tables: Vec<&'a Arc<Table>>, snapshot: &Snapshot) -> Vec<&'a Arc<Table>> {
+    /// So that another role's tables of that name are not in the way. Without any, it is refused for those.
+    fn own<'a>(&self, tables: Vec<&'a Arc<Table>>, snapshot: &Snapshot) -> Vec<&'a Arc<Table>> {
         let is_own = |table: &&Arc<Table>| self.check(snapshot, |it| it.check_owner(table)).is_ok();
-        let (mut own, others): (Vec<_>, Vec<_>) = tables.into_iter().partition(is_own);
-        if own.is_empty() || self.check(snapshot, |it| it.check_schema_owner(own[0].schema_name())).is_ok() {
-            own.extend(others);
-        }
-        own
+        let (own, others): (Vec<_>, Vec<_>) = tables.into_iter().partition(is_own);
+        if own.is_empty() { others } else { own }
     }
 }

@@ -71,6 +71,9 @@ impl Session {
     }
 
     fn drop_schema(&mut self, name: &str, cascade: bool, snapshot: &Snapshot) -> Result<()> {
+        if !name.starts_with(TEMPORARY) {
+            self.check(snapshot, |rights| rights.check_schema_owner(name))?;
+        }
         let tables: Vec<_> = snapshot.tables_of_schema(name).map(|state| state.table.clone()).collect();
         if let Some(table) = tables.first().filter(|_| !cascade) {
             return Err(Code::DependentObjects.error(format!(

@@ -116,6 +116,7 @@ impl Session {
         let table = &found.ok_or_else(|| name.missing(kind.unwrap_or(RelationKind::Table)))?.table;
         match kind.filter(|kind| *kind != table.kind()) {
             Some(kind) => {
+                self.check_known(table, snapshot)?;
                 Err(Code::WrongObjectType
                     .error(format!("\"{name}\" is not a {kind}, but a {}", table.kind())))
             }
@@ -126,7 +127,8 @@ impl Session {
     /// One whose rows can be changed.
     pub(super) fn table_named(&self, snapshot: &Snapshot, name: &Name) -> Result<Arc<Table>> {
         let table = self.relation_named(snapshot, name, None)?;
-        table.check_writable().map(|()| table)
+        table.check_writable().or_else(|error| self.check_known(&table, snapshot).and(Err(error)))?;
+        Ok(table)
     }
 
     /// As of now: another coordinator may just have made it, or made it again.
@@ -313,6 +315,7 @@ impl Session {
                 found => tables.push(found?),
             }
         }
+        tables.iter().try_for_each(|table| self.check_known(table, &snapshot))?;
         self.drop_with_dependents(tables, cascade, purge, &snapshot)?;
         Ok(done(match kind {
             RelationKind::Table => "DROP TABLE",

@@ -41,6 +41,10 @@ impl Session {
                 return Err(Code::TooComplex.error("a view's query may have 64 KiB"));
             }
             ViewStatement::Create { name, if_not_exists: true, .. } if self.is_taken(name, &snapshot)? => {
+                let schema = self.schema_for_new(name.schema.as_deref(), &snapshot)?;
+                if !schema.starts_with(TEMPORARY) {
+                    self.check(&snapshot, |rights| rights.check_place(&schema, &name.table, &snapshot))?;
+                }
                 self.notices.push(format!("relation \"{name}\" already exists, skipping"))
             }
             ViewStatement::Create { name, columns, if_not_exists, sql } => {

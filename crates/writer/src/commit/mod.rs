@@ -298,7 +298,8 @@ impl CommitMachine {
             self.relinks += 1;
             self.linked_at = now;
         }
-        self.snapshot.check_views(&self.commit.edits)?;
+        let edits = self.snapshot.without_taken_names(&self.commit.edits, &self.conditions.optional_drafts);
+        self.snapshot.check_views(&edits)?;
         if let Some(key) = uncheckable {
             return Err(violated(&self.snapshot, key.table, Violation::Conflict));
         }
