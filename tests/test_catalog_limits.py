@@ -38,6 +38,21 @@ def test_a_definition_has_a_limit(ann):
     assert [ask(ann, sql) for sql in statements] == [TOO_LARGE] * len(statements)
 
 
+def test_what_views_and_listings_copy_has_a_limit(ann):
+    fits, long = "x" * 1024, "x" * 1025
+    ann.execute(f"CREATE TEMP TABLE {fits} ({fits} INTEGER) WITH (buckets = 1); CREATE TEMP VIEW v AS TABLE {fits}")
+    statements = [
+        f"ALTER TABLE {fits} RENAME TO {long}",
+        f"ALTER TABLE {fits} RENAME {fits} TO {long}",
+        f"ALTER TABLE {fits} ADD {long} INTEGER",
+        f"ALTER VIEW v RENAME TO {long}",
+        f"CREATE TEMP TABLE u AS SELECT 1 AS {long}",
+        f"CREATE TEMP VIEW w AS SELECT 1 AS {long}",
+        f"CREATE INDEX ON {fits} ({', '.join([fits] * 33)})",
+    ]
+    assert [ask(ann, sql) for sql in statements] == [TOO_LARGE] * len(statements)
+
+
 def test_names_of_schemas_and_roles_have_a_limit(db):
     assert [ask(db, f"CREATE {what} {'x' * 2000}") for what in ("SCHEMA", "ROLE")] == [TOO_LARGE] * 2
     assert ask(db, f"CREATE TABLE grouped (n INT) WITH (colocate_with = '{'x' * 2000}')") == TOO_LARGE

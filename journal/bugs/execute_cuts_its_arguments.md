@@ -4,10 +4,10 @@
 
 **Cause.** An argument is written into the statement as a cast to its type as written, or in brackets.
 
-**Fix.** The type loses its length, scale or precision, and a `CHAR` becomes a `VARCHAR`, which compares with a `CHAR` as one. A small integer without a type is written with its sign (`session/execute.rs`).
+**Fix.** The type loses its length, scale or precision, and a `CHAR` or a `NUMERIC` takes those of its constant. A small integer without a type is written with its sign (`session/execute.rs`).
 
 **Test.** `tests/slt/execute.slt`.
 
-**Cost.** A `CHAR` argument keeps the spaces at its end beside a `TEXT`.
+**Cost.** A `CHAR` argument that is no plain constant is a `VARCHAR`, and such a `NUMERIC` shows ten places.
 
-**What failed.** Nothing.
+**What failed.** At first every `CHAR` became a `VARCHAR`, and every `NUMERIC` showed ten places. A tester of the fix had a `DELETE` take the row with the spaces.

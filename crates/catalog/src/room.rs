@@ -81,9 +81,8 @@ pub fn check_name_sizes(edits: &[Edit]) -> Result<()> {
 pub fn check_name_size(name: &str) -> Result<()> {
     match name.len() <= NAME_BYTES_MAX {
         true => Ok(()),
-        false => Err(Code::TooComplex.error(format!(
-            "the name of a schema, a role or a group of tables, and a verifier, may have {NAME_BYTES_MAX} bytes"
-        ))),
+        false => Err(Code::TooComplex
+            .error(format!("a name, or a password's verifier, may have {NAME_BYTES_MAX} bytes"))),
     }
 }
 

@@ -12,7 +12,8 @@ use berth_catalog::{EVERYONE, Privileges, Snapshot, free_name};
 use berth_coordinator::system_schema;
 use berth_protocol::coordinators::{Activity, SessionState, SignalSession};
 use berth_sql::functions::text::quoting::{identifier, quoted_identifier};
-use berth_sql::parse::{FormerColumns, skim};
+use berth_sql::parse::FormerColumns;
+use berth_sql::parse::skim::{self, Lexeme};
 use berth_sql::values::{declared_type, pg_type, type_modifier, type_size};
 use berth_types::{
     Binding, Column, Layout, Name, PUBLIC, PlainSource, RelationKind, SeenColumn, TEMPORARY, Table, UTC,
@@ -245,8 +246,11 @@ fn former_columns(sql: &str, source: &PlainSource, snapshot: &Snapshot) -> Optio
     let is_renamed = !read.all(|seen| is_kept(&seen));
     let new: HashSet<_> =
         visible.values().filter(|name| !kept.contains(*name)).map(|it| it.as_str()).collect();
-    let may_mean_a_new_one = skim::lexemes(sql)
-        .any(|(it, _)| it.is_word("natural") || it.name().is_some_and(|name| new.contains(&*name)));
+    let mut previous = None;
+    let may_mean_a_new_one = skim::lexemes(sql).any(|(it, _)| {
+        let is_qualified = matches!(previous.replace(it), Some(Lexeme::Symbol(b'.')));
+        !is_qualified && (it.is_word("natural") || it.name().is_some_and(|name| new.contains(&*name)))
+    });
     let names = source
         .columns
         .iter()

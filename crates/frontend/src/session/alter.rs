@@ -5,14 +5,13 @@ use std::sync::Arc;
 use berth_catalog::{Privileges, Snapshot, check_definition_size};
 use berth_coordinator::Mode;
 use berth_sql::functions::fitting;
-use berth_sql::suffix::check_name;
 use berth_sql::values::fitted;
 use berth_types::{Code, Column, Error, Modifier, Name, RelationKind, Result, TEMPORARY, Table};
 use berth_writer::Alteration;
 use datafusion::sql::sqlparser::ast::{Expr, Ident};
 use tokio_util::sync::CancellationToken;
 
-use super::{Outcome, Session, done};
+use super::{Outcome, Session, check_new_name, done};
 use crate::sql::{Query, Reads};
 
 impl Session {
@@ -85,7 +84,7 @@ impl Session {
             .visible_columns()
             .map(|(_, column)| &*column.name)
             .filter(|name| before.position(name).is_none());
-        names.chain((after.name != before.name).then_some(&*after.name)).try_for_each(check_name)?;
+        names.chain((after.name != before.name).then_some(&*after.name)).try_for_each(check_new_name)?;
         let is_renamed = after.name != before.name || matches!(alterations, [Alteration::Rename(_)]);
         if is_renamed {
             snapshot.check_name_is_free(after.schema_name(), after.local_name())?;

@@ -73,7 +73,8 @@ impl Session {
         let is_open = |at: usize| at >= types.len() && !is_quoted(&arguments[at]);
         let inferred = if (0..arguments.len()).any(is_open) { self.inferred(kept).await? } else { &[] };
         let kind = |at: usize| types.get(at).or_else(|| inferred.get(at)?.as_ref().filter(|_| is_open(at)));
-        let filled = filled(sql, |at| (arguments[at].clone(), kind(at)))?;
+        let filled =
+            filled(sql, |at| (arguments[at].clone(), kind(at).map(|kind| sized_for(kind, &arguments[at]))))?;
         let mut charge = self.quota.charge(COPIES_OF_A_REQUEST * filled.len())?;
         let statement = sql::parse_off_thread(&filled).await?;
         charge.grow(statement.cells_bytes()).map(|()| (statement, charge))
@@ -84,7 +85,9 @@ impl Session {
         if let Some(known) = kept.inferred.get() {
             return Ok(known);
         }
-        let declared = filled(&kept.sql, |at| (format!("${}", at + 1), kept.types.get(at)))?;
+        let declared = filled(&kept.sql, |at| {
+            (format!("${}", at + 1), kept.types.get(at).map(|kind| sized_for(kind, "")))
+        })?;
         // What is wrong with it is reported when it runs, if its arguments do not mend that.
         let Ok(statement) = sql::parse_off_thread(&declared).await else { return Ok(&[]) };
         let Some(query) = statement.query() else { return Ok(&[]) };
@@ -111,12 +114,31 @@ fn without_modifier(written: &str) -> String {
             _ => {}
         }
     }
-    let is_at = |at: usize, word: &str| words.get(at).is_some_and(|it| it.eq_ignore_ascii_case(word));
-    // Without a length, these have one of 1.
-    if (is_at(0, "char") || is_at(0, "character")) && !is_at(1, "varying") {
-        words[0] = "varchar";
-    }
     words.join(" ")
+}
+
+/// A bare `char` has a length of 1, and a bare `numeric` shows ten places. So they take the size of their argument.
+fn sized_for(kind: &str, argument: &str) -> String {
+    let (argument, is_quoted) = (argument.trim(), is_quoted(argument));
+    let written = argument.strip_prefix('\'').and_then(|it| it.strip_suffix('\'')).filter(|_| is_quoted);
+    match &*kind.to_ascii_lowercase() {
+        "char" | "character" => match written {
+            Some(text) => format!("char({})", text.replace("''", "'").chars().count().max(1)),
+            None => "varchar".to_owned(),
+        },
+        "char [ ]" | "character [ ]" => "varchar[]".to_owned(),
+        "numeric" | "decimal" => {
+            let number = written.unwrap_or(argument).trim_start_matches(['-', '+']);
+            let (whole, places) = number.split_once('.').unwrap_or((number, ""));
+            let digits = whole.len() + places.len();
+            let is_plain = whole.bytes().chain(places.bytes()).all(|it| it.is_ascii_digit());
+            match is_plain && (1..=38).contains(&digits) {
+                true => format!("numeric({digits}, {})", places.len()),
+                false => kind.to_owned(),
+            }
+        }
+        _ => kind.to_owned(),
+    }
 }
 
 fn is_quoted(argument: &str) -> bool {
@@ -124,7 +146,7 @@ fn is_quoted(argument: &str) -> bool {
 }
 
 /// With an `argument` in place of each parameter, by its index, and cast if it comes with a type.
-fn filled<'a>(sql: &str, argument: impl Fn(usize) -> (String, Option<&'a String>)) -> Result<String> {
+fn filled(sql: &str, argument: impl Fn(usize) -> (String, Option<String>)) -> Result<String> {
     let (mut filled, mut copied) = (String::new(), 0);
     for (lexeme, place) in skim::lexemes(sql) {
         let Lexeme::Parameter(number @ 1..) = lexeme else { continue };

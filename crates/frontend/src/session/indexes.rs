@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use berth_catalog::free_name;
-use berth_sql::suffix::check_name;
 use berth_types::{Code, Index, Name, Result, Table};
 
-use super::{Outcome, Session, done};
+use super::{Outcome, Session, check_new_name, done};
 use crate::sql::IndexStatement;
 
 /// Every replica builds each, and every worker is sent every definition.
 const INDEXES_OF_A_TABLE_MAX: usize = 64;
+/// As in PostgreSQL.
+const COLUMNS_OF_AN_INDEX_MAX: usize = 32;
 
 impl IndexStatement {
     pub fn tag(&self) -> &'static str {
@@ -45,6 +46,10 @@ impl Session {
     ) -> Result<()> {
         let (before, snapshot) = (self.table_to_write(table).await?, self.newest().await?);
         self.check(&snapshot, |rights| rights.check_owner(&before))?;
+        if columns.len() > COLUMNS_OF_AN_INDEX_MAX {
+            let message = format!("cannot use more than {COLUMNS_OF_AN_INDEX_MAX} columns in an index");
+            return Err(Code::TooComplex.error(message));
+        }
         let position = |column: &String| {
             before
                 .position(column)
@@ -54,7 +59,7 @@ impl Session {
         let check_free = |name: &str| snapshot.check_name_is_free(before.schema_name(), name);
         let name = match name {
             Some(name) if let Err(taken) = check_free(name) => return self.skip_if(if_not_exists, taken),
-            Some(name) => check_name(name).map(|()| name.to_owned())?,
+            Some(name) => check_new_name(name).map(|()| name.to_owned())?,
             None => {
                 let stem = format!("{}_{}_idx", table.table, columns.join("_"));
                 free_name(&stem, |name| check_free(name).is_err())

@@ -459,3 +459,9 @@ fn text_row(columns: &[(&str, &str)]) -> RecordBatch {
         |&(name, value): &(&str, &str)| (name.to_owned(), Arc::new(StringArray::from(vec![value])) as _);
     RecordBatch::try_from_iter(columns.iter().map(column)).expect("each column has one row")
 }
+
+/// Of a table, a view, a column or an index. Views and listings copy these, and nobody is charged for the copies.
+fn check_new_name(name: &str) -> Result<()> {
+    berth_catalog::check_name_size(name)?;
+    berth_sql::suffix::check_name(name)
+}

@@ -3,17 +3,16 @@
 use std::sync::Arc;
 
 use berth_catalog::{Edit, Snapshot};
-use berth_sql::suffix::check_name;
 use berth_types::{Code, Name, Result, Table};
 
-use super::{Outcome, Session, done};
+use super::{Outcome, Session, check_new_name, done};
 
 impl Session {
     /// Of several with that name, the one that was dropped last. A bare `new_name` stays in its schema.
     pub(super) async fn undrop(&mut self, name: &Name, new_name: Option<&Name>) -> Result<Outcome> {
         let snapshot = self.snapshot().await?;
         let dropped = self.recycled(&snapshot, name)?[0];
-        new_name.map_or(Ok(()), |name| check_name(&name.table))?;
+        new_name.map_or(Ok(()), |name| check_new_name(&name.table))?;
         let (new_name, mut table) = (new_name.unwrap_or(name), Table::clone(dropped));
         table.set_name(new_name.schema.as_deref().unwrap_or(dropped.schema_name()), &new_name.table);
         if table.is_temporary() {

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, FieldRef, Schema};
 use berth_catalog::Snapshot;
 use berth_sql::literals::PLAIN_NUMERIC;
-use berth_sql::suffix::check_name;
 use berth_sql::typing::{Origin, is_mixed};
 use berth_sql::values::{TextType, column_for, pg_type};
 use berth_types::{
@@ -17,7 +16,7 @@ use datafusion::scalar::ScalarValue;
 use tokio_util::sync::CancellationToken;
 
 use super::prepared::with_casts;
-use super::{Block, Outcome, Session, done};
+use super::{Block, Outcome, Session, check_new_name, done};
 use crate::sql::Query;
 
 /// Of a column that is made from a constant such as `0.0`. With more, its variance would be a float.
@@ -228,7 +227,7 @@ impl Session {
         }
         let spec = &spec;
         let names = || spec.columns.iter().map(|column| &column.name).chain([&spec.name]);
-        names().chain(&spec.colocate_with).try_for_each(|name| check_name(name))?;
+        names().chain(&spec.colocate_with).try_for_each(|name| check_new_name(name))?;
         // Flight SQL or a query's alias can give one, and no statement of a dump could name it.
         if names().any(String::is_empty) {
             return Err(Code::Syntax.error("the name of a table or a column cannot be empty"));

@@ -5,14 +5,13 @@ use std::sync::Arc;
 
 use berth_catalog::{Object, Premise, Snapshot};
 use berth_coordinator::{DefinedView, Source};
-use berth_sql::suffix::check_name;
 use berth_sql::{may_gain_zones, with_uncast_view};
 use berth_types::{Code, Column, Name, RelationKind, Result, TEMPORARY, Table};
 use berth_writer::TableSpec;
 use datafusion::sql::sqlparser::ast::Ident;
 
 use super::tables::{lacks_numerics, named_columns, narrow_numeric};
-use super::{Outcome, Session, done};
+use super::{Outcome, Session, check_new_name, done};
 use crate::sql::ViewStatement;
 
 /// Each is tried for every query of its table that is planned, and is built by every replica.
@@ -90,7 +89,7 @@ impl Session {
         let defined = coordinator.define_plain_view(&self.login.name, sql, settings, &snapshot.tables).await;
         let (view, description) = self.concealing(defined, Source::sql(sql), settings, None).await?;
         self.check_sources(&description.named, snapshot)?;
-        names.iter().try_for_each(|name| check_name(name))?;
+        names.iter().try_for_each(|name| check_new_name(name))?;
         let columns = named_columns(&description.schema, names.iter())?;
         // As in PostgreSQL, a view of a temporary table is temporary.
         let is_temporary =
