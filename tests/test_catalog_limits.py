@@ -58,6 +58,15 @@ def test_names_of_schemas_and_roles_have_a_limit(db):
     assert ask(db, f"CREATE TABLE grouped (n INT) WITH (colocate_with = '{'x' * 2000}')") == TOO_LARGE
 
 
+def test_the_summaries_of_columns_take_room(cluster):
+    cluster.sql("CREATE USER wide PASSWORD 'p'")
+    columns = ", ".join(f"c{n} INT" for n in range(1600))
+    with cluster.connect(user="wide", password="p") as db:
+        db.execute("BEGIN")
+        made = (ask(db, f"CREATE TEMP TABLE t{n} ({columns}) WITH (buckets = 1)") for n in range(80))
+        assert next(filter(None, made), None) == TOO_LARGE
+
+
 def test_a_role_that_has_filled_its_room_keeps_no_other_from_working(cluster, ann):
     def fill(db, first):
         large = "CREATE TABLE ann.t{} (id INTEGER) WITH (buckets = 65536)"

@@ -2,6 +2,7 @@
 
 import json
 
+import psycopg
 import pytest
 
 from cluster import Cluster, ask
@@ -219,11 +220,20 @@ def test_a_view_is_not_committed_on_the_rival_of_its_table(db, ann):
     assert ask(ann, "COMMIT") == "42P07"
 
 
+def test_no_lasting_view_comes_to_stand_on_a_temporary_table(cluster, db):
+    with cluster.connect() as other:
+        other.execute("CREATE TEMP TABLE first (n INT)")
+        [(schema,)] = ask(other, "SELECT nspname FROM pg_namespace WHERE oid = pg_my_temp_schema()")
+        db.execute(f'BEGIN; CREATE TABLE IF NOT EXISTS "{schema}.t" (n INT); CREATE VIEW lasting AS TABLE "{schema}.t"')
+        other.execute("CREATE TEMP TABLE t (n INT)")
+        assert ask(db, "COMMIT") == "42P07"
+
+
 def test_a_new_grant_opens_no_earlier_definition(db, ann):
     db.execute("""CREATE VIEW masked AS SELECT n FROM secret; CREATE TABLE cut AS SELECT 1 AS k, n FROM secret;
                   CREATE TABLE emptied AS TABLE secret; CREATE TABLE same AS SELECT 1 AS n""")
     ann.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM pg_class; SAVEPOINT s")
-    db.execute("""CREATE OR REPLACE VIEW masked AS SELECT 0 AS n; ALTER TABLE cut DROP n; TRUNCATE emptied;
+    db.execute("""CREATE OR REPLACE VIEW masked AS SELECT n - n AS n FROM secret; ALTER TABLE cut DROP n; TRUNCATE emptied;
                   GRANT SELECT ON masked, cut, emptied, same TO ann""")
     for table in "masked", "cut", "emptied":
         assert ask(ann, f"SELECT * FROM {table}") == "42501", table
@@ -265,3 +275,13 @@ def test_ddl_tells_nothing_of_hidden_tables_and_takes_none_of_their_names(db, an
     ann.execute('DROP TABLE "no.schema"')
     db.execute("""CREATE SCHEMA no; CREATE TABLE no.schema (n INT); REVOKE CREATE ON SCHEMA public FROM ann""")
     assert ask(ann, "SELECT * FROM system.storage WHERE table_name = 'no.schema'") == []
+
+
+def test_colocation_names_no_hidden_table(db, ann):
+    db.execute("CREATE TABLE takeover_plans (n INT) WITH (colocate_with = 'hushed', buckets = 2)")
+    told = []
+    ann.add_notice_handler(lambda notice: told.append(notice.message_primary))
+    ann.execute("CREATE TABLE ann.beside (n INT) WITH (colocate_with = 'hushed')")
+    with pytest.raises(psycopg.Error, match="cannot colocate") as refusal:
+        ann.execute("CREATE TABLE ann.apart (n TEXT) WITH (colocate_with = 'hushed')")
+    assert told and "takeover" not in str([told, str(refusal.value)])

@@ -11,6 +11,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 
 ## Logins and grants
 
+- [Wide tables took five times the room that was counted](columns_take_uncounted_room.md)
 - [A long name was copied into every view, and filled the coordinators](long_names_are_copied.md)
 - [DDL told a stranger of hidden tables, and could take their names](ddl_tells_of_hidden_tables.md)
 - [Whoever could create a schema could purge the tables of a dropped one](namesake_schema_purges_the_bin.md)

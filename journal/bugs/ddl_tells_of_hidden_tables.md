@@ -1,6 +1,6 @@
 # DDL told a stranger of hidden tables, and could take their names
 
-**How it showed.** `DROP SCHEMA` and `DROP TABLE` named hidden tables and views in their errors and notices, and other statements told their kind. `public."hr.next"` took the name `hr.next`. A tester of logins and grants found it.
+**How it showed.** `DROP SCHEMA` and `DROP TABLE` named hidden tables and views in their errors and notices, as did `colocate_with`, and other statements told their kind. `public."hr.next"` took the name `hr.next`. A tester of logins and grants found it.
 
 **Cause.** The right to DDL was checked after the statement had run. A table's key is its schema and name with a dot between, and in `public` its name alone.
 

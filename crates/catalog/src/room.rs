@@ -15,7 +15,7 @@ use serde::Serialize;
 use crate::{AccessEdit, Change, Edit, SchemaEdit, Snapshot};
 
 const DEFINITION_BYTES_MAX: usize = 4 << 20;
-/// Of a schema, a role or a group, and a role's verifier.
+/// Of a new name, and of a role's verifier.
 const NAME_BYTES_MAX: usize = 1 << 10;
 const OF_ONE_ROLE_MAX: usize = 64 << 20;
 /// Only admins may fill the rest, so that roles cannot keep them from working.
@@ -25,6 +25,8 @@ const OF_ALL_MAX: usize = 256 << 20;
 /// They are one entry of the log, which every coordinator reads in one message.
 const EDITS_BYTES_MAX: usize = 128 << 20;
 const COLUMN_BYTES: usize = 100;
+/// The sketch of a column's values, which is no part of the definition.
+const SUMMARY_BYTES: usize = 512;
 /// On the worker that holds it.
 const REPLICA_BYTES: usize = 128;
 /// However many workers there are, since coordinators keep every bucket.
@@ -60,6 +62,10 @@ pub fn memory_for_edits(edits: &[Edit]) -> Result<usize> {
 
 fn definition_bytes(table: &Table) -> usize {
     encoded_bytes(table) + table.columns.len() * COLUMN_BYTES
+}
+
+fn kept_bytes(table: &Table) -> usize {
+    definition_bytes(table) + table.columns.len() * SUMMARY_BYTES
 }
 
 fn encoded_bytes(value: &(impl Serialize + ?Sized)) -> usize {
@@ -106,8 +112,8 @@ impl Snapshot {
                     Edit::Alter { before, .. } => Some(before),
                     _ => self.retained_table(after.id).map(|state| &state.table),
                 };
-                let before = before.map_or(0, |before| definition_bytes(before));
-                if let added @ 1.. = definition_bytes(after).saturating_sub(before) {
+                let before = before.map_or(0, |before| kept_bytes(before));
+                if let added @ 1.. = kept_bytes(after).saturating_sub(before) {
                     check_definition_size(after)?;
                     growth.push((self.charged_for(after), added));
                 }
@@ -160,6 +166,6 @@ impl Snapshot {
         let replicas = replicas.or(self.groups.get(&table.group).map(|group| group.replicas_wanted));
         let workers = self.workers.len().max(1);
         let each = REPLICA_BYTES * replicas.unwrap_or(1).min(workers) / workers;
-        definition_bytes(table) + table.buckets() as usize * each.max(BUCKET_BYTES_MIN)
+        kept_bytes(table) + table.buckets() as usize * each.max(BUCKET_BYTES_MIN)
     }
 }

@@ -340,18 +340,20 @@ impl TableSpec {
         } else {
             let notice = || {
                 format!(
-                    "table \"{}\" takes its {buckets} buckets from \"{}\", which has another owner",
-                    self.name, other.name
+                    "table \"{}\" takes its {buckets} buckets from a table that has another owner",
+                    self.name
                 )
             };
             return Ok((!is_own && self.buckets.is_none()).then(notice));
         };
+        // Another's may be hidden from this role.
+        let may_be_named = self.owner.is_none() || snapshot.access.table(other.id).owner == self.owner;
+        let other = if may_be_named { format!("table \"{}\"", other.name) } else { "a table".to_owned() };
         Err(invalid(format!(
-            "cannot colocate \"{}\" with '{}': table \"{}\" there has {difference}; make them match, or give \
+            "cannot colocate \"{}\" with '{}': {other} there has {difference}; make them match, or give \
              colocate_with another name",
             self.name,
             group.name.as_deref().unwrap_or_default(),
-            other.name,
         )))
     }
 
