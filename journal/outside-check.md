@@ -3,7 +3,8 @@
 Berth's own fault tests were written beside the code, and can share its blind spots. [`tests/audit`](../tests/audit)
 was written from the requirements, the README and `docs/`, without reading the code or its tests. Only the idea of killing
 one etcd member while another returns came from elsewhere. **Under faults it has found no wrong or stale row and no lost commit,** but on `fcc8f3c`, once it had been taught that build's bugs.
-[The latest check](#the-sixth-repeat), [the fifth](#the-fifth-repeat), [the fourth](#the-fourth-repeat), [the third](#the-third-repeat) and [the second](#the-second-repeat) give the verdicts of the [list of promises](../docs/promises.md). They repeat [one](#the-repeat-after-the-fixes) that added other recorders and aimed cases.
+Another recorder [did, after two bad disks of etcd](#the-seventh-repeat).
+[The latest check](#the-seventh-repeat), [the sixth](#the-sixth-repeat), [the fifth](#the-fifth-repeat), [the fourth](#the-fourth-repeat), [the third](#the-third-repeat) and [the second](#the-second-repeat) give the verdicts of the [list of promises](../docs/promises.md). They repeat [one](#the-repeat-after-the-fixes) that added other recorders and aimed cases.
 [The one before those](#keys-seals-views-and-caches) covers rows that change, and left one breach, [since mended](bugs/r10_worker_memory_grows_with_queries.md):
 [five statements at once that make values of tens of megabytes take a worker past its memory's room](#memory-again), by 150 MiB.
 [The two before that](#ddl-disks-and-a-hostile-reader) found three breaches by aimed cases, and the earlier ones [four needless errors](#what-was-found).
@@ -38,6 +39,35 @@ table and makes it again every few seconds, in one of four shapes, while two rea
 Each statement also returns the set of batches that it saw. Batches never join with each other, so the right answer follows
 from the sum of each batch's own, which SQLite gives. The checker objects to all of 34 doctored records, such as a repeated
 row, a torn commit, a lost one, an old answer, a dropped table's rows, a slow worker, a failure during a drain and an answer without its lost bucket.
+
+## The seventh repeat
+
+A reader who wrote none of the code repeated the check on `14bcc1cd`, before the fixes, and added a recorder under which catalogs and their spares forget.
+**One record had stale answers and lost two confirmed commits, after two bad disks of etcd.** No other had a wrong or stale answer or a lost commit, but three failed on timeouts, and are undecided.
+**The reader counted 28 broken promises,** with the known issues and 25 finds of other testers, which all showed. The host's 32 cores had a load of 45 to 340.
+
+| Load | Faults | Seeds | Count | Answers | Commits | Breaches |
+|---|---|---|---|---|---|---|
+| Commits and reads | Mixed; bad links; I/O errors | 4001, 4038, 4065 | 59 | 12,224 | 4,150 | 0 |
+| The same | An empty and an old disk of etcd, with no override | 4051 | 24 | 1,147 | 448 | **710** |
+| The same | That with old spares; overrides; wiped coordinators; an old embedded catalog; all power; a hung member | 4002 to 4004, 4052, 4059, 4067 | 159 | 11,341 | 3,707 | 0 |
+| Features and changes, with three restores | Storm, singles, pairs, all nodes at once | 4005, 4007, 4039, 4040, 4043, 4044, 4063 | 413 | 137,575 | 29,858 | 0 |
+| Large transactions beside PostgreSQL | Mixed, little memory, all nodes at once | 4036, 4046, 4060 | 193 | 4,726 | 491 | 0 |
+| `tests/audit` | The default, `snapshots`, `full_disks` | 4054, 4055, 4057 | 110 | 69,414 | 8,388 | **20 timeouts** |
+| `tests/audit` | The upgrade from `fcc8f3c`, and 13 schedules | 14 from 4017 to 4069 | 212 | 166,182 | 16,405 | 0 |
+
+These held too: overload, freeing, a lost bucket, resource groups, changes of membership, the model of tables under power cuts, grants, and random queries and transactions beside PostgreSQL.
+Two of 20 cursors got `58000` beside faults (4022), which that check allows. In the two hostile runs workers held 772 MiB at most, and coordinators 638. These are all the runs that failed:
+
+- **Seed 4051 found [the last second before two bad disks](bugs/the_last_second_before_two_bad_disks.md).** 706 answers lacked confirmed commits, and four were of two histories. A script showed the loss in four runs of four.
+- **The audit's default schedule (4054), `snapshots` (4055) and `full_disks` (4057) are undecided.** They met the client's timeout of 20 s, and one transaction took 72 s. Most of that fell in ten minutes in which the host waited on its disk for 45% of the time,
+  and two clusters stalled in the same seconds. That points at the host, and is no proof. The last two schedules then passed with new seeds (4069, 4068), which does not undo it.
+  **The host does not explain two timeouts of 4054,** in a trial with a `VACUUM`, during a join and a drain. A hundred rounds that aimed at that took 3.5 s at most.
+- **One of 85,076 values of functions differed from PostgreSQL's** (4008): `width_bucket(0, 9223372036854775807, -1, 12)` is 12, which is exact, where PostgreSQL gives 13.
+- **133 of the 134 cases passed,** in two batches, since the first met our time limit. t7 is out of date, as before. One script of a find met that limit too, and then showed its bug.
+- An upgrade (4037) and one expected failure lacked the older build at first, and ran later. All 36 expected failures showed their bugs. A run that changes a row behind the checker's back (4064) failed, as it must.
+
+**Not run:** the audit's `hostile_alone` and `uneven_zones`, real machines, wrong clocks, torn blocks, delayed packets, S3, P9 and P78.
 
 ## The sixth repeat
 
