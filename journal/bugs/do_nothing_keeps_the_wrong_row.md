@@ -9,4 +9,4 @@ So it did with the sort in a subquery, a `WITH` query or a view.
 
 **Test.** `tests/slt/upsert_order.slt`.
 
-**Cost.** The source of every `INSERT ... SELECT ... ON CONFLICT DO NOTHING` passes through one worker, also when it has no order. A `MERGE` does not.
+**Cost.** The source of every `INSERT ... SELECT ... ON CONFLICT DO NOTHING` passes through one worker, also when it has no order. A `MERGE` does not. Three million rows that were all there took 2.6 s, against 0.16 s (one run each).

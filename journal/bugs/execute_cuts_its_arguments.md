@@ -10,4 +10,4 @@
 
 **Cost.** A `CHAR` argument that is no plain constant is a `VARCHAR`, and such a `NUMERIC` shows ten places.
 
-**What failed.** At first every `CHAR` became a `VARCHAR`, and every `NUMERIC` showed ten places. A tester of the fix had a `DELETE` take the row with the spaces.
+**What failed.** At first every `CHAR` became a `VARCHAR`, and every `NUMERIC` showed ten places. A tester of the fix had a `DELETE` take the row with the spaces. Then a `NUMERIC` had no digit to spare, and another tester had a recursive query overflow.

@@ -122,8 +122,8 @@ fn sized_for(kind: &str, argument: &str) -> String {
     let (argument, is_quoted) = (argument.trim(), is_quoted(argument));
     let written = argument.strip_prefix('\'').and_then(|it| it.strip_suffix('\'')).filter(|_| is_quoted);
     match &*kind.to_ascii_lowercase() {
-        "char" | "character" => match written {
-            Some(text) => format!("char({})", text.replace("''", "'").chars().count().max(1)),
+        "char" | "character" => match written.filter(|text| !text.is_empty()) {
+            Some(text) => format!("char({})", text.replace("''", "'").chars().count()),
             None => "varchar".to_owned(),
         },
         "char [ ]" | "character [ ]" => "varchar[]".to_owned(),
@@ -133,7 +133,8 @@ fn sized_for(kind: &str, argument: &str) -> String {
             let digits = whole.len() + places.len();
             let is_plain = whole.bytes().chain(places.bytes()).all(|it| it.is_ascii_digit());
             match is_plain && (1..=38).contains(&digits) {
-                true => format!("numeric({digits}, {})", places.len()),
+                // With room to grow, since a recursive query keeps its first type.
+                true => format!("numeric({}, {})", digits.max(28), places.len()),
                 false => kind.to_owned(),
             }
         }
