@@ -9,6 +9,7 @@ import duckdb
 import pytest
 
 from cluster import ROOT, ask, wait_until
+from known_bugs import expect, known_bug
 
 FIRST_FORMAT = ROOT / "tests/compat/backups/fcc8f3c.tar.xz"
 read_backup = runpy.run_path(str(ROOT / "scripts/read-backup"))["connect"]
@@ -105,6 +106,16 @@ def test_a_view_that_is_restored_by_itself_reads_no_other_columns(db, tmp_path, 
             assert ask(db, """SELECT id, trim('"' FROM name::TEXT) FROM names""") == outcome
     finally:
         db.execute("DROP TABLE staff CASCADE")
+
+
+@known_bug("a restore cannot tell a column that was renamed from another one")
+def test_a_view_is_restored_by_itself_after_its_column_was_renamed(db, tmp_path):
+    db.execute("CREATE TABLE crew (name TEXT); CREATE VIEW roll AS SELECT name FROM crew")
+    back_up(db, tmp_path)
+    db.execute("DROP VIEW roll; ALTER TABLE crew RENAME name TO called")
+    outcome = ask(db, f"RESTORE TABLE roll FROM '{tmp_path}'")
+    db.execute("DROP TABLE crew CASCADE")
+    expect(not isinstance(outcome, str), outcome)
 
 
 def test_a_restored_view_reads_no_other_column_of_a_view_with_a_list_of_names(db, tmp_path):

@@ -8,7 +8,7 @@
 
 **Test.** `test_a_view_that_is_restored_by_itself_reads_no_other_columns` in `test_restore.py`.
 
-**Cost.** A view's tables must exist before its restore, and not only by the commit. The restore is also refused if such a column has been renamed since, as PostgreSQL's would be.
+**Cost.** A view's tables must exist before its restore, and not only by the commit. The restore is also refused if such a column has been renamed since, as PostgreSQL's would be. That is a known issue, with `test_a_view_is_restored_by_itself_after_its_column_was_renamed`.
 
 **What failed.** The first fix compared nothing if the table had the backup's id. A tester of that fix put a cluster back to a copy of its disks, where the next table got that id again.
 That case is `test_a_view_reads_no_other_columns_on_a_cluster_that_was_put_back`.

@@ -6,6 +6,7 @@ import contextlib
 import os
 import subprocess
 import time
+from datetime import datetime
 from pathlib import Path
 from unittest import mock
 
@@ -188,6 +189,30 @@ def test_a_migration_through_a_coordinator_without_premises_loses_nothing(half_u
     new.execute("INSERT INTO t VALUES (2, 2)")
     outcome = ask(old, "DROP TABLE t; ALTER TABLE u RENAME TO t; COMMIT")
     expect(outcome == "40001" or ask(new, "SELECT count(*) FROM t") == [(2,)])
+
+
+@known_bug("date_bin of a date in a view of fcc8f3c now bins instants, and so shifts with daylight saving")
+def test_an_earlier_view_bins_dates_as_it_did(half_upgraded):
+    _, old, new = half_upgraded
+    old.execute("CREATE VIEW weeks AS SELECT date_bin('7 days', DATE '2024-07-09' + k::int, '2024-01-01') FROM t")
+    for db in old, new:
+        db.execute("SET TIME ZONE 'Europe/Oslo'")
+    assert ask(old, "TABLE weeks") == [(datetime(2024, 7, 8),)]
+    expect((found := ask(new, "TABLE weeks")) == [(datetime(2024, 7, 8),)], found)
+
+
+@known_bug("a VARCHAR without a length that an earlier build made is a TEXT beside a CHAR")
+def test_an_earlier_varchar_equals_a_char(half_upgraded):
+    _, old, new = half_upgraded
+    old.execute("CREATE TABLE ports (name VARCHAR); INSERT INTO ports VALUES ('OSL ')")
+    expect((found := ask(new, "SELECT name = 'OSL'::char(5) FROM ports")) == [(True,)], found)
+
+
+@known_bug("until FINISH UPGRADE, a new plain NUMERIC is a decimal with 19 digits before its point")
+def test_a_new_numeric_takes_a_large_number_during_an_upgrade(half_upgraded):
+    _, _, new = half_upgraded
+    new.execute("CREATE TABLE large (x NUMERIC)")
+    expect((refusal := ask(new, "INSERT INTO large VALUES (1e22)")) is None, refusal)
 
 
 @pytest.mark.parametrize("is_finished", [False, True])

@@ -185,6 +185,13 @@ def test_a_varchar_among_char_parameters(db):
     expect(found.ntuples == 1, found.error_message)
 
 
+@known_bug("a text parameter loses its spaces beside a bpchar parameter")
+@pytest.mark.parametrize(("sql", "wanted"), [(b"SELECT $1 = $2", b"f"), (b"SELECT nullif($1, $2)", b"OSL ")])
+def test_a_text_parameter_beside_a_char_parameter(db, sql, wanted):
+    found = db.pgconn.exec_params(sql, [b"OSL ", b"OSL"], [25, 1042]).get_value(0, 0)
+    expect(found == wanted, found)
+
+
 @known_bug("a UNION that begins with a NULL parameter shows no padding")
 def test_padding_beside_a_null_parameter(db):
     found = ask(db, "SELECT %s UNION SELECT 'N'::char(2) ORDER BY 1", [None])

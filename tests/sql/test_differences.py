@@ -67,6 +67,18 @@ def test_mixed_lengths_after_rare_operators(db, sql, wanted):
     expect(found == [(wanted,)], found)
 
 
+@known_bug("a VARCHAR is compared as a CHAR with all of a list that has one")
+def test_a_varchar_in_a_list_with_a_char(compare):
+    port = "CREATE TABLE port (code CHAR(5), name VARCHAR(5)); INSERT INTO port VALUES ('OSL', 'x')"
+    compare([port], {"SELECT name FROM port WHERE name IN (code, 'x ')": []})
+
+
+@known_bug("a key that chooses among CHARs by a subquery has no padding")
+def test_padding_of_a_key_with_a_subquery(compare):
+    port = "CREATE TABLE port (n INT, code CHAR(5)); INSERT INTO port VALUES (2, 'OSL')"
+    compare([port], {"SELECT CASE WHEN n IN (SELECT 1) THEN code ELSE 'N ' END FROM port GROUP BY 1": [("N ",)]})
+
+
 def test_padding_after_array_replace(compare):
     port = "CREATE TABLE port (codes CHAR(5)[]); INSERT INTO port VALUES ('{OSL,BGO}')"
     compare([port], {"SELECT array_replace(codes, 'BGO', 'TRD') FROM port": [(["OSL  ", "TRD"],)]})
@@ -104,6 +116,22 @@ def test_a_recursive_root_of_a_real(compare):
     compare([], {f"{rounds} SELECT x::text FROM t": [("1.8165901993339841",)]})
 
 
+@known_bug("a recursive query takes nullif of a real and a decimal for a decimal")
+def test_a_recursive_nullif_of_a_real(compare):
+    rounds = "WITH RECURSIVE t (x) AS (SELECT nullif(1.5::real, 0.5) UNION ALL SELECT x FROM t WHERE x < 0)"
+    compare([], {f"{rounds} SELECT x FROM t": [(1.5,)]})
+
+
+@known_bug("a column of VALUES gets a decimal that is too narrow beside a root, or a choice among reals")
+@pytest.mark.parametrize(
+    ("values", "most"),
+    [("(1e30), (sqrt(4.0))", 1e30), ("(nullif(16777217, 0::real)), (16777217), (coalesce(0.1::real, 0.5))", 16777217)],
+)
+def test_a_large_number_beside_a_computed_one(db, values, most):
+    found = ask(db, f"SELECT max(x)::float8 FROM (VALUES {values}) v(x)")
+    expect(found == [(most,)], found)
+
+
 @known_bug("CREATE TABLE AS makes a bigint of a series, and of arithmetic that might pass an integer")
 @pytest.mark.parametrize(("table", "value"), [("series", "n"), ("sums", "coalesce(n::int, 0) + 2")])
 def test_a_wide_integer_in_a_table(cluster, table, value):
@@ -117,6 +145,12 @@ def test_the_type_of_a_computed_integer(cluster):
         expect(db.execute("SELECT coalesce(1::int, 0)").description[0].type_display == "int4")
 
 
+@known_bug("a constant is a bigint, and so cannot replace a view's integer")
+def test_a_constant_replaces_an_integer_of_a_view(compare):
+    made = "CREATE TABLE berths (n INTEGER); CREATE VIEW free AS SELECT n FROM berths"
+    compare([made], {"CREATE OR REPLACE VIEW free AS SELECT 0 AS n FROM berths": None})
+
+
 def test_the_sign_of_zero(compare):
     compare([], {"SELECT sum(DISTINCT f)::text, count(*) FROM (VALUES ('-0'::float8)) v(f)": [("-0", 1)]})
 
@@ -126,3 +160,22 @@ def test_a_subquery_in_an_arm(compare):
     shares = "CREATE TABLE shares (x INTEGER); INSERT INTO shares VALUES (0), (1)"
     sql = "SELECT sum(CASE WHEN x > 0 THEN (SELECT max(b.x / a.x) FROM shares b) END) FROM shares a"
     compare([shares], {sql: [(1,)]})
+
+
+@known_bug("a query on system tables takes a number for a date")
+@pytest.mark.parametrize("table", ["pg_namespace", "system.workers"])
+def test_a_number_is_no_date_beside_a_system_table(db, table):
+    found = ask(db, f"SELECT count(*) FROM {table} WHERE DATE '2024-01-05' < 20240101")
+    expect(found == "42883", found)
+
+
+@known_bug("to_regclass knows no index")
+def test_the_oid_of_an_index(compare):
+    made = "CREATE TABLE calls (n INT); CREATE INDEX by_n ON calls (n)"
+    compare([made], {"SELECT to_regclass('by_n') IS NOT NULL": [(True,)]})
+
+
+@known_bug("a query with unnest in its list cannot sort by a column that it leaves out")
+def test_an_unnest_is_sorted_by_another_column(compare):
+    made = "CREATE TABLE calls (n INT, ports TEXT[]); INSERT INTO calls VALUES (1, '{OSL}'), (2, '{BGO}')"
+    compare([made], {"SELECT unnest(ports) FROM calls ORDER BY n": [("OSL",), ("BGO",)]})
