@@ -3,7 +3,6 @@
 import pytest
 
 from cluster import Cluster, ask, comes_true, memory_limit, settings
-from known_bugs import expect, known_bug
 
 TOO_LARGE = "54001"
 
@@ -89,7 +88,6 @@ def test_a_role_that_has_filled_its_room_keeps_no_other_from_working(cluster, an
     assert comes_true(lambda: fill(ann, 3) == 4, 60)
 
 
-@known_bug("comments on schemas count against no limit of the catalog")
 def test_comments_on_schemas_take_room(start_cluster):
     cluster = start_cluster(workers=1)
     cluster.sql("CREATE USER eve PASSWORD 'p'; GRANT CREATE ON DATABASE berth TO eve")
@@ -100,8 +98,7 @@ def test_comments_on_schemas_take_room(start_cluster):
         assert ask(eve, "CREATE TEMP TABLE more (id INTEGER) WITH (buckets = 8192)") == TOO_LARGE
         schemas = (f"CREATE SCHEMA s{n}; COMMENT ON SCHEMA s{n} IS '{'x' * 16_000}'" for n in range(100))
         outcome = ask(eve, "; ".join(schemas))
-    assert outcome in (None, TOO_LARGE)
-    expect(outcome == TOO_LARGE)
+    assert outcome == TOO_LARGE
 
 
 def test_a_refused_truncate_takes_no_room(cluster):

@@ -6,7 +6,6 @@ import psycopg
 import pytest
 
 from cluster import Cluster, ask
-from known_bugs import expect, known_bug
 
 
 @pytest.fixture(scope="module")
@@ -288,12 +287,10 @@ def test_colocation_names_no_hidden_table(db, ann):
     assert told and "takeover" not in str([told, str(refusal.value)])
 
 
-@known_bug("the rows of system.dropped_tables are hidden by their names alone")
 def test_a_dropped_table_shows_no_namesake_of_another_role(db, ann):
     db.execute("CREATE SCHEMA pay; GRANT USAGE, CREATE ON SCHEMA pay TO ann")
     for owner, rows in (ann, 1), (db, 42):
         owner.execute(f"CREATE TABLE pay.bonus AS SELECT generate_series(1, {rows}) AS n")
         owner.execute("DROP TABLE pay.bonus")
     found = ask(ann, "SELECT rows FROM system.dropped_tables WHERE table_name = 'pay.bonus'")
-    assert (1,) in found
-    expect(found == [(1,)], found)
+    assert found == [(1,)]

@@ -12,7 +12,7 @@ use berth_types::{Code, Result, Table};
 use postcard::ser_flavors::Size;
 use serde::Serialize;
 
-use crate::{AccessEdit, Change, Edit, SchemaEdit, Snapshot};
+use crate::{AccessEdit, Change, Edit, Object, SchemaEdit, Snapshot};
 
 const DEFINITION_BYTES_MAX: usize = 4 << 20;
 /// Of a new name, and of a role's verifier.
@@ -27,6 +27,7 @@ const EDITS_BYTES_MAX: usize = 128 << 20;
 const COLUMN_BYTES: usize = 100;
 /// The sketch of a column's values, which is no part of the definition.
 const SUMMARY_BYTES: usize = 512;
+const SCHEMA_BYTES: usize = 256;
 /// On the worker that holds it.
 const REPLICA_BYTES: usize = 128;
 /// However many workers there are, since coordinators keep every bucket.
@@ -66,6 +67,11 @@ fn definition_bytes(table: &Table) -> usize {
 
 fn kept_bytes(table: &Table) -> usize {
     definition_bytes(table) + table.columns.len() * SUMMARY_BYTES
+}
+
+/// Its grants have its name again.
+fn schema_bytes(name: &str) -> usize {
+    2 * name.len() + SCHEMA_BYTES
 }
 
 fn encoded_bytes(value: &(impl Serialize + ?Sized)) -> usize {
@@ -118,6 +124,23 @@ impl Snapshot {
                     growth.push((self.charged_for(after), added));
                 }
             }
+            if let Edit::Schema { name, edit } = edit {
+                let added = match edit {
+                    SchemaEdit::Create { temporary_of: None, .. } if !self.has_schema(name) => {
+                        schema_bytes(name)
+                    }
+                    SchemaEdit::Comment(Some(text)) => text.len(),
+                    _ => continue,
+                };
+                let given = edits.iter().rev().find_map(|edit| match edit {
+                    Edit::Access(AccessEdit::Owner { object: Object::Schema(own), owner }) if own == name => {
+                        Some(owner)
+                    }
+                    _ => None,
+                });
+                let owner = given.unwrap_or(&self.access.schema(name).owner);
+                growth.push((self.unless_admin(owner.as_deref()), added));
+            }
         }
         self.check_growth(&growth)
     }
@@ -130,6 +153,10 @@ impl Snapshot {
         let tables = self.retained_tables().map(|(state, _)| &state.table);
         let mut taken =
             Vec::from_iter(tables.map(|table| (self.charged_for(table), self.room_of(table, None))));
+        taken.extend(self.schemas.iter().map(|(name, schema)| {
+            let owner = self.unless_admin(self.access.schema(name).owner.as_deref());
+            (owner, schema_bytes(name) + schema.comment.as_ref().map_or(0, String::len))
+        }));
         taken.extend(growth);
         let require = |counts: &dyn Fn(Option<&str>) -> bool, most: usize, whose: &str| {
             let bytes: usize = taken.iter().filter(|(role, _)| counts(*role)).map(|(_, bytes)| bytes).sum();

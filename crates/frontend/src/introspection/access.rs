@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use arrow::array::{AsArray, BooleanArray, RecordBatch};
 use arrow::compute::{filter_record_batch, nullif};
+use arrow::datatypes::{Int64Type, TimestampMicrosecondType};
 use berth_catalog::{Access, EVERYONE, Object, Privileges, READ_ALL_DATA, Snapshot};
 use berth_types::{Error, Name, Result, TableId};
 use serde::{Deserialize, Serialize};
@@ -88,13 +89,24 @@ pub fn without_hidden_tables(rows: RecordBatch, login: &Login, snapshot: &Snapsh
         return Ok(rows);
     };
     let (rights, recycled) = (snapshot.access.rights(principal)?, snapshot.recycled_tables());
-    let lists_dropped = rows.column_by_name("dropped_at").is_some();
-    let is_seen = |name: &str| match snapshot.tables.get(name).filter(|_| !lists_dropped) {
-        Some(state) => rights.sees(&state.table),
-        None => recycled.iter().any(|(state, _)| state.table.name == name && rights.sees(&state.table)),
+    let of_dropped =
+        rows.column_by_name("dropped_at").map(|at| at.as_primitive::<TimestampMicrosecondType>());
+    let size = |column: &str, row: usize| rows[column].as_primitive::<Int64Type>().value(row) as u64;
+    let is_seen = |row: usize, name: &str| {
+        if let (Some(state), None) = (snapshot.tables.get(name), of_dropped) {
+            return rights.sees(&state.table);
+        }
+        // Dropped tables share names, so a row must say nothing that one which it sees would not.
+        let said =
+            of_dropped.map(|at| (at.value(row) as u64 / 1_000_000, size("rows", row), size("bytes", row)));
+        recycled.iter().any(|(state, unix_s)| {
+            state.table.name == name
+                && said.is_none_or(|said| said == (*unix_s, state.rows, state.bytes))
+                && rights.sees(&state.table)
+        })
     };
-    let seen =
-        BooleanArray::from_iter(names.as_string::<i32>().iter().map(|name| Some(name.is_none_or(is_seen))));
+    let names = names.as_string::<i32>().iter().enumerate();
+    let seen = BooleanArray::from_iter(names.map(|(row, name)| Some(name.is_none_or(|it| is_seen(row, it)))));
     filter_record_batch(&rows, &seen).map_err(Error::internal)
 }
 
