@@ -315,6 +315,9 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [A choice among `REAL`s, or a root beside one, made doubles in `VALUES`](chosen_real_widens_values.md)
 - [Functions of a `REAL` were computed in single precision](functions_of_a_real.md)
 - [Computed integers became bigints in a table, so `sum(x) / n` kept its fraction](computed_integers_in_a_table.md)
+- [Arithmetic with `nullif` of a real and a double was done in single precision](nullif_of_a_real_and_a_double.md)
+- [A table made from an `EXCEPT` of an integer and a bigint had an integer](a_table_from_an_except.md)
+- [A `UNION` that starts with NULL had no type for the query that reads it](a_union_that_starts_with_null.md)
 - [`count(*) = ANY ('{}')` lost its aggregate](any_of_an_empty_array.md)
 - [An outer query's aggregate was computed in the inner one](outer_aggregate_through_a_subquery.md)
 - [`age` was an hour off for a time that the clocks skip](age_in_a_gap.md)

@@ -110,6 +110,42 @@ def test_a_real_by_a_template(compare):
     compare([], {"SELECT to_char(3.3::real, '9.99999999')": [(" 3.30000",)]})
 
 
+@known_bug("nullif of a real and a double is a double")
+def test_nullif_of_a_real_and_a_double(compare):
+    compare([], {"SELECT nullif(3.3::real, 1::float8)::text": [("3.3",)]})
+
+
+@known_bug("a UNION's column has no type yet if it starts with a NULL before an interval, or most numbers")
+@pytest.mark.parametrize(
+    ("value", "other", "wanted"),
+    [
+        ("x || %(more)s", "ARRAY[1]", "{1,2}"),
+        ("x * 0.1::real", "3", "0.30000000447034836"),
+        ("x * 2.5", "interval '2 days'", "5 days"),
+    ],
+    ids=["array", "integer", "interval"],
+)
+def test_a_union_that_starts_with_null(cluster, value, other, wanted):
+    sql = f"SELECT ({value})::text FROM (SELECT NULL AS x UNION ALL SELECT {other}) s WHERE x IS NOT NULL"
+    with cluster.connect() as db:
+        expect(ask(db, sql, {"more": "{2}"}) == [(wanted,)])
+
+
+@known_bug("three rare forms of a query on the system tables are refused")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT DISTINCT ON (word) word FROM pg_get_keywords()",
+        "SELECT 'a' COLLATE pg_catalog.\"default\" AS a",
+        "SELECT count(a.*) FROM pg_class c LEFT JOIN pg_attribute a ON a.attrelid = c.oid",
+    ],
+    ids=["keywords", "collation", "count"],
+)
+def test_a_rare_system_query(cluster, sql):
+    with cluster.connect() as db:
+        expect(isinstance(ask(db, sql), list))
+
+
 @known_bug("a recursive query that starts with a root of a real has reals")
 def test_a_recursive_root_of_a_real(compare):
     rounds = "WITH RECURSIVE t (x) AS (SELECT sqrt(3.3::real) UNION ALL SELECT x FROM t WHERE x < 0)"

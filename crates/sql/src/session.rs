@@ -15,8 +15,8 @@ use datafusion::prelude::SessionConfig;
 
 use crate::desugar::refusals;
 use crate::functions::{self, subscripts};
-use crate::rules::{bounding, checks, dependencies, optimiser, session_zone, zoned_frames};
-use crate::typing::{array_operators, common_type, merged, operators, tagged, type_planner};
+use crate::rules::{bounding, checks, optimiser, session_zone, zoned_frames};
+use crate::typing::{array_operators, common_type, merged, operators, relations, tagged, type_planner};
 
 /// The session in which every statement is bound and optimised.
 pub static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
@@ -69,7 +69,7 @@ fn builder() -> SessionStateBuilder {
         .with_config(CONFIG.clone())
         .with_runtime_env(Arc::new(runtime().expect("it needs no resources")))
         .with_type_planner(type_planner())
-        .with_relation_planners(vec![Arc::new(dependencies::DropDependencies)])
+        .with_relation_planners(vec![Arc::new(relations::Relations)])
         .with_expr_planners(planners)
         .with_scalar_functions(functions::scalar_functions())
         .with_aggregate_functions(functions::aggregate_functions())

@@ -6,18 +6,13 @@
 //! Upstream bug: a key of a grouped subquery is taken to determine all the columns of any later aggregate, whatever
 //! was joined in between, and to stay unique under an outer join. Keys of sorts and groups are then dropped or added.
 
-use std::cell::Cell;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchemaRef, FunctionalDependencies};
 use datafusion::error::Result;
-use datafusion::logical_expr::planner::{
-    PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning,
-};
 use datafusion::logical_expr::{Distinct, LogicalPlan, Projection};
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
-use datafusion::sql::sqlparser::ast::TableFactor;
 
 use crate::search::any_operator;
 
@@ -28,29 +23,13 @@ pub(crate) const RULES_USING_DEPENDENCIES: [&str; 4] =
 #[derive(Debug)]
 pub(crate) struct DropDependencies;
 
-thread_local! {
-    /// `binder.plan` calls `plan_relation` again for the same relation. This is set to let that call through.
-    static IS_OWN_CALL: Cell<bool> = const { Cell::new(false) };
-}
-
-impl RelationPlanner for DropDependencies {
-    fn plan_relation(
-        &self,
-        relation: TableFactor,
-        binder: &mut dyn RelationPlannerContext,
-    ) -> Result<RelationPlanning> {
-        if IS_OWN_CALL.take() || !matches!(relation, TableFactor::Table { .. } | TableFactor::Derived { .. })
-        {
-            return Ok(RelationPlanning::Original(Box::new(relation)));
-        }
-        IS_OWN_CALL.set(true);
-        let mut plan = binder.plan(relation)?;
-        if has_dependencies(&plan) && own_schema(&mut plan).is_none() {
-            let schema = plan.schema().clone();
-            plan = LogicalPlan::Projection(Projection::new_from_schema(Arc::new(plan), schema));
-        }
-        Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(drop_dependencies(plan)?.data, None))))
+/// For an item of FROM that has just been bound.
+pub(crate) fn without_dependencies(mut plan: LogicalPlan) -> Result<LogicalPlan> {
+    if has_dependencies(&plan) && own_schema(&mut plan).is_none() {
+        let schema = plan.schema().clone();
+        plan = LogicalPlan::Projection(Projection::new_from_schema(Arc::new(plan), schema));
     }
+    Ok(drop_dependencies(plan)?.data)
 }
 
 impl OptimizerRule for DropDependencies {

@@ -169,12 +169,12 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             let is_equal = with_common_type(value.clone().eq(other.clone()), schema)?.data;
             when(is_equal.is_not_true(), value.clone()).end().map(Transformed::yes)
         }
-        // A real is compared as a double, and stays a real.
+        // A real is compared as a double, and stays a real. Not beside a double: the binder took that call for one.
         Expr::ScalarFunction(call)
             if let ("nullif", [value, other]) = (call.name(), &call.args[..])
                 && value.get_type(schema)? == DataType::Float32
                 && let kind = other.get_type(schema)?
-                && (kind == DataType::Float64 || kind.is_decimal() || may_pass_a_real(other, &kind)) =>
+                && (kind.is_decimal() || may_pass_a_real(other, &kind)) =>
         {
             call.args.iter_mut().for_each(|peer| *peer = cast(std::mem::take(peer), DataType::Float64));
             Ok(Transformed::yes(cast(expr, DataType::Float32)))

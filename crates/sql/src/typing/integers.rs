@@ -8,6 +8,8 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator};
 use datafusion::scalar::ScalarValue;
 
+use crate::search::is_set_operation;
+
 /// The greatest magnitude of an integer, or `None` for any other value.
 type Bound = Option<i32>;
 
@@ -32,6 +34,7 @@ pub(super) fn bounds(plan: &LogicalPlan) -> Vec<Bound> {
         LogicalPlan::Distinct(Distinct::On(list)) => of_all(&list.select_expr),
         LogicalPlan::Values(rows) => by_column(&Vec::from_iter(rows.values.iter().map(|row| of_all(row)))),
         LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => by_column(&inputs),
+        LogicalPlan::Join(join) if is_set_operation(join) => by_column(&inputs),
         LogicalPlan::RecursiveQuery(_) | LogicalPlan::Unnest(_) => vec![None; width],
         _ => {
             let own = match plan {

@@ -58,7 +58,13 @@ fn in_arms(operation: &LogicalPlan) -> Result<()> {
 
 fn in_expression(root: &Expr, schema: &DFSchema) -> Result<()> {
     // What has no type yet is reported later.
-    let kind = |value: &Expr| value.get_type(schema).unwrap_or(DataType::Null);
+    let claimed = |value: &Expr| value.get_type(schema).unwrap_or(DataType::Null);
+    // A UNION's column that starts with a bare NULL may have none yet, so what is computed from it claims any.
+    let is_open = |part: &Expr| Ok(matches!(part, Expr::Column(_)) && claimed(part).is_null());
+    let kind = |value: &Expr| match value.exists(is_open) {
+        Ok(true) => DataType::Null,
+        _ => claimed(value),
+    };
     let checked = root.apply(|part| {
         match part {
             Expr::BinaryExpr(BinaryExpr { left, op, right }) if compares(*op) => {

@@ -4,7 +4,7 @@
 //!
 //! | When | What | Example |
 //! |---|---|---|
-//! | while binding | `names`, `operators`, `merged` | `rank()` is a bigint, and not unsigned |
+//! | while binding | `names`, `operators`, `merged`, `nulls` | `rank()` is a bigint, and not unsigned |
 //! | on the bound plan | `numbers`, which must see where a value came from | `extract(...) / 2` divides numerics |
 //! | on the bound plan | `mixing` | a date is not compared with a number |
 //! | before DataFusion's coercion | `common_type`, `final_types`, `quoted`, `rows` | a float beside a decimal is compared as a float |
@@ -19,11 +19,13 @@ mod lengths;
 pub(crate) mod merged;
 pub(crate) mod mixing;
 mod names;
+mod nulls;
 mod numbers;
 mod open_parameters;
 pub(crate) mod operators;
 mod padding;
 mod quoted;
+pub(crate) mod relations;
 mod rows;
 mod shown_chars;
 pub(crate) mod tagged;
