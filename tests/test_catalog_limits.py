@@ -48,9 +48,12 @@ def test_what_views_and_listings_copy_has_a_limit(ann):
         f"ALTER VIEW v RENAME TO {long}",
         f"CREATE TEMP TABLE u AS SELECT 1 AS {long}",
         f"CREATE TEMP VIEW w AS SELECT 1 AS {long}",
+        f"CREATE OR REPLACE TEMP VIEW v AS SELECT *, 1 AS {long} FROM {fits}",
         f"CREATE INDEX ON {fits} ({', '.join([fits] * 33)})",
     ]
     assert [ask(ann, sql) for sql in statements] == [TOO_LARGE] * len(statements)
+    ann.execute(f"CREATE INDEX ON {fits} ({fits}); CREATE INDEX ON {fits} ({fits})")
+    assert ask(ann, f"SELECT length(indexname) <= 1024 FROM pg_indexes WHERE tablename = '{fits}'") == [(True,)] * 2
 
 
 def test_names_of_schemas_and_roles_have_a_limit(db):

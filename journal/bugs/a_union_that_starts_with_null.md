@@ -13,3 +13,5 @@
 **Cost.** An older plain view with such an expression now computes the right type, which may not be the one that it was made with.
 
 **What is left.** Other types, whose claims may still change. A value that a subquery computes from such a column can still be refused beside a date. `test_a_union_that_starts_with_null` is expected to fail.
+
+**What failed.** A tester of the fix found a rare regression: `nullif` or `greatest` of a date and a timestamp claims a type that it loses later, and the NULL keeps it. That is a known issue. The dropped hour was worse, so the fix stays.

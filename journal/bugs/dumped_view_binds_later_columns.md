@@ -10,5 +10,5 @@
 
 **Cost.** Such a view is longer in a dump, and once restored it holds on to all of those columns.
 
-**What failed.** At first a qualified name counted too, so that a harmless `ADD COLUMN` could fail a restore. A tester of the fix found that.
+**What failed.** At first a qualified name counted too, so that a harmless `ADD COLUMN` could fail a restore. A tester of the fix found that, and another that the alias of a join does qualify new columns.
 A column that is named with its table's schema is not followed, since the table's name alone might mean another table there. That restore fails, and is a known issue.

@@ -8,6 +8,6 @@
 
 **Test.** `tests/slt/execute.slt`.
 
-**Cost.** A `CHAR` argument that is no plain constant is a `VARCHAR`, and such a `NUMERIC` shows ten places.
+**Cost.** A `CHAR` argument that is no plain constant is a `VARCHAR`, and such a `NUMERIC` shows ten places. A product of two `NUMERIC` arguments is rounded to 20 places, as that of other wide decimals is.
 
 **What failed.** At first every `CHAR` became a `VARCHAR`, and every `NUMERIC` showed ten places. A tester of the fix had a `DELETE` take the row with the spaces. Then a `NUMERIC` had no digit to spare, and another tester had a recursive query overflow.

@@ -10,4 +10,4 @@
 
 **Cost.** Those limits. PostgreSQL has 63 bytes and 32 columns. The copies are still not charged, and names of 1 KiB can make them some times larger than the definitions that are.
 
-**What failed.** Nothing.
+**What failed.** At first the name that is made up for an index could pass the limit, so its dump was not restored, and `CREATE OR REPLACE VIEW` was not asked. A tester of the fix found both.

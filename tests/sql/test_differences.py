@@ -215,3 +215,10 @@ def test_the_oid_of_an_index(compare):
 def test_an_unnest_is_sorted_by_another_column(compare):
     made = "CREATE TABLE calls (n INT, ports TEXT[]); INSERT INTO calls VALUES (1, '{OSL}'), (2, '{BGO}')"
     compare([made], {"SELECT unnest(ports) FROM calls ORDER BY n": [("OSL",), ("BGO",)]})
+
+
+@known_bug("a UNION's bare NULL takes the type of a timestamp that the other arm only claims")
+def test_a_null_before_a_choice_between_a_date_and_a_timestamp(compare):
+    made = "CREATE TABLE calls (day DATE, at TIMESTAMP); INSERT INTO calls VALUES ('2024-01-07', '2024-02-01')"
+    rows = "SELECT NULL AS x UNION ALL SELECT nullif(day, at) FROM calls"
+    compare([made], {f"SELECT x::text FROM ({rows}) s WHERE x IS NOT NULL": [("2024-01-07",)]})

@@ -228,6 +228,7 @@ QUALIFIED = known_bug("a dump does not follow a renamed table into a column's na
         ("SELECT id % 2 AS odd, count(*) FROM t GROUP BY odd", "t ADD odd INT"),
         ("SELECT c FROM t AS listed (a, b, c)", "t DROP cid"),
         ("SELECT later.t.id, later.u.name FROM later.t, later.u", "t ADD name TEXT"),
+        ("SELECT q.x FROM (t JOIN u ON customer = cid) q", "t ADD x INT"),
         ("SELECT price FROM named", "named RENAME price TO net"),
         pytest.param("SELECT later.t.id FROM later.t", "t RENAME TO t2", marks=QUALIFIED),
     ],

@@ -246,9 +246,17 @@ fn former_columns(sql: &str, source: &PlainSource, snapshot: &Snapshot) -> Optio
     let is_renamed = !read.all(|seen| is_kept(&seen));
     let new: HashSet<_> =
         visible.values().filter(|name| !kept.contains(*name)).map(|it| it.as_str()).collect();
+    // A join in brackets may have an alias, which qualifies the columns of all its tables.
+    let mut depth = 0;
+    let has_join_in_brackets = skim::lexemes(sql).any(|(it, _)| {
+        depth +=
+            i32::from(matches!(it, Lexeme::Symbol(b'('))) - i32::from(matches!(it, Lexeme::Symbol(b')')));
+        depth > 0 && it.is_word("join")
+    });
     let mut previous = None;
     let may_mean_a_new_one = skim::lexemes(sql).any(|(it, _)| {
-        let is_qualified = matches!(previous.replace(it), Some(Lexeme::Symbol(b'.')));
+        let is_qualified =
+            matches!(previous.replace(it), Some(Lexeme::Symbol(b'.'))) && !has_join_in_brackets;
         !is_qualified && (it.is_word("natural") || it.name().is_some_and(|name| new.contains(&*name)))
     });
     let names = source

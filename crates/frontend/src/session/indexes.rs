@@ -12,6 +12,8 @@ use crate::sql::IndexStatement;
 const INDEXES_OF_A_TABLE_MAX: usize = 64;
 /// As in PostgreSQL.
 const COLUMNS_OF_AN_INDEX_MAX: usize = 32;
+/// Of a name that is made up. With a number after it, it must still be one that a dump may give.
+const STEM_BYTES_MAX: usize = 1000;
 
 impl IndexStatement {
     pub fn tag(&self) -> &'static str {
@@ -62,7 +64,7 @@ impl Session {
             Some(name) => check_new_name(name).map(|()| name.to_owned())?,
             None => {
                 let stem = format!("{}_{}_idx", table.table, columns.join("_"));
-                free_name(&stem, |name| check_free(name).is_err())
+                free_name(&stem[..stem.floor_char_boundary(STEM_BYTES_MAX)], |name| check_free(name).is_err())
             }
         };
         if before.indexes.len() >= INDEXES_OF_A_TABLE_MAX {

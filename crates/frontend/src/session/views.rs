@@ -117,6 +117,7 @@ impl Session {
                 }
                 self.check_create(&spec, snapshot)?;
                 spec.check_columns()?;
+                spec.columns.iter().skip(before.columns.len()).try_for_each(|it| check_new_name(&it.name))?;
                 let TableSpec { mut columns, plain_view, .. } = spec;
                 if !self.keeps_columns(&before, &columns, sql, snapshot).await {
                     return Err(Code::InvalidDefinition
