@@ -4,7 +4,7 @@ Berth's own fault tests were written beside the code, and can share its blind sp
 was written from the requirements, the README and `docs/`, without reading the code or its tests. Only the idea of killing
 one etcd member while another returns came from elsewhere. **Under faults it has found no wrong or stale row and no lost commit,** but on `fcc8f3c`, once it had been taught that build's bugs.
 Another recorder [did, after two bad disks of etcd](#the-seventh-repeat).
-[The latest check](#the-seventh-repeat), [the sixth](#the-sixth-repeat), [the fifth](#the-fifth-repeat), [the fourth](#the-fourth-repeat), [the third](#the-third-repeat) and [the second](#the-second-repeat) give the verdicts of the [list of promises](../docs/promises.md). They repeat [one](#the-repeat-after-the-fixes) that added other recorders and aimed cases.
+[The latest check](#the-eighth-repeat), [the seventh](#the-seventh-repeat), [the sixth](#the-sixth-repeat), [the fifth](#the-fifth-repeat), [the fourth](#the-fourth-repeat), [the third](#the-third-repeat) and [the second](#the-second-repeat) give the verdicts of the [list of promises](../docs/promises.md). They repeat [one](#the-repeat-after-the-fixes) that added other recorders and aimed cases.
 [The one before those](#keys-seals-views-and-caches) covers rows that change, and left one breach, [since mended](bugs/r10_worker_memory_grows_with_queries.md):
 [five statements at once that make values of tens of megabytes take a worker past its memory's room](#memory-again), by 150 MiB.
 [The two before that](#ddl-disks-and-a-hostile-reader) found three breaches by aimed cases, and the earlier ones [four needless errors](#what-was-found).
@@ -39,6 +39,36 @@ table and makes it again every few seconds, in one of four shapes, while two rea
 Each statement also returns the set of batches that it saw. Batches never join with each other, so the right answer follows
 from the sum of each batch's own, which SQLite gives. The checker objects to all of 34 doctored records, such as a repeated
 row, a torn commit, a lost one, an old answer, a dropped table's rows, a slow worker, a failure during a drain and an answer without its lost bucket.
+
+## The eighth repeat
+
+A second reader repeated a part of the check on `a27ddd37`, after most of the fixes. **No recorded answer was wrong or stale, and no confirmed commit was lost,** also after two bad disks of etcd. One record failed on timeouts, and is undecided. The host's 32 cores had a load of 30 to 190.
+**Known issues still break 15 promises.** No run met a later commit.
+
+| Load | Faults | Seeds | Count | Answers | Commits | Breaches |
+|---|---|---|---|---|---|---|
+| Commits and reads | Mixed | 5001 | 10 | 1,819 | 579 | 0 |
+| The same | An empty and an old disk of etcd, with no override, also with old spares | 5051, 5059 | 24 | 1,366 | 400 | 0 |
+| The same | Wiped coordinators; overrides; an old embedded catalog; all power | 5002 to 5004, 5052 | 66 | 4,053 | 1,292 | 0 |
+| Features and changes, with two restores | Storm | 5005, 5007 | 60 | 21,599 | 2,685 | 0 |
+| `tests/audit` | The upgrade from `fcc8f3c` | 5053 | 28 | 10,769 | 835 | 0 |
+| `tests/audit --keyed --races` | The default | 5054 | 79 | 46,010 | 9,131 | **7 timeouts** |
+
+The other recorders ran for 60 to 90 s each, about half as long as before. The model of tables under power cuts (5006) and large transactions beside PostgreSQL (5020) held too. These are all the runs that failed:
+
+- **The default schedule (5054) is undecided again.** Six trials and a backup met the client's timeout of 20 s, for which the check counts ten breaches. It excuses five more trials and seven more backups. No plain query or commit failed under a single fault.
+  All 19 came in the first 16 minutes, while the cluster and its clients were kept to three cores of a busy host, and none in the three minutes after. That points at the cores, and is no proof.
+  Five were of the trial with a `VACUUM` that timed out in the seventh repeat, and five of one with a restore. **The schedule still wants a run on a quiet host.**
+- **132 of the 134 cases passed.** t7 is out of date, as before. t13 is undecided, since our time ran out while it ran.
+
+**Of 42 scripts of the testers' finds, 30 passed,** among them that of the last second before two bad disks, in both its forms. These are the other twelve:
+
+- Four showed what was mended later: [`nullif` of a real](bugs/nullif_of_a_real_and_a_double.md), `EXECUTE`'s `NUMERIC`, and twice [a `UNION` that starts with NULL](bugs/a_union_that_starts_with_null.md), one of them also [a table from an `EXCEPT`](bugs/a_table_from_an_except.md). All but one came from earlier fixes. They were not run again.
+- One is a known issue: a dumped view that names its table's schema, after a rename. One shows a stated cost: with two keepers paused, an `INSERT` took 882 ms, and with one 45 ms.
+- Three wanted PostgreSQL's outcome and got a refusal: `0A000` for `WITH ORDINALITY`, a subscript of a `jsonb` and a `VARCHAR` that would lose spaces as a `CHAR`, and `42804` where PostgreSQL has `42846`.
+- Three were undecided, since a step of their attack is now refused. They passed once they went on after that refusal.
+
+**Not run:** the audit's other schedules, overload, bad links, random queries, grants, the expected failures, and all that the seventh repeat left out.
 
 ## The seventh repeat
 
