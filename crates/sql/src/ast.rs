@@ -6,10 +6,12 @@ use berth_types::{Column, ColumnType, Modifier, Textual};
 use datafusion::sql::sqlparser::ast::{
     ArrayElemTypeDef, BinaryOperator, CastKind, DataType, ExactNumberInfo, Expr, Function, FunctionArg,
     FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident, Query, SelectItem, SetExpr, TableFactor,
-    TimezoneInfo, Value, ValueWithSpan, Visit, visit_expressions,
+    TimezoneInfo, Value, ValueWithSpan, Visit,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
+
+use crate::walk::each_expression;
 
 /// The name that an identifier stands for: in lower case, unless it is quoted.
 pub fn folded(name: &Ident) -> String {
@@ -18,11 +20,8 @@ pub fn folded(name: &Ident) -> String {
 
 /// Whether any expression in `tree` passes the test.
 pub fn has_part(tree: &impl Visit, test: impl Fn(&Expr) -> bool) -> bool {
-    visit_expressions(
-        tree,
-        |part| if test(part) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) },
-    )
-    .is_break()
+    each_expression(tree, |part| if test(part) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        .is_break()
 }
 
 pub fn is_name(expr: &Expr) -> bool {

@@ -66,6 +66,7 @@ pub mod suffix;
 pub mod times;
 pub mod typing;
 pub mod values;
+pub mod walk;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -3,12 +3,11 @@
 use std::ops::ControlFlow;
 
 use chrono::{DateTime, Utc};
-use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, FunctionArguments, Statement, visit_expressions_mut,
-};
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, FunctionArguments, Statement};
 use serde::{Deserialize, Serialize};
 
 use crate::ast::{binary, call, folded, interval};
+use crate::walk::each_expression_mut;
 
 /// In microseconds since 1970.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -35,7 +34,7 @@ impl Times {
 
     /// Writes `statement_timestamp()` in terms of `now()`, which keeps its plan from being used again.
     pub(crate) fn write_into(self, statement: &mut Statement) {
-        let _ = visit_expressions_mut(statement, |part| {
+        let _ = each_expression_mut(statement, |part| {
             if let Expr::Function(function) = part
                 && function.name.0.last().and_then(|last| last.as_ident()).map(folded).as_deref()
                     == Some("statement_timestamp")

@@ -65,4 +65,5 @@ pub use text::{fingerprint, same_bytes, text_hash, text_hashes};
 /// | 3 | what the fixes after fcc8f3c store and send |
 /// | 4 | what the fixes after 33dacdf store and send |
 /// | 5 | what the fixes after 864d94a store and send |
-pub const FEATURE_VERSION: u32 = 5;
+/// | 6 | the log's keepers, changes of layout, resolved definitions, and a scale for each `NUMERIC` |
+pub const FEATURE_VERSION: u32 = 6;

@@ -20,7 +20,7 @@ use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::Expr;
 use datafusion::sql::parser::Statement;
-use datafusion::sql::sqlparser::ast::{self, Value, ValueWithSpan, Visit, Visitor, visit_expressions};
+use datafusion::sql::sqlparser::ast::{self, Value, ValueWithSpan, Visitor};
 use datafusion::sql::sqlparser::tokenizer::{Location, Span};
 
 use crate::ast::folded;
@@ -29,6 +29,7 @@ use crate::functions::text::{array_text, print, reading};
 use crate::literals::calendar::{DAY_US, Date};
 use crate::literals::{Zone, timestamptz};
 use crate::parse::with_statement;
+use crate::walk::{Walk, each_expression};
 
 /// Far from the times that a definition may have besides.
 const FIRST_MARK_YEAR: i64 = 7001;
@@ -80,7 +81,7 @@ fn with_instants_as(
     let constants = with_statement(sql, |statement| {
         let mut finder = Finder { sql, zone, open: Vec::new(), found: BTreeMap::new() };
         if let Statement::Statement(statement) = statement {
-            let _ = statement.visit(&mut finder);
+            let _ = statement.walk(&mut finder);
         }
         Ok(Vec::from_iter(finder.found.into_values()))
     })?;
@@ -259,7 +260,7 @@ impl Visitor for Finder<'_> {
         } else if !own.is_empty() {
             let mut digest = DefaultHasher::new();
             discriminant(expr).hash(&mut digest);
-            let _ = visit_expressions(expr, |part| {
+            let _ = each_expression(expr, |part| {
                 match part {
                     ast::Expr::Identifier(name) => Some(folded(name)).hash(&mut digest),
                     ast::Expr::CompoundIdentifier(words) => words.last().map(folded).hash(&mut digest),

@@ -24,7 +24,7 @@ use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingF
 use datafusion::optimizer::{AnalyzerRule, OptimizerContext};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::planner::{ParserOptions, PlannerContext, SqlToRel};
-use datafusion::sql::sqlparser::ast::{self, visit_expressions};
+use datafusion::sql::sqlparser::ast;
 
 use crate::change::Change;
 use crate::functions::number::arithmetic::chain;
@@ -36,6 +36,7 @@ use crate::rewrite::subquery::Hider;
 use crate::rewrite::{fence, prepare, set_operations, shared, shared_views, sort_inputs};
 use crate::search::{any_expression, any_operator};
 use crate::session::{SESSION, analyse};
+use crate::walk::each_expression;
 use crate::{Description, Tables, may_gain_zones, with_uncast_view};
 
 pub use parameters::parameter_types;
@@ -157,7 +158,7 @@ pub fn plain_view(sql: &str, statement: Statement, provider: Provider) -> berth_
     }
     // By name alone, so a column may be held for its namesake in another of the view's tables.
     let mut read = HashSet::new();
-    let _ = visit_expressions(&statement, |part| {
+    let _ = each_expression(&statement, |part| {
         if let ast::Expr::CompoundIdentifier(words) = part {
             read.extend(words.last().map(|word| word.value.clone()));
         }

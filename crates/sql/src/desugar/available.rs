@@ -9,17 +9,18 @@ use berth_types::{Code, Error, Result};
 use datafusion::execution::SessionState;
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, DuplicateTreatment, Expr, Function, FunctionArgumentClause, FunctionArguments, Spanned,
-    Statement, TableFactor, Value, Visit, Visitor,
+    Statement, TableFactor, Value, Visitor,
 };
 use datafusion::sql::sqlparser::tokenizer::Span;
 
 use crate::ast::{folded, has_part, has_subquery, is_name};
 use crate::reference::{is_operator, missing_call, missing_overload};
 use crate::suffix::NAME_SUFFIX;
+use crate::walk::Walk;
 
 /// Call it after [`desugar`](super::desugar), which writes some functions in terms of others.
 pub fn check_available(statement: &Statement, session: &SessionState) -> Result<()> {
-    statement.visit(&mut Available(session)).break_value().map_or(Ok(()), Err)
+    statement.walk(&mut Available(session)).break_value().map_or(Ok(()), Err)
 }
 
 struct Available<'a>(&'a SessionState);

@@ -18,7 +18,7 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, ArrayElemTypeDef, BinaryOperator, DataType, Expr, Function, NamedWindowDefinition,
     NamedWindowExpr, Query, Select, SetExpr, Statement, Subscript, TableFactor, TypedString, UnaryOperator,
-    Value, ValueWithSpan, VisitMut, VisitorMut, WindowType,
+    Value, ValueWithSpan, VisitorMut, WindowType,
 };
 
 use crate::ast::{binary, call, cast, has_part, is_name, quoted, text, whole};
@@ -28,13 +28,14 @@ use crate::functions::subscripts::IN_CHAIN;
 use crate::functions::text::reading::stored_parts;
 use crate::functions::text::regex::{SUBSTRING, TO_REGEX};
 use crate::typing::array_operators::{distinct_from_quoted, type_quoted_peers};
+use crate::walk::WalkMut;
 
 pub use available::check_available;
 pub(crate) use calls::calls_made_for;
 
 /// Call this on every statement before planning it.
 pub fn desugar(statement: &mut Statement) {
-    let _ = VisitMut::visit(statement, &mut Desugarer);
+    let _ = statement.walk_mut(&mut Desugarer);
 }
 
 struct Desugarer;

@@ -12,7 +12,7 @@ use datafusion::error::DataFusionError;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::parser::{DFParserBuilder, Statement};
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, Expr, GroupByExpr, ObjectName, Query, Select, SelectItem, SetExpr, Visit, Visitor,
+    self, BinaryOperator, Expr, GroupByExpr, ObjectName, Query, Select, SelectItem, SetExpr, Visitor,
 };
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
@@ -22,6 +22,7 @@ use super::screen;
 use crate::ast::{folded, query, whole};
 use crate::error;
 use crate::search::any_operator;
+use crate::walk::Walk;
 
 /// About 1,500 terms joined by OR, or 1,000 arms of a union.
 const DEPTH_MAX: usize = 5000;
@@ -106,7 +107,7 @@ fn too_deep() -> Error {
 /// Refuses what the binder would take too long over.
 fn check_shape(statement: &Statement) -> Result<()> {
     let Statement::Statement(statement) = statement else { return Ok(()) };
-    statement.visit(&mut Shape::default()).break_value().map_or(Ok(()), Err)
+    statement.walk(&mut Shape::default()).break_value().map_or(Ok(()), Err)
 }
 
 #[derive(Default)]

@@ -4,9 +4,7 @@ use std::ops::ControlFlow;
 
 use berth_types::{Code, Error, Name, Result};
 use datafusion::sql::parser::Statement;
-use datafusion::sql::sqlparser::ast::{
-    self, Expr, Ident, Query, SelectItem, SetExpr, TableFactor, Visit, Visitor,
-};
+use datafusion::sql::sqlparser::ast::{self, Expr, Ident, Query, SelectItem, SetExpr, TableFactor, Visitor};
 use datafusion::sql::sqlparser::tokenizer::{Location, Span};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +12,7 @@ use super::script::{for_script, quoted};
 use super::{with_expression, with_statement};
 use crate::ast::folded;
 use crate::functions::text::quoting::identifier;
+use crate::walk::Walk;
 
 /// The table that a view means by a name.
 pub struct Meant<'a> {
@@ -149,7 +148,7 @@ impl Tables {
     fn of(statement: &Statement) -> Tables {
         let mut tables = Tables::default();
         if let Statement::Statement(statement) = statement {
-            let _ = statement.visit(&mut tables);
+            let _ = statement.walk(&mut tables);
         }
         tables
     }

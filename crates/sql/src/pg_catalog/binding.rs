@@ -16,7 +16,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{
-    self, Distinct, JoinConstraint, JoinOperator, Select, TableFactor, TableWithJoins, Visit, Visitor,
+    self, Distinct, JoinConstraint, JoinOperator, Select, TableFactor, TableWithJoins, Visitor,
 };
 
 use crate::error::{error, wrap};
@@ -26,13 +26,14 @@ use crate::search::any_operator;
 use crate::suffix::NAME_SUFFIX;
 use crate::typing::{follow_chars, follow_numbers, pad_outputs};
 use crate::values::TextType;
+use crate::walk::{Walk, WalkMut};
 
 /// `state` has the tables that the statement names.
 pub async fn bind(mut statement: Statement, state: &mut SessionState) -> berth_types::Result<LogicalPlan> {
     let names = state.resolve_table_references(&statement).map_err(error)?;
     if let Statement::Statement(statement) = &mut statement {
         if let ast::Statement::Query(query) = statement.as_mut()
-            && Visit::visit(query, &mut NeedsScopes).is_break()
+            && query.walk(&mut NeedsScopes).is_break()
         {
             crate::resolve::resolve_system_names(query, &Tables::of(names, state).await.map_err(error)?)?;
         }
@@ -61,7 +62,7 @@ fn name_series_apart(statement: &mut ast::Statement, state: &mut SessionState) {
             ControlFlow::Continue(())
         }
     }
-    let _ = ast::VisitMut::visit(statement, &mut Namer(state));
+    let _ = statement.walk_mut(&mut Namer(state));
 }
 
 /// With the types of its result.

@@ -6,11 +6,12 @@ use std::ops::ControlFlow;
 use datafusion::execution::SessionState;
 use datafusion::sql::sqlparser::ast::{
     Expr, GroupByExpr, JoinOperator, ObjectName, Query, Select, SetExpr, SetOperator, TableFactor,
-    TableWithJoins, Value, Visit, Visitor,
+    TableWithJoins, Value, Visitor,
 };
 
 use super::Contents;
 use crate::ast::folded;
+use crate::walk::Walk;
 
 pub fn last_name(name: &ObjectName) -> String {
     name.0.last().and_then(|part| part.as_ident()).map(folded).unwrap_or_default()
@@ -56,7 +57,7 @@ impl Emptiness<'_> {
 
     /// Those of a subquery do not count.
     fn aggregates(&self, select: &Select) -> bool {
-        select.projection.visit(&mut FindAggregate { state: self.state, subquery_depth: 0 }).is_break()
+        select.projection.walk(&mut FindAggregate { state: self.state, subquery_depth: 0 }).is_break()
     }
 
     fn of_join(&self, joined: &TableWithJoins) -> bool {

@@ -18,6 +18,7 @@ use datafusion::sql::sqlparser::ast::*;
 
 use crate::ast::{call, folded, has_part, is_name, joined};
 use crate::desugar::desugar;
+use crate::walk::WalkMut;
 use emptiness::{Emptiness, last_name};
 
 pub use binding::{bind, complete, typed};
@@ -42,12 +43,12 @@ pub fn rewrite(
     times: crate::times::Times,
 ) -> berth_types::Result<()> {
     let Statement::Statement(statement) = statement else { return Ok(()) };
-    if let ControlFlow::Break(feature) = VisitMut::visit(statement, &mut Refusals) {
+    if let ControlFlow::Break(feature) = statement.walk_mut(&mut Refusals) {
         return Err(berth_types::Code::Unsupported.error(format!("not supported: {feature}")));
     }
-    let _ = VisitMut::visit(statement, &mut idioms::Idioms { has_checks: contents.has_checks });
+    let _ = statement.walk_mut(&mut idioms::Idioms { has_checks: contents.has_checks });
     desugar(statement);
-    let _ = VisitMut::visit(statement, &mut Rewriter { contents, empty: Emptiness { state, contents } });
+    let _ = statement.walk_mut(&mut Rewriter { contents, empty: Emptiness { state, contents } });
     times.write_into(statement);
     Ok(())
 }

@@ -8,18 +8,19 @@ use arrow::datatypes::{DataType, IntervalUnit};
 use datafusion::common::{Result, ScalarValue, not_impl_err};
 use datafusion::error::DataFusionError;
 use datafusion::sql::sqlparser::ast::{
-    Expr, Function, Interval, NamedWindowExpr, Select, Statement, Value, VisitMut, VisitorMut,
-    WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType,
+    Expr, Function, Interval, NamedWindowExpr, Select, Statement, Value, VisitorMut, WindowFrameBound,
+    WindowFrameUnits, WindowSpec, WindowType,
 };
 
 use crate::ast::text;
+use crate::walk::WalkMut;
 
 /// `compute` gives `None` for what is no constant.
 pub fn as_literals(
     statement: &mut Statement,
     compute: impl Fn(Expr) -> Option<Result<ScalarValue>>,
 ) -> Result<()> {
-    statement.visit(&mut Frames(compute)).break_value().map_or(Ok(()), Err)
+    statement.walk_mut(&mut Frames(compute)).break_value().map_or(Ok(()), Err)
 }
 
 struct Frames<F>(F);

@@ -18,7 +18,7 @@ use std::mem::{discriminant, replace, take};
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, ObjectName, Query, Select, SetExpr, TableFactor, TableFunctionArgs, Value, VisitMut, VisitorMut,
+    self, ObjectName, Query, Select, SetExpr, TableFactor, TableFunctionArgs, Value, VisitorMut,
 };
 
 use crate::ast::{call, has_part, quoted, text};
@@ -26,9 +26,10 @@ use crate::functions::labelled::LABELLED;
 use crate::once::COPIED;
 use crate::session::SESSION;
 use crate::suffix::{NAME_SUFFIX, OF_BIGINTS};
+use crate::walk::WalkMut;
 
 pub fn add(statement: &mut ast::Statement) {
-    let _ = statement.visit(&mut Labeller);
+    let _ = statement.walk_mut(&mut Labeller);
 }
 
 struct Labeller;
@@ -76,7 +77,7 @@ impl VisitorMut for Labeller {
 fn in_arrays(arrays: &mut [ast::Expr]) {
     let mut namesakes = Namesakes { open: vec![Vec::new()], ..Namesakes::default() };
     for (position, array) in arrays.iter_mut().enumerate() {
-        let _ = array.visit(&mut namesakes);
+        let _ = array.walk_mut(&mut namesakes);
         let (own, earlier) = namesakes.open[0].split_last().expect("it has just been visited");
         if earlier.iter().any(|other| other.printed == own.printed) {
             wrap(array, Some(position as u64));
@@ -115,10 +116,10 @@ fn in_body(body: &mut SetExpr, order: &mut Option<ast::OrderBy>) {
 fn in_select(select: &mut Select, order: &mut Option<ast::OrderBy>) {
     let unnamed = (take(&mut select.from), select.selection.take());
     let mut collisions = Namesakes::default();
-    let _ = (select.visit(&mut collisions), order.visit(&mut collisions));
+    let _ = (select.walk_mut(&mut collisions), order.walk_mut(&mut collisions));
     if collisions.exact_by_printed.values().any(Option::is_none) {
         collisions.is_labelling = true;
-        let _ = (select.visit(&mut collisions), order.visit(&mut collisions));
+        let _ = (select.walk_mut(&mut collisions), order.walk_mut(&mut collisions));
     }
     (select.from, select.selection) = unnamed;
 }

@@ -18,11 +18,12 @@ use datafusion::common::{Result, not_impl_err};
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, DataType, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr,
     FunctionArguments, Join, JoinOperator, LimitClause, OrderBy, Query, Select, SetExpr, Statement,
-    TableFactor, TableWithJoins, UnaryOperator, Value, VisitMut, VisitorMut,
+    TableFactor, TableWithJoins, UnaryOperator, Value, VisitorMut,
 };
 
 use crate::ast::{cast, folded, has_part, plain_arguments};
 use crate::desugar::desugar;
+use crate::walk::WalkMut;
 
 const ROWS_OF_ONE_SIDE: &str = "count(t.*) with an outer join; count a column of t that is never NULL";
 
@@ -43,7 +44,7 @@ struct Repairs {
 
 impl Repairs {
     fn make(mut self, statement: &mut Statement) -> Result<()> {
-        statement.visit(&mut self).break_value().map_or(Ok(()), |feature| not_impl_err!("{feature}"))
+        statement.walk_mut(&mut self).break_value().map_or(Ok(()), |feature| not_impl_err!("{feature}"))
     }
 }
 

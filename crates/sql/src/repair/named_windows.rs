@@ -6,10 +6,10 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     Expr, NamedWindowDefinition, NamedWindowExpr, Query, Select, SetExpr, VisitMut, WindowSpec, WindowType,
-    visit_expressions_mut,
 };
 
 use crate::ast::folded;
+use crate::walk::each_expression_mut;
 
 /// Call it once its subqueries have had their turn, since their names are their own.
 pub fn in_select(select: &mut Select) {
@@ -30,7 +30,7 @@ pub fn in_order(query: &mut Query) {
 }
 
 fn write_out(tree: &mut impl VisitMut, named: &[NamedWindowDefinition]) {
-    let _ = visit_expressions_mut(tree, |expr| {
+    let _ = each_expression_mut(tree, |expr| {
         // DataFusion looks up a name that stands alone, but not in ORDER BY.
         if let Expr::Function(call) = expr
             && let Some(WindowType::NamedWindow(name)) = &call.over

@@ -9,6 +9,7 @@ use datafusion::sql::sqlparser::ast::{Expr, Function, Query, Visit, Visitor};
 use crate::ast::{folded, has_part};
 use crate::desugar::calls_made_for;
 use crate::session::SESSION;
+use crate::walk::Walk;
 
 /// One that gives something else than a value for each row.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -32,7 +33,7 @@ impl Call {
 
     /// The first of `kinds` in `tree`, but for its subqueries.
     pub fn first_in(tree: &impl Visit, kinds: &[Call]) -> Option<Call> {
-        tree.visit(&mut Search { kinds, open_queries: 0 }).break_value()
+        tree.walk(&mut Search { kinds, open_queries: 0 }).break_value()
     }
 }
 

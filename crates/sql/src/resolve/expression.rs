@@ -6,7 +6,6 @@ use berth_types::{Code, Error, Name, Result, TEMPORARY};
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, ArrayElemTypeDef, DataType, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr,
     FunctionArguments, Ident, ObjectName, ObjectNamePart, Query, TypedString, Value, VisitMut, VisitorMut,
-    visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -16,6 +15,7 @@ use crate::ast::{call, cast, folded, plain_arguments, text};
 use crate::reference::has_type;
 use crate::suffix::NAME_SUFFIX;
 use crate::typing::array_operators::keep_quoted_item;
+use crate::walk::{WalkMut, each_expression_mut};
 
 /// Words that PostgreSQL reads as values, and the parser as columns.
 const VALUE_WORDS: [&str; 4] = ["current_catalog", "current_role", "current_schema", "default"];
@@ -28,7 +28,9 @@ pub fn is_value_word(word: &Ident) -> bool {
 impl Resolver<'_> {
     /// A bare name that no input has may be one of `outputs`.
     pub fn expressions(&mut self, tree: &mut impl VisitMut, outputs: &[Column]) -> Result<()> {
-        tree.visit(&mut Names { resolver: self, outputs, open_queries: 0 }).break_value().map_or(Ok(()), Err)
+        tree.walk_mut(&mut Names { resolver: self, outputs, open_queries: 0 })
+            .break_value()
+            .map_or(Ok(()), Err)
     }
 
     /// The columns of `name.*`.
@@ -135,7 +137,7 @@ impl Resolver<'_> {
 /// schema's name comes first, and it matches a relation that has no schema to any.
 fn value_of(column: &Column, depth: usize) -> Expr {
     let mut value = column.value.clone();
-    let _ = visit_expressions_mut(&mut value, |part| {
+    let _ = each_expression_mut(&mut value, |part| {
         if let (1.., Expr::CompoundIdentifier(names)) = (depth, part) {
             names.insert(0, exact(NAME_SUFFIX));
         }

@@ -2,11 +2,12 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, Ident, OrderByExpr, Query, Select, Visit, Visitor};
+use datafusion::sql::sqlparser::ast::{Expr, Ident, OrderByExpr, Query, Select, Visitor};
 
 use super::calls::Call;
 use super::scope::{Relation, Scope};
 use crate::ast::has_part;
+use crate::walk::Walk;
 
 /// Those that are used outside aggregates and `keys`. All names are resolved.
 pub fn dependent_columns(input: &Scope, keys: &[&Expr], select: &Select, order: &[OrderByExpr]) -> Vec<Expr> {
@@ -21,11 +22,11 @@ pub fn dependent_columns(input: &Scope, keys: &[&Expr], select: &Select, order: 
         return Vec::new();
     }
     let mut loose = Loose { keys, names: Vec::new(), covered_depth: 0, open_queries: 0 };
-    let _ = select.projection.visit(&mut loose);
-    let _ = select.having.visit(&mut loose);
-    let _ = select.named_window.visit(&mut loose);
-    let _ = select.distinct.visit(&mut loose);
-    let _ = order.iter().try_for_each(|key| key.visit(&mut loose));
+    let _ = select.projection.walk(&mut loose);
+    let _ = select.having.walk(&mut loose);
+    let _ = select.named_window.walk(&mut loose);
+    let _ = select.distinct.walk(&mut loose);
+    let _ = order.iter().try_for_each(|key| key.walk(&mut loose));
     // In a subquery, an outer name has one more word before it.
     let is_used = |part: &Expr| matches!(part, Expr::CompoundIdentifier(own) if loose.names.iter().any(|name| name.ends_with(own)));
     let values = columns.into_iter().map(|column| &column.value);

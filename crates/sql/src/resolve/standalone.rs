@@ -4,13 +4,14 @@
 use std::ops::ControlFlow;
 
 use berth_types::{Code, Error, Result};
-use datafusion::sql::sqlparser::ast::{Expr, Query, Value, Visit, Visitor, visit_expressions_mut};
+use datafusion::sql::sqlparser::ast::{Expr, Query, Value, Visitor};
 
 use super::calls::{Call, check_one_value_per_row, is_volatile};
 use super::expression::is_value_word;
 use super::scope::unsupported;
 use crate::parse::with_expression;
 use crate::typing::array_operators::keep_quoted_item;
+use crate::walk::{Walk, each_expression_mut};
 
 /// Fails unless `sql` is one. Says whether it is volatile. `place` is what it is for, as in "a DEFAULT".
 pub fn check_standalone(sql: &str, place: &str) -> Result<bool> {
@@ -21,7 +22,7 @@ pub fn check_standalone(sql: &str, place: &str) -> Result<bool> {
 pub(super) fn stored_default(sql: &str) -> Result<Expr> {
     with_expression(sql, |mut value| {
         check(&value, "a DEFAULT")?;
-        let _ = visit_expressions_mut(&mut value, |part| {
+        let _ = each_expression_mut(&mut value, |part| {
             keep_quoted_item(part);
             ControlFlow::<()>::Continue(())
         });
@@ -30,7 +31,7 @@ pub(super) fn stored_default(sql: &str) -> Result<Expr> {
 }
 
 fn check(value: &Expr, place: &str) -> Result<()> {
-    value.visit(&mut References { place }).break_value().map_or(Ok(()), Err)?;
+    value.walk(&mut References { place }).break_value().map_or(Ok(()), Err)?;
     check_one_value_per_row(value, place)?;
     match Call::first_in(value, &[Call::Aggregate]) {
         Some(_) => Err(Code::Grouping.error(format!("aggregate functions are not allowed in {place}"))),
