@@ -25,11 +25,11 @@ use super::pattern::{PLAIN_BYTES_MAX, PLAIN_WILDCARDS_MAX};
 /// Each group gets room for this many before its memory is counted.
 const CENTROIDS_MAX: usize = 1000;
 
-pub(crate) fn needs_bound(part: &Expr) -> bool {
+pub fn needs_bound(part: &Expr) -> bool {
     bounded(part).is_some()
 }
 
-pub(crate) fn rewrite(part: Expr) -> Transformed<Expr> {
+pub fn rewrite(part: Expr) -> Transformed<Expr> {
     let Some((function, is_negated)) = bounded(&part) else { return Transformed::no(part) };
     let call = function.call(match part {
         Expr::ScalarFunction(call) => call.args,
@@ -85,7 +85,7 @@ fn is_plain_like(pattern: &Expr) -> bool {
     short_text(pattern).is_some_and(|text| wildcards(text) <= PLAIN_WILDCARDS_MAX)
 }
 
-pub(crate) fn check(part: &Expr) -> Result<()> {
+pub fn check(part: &Expr) -> Result<()> {
     let (name, arguments) = match part {
         Expr::AggregateFunction(call) => (call.func.name(), &call.params.args),
         Expr::WindowFunction(call) => (call.fun.name(), &call.params.args),
@@ -115,7 +115,7 @@ pub(crate) fn check(part: &Expr) -> Result<()> {
 }
 
 /// Even a NULL of a type with a fixed size takes that size, and nothing asks the meter before it makes a NULL.
-pub(crate) fn check_type(kind: &DataType) -> Result<()> {
+pub fn check_type(kind: &DataType) -> Result<()> {
     use DataType::*;
     match kind {
         FixedSizeList(..) | FixedSizeBinary(_) if *kind != UUID => not_impl_err!("the type {kind}"),
@@ -133,7 +133,7 @@ static LIKES: LazyLock<[Arc<ScalarUDF>; 2]> = LazyLock::new(|| {
 });
 
 /// `textlike` and `texticlike`, which are PostgreSQL's names for LIKE and ILIKE.
-pub(crate) fn like_functions() -> [Arc<ScalarUDF>; 2] {
+pub fn like_functions() -> [Arc<ScalarUDF>; 2] {
     LIKES.clone()
 }
 

@@ -48,7 +48,7 @@ struct Bounded {
 struct Refused(Arc<ScalarUDF>, Signature);
 
 /// The function as it may be registered.
-pub(crate) fn scalar(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
+pub fn scalar(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
     match declared::bound(function.name()) {
         Some(_) => with_bound(&function).unwrap_or(function),
         None => Arc::new(Refused(function, Signature::variadic_any(Volatility::Volatile)).into()),

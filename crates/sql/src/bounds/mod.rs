@@ -28,6 +28,6 @@ mod pattern;
 pub mod sizes;
 pub mod windows;
 
-pub(crate) use analyser::{check, check_type, like_functions, needs_bound, rewrite};
-pub(crate) use call::scalar;
+pub use analyser::{check, check_type, like_functions, needs_bound, rewrite};
+pub use call::scalar;
 pub use call::{RESULT_BYTES_MAX, linear};

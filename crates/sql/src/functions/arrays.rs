@@ -20,7 +20,7 @@ use super::items::{Items, lists};
 use super::keys::canonical;
 use super::scalar::{Scalar, has_text_for_uuids};
 
-pub(crate) const REMOVE: Scalar = Scalar {
+pub const REMOVE: Scalar = Scalar {
     name: "array_remove",
     takes: |kinds| with_items(kinds).filter(|_| kinds.len() == 2),
     gives: |kinds| kinds[0].clone(),
@@ -33,7 +33,7 @@ pub(crate) const REMOVE: Scalar = Scalar {
     },
 };
 
-pub(crate) const REPLACE: Scalar = Scalar {
+pub const REPLACE: Scalar = Scalar {
     name: "array_replace",
     takes: |kinds| with_items(kinds).filter(|_| kinds.len() == 3),
     gives: |kinds| kinds[0].clone(),
@@ -45,7 +45,7 @@ pub(crate) const REPLACE: Scalar = Scalar {
 };
 
 /// An array of any number of dimensions, as one of one.
-pub(crate) const ELEMENTS: Scalar = Scalar {
+pub const ELEMENTS: Scalar = Scalar {
     name: "array_elements",
     takes: |kinds| match kinds {
         [DataType::List(_) | DataType::Null] => Some(kinds.to_vec()),
@@ -76,7 +76,7 @@ pub(crate) const ELEMENTS: Scalar = Scalar {
 };
 
 /// An array without elements has no dimensions.
-pub(crate) const DIMENSIONS: Scalar = Scalar {
+pub const DIMENSIONS: Scalar = Scalar {
     name: "array_ndims",
     takes: ELEMENTS.takes,
     gives: |_| DataType::Int32,
@@ -92,7 +92,7 @@ pub(crate) const DIMENSIONS: Scalar = Scalar {
 };
 
 /// How many a type has, and the type of its elements.
-pub(crate) fn dimensions(mut kind: &DataType) -> (usize, &DataType) {
+pub fn dimensions(mut kind: &DataType) -> (usize, &DataType) {
     let mut count = 0;
     while let DataType::List(item) = kind {
         (count, kind) = (count + 1, item.data_type());
@@ -100,14 +100,14 @@ pub(crate) fn dimensions(mut kind: &DataType) -> (usize, &DataType) {
     (count, kind)
 }
 
-pub(crate) const CONTAINS: Scalar = Scalar {
+pub const CONTAINS: Scalar = Scalar {
     name: "arraycontains",
     takes: two_arrays,
     gives: |_| DataType::Boolean,
     compute: |arguments| look_up(arguments, |found, sought| found == sought),
 };
 
-pub(crate) const OVERLAPS: Scalar = Scalar {
+pub const OVERLAPS: Scalar = Scalar {
     name: "arrayoverlap",
     compute: |arguments| look_up(arguments, |found, _| found > 0),
     ..CONTAINS

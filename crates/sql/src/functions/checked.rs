@@ -54,7 +54,7 @@ enum Check {
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Checked(Arc<ScalarUDF>, Check);
 
-pub(crate) fn checked(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
+pub fn checked(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
     let check = match function.name() {
         "acos" | "acosh" | "asin" | "exp" | "ln" | "log2" => Check::Finite,
         "log" | "log10" | "power" => Check::Powers,
@@ -242,7 +242,7 @@ fn with_item(item: &DataType, value: &DataType) -> Option<DataType> {
 }
 
 /// The type in which two different kinds of number are compared, if one is a decimal.
-pub(crate) fn common_number(a: &DataType, b: &DataType) -> Option<DataType> {
+pub fn common_number(a: &DataType, b: &DataType) -> Option<DataType> {
     (a != b && a.is_numeric() && b.is_numeric() && (a.is_decimal() || b.is_decimal())).then_some(())?;
     if a.is_floating() || b.is_floating() { Some(DataType::Float64) } else { binary_numeric_coercion(a, b) }
 }

@@ -17,7 +17,7 @@ use datafusion::logical_expr::{
 use super::datetime::intervals::INTERVAL;
 use super::scalar::{chosen_uuid, is_bytes, uuid_peers};
 
-pub(crate) fn function() -> Arc<ScalarUDF> {
+pub fn function() -> Arc<ScalarUDF> {
     Arc::new(Coalesce(coalesce()).into())
 }
 

@@ -7,7 +7,7 @@ use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::Field;
 
 /// Those of a column of arrays, end to end.
-pub(crate) struct Items {
+pub struct Items {
     pub values: ArrayRef,
     pub offsets: OffsetBuffer<i32>,
 }
@@ -21,7 +21,7 @@ impl Items {
 }
 
 /// They are NULL where `original` is.
-pub(crate) fn lists(offsets: OffsetBuffer<i32>, values: ArrayRef, original: &ArrayRef) -> ArrayRef {
+pub fn lists(offsets: OffsetBuffer<i32>, values: ArrayRef, original: &ArrayRef) -> ArrayRef {
     let item = Arc::new(Field::new_list_field(values.data_type().clone(), true));
     Arc::new(ListArray::new(item, offsets, values, original.nulls().cloned()))
 }

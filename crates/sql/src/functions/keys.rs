@@ -26,7 +26,7 @@ use crate::literals::json::{sort_key, without_final_zeros};
 /// How SQL orders the parts of a value.
 const ASCENDING: SortOptions = SortOptions { descending: false, nulls_first: false };
 
-pub(crate) const CANONICAL: Scalar = Scalar {
+pub const CANONICAL: Scalar = Scalar {
     name: "canonical",
     takes: |kinds| (kinds.len() == 1).then(|| kinds.to_vec()),
     gives: |kinds| kinds[0].clone(),
@@ -34,7 +34,7 @@ pub(crate) const CANONICAL: Scalar = Scalar {
 };
 
 /// A text that is in the order of the array or the row that it stands for, beside those of the same type.
-pub(crate) const ORDER_KEY: Scalar = Scalar {
+pub const ORDER_KEY: Scalar = Scalar {
     name: "order_key",
     takes: |kinds| matches!(kinds, [kind] if has_parts(kind)).then(|| kinds.to_vec()),
     gives: |_| DataType::Utf8View,
@@ -42,7 +42,7 @@ pub(crate) const ORDER_KEY: Scalar = Scalar {
 };
 
 /// Takes an array, whether its order is descending, and whether NULL is first. Of equal items, one stays.
-pub(crate) const SORTED_SET: Scalar = Scalar {
+pub const SORTED_SET: Scalar = Scalar {
     name: "array_sorted_set",
     takes: |kinds| {
         matches!(kinds, [DataType::List(_), DataType::Boolean, DataType::Boolean]).then(|| kinds.to_vec())
@@ -55,18 +55,18 @@ pub(crate) const SORTED_SET: Scalar = Scalar {
 };
 
 /// `greatest`, of values that have been given one type.
-pub(crate) const GREATEST: Scalar = Scalar {
+pub const GREATEST: Scalar = Scalar {
     name: "greatest_by_key",
     takes: |kinds| kinds.first().map(|kind| vec![kind.clone(); kinds.len()]),
     gives: |kinds| kinds[0].clone(),
     compute: |arguments| first_in_order(arguments, true),
 };
 
-pub(crate) const LEAST: Scalar =
+pub const LEAST: Scalar =
     Scalar { name: "least_by_key", compute: |arguments| first_in_order(arguments, false), ..GREATEST };
 
 /// `nullif`, of values that have been given one type.
-pub(crate) const NULLIF: Scalar = Scalar {
+pub const NULLIF: Scalar = Scalar {
     name: "nullif_by_key",
     compute: |arguments| {
         let [value, other] = arguments else { return exec_err!("nullif takes two values") };
@@ -77,12 +77,12 @@ pub(crate) const NULLIF: Scalar = Scalar {
     ..GREATEST
 };
 
-pub(crate) fn has_parts(kind: &DataType) -> bool {
+pub fn has_parts(kind: &DataType) -> bool {
     matches!(kind, DataType::List(_) | DataType::Struct(_))
 }
 
 /// Whether it is of such a type, or has a part that is.
-pub(crate) fn holds(kind: &DataType, test: fn(&DataType) -> bool) -> bool {
+pub fn holds(kind: &DataType, test: fn(&DataType) -> bool) -> bool {
     match kind {
         DataType::List(item) => holds(item.data_type(), test),
         DataType::Struct(fields) => fields.iter().any(|field| holds(field.data_type(), test)),
@@ -91,17 +91,17 @@ pub(crate) fn holds(kind: &DataType, test: fn(&DataType) -> bool) -> bool {
 }
 
 /// Whether equal values of it may be written differently.
-pub(crate) fn has_spellings(kind: &DataType) -> bool {
+pub fn has_spellings(kind: &DataType) -> bool {
     holds(kind, DataType::is_floating) || shows_spellings(kind)
 }
 
 /// Whether comparisons, joins and groups need its canonical values. They take a lone -0 for 0 by themselves.
-pub(crate) fn is_told_apart(kind: &DataType) -> bool {
+pub fn is_told_apart(kind: &DataType) -> bool {
     has_spellings(kind) && !kind.is_floating()
 }
 
 /// Whether they differ by more than the sign of a zero, so that a result must not have the canonical one.
-pub(crate) fn shows_spellings(kind: &DataType) -> bool {
+pub fn shows_spellings(kind: &DataType) -> bool {
     holds(kind, |kind| [INTERVAL, JSONB].contains(kind))
 }
 
@@ -138,7 +138,7 @@ pub fn canonical(values: &ArrayRef) -> Result<ArrayRef> {
 }
 
 /// Values that are in the same order under any [`SortOptions`], which Arrow would apply to their parts too.
-pub(crate) fn sortable(values: &ArrayRef) -> Result<ArrayRef> {
+pub fn sortable(values: &ArrayRef) -> Result<ArrayRef> {
     if has_parts(values.data_type()) { order_key(values) } else { in_order(values) }
 }
 

@@ -10,7 +10,7 @@ use datafusion::logical_expr::{
 };
 
 /// On an item of an IN list that was written as an array.
-pub(crate) const ARRAY_ITEM: &str = "array item";
+pub const ARRAY_ITEM: &str = "array item";
 
 pub static LABELLED: LazyLock<Arc<ScalarUDF>> =
     LazyLock::new(|| Arc::new(Labelled(Signature::any(2, Volatility::Immutable)).into()));

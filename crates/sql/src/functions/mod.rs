@@ -6,24 +6,24 @@
 //!
 //! To add one, write it as a `scalar::Scalar`, list it below, and give it a cost in `bounds::declared`.
 
-pub(crate) mod aggregate;
-pub(crate) mod arrays;
-pub(crate) mod checked;
+pub mod aggregate;
+pub mod arrays;
+pub mod checked;
 mod coalesce;
-pub(crate) mod datetime;
-pub(crate) mod items;
-pub(crate) mod json;
-pub(crate) mod keys;
-pub(crate) mod labelled;
-pub(crate) mod modifiers;
-pub(crate) mod number;
+pub mod datetime;
+pub mod items;
+pub mod json;
+pub mod keys;
+pub mod labelled;
+pub mod modifiers;
+pub mod number;
 mod only_row;
-pub(crate) mod plain_numeric;
-pub(crate) mod scalar;
-pub(crate) mod subscripts;
+pub mod plain_numeric;
+pub mod scalar;
+pub mod subscripts;
 pub mod text;
 mod time_series;
-pub(crate) mod windows;
+pub mod windows;
 
 use std::sync::Arc;
 
@@ -115,7 +115,7 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     zone::ITEMS_AT_ZONE,
 ];
 
-pub(crate) fn scalar_functions() -> Vec<Arc<ScalarUDF>> {
+pub fn scalar_functions() -> Vec<Arc<ScalarUDF>> {
     // Of two functions with one name, the later wins.
     let scalars = SessionStateDefaults::default_scalar_functions().into_iter().map(checked::checked);
     let scalars = scalars.filter(|function| !LEFT_OUT.contains(&function.name()));
@@ -160,11 +160,11 @@ pub fn local_time(instant: Expr, session: &crate::literals::Zone) -> Expr {
     }
 }
 
-pub(crate) fn aggregate_functions() -> Vec<Arc<AggregateUDF>> {
+pub fn aggregate_functions() -> Vec<Arc<AggregateUDF>> {
     let checked = SessionStateDefaults::default_aggregate_functions().into_iter().map(aggregate::checked);
     checked.chain([aggregate::zoned_frame::function()]).collect()
 }
 
-pub(crate) fn window_functions() -> Vec<Arc<WindowUDF>> {
+pub fn window_functions() -> Vec<Arc<WindowUDF>> {
     SessionStateDefaults::default_window_functions().into_iter().map(windows::irreversible).collect()
 }

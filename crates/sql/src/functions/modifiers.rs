@@ -26,10 +26,10 @@ use crate::literals::units::{PLACES, ten_to};
 const LENGTH_MAX: u64 = 10 << 20;
 
 /// Each takes a value and the modifier's number. A cast cuts what is too long, where a column refuses it.
-pub(crate) const FUNCTIONS: [Scalar; 7] =
+pub const FUNCTIONS: [Scalar; 7] =
     [FIT_VARCHAR, FIT_CHAR, CUT_VARCHAR, CUT_CHAR, FIT_PLACES, FIT_SCALE, PAD_ITEMS];
 
-pub(crate) const FIT_VARCHAR: Scalar = Scalar {
+pub const FIT_VARCHAR: Scalar = Scalar {
     name: "fit_varchar",
     takes: |kinds| match kinds {
         [text, _]
@@ -44,23 +44,23 @@ pub(crate) const FIT_VARCHAR: Scalar = Scalar {
     gives: |kinds| kinds[0].clone(),
     compute: |arguments| by_number(arguments, Modifier::Varchar, false),
 };
-pub(crate) const FIT_CHAR: Scalar = Scalar {
+pub const FIT_CHAR: Scalar = Scalar {
     name: "fit_char",
     compute: |arguments| by_number(arguments, Modifier::Char, false),
     ..FIT_VARCHAR
 };
-pub(crate) const CUT_VARCHAR: Scalar = Scalar {
+pub const CUT_VARCHAR: Scalar = Scalar {
     name: "cut_varchar",
     compute: |arguments| by_number(arguments, Modifier::Varchar, true),
     ..FIT_VARCHAR
 };
-pub(crate) const CUT_CHAR: Scalar = Scalar {
+pub const CUT_CHAR: Scalar = Scalar {
     name: "cut_char",
     compute: |arguments| by_number(arguments, Modifier::Char, true),
     ..FIT_VARCHAR
 };
 /// As [`padded`] of each item of an array.
-pub(crate) const PAD_ITEMS: Scalar = Scalar {
+pub const PAD_ITEMS: Scalar = Scalar {
     name: "pad_chars",
     compute: |arguments| {
         let length = arguments[1].as_primitive::<Int64Type>().iter().flatten().next().unwrap_or(0);
@@ -120,7 +120,7 @@ pub fn fitting(value: ast::Expr, modifier: Modifier, is_array: bool, is_cast: bo
 }
 
 /// With spaces up to `length`. A longer value stays, as a materialized view sees the length that its table once had.
-pub(crate) fn padded(value: Expr, length: u32) -> Expr {
+pub fn padded(value: Expr, length: u32) -> Expr {
     let own = installed("character_length", vec![value.clone()]);
     installed("rpad", vec![value, installed("greatest", vec![own, lit(i64::from(length))])])
 }
@@ -131,13 +131,13 @@ const LEAST: &str = "\u{1}";
 const ESCAPED_LEAST: &str = "\u{1}\u{2}";
 
 /// A text that sorts as a `padded` value does without its spaces, and from which [`from_sort_key`] has it back.
-pub(crate) fn sort_key(padded: Expr) -> Expr {
+pub fn sort_key(padded: Expr) -> Expr {
     let joined = |left, right| binary_expr(left, Operator::StringConcat, right);
     let escaped = installed("replace", vec![padded, lit(LEAST), lit(ESCAPED_LEAST)]);
     joined(joined(installed("rtrim", vec![escaped.clone()]), lit(END)), escaped)
 }
 
-pub(crate) fn from_sort_key(key: Expr) -> Expr {
+pub fn from_sort_key(key: Expr) -> Expr {
     let escaped = installed("split_part", vec![key, lit(END), lit(2i64)]);
     installed("replace", vec![escaped, lit(ESCAPED_LEAST), lit(LEAST)])
 }
@@ -168,7 +168,7 @@ fn by_number(arguments: &[ArrayRef], modifier: fn(u32) -> Modifier, cuts: bool) 
     }
 }
 
-pub(crate) fn fitted(values: &ArrayRef, modifier: Modifier, cuts: bool) -> Result<ArrayRef> {
+pub fn fitted(values: &ArrayRef, modifier: Modifier, cuts: bool) -> Result<ArrayRef> {
     if values.data_type().is_list() {
         let items = Items::of(values);
         return Ok(lists(items.offsets, fitted(&items.values, modifier, cuts)?, values));

@@ -16,7 +16,7 @@ use crate::functions::text::reading;
 use crate::literals::{Zone, excerpt};
 
 /// Takes a number or an array of them, and a NULL of the type that is wanted.
-pub(crate) const TO_PLAIN: Scalar = Scalar {
+pub const TO_PLAIN: Scalar = Scalar {
     name: "to_plain_numeric",
     takes: |kinds| {
         let [from, to] = kinds else { return None };
@@ -36,7 +36,7 @@ pub(crate) const TO_PLAIN: Scalar = Scalar {
 };
 
 /// The same for text.
-pub(crate) const READ_PLAIN: Scalar = Scalar {
+pub const READ_PLAIN: Scalar = Scalar {
     name: "read_plain_numeric",
     takes: |kinds| {
         matches!(kinds, [from, DataType::Decimal128(..)] if from.is_string())
@@ -50,7 +50,7 @@ pub(crate) const READ_PLAIN: Scalar = Scalar {
 };
 
 /// The type of an array's items, or else the type itself.
-pub(crate) fn item(kind: &DataType) -> &DataType {
+pub fn item(kind: &DataType) -> &DataType {
     if let DataType::List(field) = kind { item(field.data_type()) } else { kind }
 }
 

@@ -14,7 +14,7 @@ use datafusion::logical_expr::{
 use datafusion::scalar::ScalarValue;
 
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct Scalar {
+pub struct Scalar {
     pub name: &'static str,
     /// The types that arguments of these types are cast to, if it takes them at all.
     pub takes: fn(&[DataType]) -> Option<Vec<DataType>>,
@@ -78,35 +78,35 @@ impl ScalarUDFImpl for Scalar {
 }
 
 /// A quoted constant and NULL take whatever type is wanted of them.
-pub(crate) fn is_untyped(kind: &DataType) -> bool {
+pub fn is_untyped(kind: &DataType) -> bool {
     kind.is_string() || kind.is_null()
 }
 
 /// DataFusion gives no NULL and no text one of these types.
-pub(crate) fn is_bytes(kind: &DataType) -> bool {
+pub fn is_bytes(kind: &DataType) -> bool {
     kind.is_binary() || is_tagged(kind)
 }
 
 /// The types of peers, if they are `uuid`s and untyped values. The binder refuses a cast that Arrow lacks, so a text
 /// stays one until the analyser reads it.
-pub(crate) fn uuid_peers(kinds: &[DataType]) -> Option<Vec<DataType>> {
+pub fn uuid_peers(kinds: &[DataType]) -> Option<Vec<DataType>> {
     let are_uuids = kinds.contains(&UUID) && kinds.iter().all(|kind| *kind == UUID || is_untyped(kind));
     are_uuids.then(|| kinds.iter().map(|kind| if kind.is_null() { UUID } else { kind.clone() }).collect())
 }
 
 /// The same holds for a text beside an array of `uuid`s.
-pub(crate) fn has_text_for_uuids(kinds: &[DataType]) -> bool {
+pub fn has_text_for_uuids(kinds: &[DataType]) -> bool {
     kinds.iter().any(DataType::is_string)
         && kinds.iter().any(|kind| matches!(kind, DataType::List(item) if *item.data_type() == UUID))
 }
 
 /// What a call gives that chooses among [`uuid_peers`], even if the first is still a text.
-pub(crate) fn chosen_uuid(arguments: &[FieldRef]) -> Option<FieldRef> {
+pub fn chosen_uuid(arguments: &[FieldRef]) -> Option<FieldRef> {
     let kinds = Vec::from_iter(arguments.iter().map(|field| field.data_type().clone()));
     uuid_peers(&kinds).map(|_| Field::new("", UUID, true).into())
 }
 
 /// Whether it only looks like bytes to Arrow.
-pub(crate) fn is_tagged(kind: &DataType) -> bool {
+pub fn is_tagged(kind: &DataType) -> bool {
     [UUID, JSON, JSONB].contains(kind)
 }

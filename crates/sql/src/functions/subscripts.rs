@@ -16,7 +16,7 @@ use datafusion::scalar::ScalarValue;
 use super::arrays::dimensions;
 use super::scalar::{Scalar, is_untyped};
 
-pub(crate) const SUBSCRIPT: Scalar = Scalar {
+pub const SUBSCRIPT: Scalar = Scalar {
     name: "subscript",
     takes: |kinds| {
         matches!(kinds, [kind] if kind.is_numeric() || is_untyped(kind)).then(|| vec![DataType::Int64])
@@ -29,7 +29,7 @@ pub(crate) const SUBSCRIPT: Scalar = Scalar {
 
 /// The binder hands over one subscript at a time. This is round an index that another follows, and round the start of a
 /// slice that follows another. No call of it is left in a plan.
-pub(crate) const IN_CHAIN: Scalar = Scalar { name: "subscript_in_chain", ..SUBSCRIPT };
+pub const IN_CHAIN: Scalar = Scalar { name: "subscript_in_chain", ..SUBSCRIPT };
 
 fn marked(index: &Expr) -> Option<&Expr> {
     match index {
@@ -39,7 +39,7 @@ fn marked(index: &Expr) -> Option<&Expr> {
 }
 
 #[derive(Debug)]
-pub(crate) struct Subscripts;
+pub struct Subscripts;
 
 impl ExprPlanner for Subscripts {
     fn plan_field_access(

@@ -23,7 +23,7 @@ use crate::literals::calendar::DAY_US;
 /// For one batch, since no memory pool sees a function's result.
 const ITEMS_MAX: usize = 1 << 23;
 
-pub(crate) fn function() -> Arc<ScalarUDF> {
+pub fn function() -> Arc<ScalarUDF> {
     Arc::new(Series(checked::checked(gen_series_udf())).into())
 }
 

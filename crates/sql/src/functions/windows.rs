@@ -18,7 +18,7 @@ use datafusion::physical_expr::PhysicalExpr;
 use crate::bounds::windows::ChargedEvaluator;
 
 /// Turns a FILTER into NULLs in the first argument, which the aggregate then skips.
-pub(crate) fn make_encodable(call: &mut WindowFunction) -> Result<()> {
+pub fn make_encodable(call: &mut WindowFunction) -> Result<()> {
     let is_aggregate = matches!(call.fun, WindowFunctionDefinition::AggregateUDF(_));
     if !is_aggregate && call.params.null_treatment == Some(NullTreatment::IgnoreNulls) {
         return not_impl_err!("IGNORE NULLS in {}", call.fun.name());
@@ -37,7 +37,7 @@ pub(crate) fn make_encodable(call: &mut WindowFunction) -> Result<()> {
     Ok(())
 }
 
-pub(crate) fn irreversible(function: Arc<WindowUDF>) -> Arc<WindowUDF> {
+pub fn irreversible(function: Arc<WindowUDF>) -> Arc<WindowUDF> {
     Arc::new(Irreversible(function).into())
 }
 

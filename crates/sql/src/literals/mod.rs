@@ -10,12 +10,12 @@ pub mod calendar;
 mod datetime;
 mod fields;
 mod interval;
-pub(crate) mod json;
+pub mod json;
 mod keyword;
 mod number;
-pub(crate) mod printed;
+pub mod printed;
 mod unit;
-pub(crate) mod units;
+pub mod units;
 mod zone;
 
 use berth_types::{Code, Error};

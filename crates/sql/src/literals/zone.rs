@@ -123,7 +123,7 @@ impl Zone {
         })
     }
 
-    pub(crate) fn of_region(name: &str) -> Option<Zone> {
+    pub fn of_region(name: &str) -> Option<Zone> {
         if name.len() > NAME_BYTES_MAX {
             return None;
         }
@@ -184,7 +184,7 @@ impl Zone {
     }
 
     /// Whether a time of day in it means nothing without a date.
-    pub(crate) fn needs_date(&self) -> bool {
+    pub fn needs_date(&self) -> bool {
         !self.is_fixed() && !ABBREVIATIONS.contains_key(self.name())
     }
 

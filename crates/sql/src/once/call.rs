@@ -14,10 +14,10 @@ pub struct SubqueryCall {
     pub is_exists: bool,
     /// Whether it calls a volatile function, so that rows with equal arguments must not share an evaluation.
     pub is_volatile: bool,
-    pub(crate) kinds: Vec<DataType>,
-    pub(crate) name: String,
+    pub kinds: Vec<DataType>,
+    pub name: String,
     /// Declared volatile if the subquery may differ in any way.
-    pub(crate) signature: Signature,
+    pub signature: Signature,
 }
 
 impl SubqueryCall {

@@ -50,9 +50,9 @@ pub struct Draw {
 const OUTER: &str = "outer_draw";
 
 /// How a label begins whose value the dialect has written out more than once.
-pub(crate) const COPIED: &str = "copied ";
+pub const COPIED: &str = "copied ";
 /// And one whose value it has moved into a subquery.
-pub(crate) const MOVED_IN: &str = "moved in ";
+pub const MOVED_IN: &str = "moved in ";
 
 impl Draw {
     /// Its name and its argument.
@@ -66,11 +66,11 @@ impl Draw {
     }
 
     /// `value`, for a subquery that is to take it as an argument.
-    pub(crate) fn outer(value: Expr) -> Expr {
+    pub fn outer(value: Expr) -> Expr {
         Draw::call(OUTER.to_owned(), value)
     }
 
-    pub(crate) fn of_outer(expr: &Expr) -> Option<&Expr> {
+    pub fn of_outer(expr: &Expr) -> Option<&Expr> {
         Draw::of(expr).filter(|(name, _)| *name == OUTER).map(|(_, value)| value)
     }
 }
@@ -80,7 +80,7 @@ impl Draw {
 pub struct Draws(Cell<usize>);
 
 impl Draws {
-    pub(crate) fn number(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+    pub fn number(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
         let numbered = plan.transform_down_with_subqueries(|plan| match plan {
             _ if !any_expression(&plan, may_hold_draw)? => Ok(Transformed::no(plan)),
             _ => {
@@ -159,7 +159,7 @@ fn may_hold_draw(part: &Expr) -> bool {
 }
 
 /// Whether it holds a value that may have to be drawn for each row of a query around it.
-pub(crate) fn has_outer_draw(plan: &LogicalPlan) -> Result<bool> {
+pub fn has_outer_draw(plan: &LogicalPlan) -> Result<bool> {
     any_operator(plan, |operator| any_expression(operator, |part| labelled(part, MOVED_IN).is_some()))
 }
 
@@ -188,7 +188,7 @@ pub fn may_differ(plan: &LogicalPlan) -> Result<bool> {
     })
 }
 
-pub(crate) fn value_may_differ(value: &Expr) -> Result<bool> {
+pub fn value_may_differ(value: &Expr) -> Result<bool> {
     value.exists(|part| match part {
         Expr::ScalarSubquery(rows)
         | Expr::InSubquery(InSubquery { subquery: rows, .. })
@@ -205,7 +205,7 @@ pub fn is_volatile(plan: &LogicalPlan) -> Result<bool> {
 }
 
 /// The same for one part of an expression.
-pub(crate) fn is_volatile_call(part: &Expr) -> bool {
+pub fn is_volatile_call(part: &Expr) -> bool {
     match SubqueryCall::of(part) {
         Some((call, _)) => call.is_volatile,
         None => part.is_volatile_node() && Draw::of(part).is_none(),
@@ -213,7 +213,7 @@ pub(crate) fn is_volatile_call(part: &Expr) -> bool {
 }
 
 /// Computes a volatile output beside `unnest` for each item, where the binder has it once for the array.
-pub(crate) fn after_unnest(plan: LogicalPlan) -> Result<LogicalPlan> {
+pub fn after_unnest(plan: LogicalPlan) -> Result<LogicalPlan> {
     let moved = plan.transform_up_with_subqueries(|plan| {
         let LogicalPlan::Unnest(unnest) = &plan else { return Ok(Transformed::no(plan)) };
         let LogicalPlan::Projection(list) = unnest.input.as_ref() else { return Ok(Transformed::no(plan)) };

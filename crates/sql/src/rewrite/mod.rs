@@ -12,17 +12,17 @@
 //! | [`Draw`] | a value that is computed once for each row, however often it is written |
 //! | [`Fence`] | its input, unchanged |
 
-pub(crate) mod distinct_on;
-pub(crate) mod fence;
+pub mod distinct_on;
+pub mod fence;
 mod inner_order;
 mod lateral;
 mod membership;
 mod outer_zeros;
-pub(crate) mod set_operations;
-pub(crate) mod shared;
-pub(crate) mod shared_views;
-pub(crate) mod sort_inputs;
-pub(crate) mod subquery;
+pub mod set_operations;
+pub mod shared;
+pub mod shared_views;
+pub mod sort_inputs;
+pub mod subquery;
 
 use datafusion::common::Result;
 use datafusion::logical_expr::LogicalPlan;
@@ -36,7 +36,7 @@ pub use shared::SharedRef;
 pub use subquery::{has_call, is_correlated};
 
 /// Rewrites what DataFusion would get wrong.
-pub(crate) fn prepare(plan: LogicalPlan, draws: &once::Draws) -> Result<LogicalPlan> {
+pub fn prepare(plan: LogicalPlan, draws: &once::Draws) -> Result<LogicalPlan> {
     let plan = inner_order::drop_unseen_sorts(distinct_on::number_rows(plan)?)?;
     let plan = membership::spell_out_nulls(draws.number(once::after_unnest(plan)?)?)?;
     membership::quantifiers_as_exists(set_operations::count_copies(plan)?)

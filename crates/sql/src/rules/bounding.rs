@@ -11,7 +11,7 @@ use crate::search::{any_expression, rewrite_node};
 
 /// Runs when operands have their final types.
 #[derive(Debug)]
-pub(crate) struct Bounds;
+pub struct Bounds;
 
 impl AnalyzerRule for Bounds {
     fn name(&self) -> &str {

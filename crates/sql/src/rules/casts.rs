@@ -26,7 +26,7 @@ use crate::functions::text::print::{AS_TEXT, ITEMS_AS_TEXT, printed};
 use crate::functions::text::reading::{self, WIDE_NUMBER};
 use crate::literals::{PLAIN_NUMERIC, Zone};
 
-pub(crate) fn checked(value: Expr, field: FieldRef, schema: &DFSchema) -> Result<Expr> {
+pub fn checked(value: Expr, field: FieldRef, schema: &DFSchema) -> Result<Expr> {
     match *item(field.data_type()) == PLAIN_NUMERIC.arrow() {
         true => to_plain(value, field.data_type().clone(), schema),
         false => rounding(value, field, schema),
@@ -106,12 +106,7 @@ fn rounding(value: Expr, field: FieldRef, schema: &DFSchema) -> Result<Expr> {
 }
 
 /// A value that Arrow casts to what PostgreSQL would make of `value`. Text is read in the `session`'s zone, or in UTC.
-pub(crate) fn prepared(
-    value: Expr,
-    to: &DataType,
-    session: Option<&Zone>,
-    schema: &DFSchema,
-) -> Result<Expr> {
+pub fn prepared(value: Expr, to: &DataType, session: Option<&Zone>, schema: &DFSchema) -> Result<Expr> {
     let value = match value {
         Expr::ScalarFunction(mut call) if call.name() == WIDE_NUMBER.name && to.is_floating() => {
             call.args.swap_remove(0)
@@ -186,7 +181,7 @@ pub(crate) fn prepared(
 }
 
 /// The operand, if `value` is a cast to a plain `numeric`.
-pub(crate) fn under_plain_cast(value: &Expr) -> Option<&Expr> {
+pub fn under_plain_cast(value: &Expr) -> Option<&Expr> {
     match value {
         Expr::ScalarFunction(call) if call.name() == "labelled" => under_plain_cast(&call.args[0]),
         Expr::ScalarFunction(call) if call.name() == AS_NUMERIC.name => call.args.first(),

@@ -51,7 +51,7 @@ const COMPARING: &str =
 
 /// Runs after coercion, when operands have their final types.
 #[derive(Debug)]
-pub(crate) struct Checks;
+pub struct Checks;
 
 impl AnalyzerRule for Checks {
     fn name(&self) -> &str {

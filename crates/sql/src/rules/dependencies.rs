@@ -17,14 +17,14 @@ use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 use crate::search::any_operator;
 
 /// The optimiser's rules that act on dependencies. Other rules rebuild them, so [`DropDependencies`] goes before each.
-pub(crate) const RULES_USING_DEPENDENCIES: [&str; 4] =
+pub const RULES_USING_DEPENDENCIES: [&str; 4] =
     ["replace_distinct_aggregate", "eliminate_join", "eliminate_duplicated_expr", "optimize_projections"];
 
 #[derive(Debug)]
-pub(crate) struct DropDependencies;
+pub struct DropDependencies;
 
 /// For an item of FROM that has just been bound.
-pub(crate) fn without_dependencies(mut plan: LogicalPlan) -> Result<LogicalPlan> {
+pub fn without_dependencies(mut plan: LogicalPlan) -> Result<LogicalPlan> {
     if has_dependencies(&plan) && own_schema(&mut plan).is_none() {
         let schema = plan.schema().clone();
         plan = LogicalPlan::Projection(Projection::new_from_schema(Arc::new(plan), schema));

@@ -5,20 +5,20 @@
 //! `bounding` and `zoned_frames`. The *optimiser* must keep that meaning, and `optimiser`, `comparisons` and `dependencies` stop its rules
 //! where they would not. `underflow` has the last word.
 
-pub(crate) mod bounding;
-pub(crate) mod casts;
-pub(crate) mod checks;
+pub mod bounding;
+pub mod casts;
+pub mod checks;
 mod comparisons;
-pub(crate) mod dependencies;
+pub mod dependencies;
 mod keys;
 mod large_constants;
-pub(crate) mod optimiser;
-pub(crate) mod session_zone;
+pub mod optimiser;
+pub mod session_zone;
 mod short_circuit;
-pub(crate) mod underflow;
+pub mod underflow;
 mod volatile;
-pub(crate) mod zoned_frames;
+pub mod zoned_frames;
 
-pub(crate) use comparisons::compares;
+pub use comparisons::compares;
 pub use comparisons::other_zero;
 pub use session_zone::set_time_zone;

@@ -31,7 +31,7 @@ type Rewrite<'a> = &'a dyn Fn(LogicalPlan) -> Result<Transformed<LogicalPlan>>;
 /// Gets one node, and the rule to call on it if it sees fit.
 type Guard = fn(LogicalPlan, Rewrite) -> Result<Transformed<LogicalPlan>>;
 
-pub(crate) fn rules() -> Vec<Rule> {
+pub fn rules() -> Vec<Rule> {
     let mut rules: Vec<Rule> = Vec::new();
     for rule in Optimizer::new().rules {
         if RULES_USING_DEPENDENCIES.contains(&rule.name()) {

@@ -43,7 +43,7 @@ pub(super) fn other_than_utc(config: &ConfigOptions) -> Result<Option<Zone>> {
 }
 
 #[derive(Debug)]
-pub(crate) struct SessionZone;
+pub struct SessionZone;
 
 impl AnalyzerRule for SessionZone {
     fn name(&self) -> &str {

@@ -24,7 +24,7 @@ use crate::once::SubqueryCall;
 use crate::search::{any_expression, rewrite_node};
 
 /// For an AND or an OR.
-pub(crate) fn guarded(BinaryExpr { left, op, right }: BinaryExpr, schema: &DFSchema) -> Result<Expr> {
+pub fn guarded(BinaryExpr { left, op, right }: BinaryExpr, schema: &DFSchema) -> Result<Expr> {
     let guard = |mut part: Expr| {
         let Some(operand) = operand_with_domain(&mut part, schema) else { return Ok(Transformed::no(part)) };
         // With no other columns, the second side can still go wherever it could.
@@ -45,7 +45,7 @@ pub(crate) fn guarded(BinaryExpr { left, op, right }: BinaryExpr, schema: &DFSch
 }
 
 /// A filter guards the one above it too. DataFusion is about to merge them, with the upper one first.
-pub(crate) fn across_filters(mut plan: LogicalPlan) -> Result<LogicalPlan> {
+pub fn across_filters(mut plan: LogicalPlan) -> Result<LogicalPlan> {
     if let LogicalPlan::Filter(upper) = &mut plan
         && let LogicalPlan::Filter(lower) = upper.input.as_ref()
     {
@@ -59,7 +59,7 @@ pub(crate) fn across_filters(mut plan: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 /// For a node that the simplifier is about to see. It leaves `CASE true WHEN ...` whole, which means the same.
-pub(crate) fn keep_choices(plan: LogicalPlan) -> Result<LogicalPlan> {
+pub fn keep_choices(plan: LogicalPlan) -> Result<LogicalPlan> {
     if !any_expression(&plan, protects_an_arm)? {
         return Ok(plan);
     }

@@ -25,7 +25,7 @@ const TOTALS: [&str; 7] = ["sum", "avg", "max", "stddev", "stddev_pop", "var", "
 const GAIN_MAX: f64 = 1e12;
 
 /// Call this on an optimised plan.
-pub(crate) fn round_negligible(plan: LogicalPlan) -> Result<LogicalPlan> {
+pub fn round_negligible(plan: LogicalPlan) -> Result<LogicalPlan> {
     if any_operator(&plan, has_numeric)? { in_plan(plan, &[]) } else { Ok(plan) }
 }
 

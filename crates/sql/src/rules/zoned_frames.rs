@@ -22,7 +22,7 @@ use crate::search::rewrite_node;
 
 /// Runs last, since it hides which function is called.
 #[derive(Debug)]
-pub(crate) struct ZonedFrames;
+pub struct ZonedFrames;
 
 impl AnalyzerRule for ZonedFrames {
     fn name(&self) -> &str {

@@ -85,7 +85,7 @@ impl TextType {
         TextType::of(value).map_or_else(|| value.data_type(), |_| DataType::Utf8View)
     }
 
-    pub(crate) fn of(value: &ScalarValue) -> Option<TextType> {
+    pub fn of(value: &ScalarValue) -> Option<TextType> {
         match value {
             ScalarValue::Utf8View(Some(_)) => Some(TextType::Open),
             ScalarValue::Utf8(Some(_)) => Some(TextType::Text),

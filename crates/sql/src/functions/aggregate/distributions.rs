@@ -25,7 +25,7 @@ use crate::functions::number::arithmetic::wide::is_wide;
 use crate::functions::scalar::Scalar;
 
 /// Takes the values, whether their order is descending, and the fraction.
-pub(crate) const PERCENTILE: Scalar = Scalar {
+pub const PERCENTILE: Scalar = Scalar {
     name: "array_percentile_disc",
     takes: |kinds| match kinds {
         [list @ DataType::List(_), _, fraction] if fraction.is_numeric() || fraction.is_null() => {
@@ -42,7 +42,7 @@ pub(crate) const PERCENTILE: Scalar = Scalar {
 };
 
 /// Takes what [`PERCENTILE`] does, of numbers or intervals.
-pub(crate) const INTERPOLATE: Scalar = Scalar {
+pub const INTERPOLATE: Scalar = Scalar {
     name: "array_percentile_cont",
     takes: |kinds| {
         let taken = (PERCENTILE.takes)(kinds)?;
@@ -53,7 +53,7 @@ pub(crate) const INTERPOLATE: Scalar = Scalar {
 };
 
 /// Takes the values, and whether their order is descending. Of equally common ones, the first wins.
-pub(crate) const MODE: Scalar = Scalar {
+pub const MODE: Scalar = Scalar {
     name: "array_mode",
     takes: |kinds| matches!(kinds, [DataType::List(_), _]).then(|| vec![kinds[0].clone(), DataType::Boolean]),
     gives: item_type,
@@ -66,7 +66,7 @@ pub(crate) const MODE: Scalar = Scalar {
 };
 
 /// Takes a value, the start and the end of the buckets, and their number.
-pub(crate) const WIDTH_BUCKET: Scalar = Scalar {
+pub const WIDTH_BUCKET: Scalar = Scalar {
     name: "width_bucket",
     takes: |kinds| {
         let [bounds @ .., count] = kinds else { return None };

@@ -20,7 +20,7 @@ use crate::functions::number::arithmetic::wide;
 use crate::functions::number::floats::{one_nan, with_one_nan};
 
 #[derive(Debug)]
-pub(crate) struct Finished<Sums> {
+pub struct Finished<Sums> {
     pub sums: Sums,
     pub kind: DataType,
 }

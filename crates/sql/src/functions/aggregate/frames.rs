@@ -20,7 +20,7 @@ use crate::functions::number::floats::one_nan;
 
 /// A queue made of two stacks, so that a row costs the same however long the frame is.
 #[derive(Debug, Default)]
-pub(crate) struct FloatTotal {
+pub struct FloatTotal {
     is_average: bool,
     /// The oldest row is last. Each has the total of itself and all that are newer here.
     leaving: Vec<Total>,
@@ -35,7 +35,7 @@ struct Total {
 }
 
 /// Any other aggregate, computed anew for each frame.
-pub(crate) struct Recomputed {
+pub struct Recomputed {
     start: Box<dyn Fn() -> Result<Box<dyn Accumulator>> + Send + Sync>,
     /// The frame's rows, as runs of the arguments' columns.
     runs: VecDeque<Vec<ArrayRef>>,
@@ -58,7 +58,7 @@ impl Total {
 }
 
 impl FloatTotal {
-    pub(crate) fn new(is_average: bool) -> FloatTotal {
+    pub fn new(is_average: bool) -> FloatTotal {
         FloatTotal { is_average, ..FloatTotal::default() }
     }
 }
@@ -112,7 +112,7 @@ impl Accumulator for FloatTotal {
 }
 
 impl Recomputed {
-    pub(crate) fn new(function: Arc<AggregateUDF>, call: &AccumulatorArgs) -> Recomputed {
+    pub fn new(function: Arc<AggregateUDF>, call: &AccumulatorArgs) -> Recomputed {
         let (return_field, schema, name) =
             (call.return_field.clone(), call.schema.clone(), call.name.to_owned());
         let (exprs, expr_fields, is_distinct) =

@@ -2,13 +2,13 @@
 //!
 //! Upstream bug: a sum of integers wraps around.
 
-pub(crate) mod distributions;
+pub mod distributions;
 mod finishing;
 mod frames;
 mod interval_totals;
 mod statistics;
 mod sum;
-pub(crate) mod zoned_frame;
+pub mod zoned_frame;
 
 use std::cmp::Ordering;
 use std::sync::{Arc, LazyLock};
@@ -38,17 +38,16 @@ use interval_totals::{IntervalTotal, IntervalTotals};
 use sum::{Counted, DistinctSum, FloatSum, GroupSums, Sum};
 
 /// The sum of bigints is a bigint, so that optimisers may put one sum on top of another.
-pub(crate) static SUM: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Aggregate::of(Kind::Sum, sum_udaf()));
+pub static SUM: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Aggregate::of(Kind::Sum, sum_udaf()));
 /// The sum of bigints is a numeric, as in PostgreSQL. Once its argument is cast, [`SUM`] takes its place.
-pub(crate) static SQL_SUM: LazyLock<Arc<AggregateUDF>> =
-    LazyLock::new(|| Aggregate::of(Kind::SqlSum, sum_udaf()));
-pub(crate) static MIN: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Aggregate::of(Kind::Min, min_udaf()));
-pub(crate) static MAX: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Aggregate::of(Kind::Max, max_udaf()));
+pub static SQL_SUM: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Aggregate::of(Kind::SqlSum, sum_udaf()));
+pub static MIN: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Aggregate::of(Kind::Min, min_udaf()));
+pub static MAX: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Aggregate::of(Kind::Max, max_udaf()));
 
 static OWN_COERCION: LazyLock<Signature> = LazyLock::new(|| Signature::user_defined(Volatility::Immutable));
 
 /// Our version of one of DataFusion's aggregates.
-pub(crate) fn checked(builtin: Arc<AggregateUDF>) -> Arc<AggregateUDF> {
+pub fn checked(builtin: Arc<AggregateUDF>) -> Arc<AggregateUDF> {
     if let Some(statistic) = statistics::in_place_of(&builtin) {
         return Aggregate::of(Kind::Recomputed, statistic);
     }

@@ -17,13 +17,13 @@ use datafusion::scalar::ScalarValue;
 
 /// Without groups, or over a window's frame.
 #[derive(Debug)]
-pub(crate) struct Sum<T: ArrowNumericType> {
+pub struct Sum<T: ArrowNumericType> {
     kind: DataType,
     sum: T::Native,
     values: usize,
 }
 
-pub(crate) struct GroupSums<T: ArrowNumericType> {
+pub struct GroupSums<T: ArrowNumericType> {
     kind: DataType,
     sums: Vec<T::Native>,
     nulls: NullState,
@@ -31,7 +31,7 @@ pub(crate) struct GroupSums<T: ArrowNumericType> {
 
 /// DataFusion's accumulator collects the values, and they are added here.
 #[derive(Debug)]
-pub(crate) struct DistinctSum<T> {
+pub struct DistinctSum<T> {
     kind: DataType,
     values: Box<dyn Accumulator>,
     number: PhantomData<fn() -> T>,
@@ -39,7 +39,7 @@ pub(crate) struct DistinctSum<T> {
 
 /// DataFusion's starts from 0, which a sum of nothing but -0 is not.
 #[derive(Debug, Default)]
-pub(crate) struct FloatSum(Option<f64>);
+pub struct FloatSum(Option<f64>);
 
 impl Accumulator for FloatSum {
     fn update_batch(&mut self, columns: &[ArrayRef]) -> Result<()> {
@@ -69,7 +69,7 @@ impl Accumulator for FloatSum {
 }
 
 impl<T: ArrowNumericType> Sum<T> {
-    pub(crate) fn new(kind: DataType) -> Self {
+    pub fn new(kind: DataType) -> Self {
         Sum { kind, sum: T::Native::ZERO, values: 0 }
     }
 }
@@ -115,7 +115,7 @@ impl<T: ArrowNumericType + Debug> Accumulator for Sum<T> {
 }
 
 impl<T: ArrowNumericType> GroupSums<T> {
-    pub(crate) fn new(kind: DataType) -> Self {
+    pub fn new(kind: DataType) -> Self {
         GroupSums { kind, sums: Vec::new(), nulls: NullState::new() }
     }
 }
@@ -171,7 +171,7 @@ impl<T: ArrowNumericType + Send> GroupsAccumulator for GroupSums<T> {
 }
 
 impl<T> DistinctSum<T> {
-    pub(crate) fn new(kind: DataType, values: Box<dyn Accumulator>) -> Self {
+    pub fn new(kind: DataType, values: Box<dyn Accumulator>) -> Self {
         DistinctSum { kind, values, number: PhantomData }
     }
 }
@@ -205,7 +205,7 @@ impl<T: ArrowNumericType + Debug> Accumulator for DistinctSum<T> {
 
 /// The state of an average of plain numerics, which is [finished](super::finishing) elsewhere.
 #[derive(Debug)]
-pub(crate) struct Counted<Counts, Sums> {
+pub struct Counted<Counts, Sums> {
     pub counts: Counts,
     pub sums: Sums,
 }

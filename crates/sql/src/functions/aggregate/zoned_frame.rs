@@ -35,21 +35,21 @@ use crate::functions::datetime::zone;
 use crate::literals::{Interval, Zone};
 
 /// The functions that have a frame and are no aggregates.
-pub(crate) const PICKING: [&str; 3] = ["first_value", "last_value", "nth_value"];
+pub const PICKING: [&str; 3] = ["first_value", "last_value", "nth_value"];
 
 /// The arguments before the function's own: its name, a NULL of its type, the zone, whether the order is descending, and
 /// what is added to the key for the frame's start and end, or NULL for no bound. Then comes the key.
 const KEY: usize = 6;
 
 /// No statement may call it by name.
-pub(crate) fn function() -> Arc<AggregateUDF> {
+pub fn function() -> Arc<AggregateUDF> {
     static FUNCTION: LazyLock<Arc<AggregateUDF>> =
         LazyLock::new(|| Arc::new(OverDays(Signature::variadic_any(Volatility::Immutable)).into()));
     FUNCTION.clone()
 }
 
 /// `call` has one key, and a result of this `kind`.
-pub(crate) fn in_place_of(mut call: WindowFunction, kind: &DataType, zone: &Zone) -> Result<Expr> {
+pub fn in_place_of(mut call: WindowFunction, kind: &DataType, zone: &Zone) -> Result<Expr> {
     let (frame, key) = (&call.params.window_frame, &call.params.order_by[0]);
     // Towards the later rows.
     let step = |bound: &WindowFrameBound| match bound {

@@ -22,7 +22,7 @@ use crate::error::wrap;
 use crate::functions::scalar::is_untyped;
 use crate::literals::calendar::DAY_US;
 
-pub(crate) fn function() -> Arc<ScalarUDF> {
+pub fn function() -> Arc<ScalarUDF> {
     Arc::new(DateBin(date_bin()).into())
 }
 

@@ -37,13 +37,13 @@ use crate::literals::calendar::{
 use crate::literals::{Interval, Unit, excerpt};
 
 /// The name of `extract`, which is a keyword.
-pub(crate) const EXACT: &str = "exact_date_part";
+pub const EXACT: &str = "exact_date_part";
 
-pub(crate) fn function() -> Arc<ScalarUDF> {
+pub fn function() -> Arc<ScalarUDF> {
     DatePart::function(false)
 }
 
-pub(crate) fn exact_function() -> Arc<ScalarUDF> {
+pub fn exact_function() -> Arc<ScalarUDF> {
     DatePart::function(true)
 }
 
@@ -63,7 +63,7 @@ impl DatePart {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Part {
+pub enum Part {
     Of(Unit),
     DayOfWeek,
     IsoDayOfWeek,
@@ -241,11 +241,11 @@ impl Part {
     }
 }
 
-pub(crate) fn has_fraction(part: &ScalarValue) -> bool {
+pub fn has_fraction(part: &ScalarValue) -> bool {
     Part::of(part).is_ok_and(Part::has_fraction)
 }
 
-pub(crate) fn is_epoch(part: &ScalarValue) -> bool {
+pub fn is_epoch(part: &ScalarValue) -> bool {
     matches!(Part::of(part), Ok(Part::Epoch))
 }
 

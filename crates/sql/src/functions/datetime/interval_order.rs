@@ -19,7 +19,7 @@ use super::intervals::{DAYS_IN_MONTH, INTERVAL, SPAN, is_interval, out_of_range}
 use super::long_times::microseconds;
 use crate::functions::scalar::{Scalar, is_untyped};
 
-pub(crate) const LONGEST: Scalar = Scalar {
+pub const LONGEST: Scalar = Scalar {
     name: "interval_larger",
     takes: |kinds| {
         (!kinds.is_empty() && kinds.iter().all(|kind| is_interval(kind) || is_untyped(kind)))
@@ -29,7 +29,7 @@ pub(crate) const LONGEST: Scalar = Scalar {
     compute: |arguments| Ok(in_each_row(arguments, |all| all.max_by_key(length_ns))),
 };
 
-pub(crate) const SHORTEST: Scalar = Scalar {
+pub const SHORTEST: Scalar = Scalar {
     name: "interval_smaller",
     compute: |arguments| Ok(in_each_row(arguments, |all| all.min_by_key(length_ns))),
     ..LONGEST
@@ -52,7 +52,7 @@ fn in_each_row(
 }
 
 /// Of the same length, with under 30 days and under 24 hours, neither negative. Field by field, these are in order.
-pub(crate) fn justified(interval: IntervalMonthDayNano) -> IntervalMonthDayNano {
+pub fn justified(interval: IntervalMonthDayNano) -> IntervalMonthDayNano {
     let nanoseconds = microseconds(interval) * 1000;
     let days = i64::from(interval.days) + nanoseconds.div_euclid(NANOSECONDS_IN_DAY);
     let days = i64::from(interval.months) * DAYS_IN_MONTH + days;
@@ -63,13 +63,13 @@ pub(crate) fn justified(interval: IntervalMonthDayNano) -> IntervalMonthDayNano 
 }
 
 /// Whether it is an interval of the kind that Arrow compares field by field.
-pub(crate) fn has_fields(value: &Expr, schema: &DFSchema) -> bool {
+pub fn has_fields(value: &Expr, schema: &DFSchema) -> bool {
     matches!(value.get_type(schema), Ok(DataType::Interval(_)))
 }
 
 /// DataFusion has no `RANGE` over intervals, times of day, bytes or rows, though that is a window's default. A frame
 /// of whole peers becomes one of `GROUPS`, and one with an offset goes by microseconds. Says whether it was such a one.
-pub(crate) fn measure_range(call: &mut WindowFunctionParams, schema: &DFSchema) -> Result<bool> {
+pub fn measure_range(call: &mut WindowFunctionParams, schema: &DFSchema) -> Result<bool> {
     let (frame, Some(key)) = (&mut call.window_frame, call.order_by.first_mut()) else { return Ok(false) };
     let kind = key.expr.get_type(schema)?;
     let is_time = matches!(kind, DataType::Time32(_) | DataType::Time64(_));
@@ -106,7 +106,7 @@ pub(crate) fn measure_range(call: &mut WindowFunctionParams, schema: &DFSchema) 
 
 /// `min` or `max`.
 #[derive(Debug)]
-pub(crate) struct Extreme {
+pub struct Extreme {
     is_max: bool,
     /// In a moving frame any value may become the extreme. Otherwise only that one is kept.
     slides: bool,

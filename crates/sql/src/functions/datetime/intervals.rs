@@ -22,22 +22,22 @@ use chrono::{Datelike, NaiveDateTime};
 use datafusion::error::Result;
 use datafusion::logical_expr::Expr;
 
-pub(crate) use super::long_times::out_of_range;
+pub use super::long_times::out_of_range;
 use super::long_times::{fields, microseconds, packed};
 use crate::error::wrap;
 use crate::functions::scalar::{Scalar, is_untyped};
 
-pub(crate) const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
-pub(crate) const DURATION: DataType = DataType::Duration(TimeUnit::Microsecond);
+pub const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+pub const DURATION: DataType = DataType::Duration(TimeUnit::Microsecond);
 /// Wherever a month has no date to start from.
-pub(crate) const DAYS_IN_MONTH: i64 = 30;
+pub const DAYS_IN_MONTH: i64 = 30;
 
-pub(crate) fn is_interval(kind: &DataType) -> bool {
+pub fn is_interval(kind: &DataType) -> bool {
     matches!(kind, DataType::Interval(_) | DataType::Duration(_))
 }
 
 /// An interval as a duration, by which PostgreSQL compares it.
-pub(crate) const SPAN: Scalar = Scalar {
+pub const SPAN: Scalar = Scalar {
     name: "interval_span",
     takes: |kinds| matches!(kinds, [kind] if is_interval(kind) || is_untyped(kind)).then(|| vec![INTERVAL]),
     gives: |_| DURATION,
@@ -53,7 +53,7 @@ pub(crate) const SPAN: Scalar = Scalar {
 };
 
 /// A duration as days and a time of day. Arrow's cast would leave it all in hours.
-pub(crate) const IN_DAYS: Scalar = Scalar {
+pub const IN_DAYS: Scalar = Scalar {
     name: "duration_in_days",
     takes: |kinds| matches!(kinds, [DataType::Duration(_)]).then(|| vec![DURATION]),
     gives: |_| INTERVAL,
@@ -67,7 +67,7 @@ pub(crate) const IN_DAYS: Scalar = Scalar {
 };
 
 /// An interval that is written as a difference of timestamps would be, so that it equals only what has the same fields.
-pub(crate) const AS_DIFFERENCE: Scalar = Scalar {
+pub const AS_DIFFERENCE: Scalar = Scalar {
     name: "as_difference",
     takes: SPAN.takes,
     gives: |_| INTERVAL,
@@ -87,7 +87,7 @@ pub(crate) const AS_DIFFERENCE: Scalar = Scalar {
 };
 
 /// The duration, if `value` is a difference of timestamps. Two of those are equal if their fields are.
-pub(crate) fn difference(value: &Expr) -> Option<&Expr> {
+pub fn difference(value: &Expr) -> Option<&Expr> {
     match value {
         Expr::Alias(alias) => difference(&alias.expr),
         Expr::ScalarFunction(call) if call.name() == "labelled" => difference(&call.args[0]),
@@ -97,7 +97,7 @@ pub(crate) fn difference(value: &Expr) -> Option<&Expr> {
 }
 
 /// `time - time`, which has no days.
-pub(crate) const TIME_BETWEEN: Scalar = Scalar {
+pub const TIME_BETWEEN: Scalar = Scalar {
     name: "time_mi_time",
     takes: |kinds| {
         let is_time = |kind| matches!(kind, &DataType::Time32(_) | &DataType::Time64(_)) || is_untyped(kind);
@@ -114,14 +114,14 @@ pub(crate) const TIME_BETWEEN: Scalar = Scalar {
     },
 };
 
-pub(crate) const MULTIPLY: Scalar = Scalar {
+pub const MULTIPLY: Scalar = Scalar {
     name: "interval_mul",
     takes: interval_and_number,
     gives: |kinds| kinds[0].clone(),
     compute: |arguments| scale(arguments, |part, factor| Ok(part * factor)),
 };
 
-pub(crate) const DIVIDE: Scalar = Scalar {
+pub const DIVIDE: Scalar = Scalar {
     name: "interval_div",
     compute: |arguments| {
         scale(arguments, |part, divisor| {
@@ -132,7 +132,7 @@ pub(crate) const DIVIDE: Scalar = Scalar {
 };
 
 /// `date + integer`. DataFusion goes through an interval and the calendar, at many times the cost.
-pub(crate) const ADD_DAYS: Scalar = Scalar {
+pub const ADD_DAYS: Scalar = Scalar {
     name: "date_pli",
     takes: |kinds| {
         matches!(kinds, [DataType::Date32, days] if days.is_integer())
@@ -148,7 +148,7 @@ pub(crate) const ADD_DAYS: Scalar = Scalar {
     },
 };
 
-pub(crate) const AGE: Scalar = Scalar {
+pub const AGE: Scalar = Scalar {
     name: "age",
     takes: |kinds| {
         let is_instant =
@@ -186,7 +186,7 @@ fn within(value: f64, most: f64) -> Result<f64, ArrowError> {
 }
 
 /// Of months, days and microseconds. What is left of a month becomes days, and what is left of a day becomes time.
-pub(crate) fn scaled([months, days, us]: [f64; 3]) -> Result<IntervalMonthDayNano, ArrowError> {
+pub fn scaled([months, days, us]: [f64; 3]) -> Result<IntervalMonthDayNano, ArrowError> {
     let months = within(months, i32::MAX.into())?;
     // To six places, so that a third of a month is ten whole days.
     let rounded = |value: f64| (value * 1e6).round_ties_even() / 1e6;
@@ -202,7 +202,7 @@ pub(crate) fn scaled([months, days, us]: [f64; 3]) -> Result<IntervalMonthDayNan
 }
 
 /// Its months, days and microseconds.
-pub(crate) fn parts(interval: IntervalMonthDayNano) -> [f64; 3] {
+pub fn parts(interval: IntervalMonthDayNano) -> [f64; 3] {
     fields(interval).map(|part| part as f64)
 }
 

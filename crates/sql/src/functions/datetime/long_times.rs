@@ -24,12 +24,12 @@ const BLOCK_US: i64 = BLOCK_DAYS * MICROSECONDS_IN_DAY;
 /// 240,000 years, whose hours still fit in an integer. What is beyond becomes days.
 const BLOCKS_MAX: i128 = 440;
 
-pub(crate) fn out_of_range() -> ArrowError {
+pub fn out_of_range() -> ArrowError {
     ArrowError::ArithmeticOverflow("interval".into())
 }
 
 /// Of months, days and microseconds.
-pub(crate) fn packed([months, mut days, mut us]: [i128; 3]) -> Result<IntervalMonthDayNano, ArrowError> {
+pub fn packed([months, mut days, mut us]: [i128; 3]) -> Result<IntervalMonthDayNano, ArrowError> {
     let (block, mut blocks) = (i128::from(BLOCK_US), 0);
     if i64::try_from(us * 1000).is_err() {
         blocks = (us + block / 2).div_euclid(block);
@@ -45,7 +45,7 @@ pub(crate) fn packed([months, mut days, mut us]: [i128; 3]) -> Result<IntervalMo
 }
 
 /// For one that was written, and so must keep each of its fields.
-pub(crate) fn exactly(given: Interval) -> berth_types::Result<IntervalMonthDayNano> {
+pub fn exactly(given: Interval) -> berth_types::Result<IntervalMonthDayNano> {
     let value = packed([given.months.into(), given.days.into(), given.us.into()]).ok();
     value.filter(|value| unpacked(*value) == given).ok_or_else(|| {
         Code::Unsupported.error(
@@ -59,14 +59,14 @@ pub fn is_long(value: &ScalarValue) -> bool {
 }
 
 /// For a constant that Arrow is about to add to a time.
-pub(crate) const BLOCKS_AS_DAYS: Scalar = Scalar {
+pub const BLOCKS_AS_DAYS: Scalar = Scalar {
     name: "interval_blocks_as_days",
     takes: |kinds| matches!(kinds, [DataType::Interval(_)]).then(|| kinds.to_vec()),
     gives: |kinds| kinds[0].clone(),
     compute: |arguments| Ok(with_blocks_as_days(&arguments[0])),
 };
 
-pub(crate) fn unpacked(value: IntervalMonthDayNano) -> Interval {
+pub fn unpacked(value: IntervalMonthDayNano) -> Interval {
     let IntervalMonthDayNano { months, days, nanoseconds } = value;
     let us = microseconds(value);
     let blocks = nanoseconds.wrapping_sub(us.wrapping_mul(1000));
@@ -79,13 +79,13 @@ pub(crate) fn unpacked(value: IntervalMonthDayNano) -> Interval {
     }
 }
 
-pub(crate) fn fields(value: IntervalMonthDayNano) -> [i128; 3] {
+pub fn fields(value: IntervalMonthDayNano) -> [i128; 3] {
     let Interval { months, days, us } = unpacked(value);
     [months.into(), days.into(), us.into()]
 }
 
 /// The time that its length has beside its months and days, with the blocks left among those.
-pub(crate) fn microseconds(value: IntervalMonthDayNano) -> i64 {
+pub fn microseconds(value: IntervalMonthDayNano) -> i64 {
     value.nanoseconds.saturating_add(500).div_euclid(1000).max(i64::MIN / 1000)
 }
 

@@ -1,10 +1,10 @@
 //! Dates, times, intervals and time zones.
 
-pub(crate) mod bins;
-pub(crate) mod extract;
-pub(crate) mod interval_order;
-pub(crate) mod intervals;
-pub(crate) mod long_times;
-pub(crate) mod time;
-pub(crate) mod truncate;
-pub(crate) mod zone;
+pub mod bins;
+pub mod extract;
+pub mod interval_order;
+pub mod intervals;
+pub mod long_times;
+pub mod time;
+pub mod truncate;
+pub mod zone;

@@ -26,7 +26,7 @@ use crate::literals::calendar::{DAY_US, Date, rounded_us};
 use crate::literals::{Unit, Zone};
 use crate::search::rewrite_node;
 
-pub(crate) fn now() -> Arc<ScalarUDF> {
+pub fn now() -> Arc<ScalarUDF> {
     Arc::new(ScalarUDF::from(Now(Signature::nullary(Volatility::Stable))).with_aliases(["current_timestamp"]))
 }
 
@@ -60,7 +60,7 @@ impl ScalarUDFImpl for Now {
 }
 
 /// Of seconds since 1970. DataFusion's counts nanoseconds, and stops at the year 2262.
-pub(crate) const FROM_EPOCH: Scalar = Scalar {
+pub const FROM_EPOCH: Scalar = Scalar {
     name: "to_timestamp",
     takes: |kinds| {
         matches!(kinds, [kind] if kind.is_numeric() || kind.is_null()).then(|| vec![DataType::Float64])
@@ -82,7 +82,7 @@ pub(crate) const FROM_EPOCH: Scalar = Scalar {
 };
 
 /// For a cast to `timestamp(digits)`. PostgreSQL counts from 2000, and a half goes away from then.
-pub(crate) const ROUND: Scalar = Scalar {
+pub const ROUND: Scalar = Scalar {
     name: "round_timestamp",
     takes: |kinds| {
         let [DataType::Timestamp(_, zone), _] = kinds else { return None };
@@ -107,7 +107,7 @@ pub(crate) const ROUND: Scalar = Scalar {
 /// Takes the cast off the column in `day < DATE '...' + INTERVAL '...'` and in `instant::date = '...'`, and
 /// `date_trunc` and `timezone` likewise, so that scans can skip by it.
 #[derive(Debug)]
-pub(crate) struct CompareAsDates;
+pub struct CompareAsDates;
 
 impl OptimizerRule for CompareAsDates {
     fn name(&self) -> &str {

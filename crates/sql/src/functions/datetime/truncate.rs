@@ -22,7 +22,7 @@ use crate::functions::scalar::is_untyped;
 use crate::literals::calendar::{DAY_US, Date, days_since_monday};
 use crate::literals::{Unit, excerpt};
 
-pub(crate) fn function() -> Arc<ScalarUDF> {
+pub fn function() -> Arc<ScalarUDF> {
     Arc::new(DateTrunc(date_trunc(), Signature::user_defined(Volatility::Immutable)).into())
 }
 
@@ -32,7 +32,7 @@ struct DateTrunc(Arc<ScalarUDF>, Signature);
 
 /// The start of the period that holds a local time.
 #[inline]
-pub(crate) fn start(unit: Unit, us: i64) -> i64 {
+pub fn start(unit: Unit, us: i64) -> i64 {
     if let Some(length) = unit.length_us() {
         return us.saturating_sub(us.rem_euclid(length));
     }

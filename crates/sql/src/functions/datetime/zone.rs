@@ -24,7 +24,7 @@ use crate::functions::scalar::{Scalar, is_untyped};
 use crate::literals::Zone;
 
 /// `timezone(zone, time)`: an instant's local time, or a local time's instant.
-pub(crate) const AT_ZONE: Scalar = Scalar {
+pub const AT_ZONE: Scalar = Scalar {
     name: "timezone",
     takes: |kinds| {
         let [zone, time] = kinds else { return None };
@@ -50,7 +50,7 @@ pub(crate) const AT_ZONE: Scalar = Scalar {
 };
 
 /// As [`AT_ZONE`] of each item of an array. The zone comes second.
-pub(crate) const ITEMS_AT_ZONE: Scalar = Scalar {
+pub const ITEMS_AT_ZONE: Scalar = Scalar {
     name: "items_at_zone",
     takes: |kinds| {
         let [DataType::List(item), zone] = kinds else { return None };
@@ -72,7 +72,7 @@ pub(crate) const ITEMS_AT_ZONE: Scalar = Scalar {
 };
 
 /// `timestamptz + interval` by the calendar of a zone, which comes third.
-pub(crate) const ADD: Scalar = Scalar {
+pub const ADD: Scalar = Scalar {
     name: "add_in_zone",
     takes: |kinds| {
         (kinds.len() == 3).then(|| vec![ColumnType::TimestampTz.arrow(), INTERVAL, DataType::Utf8View])
@@ -91,7 +91,7 @@ pub(crate) const ADD: Scalar = Scalar {
 
 /// As [`AT_ZONE`] of an instant, unless it is beside a change of the clocks. Only coordinators of earlier builds call it,
 /// for the key of a frame that goes by days.
-pub(crate) const IN_ORDER: Scalar = Scalar {
+pub const IN_ORDER: Scalar = Scalar {
     name: "local_in_order",
     takes: |kinds| (kinds.len() == 2).then(|| vec![ColumnType::TimestampTz.arrow(), DataType::Utf8View]),
     gives: |_| ColumnType::Timestamp.arrow(),
@@ -110,29 +110,29 @@ pub(crate) const IN_ORDER: Scalar = Scalar {
 };
 
 /// What a function of either kind of timestamp takes these for. A date alone is an instant.
-pub(crate) fn timestamp_for(kinds: &[DataType]) -> DataType {
+pub fn timestamp_for(kinds: &[DataType]) -> DataType {
     let is_local = kinds.iter().any(|kind| matches!(kind, DataType::Timestamp(_, None)))
         && !kinds.iter().any(is_instant);
     if is_local { ColumnType::Timestamp } else { ColumnType::TimestampTz }.arrow()
 }
 
-pub(crate) fn is_instant(kind: &DataType) -> bool {
+pub fn is_instant(kind: &DataType) -> bool {
     matches!(kind, DataType::Timestamp(_, Some(_)))
 }
 
 /// Names a session's zone. The colon keeps `CET` from being taken for the abbreviation.
-pub(crate) fn argument(session: &Zone) -> Expr {
+pub fn argument(session: &Zone) -> Expr {
     lit(ScalarValue::Utf8View(Some(format!(":{}", session.name()))))
 }
 
 /// The zone of an [`argument`], which is UTC if there is none.
-pub(crate) fn constant(argument: Option<&ArrayRef>) -> Result<Zone> {
+pub fn constant(argument: Option<&ArrayRef>) -> Result<Zone> {
     let name = argument.and_then(|names| names.as_string_view_opt()?.iter().next()?);
     name.map_or_else(|| Ok(Zone::default()), |name| Zone::named(name).map_err(wrap))
 }
 
 /// For a function that may be given an [`argument`] after its `count` own.
-pub(crate) fn optional(kinds: &[DataType], count: usize) -> Option<(&[DataType], Option<DataType>)> {
+pub fn optional(kinds: &[DataType], count: usize) -> Option<(&[DataType], Option<DataType>)> {
     match kinds.split_at_checked(count)? {
         (own, []) => Some((own, None)),
         (own, [DataType::Utf8View]) => Some((own, Some(DataType::Utf8View))),
@@ -141,7 +141,7 @@ pub(crate) fn optional(kinds: &[DataType], count: usize) -> Option<(&[DataType],
 }
 
 /// Maps each time with its row's zone, which is a name or an interval.
-pub(crate) fn in_zones(
+pub fn in_zones(
     times: &ArrayRef,
     zones: &ArrayRef,
     each: impl Fn(&Zone, i64) -> berth_types::Result<i64>,

@@ -15,7 +15,7 @@ use crate::functions::text::print::printed;
 use crate::literals::json::quoted;
 
 /// NULL stays NULL. It may be given a zone.
-pub(crate) const AS_JSON: Scalar = Scalar {
+pub const AS_JSON: Scalar = Scalar {
     name: "as_json",
     takes: |kinds| {
         matches!(zone::optional(kinds, 1)?, ([kind], _) if !is_record(kind)).then(|| kinds.to_vec())
@@ -25,7 +25,7 @@ pub(crate) const AS_JSON: Scalar = Scalar {
 };
 
 /// Takes what [`AS_JSON`] gives.
-pub(crate) const AS_KEY: Scalar = Scalar {
+pub const AS_KEY: Scalar = Scalar {
     name: "as_json_key",
     takes: |kinds| matches!(kinds, [text] if text.is_string()).then(|| vec![DataType::Utf8View]),
     gives: |_| DataType::Utf8View,

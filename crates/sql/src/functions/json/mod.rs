@@ -16,9 +16,9 @@ use super::items::lists;
 use super::scalar::{Scalar, is_untyped};
 use crate::error::wrap;
 use crate::literals::json::{self, Parts, contains, joined, normalised, parts, unquoted};
-pub(crate) use from_sql::{AS_JSON, AS_KEY};
+pub use from_sql::{AS_JSON, AS_KEY};
 
-pub(crate) const FUNCTIONS: [Scalar; 17] = [
+pub const FUNCTIONS: [Scalar; 17] = [
     AS_JSON,
     AS_KEY,
     GET,
@@ -38,19 +38,19 @@ pub(crate) const FUNCTIONS: [Scalar; 17] = [
     SCALAR,
 ];
 
-pub(crate) fn is_json(kind: &DataType) -> bool {
+pub fn is_json(kind: &DataType) -> bool {
     [JSON, JSONB].contains(kind)
 }
 
 /// By a key, a position, or a path of either.
-pub(crate) const GET: Scalar = Scalar {
+pub const GET: Scalar = Scalar {
     name: "json_get",
     takes: with_steps,
     gives: |kinds| kinds[0].clone(),
     compute: |arguments| Ok(cast(&found(arguments)?, arguments[0].data_type())?),
 };
 
-pub(crate) const GET_TEXT: Scalar = Scalar {
+pub const GET_TEXT: Scalar = Scalar {
     name: "json_get_text",
     takes: with_steps,
     gives: |_| Utf8View,
@@ -61,20 +61,20 @@ pub(crate) const GET_TEXT: Scalar = Scalar {
     },
 };
 
-pub(crate) const HAS_ANY: Scalar = Scalar {
+pub const HAS_ANY: Scalar = Scalar {
     name: "jsonb_exists_any",
     takes: |kinds| with_steps(kinds).filter(|kinds| kinds[0] == JSONB && kinds[1] != Int32),
     gives: |_| Boolean,
     compute: |arguments| has(arguments, |found, _| found > 0),
 };
 
-pub(crate) const HAS_ALL: Scalar = Scalar {
+pub const HAS_ALL: Scalar = Scalar {
     name: "jsonb_exists_all",
     compute: |arguments| has(arguments, |found, sought| found == sought),
     ..HAS_ANY
 };
 
-pub(crate) const CONTAINS: Scalar = Scalar {
+pub const CONTAINS: Scalar = Scalar {
     name: "jsonb_contains",
     takes: |kinds| only_jsonb(kinds, 2),
     gives: |_| Boolean,
@@ -88,7 +88,7 @@ pub(crate) const CONTAINS: Scalar = Scalar {
     },
 };
 
-pub(crate) const CONCATENATE: Scalar = Scalar {
+pub const CONCATENATE: Scalar = Scalar {
     name: "jsonb_concat",
     takes: |kinds| only_jsonb(kinds, 2),
     gives: |_| JSONB,
@@ -100,7 +100,7 @@ pub(crate) const CONCATENATE: Scalar = Scalar {
     },
 };
 
-pub(crate) const DELETE: Scalar = Scalar {
+pub const DELETE: Scalar = Scalar {
     name: "jsonb_delete",
     takes: |kinds| with_steps(kinds).filter(|kinds| kinds[0] == JSONB && kinds[1] != Int32),
     gives: |_| JSONB,
@@ -124,7 +124,7 @@ pub(crate) const DELETE: Scalar = Scalar {
 };
 
 /// For a cast: takes a `jsonb` and the kind that it must be, and gives its text.
-pub(crate) const SCALAR: Scalar = Scalar {
+pub const SCALAR: Scalar = Scalar {
     name: "jsonb_scalar",
     takes: |kinds| (kinds == [JSONB, DataType::Utf8]).then(|| kinds.to_vec()),
     gives: |_| Utf8View,
@@ -140,14 +140,14 @@ pub(crate) const SCALAR: Scalar = Scalar {
     },
 };
 
-pub(crate) const TYPE: Scalar = Scalar {
+pub const TYPE: Scalar = Scalar {
     name: "json_typeof",
     takes: one_document,
     gives: |_| Utf8View,
     compute: |arguments| each::<_, StringViewArray>(&arguments[0], |_, value| Ok(Some(kind_of(value)))),
 };
 
-pub(crate) const LENGTH: Scalar = Scalar {
+pub const LENGTH: Scalar = Scalar {
     name: "json_array_length",
     takes: one_document,
     gives: |_| Int32,
@@ -156,7 +156,7 @@ pub(crate) const LENGTH: Scalar = Scalar {
     },
 };
 
-pub(crate) const ITEMS: Scalar = Scalar {
+pub const ITEMS: Scalar = Scalar {
     name: "json_items",
     takes: one_document,
     gives: |kinds| DataType::new_list(kinds[0].clone(), true),
@@ -167,7 +167,7 @@ pub(crate) const ITEMS: Scalar = Scalar {
     },
 };
 
-pub(crate) const ITEM_TEXTS: Scalar = Scalar {
+pub const ITEM_TEXTS: Scalar = Scalar {
     name: "json_item_texts",
     takes: one_document,
     gives: |_| DataType::new_list(Utf8View, true),
@@ -178,7 +178,7 @@ pub(crate) const ITEM_TEXTS: Scalar = Scalar {
     },
 };
 
-pub(crate) const KEYS: Scalar = Scalar {
+pub const KEYS: Scalar = Scalar {
     name: "json_keys",
     compute: |arguments| {
         listed(&arguments[0], &Utf8View, |value| {
@@ -188,7 +188,7 @@ pub(crate) const KEYS: Scalar = Scalar {
     ..ITEM_TEXTS
 };
 
-pub(crate) const VALUES: Scalar = Scalar {
+pub const VALUES: Scalar = Scalar {
     name: "json_values",
     compute: |arguments| {
         listed(&arguments[0], arguments[0].data_type(), |value| {
@@ -198,7 +198,7 @@ pub(crate) const VALUES: Scalar = Scalar {
     ..ITEMS
 };
 
-pub(crate) const VALUE_TEXTS: Scalar = Scalar {
+pub const VALUE_TEXTS: Scalar = Scalar {
     name: "json_value_texts",
     compute: |arguments| {
         listed(&arguments[0], &Utf8View, |value| {

@@ -11,23 +11,23 @@ use datafusion::error::Result;
 
 use crate::functions::scalar::{Scalar, is_untyped};
 
-pub(crate) const FUNCTIONS: [Scalar; 3] = [SHIFT_LEFT, SHIFT_RIGHT, XOR];
+pub const FUNCTIONS: [Scalar; 3] = [SHIFT_LEFT, SHIFT_RIGHT, XOR];
 
-pub(crate) const SHIFT_LEFT: Scalar = Scalar {
+pub const SHIFT_LEFT: Scalar = Scalar {
     name: "shift_left",
     takes: shift_types,
     gives: |kinds| kinds[0].clone(),
     compute: |arguments| combine(arguments, |value, count, bits| value << (count & count_mask(bits))),
 };
 
-pub(crate) const SHIFT_RIGHT: Scalar = Scalar {
+pub const SHIFT_RIGHT: Scalar = Scalar {
     name: "shift_right",
     takes: shift_types,
     gives: |kinds| kinds[0].clone(),
     compute: |arguments| combine(arguments, |value, count, bits| value >> (count & count_mask(bits))),
 };
 
-pub(crate) const XOR: Scalar = Scalar {
+pub const XOR: Scalar = Scalar {
     name: "exclusive_or",
     takes: |kinds| Some(vec![integers(kinds)?.into_iter().max_by_key(DataType::primitive_width)?; 2]),
     gives: |kinds| kinds[0].clone(),

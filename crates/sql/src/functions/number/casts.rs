@@ -25,7 +25,7 @@ use crate::functions::scalar::Scalar;
 use crate::literals::rounded_numeric;
 
 /// Takes a value that Arrow [would cast otherwise](is_needed), and a NULL of the type that is wanted.
-pub(crate) const CAST: Scalar = Scalar {
+pub const CAST: Scalar = Scalar {
     name: "cast_number",
     takes: |kinds| matches!(kinds, [from, to] if is_needed(from, to)).then(|| kinds.to_vec()),
     gives: |kinds| kinds[1].clone(),
@@ -33,7 +33,7 @@ pub(crate) const CAST: Scalar = Scalar {
 };
 
 /// For `TRY_CAST` of a number or an array of them: NULL where the cast fails.
-pub(crate) const CAST_OR_NULL: Scalar = Scalar {
+pub const CAST_OR_NULL: Scalar = Scalar {
     name: "try_cast_number",
     takes: |kinds| matches!(kinds, [from, to] if is_between_numbers(from, to)).then(|| kinds.to_vec()),
     compute: |arguments| convert_or_null(&arguments[0], arguments[1].data_type()),
@@ -41,7 +41,7 @@ pub(crate) const CAST_OR_NULL: Scalar = Scalar {
 };
 
 /// A cast to a plain `numeric`, whose scale depends on its operand. The analyser makes it a cast once that is known.
-pub(crate) const AS_NUMERIC: Scalar = Scalar {
+pub const AS_NUMERIC: Scalar = Scalar {
     name: "as_numeric",
     takes: |kinds| (kinds.len() == 1).then(|| kinds.to_vec()),
     gives: |kinds| plain_numeric(&kinds[0]),
@@ -49,14 +49,14 @@ pub(crate) const AS_NUMERIC: Scalar = Scalar {
 };
 
 /// The same for `TRY_CAST`.
-pub(crate) const AS_NUMERIC_OR_NULL: Scalar = Scalar {
+pub const AS_NUMERIC_OR_NULL: Scalar = Scalar {
     name: "try_as_numeric",
     compute: |arguments| convert_or_null(&arguments[0], &plain_numeric(arguments[0].data_type())),
     ..AS_NUMERIC
 };
 
 /// The same for `numeric[]`.
-pub(crate) const AS_NUMERICS: Scalar = Scalar {
+pub const AS_NUMERICS: Scalar = Scalar {
     name: "as_numerics",
     gives: |kinds| match &kinds[0] {
         DataType::List(item) => DataType::new_list(plain_numeric(item.data_type()), true),
@@ -67,7 +67,7 @@ pub(crate) const AS_NUMERICS: Scalar = Scalar {
 };
 
 /// A plain `numeric` has at least these places, as room for the later rows of a recursive query or a new table.
-pub(crate) const PLAIN_SCALE_MIN: i8 = 10;
+pub const PLAIN_SCALE_MIN: i8 = 10;
 
 fn plain_numeric(from: &DataType) -> DataType {
     let scale = match from {
@@ -78,7 +78,7 @@ fn plain_numeric(from: &DataType) -> DataType {
     DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale)
 }
 
-pub(crate) fn is_needed(from: &DataType, to: &DataType) -> bool {
+pub fn is_needed(from: &DataType, to: &DataType) -> bool {
     use DataType::*;
     match (from, to) {
         (List(from), List(to)) => is_needed(from.data_type(), to.data_type()),
@@ -93,7 +93,7 @@ pub(crate) fn is_needed(from: &DataType, to: &DataType) -> bool {
     }
 }
 
-pub(crate) fn is_between_numbers(from: &DataType, to: &DataType) -> bool {
+pub fn is_between_numbers(from: &DataType, to: &DataType) -> bool {
     match (from, to) {
         (DataType::List(from), DataType::List(to)) => is_between_numbers(from.data_type(), to.data_type()),
         _ => from.is_numeric() && to.is_numeric(),
@@ -113,7 +113,7 @@ fn convert_or_null(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     }
 }
 
-pub(crate) fn convert(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+pub fn convert(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     use DataType::*;
     let strictly = |values: &ArrayRef, to: &DataType| {
         Ok(cast_with_options(values, to, &CastOptions { safe: false, ..CastOptions::default() })?)

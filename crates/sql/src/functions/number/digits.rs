@@ -14,7 +14,7 @@ use arrow::error::ArrowError;
 use crate::functions::scalar::Scalar;
 
 /// Takes a float, and a NULL of the decimal type that is wanted.
-pub(crate) const TO_DECIMAL: Scalar = Scalar {
+pub const TO_DECIMAL: Scalar = Scalar {
     name: "float_to_numeric",
     takes: |kinds| {
         matches!(kinds, [from, DataType::Decimal128(..)] if from.is_floating()).then(|| kinds.to_vec())
@@ -40,7 +40,7 @@ pub(crate) const TO_DECIMAL: Scalar = Scalar {
 };
 
 /// `round(value, places)` of a float that stands for a numeric, as `exp` of one does.
-pub(crate) const ROUND_AS_NUMERIC: Scalar = Scalar {
+pub const ROUND_AS_NUMERIC: Scalar = Scalar {
     name: "round_as_numeric",
     takes: |kinds| (kinds.len() == 2).then(|| vec![DataType::Float64, DataType::Int32]),
     gives: |_| DataType::Float64,
@@ -60,7 +60,7 @@ pub(crate) const ROUND_AS_NUMERIC: Scalar = Scalar {
 
 /// The sum of one or two floats that stand for numerics. If only a float's error parts it from a decimal of 12 digits,
 /// it is the float nearest to that, so that 0.285 * 100 is 28.5. The digits count from the first of the larger term.
-pub(crate) const SHORT: Scalar = Scalar {
+pub const SHORT: Scalar = Scalar {
     name: "short_numeric",
     takes: |kinds| matches!(kinds.len(), 1 | 2).then(|| vec![DataType::Float64; kinds.len()]),
     gives: |_| DataType::Float64,

@@ -8,7 +8,7 @@ use arrow::datatypes::i256;
 
 /// `low` is at most half a unit in the last place of `high`.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct DoubleDouble {
+pub struct DoubleDouble {
     high: f64,
     low: f64,
 }

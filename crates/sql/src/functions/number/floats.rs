@@ -17,12 +17,7 @@ use datafusion::scalar::ScalarValue;
 use crate::error::wrap;
 
 /// Passes on any `result` that is not a float. If it `divides`, the last operand is the divisor.
-pub(crate) fn check(
-    result: ArrayRef,
-    operands: &[ColumnarValue],
-    name: &str,
-    divides: bool,
-) -> Result<ArrayRef> {
+pub fn check(result: ArrayRef, operands: &[ColumnarValue], name: &str, divides: bool) -> Result<ArrayRef> {
     if all_finite(&result) {
         return Ok(result);
     }
@@ -65,11 +60,11 @@ pub fn with_one_nan(array: ArrayRef) -> ArrayRef {
     }
 }
 
-pub(crate) fn one_nan(value: ScalarValue) -> ScalarValue {
+pub fn one_nan(value: ScalarValue) -> ScalarValue {
     if matches!(value, ScalarValue::Float64(Some(x)) if x.is_nan()) { f64::NAN.into() } else { value }
 }
 
-pub(crate) fn round_to_even(doubles: &dyn Array) -> Result<ArrayRef, ArrowError> {
+pub fn round_to_even(doubles: &dyn Array) -> Result<ArrayRef, ArrowError> {
     Ok(Arc::new(doubles.as_primitive::<Float64Type>().unary::<_, Float64Type>(f64::round_ties_even)))
 }
 

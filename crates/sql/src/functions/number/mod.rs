@@ -1,10 +1,10 @@
 //! Arithmetic and functions of numbers.
 
-pub(crate) mod arithmetic;
-pub(crate) mod bits;
-pub(crate) mod casts;
-pub(crate) mod digits;
-pub(crate) mod double_double;
-pub(crate) mod floats;
-pub(crate) mod powers;
-pub(crate) mod quotient;
+pub mod arithmetic;
+pub mod bits;
+pub mod casts;
+pub mod digits;
+pub mod double_double;
+pub mod floats;
+pub mod powers;
+pub mod quotient;

@@ -22,7 +22,7 @@ use crate::functions::scalar::Scalar;
 /// A result keeps no more of its operands' places, and so has room for a bigint.
 const SCALE_MAX: i8 = 18;
 
-pub(crate) const SQRT: Scalar = Scalar {
+pub const SQRT: Scalar = Scalar {
     name: "numeric_sqrt",
     takes: |kinds| decimals(kinds).filter(|_| kinds.len() == 1),
     gives: rounded,
@@ -34,14 +34,14 @@ pub(crate) const SQRT: Scalar = Scalar {
     },
 };
 
-pub(crate) const LN: Scalar = Scalar {
+pub const LN: Scalar = Scalar {
     name: "numeric_ln",
     compute: |arguments| each(arguments, |value, _, scale| fitted(value.ln()?, scale)),
     ..SQRT
 };
 
 /// Takes the base first.
-pub(crate) const LOG: Scalar = Scalar {
+pub const LOG: Scalar = Scalar {
     name: "numeric_log",
     takes: |kinds| decimals(kinds).filter(|_| kinds.len() == 2),
     gives: rounded,
@@ -54,7 +54,7 @@ pub(crate) const LOG: Scalar = Scalar {
 };
 
 /// It may also take a NULL of the type that is wanted.
-pub(crate) const POWER: Scalar = Scalar {
+pub const POWER: Scalar = Scalar {
     name: "numeric_power",
     takes: |kinds| decimals(kinds).filter(|_| matches!(kinds.len(), 2 | 3)),
     gives: rounded,
@@ -62,7 +62,7 @@ pub(crate) const POWER: Scalar = Scalar {
 };
 
 /// If it may be large, it has only the places that it needs.
-pub(crate) const SQUARE: Scalar = Scalar {
+pub const SQUARE: Scalar = Scalar {
     name: "numeric_square",
     gives: squared,
     compute: |arguments| {

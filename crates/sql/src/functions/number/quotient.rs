@@ -20,7 +20,7 @@ const WHOLE: DataType = DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0);
 /// As in a cast to a plain `NUMERIC`.
 const OTHER_SCALE: i8 = 10;
 
-pub(crate) const DIV: Scalar = Scalar { name: "div", takes: one_scale, gives: |_| WHOLE, compute: divide };
+pub const DIV: Scalar = Scalar { name: "div", takes: one_scale, gives: |_| WHOLE, compute: divide };
 
 fn one_scale(kinds: &[DataType]) -> Option<Vec<DataType>> {
     let scale = |kind: &DataType| match kind {

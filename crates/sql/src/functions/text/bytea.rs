@@ -20,9 +20,9 @@ use crate::functions::scalar::{Scalar, is_untyped};
 
 const BASE64_BYTES_PER_LINE: usize = 57;
 
-pub(crate) const FUNCTIONS: [Scalar; 4] = [DECODE, ENCODE, FROM_TEXT, LENGTH];
+pub const FUNCTIONS: [Scalar; 4] = [DECODE, ENCODE, FROM_TEXT, LENGTH];
 
-pub(crate) const FROM_TEXT: Scalar = Scalar {
+pub const FROM_TEXT: Scalar = Scalar {
     name: "text_to_bytea",
     takes: |kinds| matches!(kinds, [text] if is_untyped(text)).then(|| vec![DataType::Utf8View]),
     gives: |_| DataType::Binary,
@@ -66,10 +66,7 @@ const LENGTH: Scalar = Scalar {
 
 /// Runs before coercion, which would pass bytes to a function of text, and text to a function of bytes as it
 /// stands. Returns whether the call has changed.
-pub(crate) fn type_arguments(
-    call: &mut ScalarFunction,
-    schema: &DFSchema,
-) -> datafusion::error::Result<bool> {
+pub fn type_arguments(call: &mut ScalarFunction, schema: &DFSchema) -> datafusion::error::Result<bool> {
     let has_type =
         |value: &Expr, test: fn(&DataType) -> bool| value.get_type(schema).is_ok_and(|kind| test(&kind));
     let is_bytes = |value: &Expr| has_type(value, |kind| *kind == DataType::Binary);
@@ -97,7 +94,7 @@ pub(crate) fn type_arguments(
     Ok(true)
 }
 
-pub(crate) fn as_text(column: &ArrayRef) -> ArrayRef {
+pub fn as_text(column: &ArrayRef) -> ArrayRef {
     let texts = column.as_binary::<i32>().iter().map(|bytes| Some(format!("\\x{}", to_hex(bytes?))));
     Arc::new(texts.collect::<StringViewArray>())
 }
@@ -141,7 +138,7 @@ fn to_hex(bytes: &[u8]) -> String {
     digits.map(|digit| char::from(b"0123456789abcdef"[usize::from(digit)])).collect()
 }
 
-pub(crate) fn read(text: &str) -> Result<Vec<u8>> {
+pub fn read(text: &str) -> Result<Vec<u8>> {
     text.strip_prefix("\\x").map_or_else(|| from_escapes(text), from_hex)
 }
 

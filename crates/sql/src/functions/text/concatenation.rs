@@ -12,7 +12,7 @@ use datafusion::logical_expr::{
     Volatility,
 };
 
-pub(crate) static CONCATENATE: LazyLock<Arc<ScalarUDF>> =
+pub static CONCATENATE: LazyLock<Arc<ScalarUDF>> =
     LazyLock::new(|| Arc::new(Concatenate(Signature::any(2, Volatility::Immutable)).into()));
 
 #[derive(Debug, PartialEq, Eq, Hash)]

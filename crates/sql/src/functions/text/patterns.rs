@@ -12,7 +12,7 @@ use crate::ast::{call, text};
 use crate::functions::scalar::{Scalar, is_untyped};
 
 /// Takes a pattern and its escape, and gives it with the backslash, the only escape that DataFusion knows.
-pub(crate) const LIKE_ESCAPE: Scalar = Scalar {
+pub const LIKE_ESCAPE: Scalar = Scalar {
     name: "like_escape",
     takes: |kinds| (kinds.len() == 2 && kinds.iter().all(is_untyped)).then(|| vec![DataType::Utf8View; 2]),
     gives: |_| DataType::Utf8View,
@@ -35,7 +35,7 @@ fn with_backslashes(pattern: &str, escape: Option<char>) -> String {
 }
 
 /// `format`, if its template has only `%s`, `%I`, `%L` and `%%`.
-pub(crate) fn formatted(template: &str, values: &[Expr]) -> Option<Expr> {
+pub fn formatted(template: &str, values: &[Expr]) -> Option<Expr> {
     let (mut parts, mut values, mut rest) = (Vec::new(), values.iter(), template);
     while let Some((before, after)) = rest.split_once('%') {
         let value = match after.chars().next()? {

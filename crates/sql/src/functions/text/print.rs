@@ -29,7 +29,7 @@ use crate::functions::scalar::Scalar;
 use crate::literals::{Interval, PLAIN_NUMERIC, Zone};
 
 /// It takes the types that Arrow's cast would print otherwise, and perhaps a zone.
-pub(crate) const AS_TEXT: Scalar = Scalar {
+pub const AS_TEXT: Scalar = Scalar {
     name: "as_text",
     takes: |kinds| {
         let (kinds, zone) = zone::optional(kinds, 1)?;
@@ -85,7 +85,7 @@ pub(crate) const AS_TEXT: Scalar = Scalar {
 };
 
 /// An array of what its items look like in it.
-pub(crate) const ITEMS_AS_TEXT: Scalar = Scalar {
+pub const ITEMS_AS_TEXT: Scalar = Scalar {
     name: "items_as_text",
     takes: |kinds| matches!(zone::optional(kinds, 1)?, ([DataType::List(_)], _)).then(|| kinds.to_vec()),
     gives: |_| DataType::new_list(DataType::Utf8View, true),
@@ -102,7 +102,7 @@ pub(crate) const ITEMS_AS_TEXT: Scalar = Scalar {
 };
 
 /// What a cast to text gives, of the first of `arguments`. A zone may come second.
-pub(crate) fn printed(arguments: &[ArrayRef]) -> Result<ArrayRef> {
+pub fn printed(arguments: &[ArrayRef]) -> Result<ArrayRef> {
     match (AS_TEXT.takes)(&[arguments[0].data_type().clone()]) {
         Some(taken) => (AS_TEXT.compute)(&[&[cast(&arguments[0], &taken[0])?], &arguments[1..]].concat()),
         None => Ok(cast(&arguments[0], &DataType::Utf8View)?),

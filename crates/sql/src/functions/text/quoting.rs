@@ -28,7 +28,7 @@ const KEYWORDS: &str = "all analyse analyze and any array as asc asymmetric auth
     window with xmlattributes xmlconcat xmlelement xmlexists xmlforest xmlnamespaces \
     xmlparse xmlpi xmlroot xmlserialize xmltable";
 
-pub(crate) const FUNCTIONS: [Scalar; 5] = [
+pub const FUNCTIONS: [Scalar; 5] = [
     of_text("format_identifier", |arguments| match arguments[0].null_count() {
         0 => each(arguments, |name| name.map(identifier)),
         _ => Err(wrap(Code::InvalidData.error("null values cannot be formatted as an SQL identifier"))),

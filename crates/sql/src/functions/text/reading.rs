@@ -27,7 +27,7 @@ use crate::functions::scalar::Scalar;
 use crate::literals::{self, Qualifier, Zone, printed};
 
 /// Takes text or an array of it, a NULL of the type that is wanted, and perhaps a zone.
-pub(crate) const READ: Scalar = Scalar {
+pub const READ: Scalar = Scalar {
     name: "read_as",
     takes: |kinds| {
         let ([text, to], zone) = zone::optional(kinds, 2)? else { return None };
@@ -41,7 +41,7 @@ pub(crate) const READ: Scalar = Scalar {
 };
 
 /// For `TRY_CAST`.
-pub(crate) const READ_OR_NULL: Scalar = Scalar {
+pub const READ_OR_NULL: Scalar = Scalar {
     name: "try_read_as",
     compute: |arguments| {
         column(&arguments[0], arguments[1].data_type(), &zone::constant(arguments.get(2))?, true)
@@ -50,7 +50,7 @@ pub(crate) const READ_OR_NULL: Scalar = Scalar {
 };
 
 /// The column and the typed NULL of a call of [`STORED`].
-pub(crate) fn stored_parts(value: &ast::Expr) -> Option<[ast::Expr; 2]> {
+pub fn stored_parts(value: &ast::Expr) -> Option<[ast::Expr; 2]> {
     let ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. }) = value
     else {
         return None;
@@ -59,7 +59,7 @@ pub(crate) fn stored_parts(value: &ast::Expr) -> Option<[ast::Expr; 2]> {
 }
 
 /// The value in a column that is [stored as text](berth_types::Textual). As [`READ`], but the text is one that we printed.
-pub(crate) const STORED: Scalar = Scalar {
+pub const STORED: Scalar = Scalar {
     name: "stored_as",
     takes: |kinds| {
         matches!(kinds, [text, _] if text.is_string()).then(|| vec![DataType::Utf8View, kinds[1].clone()])
@@ -99,7 +99,7 @@ fn stored(texts: &ArrayRef, kind: &DataType) -> Result<ArrayRef> {
 }
 
 /// Stands for a number that no decimal holds. It has a value only where it is cast to a float.
-pub(crate) const WIDE_NUMBER: Scalar = Scalar {
+pub const WIDE_NUMBER: Scalar = Scalar {
     name: "wide_number",
     takes: |kinds| matches!(kinds, [DataType::Utf8]).then(|| kinds.to_vec()),
     gives: |_| DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0),
@@ -135,7 +135,7 @@ fn types(from: &DataType, to: &DataType) -> Option<(DataType, DataType)> {
 }
 
 /// `value` as it is, unless it is text. Then it is read as `to`, or as a type that Arrow casts to that exactly.
-pub(crate) fn read(value: Expr, to: &DataType, session: Option<&Zone>, schema: &DFSchema) -> Result<Expr> {
+pub fn read(value: Expr, to: &DataType, session: Option<&Zone>, schema: &DFSchema) -> Result<Expr> {
     let Some((text, own)) = types(&value.get_type(schema)?, to) else { return Ok(value) };
     // An INSERT has thousands, and a call would be folded for each.
     if let Some(constant) = value.as_literal().and_then(ScalarValue::try_as_str) {
@@ -147,12 +147,7 @@ pub(crate) fn read(value: Expr, to: &DataType, session: Option<&Zone>, schema: &
 }
 
 /// The same, with NULL for what cannot be read.
-pub(crate) fn read_or_null(
-    value: Expr,
-    to: &DataType,
-    session: Option<&Zone>,
-    schema: &DFSchema,
-) -> Result<Expr> {
+pub fn read_or_null(value: Expr, to: &DataType, session: Option<&Zone>, schema: &DFSchema) -> Result<Expr> {
     let Some((text, own)) = types(&value.get_type(schema)?, to) else { return Ok(value) };
     Ok(READ_OR_NULL.call(arguments(value.cast_to(&text, schema)?, own, session)?))
 }
@@ -165,7 +160,7 @@ fn arguments(text: Expr, kind: DataType, session: Option<&Zone>) -> Result<Vec<E
 }
 
 /// Whether it is a [`WIDE_NUMBER`] so far beyond all decimals that it compares with them rightly as a float.
-pub(crate) fn is_huge(number: &Expr) -> bool {
+pub fn is_huge(number: &Expr) -> bool {
     let Expr::ScalarFunction(call) = number else { return false };
     let text = call.args.first().and_then(Expr::as_literal).and_then(ScalarValue::try_as_str).flatten();
     let value = text.filter(|_| call.name() == WIDE_NUMBER.name).and_then(|text| text.parse::<f64>().ok());
@@ -173,7 +168,7 @@ pub(crate) fn is_huge(number: &Expr) -> bool {
 }
 
 /// `'now'`, `'today'` and their kin, in terms of `now()`.
-pub(crate) fn relative(value: &Expr, to: &DataType) -> Option<Expr> {
+pub fn relative(value: &Expr, to: &DataType) -> Option<Expr> {
     let is_dated = matches!(to, DataType::Date32 | DataType::Timestamp(..));
     let now = || time::now().call(Vec::new());
     match relative_word(value)? {
@@ -195,12 +190,7 @@ fn relative_word(constant: &Expr) -> Option<Option<i64>> {
     words.into_iter().find(|(word, _)| word.eq_ignore_ascii_case(text)).map(|(_, days)| days)
 }
 
-pub(crate) fn column(
-    texts: &ArrayRef,
-    kind: &DataType,
-    zone: &Zone,
-    errors_are_null: bool,
-) -> Result<ArrayRef> {
+pub fn column(texts: &ArrayRef, kind: &DataType, zone: &Zone, errors_are_null: bool) -> Result<ArrayRef> {
     let source = Source { texts, kind, errors_are_null };
     match *kind {
         DataType::List(_) if texts.data_type().is_string() => {

@@ -10,7 +10,7 @@ use crate::ast::{call, cast, text};
 use crate::functions::scalar::{Scalar, is_untyped};
 
 /// Takes a text and a template that [`to_number`] has checked, and gives the number's plain text.
-pub(crate) const DIGITS: Scalar = Scalar {
+pub const DIGITS: Scalar = Scalar {
     name: "digits_by_template",
     takes: |kinds| (kinds.len() == 2 && kinds.iter().all(is_untyped)).then(|| vec![DataType::Utf8View; 2]),
     gives: |_| DataType::Utf8View,
@@ -21,7 +21,7 @@ pub(crate) const DIGITS: Scalar = Scalar {
 };
 
 /// `None` unless the template has only `9`, `0`, one `.` or `D`, `,`, `G`, `L` and `$`.
-pub(crate) fn to_number(value: &Expr, template: &str) -> Option<Expr> {
+pub fn to_number(value: &Expr, template: &str) -> Option<Expr> {
     let template = template.to_ascii_uppercase().replace('D', ".").replace('G', ",").replace('0', "9");
     let (whole, fraction) = template.split_once('.').unwrap_or((&template, ""));
     let [whole, places] = [whole, fraction].map(|part| part.matches('9').count() as u64);

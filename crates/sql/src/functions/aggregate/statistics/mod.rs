@@ -52,7 +52,7 @@ fn quotient(dividend: f64, divisor: f64) -> Option<f64> {
 }
 
 /// Ours, if `builtin` is one of the statistics.
-pub(crate) fn in_place_of(builtin: &AggregateUDF) -> Option<Arc<AggregateUDF>> {
+pub fn in_place_of(builtin: &AggregateUDF) -> Option<Arc<AggregateUDF>> {
     let (name, arity, of_moments) = STATISTICS.into_iter().find(|(name, ..)| *name == builtin.name())?;
     let formula =
         Formula { of_moments, is_of_sample: !name.ends_with("_pop"), is_root: name.starts_with("stddev") };

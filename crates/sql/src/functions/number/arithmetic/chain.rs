@@ -29,7 +29,7 @@ fn as_chain(expr: &Expr) -> Option<&Chain> {
 }
 
 /// Means what `operation.call` does. The operands have been coerced.
-pub(crate) fn extended(left: Expr, operation: Arithmetic, right: Expr) -> Expr {
+pub fn extended(left: Expr, operation: Arithmetic, right: Expr) -> Expr {
     let nested = std::iter::successors(Some(&left), |part| match part {
         Expr::ScalarFunction(call) if call.func.inner().is::<Arithmetic>() => call.args.first(),
         _ => None,
@@ -48,7 +48,7 @@ pub(crate) fn extended(left: Expr, operation: Arithmetic, right: Expr) -> Expr {
 }
 
 /// The planner and the workers know no chains.
-pub(crate) fn as_calls(plan: LogicalPlan) -> Result<LogicalPlan> {
+pub fn as_calls(plan: LogicalPlan) -> Result<LogicalPlan> {
     let nested = |expr: Expr| match (as_chain(&expr).map(|chain| chain.0.clone()), expr) {
         (Some(steps), Expr::ScalarFunction(call)) => {
             let mut operands = call.args.into_iter();

@@ -20,7 +20,7 @@ pub const QUOTIENT_SCALE: i8 = 16;
 /// A product that might not fit is rounded to this, so that quotients can be multiplied.
 const PRODUCT_SCALE: i8 = 20;
 
-pub(crate) const TOO_SMALL: &str = "is too small for a plain numeric";
+pub const TOO_SMALL: &str = "is too small for a plain numeric";
 const MORE_DIGITS: &str = "a decimal needs more than 38 digits";
 
 /// The decimal type that holds every value of `kind`, if there is one.
@@ -203,7 +203,7 @@ impl Small<'_> {
     }
 }
 
-pub(crate) fn pairwise<T: ArrowPrimitiveType>(
+pub fn pairwise<T: ArrowPrimitiveType>(
     left: &dyn Datum,
     right: &dyn Datum,
     operation: impl Fn(T::Native, T::Native) -> Result<T::Native, ArrowError>,

@@ -2,9 +2,9 @@
 //!
 //! Upstream bug: integers wrap around, and floats become infinite.
 
-pub(crate) mod chain;
-pub(crate) mod decimal;
-pub(crate) mod wide;
+pub mod chain;
+pub mod decimal;
+pub mod wide;
 
 use std::sync::{Arc, LazyLock};
 
@@ -25,7 +25,7 @@ use datafusion::scalar::ScalarValue;
 use super::floats;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) enum Arithmetic {
+pub enum Arithmetic {
     Add,
     Subtract,
     Multiply,
@@ -43,12 +43,12 @@ static FUNCTIONS: LazyLock<[Arc<ScalarUDF>; 7]> = LazyLock::new(|| {
 
 static SIGNATURE: LazyLock<Signature> = LazyLock::new(|| Signature::user_defined(Volatility::Immutable));
 
-pub(crate) fn functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
+pub fn functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
     FUNCTIONS.iter().cloned()
 }
 
 impl Arithmetic {
-    pub(crate) fn of(operator: Operator) -> Option<Arithmetic> {
+    pub fn of(operator: Operator) -> Option<Arithmetic> {
         match operator {
             Operator::Plus => Some(Arithmetic::Add),
             Operator::Minus => Some(Arithmetic::Subtract),
@@ -59,12 +59,12 @@ impl Arithmetic {
         }
     }
 
-    pub(crate) fn call(self, operands: Vec<Expr>) -> Expr {
+    pub fn call(self, operands: Vec<Expr>) -> Expr {
         FUNCTIONS[self as usize].call(operands)
     }
 
     /// Arrow's checked kernels. A unary operation ignores `right`.
-    pub(crate) fn kernel(self, left: &dyn Datum, right: &dyn Datum) -> Result<ArrayRef, ArrowError> {
+    pub fn kernel(self, left: &dyn Datum, right: &dyn Datum) -> Result<ArrayRef, ArrowError> {
         match self {
             Arithmetic::Add => numeric::add(left, right),
             Arithmetic::Subtract => numeric::sub(left, right),

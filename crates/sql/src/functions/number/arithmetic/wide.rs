@@ -13,36 +13,36 @@ use berth_types::NUMERIC;
 use super::Arithmetic;
 use super::decimal::{QUOTIENT_SCALE, pairwise};
 use crate::functions::scalar::Scalar;
-pub(crate) use crate::literals::units::{PLACES, digits, ten_to, widened};
+pub use crate::literals::units::{PLACES, digits, ten_to, widened};
 
-pub(crate) fn is_wide(kind: &DataType) -> bool {
+pub fn is_wide(kind: &DataType) -> bool {
     matches!(kind, DataType::Decimal256(..))
 }
 
 /// Whether numbers of these types meet as plain numerics.
-pub(crate) fn meet(kinds: &[DataType]) -> bool {
+pub fn meet(kinds: &[DataType]) -> bool {
     kinds.iter().any(is_wide)
         && kinds.iter().all(|kind| kind.is_integer() || kind.is_decimal() || kind.is_null())
 }
 
 /// To a multiple of ten to the `dropped`, in such multiples. Halves go away from zero.
-pub(crate) fn shortened(units: i256, dropped: i8) -> i256 {
+pub fn shortened(units: i256, dropped: i8) -> i256 {
     (units + units.signum() * (ten_to(dropped) >> 1)) / ten_to(dropped)
 }
 
 /// The units and the scale of the nearest decimal of 38 digits.
-pub(crate) fn narrowed(units: i256) -> (i128, i8) {
+pub fn narrowed(units: i256) -> (i128, i8) {
     let dropped = (digits(units) - PLACES).clamp(0, PLACES);
     (shortened(units, dropped).as_i128(), PLACES - dropped)
 }
 
-pub(crate) fn too_large() -> ArrowError {
+pub fn too_large() -> ArrowError {
     ArrowError::ArithmeticOverflow(
         "a numeric has 38 digits on each side of its point; cast it to double precision".into(),
     )
 }
 
-pub(crate) fn checked(values: Decimal256Array) -> Result<ArrayRef, ArrowError> {
+pub fn checked(values: Decimal256Array) -> Result<ArrayRef, ArrowError> {
     values.validate_decimal_precision(DECIMAL256_MAX_PRECISION).map_err(|_| too_large())?;
     Ok(Arc::new(values.with_data_type(NUMERIC)))
 }
@@ -61,7 +61,7 @@ pub(super) fn compute(
 
 /// Products and quotients from left to right, where a result under 1e-38 is [negligible](crate::rules::underflow).
 /// It takes the operators as one text, and then the operands.
-pub(crate) const PRODUCT_OR_ZERO: Scalar = Scalar {
+pub const PRODUCT_OR_ZERO: Scalar = Scalar {
     name: "numeric_product_or_zero",
     takes: |kinds| {
         let (steps, operands) = kinds.split_first()?;
@@ -112,7 +112,7 @@ fn product(a: i256, b: i256) -> Result<i256, ArrowError> {
     not_zeroed(rounded_product(a, b)?, [a, b])
 }
 
-pub(crate) fn quotient(dividend: i256, divisor: i256) -> Result<i256, ArrowError> {
+pub fn quotient(dividend: i256, divisor: i256) -> Result<i256, ArrowError> {
     not_zeroed(rounded_quotient(dividend, divisor)?, [dividend, divisor])
 }
 

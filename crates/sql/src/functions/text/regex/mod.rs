@@ -25,7 +25,7 @@ use pattern::Span;
 use search::Parameter::{self, End, Flags, FlagsOrAll, Group, Nth, NthOrAll, Replacement, Start};
 use search::{Search, for_rows};
 
-pub(crate) use similar::TO_REGEX;
+pub use similar::TO_REGEX;
 
 const TEXT: DataType = DataType::Utf8View;
 const REPLACE_BY_FLAGS: &[Parameter] = &[Replacement, FlagsOrAll];
@@ -33,7 +33,7 @@ const REPLACE_BY_PLACE: &[Parameter] = &[Replacement, Start, NthOrAll, Flags];
 const INSTR_TAKES: &[Parameter] = &[Start, Nth, End, Flags, Group];
 const SUBSTR_TAKES: &[Parameter] = &[Start, Nth, Flags, Group];
 
-pub(crate) const FUNCTIONS: [Scalar; 10] =
+pub const FUNCTIONS: [Scalar; 10] =
     [COUNT, INSTR, LIKE, MATCH, MATCHES, REPLACE, SPLIT, SUBSTR, SUBSTRING, TO_REGEX];
 
 /// Fills a `$builder` with what `$value` gives for each row's `$search`.
@@ -90,7 +90,7 @@ const SUBSTR: Scalar = Scalar {
 
 /// Texts after the first are a pattern, and perhaps the escape of a `SIMILAR TO`. With numbers in their place
 /// it is never computed: [`by_position`] has replaced it.
-pub(crate) const SUBSTRING: Scalar = Scalar {
+pub const SUBSTRING: Scalar = Scalar {
     name: "substring_of",
     takes: |kinds| {
         let (text, rest) = kinds.split_first().filter(|(_, rest)| matches!(rest.len(), 1 | 2))?;
@@ -129,7 +129,7 @@ const MATCH: Scalar = Scalar {
 };
 
 /// The rows of `regexp_matches`, as an array.
-pub(crate) const MATCHES: Scalar = Scalar {
+pub const MATCHES: Scalar = Scalar {
     name: "regexp_matches_to_array",
     takes: |kinds| types(kinds, &[FlagsOrAll]),
     gives: |_| DataType::new_list(DataType::new_list(TEXT, true), true),
@@ -143,7 +143,7 @@ pub(crate) const MATCHES: Scalar = Scalar {
     },
 };
 
-pub(crate) const SPLIT: Scalar = Scalar {
+pub const SPLIT: Scalar = Scalar {
     name: "regexp_split_to_array",
     takes: |kinds| types(kinds, &[Flags]),
     gives: |_| DataType::new_list(TEXT, true),
@@ -154,13 +154,13 @@ pub(crate) const SPLIT: Scalar = Scalar {
     },
 };
 
-pub(crate) fn is_operator(operator: Operator) -> bool {
+pub fn is_operator(operator: Operator) -> bool {
     use Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
     matches!(operator, RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch)
 }
 
 /// `~` and its kin, as calls of our function.
-pub(crate) fn operation(text: Expr, operator: Operator, pattern: Expr) -> Expr {
+pub fn operation(text: Expr, operator: Operator, pattern: Expr) -> Expr {
     let ignores_case = matches!(operator, Operator::RegexIMatch | Operator::RegexNotIMatch);
     let test = LIKE.call(
         [text, pattern]
@@ -172,7 +172,7 @@ pub(crate) fn operation(text: Expr, operator: Operator, pattern: Expr) -> Expr {
 }
 
 /// A call of [`SUBSTRING`] with numbers.
-pub(crate) fn by_position(arguments: Vec<Expr>) -> Expr {
+pub fn by_position(arguments: Vec<Expr>) -> Expr {
     substr().call(arguments)
 }
 

@@ -13,7 +13,7 @@ use crate::error::wrap;
 use crate::functions::scalar::{Scalar, is_untyped};
 
 /// Takes a pattern and its escape character, and gives the regular expression.
-pub(crate) const TO_REGEX: Scalar = Scalar {
+pub const TO_REGEX: Scalar = Scalar {
     name: "similar_to_escape",
     takes: |kinds| (kinds.len() == 2 && kinds.iter().all(is_untyped)).then(|| vec![DataType::Utf8View; 2]),
     gives: |_| DataType::Utf8View,

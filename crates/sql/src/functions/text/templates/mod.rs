@@ -21,7 +21,7 @@ use crate::functions::scalar::{Scalar, is_untyped};
 /// It bounds a result too, which no memory pool sees.
 const TEMPLATE_BYTES_MAX: usize = 1000;
 
-pub(crate) const TO_CHAR: Scalar = Scalar {
+pub const TO_CHAR: Scalar = Scalar {
     name: "to_char",
     takes: |kinds| {
         let (kinds, zone) = zone::optional(kinds, 2)?;
@@ -40,7 +40,7 @@ pub(crate) const TO_CHAR: Scalar = Scalar {
 };
 
 /// The local time for `to_timestamp` and `to_date` with a template.
-pub(crate) const PARSE: Scalar = Scalar {
+pub const PARSE: Scalar = Scalar {
     name: "parse_timestamp",
     takes: |kinds| (kinds.len() == 2 && kinds.iter().all(is_untyped)).then(|| vec![DataType::Utf8View; 2]),
     gives: |_| ColumnType::Timestamp.arrow(),

@@ -1,0 +1,17 @@
+//! Resolves a statement's names and types by PostgreSQL's rules, and lowers it to a logical plan.
+//!
+//! ```text
+//! syntax tree
+//!  │ bind     names by scope, and types by chapter 10 of PostgreSQL's manual     n + 1.5     n::numeric + 1.5
+//! bound tree (`tree`), in which every expression has its `Type` and every cast is written
+//!  │ lower    each operator and function to its kernel
+//! logical plan, for `berth_sql`'s rewrites and optimiser
+//! ```
+//!
+//! Nothing after `bind` guesses a type, and nothing reads SQL text again.
+
+pub mod bind;
+pub mod functions;
+pub mod lower;
+pub mod tree;
+pub mod types;

@@ -1,0 +1,1 @@
+//! From the bound tree to DataFusion's logical plan.
