@@ -1,5 +1,7 @@
 //! The table of functions and operators. One line says all about an overload.
 
+pub mod resolve;
+
 use datafusion::common::Result;
 use datafusion::logical_expr::{self as logical, Volatility};
 

@@ -1,6 +1,13 @@
-//! SQL's types, as PostgreSQL has them.
+//! SQL's types, as PostgreSQL has them: their names, their forms in a plan, and the casts between them.
+
+mod casts;
+mod declared;
+mod forms;
+mod names;
 
 use serde::{Deserialize, Serialize};
+
+pub use casts::{Category, Context, Mismatch, common_type};
 
 /// The type of a bound expression. A quoted constant, a bare NULL and an open parameter have none yet, and so are not
 /// [expressions](crate::tree::Expr) until they are given one.
@@ -39,8 +46,24 @@ pub enum Base {
     Json,
     Jsonb,
     Oid,
+    /// The id of an object of the catalog, which is read and written as its name.
+    Reg(Object),
+    /// `int2vector`, which only system tables have. It is the text `1 2`, and its subscripts begin at 0.
+    Int2Vector,
+    /// `oidvector`, likewise.
+    OidVector,
     /// An anonymous row. Its fields' types are those of the expression that makes it.
     Record,
+}
+
+/// What a `regclass` or one of its kin names.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Object {
+    Class,
+    Type,
+    Proc,
+    Namespace,
+    Role,
 }
 
 /// PostgreSQL's `typmod`.
@@ -78,6 +101,8 @@ impl Type {
     pub const JSON: Type = Type::of(Base::Json);
     pub const JSONB: Type = Type::of(Base::Jsonb);
     pub const OID: Type = Type::of(Base::Oid);
+    pub const REGCLASS: Type = Type::of(Base::Reg(Object::Class));
+    pub const REGTYPE: Type = Type::of(Base::Reg(Object::Type));
     pub const RECORD: Type = Type::of(Base::Record);
 
     pub const fn of(base: Base) -> Type {
@@ -99,5 +124,23 @@ impl Type {
 
     pub const fn unmodified(self) -> Type {
         Type { modifier: None, ..self }
+    }
+
+    pub const fn modified(self, modifier: TypeModifier) -> Type {
+        Type { modifier: Some(modifier), ..self }
+    }
+
+    /// Whether PostgreSQL has one type for both, whatever their modifiers and their numbers of dimensions.
+    pub fn is(self, other: Type) -> bool {
+        self.base == other.base && self.is_array() == other.is_array()
+    }
+
+    /// Whether it is `text`, `varchar`, `bpchar` or `name`.
+    pub fn is_text(self) -> bool {
+        self.category() == Category::String
+    }
+
+    pub fn is_integer(self) -> bool {
+        !self.is_array() && matches!(self.base, Base::Int2 | Base::Int4 | Base::Int8)
     }
 }
