@@ -1,1 +1,269 @@
 //! From the syntax tree to the bound tree, in one pass.
+
+mod calls;
+mod from;
+mod query;
+mod scope;
+
+use std::sync::Arc;
+
+use berth_sql::change::Change;
+use berth_sql::literals::Zone;
+use berth_sql::times::Times;
+use berth_sql::{SessionValues, Tables};
+use berth_types::{Binding, Code, Error, Name, Result, SearchPath, Table, TableId};
+use datafusion::logical_expr::TableSource;
+use datafusion::sql::sqlparser::ast;
+
+use crate::tree::{Column, ColumnId, Expr, Query, WithId};
+use crate::types::Type;
+
+/// All that a statement's meaning depends on, beside its text.
+#[derive(Clone)]
+pub struct Environment<'a> {
+    pub tables: &'a Tables,
+    /// Is asked for each name before `tables` is.
+    pub given: Option<&'a dyn Fn(&Name) -> Result<Option<Given>>>,
+    pub search_path: SearchPath,
+    pub session: SessionValues,
+    pub zone: Zone,
+    pub times: Times,
+    /// The types that the client has declared.
+    pub parameters: Vec<Option<Type>>,
+}
+
+/// A system table, or another fragment's output.
+pub struct Given {
+    pub source: Arc<dyn TableSource>,
+    /// One for each field of the source.
+    pub columns: Vec<(String, Type)>,
+}
+
+/// A statement that changes or locks rows is bound as the query that gives them.
+pub struct Statement {
+    pub query: Query,
+    pub change: Option<Change>,
+    /// `None` for one that is neither declared nor used.
+    pub parameters: Vec<Option<Type>>,
+    pub uses: Uses,
+    /// Whether a constant such as `'today'` has been read, so that the tree is right for this run alone.
+    pub reads_clock: bool,
+}
+
+/// What a statement has looked up. Grants and the cache of plans depend on it.
+#[derive(Debug, Clone, Default)]
+pub struct Uses {
+    /// What the statement's own names have meant. Those inside its views are not among them.
+    pub bindings: Vec<Binding>,
+    /// All tables and views, also those that views read, by id.
+    pub tables: Vec<Arc<Table>>,
+    /// The keys under which a new table would hide one that was found further along the search path.
+    pub passed_over: Vec<String>,
+    /// Those that stand in a FROM clause of the statement itself.
+    pub read: Vec<TableId>,
+}
+
+impl<'a> Environment<'a> {
+    /// That of a new session, in a transaction that begins now.
+    pub fn new(tables: &'a Tables) -> Environment<'a> {
+        Environment {
+            tables,
+            given: None,
+            search_path: SearchPath::default(),
+            session: SessionValues::default(),
+            zone: Zone::default(),
+            times: Times::now(),
+            parameters: Vec::new(),
+        }
+    }
+}
+
+impl Uses {
+    /// The keys of the tables and views that the statement names itself.
+    pub fn named(&self) -> Vec<String> {
+        self.bindings.iter().map(|binding| binding.key.clone()).collect()
+    }
+}
+
+pub fn statement(statement: &ast::Statement, environment: &Environment) -> Result<Statement> {
+    let mut binder = Binder::new(environment);
+    let (query, change) = binder.statement(statement)?;
+    let Binder { parameters, uses, reads_clock, .. } = binder;
+    Ok(Statement { query, change, parameters, uses, reads_clock })
+}
+
+/// The keys of the tables and views that a statement names itself, up to its first mistake.
+pub fn named(statement: &ast::Statement, environment: &Environment) -> Vec<String> {
+    let mut binder = Binder::new(environment);
+    _ = binder.statement(statement);
+    binder.uses.named()
+}
+
+struct Binder<'a> {
+    environment: &'a Environment<'a>,
+    /// As declared, or as their first use has settled them.
+    parameters: Vec<Option<Type>>,
+    uses: Uses,
+    reads_clock: bool,
+    /// Where the expression that is being bound stands.
+    place: Place,
+    /// From the outermost query's to the innermost.
+    scopes: Vec<Scope>,
+    /// The innermost query's.
+    level: Level,
+    /// Those in scope, from the outermost.
+    with_queries: Vec<WithQuery>,
+    /// The stored definitions that are being bound, from the outermost.
+    open_views: Vec<OpenView>,
+    columns_made: u32,
+    with_queries_made: u32,
+    views_opened: usize,
+}
+
+/// A clause, and what it may have.
+#[derive(Debug, Clone, Copy)]
+struct Place {
+    /// As in "aggregate functions are not allowed in WHERE".
+    name: &'static str,
+    has_aggregates: bool,
+    has_windows: bool,
+    has_sets: bool,
+    /// If not, it is kept as text and put into other statements, so it has no subquery, column or parameter.
+    has_references: bool,
+}
+
+impl Place {
+    /// One that gives a value for each row.
+    const fn plain(name: &'static str) -> Place {
+        Place { name, has_aggregates: false, has_windows: false, has_sets: false, has_references: true }
+    }
+}
+
+/// What a FROM clause, or a part of one, brings into sight.
+#[derive(Clone, Default)]
+struct Scope {
+    relations: Vec<Named>,
+    /// What a bare name can mean, and `*` does. A column that a join has merged is an expression.
+    columns: Vec<(String, Expr)>,
+}
+
+/// A relation whose name is in sight.
+#[derive(Clone)]
+struct Named {
+    name: String,
+    columns: Vec<(String, Expr)>,
+    /// A function's, whose name also stands for its one column.
+    is_scalar: bool,
+    /// For a table or a view without an alias, whose columns may be named with its schema.
+    origin: Option<Origin>,
+}
+
+#[derive(Clone)]
+struct Origin {
+    /// The schema that FROM has named it with.
+    written_schema: Option<String>,
+    /// `None` for one that is [`Given`].
+    table: Option<Arc<Table>>,
+}
+
+/// What is known of one SELECT while its clauses are bound.
+#[derive(Default)]
+struct Level {
+    /// Columns with smaller ids are those of the queries around it.
+    first_column: u32,
+    /// Those of its WINDOW clause, with the windows that they build on written out.
+    windows: Vec<(String, ast::WindowSpec)>,
+    /// What a bare name means if no input has it.
+    aliases: Vec<(String, Expr)>,
+    /// Where expressions are compared with keys, subqueries that are written alike must be bound alike.
+    subqueries: Option<std::collections::HashMap<ast::Query, Query>>,
+}
+
+struct WithQuery {
+    id: WithId,
+    name: String,
+    /// `None` until they are known. Only under RECURSIVE is it in sight before that.
+    columns: Option<Vec<Column>>,
+    reads: usize,
+}
+
+struct OpenView {
+    /// What its names meant when it was created.
+    sources: Vec<berth_types::PlainSource>,
+}
+
+impl<'a> Binder<'a> {
+    fn new(environment: &'a Environment<'a>) -> Binder<'a> {
+        Binder {
+            environment,
+            parameters: environment.parameters.clone(),
+            uses: Uses::default(),
+            reads_clock: false,
+            place: Place::plain("this place"),
+            scopes: Vec::new(),
+            level: Level::default(),
+            with_queries: Vec::new(),
+            open_views: Vec::new(),
+            columns_made: 0,
+            with_queries_made: 0,
+            views_opened: 0,
+        }
+    }
+
+    fn statement(&mut self, statement: &ast::Statement) -> Result<(Query, Option<Change>)> {
+        match statement {
+            ast::Statement::Query(query) => Ok((self.query(query)?, None)),
+            other => Err(unsupported(other.to_string().split_whitespace().next().unwrap_or_default())),
+        }
+    }
+
+    fn new_column(&mut self, name: impl Into<String>, of: Type) -> Column {
+        self.columns_made += 1;
+        Column { id: ColumnId(self.columns_made - 1), name: name.into(), of }
+    }
+
+    /// Runs `work` with `scope` as the innermost.
+    fn within<T>(&mut self, scope: &mut Scope, work: impl FnOnce(&mut Self) -> T) -> T {
+        self.scopes.push(std::mem::take(scope));
+        let outcome = work(self);
+        *scope = self.scopes.pop().expect("it was pushed above");
+        outcome
+    }
+
+    fn at<T>(&mut self, place: Place, work: impl FnOnce(&mut Self) -> T) -> T {
+        let outer = std::mem::replace(&mut self.place, place);
+        let outcome = work(self);
+        self.place = outer;
+        outcome
+    }
+
+    /// Fails unless a call of a set-returning function may stand here.
+    fn check_set_call(&self) -> Result<()> {
+        let message = || format!("set-returning functions are not allowed in {}", self.place.name);
+        if self.place.has_sets { Ok(()) } else { Err(Code::Unsupported.error(message())) }
+    }
+
+    fn check_parameter(&self) -> Result<()> {
+        self.check_reference("a parameter")
+    }
+
+    fn check_reference(&self, what: &str) -> Result<()> {
+        if self.place.has_references {
+            Ok(())
+        } else {
+            Err(unsupported(format!("{what} in {}", self.place.name)))
+        }
+    }
+}
+
+fn unsupported(feature: impl std::fmt::Display) -> Error {
+    Code::Unsupported.error(format!("not supported: {feature}"))
+}
+
+fn ambiguous(name: &str) -> Error {
+    Code::AmbiguousColumn.error(format!("column reference \"{name}\" is ambiguous"))
+}
+
+fn words(name: &ast::ObjectName) -> Vec<String> {
+    name.0.iter().filter_map(|part| part.as_ident()).map(berth_sql::ast::folded).collect()
+}

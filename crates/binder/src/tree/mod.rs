@@ -3,6 +3,8 @@
 //! It has the shape of SQL and not of a plan, so that it can be printed as SQL again. An expression is written out
 //! wherever it is used: an output that is also a key of GROUP BY equals that key.
 
+mod walk;
+
 use std::sync::Arc;
 
 use berth_types::TableState;
@@ -177,7 +179,7 @@ pub struct Query {
     pub body: Body,
     /// Its outputs.
     pub columns: Vec<Column>,
-    /// Over what a SELECT's values are over, and otherwise over `columns`.
+    /// Over `columns`. A SELECT's key is either one of those, or is over what its values are over.
     pub order: Vec<SortKey>,
     pub limit: Option<Expr>,
     pub offset: Option<Expr>,
@@ -237,6 +239,7 @@ pub struct Grouping {
 #[derive(Debug, Clone, PartialEq)]
 pub enum Distinct {
     Rows,
+    /// Its keys are written as those of ORDER BY are.
     On(Vec<Expr>),
 }
 
@@ -262,6 +265,10 @@ pub enum JoinKind {
     Left,
     Right,
     Full,
+    /// The rows of the left side that have a match, once each, and with their own columns alone.
+    LeftSemi,
+    /// Those that have none.
+    LeftAnti,
 }
 
 #[derive(Debug, Clone, PartialEq)]
@@ -289,6 +296,44 @@ pub enum Source {
     },
     /// A system table, or another fragment's output.
     Given(Same<dyn TableSource>),
+}
+
+impl Column {
+    pub fn value(&self) -> Expr {
+        Expr { kind: Kind::Column(self.id), of: self.of }
+    }
+}
+
+impl Query {
+    /// With no clause beside its body.
+    pub fn of(body: Body, columns: Vec<Column>) -> Query {
+        Query {
+            with: Vec::new(),
+            body,
+            columns,
+            order: Vec::new(),
+            limit: None,
+            offset: None,
+            with_ties: false,
+        }
+    }
+}
+
+impl Select {
+    /// With no other clause.
+    pub fn of(values: Vec<Expr>, from: Option<FromItem>) -> Select {
+        Select { from, filter: None, grouping: None, having: None, qualify: None, values, distinct: None }
+    }
+}
+
+impl FromItem {
+    pub fn of(relation: Relation) -> FromItem {
+        FromItem::Relation(Box::new(relation))
+    }
+
+    pub fn join(self, kind: JoinKind, right: FromItem, on: Option<Expr>) -> FromItem {
+        FromItem::Join(Box::new(Join { kind, left: self, right, on }))
+    }
 }
 
 /// Equals only its own clones.
