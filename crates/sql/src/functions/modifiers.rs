@@ -23,7 +23,7 @@ use crate::literals::numeric;
 use crate::literals::units::{PLACES, ten_to};
 
 /// PostgreSQL's.
-const LENGTH_MAX: u64 = 10 << 20;
+pub const LENGTH_MAX: u64 = 10 << 20;
 
 /// Each takes a value and the modifier's number. A cast cuts what is too long, where a column refuses it.
 pub const FUNCTIONS: [Scalar; 7] =

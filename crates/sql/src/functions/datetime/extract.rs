@@ -111,7 +111,7 @@ impl Part {
         Part::named(name).ok_or_else(|| wrap(unknown()))
     }
 
-    fn has_fraction(self) -> bool {
+    pub fn has_fraction(self) -> bool {
         matches!(self, Part::Of(Unit::Millisecond | Unit::Second) | Part::JulianDay | Part::Epoch)
     }
 

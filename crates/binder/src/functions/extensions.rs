@@ -1,0 +1,105 @@
+//! DataFusion's functions that PostgreSQL lacks, under the types that it would give them.
+
+use datafusion::common::Result;
+
+use super::aggregates::by_name;
+use super::line::*;
+use super::time::clock;
+use super::{Call, Function, Slot, Value, key};
+use crate::types::Type;
+
+const INT8S: Slot = Slot::Is(Type::INT8.array());
+
+pub const LINES: &[&[Function]] = &[GENERAL, TIMES, ARRAYS, VECTORS];
+
+const GENERAL: &[Function] = &extensions([
+    aggregate("any_value", &[ELEMENT], ELEMENT, by_name),
+    aggregate("approx_distinct", &[ANY], INT8, |call| by_name(call.with(0, key)?)),
+    scalar("arrow_typeof", &[ANY], TEXT, |call| Ok(Value::text(&call.arguments[0].form.to_string()))),
+    same("contains", &[TEXT, TEXT], BOOL),
+    same("digest", &[TEXT, TEXT], BYTEA),
+    same("digest", &[BYTEA, TEXT], BYTEA),
+    same("ends_with", &[TEXT, TEXT], BOOL),
+    same("find_in_set", &[TEXT, TEXT], INT4),
+    same("levenshtein", &[TEXT, TEXT], INT4),
+    kernel("nvl", &[COMPATIBLE, COMPATIBLE], COMPATIBLE, "coalesce"),
+    scalar("nvl2", &[ANY, COMPATIBLE, COMPATIBLE], COMPATIBLE, nvl2),
+    same("struct", &[ANY], RECORD).variadic(),
+    same("substr_index", &[TEXT, TEXT, INT8], TEXT),
+    same("uuid", &[], TEXT).volatile(),
+]);
+
+const TIMES: &[Function] = &extensions([
+    same("date_bin", &[INTERVAL, TIMESTAMP], TIMESTAMP),
+    same("date_bin", &[INTERVAL, TIMESTAMPTZ], TIMESTAMPTZ),
+    same("from_unixtime", &[INT8], TIMESTAMP),
+    scalar("to_date", &[TEXT], DATE, as_result).stable(),
+    scalar("to_local_time", &[TIMESTAMPTZ], TIMESTAMP, as_result).stable(),
+    scalar("to_time", &[TEXT], TIME, as_result).stable(),
+    same("to_timestamp_micros", &[INT8], TIMESTAMPTZ),
+    same("to_timestamp_millis", &[INT8], TIMESTAMPTZ),
+    same("to_timestamp_nanos", &[INT8], TIMESTAMPTZ),
+    same("to_timestamp_seconds", &[INT8], TIMESTAMPTZ),
+    same("to_unixtime", &[TIMESTAMP], INT8),
+    same("to_unixtime", &[TIMESTAMPTZ], INT8),
+    scalar("today", &[], DATE, clock).stable(),
+]);
+
+const ARRAYS: &[Function] = &extensions([
+    same("array_any_value", &[ARRAY], ELEMENT),
+    same("array_compact", &[ARRAY], ARRAY),
+    same("array_concat", &[COMPATIBLE_ARRAY], COMPATIBLE_ARRAY).variadic(),
+    same("array_distinct", &[ARRAY], ARRAY),
+    same("array_element", &[ARRAY, INT8], ELEMENT),
+    same("array_except", &[COMPATIBLE_ARRAY, COMPATIBLE_ARRAY], COMPATIBLE_ARRAY),
+    same("array_has", &[COMPATIBLE_ARRAY, COMPATIBLE], BOOL),
+    same("array_has_all", &[COMPATIBLE_ARRAY, COMPATIBLE_ARRAY], BOOL),
+    same("array_has_any", &[COMPATIBLE_ARRAY, COMPATIBLE_ARRAY], BOOL),
+    same("array_intersect", &[COMPATIBLE_ARRAY, COMPATIBLE_ARRAY], COMPATIBLE_ARRAY),
+    same("array_max", &[ARRAY], ELEMENT),
+    same("array_min", &[ARRAY], ELEMENT),
+    same("array_pop_back", &[ARRAY], ARRAY),
+    same("array_pop_front", &[ARRAY], ARRAY),
+    same("array_remove_all", &[COMPATIBLE_ARRAY, COMPATIBLE], COMPATIBLE_ARRAY),
+    same("array_remove_n", &[COMPATIBLE_ARRAY, COMPATIBLE, INT8], COMPATIBLE_ARRAY),
+    same("array_repeat", &[ELEMENT, INT8], ARRAY),
+    same("array_replace_all", &[COMPATIBLE_ARRAY, COMPATIBLE, COMPATIBLE], COMPATIBLE_ARRAY),
+    same("array_replace_n", &[COMPATIBLE_ARRAY, COMPATIBLE, COMPATIBLE, INT8], COMPATIBLE_ARRAY),
+    same("array_reverse", &[ARRAY], ARRAY),
+    same("array_slice", &[ARRAY, INT8, INT8], ARRAY),
+    same("array_slice", &[ARRAY, INT8, INT8, INT8], ARRAY),
+    same("array_sort", &[ARRAY], ARRAY),
+    same("array_sort", &[ARRAY, TEXT], ARRAY),
+    same("array_sort", &[ARRAY, TEXT, TEXT], ARRAY),
+    same("array_union", &[COMPATIBLE_ARRAY, COMPATIBLE_ARRAY], COMPATIBLE_ARRAY),
+    same("empty", &[ARRAY], BOOL),
+    same("make_array", &[COMPATIBLE], COMPATIBLE_ARRAY).variadic(),
+    same("range", &[INT8], INT8S),
+    same("range", &[INT8, INT8], INT8S),
+    same("range", &[INT8, INT8, INT8], INT8S),
+]);
+
+const VECTORS: &[Function] = &extensions([
+    same("array_add", &[FLOAT8S, FLOAT8S], FLOAT8S),
+    same("array_avg", &[FLOAT8S], FLOAT8),
+    same("array_distance", &[FLOAT8S, FLOAT8S], FLOAT8),
+    same("array_normalize", &[FLOAT8S], FLOAT8S),
+    same("array_product", &[FLOAT8S], FLOAT8),
+    same("array_scale", &[FLOAT8S, FLOAT8], FLOAT8S),
+    same("array_subtract", &[FLOAT8S, FLOAT8S], FLOAT8S),
+    same("array_sum", &[FLOAT8S], FLOAT8),
+    same("cosine_distance", &[FLOAT8S, FLOAT8S], FLOAT8),
+    same("inner_product", &[FLOAT8S, FLOAT8S], FLOAT8),
+]);
+
+fn as_result(mut call: Call) -> Result<Value> {
+    let [value] = call.take()?;
+    call.gives_value(value)
+}
+
+fn nvl2(mut call: Call) -> Result<Value> {
+    let [test, present, absent] = call.take()?;
+    let expr =
+        datafusion::logical_expr::when(test.expr.is_not_null(), present.expr).otherwise(absent.expr)?;
+    Ok(Value { expr, of: call.result, form: present.form })
+}

@@ -1,0 +1,49 @@
+//! The functions that only a window can call.
+
+use datafusion::common::tree_node::TreeNode;
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::{Expr, when};
+
+use super::line::*;
+use super::{Call, Function, Value};
+use crate::types::Type;
+
+pub const LINES: &[&[Function]] = &[&[
+    window("row_number", &[], INT8, by_name),
+    window("rank", &[], INT8, by_name),
+    window("dense_rank", &[], INT8, by_name),
+    window("percent_rank", &[], FLOAT8, by_name),
+    window("cume_dist", &[], FLOAT8, by_name),
+    window("ntile", &[INT4], INT4, by_name),
+    window("lag", &[ELEMENT], ELEMENT, by_name),
+    window("lag", &[ELEMENT, INT4], ELEMENT, shifted),
+    window("lag", &[COMPATIBLE, INT4, COMPATIBLE], COMPATIBLE, shifted),
+    window("lead", &[ELEMENT], ELEMENT, by_name),
+    window("lead", &[ELEMENT, INT4], ELEMENT, shifted),
+    window("lead", &[COMPATIBLE, INT4, COMPATIBLE], COMPATIBLE, shifted),
+    window("first_value", &[ELEMENT], ELEMENT, by_name),
+    window("last_value", &[ELEMENT], ELEMENT, by_name),
+    window("nth_value", &[ELEMENT, INT4], ELEMENT, by_name),
+]];
+
+/// The kernel has the function's name.
+fn by_name(call: Call) -> Result<Value> {
+    let name = call.function.name;
+    call.window(name)
+}
+
+fn shifted(mut call: Call) -> Result<Value> {
+    // DataFusion takes a NULL offset for none.
+    if call.arguments[1].expr.as_literal().is_some_and(ScalarValue::is_null) {
+        call.arguments = vec![Value::constant(ScalarValue::try_from(&call.arguments[0].form)?, call.result)];
+    }
+    let varies = |part: &Expr| Ok(!matches!(part, Expr::Literal(..) | Expr::Cast(_) | Expr::Negative(_)));
+    if !call.arguments.get(2).is_some_and(|default| default.expr.exists(varies).unwrap_or(true)) {
+        return by_name(call);
+    }
+    // It takes only a constant for the default. A second call tells whether the row exists.
+    let (name, [value, offset, default]) = (call.function.name, call.take()?);
+    let exists = Value::window(name, vec![Value::constant(true, Type::BOOL), offset.clone()], Type::BOOL)?;
+    let found = Value::window(name, vec![value, offset], call.result)?;
+    Ok(Value { expr: when(exists.expr.is_null(), default.expr).otherwise(found.expr)?, ..found })
+}
