@@ -32,6 +32,11 @@ impl Times {
         DateTime::from_timestamp_micros(self.transaction_us).expect("it was a clock's")
     }
 
+    /// From the start of the transaction to that of the statement.
+    pub fn statement_delay_us(self) -> i64 {
+        self.statement_us - self.transaction_us
+    }
+
     /// Writes `statement_timestamp()` in terms of `now()`, which keeps its plan from being used again.
     pub(crate) fn write_into(self, statement: &mut Statement) {
         let _ = each_expression_mut(statement, |part| {

@@ -1,6 +1,7 @@
 //! From the syntax tree to the bound tree, in one pass.
 
 mod calls;
+mod expr;
 mod from;
 mod query;
 mod scope;
@@ -105,6 +106,7 @@ struct Binder<'a> {
     parameters: Vec<Option<Type>>,
     uses: Uses,
     reads_clock: bool,
+    terms: expr::Terms,
     /// Where the expression that is being bound stands.
     place: Place,
     /// From the outermost query's to the innermost.
@@ -199,6 +201,7 @@ impl<'a> Binder<'a> {
             parameters: environment.parameters.clone(),
             uses: Uses::default(),
             reads_clock: false,
+            terms: expr::Terms::default(),
             place: Place::plain("this place"),
             scopes: Vec::new(),
             level: Level::default(),

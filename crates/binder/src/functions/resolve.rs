@@ -19,17 +19,30 @@ pub enum NoChoice {
     Ambiguous,
 }
 
+/// One that PostgreSQL lacks is chosen only for a call that PostgreSQL would refuse.
 pub fn resolve(
-    overloads: impl IntoIterator<Item = &'static Function>,
+    overloads: &[&'static Function],
+    given: &[Option<Type>],
+    is_operator: bool,
+) -> Result<Choice, NoChoice> {
+    let among =
+        |extensions| overloads.iter().copied().filter(move |function| function.is_extension == extensions);
+    match choose(among(false), given, is_operator) {
+        Err(NoChoice::NoneFits) => choose(among(true), given, is_operator),
+        outcome => outcome,
+    }
+}
+
+fn choose(
+    overloads: impl Iterator<Item = &'static Function>,
     given: &[Option<Type>],
     is_operator: bool,
 ) -> Result<Choice, NoChoice> {
     // Step 1.
-    let mut candidates =
-        Vec::from_iter(overloads.into_iter().filter(|function| match function.is_variadic {
-            true => function.arguments.len() <= given.len(),
-            false => function.arguments.len() == given.len(),
-        }));
+    let mut candidates = Vec::from_iter(overloads.filter(|function| match function.is_variadic {
+        true => function.arguments.len() <= given.len(),
+        false => function.arguments.len() == given.len(),
+    }));
     // Step 2. Beside an operator, an unknown is taken for the other's type.
     let exact = |position: usize| match given {
         [left, right] if is_operator => given[position].or(*left).or(*right),

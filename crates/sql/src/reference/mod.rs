@@ -63,13 +63,18 @@ pub fn missing_call(name: &str) -> Error {
 pub fn missing_overload(name: &str, arguments: &[&str]) -> Error {
     let (letters, types): (Vec<u8>, Vec<&str>) =
         arguments.iter().map(|argument| category(argument).unwrap_or((b'U', argument))).unzip();
-    let mut signatures = SIGNATURES.get(name).into_iter().flat_map(|all| all.split(' '));
-    let is_known = signatures.any(|signature| fits(signature.trim_matches(['(', ')']).as_bytes(), &letters));
+    let is_known = has_signature(name, &letters);
     let call = match types[..] {
         [left, right] if is_operator(name) => format!("{left} {name} {right}"),
         _ => format!("{name}({})", types.join(", ")),
     };
     missing(is_known, name, &call)
+}
+
+/// Whether PostgreSQL has the function for arguments of the categories with these letters.
+pub fn has_signature(name: &str, letters: &[u8]) -> bool {
+    let mut signatures = SIGNATURES.get(name).into_iter().flat_map(|all| all.split(' '));
+    signatures.any(|signature| fits(signature.trim_matches(['(', ')']).as_bytes(), letters))
 }
 
 fn missing(is_known: bool, name: &str, call: &str) -> Error {

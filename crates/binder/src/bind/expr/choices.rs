@@ -1,0 +1,65 @@
+//! Expressions that give one of several values: CASE, COALESCE, GREATEST, LEAST and NULLIF.
+
+use berth_types::{Code, Result};
+use datafusion::sql::sqlparser::ast;
+
+use super::{Bound, Unknown};
+use crate::bind::Binder;
+use crate::tree::{Expr, Kind};
+use crate::types::Type;
+
+impl Binder<'_> {
+    pub(super) fn case(
+        &mut self,
+        operand: Option<&ast::Expr>,
+        arms: &[ast::CaseWhen],
+        otherwise: Option<&ast::Expr>,
+    ) -> Result<Expr> {
+        let operand = operand.map(|value| self.measured(|binder| binder.typed(value).map(Bound::Typed)));
+        let operand = operand.transpose()?;
+        // ELSE comes first, as PostgreSQL has it when it chooses the type.
+        let (mut conditions, mut results) = (Vec::new(), vec![Bound::Unknown(Unknown::Null)]);
+        for ast::CaseWhen { condition, result } in arms {
+            conditions.push(match &operand {
+                None => self.condition(condition, "CASE/WHEN")?,
+                Some(operand) => {
+                    self.count_copy(operand.terms)?;
+                    let tested = Expr { kind: Kind::Operand, of: operand.value.of().unwrap_or(Type::TEXT) };
+                    let value = self.expr(condition)?;
+                    self.operator("=", tested.into(), value)?
+                }
+            });
+            results.push(self.expr(result)?);
+        }
+        if let Some(otherwise) = otherwise {
+            results[0] = self.expr(otherwise)?;
+        }
+        let (of, mut results) = self.common(results, "CASE")?;
+        let operand = operand.map(|operand| self.settled(operand.value).map(Box::new)).transpose()?;
+        let otherwise = results.remove(0).into();
+        Ok(Expr {
+            kind: Kind::Case { operand, arms: conditions.into_iter().zip(results).collect(), otherwise },
+            of,
+        })
+    }
+
+    pub(super) fn choice(&mut self, name: &str, values: Vec<Bound>) -> Result<Expr> {
+        let construct = name.to_uppercase();
+        if values.is_empty() || name == "nullif" && values.len() != 2 {
+            return Err(
+                Code::Syntax.error(format!("syntax error: wrong number of arguments for {construct}"))
+            );
+        }
+        if name == "nullif" {
+            let (equals, pair) = self.equality(values)?;
+            return Ok(Expr { of: pair[0].of, kind: Kind::NullIf(equals, pair) });
+        }
+        let (of, values) = self.common(values, &construct)?;
+        let kind = match name {
+            "coalesce" => Kind::Coalesce(values),
+            "greatest" => self.sortable(of).map(|()| Kind::Greatest(values))?,
+            _ => self.sortable(of).map(|()| Kind::Least(values))?,
+        };
+        Ok(Expr { kind, of })
+    }
+}

@@ -1,0 +1,177 @@
+//! IS NULL, IS DISTINCT FROM, BETWEEN, IN, ANY and ALL.
+
+use berth_types::{Code, Result};
+use datafusion::sql::sqlparser::ast;
+
+use super::rows::Side;
+use super::{Bound, Measured, Unknown, all, any, bare, boolean, constant};
+use crate::bind::Binder;
+use crate::functions::Function;
+use crate::functions::resolve::Choice;
+use crate::tree::{Expr, Kind, Quantifier, SubqueryKind, Test};
+use crate::types::{Context, Type};
+
+impl Binder<'_> {
+    /// A row is NULL if all its fields are, and not NULL if none is.
+    pub(super) fn null_test(&mut self, value: &ast::Expr, test: Test) -> Result<Expr> {
+        Ok(match self.expr(value)? {
+            Bound::Typed(Expr { kind: Kind::Row(fields), .. }) => {
+                all(fields.into_iter().map(|(_, field)| boolean(Kind::Is(field.into(), test))).collect())
+            }
+            other => self.is(other, test)?,
+        })
+    }
+
+    fn is(&mut self, value: Bound, test: Test) -> Result<Expr> {
+        let value = match value {
+            // In `$1 IS NULL OR n = $1`, the later place gives the type.
+            Bound::Unknown(Unknown::Parameter(number)) => {
+                Expr { kind: Kind::Parameter(number), of: Type::TEXT }
+            }
+            other => self.settled(other)?,
+        };
+        Ok(boolean(Kind::Is(value.into(), test)))
+    }
+
+    pub(super) fn distinct_test(&mut self, left: &ast::Expr, right: &ast::Expr) -> Result<Expr> {
+        let (left, right) = (self.side(left)?, self.side(right)?);
+        let tests =
+            self.pairs(left, right)?.into_iter().map(|(left, right)| match (left.value, right.value) {
+                // It needs no operator, so it serves for json too.
+                (value, Bound::Unknown(Unknown::Null)) | (Bound::Unknown(Unknown::Null), value) => {
+                    self.is(value, Test::NotNull)
+                }
+                (left, right) => {
+                    self.equality(vec![left, right]).map(|(by, pair)| boolean(Kind::Distinct(by, pair)))
+                }
+            });
+        Ok(any(tests.collect::<Result<_>>()?))
+    }
+
+    pub(super) fn equality(&mut self, pair: Vec<Bound>) -> Result<(&'static Function, Box<[Expr; 2]>)> {
+        let (equals, pair, _) = self.overload("=", pair)?;
+        Ok((equals, pair.try_into().expect("two were given")))
+    }
+
+    pub(super) fn between(
+        &mut self,
+        value: &ast::Expr,
+        is_negated: bool,
+        low: &ast::Expr,
+        high: &ast::Expr,
+    ) -> Result<Expr> {
+        if is_whole_table(value, low, high) {
+            return Ok(constant(!is_negated, Type::BOOL));
+        }
+        let (from_low, to_high) = if is_negated { ("<", ">") } else { (">=", "<=") };
+        let (value, low, high) = (self.side(value)?, self.side(low)?, self.side(high)?);
+        let copy = self.copy_side(&value)?;
+        let tests = vec![self.between_sides(from_low, copy, low)?, self.between_sides(to_high, value, high)?];
+        Ok(if is_negated { any(tests) } else { all(tests) })
+    }
+
+    /// As in PostgreSQL, the items that read no column are given one type with the value, if they have one in common.
+    /// Each of the others is compared by the operator that suits it.
+    pub(super) fn in_list(&mut self, value: &ast::Expr, list: &[ast::Expr]) -> Result<Expr> {
+        let value = self.side(value)?;
+        let mut items = list.iter().map(|item| self.side(item)).collect::<Result<Vec<_>>>()?;
+        let constant_type = |item: &Side| match item {
+            Side::One(Measured { value, has_columns: false, .. }) => Some(value.of()),
+            _ => None,
+        };
+        let mut tests = Vec::new();
+        if let Side::One(one) = &value
+            && let types =
+                Vec::from_iter([one.value.of()].into_iter().chain(items.iter().filter_map(constant_type)))
+            && types.len() > 2
+            && let Ok(common) = self.common_type(&types, "IN")
+            && !common.is_array()
+            && common != Type::RECORD
+        {
+            let (tested, common) = (self.copy(one)?, common.unmodified());
+            let (equals, tested, wanted) = self.item_operator("=", tested, Some(common))?;
+            let mut constants = Vec::new();
+            for item in items.extract_if(.., |item| constant_type(item).is_some()) {
+                let item = self.one(item)?.value;
+                let item = self.coerce(item, common, Context::Implicit)?;
+                constants.push(self.coerce(item.into(), wanted, Context::Implicit)?);
+            }
+            tests.push(boolean(Kind::InList(equals, tested.into(), constants)));
+        }
+        for item in items {
+            let tested = self.copy_side(&value)?;
+            tests.push(self.between_sides("=", tested, item)?);
+        }
+        Ok(any(tests))
+    }
+
+    /// `value op ANY (...)`, of an array or of a subquery.
+    pub(super) fn quantified(
+        &mut self,
+        value: &ast::Expr,
+        name: &str,
+        quantifier: Quantifier,
+        among: &ast::Expr,
+    ) -> Result<Expr> {
+        if let ast::Expr::Subquery(query) = bare(among) {
+            return self.against_subquery(value, name, quantifier, query);
+        }
+        let (value, array) = (self.expr(value)?, self.expr(among)?);
+        let not_array = || Code::WrongObjectType.error("op ANY/ALL (array) requires array on right side");
+        let given = array.of().map(|of| of.as_array().ok_or_else(not_array)).transpose()?;
+        let (operator, value, item) = self.item_operator(name, value, given.map(Type::item))?;
+        if item.is_array() {
+            return Err(
+                Code::UndefinedObject.error(format!("could not find array type for data type {item}"))
+            );
+        }
+        let wanted = Type { dimensions: given.map_or(1, |of| of.dimensions), ..item };
+        let array = self.coerce(array, wanted, Context::Implicit)?;
+        Ok(boolean(Kind::Quantified { operator, quantifier, value: value.into(), array: array.into() }))
+    }
+
+    /// The operator that compares `value` with items of a type, the value as it takes it, and the type for the items.
+    fn item_operator(
+        &mut self,
+        name: &str,
+        value: Bound,
+        item: Option<Type>,
+    ) -> Result<(&'static Function, Expr, Type)> {
+        let Choice { function, arguments, result } = self.choose(name, &[value.of(), item])?;
+        if result != Type::BOOL {
+            return Err(Code::WrongObjectType.error("op ANY/ALL (array) requires operator to yield boolean"));
+        }
+        Ok((function, self.coerce(value, arguments[0], Context::Implicit)?, arguments[1]))
+    }
+
+    pub(super) fn against_subquery(
+        &mut self,
+        value: &ast::Expr,
+        name: &str,
+        quantifier: Quantifier,
+        query: &ast::Query,
+    ) -> Result<Expr> {
+        let (value, query) = (self.side(value)?, self.inner_query(query)?);
+        let fields = match value {
+            Side::One(one) => vec![one],
+            Side::Row(fields) => fields,
+        };
+        if fields.len() != query.columns.len() {
+            let amount = if fields.len() < query.columns.len() { "many" } else { "few" };
+            return Err(Code::Syntax.error(format!("subquery has too {amount} columns")));
+        }
+        let columns = query.columns.iter().map(|column| Measured {
+            value: Expr { kind: Kind::Column(column.id), of: column.of }.into(),
+            terms: 1,
+            has_columns: true,
+        });
+        let test = self.field_by_field(name, fields.into_iter().zip(columns).collect())?;
+        Ok(boolean(Kind::Subquery(SubqueryKind::Quantified(quantifier, test.into()), query)))
+    }
+}
+
+/// DuckDB asks so for all the rows of a table.
+fn is_whole_table(value: &ast::Expr, low: &ast::Expr, high: &ast::Expr) -> bool {
+    matches!(value, ast::Expr::Identifier(name) if name.value == "ctid")
+        && [low, high].map(ToString::to_string) == ["'(0,0)'::tid", "'(4294967295,0)'::tid"]
+}

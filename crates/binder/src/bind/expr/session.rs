@@ -1,0 +1,79 @@
+//! Functions of the session, such as `current_user`, become constants. The plan is then good for all who agree on them.
+
+use berth_sql::SESSION_FUNCTIONS;
+use berth_sql::ast::folded;
+use berth_sql::reference::missing_setting;
+use berth_types::Result;
+use datafusion::common::ScalarValue;
+use datafusion::sql::sqlparser::ast;
+
+use super::{Bound, Unknown, constant, null};
+use crate::bind::{Binder, unsupported};
+use crate::tree::{Expr, Kind};
+use crate::types::Type;
+
+/// Words that PostgreSQL reads as values, and the parser as columns.
+const VALUE_WORDS: [&str; 4] = ["current_catalog", "current_role", "current_schema", "default"];
+
+impl Binder<'_> {
+    /// `None` for a column's name.
+    pub(super) fn value_word(&mut self, word: &ast::Ident) -> Option<Result<Expr>> {
+        let is_one = |own: &&str| word.quote_style.is_none() && own.eq_ignore_ascii_case(&word.value);
+        VALUE_WORDS.iter().any(is_one).then(|| {
+            let refusal = || Err(unsupported(format!("{} in this place", word.value.to_uppercase())));
+            self.session_function(&folded(word), &[]).unwrap_or_else(refusal)
+        })
+    }
+
+    /// `None` for any other function.
+    pub(super) fn session_function(&mut self, name: &str, arguments: &[Bound]) -> Option<Result<Expr>> {
+        match (name, arguments) {
+            ("statement_timestamp", []) => Some(self.statement_time()),
+            ("pg_typeof", [value]) => {
+                let name = value.of().map_or("unknown".into(), |of| of.to_string());
+                Some(self.read(name, Type::TEXT))
+            }
+            _ => SESSION_FUNCTIONS.contains(&name).then(|| self.session_value(name, arguments)),
+        }
+    }
+
+    /// In terms of `now()`, which keeps its plan from being used again.
+    fn statement_time(&mut self) -> Result<Expr> {
+        let since = ScalarValue::new_interval_mdn(0, 0, self.environment.times.statement_delay_us() * 1000);
+        let now = self.call("now", Vec::new())?;
+        self.operator("+", now.into(), constant(since, Type::INTERVAL).into())
+    }
+
+    fn session_value(&mut self, name: &str, arguments: &[Bound]) -> Result<Expr> {
+        let session = &self.environment.session;
+        let is_stored = !self.open_views.is_empty() || !self.place.has_references;
+        let value = match (name, session.functions.get(name).filter(|_| !is_stored), arguments) {
+            ("current_setting", Some(_), [setting, rest @ ..])
+                if let Some(setting) = constant_text(setting) =>
+            {
+                let may_be_missing = *rest == [constant(true, Type::BOOL).into()];
+                let value = session.settings.get(&setting.to_lowercase());
+                if value.is_none() && !may_be_missing {
+                    return Err(missing_setting(setting));
+                }
+                value
+            }
+            (_, Some(value), []) if name != "current_setting" => value.as_ref(),
+            _ => return Err(unsupported(format!("{name} in a view or a default, or with these arguments"))),
+        };
+        let of = match name {
+            "pg_backend_pid" => Type::INT4,
+            "current_setting" | "version" => Type::TEXT,
+            _ => Type::NAME,
+        };
+        value.cloned().map_or_else(|| null(of), |value| self.read(value, of))
+    }
+}
+
+fn constant_text(value: &Bound) -> Option<&str> {
+    match value {
+        Bound::Unknown(Unknown::Quoted(text, _)) => Some(text),
+        Bound::Typed(Expr { kind: Kind::Constant(constant), of }) if of.is_text() => constant.try_as_str()?,
+        _ => None,
+    }
+}
