@@ -13,5 +13,6 @@
 pub mod bind;
 pub mod functions;
 pub mod lower;
+pub mod plan;
 pub mod tree;
 pub mod types;

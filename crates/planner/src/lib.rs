@@ -13,10 +13,12 @@ pub mod views;
 
 use std::sync::Arc;
 
+use berth_binder::plan::Reader;
 use berth_sql::planning_error;
 use berth_types::{Assembly, Graph, PlainView, Result, Table};
 use datafusion::common::ScalarValue;
 use datafusion::sql::parser::Statement;
+use datafusion::sql::sqlparser::ast;
 use serde::{Deserialize, Serialize};
 
 use berth_sql::bind::{self, Bound};
@@ -129,8 +131,12 @@ fn distributed(
     (tables, views): (&Tables, &[Candidate]),
     options: &Options,
 ) -> Result<Distributed> {
-    let mut bound =
-        bind::bind_result(statement, parameters, options.provider(tables)).map_err(planning_error)?;
+    let mut bound = match &statement {
+        Statement::Statement(own) if matches!(&**own, ast::Statement::Query(query) if query.locks.is_empty() && !matches!(*query.body, ast::SetExpr::Insert(_) | ast::SetExpr::Update(_) | ast::SetExpr::Delete(_) | ast::SetExpr::Merge(_))) => {
+            berth_binder::plan::plan(own, parameters, &options.environment(tables), Reader::Client)?
+        }
+        _ => bind::bind_result(statement, parameters, options.provider(tables)).map_err(planning_error)?,
+    };
     let mut columns = Columns::default();
     let Relation { tree, columns: mut result } =
         import(&bound, &mut columns, &|_, _| None, Some(tables)).map_err(planning_error)?;

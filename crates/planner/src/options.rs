@@ -3,6 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
+use berth_binder::bind::Environment;
 use berth_sql::bind::Provider;
 use berth_sql::literals::Zone;
 use berth_sql::times::Times;
@@ -59,6 +60,16 @@ impl Default for Options {
 }
 
 impl Options {
+    pub(crate) fn environment<'a>(&self, tables: &'a Tables) -> Environment<'a> {
+        Environment {
+            search_path: self.search_path.clone(),
+            session: self.session.clone(),
+            zone: self.time_zone.clone(),
+            times: self.times.unwrap_or_else(Times::now),
+            ..Environment::new(tables)
+        }
+    }
+
     pub(crate) fn provider<'a>(&self, tables: &'a Tables) -> Provider<'a> {
         Provider::new(tables)
             .in_zone(&self.time_zone)

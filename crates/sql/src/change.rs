@@ -80,7 +80,7 @@ impl Change {
     }
 
     /// Where the columns of RETURNING start.
-    pub(crate) fn first_returned(&self) -> usize {
+    pub fn first_returned(&self) -> usize {
         self.new_row().end
     }
 

@@ -52,6 +52,7 @@ pub mod error;
 pub mod functions;
 pub mod literals;
 pub mod once;
+pub mod optimise;
 pub mod parse;
 pub mod pg_catalog;
 pub mod reference;
@@ -78,6 +79,11 @@ pub use error::{error, planning_error};
 pub use resolve::{
     SESSION_FUNCTIONS, SessionValues, check_standalone, column_name, may_gain_zones, with_uncast_view,
 };
+
+/// Runs one level of a recursion over a statement, on a new stack if this one is nearly full.
+pub fn with_room<T>(work: impl FnOnce() -> T) -> T {
+    stacker::maybe_grow(256 << 10, 4 << 20, work)
+}
 
 /// By key.
 pub type Tables = BTreeMap<String, Arc<TableState>>;

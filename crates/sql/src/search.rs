@@ -75,7 +75,7 @@ pub(crate) fn round_read_by(operator: &LogicalPlan) -> Option<String> {
 }
 
 /// The columns of the queries around it that it names, or a subquery in it does.
-pub(crate) fn outer_columns(plan: &LogicalPlan) -> Result<Vec<Column>> {
+pub fn outer_columns(plan: &LogicalPlan) -> Result<Vec<Column>> {
     let (mut found, inputs) = (Vec::new(), plan.inputs());
     plan.apply_subqueries(|subquery| {
         found.extend(outer_columns(subquery)?);

@@ -92,3 +92,12 @@ fn runtime() -> Result<RuntimeEnv> {
 pub(crate) fn analyse(plan: LogicalPlan, config: &ConfigOptions) -> Result<LogicalPlan> {
     SESSION.analyzer().execute_and_check(plan, config, |_, _| {})
 }
+
+/// For a plan in which every cast is written.
+pub(crate) fn analyse_typed(plan: LogicalPlan, config: &ConfigOptions) -> Result<LogicalPlan> {
+    static TYPED: LazyLock<Analyzer> = LazyLock::new(|| {
+        let rules = SESSION.analyzer().rules.iter().filter(|rule| rule.name() != "postgres_peers");
+        Analyzer::with_rules(rules.cloned().collect())
+    });
+    TYPED.execute_and_check(plan, config, |_, _| {})
+}

@@ -12,7 +12,7 @@ pub fn is_made_up(name: &str) -> bool {
 
 /// A query that has a name. In a bound plan each of its uses is under one alias, which nothing else has.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Named {
+pub enum Named {
     With,
     View,
 }
@@ -49,4 +49,9 @@ pub fn as_written(text: &str) -> String {
     let mut parts = text.split(NAME_SUFFIX);
     let first = parts.next().unwrap_or_default().to_owned();
     parts.fold(first, |all, part| all + part.trim_start_matches(|digit: char| digit.is_ascii_digit()))
+}
+
+/// The name that a client is shown for a result's column.
+pub fn column_name(field: &str) -> &str {
+    field.split(NAME_SUFFIX).next().unwrap_or(field)
 }

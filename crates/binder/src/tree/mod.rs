@@ -11,6 +11,7 @@ use berth_types::TableState;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::TableSource;
 
+pub use crate::functions::CastKind;
 use crate::functions::Function;
 use crate::types::Type;
 
@@ -80,16 +81,6 @@ pub enum Kind {
     Aggregate(Box<Aggregate>),
     Window(Box<Window>),
     Grouping(Vec<Expr>),
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum CastKind {
-    /// Also an assignment: a text that is too long is an error.
-    Implicit,
-    /// A text that is too long is cut.
-    Explicit,
-    /// `try_cast`.
-    OrNull,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

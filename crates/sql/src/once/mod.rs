@@ -34,6 +34,7 @@ use datafusion::logical_expr::{
     ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
 };
 
+use crate::functions::labelled::LABELLED;
 use crate::search::{any_expression, any_operator, ignores_order};
 
 pub use call::SubqueryCall;
@@ -53,6 +54,16 @@ const OUTER: &str = "outer_draw";
 pub const COPIED: &str = "copied ";
 /// And one whose value it has moved into a subquery.
 pub const MOVED_IN: &str = "moved in ";
+
+/// `value`, whose copies in one operator are all to be one draw. No other value of the statement has its `number`.
+pub fn copied(value: Expr, number: usize) -> Expr {
+    LABELLED.call(vec![value, lit(format!("{COPIED}{number}"))])
+}
+
+/// `value`, which stands in a subquery, and is to be computed for each row of the query around that.
+pub fn moved_in(value: Expr) -> Expr {
+    LABELLED.call(vec![value, lit(MOVED_IN)])
+}
 
 impl Draw {
     /// Its name and its argument.
@@ -120,7 +131,8 @@ impl Draws {
                 return Ok(Transformed::yes(Draw::outer(self.in_expression(value.clone(), keys)?.data)));
             }
             Expr::ScalarFunction(ref call) if let Some((value, label)) = labelled(&expr, COPIED) => {
-                let drawn = self.draw(self.in_expression(value.clone(), keys)?.data);
+                let value = self.in_expression(value.clone(), keys)?.data;
+                let drawn = if Draw::of(&value).is_some() { value } else { self.draw(value) };
                 let drawn = keys.entry(label.clone()).or_insert(drawn).clone();
                 return Ok(Transformed::yes(call.func.call(vec![drawn, label.clone()])));
             }

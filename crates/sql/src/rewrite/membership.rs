@@ -151,8 +151,6 @@ fn as_comparison(expr: &Expr) -> Option<SetComparison> {
 
 /// An `IN`, `ANY` or `ALL` as one aggregate, if its subquery is not to be copied.
 fn read_once(expr: &Expr, input: &Input) -> Result<Option<Expr>> {
-    const UNKNOWN: i32 = 1;
-    const DECISIVE: i32 = 2;
     let Some(SetComparison { expr: tested, subquery, op, quantifier }) = as_comparison(expr) else {
         return Ok(None);
     };
@@ -174,18 +172,24 @@ fn read_once(expr: &Expr, input: &Input) -> Result<Option<Expr>> {
     });
     let from_inside = if is_plain { from_inside.data()? } else { Draw::outer(from_inside.data()?) };
     let compared = binary_expr(from_inside, op, Expr::from(members.schema().qualified_field(0)));
+    by_one_aggregate(Arc::unwrap_or_clone(members), compared, quantifier == SetQuantifier::Any).map(Some)
+}
+
+/// Whether the test `compared` holds for any of the `members`, or for all of them.
+pub fn by_one_aggregate(members: LogicalPlan, compared: Expr, is_any: bool) -> Result<Expr> {
+    const UNKNOWN: i32 = 1;
+    const DECISIVE: i32 = 2;
     // One true decides an ANY, and one false an ALL.
-    let decisive = quantifier == SetQuantifier::Any;
+    let decisive = is_any;
     let weight = case(compared)
         .when(lit(decisive), lit(DECISIVE))
         .when(lit(!decisive), lit(0))
         .otherwise(lit(UNKNOWN))?;
     let heaviest = LogicalPlanBuilder::from(members).aggregate(Vec::<Expr>::new(), [max(weight)])?.build()?;
-    let verdict = case(scalar_subquery(Arc::new(heaviest)))
+    case(scalar_subquery(Arc::new(heaviest)))
         .when(lit(DECISIVE), lit(decisive))
         .when(lit(UNKNOWN), lit(ScalarValue::Boolean(None)))
-        .otherwise(lit(!decisive));
-    verdict.map(Some)
+        .otherwise(lit(!decisive))
 }
 
 /// Whether finding no match means false. `None` if it always does.

@@ -16,7 +16,7 @@ pub mod distinct_on;
 pub mod fence;
 mod inner_order;
 mod lateral;
-mod membership;
+pub mod membership;
 mod outer_zeros;
 pub mod set_operations;
 pub mod shared;

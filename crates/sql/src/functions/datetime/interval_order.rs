@@ -35,7 +35,7 @@ pub const SHORTEST: Scalar = Scalar {
     ..LONGEST
 };
 
-fn length_ns(interval: &IntervalMonthDayNano) -> i128 {
+pub fn length_ns(interval: &IntervalMonthDayNano) -> i128 {
     let days = i64::from(interval.months) * DAYS_IN_MONTH + i64::from(interval.days);
     i128::from(days) * i128::from(NANOSECONDS_IN_DAY) + i128::from(microseconds(*interval)) * 1000
 }

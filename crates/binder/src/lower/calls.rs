@@ -1,0 +1,236 @@
+//! Calls of aggregates, window functions and set-returning functions. Each becomes a column of an operator below the
+//! expression that it stands in.
+
+use std::sync::Arc;
+
+use arrow::compute::SortOptions;
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Column, Result, UnnestOptions, internal_err};
+use datafusion::logical_expr::expr::{NullTreatment, WindowFunction, WindowFunctionParams};
+use datafusion::logical_expr::{self as logical, LogicalPlan, LogicalPlanBuilder, Projection, SortExpr};
+
+use super::{Lowerer, Made, Stage};
+use crate::functions::{self, Function, Lowering, Value};
+use crate::tree::{Aggregate, Expr, SortKey, Window};
+use crate::types::Type;
+
+impl<'a> Lowerer<'a> {
+    pub(super) fn aggregate(&mut self, call: &'a Aggregate, of: Type) -> Result<Value> {
+        let was_grouped = std::mem::take(&mut self.innermost().is_grouped);
+        let value = self.over_many_rows(call, of, false)?;
+        self.innermost().is_grouped = was_grouped;
+        self.with_aggregates_made(value)
+    }
+
+    pub(super) fn with_aggregates_made(&mut self, value: Value) -> Result<Value> {
+        let expr = value.expr.transform_up(|part| match part {
+            logical::Expr::AggregateFunction(_) => {
+                Ok(Transformed::yes(self.made(Stage::Aggregate, part, None)))
+            }
+            other => Ok(Transformed::no(other)),
+        });
+        Ok(Value { expr: expr.data()?, ..value })
+    }
+
+    pub(super) fn window(&mut self, window: &'a Window, of: Type) -> Result<Value> {
+        let value = self.over_many_rows(&window.call, of, true)?;
+        let partition = window.partition.iter().map(|key| Ok(self.window_key(key)?.expr));
+        let partition_by = partition.collect::<Result<Vec<_>>>()?;
+        let mut keys =
+            window.order.iter().map(|key| self.window_key(&key.value)).collect::<Result<Vec<_>>>()?;
+        let window_frame = self.frame(&window.frame, keys.first_mut())?;
+        let order_by =
+            Vec::from_iter(keys.into_iter().zip(&window.order).map(|(value, key)| sorted(value, key)));
+        let expr = value.expr.transform_up(|part| {
+            let mut call = match part {
+                logical::Expr::WindowFunction(call) => *call,
+                logical::Expr::AggregateFunction(call) => {
+                    let mut over = WindowFunction::new(call.func, call.params.args);
+                    (over.params.filter, over.params.distinct) = (call.params.filter, call.params.distinct);
+                    over
+                }
+                other => return Ok(Transformed::no(other)),
+            };
+            call.params = WindowFunctionParams {
+                partition_by: partition_by.clone(),
+                order_by: order_by.clone(),
+                window_frame: window_frame.clone(),
+                null_treatment: window.ignores_nulls.then_some(NullTreatment::IgnoreNulls),
+                ..call.params
+            };
+            Ok(Transformed::yes(self.made(Stage::Window, call.into(), None)))
+        });
+        Ok(Value { expr: expr.data()?, ..value })
+    }
+
+    fn window_key(&mut self, key: &'a Expr) -> Result<Value> {
+        if let Some((_, value)) = self.innermost().window_keys.iter().find(|(other, _)| *other == key) {
+            return Ok(value.clone());
+        }
+        let value = functions::key(self.expr(key)?)?;
+        self.innermost().window_keys.push((key, value.clone()));
+        Ok(value)
+    }
+
+    /// An expression over calls that have the clauses of `call`.
+    fn over_many_rows(&mut self, call: &'a Aggregate, of: Type, is_window: bool) -> Result<Value> {
+        let mut arguments = self.exprs(&call.arguments)?;
+        if call.is_distinct && call.function.name == "count" {
+            arguments = arguments.into_iter().map(functions::key).collect::<Result<_>>()?;
+        }
+        let sorts_itself = matches!(call.function.lowering, Lowering::OrderedSet(_))
+            || call.function.sorts_its_set() && call.is_distinct && !is_window;
+        let (descending, nulls_first) =
+            call.order.first().map_or((false, false), |key| (key.is_descending, key.nulls_first));
+        let mut order = Vec::new();
+        for key in call.order.iter().filter(|_| !sorts_itself) {
+            let argument = call.arguments.iter().position(|argument| *argument == key.value);
+            let value = argument.map_or_else(|| self.expr(&key.value), |at| Ok(arguments[at].clone()))?;
+            order.push(sorted(functions::key(value)?, key));
+        }
+        let options = sorts_itself.then_some(SortOptions { descending, nulls_first });
+        let value = functions::lower_call(call.function, arguments, of, options, self.optimiser.zone())?;
+        let filter = self.optional_condition(&call.filter)?;
+        let expr = value.expr.transform_up(|mut part| {
+            if let logical::Expr::AggregateFunction(own) = &mut part {
+                let own = &mut own.params;
+                own.distinct |= call.is_distinct;
+                let filters = filter.clone().into_iter().chain(own.filter.take().map(|filter| *filter));
+                own.filter = filters.reduce(logical::Expr::and).map(Box::new);
+                if own.order_by.is_empty() {
+                    own.order_by = order.clone();
+                }
+            }
+            Ok(Transformed::yes(part))
+        });
+        Ok(Value { expr: expr.data()?, ..value })
+    }
+
+    /// In a select list.
+    pub(super) fn set_call(
+        &mut self,
+        function: &'static Function,
+        arguments: &'a [Expr],
+        of: Type,
+    ) -> Result<Value> {
+        let lists = functions::lower_set(function, self.exprs(arguments)?, of, self.optimiser.zone())?;
+        let mut fields = Vec::new();
+        for (at, list) in lists.into_iter().enumerate() {
+            let (read, made) = (list.expr.column_refs(), &self.innermost().made);
+            let after =
+                made.iter().filter(|made| read.contains(&made.column)).filter_map(|made| match made.stage {
+                    Stage::Set(depth) => Some(depth + 1),
+                    _ => None,
+                });
+            let stage = Stage::Set(after.max().unwrap_or(0));
+            let DataType::List(item) = list.form else {
+                return internal_err!("{} gives no list", function.name);
+            };
+            let item = Value {
+                expr: self.made(stage, list.expr, Some(function.name)),
+                of,
+                form: item.data_type().clone(),
+            };
+            match function.columns {
+                [] | [_] => return Ok(item),
+                columns => fields.extend([Value::constant(columns[at].0, Type::TEXT), item]),
+            }
+        }
+        Value::kernel("named_struct", fields, of)
+    }
+
+    /// The column that an operator of the innermost query is to compute as `expr`.
+    ///
+    /// Without a `name` it has the one that DataFusion gives it, if that is free: the optimiser knows no call under an alias.
+    pub(super) fn made(&mut self, stage: Stage, expr: logical::Expr, name: Option<&str>) -> logical::Expr {
+        let open = self.innermost();
+        if let Some(known) = open.known.get(&(stage, expr.clone())).map(|at| &open.made[*at])
+            // DataFusion holds two constant timestamps equal even if only one has a zone, but prints them apart.
+            && known.stage == stage
+            && known.expr.clone().unalias().to_string() == expr.to_string()
+        {
+            return known.column.clone().into();
+        }
+        open.known.insert((stage, expr.clone()), open.made.len());
+        let own = name.is_none().then(|| expr.schema_name().to_string());
+        let (name, expr) = match own.filter(|own| open.made.iter().all(|made| made.column.name != *own)) {
+            Some(own) => (own, expr),
+            None => {
+                let name = self.new_name(name.unwrap_or("value"));
+                (name.clone(), expr.alias(name))
+            }
+        };
+        let column = Column::new_unqualified(name);
+        self.innermost().made.push(Made { column: column.clone(), expr, stage });
+        column.into()
+    }
+
+    /// Those that the next operator computes. They are in its output from here on.
+    pub(super) fn take_made(&mut self, stage: Stage) -> Vec<logical::Expr> {
+        let own = self.innermost().made.iter_mut().filter(|made| made.stage == stage);
+        own.map(|made| {
+            made.stage = Stage::Done;
+            std::mem::take(&mut made.expr)
+        })
+        .collect()
+    }
+
+    pub(super) fn with_windows(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let mut calls = self.take_made(Stage::Window);
+        if calls.is_empty() {
+            return Ok(plan);
+        }
+        // Those that have one partition need one exchange, and a longer order serves a shorter one.
+        let mut partitions = Vec::new();
+        calls.sort_by_cached_key(|call| {
+            let logical::Expr::WindowFunction(call) = call.clone().unalias() else {
+                unreachable!("it was made of one")
+            };
+            let WindowFunctionParams { partition_by, order_by, .. } = call.params;
+            let place =
+                partitions.iter().position(|other| *other == partition_by).unwrap_or(partitions.len());
+            partitions.push(partition_by);
+            (place, std::cmp::Reverse(order_by.len()))
+        });
+        logical::Window::try_new(calls, Arc::new(plan)).map(LogicalPlan::Window)
+    }
+
+    /// As in PostgreSQL, the sets of one depth stand side by side, and the shorter ones end in NULLs.
+    pub(super) fn with_sets(&mut self, mut plan: LogicalPlan) -> Result<LogicalPlan> {
+        for depth in 0.. {
+            let lists = self.take_made(Stage::Set(depth));
+            if lists.is_empty() {
+                break;
+            }
+            plan = beside_items(plan, lists)?;
+        }
+        Ok(plan)
+    }
+
+    /// `plan`, with a row for each item of the lists.
+    pub(super) fn unnested(
+        &mut self,
+        plan: LogicalPlan,
+        lists: Vec<(&str, logical::Expr)>,
+    ) -> Result<LogicalPlan> {
+        beside_items(plan, lists.into_iter().map(|(name, list)| list.alias(self.new_name(name))).collect())
+    }
+}
+
+fn beside_items(plan: LogicalPlan, lists: Vec<logical::Expr>) -> Result<LogicalPlan> {
+    let kept = plan.schema().columns();
+    let first = kept.len();
+    let all = Projection::try_new(
+        kept.into_iter().map(logical::Expr::Column).chain(lists).collect(),
+        Arc::new(plan),
+    )?;
+    let lists = all.schema.columns().split_off(first);
+    LogicalPlanBuilder::from(LogicalPlan::Projection(all))
+        .unnest_columns_with_options(lists, UnnestOptions::new().with_preserve_nulls(false))?
+        .build()
+}
+
+pub(super) fn sorted(value: Value, key: &SortKey) -> SortExpr {
+    value.expr.sort(!key.is_descending, key.nulls_first)
+}

@@ -1,0 +1,119 @@
+//! The relations and joins of FROM.
+
+use std::sync::Arc;
+
+use berth_sql::rewrite::has_call;
+use berth_sql::search::outer_columns;
+use berth_sql::suffix::Named;
+use datafusion::common::{
+    JoinConstraint, JoinType, NullEquality, Result, TableReference, internal_datafusion_err, not_impl_err,
+};
+use datafusion::logical_expr::{self as logical, LogicalPlan, TableSource};
+
+use super::subquery::subquery;
+use super::{Lowerer, filtered, with_alias};
+use crate::tree::{Expr, FromItem, JoinKind, Relation, Source};
+
+impl<'a> Lowerer<'a> {
+    pub(super) fn from(&mut self, item: &'a FromItem) -> Result<LogicalPlan> {
+        match item {
+            FromItem::Relation(relation) => self.relation(relation, None),
+            FromItem::Join(join) => {
+                let left = berth_sql::with_room(|| self.from(&join.left))?;
+                self.joined_to(left, join.kind, &join.right, &join.on)
+            }
+        }
+    }
+
+    fn joined_to(
+        &mut self,
+        left: LogicalPlan,
+        kind: JoinKind,
+        right: &'a FromItem,
+        on: &'a Option<Expr>,
+    ) -> Result<LogicalPlan> {
+        let right = match right {
+            // In `a, b LEFT JOIN LATERAL c`, `c` may read `a` too, so `a` and `b` are joined first.
+            FromItem::Join(inner)
+                if (kind, on) == (JoinKind::Inner, &None)
+                    && matches!(inner.kind, JoinKind::Inner | JoinKind::Left)
+                    && right.relations().iter().any(|relation| relation.is_lateral) =>
+            {
+                let left = self.joined_to(left, kind, &inner.left, on)?;
+                return self.joined_to(left, inner.kind, &inner.right, &inner.on);
+            }
+            FromItem::Relation(relation) => self.relation(relation, Some(&left))?,
+            FromItem::Join(_) => self.from(right)?,
+        };
+        let is_lateral = matches!(&right, LogicalPlan::SubqueryAlias(rows) if matches!(*rows.input, LogicalPlan::Subquery(_)));
+        self.innermost().input = Arc::new(left.schema().join(right.schema())?);
+        let mut condition = self.optional_condition(on)?;
+        let above =
+            condition.take_if(|condition| is_lateral && kind == JoinKind::Inner && has_call(condition));
+        let kind = match kind {
+            JoinKind::Inner => JoinType::Inner,
+            JoinKind::Left => JoinType::Left,
+            _ if is_lateral => return not_impl_err!("LATERAL in this kind of join"),
+            JoinKind::Right => JoinType::Right,
+            JoinKind::Full => JoinType::Full,
+            JoinKind::LeftSemi => JoinType::LeftSemi,
+            JoinKind::LeftAnti => JoinType::LeftAnti,
+        };
+        let (left, right, nulls) = (Arc::new(left), Arc::new(right), NullEquality::NullEqualsNothing);
+        let join = logical::Join::try_new(
+            left,
+            right,
+            Vec::new(),
+            condition,
+            kind,
+            JoinConstraint::On,
+            nulls,
+            false,
+        )?;
+        filtered(LogicalPlan::Join(join), above)
+    }
+
+    /// `left` is what it is joined to.
+    fn relation(&mut self, relation: &'a Relation, left: Option<&LogicalPlan>) -> Result<LogicalPlan> {
+        let level = self.level + usize::from(relation.is_lateral);
+        let mut rows = match &relation.source {
+            Source::Table(state) => {
+                let plan = self.scan(relation, Arc::new(berth_sql::source::Source(state.0.clone())))?;
+                for (column, stored) in relation.columns.iter().zip(&state.0.table.columns) {
+                    self.columns.entry(column.id).and_modify(|held| held.stored = Some(stored));
+                }
+                return Ok(plan);
+            }
+            Source::Given(source) => return self.scan(relation, source.0.clone()),
+            // All its uses have the same names, so that one can stand for another.
+            Source::View(state, query) => with_alias(
+                self.apart(0, |this| this.query(query))?,
+                Named::View.alias(&state.0.table.name, 0),
+            )?,
+            Source::With(id) => self
+                .with_queries
+                .get(id)
+                .cloned()
+                .ok_or_else(|| internal_datafusion_err!("{id:?} is not in sight"))?,
+            Source::Query(query) => self.apart(level, |this| this.query(query))?,
+            Source::Functions { calls, has_ordinality } => {
+                self.apart(level, |this| this.functions(calls, *has_ordinality, &relation.columns))?
+            }
+        };
+        if let Some(left) = left.filter(|_| relation.is_lateral)
+            && outer_columns(&rows)?.iter().any(|column| left.schema().has_column(column))
+        {
+            rows = LogicalPlan::Subquery(subquery(rows));
+        }
+        let plan = self.aliased(rows, &relation.alias)?;
+        self.hold(&relation.columns, &plan);
+        Ok(plan)
+    }
+
+    fn scan(&mut self, relation: &Relation, source: Arc<dyn TableSource>) -> Result<LogicalPlan> {
+        let name = TableReference::bare(self.new_name(&relation.alias));
+        let plan = logical::LogicalPlanBuilder::scan(name, source, None)?.build()?;
+        self.hold(&relation.columns, &plan);
+        Ok(plan)
+    }
+}

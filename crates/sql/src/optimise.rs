@@ -1,0 +1,113 @@
+//! Takes a plan whose types are settled through the rewrites, the analyser and the optimiser.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::TreeNode;
+use datafusion::common::{Result, ScalarValue};
+use datafusion::config::ConfigOptions;
+use datafusion::logical_expr::simplify::SimplifyContext;
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Volatility};
+use datafusion::optimizer::OptimizerContext;
+use datafusion::optimizer::simplify_expressions::ExprSimplifier;
+
+use crate::functions::number::arithmetic::chain;
+use crate::functions::text::reading::is_relative_time;
+use crate::literals::Zone;
+use crate::once::Draws;
+use crate::rewrite::subquery::Hider;
+use crate::rewrite::{fence, has_call, prepare, shared, shared_views};
+use crate::search::{any_expression, any_operator};
+use crate::session::{SESSION, analyse_typed};
+use crate::times::Times;
+
+/// For one statement.
+pub struct Optimiser {
+    zone: Zone,
+    times: Times,
+    /// For the analyser, with the zone.
+    analysis: Arc<ConfigOptions>,
+}
+
+pub struct Optimised {
+    pub plan: LogicalPlan,
+    /// What each [`shared::SharedRef`] stands for. Each refers only to earlier ones.
+    pub shared: Vec<LogicalPlan>,
+    /// Whether nothing was computed that the next run must compute again: `day = DATE '2024-01-01'` is reusable, and
+    /// `day = current_date` is not.
+    pub reusable: bool,
+}
+
+impl Optimiser {
+    pub fn new(zone: &Zone, times: Times) -> Optimiser {
+        let mut analysis = SESSION.config_options().clone();
+        if *zone != Zone::default() {
+            crate::rules::set_time_zone(Arc::make_mut(&mut analysis), zone);
+        }
+        Optimiser { zone: zone.clone(), times, analysis }
+    }
+
+    pub fn zone(&self) -> &Zone {
+        &self.zone
+    }
+
+    /// If `is_one_run`, as a submitted fragment is, there is no exchange by which to share a query.
+    pub fn optimise(&self, plan: LogicalPlan, is_one_run: bool) -> Result<Optimised> {
+        crate::parse::check_size(&plan)?;
+        let reusable = !is_folded_too_early(&plan)?;
+        let context = OptimizerContext::new_with_config_options(SESSION.config_options().clone())
+            .with_query_execution_start_time(self.times.transaction());
+        let run_rules = |plan| SESSION.optimizer().optimize(plan, &context, |_, _| {});
+        let finish = |plan| run_rules(fence::add(analyse_typed(plan, &self.analysis)?)?);
+        let finish_hidden = |plan| chain::as_calls(finish(plan)?);
+        let (hider, draws) = (Hider::new(&finish_hidden), Draws::default());
+        let optimise = |plan| finish(hider.hide(prepare(plan, &draws)?)?.data);
+        let (plan, mut shared, views) = shared::extract(plan, is_one_run, &optimise)?;
+        let plan = optimise(plan)?;
+        shared_views::narrow(&plan, &mut shared, &views, &run_rules)?;
+        let shared = shared.into_iter().map(chain::as_calls).collect::<Result<_>>()?;
+        Ok(Optimised { plan: chain::as_calls(plan)?, shared, reusable })
+    }
+
+    /// For the places where DataFusion takes only a literal. Gives the value if it is the same for all rows, and says
+    /// whether it may be another in the next run.
+    pub fn fold(&self, value: &Expr) -> Result<(Option<ScalarValue>, bool)> {
+        if let Some(constant) = value.as_literal() {
+            return Ok((Some(constant.clone()), false));
+        }
+        if value.any_column_refs() || value.contains_outer() || value.is_volatile() || has_call(value) {
+            return Ok((None, false));
+        }
+        let plan = LogicalPlanBuilder::empty(true).project([value.clone().alias("value")])?.build()?;
+        let analysed =
+            analyse_typed(plan, &self.analysis)?.expressions().swap_remove(0).unalias_nested().data;
+        let context = SimplifyContext::builder().with_config_options(SESSION.config_options().clone());
+        let context = context.with_query_execution_start_time(Some(self.times.transaction())).build();
+        let constant = match ExprSimplifier::new(context).simplify(analysed)? {
+            Expr::Literal(constant, _) => constant,
+            // The simplifier leaves a call that fails to the rows that reach it, and here all do.
+            other => {
+                let physical = SESSION.create_physical_expr(other, &datafusion::common::DFSchema::empty())?;
+                let options = arrow::array::RecordBatchOptions::new().with_row_count(Some(1));
+                let schema = Arc::new(arrow::datatypes::Schema::empty());
+                let row = arrow::array::RecordBatch::try_new_with_options(schema, Vec::new(), &options)?;
+                ScalarValue::try_from_array(&physical.evaluate(&row)?.into_array(1)?, 0)?
+            }
+        };
+        Ok((Some(constant), value.exists(|part| Ok(is_stable(part)))?))
+    }
+}
+
+/// Whether planning will compute a value that the next run must compute again.
+fn is_folded_too_early(plan: &LogicalPlan) -> Result<bool> {
+    any_operator(plan, |operator| {
+        // VALUES are evaluated as they are planned, even `random()`.
+        let is_values = matches!(operator, LogicalPlan::Values(_));
+        any_expression(operator, |part| is_stable(part) || is_values && part.is_volatile_node())
+    })
+}
+
+/// Whether it is constant for one statement only, as `now()` and `'today'` are.
+fn is_stable(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarFunction(call) if call.func.signature().volatility == Volatility::Stable)
+        || is_relative_time(expr)
+}
