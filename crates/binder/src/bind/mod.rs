@@ -3,11 +3,20 @@
 mod calls;
 mod expr;
 mod from;
+mod grouping;
+mod names;
 mod query;
+mod relations;
 mod scope;
+mod select;
+mod sets;
+mod views;
+mod windows;
+mod with;
 
 use std::sync::Arc;
 
+use berth_sql::ast::folded;
 use berth_sql::change::Change;
 use berth_sql::literals::Zone;
 use berth_sql::times::Times;
@@ -16,7 +25,7 @@ use berth_types::{Binding, Code, Error, Name, Result, SearchPath, Table, TableId
 use datafusion::logical_expr::TableSource;
 use datafusion::sql::sqlparser::ast;
 
-use crate::tree::{Column, ColumnId, Expr, Query, WithId};
+use crate::tree::{Column, ColumnId, Expr, Kind, Query, WithId};
 use crate::types::Type;
 
 /// All that a statement's meaning depends on, beside its text.
@@ -139,6 +148,25 @@ impl Place {
     const fn plain(name: &'static str) -> Place {
         Place { name, has_aggregates: false, has_windows: false, has_sets: false, has_references: true }
     }
+
+    fn check_aggregate(self) -> Result<()> {
+        let message = || format!("aggregate functions are not allowed in {}", self.name);
+        if self.has_aggregates { Ok(()) } else { Err(Code::Grouping.error(message())) }
+    }
+
+    fn check_window(self) -> Result<()> {
+        let message = || format!("window functions are not allowed in {}", self.name);
+        if self.has_windows { Ok(()) } else { Err(Code::Windowing.error(message())) }
+    }
+
+    /// For an output, which another clause has named.
+    fn check(self, output: &Expr) -> Result<()> {
+        match output.kind {
+            Kind::Aggregate(_) | Kind::Grouping(_) => self.check_aggregate(),
+            Kind::Window(_) => self.check_window(),
+            _ => output.children().into_iter().try_for_each(|child| self.check(child)),
+        }
+    }
 }
 
 /// What a FROM clause, or a part of one, brings into sight.
@@ -158,6 +186,10 @@ struct Named {
     is_scalar: bool,
     /// For a table or a view without an alias, whose columns may be named with its schema.
     origin: Option<Origin>,
+    /// Whether an outer join may find no row of it.
+    is_optional: bool,
+    /// A column that is NULL only then.
+    never_null: Option<Expr>,
 }
 
 #[derive(Clone)]
@@ -181,9 +213,24 @@ struct Level {
     subqueries: Option<std::collections::HashMap<ast::Query, Query>>,
 }
 
+/// A query whose quoted constants, NULLs and open parameters can still take the types of what stands beside it.
+struct Draft {
+    query: Query,
+    /// Those outputs, by position. In `query` they are text.
+    unknowns: Vec<(usize, expr::Bound)>,
+}
+
+/// The outputs of a SELECT.
+struct List {
+    outputs: Vec<(String, Expr)>,
+    /// As in a [`Draft`].
+    unknowns: Vec<(usize, expr::Bound)>,
+}
+
 struct WithQuery {
     id: WithId,
     name: String,
+    alias: ast::TableAlias,
     /// `None` until they are known. Only under RECURSIVE is it in sight before that.
     columns: Option<Vec<Column>>,
     reads: usize,
@@ -223,6 +270,10 @@ impl<'a> Binder<'a> {
     fn new_column(&mut self, name: impl Into<String>, of: Type) -> Column {
         self.columns_made += 1;
         Column { id: ColumnId(self.columns_made - 1), name: name.into(), of }
+    }
+
+    fn copies(&mut self, columns: &[Column]) -> Vec<Column> {
+        columns.iter().map(|column| self.new_column(&column.name, column.of)).collect()
     }
 
     /// Runs `work` with `scope` as the innermost.
@@ -267,6 +318,25 @@ fn ambiguous(name: &str) -> Error {
     Code::AmbiguousColumn.error(format!("column reference \"{name}\" is ambiguous"))
 }
 
+/// Gives the first columns the names that an alias lists. `kind` is what it is an alias of.
+fn rename<'a>(
+    names: impl ExactSizeIterator<Item = &'a mut String>,
+    alias: &ast::TableAlias,
+    kind: &str,
+) -> Result<()> {
+    if alias.columns.len() > names.len() {
+        let (name, available, given) = (folded(&alias.name), names.len(), alias.columns.len());
+        let message =
+            format!("{kind} \"{name}\" has {available} columns available but {given} columns specified");
+        return Err(Code::InvalidColumnReference.error(message));
+    }
+    if alias.columns.iter().any(|column| column.data_type.is_some()) {
+        return Err(unsupported("a list of columns with their types, after an alias"));
+    }
+    names.zip(&alias.columns).for_each(|(name, given)| *name = folded(&given.name));
+    Ok(())
+}
+
 fn words(name: &ast::ObjectName) -> Vec<String> {
-    name.0.iter().filter_map(|part| part.as_ident()).map(berth_sql::ast::folded).collect()
+    name.0.iter().filter_map(|part| part.as_ident()).map(folded).collect()
 }

@@ -2,10 +2,11 @@
 
 use berth_sql::ast::folded;
 use berth_types::{Code, Error, Name, Result, TEMPORARY};
+use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::ast;
 
 use super::{Binder, Named, Origin, Scope, ambiguous, unsupported, words};
-use crate::tree::{Expr, Kind};
+use crate::tree::{Expr, Kind, Test};
 use crate::types::Type;
 
 const SYSTEM_COLUMNS: [&str; 6] = ["cmax", "cmin", "ctid", "tableoid", "xmax", "xmin"];
@@ -29,6 +30,12 @@ impl Binder<'_> {
         Ok(self.relation(Name::of_parts(words(name))?)?.columns.clone())
     }
 
+    /// `name.*` as one value.
+    pub(super) fn whole_row(&mut self, name: &ast::ObjectName) -> Result<Expr> {
+        self.check_reference("a column")?;
+        self.relation(Name::of_parts(words(name))?)?.row()
+    }
+
     fn bare(&self, name: &str) -> Result<Expr> {
         for scope in self.scopes.iter().rev() {
             if let Some(column) = only(&scope.columns, name)? {
@@ -37,10 +44,12 @@ impl Binder<'_> {
         }
         match self.relation_called(name)? {
             Some(Named { is_scalar: true, columns, .. }) => Ok(columns[0].1.clone()),
-            Some(Named { columns, .. }) => Ok(Expr { kind: Kind::Row(columns.clone()), of: Type::RECORD }),
-            None => only(&self.level.aliases, name)?
-                .cloned()
-                .ok_or_else(|| no_column(name, &format!("\"{name}\""))),
+            Some(relation) => relation.row(),
+            None => {
+                let output = only(&self.level.aliases, name)?;
+                let output = output.ok_or_else(|| no_column(name, &format!("\"{name}\"")))?;
+                self.place.check(output).map(|()| output.clone())
+            }
         }
     }
 
@@ -90,6 +99,28 @@ impl Binder<'_> {
     }
 }
 
+impl Named {
+    /// It is NULL, and no row of NULLs, where an outer join has found none.
+    fn row(&self) -> Result<Expr> {
+        let row = Expr { kind: Kind::Row(self.columns.clone()), of: Type::RECORD };
+        if !self.is_optional {
+            return Ok(row);
+        }
+        let column = self.never_null.clone().ok_or_else(|| {
+            let name = &self.name;
+            unsupported(format!(
+                "the whole row \"{name}\" of an outer join, if none of its columns is NOT NULL"
+            ))
+        })?;
+        let is_there = Expr { kind: Kind::Is(Box::new(column), Test::NotNull), of: Type::BOOL };
+        let otherwise = Box::new(Expr { kind: Kind::Constant(ScalarValue::Null), of: Type::RECORD });
+        Ok(Expr {
+            kind: Kind::Case { operand: None, arms: vec![(is_there, row)], otherwise },
+            of: Type::RECORD,
+        })
+    }
+}
+
 impl Origin {
     /// For two relations of one name.
     fn is_same(&self, other: &Origin) -> bool {
@@ -101,7 +132,14 @@ impl Scope {
     /// That of one relation.
     pub(super) fn of(name: String, columns: Vec<(String, Expr)>) -> Scope {
         Scope {
-            relations: vec![Named { name, columns: columns.clone(), is_scalar: false, origin: None }],
+            relations: vec![Named {
+                name,
+                columns: columns.clone(),
+                is_scalar: false,
+                origin: None,
+                is_optional: false,
+                never_null: None,
+            }],
             columns,
         }
     }

@@ -289,6 +289,31 @@ pub enum Source {
     Given(Same<dyn TableSource>),
 }
 
+impl Frame {
+    pub const DEFAULT: Frame =
+        Frame { units: FrameUnits::Range, start: FrameBound::Preceding(None), end: FrameBound::CurrentRow };
+}
+
+impl FrameUnits {
+    pub fn sql(self) -> &'static str {
+        match self {
+            FrameUnits::Rows => "ROWS",
+            FrameUnits::Range => "RANGE",
+            FrameUnits::Groups => "GROUPS",
+        }
+    }
+}
+
+impl SetOperator {
+    pub fn sql(self) -> &'static str {
+        match self {
+            SetOperator::Union => "UNION",
+            SetOperator::Intersect => "INTERSECT",
+            SetOperator::Except => "EXCEPT",
+        }
+    }
+}
+
 impl Column {
     pub fn value(&self) -> Expr {
         Expr { kind: Kind::Column(self.id), of: self.of }
