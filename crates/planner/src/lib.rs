@@ -131,12 +131,8 @@ fn distributed(
     (tables, views): (&Tables, &[Candidate]),
     options: &Options,
 ) -> Result<Distributed> {
-    let mut bound = match &statement {
-        Statement::Statement(own) if matches!(&**own, ast::Statement::Query(query) if query.locks.is_empty() && !matches!(*query.body, ast::SetExpr::Insert(_) | ast::SetExpr::Update(_) | ast::SetExpr::Delete(_) | ast::SetExpr::Merge(_))) => {
-            berth_binder::plan::plan(own, parameters, &options.environment(tables), Reader::Client)?
-        }
-        _ => bind::bind_result(statement, parameters, options.provider(tables)).map_err(planning_error)?,
-    };
+    let environment = options.environment(tables);
+    let mut bound = berth_binder::plan::plan(&plain(statement)?, parameters, &environment, Reader::Client)?;
     let mut columns = Columns::default();
     let Relation { tree, columns: mut result } =
         import(&bound, &mut columns, &|_, _| None, Some(tables)).map_err(planning_error)?;
@@ -173,4 +169,16 @@ fn distributed(
         sorted_by,
         notes,
     })
+}
+
+/// DataFusion's parser has statements of its own.
+fn plain(statement: Statement) -> Result<ast::Statement> {
+    match statement {
+        Statement::Statement(plain) => Ok(*plain),
+        other => {
+            let text = other.to_string();
+            let word = text.split_whitespace().next().unwrap_or_default();
+            Err(berth_types::Code::Unsupported.error(format!("not supported: {word}")))
+        }
+    }
 }

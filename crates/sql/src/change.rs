@@ -53,7 +53,7 @@ pub enum Kind {
 
 /// What is to be done with one row.
 #[derive(Debug, Clone, Copy)]
-pub(crate) enum Action {
+pub enum Action {
     Add,
     Delete,
     Replace,

@@ -1,6 +1,7 @@
 //! From the syntax tree to the bound tree, in one pass.
 
 mod calls;
+mod change;
 mod expr;
 mod from;
 mod grouping;
@@ -261,9 +262,10 @@ impl<'a> Binder<'a> {
     }
 
     fn statement(&mut self, statement: &ast::Statement) -> Result<(Query, Option<Change>)> {
-        match statement {
-            ast::Statement::Query(query) => Ok((self.query(query)?, None)),
-            other => Err(unsupported(other.to_string().split_whitespace().next().unwrap_or_default())),
+        match (self.change(statement)?, statement) {
+            (Some((query, change)), _) => Ok((query, Some(change))),
+            (None, ast::Statement::Query(query)) => Ok((self.query(query)?, None)),
+            (None, _) => unreachable!("all else is a change"),
         }
     }
 

@@ -8,6 +8,7 @@ mod call;
 mod casts;
 mod comparisons;
 mod extensions;
+pub mod internal;
 mod json;
 mod keys;
 pub mod line;

@@ -16,7 +16,7 @@ mod tokens;
 
 pub use dialect::Postgres;
 pub use grammar::unless_valid;
-pub(crate) use nesting::with_expression;
+pub use nesting::with_expression;
 pub use nesting::{check_size, with_statement};
 pub use relations::{FormerColumns, Meant, check_dumpable, default_for_dump, for_dump};
-pub(crate) use tokens::{DEFAULT_VALUES, DO_NOTHING};
+pub use tokens::{DEFAULT_VALUES, DO_NOTHING};

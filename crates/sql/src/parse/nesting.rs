@@ -61,7 +61,7 @@ pub fn with_statement<T>(sql: &str, work: impl FnOnce(Statement) -> Result<T>) -
 }
 
 /// The same for text that must be one expression, and nothing more.
-pub(crate) fn with_expression<T>(sql: &str, work: impl FnOnce(Expr) -> Result<T>) -> Result<T> {
+pub fn with_expression<T>(sql: &str, work: impl FnOnce(Expr) -> Result<T>) -> Result<T> {
     with_statement(&format!("SELECT {sql}"), |statement| {
         if let Statement::Statement(statement) = statement
             && let ast::Statement::Query(mut given) = *statement

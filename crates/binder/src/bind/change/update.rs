@@ -1,0 +1,86 @@
+//! UPDATE and DELETE: the rows of the table that a condition chooses, each of them once.
+
+use berth_sql::change::{Action, Change, Kind};
+use berth_types::Result;
+use datafusion::sql::sqlparser::ast::{
+    self, Delete, FromTable, TableAlias, TableWithJoins, Update, UpdateTableFromKind,
+};
+
+use super::assign::has_row_subquery;
+use super::rows::{Rows, row_number, whole};
+use super::{Affected, Rewriter, Target, code, syntax};
+use crate::bind::Binder;
+use crate::tree::Query;
+
+pub(super) fn rewrite_update(binder: &mut Binder, update: &Update) -> Result<(Query, Change)> {
+    let is_postgres = update.table.joins.is_empty()
+        && update.order_by.is_empty()
+        && (&update.limit, &update.or, &update.output) == (&None, &None, &None);
+    let others = match &update.from {
+        None if is_postgres => &[][..],
+        Some(UpdateTableFromKind::AfterSet(others)) if is_postgres => others,
+        _ => return Err(syntax("expected UPDATE table SET ... [FROM ...] [WHERE ...] [RETURNING ...]")),
+    };
+    let (mut rewriter, alias) = Rewriter::of(binder, &update.table.relation)?;
+    rewriter.needs.update = true;
+    let (mut rows, target) = rewriter.chosen(alias, others, update.selection.as_ref())?;
+    if has_row_subquery(&update.assignments) {
+        rows.nest(rewriter.binder);
+    }
+    let new_row = rewriter.updated(target.values(&rows), &update.assignments, &mut rows)?;
+    let (old_key, new_row) = (target.old_key, rewriter.add_row(&mut rows, new_row));
+    let affected = Affected { rows, kind: Kind::Replace, action: code(Action::Replace), old_key, new_row };
+    rewriter.finish(affected, update.returning.as_deref())
+}
+
+pub(super) fn rewrite_delete(binder: &mut Binder, delete: &Delete) -> Result<(Query, Change)> {
+    let is_postgres = delete.tables.is_empty()
+        && delete.order_by.is_empty()
+        && delete.limit.is_none()
+        && delete.output.is_none();
+    let table = match &delete.from {
+        FromTable::WithFromKeyword(only) if is_postgres && only.len() == 1 && only[0].joins.is_empty() => {
+            &only[0].relation
+        }
+        _ => return Err(syntax("expected DELETE FROM table [USING ...] [WHERE ...] [RETURNING ...]")),
+    };
+    let (mut rewriter, alias) = Rewriter::of(binder, table)?;
+    rewriter.needs.delete = true;
+    let others = delete.using.as_deref().unwrap_or_default();
+    let (rows, target) = rewriter.chosen(alias, others, delete.selection.as_ref())?;
+    let (old_key, new_row) = (target.old_key, Vec::new());
+    let affected = Affected { rows, kind: Kind::Delete, action: code(Action::Delete), old_key, new_row };
+    rewriter.finish(affected, delete.returning.as_deref())
+}
+
+impl Rewriter<'_, '_> {
+    /// A row that joins several rows of the `others` is kept with any one of them.
+    fn chosen(
+        &mut self,
+        alias: Option<&TableAlias>,
+        others: &[TableWithJoins],
+        condition: Option<&ast::Expr>,
+    ) -> Result<(Rows, Target)> {
+        let is_joined = !others.is_empty();
+        let (mut rows, target) = self.target(alias, is_joined)?;
+        if let Some(others) = rows.extend(self.rows_of(others)?)? {
+            rows.cross_join(others);
+        }
+        rows.filter =
+            condition.map(|condition| self.condition(&mut rows.scope, condition, "WHERE")).transpose()?;
+        if is_joined {
+            let columns = self.distinguishing_columns().into_iter().map(|position| target.column(position));
+            let row = rows.values(&columns.chain(target.tags.clone()).collect::<Vec<_>>());
+            self.keep_first(&mut rows, row_number(row, None))?;
+        }
+        Ok((rows, target))
+    }
+
+    /// Keeps the rows for which the window function `nth` is 1.
+    pub(super) fn keep_first(&mut self, rows: &mut Rows, nth: crate::tree::Expr) -> Result<()> {
+        let nth = rows.add(self.binder, "nth", nth);
+        rows.nest(self.binder);
+        rows.filter = Some(self.compare(rows.value(nth), "=", whole(1))?);
+        Ok(())
+    }
+}
