@@ -51,6 +51,7 @@ pub mod desugar;
 pub mod error;
 pub mod functions;
 pub mod literals;
+pub mod numeric;
 pub mod once;
 pub mod optimise;
 pub mod parse;

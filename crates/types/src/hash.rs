@@ -11,7 +11,7 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::*;
 use arrow::row::{RowConverter, SortField};
 
-use crate::{Bucket, Error, HASH_PARTITIONS, JSONB, Partition, Result};
+use crate::{Bucket, Error, HASH_PARTITIONS, JSONB, NUMERIC, Partition, Result};
 
 const NULL: u64 = 0x6e75_6c6c_6e75_6c6c;
 const NOT_A_NUMBER: u64 = 0x7ff8_0000_0000_0000;
@@ -107,6 +107,8 @@ fn add_column(column: &ArrayRef, hashes: &mut [u64]) -> Result<()> {
             TimeUnit::Microsecond => each!(DurationMicrosecondType, |value| instant(value, 1_000)),
             TimeUnit::Nanosecond => each!(DurationNanosecondType, |value| instant(value, 1)),
         },
+        // Only keys are hashed, of which equal numbers have the same.
+        &NUMERIC => add_words(column, hashes, |row| bytes(column.as_binary_view().value(row))),
         // Its numbers are equal whatever zeros they end in.
         &JSONB => add_words(column, hashes, |row| {
             let text = column.as_binary::<i64>().value(row).iter().copied();

@@ -6,6 +6,7 @@
 use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::{cast, max};
 use arrow::datatypes::{DataType, Float64Type, Int64Type, IntervalMonthDayNanoType, TimeUnit};
+use berth_types::{JSON, JSONB};
 use datafusion::error::Result;
 use datafusion::logical_expr::ColumnarValue;
 
@@ -18,7 +19,7 @@ const PATTERN_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum CostBound {
-    /// It takes and gives only values of a fixed width, in a fixed time.
+    /// It takes and gives only values of a fixed width, in a fixed time. For a long numeric it asks the meter itself.
     Fixed,
     /// It reads each argument once or twice, and gives about as much.
     Linear,
@@ -86,10 +87,9 @@ impl CostBound {
             CostBound::Fixed | CostBound::Linear => (0.0, 0.0),
             CostBound::Expands => (given * 48.0, given * 64.0),
             CostBound::ReadsJson
-                if call
-                    .values
-                    .iter()
-                    .all(|value| !value.data_type().is_binary() && !value.data_type().is_list()) =>
+                if call.values.iter().all(|value| {
+                    !matches!(value.data_type(), JSON | JSONB | DataType::Binary | DataType::List(_))
+                }) =>
             {
                 (0.0, 0.0)
             }

@@ -13,7 +13,9 @@ const SCALARS: &[(CostBound, &str)] = &[
         CostBound::Fixed,
         "+ - * / % negate abs ceil floor round round_as_numeric round_to_even float_to_numeric trunc signum div gcd lcm
          factorial power sqrt cbrt exp ln log log2 log10 pi random degrees radians isnan iszero nanvl
-         numeric_ln numeric_log numeric_power numeric_sqrt numeric_square short_numeric
+         numeric_ln numeric_log numeric_power numeric_sqrt numeric_square short_numeric numeric_abs numeric_sign
+         numeric_exp numeric_trim_scale numeric_scale numeric_div numeric_gcd numeric_lcm numeric_round numeric_trunc
+         numeric_floor numeric_ceil numeric_factorial to_numeric
          sin cos tan cot asin acos atan atan2 sinh cosh tanh asinh acosh atanh
          now current_date current_time round_timestamp
          age date_pli duration_in_days interval_div interval_mul interval_span interval_larger interval_smaller
@@ -31,7 +33,7 @@ const SCALARS: &[(CostBound, &str)] = &[
          array_normalize array_distance cosine_distance inner_product map_keys map_values map_entries
          array_elements canonical nullif_by_key shift_left shift_right exclusive_or bytea_length text_to_bytea
          fit_varchar fit_char fit_scale pad_chars cut_varchar cut_char round_timestamps items_at_zone
-         exact_date_part cast_number try_cast_number as_numeric try_as_numeric as_numerics
+         numeric_fit numeric_series exact_date_part cast_number try_cast_number as_numeric try_as_numeric as_numerics
          to_plain_numeric read_plain_numeric",
     ),
     (CostBound::Expands, "as_text items_as_text to_char parse_timestamp similar_to_escape string_to_array quote_ident
@@ -76,6 +78,7 @@ const OVER_ROWS: &str = "count sum avg min max any_value first_value last_value 
     bit_and bit_or bit_xor array_agg string_agg median percentile_cont var var_pop stddev stddev_pop covar_samp
     covar_pop corr regr_slope regr_intercept regr_count regr_r2 regr_avgx regr_avgy regr_sxx regr_syy regr_sxy
     approx_distinct approx_median approx_percentile_cont approx_percentile_cont_with_weight
+    sum_of_distinct avg_of_distinct var_of_distinct var_pop_of_distinct stddev_of_distinct stddev_pop_of_distinct
     row_number rank dense_rank percent_rank cume_dist ntile lag lead";
 
 pub(super) fn bound(scalar_function: &str) -> Option<CostBound> {

@@ -145,7 +145,6 @@ impl ScalarUDFImpl for Checked {
             [DataType::Decimal128(_, scale)] => {
                 Ok(vec![DataType::Decimal128(DECIMAL128_MAX_PRECISION, *scale)])
             }
-            [DataType::Decimal256(..)] => Ok(vec![berth_types::NUMERIC]),
             [kind] if kind.is_numeric() || kind.is_null() => Ok(vec![DataType::Float64]),
             _ => plan_err!("{} takes one number", self.name()),
         }

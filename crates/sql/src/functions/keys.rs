@@ -1,6 +1,6 @@
 //! Values as keys. Arrow compares what is written, so whatever groups, sorts or compares is given these in their place.
 //!
-//! Upstream difference: -0 is not 0, `1 day` is not `24 hours`, and where an array's NULL goes depends on who compares.
+//! Upstream difference: -0 is not 0, `1 day` is not `24 hours`, 1.0 is not 1.00, and where an array's NULL goes depends on who compares.
 
 use std::sync::Arc;
 
@@ -12,13 +12,14 @@ use arrow::buffer::OffsetBuffer;
 use arrow::compute::{SortOptions, interleave, nullif, take};
 use arrow::datatypes::{DataType, Float32Type, Float64Type, IntervalMonthDayNanoType};
 use arrow::row::{RowConverter, SortField};
-use berth_types::JSONB;
+use berth_types::{JSONB, NUMERIC};
 use datafusion::common::exec_err;
 use datafusion::error::Result;
 
 use super::datetime::interval_order::justified;
 use super::datetime::intervals::INTERVAL;
 use super::items::{Items, lists};
+use super::number::column;
 use super::scalar::Scalar;
 use crate::error::wrap;
 use crate::literals::json::{sort_key, without_final_zeros};
@@ -102,7 +103,7 @@ pub fn is_told_apart(kind: &DataType) -> bool {
 
 /// Whether they differ by more than the sign of a zero, so that a result must not have the canonical one.
 pub fn shows_spellings(kind: &DataType) -> bool {
-    holds(kind, |kind| [INTERVAL, JSONB].contains(kind))
+    holds(kind, |kind| [INTERVAL, JSONB, NUMERIC].contains(kind))
 }
 
 /// Equal values of the same type, written in the one way in which Arrow finds just the equal ones equal.
@@ -121,6 +122,7 @@ pub fn canonical(values: &ArrayRef) -> Result<ArrayRef> {
             let intervals = values.as_primitive::<IntervalMonthDayNanoType>();
             Arc::new(intervals.unary::<_, IntervalMonthDayNanoType>(justified))
         }
+        &NUMERIC => column::keys(values)?,
         &JSONB => {
             let documents = values.as_binary::<i64>().iter();
             Arc::new(documents.map(|text| text.map(without_final_zeros)).collect::<LargeBinaryArray>())
@@ -194,9 +196,11 @@ fn sorted_set(arguments: &[ArrayRef]) -> Result<ArrayRef> {
 /// In each row, the argument that comes first. NULLs come last.
 fn first_in_order(arguments: &[ArrayRef], descending: bool) -> Result<ArrayRef> {
     let options = SortOptions { descending, nulls_first: false };
-    let converter = RowConverter::new(vec![SortField::new_with_options(DataType::Utf8View, options)])?;
-    let keys = arguments.iter().map(|values| Ok(converter.convert_columns(&[order_key(values)?])?));
-    let keys = keys.collect::<Result<Vec<_>>>()?;
+    let keys = arguments.iter().map(sortable).collect::<Result<Vec<_>>>()?;
+    let converter =
+        RowConverter::new(vec![SortField::new_with_options(keys[0].data_type().clone(), options)])?;
+    let keys =
+        keys.into_iter().map(|keys| converter.convert_columns(&[keys])).collect::<Result<Vec<_>, _>>()?;
     let first = |row| ((0..keys.len()).min_by_key(|at| keys[*at].row(row)).unwrap_or(0), row);
     let chosen = Vec::from_iter((0..arguments[0].len()).map(first));
     Ok(interleave(&Vec::from_iter(arguments.iter().map(AsRef::as_ref)), &chosen)?)

@@ -34,7 +34,7 @@ use datafusion::logical_expr::{AggregateUDF, Expr, ScalarUDF, WindowUDF, cast};
 use crate::bounds;
 use aggregate::distributions;
 use datetime::{extract, interval_order, intervals, time, truncate, zone};
-use number::{arithmetic, bits, casts, digits, powers, quotient};
+use number::{arithmetic, bits, casts, digits, quotient};
 use text::{bytea, concatenation, patterns, print, quoting, reading, regex, templates};
 
 pub use datetime::extract::period_of_part;
@@ -63,6 +63,7 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     casts::AS_NUMERICS,
     casts::CAST,
     casts::CAST_OR_NULL,
+    casts::TO_NUMERIC,
     datetime::long_times::BLOCKS_AS_DAYS,
     digits::ROUND_AS_NUMERIC,
     digits::SHORT,
@@ -90,11 +91,6 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     patterns::LIKE_ESCAPE,
     plain_numeric::READ_PLAIN,
     plain_numeric::TO_PLAIN,
-    powers::LN,
-    powers::LOG,
-    powers::POWER,
-    powers::SQRT,
-    powers::SQUARE,
     print::AS_TEXT,
     print::ITEMS_AS_TEXT,
     quotient::DIV,
@@ -133,6 +129,7 @@ pub fn scalar_functions() -> Vec<Arc<ScalarUDF>> {
         OWN_SCALARS,
         &bits::FUNCTIONS,
         &bytea::FUNCTIONS,
+        &number::numerics::FUNCTIONS,
         &modifiers::FUNCTIONS,
         &quoting::FUNCTIONS,
         &regex::FUNCTIONS,
@@ -162,7 +159,10 @@ pub fn local_time(instant: Expr, session: &crate::literals::Zone) -> Expr {
 
 pub fn aggregate_functions() -> Vec<Arc<AggregateUDF>> {
     let checked = SessionStateDefaults::default_aggregate_functions().into_iter().map(aggregate::checked);
-    checked.chain([aggregate::zoned_frame::function()]).collect()
+    checked
+        .chain([aggregate::zoned_frame::function()])
+        .chain(aggregate::distinct_numerics::functions())
+        .collect()
 }
 
 pub fn window_functions() -> Vec<Arc<WindowUDF>> {

@@ -5,8 +5,8 @@
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, StringViewArray};
-use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType, Decimal256Type, DecimalType, Int64Type, i256};
-use berth_types::{Code, Modifier};
+use arrow::datatypes::{DataType, Int64Type};
+use berth_types::{Code, Modifier, NUMERIC};
 use datafusion::common::not_impl_err;
 use datafusion::error::Result;
 use datafusion::logical_expr::{Expr, Operator, ScalarUDF, binary_expr, lit};
@@ -15,12 +15,14 @@ use datafusion::sql::sqlparser::ast::{self, ArrayElemTypeDef, CharacterLength};
 use super::arrays::dimensions;
 use super::datetime::time::ROUND;
 use super::items::{Items, lists};
+use super::number::column::rows;
+use super::number::numerics::is_numeric;
 use super::scalar::{Scalar, is_untyped};
 use crate::ast::{call, whole};
 use crate::bounds::meter;
 use crate::error::wrap;
-use crate::literals::numeric;
-use crate::literals::units::{PLACES, ten_to};
+use crate::literals::{excerpt, number};
+use crate::numeric::{Number, Rounding};
 
 /// PostgreSQL's.
 pub const LENGTH_MAX: u64 = 10 << 20;
@@ -81,7 +83,7 @@ const FIT_PLACES: Scalar = Scalar {
 const FIT_SCALE: Scalar = Scalar {
     name: "fit_scale",
     takes: |kinds| match kinds {
-        [number, _] if dimensions(number).1.is_decimal() => Some(vec![number.clone(), DataType::Int64]),
+        [number, _] if is_numeric(dimensions(number).1) => Some(vec![number.clone(), DataType::Int64]),
         _ => None,
     },
     compute: |arguments| by_number(arguments, Modifier::Unrounded, false),
@@ -179,8 +181,12 @@ pub fn fitted(values: &ArrayRef, modifier: Modifier, cuts: bool) -> Result<Array
         }
         // Any other decimal has its column's type already.
         Modifier::Unrounded(places) => {
-            let mut numbers = values.as_primitive_opt::<Decimal256Type>().into_iter().flatten().flatten();
-            numbers.try_for_each(|units| check_places(units, places)).map_err(wrap)?;
+            if *values.data_type() == NUMERIC {
+                rows(values)
+                    .flatten()
+                    .try_for_each(|value| check_places(&value.number(), places))
+                    .map_err(wrap)?;
+            }
             Ok(values.clone())
         }
         Modifier::Varchar(length) if values.as_string_view().lengths().all(|bytes| bytes <= length) => {
@@ -195,16 +201,14 @@ pub fn fitted(values: &ArrayRef, modifier: Modifier, cuts: bool) -> Result<Array
     }
 }
 
-/// Of a plain numeric.
-fn check_places(units: i256, places: u32) -> berth_types::Result<()> {
-    if units % ten_to(PLACES - places.min(PLACES as u32) as i8) == i256::ZERO {
+fn check_places(value: &Number, places: u32) -> berth_types::Result<()> {
+    if value.rounded(places.into(), Rounding::Nearest)? == *value {
         return Ok(());
     }
-    let digits = Decimal256Type::format_decimal(units, DECIMAL256_MAX_PRECISION, PLACES);
     Err(Code::OutOfRange.error(format!(
-        "value {} has more than the {places} places that CREATE TABLE AS gave its column: round it, or cast the \
-         query's output to NUMERIC",
-        digits.trim_end_matches('0')
+        "value {} has more than the {places} places that CREATE TABLE AS gave its column: round it, or make the \
+         table again",
+        excerpt(&value.trimmed().to_string())
     )))
 }
 
@@ -214,7 +218,7 @@ pub fn fitted_text(text: &str, modifier: Modifier, cuts: bool) -> berth_types::R
         Modifier::Varchar(length) => (length, "character varying"),
         Modifier::Char(length) => (length, "character"),
         Modifier::Places(_) => return Ok(text),
-        Modifier::Unrounded(places) => return check_places(numeric(text)?, places).map(|()| text),
+        Modifier::Unrounded(places) => return check_places(&number(text)?, places).map(|()| text),
     };
     let (kept, rest) =
         text.split_at(text.char_indices().nth(length as usize).map_or(text.len(), |(at, _)| at));

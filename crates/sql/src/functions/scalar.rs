@@ -79,7 +79,7 @@ impl ScalarUDFImpl for Scalar {
 
 /// A quoted constant and NULL take whatever type is wanted of them.
 pub fn is_untyped(kind: &DataType) -> bool {
-    kind.is_string() || kind.is_null()
+    kind.is_string() && *kind != JSON || kind.is_null()
 }
 
 /// DataFusion gives no NULL and no text one of these types.

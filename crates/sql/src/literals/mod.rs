@@ -23,8 +23,8 @@ use berth_types::{Code, Error};
 pub use datetime::{date, is_date, is_timestamp, time, timestamp, timestamptz};
 pub use interval::{Interval, Qualifier, interval};
 pub use number::{
-    Decimal, PLAIN_NUMERIC, boolean, decimal, exact, exact_decimal, exact_numeric, float, integer, numeric,
-    rounded_decimal, rounded_numeric, type_with,
+    Decimal, PLAIN_NUMERIC, boolean, decimal, exact, exact_decimal, exact_numeric, float, integer, number,
+    numeric, rounded_decimal, rounded_numeric, type_with,
 };
 pub use unit::Unit;
 pub use zone::Zone;

@@ -9,6 +9,7 @@ use datafusion::scalar::ScalarValue;
 
 use super::units::{PLACES, widened};
 use super::{excerpt, invalid};
+use crate::numeric::{Number, Numeric, Small};
 
 const DIGITS_MAX: u8 = 38;
 
@@ -198,16 +199,18 @@ pub fn exact_decimal(text: &str) -> Result<Decimal> {
     Ok(Decimal { unscaled: decimal(text, precision, scale)?, precision, scale })
 }
 
-/// The number with all its digits, in the smallest type that holds it.
+/// With the scale that it is written in.
+pub fn number(text: &str) -> Result<Number> {
+    Number::read(text).unwrap_or_else(|| Err(invalid("numeric", text)))
+}
+
+/// The same as a constant, in the smallest form that holds it.
 pub fn exact(text: &str) -> Result<ScalarValue> {
-    match exact_decimal(text) {
-        Ok(Decimal { unscaled, precision, scale }) => {
-            Ok(ScalarValue::Decimal128(Some(unscaled), precision, scale))
-        }
-        Err(error) => {
-            Ok(ScalarValue::Decimal256(Some(exact_numeric(text).ok_or(error)?), 2 * DIGITS_MAX, PLACES))
-        }
-    }
+    let value = match Small::read(text.as_bytes()) {
+        Some(small) => Numeric::Small(small),
+        None => number(text)?.into(),
+    };
+    Ok(value.smallest_constant())
 }
 
 /// One that has so many digits before its point and after it.

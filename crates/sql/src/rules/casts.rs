@@ -6,113 +6,53 @@
 use crate::functions::json;
 use crate::functions::scalar::{is_tagged, is_untyped};
 use crate::values::{pg_type, sql_name};
-use arrow::datatypes::{DataType, Field, FieldRef};
+use arrow::datatypes::{DataType, FieldRef};
 use berth_types::{JSON, JSONB, NUMERIC};
-use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::error::Result;
 use datafusion::functions::math::expr_fn::round;
-use datafusion::logical_expr::{Cast, Expr, ExprSchemable, TryCast, cast, lit};
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, TryCast, lit};
 use datafusion::scalar::ScalarValue;
 
 use crate::functions::datetime::intervals::{DURATION, IN_DAYS};
 use crate::functions::number::arithmetic::Arithmetic;
-use crate::functions::number::arithmetic::wide::is_wide;
-use crate::functions::number::casts::{AS_NUMERIC, CAST, CAST_OR_NULL, is_between_numbers, is_needed};
+use crate::functions::number::casts::{self, CAST_OR_NULL, is_between_numbers, is_needed};
 use crate::functions::number::digits::TO_DECIMAL;
-use crate::functions::plain_numeric::{READ_PLAIN, TO_PLAIN, item};
 use crate::functions::text::bytea;
-use crate::functions::text::print::{AS_TEXT, ITEMS_AS_TEXT, printed};
-use crate::functions::text::reading::{self, WIDE_NUMBER};
-use crate::literals::{PLAIN_NUMERIC, Zone};
-
-pub fn checked(value: Expr, field: FieldRef, schema: &DFSchema) -> Result<Expr> {
-    match *item(field.data_type()) == PLAIN_NUMERIC.arrow() {
-        true => to_plain(value, field.data_type().clone(), schema),
-        false => rounding(value, field, schema),
-    }
-}
-
-/// A cast to a plain `numeric` or an array of them, which is of the type `to`.
-pub(super) fn to_plain(value: Expr, to: DataType, schema: &DFSchema) -> Result<Expr> {
-    if *item(&to) == NUMERIC {
-        return rounding(value, Field::new("", to, true).into(), schema);
-    }
-    let (from, null) = (value.get_type(schema)?, lit(ScalarValue::try_from(&to)?));
-    let may_round = is_between_numbers(&from, &to)
-        && match (item(&from), item(&to)) {
-            (DataType::Decimal128(_, places), DataType::Decimal128(_, fewer)) => fewer < places,
-            (own, _) => own.is_floating() || is_wide(own),
-        };
-    match written(&value) {
-        // Its digits are read, so that none is dropped.
-        Some(constant) if may_round && item(&from).is_decimal() && item(&to) == &PLAIN_NUMERIC.arrow() => {
-            let text = ScalarValue::try_from_array(&printed(&[constant.to_array()?])?, 0)?;
-            rounding(lit(text), Field::new("", to, true).into(), schema)
-        }
-        _ if may_round => Ok(TO_PLAIN.call(vec![value, null])),
-        None if from.is_string() && !to.is_list() => {
-            Ok(READ_PLAIN.call(vec![value.cast_to(&DataType::Utf8View, schema)?, null]))
-        }
-        _ if from == JSONB && !to.is_list() => {
-            to_plain(json::SCALAR.call(vec![value, lit("number")]), to, schema)
-        }
-        _ => rounding(value, Field::new("", to, true).into(), schema),
-    }
-}
-
-/// The value of a constant, perhaps negated or already cast to a plain `numeric`.
-fn written(value: &Expr) -> Option<ScalarValue> {
-    match value {
-        Expr::Literal(constant, _) => Some(constant.clone()),
-        Expr::Negative(operand) => written(operand)?.arithmetic_negate().ok(),
-        Expr::ScalarFunction(call) if call.name() == "labelled" => written(&call.args[0]),
-        Expr::Cast(Cast { expr, field }) => {
-            let constant = written(expr).filter(|constant| constant.data_type().is_decimal())?;
-            constant.cast_to(field.data_type()).ok().filter(|cast| cast.data_type().is_decimal())
-        }
-        _ => None,
-    }
-}
+use crate::functions::text::print::{AS_TEXT, ITEMS_AS_TEXT};
+use crate::functions::text::reading;
+use crate::literals::Zone;
 
 /// `TRY_CAST`, which gives NULL where [`checked`] would fail on a value.
-pub(super) fn tried(mut value: Expr, field: FieldRef, schema: &DFSchema) -> Result<Expr> {
+pub(super) fn tried(value: Expr, field: FieldRef, schema: &DFSchema) -> Result<Expr> {
     let (from, to) = (value.get_type(schema)?, field.data_type());
-    if from == JSONB && to.is_numeric() {
-        let exact = if to.is_integer() { &DataType::Decimal128(38, 18) } else { to };
+    if from == JSONB && is_number(to) {
         let text = AS_TEXT.call(vec![value]);
-        return tried(reading::read_or_null(text, exact, None, schema)?, field, schema);
+        return tried(reading::read_or_null(text, &NUMERIC, None, schema)?, field, schema);
     }
-    let wide = match &mut value {
-        Expr::ScalarFunction(call) if call.name() == WIDE_NUMBER.name && to.is_numeric() => call.args.pop(),
-        _ => None,
-    };
-    if wide.is_none() && is_between_numbers(&from, to) {
+    if is_between_numbers(&from, to) {
         return Ok(CAST_OR_NULL.call(vec![value, lit(ScalarValue::try_from(to)?)]));
     }
-    let value = reading::read_or_null(wide.unwrap_or(value), to, None, schema)?;
+    let value = reading::read_or_null(value, to, None, schema)?;
     Ok(Expr::TryCast(TryCast { expr: Box::new(prepared(value, to, None, schema)?), field }))
 }
 
-fn rounding(value: Expr, field: FieldRef, schema: &DFSchema) -> Result<Expr> {
+pub fn checked(value: Expr, field: FieldRef, schema: &DFSchema) -> Result<Expr> {
     let to = field.data_type();
     if matches!(to, DataType::Decimal128(..)) && value.get_type(schema)?.is_floating() {
         return Ok(TO_DECIMAL.call(vec![value, lit(ScalarValue::try_from(to)?)]));
     }
     match prepared(value, to, None, schema)? {
         Expr::Literal(read, None) if read.data_type() == *to && field.metadata().is_empty() => Ok(lit(read)),
+        // No cast is left round a call that the planner looks for.
+        value if *to == NUMERIC && value.get_type(schema)? == NUMERIC => Ok(value),
         value => Ok(Expr::Cast(Cast { expr: Box::new(value), field })),
     }
 }
 
 /// A value that Arrow casts to what PostgreSQL would make of `value`. Text is read in the `session`'s zone, or in UTC.
 pub fn prepared(value: Expr, to: &DataType, session: Option<&Zone>, schema: &DFSchema) -> Result<Expr> {
-    let value = match value {
-        Expr::ScalarFunction(mut call) if call.name() == WIDE_NUMBER.name && to.is_floating() => {
-            call.args.swap_remove(0)
-        }
-        other => reading::relative(&other, to).unwrap_or(other),
-    };
+    let value = reading::relative(&value, to).unwrap_or(value);
     let from = value.get_type(schema)?;
     Ok(match (&from, to) {
         (DataType::Decimal128(_, 1..), _) if to.is_integer() => rounded(value, 0),
@@ -122,18 +62,9 @@ pub fn prepared(value: Expr, to: &DataType, session: Option<&Zone>, schema: &DFS
         _ if from.is_floating() && to.is_integer() => {
             Arithmetic::RoundToEven.call(vec![value.cast_to(&DataType::Float64, schema)?])
         }
-        _ if (to.is_floating() || to.is_list() || is_wide(&from) || is_wide(to)) && is_needed(&from, to) => {
-            let null = ScalarValue::try_from(to)?;
-            // An INSERT has thousands of constants, and a call would be folded for each.
-            let fold = |constant: &ScalarValue| {
-                ScalarValue::try_from_array(&(CAST.compute)(&[constant.to_array()?, null.to_array()?])?, 0)
-            };
-            match value.as_literal().map(fold) {
-                Some(Ok(constant)) => lit(constant),
-                _ => CAST.call(vec![value, lit(null)]),
-            }
-        }
+        _ if is_needed(&from, to) => casts::call(value, &from, to)?,
         _ if to.is_string()
+            && *to != JSON
             && let Some(taken) = (AS_TEXT.takes)(std::slice::from_ref(&from)) =>
         {
             AS_TEXT.call(vec![value.cast_to(&taken[0], schema)?])
@@ -153,13 +84,12 @@ pub fn prepared(value: Expr, to: &DataType, session: Option<&Zone>, schema: &DFS
             IN_DAYS.call(vec![value.cast_to(&DURATION, schema)?])
         }
         (&JSON, &JSONB) | (&JSONB, &JSON) => reading::read(AS_TEXT.call(vec![value]), to, session, schema)?,
-        (&JSONB, _) if to.is_numeric() || *to == DataType::Boolean => {
-            let text =
-                json::SCALAR.call(vec![value, lit(if to.is_numeric() { "number" } else { "boolean" })]);
-            match to.is_integer() {
-                true => rounded(reading::read(text, &DataType::Decimal128(38, 18), None, schema)?, 0),
-                false => reading::read(text, to, None, schema)?,
-            }
+        (&JSONB, DataType::Boolean) => {
+            reading::read(json::SCALAR.call(vec![value, lit("boolean")]), to, None, schema)?
+        }
+        (&JSONB, _) if is_number(to) => {
+            let text = json::SCALAR.call(vec![value, lit("number")]);
+            prepared(reading::read(text, &NUMERIC, None, schema)?, to, None, schema)?
         }
         _ if (is_tagged(&from) || is_tagged(to)) && from != *to && !is_untyped(&from) => {
             let [from, to] = [&from, to].map(|kind| sql_name(&pg_type(kind)));
@@ -169,7 +99,9 @@ pub fn prepared(value: Expr, to: &DataType, session: Option<&Zone>, schema: &DFS
             bytea::FROM_TEXT.call(vec![value.cast_to(&DataType::Utf8View, schema)?])
         }
         // Arrow would give a number's bytes in memory, and those of an item's text.
-        _ if from.is_numeric() && to.is_binary() => return not_impl_err!("a cast of a number to bytea"),
+        _ if is_number(&from) && to.is_binary() && from != *to => {
+            return not_impl_err!("a cast of a number to bytea");
+        }
         (_, DataType::List(item)) if from.is_string() && *item.data_type() == DataType::Binary => {
             return not_impl_err!("text as an array of bytea");
         }
@@ -180,27 +112,13 @@ pub fn prepared(value: Expr, to: &DataType, session: Option<&Zone>, schema: &DFS
     })
 }
 
-/// The operand, if `value` is a cast to a plain `numeric`.
-pub fn under_plain_cast(value: &Expr) -> Option<&Expr> {
-    match value {
-        Expr::ScalarFunction(call) if call.name() == "labelled" => under_plain_cast(&call.args[0]),
-        Expr::ScalarFunction(call) if call.name() == AS_NUMERIC.name => call.args.first(),
-        _ => None,
-    }
+fn is_number(kind: &DataType) -> bool {
+    kind.is_numeric() || *kind == NUMERIC
 }
 
-/// Text does not show the zeros that a cast to a plain `numeric` has just added.
-pub(super) fn without_added_zeros(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
-    let Expr::Cast(Cast { expr: value, field }) = &expr else { return Ok(Transformed::no(expr)) };
-    let Some(number) = under_plain_cast(value).filter(|_| field.data_type().is_string()) else {
-        return Ok(Transformed::no(expr));
-    };
-    match number.get_type(schema)? {
-        kind if kind.is_integer() || kind.is_decimal() => {
-            Ok(Transformed::yes(cast(number.clone(), field.data_type().clone())))
-        }
-        _ => Ok(Transformed::no(expr)),
-    }
+/// The operand, if `value` is a cast to a plain `numeric`.
+pub fn under_plain_cast(_: &Expr) -> Option<&Expr> {
+    None
 }
 
 /// A cast would round too, but DataFusion takes it out of a comparison with a constant.

@@ -5,7 +5,9 @@
 //!
 //! Upstream difference: a RANGE frame's offset is added in the key's own type, so a date drops its hours.
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field};
+use std::sync::Arc;
+
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use berth_types::{ColumnType, JSONB, NUMERIC};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, not_impl_err};
@@ -18,8 +20,9 @@ use datafusion::logical_expr::expr::{
     AggregateFunction, AggregateFunctionParams, InList, ScalarFunction, WindowFunction, WindowFunctionParams,
 };
 use datafusion::logical_expr::{
-    BinaryExpr, Cast, Expr, ExprSchemable, GroupingSet, LogicalPlan, Operator, ScalarUDFImpl, SortExpr,
-    TryCast, WindowFrame, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, lit, when,
+    AggregateUDF, BinaryExpr, Cast, Expr, ExprSchemable, GroupingSet, LogicalPlan, Operator, ScalarUDFImpl,
+    SortExpr, TryCast, WindowFrame, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, lit,
+    when,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::scalar::ScalarValue;
@@ -27,20 +30,18 @@ use datafusion::scalar::ScalarValue;
 use super::comparisons::compares;
 use super::keys::{self, for_equality, for_order, regroup};
 use super::{casts, large_constants, short_circuit};
-use crate::functions::aggregate::{SQL_SUM, SUM};
+use crate::functions::aggregate::{SQL_SUM, SUM, distinct_numerics};
 use crate::functions::datetime::interval_order::{LONGEST, SHORTEST, has_fields};
 use crate::functions::datetime::intervals::{AS_DIFFERENCE, INTERVAL, SPAN, difference};
 use crate::functions::keys::{
     GREATEST, LEAST, NULLIF, has_parts, has_spellings, is_told_apart, shows_spellings,
 };
-use crate::functions::number::arithmetic::wide;
 use crate::functions::number::arithmetic::{Arithmetic, chain, decimal};
-use crate::functions::number::casts::{AS_NUMERIC, AS_NUMERIC_OR_NULL, AS_NUMERICS};
 use crate::functions::text::concatenation::CONCATENATE;
 use crate::functions::text::print::ITEMS_AS_TEXT;
 use crate::functions::text::regex;
 use crate::functions::windows;
-use crate::search::{any_expression, rewrite_node};
+use crate::search::rewrite_node;
 
 const ORDERED_AGGREGATES: [&str; 5] = ["array_agg", "first_value", "last_value", "nth_value", "string_agg"];
 
@@ -61,9 +62,6 @@ impl AnalyzerRule for Checks {
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
         plan.transform_up_with_subqueries(|mut node| {
             keys::in_operator(&mut node)?;
-            if any_expression(&node, |part| casts::under_plain_cast(part).is_some())? {
-                node = rewrite_node(node, casts::without_added_zeros)?.data;
-            }
             rewrite_node(node, |expr, schema| rewrite(expr, schema).map(Transformed::yes))?.map_data(regroup)
         })
         .data()
@@ -98,7 +96,7 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             }
             Expr::BinaryExpr(test)
         }
-        Expr::Between(mut test) if has_parts(&test.expr.get_type(schema)?) => {
+        Expr::Between(mut test) if has_key(&test.expr.get_type(schema)?) => {
             for_order([&mut test.expr, &mut test.low, &mut test.high].map(Box::as_mut), schema)?;
             Expr::Between(test)
         }
@@ -138,14 +136,6 @@ fn scalar(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
         name if name == regex::SUBSTRING.name && call.args[1].get_type(schema)?.is_integer() => {
             return Ok(regex::by_position(call.args));
         }
-        name if [AS_NUMERIC.name, AS_NUMERICS.name].contains(&name) => {
-            let kind = call.func.return_type(&[call.args[0].get_type(schema)?])?;
-            return casts::to_plain(call.args.swap_remove(0), kind, schema);
-        }
-        name if name == AS_NUMERIC_OR_NULL.name => {
-            let kind = call.func.return_type(&[call.args[0].get_type(schema)?])?;
-            return casts::tried(call.args.swap_remove(0), Field::new("", kind, true).into(), schema);
-        }
         name if name == SPAN.name
             && let Some(duration) = difference(&call.args[0]) =>
         {
@@ -162,13 +152,17 @@ fn scalar(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
         }
         "greatest" if has_fields(&call.args[0], schema) => call.func = LONGEST.function(),
         "least" if has_fields(&call.args[0], schema) => call.func = SHORTEST.function(),
-        "greatest" if has_parts(&call.args[0].get_type(schema)?) => call.func = GREATEST.function(),
-        "least" if has_parts(&call.args[0].get_type(schema)?) => call.func = LEAST.function(),
+        "greatest" if has_key(&call.args[0].get_type(schema)?) => call.func = GREATEST.function(),
+        "least" if has_key(&call.args[0].get_type(schema)?) => call.func = LEAST.function(),
         "nullif" if has_spellings(&call.args[0].get_type(schema)?) => call.func = NULLIF.function(),
         name if COMPARING.split_whitespace().any(|own| own == name) => for_equality(&mut call.args, schema)?,
         _ => {}
     }
     Ok(Expr::ScalarFunction(call))
+}
+
+fn has_key(kind: &DataType) -> bool {
+    has_parts(kind) || *kind == NUMERIC
 }
 
 /// Moves a CASE out of an IN list. DataFusion evaluates each item on an empty batch, and takes the item for a constant
@@ -198,11 +192,16 @@ fn aggregate(mut call: AggregateFunction, schema: &DFSchema) -> Result<Expr> {
     // DataFusion would go by how their items are written.
     if let (name @ ("min" | "max"), [value]) = (call.func.name(), &call.params.args[..])
         && let DataType::List(item) = value.get_type(schema)?
-        && [INTERVAL, JSONB].contains(item.data_type())
+        && [INTERVAL, JSONB, NUMERIC].contains(item.data_type())
     {
         (call.params.order_by, call.params.distinct) =
             (vec![value.clone().sort(name == "min", false)], false);
         call.func = first_value_udaf();
+    }
+    if let Some(of_distinct) =
+        of_distinct_numerics(call.func.name(), &call.params.args, call.params.distinct, schema)?
+    {
+        (call.func, call.params.distinct) = (of_distinct, false);
     }
     let AggregateFunctionParams { args, distinct, order_by, .. } = &mut call.params;
     // `array_sorted_set` drops the equal items that this leaves.
@@ -218,10 +217,29 @@ fn aggregate(mut call: AggregateFunction, schema: &DFSchema) -> Result<Expr> {
     Ok(Expr::AggregateFunction(call))
 }
 
+fn of_distinct_numerics(
+    function: &str,
+    arguments: &[Expr],
+    is_distinct: bool,
+    schema: &DFSchema,
+) -> Result<Option<Arc<AggregateUDF>>> {
+    match arguments {
+        [value] if is_distinct && value.get_type(schema)? == NUMERIC => {
+            Ok(distinct_numerics::in_place_of(function))
+        }
+        _ => Ok(None),
+    }
+}
+
 fn window(mut call: WindowFunction, schema: &DFSchema) -> Result<Expr> {
     if call.fun == WindowFunctionDefinition::AggregateUDF(SQL_SUM.clone()) {
         call.fun = WindowFunctionDefinition::AggregateUDF(SUM.clone());
         widen(&mut call.params.args[0], schema)?;
+    }
+    if let Some(of_distinct) =
+        of_distinct_numerics(call.fun.name(), &call.params.args, call.params.distinct, schema)?
+    {
+        (call.fun, call.params.distinct) = (WindowFunctionDefinition::AggregateUDF(of_distinct), false);
     }
     compared_arguments(call.fun.name(), &mut call.params.args, call.params.distinct, schema)?;
     for_equality(&mut call.params.partition_by, schema)?;
@@ -263,11 +281,6 @@ fn widen_range(window: &mut WindowFunctionParams, schema: &DFSchema) -> Result<(
 fn checked(binary: BinaryExpr, operation: Arithmetic, schema: &DFSchema) -> Result<Expr> {
     let operands = [binary.left.get_type(schema)?, binary.right.get_type(schema)?];
     let kind = BinaryTypeCoercer::new(&operands[0], &binary.op, &operands[1]).get_result_type()?;
-    if wide::meet(&operands) {
-        let [left, right] = [binary.left, binary.right].map(|side| side.cast_to(&NUMERIC, schema));
-        let call = chain::extended(left?, operation, right?);
-        return Ok(if kind == NUMERIC { call } else { cast(call, kind) });
-    }
     let is_decimal = |kind: &DataType| decimal::holding(kind).as_ref() == Some(kind);
     let unchecked = match kind {
         DataType::Decimal128(DECIMAL128_MAX_PRECISION, _) => operands.iter().all(is_decimal),
@@ -288,7 +301,9 @@ fn guard_arguments(call: &mut AggregateFunctionParams, schema: &DFSchema) -> Res
     let Some(filter) = filter else { return Ok(()) };
     let has_domain = |part: &Expr| {
         Ok(match part {
-            Expr::ScalarFunction(inner) => !["+", "-", "*", "labelled", "coalesce"].contains(&inner.name()),
+            Expr::ScalarFunction(inner) => {
+                !["+", "-", "*", "labelled", "coalesce", "to_numeric"].contains(&inner.name())
+            }
             Expr::BinaryExpr(binary) => matches!(binary.op, Operator::Divide | Operator::Modulo),
             Expr::Cast(cast) => cast.expr.get_type(schema)?.is_string(),
             _ => false,

@@ -7,18 +7,19 @@ use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::*;
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use berth_types::{Code, Error, JSON, JSONB, Result, UUID};
+use berth_types::{Code, Error, JSON, JSONB, NUMERIC, Result, UUID};
 use bytes::BufMut;
 
 use super::types::{canonical, pg_type};
 use super::{DAY_US, EPOCH_DAYS, EPOCH_US, Form, JSONB_VERSION, numeric};
 use crate::functions::datetime::long_times::unpacked;
+use crate::functions::number::column::Numerics;
 use crate::functions::text::array_text;
 use crate::functions::text::print::{
-    self, clock, date, decimal, decimal128, double, duration, integer, interval, plain_numeric, printed,
-    real, show, timestamp, timestamptz,
+    clock, date, decimal, decimal128, double, duration, integer, interval, printed, real, show, timestamp,
+    timestamptz,
 };
-use crate::literals::{Interval, PLAIN_NUMERIC, Zone};
+use crate::literals::{Interval, Zone};
 
 type WriteValue = Box<dyn Fn(usize, &mut Vec<u8>) + Send + Sync>;
 
@@ -86,13 +87,15 @@ fn text_form(column: &ArrayRef, zone: &Zone) -> Result<WriteValue> {
         DataType::Int64 => each::<Int64Type>(column, integer),
         DataType::Float32 => each::<Float32Type>(column, real),
         DataType::Float64 => each::<Float64Type>(column, double),
-        DataType::Decimal128(_, scale) if *column.data_type() == PLAIN_NUMERIC.arrow() => {
-            each::<Decimal128Type>(column, move |value, out| plain_numeric(value, scale, out))
-        }
         DataType::Decimal128(_, scale) => {
             each::<Decimal128Type>(column, move |value, out| decimal128(value, scale, out))
         }
-        berth_types::NUMERIC => each::<Decimal256Type>(column, print::numeric),
+        NUMERIC => {
+            let values = column.as_binary_view().clone();
+            Box::new(move |row, out| {
+                Numerics::Variable(&values).get(row).iter().for_each(|value| value.write(out))
+            })
+        }
         DataType::Decimal256(_, scale) => {
             each::<Decimal256Type>(column, move |value, out| decimal(value, scale, out))
         }
@@ -139,7 +142,7 @@ fn binary_form(column: &ArrayRef, zone: &Zone) -> Result<WriteValue> {
         DataType::Int64 => each::<Int64Type>(column, |value, out| out.put_i64(value)),
         DataType::Float32 => each::<Float32Type>(column, |value, out| out.put_f32(value)),
         DataType::Float64 => each::<Float64Type>(column, |value, out| out.put_f64(value)),
-        DataType::Decimal128(..) | DataType::Decimal256(..) => {
+        DataType::Decimal128(..) | DataType::Decimal256(..) | &NUMERIC => {
             let text = text_form(column, zone)?;
             Box::new(move |row, out| {
                 let mut digits = Vec::new();
@@ -303,6 +306,8 @@ mod tests {
             (Type::FLOAT4, &["0.1", "1e+06", "-Infinity"]),
             (Type::FLOAT8, &["0", "0.0001", "1.5e-05", "123456789012345", "1e+100", "NaN"]),
             (Type::NUMERIC, &["0", "-0.05", "12.300", "99999999999999999999999999999999999999"]),
+            (Type::NUMERIC, &["NaN", "-Infinity", "0.0000000000000000000000000000000000000000120"]),
+            (Type::NUMERIC_ARRAY, &["{1.0,NULL,2.50}", "{1.5,10.0}"]),
             (Type::BYTEA, &["\\x00ff"]),
             (Type::DATE, &["0001-01-01", "2026-02-28", "12026-01-01"]),
             (Type::TIME, &["23:59:59.5"]),

@@ -4,24 +4,29 @@ use std::fmt::Write;
 
 use bytes::{Buf, BufMut};
 
-const NEGATIVE: u16 = 0x4000;
-/// No decimal of ours has this many groups of four digits on either side of the point.
-const GROUPS_MAX: i32 = 100;
+use crate::numeric::SCALE_MAX;
 
-/// `text` is digits, with an optional sign and point.
+const NEGATIVE: u16 = 0x4000;
+/// What stands in the place of the sign.
+const SPECIAL: [(u16, &str); 3] = [(0xc000, "NaN"), (0xd000, "Infinity"), (0xf000, "-Infinity")];
+
+/// `text` is as a numeric is printed.
 pub fn to_binary(text: &str, out: &mut Vec<u8>) {
+    if let Some((sign, _)) = SPECIAL.into_iter().find(|(_, name)| *name == text) {
+        return [0, 0, sign, 0].into_iter().for_each(|word| out.put_u16(word));
+    }
     let digits = text.trim_start_matches('-');
     let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
     let number = |digits: &[u8]| digits.iter().fold(0, |sum, digit| sum * 10 + u16::from(digit - b'0'));
     let mut groups: Vec<u16> = whole.as_bytes().rchunks(4).rev().map(number).collect();
-    let whole_groups = groups.len() as i16;
+    let whole_groups = groups.len() as i32;
     groups.extend(
         fraction.as_bytes().chunks(4).map(|digits| number(digits) * 10u16.pow(4 - digits.len() as u32)),
     );
     let start = groups.iter().position(|group| *group != 0).unwrap_or(0);
     let end = groups.iter().rposition(|group| *group != 0).map_or(0, |last| last + 1);
     // The power of 10,000 that the first group stands for.
-    let weight = whole_groups - 1 - start as i16;
+    let weight = (whole_groups - 1 - start as i32) as i16;
     out.put_u16((end - start) as u16);
     out.put_i16(weight);
     out.put_u16(if text.starts_with('-') { NEGATIVE } else { 0 });
@@ -29,14 +34,17 @@ pub fn to_binary(text: &str, out: &mut Vec<u8>) {
     groups[start..end].iter().for_each(|group| out.put_u16(*group));
 }
 
-/// None for NaN, the infinities, and what is malformed.
+/// None for what is malformed.
 pub fn to_text(mut binary: &[u8]) -> Option<String> {
     let (count, weight) = (binary.try_get_u16().ok()?, i32::from(binary.try_get_i16().ok()?));
     let (sign, scale) = (binary.try_get_u16().ok()?, binary.try_get_u16().ok()?);
+    if let Some((_, name)) = SPECIAL.into_iter().find(|(special, _)| *special == sign) {
+        return Some(name.to_owned());
+    }
     let groups: Vec<u16> = binary.chunks_exact(2).map(|mut group| group.get_u16()).collect();
     let fraction_groups = i32::from(scale.div_ceil(4));
     let well_formed = binary.len() == 2 * usize::from(count) && groups.iter().all(|group| *group < 10_000);
-    if !well_formed || sign & !NEGATIVE != 0 || weight.max(fraction_groups) > GROUPS_MAX {
+    if !well_formed || sign & !NEGATIVE != 0 || i64::from(scale) > SCALE_MAX {
         return None;
     }
     let mut text = String::from(if sign == NEGATIVE { "-0" } else { "0" });
@@ -71,7 +79,7 @@ mod tests {
                 "{text}"
             );
             let back = to_text(&binary).unwrap();
-            assert_eq!(crate::literals::exact_decimal(&back), crate::literals::exact_decimal(text));
+            assert_eq!(crate::literals::exact(&back), crate::literals::exact(text));
         }
     }
 }

@@ -13,9 +13,11 @@ use postgres_types::{Kind, Type};
 use super::types::{arrow_type, item_type};
 use super::{DAY_US, EPOCH_DAYS, EPOCH_US, Form, JSONB_VERSION, numeric, utf8};
 use crate::functions::datetime::long_times::exactly;
+use crate::functions::number::casts::convert;
 use crate::functions::text::array_text::{self, ITEMS_MAX};
 use crate::functions::text::bytea;
 use crate::literals::{self, Interval, Qualifier, Zone};
+use crate::numeric::forms;
 
 /// A `timestamptz` in text without an offset is in `zone`.
 pub fn parameter(pg: &Type, bytes: Option<&[u8]>, form: Form, zone: &Zone) -> Result<ScalarValue> {
@@ -32,7 +34,7 @@ pub fn parameter(pg: &Type, bytes: Option<&[u8]>, form: Form, zone: &Zone) -> Re
             from_text(pg, utf8(bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(|| malformed(pg))?)?, zone)
         }
         (Form::Text, _) | (Form::Binary, DataType::Utf8View | JSON) => from_text(pg, utf8(bytes)?, zone),
-        (Form::Binary, DataType::Decimal128(..)) => {
+        (Form::Binary, NUMERIC) => {
             from_text(pg, &numeric::to_text(bytes).ok_or_else(|| malformed(pg))?, zone)
         }
         (Form::Binary, _) => fixed_width(pg, bytes).ok_or_else(|| malformed(pg)),
@@ -136,9 +138,13 @@ pub fn from_binary(pg: &Type, values: &BinaryArray) -> Result<ArrayRef, (usize, 
         return Ok(Arc::new(texts.collect::<Result<StringViewArray, _>>()?));
     }
     let kind = arrow_type(pg).ok_or_else(|| (0, malformed(pg)))?;
-    let kind = if *pg == Type::NUMERIC_ARRAY { DataType::new_list(DataType::Utf8View, true) } else { kind };
-    let value =
-        |bytes| parameter(pg, bytes, Form::Binary, &Zone::default())?.cast_to(&kind).map_err(crate::error);
+    let value = |bytes| match parameter(pg, bytes, Form::Binary, &Zone::default())? {
+        value if value.data_type() == kind => Ok(value),
+        fixed => fixed
+            .to_array()
+            .and_then(|it| ScalarValue::try_from_array(&convert(&it, &kind)?, 0))
+            .map_err(crate::error),
+    };
     let values =
         rows.map(|(row, bytes)| value(bytes).map_err(|error| (row, error))).collect::<Result<Vec<_>, _>>()?;
     ScalarValue::iter_to_array(values).map_err(|cause| (0, crate::error(cause)))
@@ -159,7 +165,7 @@ fn from_text(pg: &Type, value: &str, zone: &Zone) -> Result<ScalarValue> {
         Type::NUMERIC => literals::exact(value)?,
         Type::BYTEA => ScalarValue::Binary(Some(bytea::read(value)?)),
         Type::UUID => ScalarValue::FixedSizeBinary(16, Some(literals::uuid(value)?.into())),
-        Type::JSON => ScalarValue::BinaryView(Some(literals::json::checked(value).map(|_| value.into())?)),
+        Type::JSON => ScalarValue::LargeUtf8(Some(literals::json::checked(value).map(|_| value.into())?)),
         Type::JSONB => ScalarValue::LargeBinary(Some(literals::json::normalised(value, false)?.into())),
         Type::DATE => ScalarValue::Date32(Some(literals::date(value)?)),
         Type::TIME => ScalarValue::Time64Microsecond(Some(literals::time(value)?)),
@@ -219,25 +225,14 @@ fn array(item: &Type, bytes: &[u8], form: Form, zone: &Zone) -> Result<ScalarVal
         .iter()
         .map(|bytes| parameter(item, bytes.as_deref(), form, zone))
         .collect::<Result<Vec<_>>>()?;
-    let data_type = match parameter(item, None, form, zone)?.data_type() {
-        _ if values.iter().any(|value| value.data_type() == NUMERIC) => NUMERIC,
-        DataType::Decimal128(..) => narrowest_decimal(&values),
-        other => other,
-    };
-    let values: Result<Vec<_>, _> = values.iter().map(|value| value.cast_to(&data_type)).collect();
-    Ok(ScalarValue::List(ScalarValue::new_list_nullable(&values.map_err(crate::error)?, &data_type)))
-}
-
-/// One with all 38 digits would have no type in common with a column of another scale.
-fn narrowest_decimal(values: &[ScalarValue]) -> DataType {
-    let widest = |(whole, places): (u8, i8), value: &ScalarValue| match *value {
-        ScalarValue::Decimal128(Some(_), digits, scale) => {
-            (whole.max(digits - scale as u8), places.max(scale))
-        }
-        _ => (whole, places),
-    };
-    let (whole, places) = values.iter().fold((1, 0), widest);
-    literals::type_with(whole, places)
+    if *item != Type::NUMERIC {
+        let kind = parameter(item, None, form, zone)?.data_type();
+        return Ok(ScalarValue::List(ScalarValue::new_list_nullable(&values, &kind)));
+    }
+    let forms = Vec::from_iter(values.iter().filter(|value| !value.is_null()).map(ScalarValue::data_type));
+    let kind = forms::common(&forms);
+    let values = values.iter().map(|value| forms::constant_in(value, &kind)).collect::<Option<Vec<_>>>();
+    Ok(ScalarValue::List(ScalarValue::new_list_nullable(&values.expect("the form holds them all"), &kind)))
 }
 
 fn binary_items(mut bytes: &[u8]) -> Option<Vec<Option<Vec<u8>>>> {

@@ -4,19 +4,19 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::DataType::{self, Duration, List, Null, Utf8View};
 use arrow::datatypes::Time64MicrosecondType;
-use berth_types::{Code, Column, Modifier, Result, Textual};
+use berth_types::{Code, Column, Modifier, NUMERIC, Result, Textual};
 
 use super::{DAY_US, pg_type, sql_name};
 use crate::error;
+use crate::functions::items::{Items, lists};
 use crate::functions::modifiers;
+use crate::functions::number::numerics::TRIM_SCALE;
 use crate::functions::text::print::printed;
 use crate::functions::text::reading;
-use crate::literals::{PLAIN_NUMERIC, Zone};
+use crate::literals::Zone;
 
 /// A query could not read much more, within the bounds of a function's call.
 const BYTES_MAX: u32 = 100 << 20;
-/// It holds a [`PLAIN_NUMERIC`], and is printed like any other decimal.
-const ALL_PLACES: DataType = DataType::Decimal128(38, 18);
 
 /// Values in the form that `column` stores, fitted to its modifier.
 pub fn fitted(stored: ArrayRef, column: &Column) -> Result<ArrayRef> {
@@ -77,6 +77,7 @@ pub fn stored_text(values: &ArrayRef, kind: Textual, zone: &Zone) -> Result<Arra
         ) => {
             return stored_text(&strictly(values, &List(item.clone()))?, kind, zone);
         }
+        (&NUMERIC, Textual::Numeric) => values.clone(),
         _ if pg_type(from) == pg_type(&to) => strictly(values, &to)?,
         _ => {
             let message =
@@ -89,9 +90,8 @@ pub fn stored_text(values: &ArrayRef, kind: Textual, zone: &Zone) -> Result<Arra
     {
         return Err(Code::DatetimeOverflow.error("time out of range"));
     }
-    // Builds up to fcc8f3c delete a row by the text that they would print, which has all of these places.
     let typed = match kind {
-        Textual::Array(PLAIN_NUMERIC) => strictly(&typed, &DataType::new_list(ALL_PLACES, true))?,
+        Textual::Numeric | Textual::NumericArray => canonical_items(&typed).map_err(error)?,
         _ => typed,
     };
     let texts = printed(&[typed]).map_err(error)?;
@@ -103,4 +103,13 @@ pub fn stored_text(values: &ArrayRef, kind: Textual, zone: &Zone) -> Result<Arra
         read(texts.clone())?;
     }
     Ok(texts)
+}
+
+/// Without zeros at their ends.
+fn canonical_items(numerics: &ArrayRef) -> datafusion::error::Result<ArrayRef> {
+    if !numerics.data_type().is_list() {
+        return (TRIM_SCALE.compute)(std::slice::from_ref(numerics));
+    }
+    let Items { values, offsets } = Items::of(numerics);
+    Ok(lists(offsets, canonical_items(&values)?, numerics))
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, IntervalUnit, TimeUnit};
-use berth_types::{Column, ColumnType, JSON, JSONB, Modifier, Textual, UUID};
+use berth_types::{Column, ColumnType, JSON, JSONB, Modifier, NUMERIC, Textual, UUID};
 use postgres_types::Type;
 
 use crate::functions::arrays::dimensions;
@@ -18,7 +18,7 @@ pub fn canonical(data_type: &DataType) -> DataType {
         UInt32 | UInt64 => Int64,
         Float16 => Float32,
         Decimal32(precision, scale) | Decimal64(precision, scale) => Decimal128(*precision, *scale),
-        Null | Utf8 | LargeUtf8 => Utf8View,
+        Null | Utf8 => Utf8View,
         FixedSizeBinary(_) if *data_type != UUID => Binary,
         Date64 => Date32,
         Time32(_) | Time64(_) => Time64(TimeUnit::Microsecond),
@@ -66,7 +66,7 @@ pub fn pg_type(data_type: &DataType) -> Type {
         DataType::Int64 => Type::INT8,
         DataType::Float32 => Type::FLOAT4,
         DataType::Float64 => Type::FLOAT8,
-        DataType::Decimal128(..) | DataType::Decimal256(..) => Type::NUMERIC,
+        DataType::Decimal128(..) | DataType::Decimal256(..) | NUMERIC => Type::NUMERIC,
         DataType::Binary => Type::BYTEA,
         UUID => Type::UUID,
         JSON => Type::JSON,
@@ -100,7 +100,7 @@ pub fn arrow_type(pg: &Type) -> Option<DataType> {
         Type::INT8 | Type::OID => DataType::Int64,
         Type::FLOAT4 => DataType::Float32,
         Type::FLOAT8 => DataType::Float64,
-        Type::NUMERIC => DataType::Decimal128(38, 10),
+        Type::NUMERIC => NUMERIC,
         Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::CHAR => DataType::Utf8View,
         Type::BYTEA => DataType::Binary,
         Type::UUID => UUID,
@@ -144,8 +144,10 @@ pub fn column_for(name: &str, data_type: &DataType) -> Option<Column> {
         UUID => Textual::Uuid,
         JSON => Textual::Json,
         JSONB => Textual::Jsonb,
-        DataType::Decimal256(..) => Textual::Numeric,
-        DataType::List(item) if matches!(item.data_type(), DataType::Decimal256(..)) => Textual::NumericArray,
+        DataType::Decimal256(..) | NUMERIC => Textual::Numeric,
+        DataType::List(item) if matches!(item.data_type(), DataType::Decimal256(..) | &NUMERIC) => {
+            Textual::NumericArray
+        }
         DataType::List(item) => Textual::Array(column_type(item.data_type())?),
         _ => return Some(Column::new(name, column_type(data_type)?)),
     };

@@ -9,15 +9,15 @@ use serde::{Deserialize, Serialize};
 
 use super::ColumnType;
 
-// DataFusion loses the extension types of fields in most expressions. So these three each have an Arrow type that
+// DataFusion loses the extension types of fields in most expressions. So these four each have an Arrow type that
 // nothing else in a query has.
 pub const UUID: DataType = DataType::FixedSizeBinary(16);
-/// The text as it was written.
-pub const JSON: DataType = DataType::BinaryView;
+/// The text as it was written. Arrow takes it for a string, so ask for it first.
+pub const JSON: DataType = DataType::LargeUtf8;
 /// The text as PostgreSQL would print it.
 pub const JSONB: DataType = DataType::LargeBinary;
-/// A `NUMERIC` with no precision. It holds every value of every `DECIMAL(p,s)`, and its text has no zeros to spare.
-pub const NUMERIC: DataType = DataType::Decimal256(76, 38);
+/// A `NUMERIC` whose values each have their own scale, and any number of digits. `berth_sql::numeric` knows its bytes.
+pub const NUMERIC: DataType = DataType::BinaryView;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Textual {

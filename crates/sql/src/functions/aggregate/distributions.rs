@@ -11,18 +11,18 @@ use arrow::array::{
 };
 use arrow::compute::{SortOptions, cast, concat, partition, sort_to_indices, take};
 use arrow::datatypes::{
-    ArrowNativeTypeOp, DataType, Decimal128Type, Decimal256Type, DurationMicrosecondType, Float64Type,
-    Int32Type, IntervalMonthDayNanoType, i256,
+    ArrowNativeTypeOp, DataType, DurationMicrosecondType, Float64Type, Int32Type, IntervalMonthDayNanoType,
 };
-use berth_types::Code;
+use berth_types::{Code, NUMERIC};
 use datafusion::common::not_impl_err;
 use datafusion::error::Result;
 
 use crate::error::wrap;
 use crate::functions::datetime::intervals::{DURATION, IN_DAYS, INTERVAL, SPAN, is_interval, parts, scaled};
 use crate::functions::keys::sortable;
-use crate::functions::number::arithmetic::wide::is_wide;
+use crate::functions::number::column::Numerics;
 use crate::functions::scalar::Scalar;
+use crate::numeric::Number;
 
 /// Takes the values, whether their order is descending, and the fraction.
 pub const PERCENTILE: Scalar = Scalar {
@@ -70,14 +70,9 @@ pub const WIDTH_BUCKET: Scalar = Scalar {
     name: "width_bucket",
     takes: |kinds| {
         let [bounds @ .., count] = kinds else { return None };
-        let scale = |kind: &DataType| if let DataType::Decimal128(_, scale) = kind { *scale } else { 0 };
-        let kind = match bounds.iter().any(DataType::is_floating) {
-            true => DataType::Float64,
-            false if bounds.iter().any(is_wide) => berth_types::NUMERIC,
-            false => DataType::Decimal128(38, bounds.iter().map(scale).max()?),
-        };
+        let kind = if bounds.iter().any(DataType::is_floating) { DataType::Float64 } else { NUMERIC };
         (bounds.len() == 3
-            && bounds.iter().all(|kind| kind.is_numeric() || kind.is_null())
+            && bounds.iter().all(|kind| kind.is_numeric() || kind.is_null() || *kind == NUMERIC)
             && (count.is_integer() || count.is_null()))
         .then(|| vec![kind.clone(), kind.clone(), kind, DataType::Int32])
     },
@@ -162,14 +157,12 @@ fn width_bucket(arguments: &[ArrayRef], row: usize) -> Option<i32> {
             _ => (count * ((value / 2.0 - start / 2.0) / (end / 2.0 - start / 2.0))).floor(),
         }
     } else {
-        let exact = |at: usize| match arguments[at].as_primitive_opt::<Decimal256Type>() {
-            Some(wide) => wide.value(row),
-            None => i256::from_i128(arguments[at].as_primitive::<Decimal128Type>().value(row)),
-        };
-        let (offset, width) = (exact(0) - exact(1), exact(2) - exact(1));
-        let place = offset.checked_mul(i256::from(count))?.checked_div(width)?;
-        let is_before = offset.signum() == -width.signum();
-        if is_before { -1.0 } else { place.min(count.into()).as_i128() as f64 }
+        let [value, start, end] = [0, 1, 2].map(|at| Some(Numerics::of(&arguments[at]).get(row)?.number()));
+        let (value, start, end) = (value?, start?, end?);
+        let (offset, width) = (value.minus(&start).ok()?, end.minus(&start).ok()?);
+        (width.finite().is_some() && width.signum() != 0 && value != Number::NaN).then_some(())?;
+        let place = offset.times(&i64::from(count).into()).ok()?.whole_quotient(&width).ok()?;
+        if offset.signum() == -width.signum() { -1.0 } else { place.nearest::<f64>() }
     };
     Some(whole_buckets.clamp(-1.0, count.into()) as i32 + 1)
 }

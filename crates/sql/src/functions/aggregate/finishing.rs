@@ -9,14 +9,15 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, UInt64Array};
 use arrow::compute::cast;
-use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType, Decimal256Type, UInt64Type, i256};
+use arrow::datatypes::{
+    DECIMAL256_MAX_PRECISION, DataType, Decimal128Type, Decimal256Type, UInt64Type, i256,
+};
 use datafusion::common::internal_err;
 use datafusion::error::Result;
 use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
 use datafusion::scalar::ScalarValue;
 
 use crate::functions::number::arithmetic::decimal::{divide_rounding, power_of_ten, too_large};
-use crate::functions::number::arithmetic::wide;
 use crate::functions::number::floats::{one_nan, with_one_nan};
 
 #[derive(Debug)]
@@ -106,25 +107,14 @@ impl GroupsAccumulator for Finished<Box<dyn GroupsAccumulator>> {
     }
 }
 
-/// The sums of wide decimals have 256 bits already.
 fn widened(decimals: &ArrayRef) -> Result<ArrayRef> {
-    match decimals.data_type() {
-        DataType::Decimal128(_, scale) => {
-            Ok(cast(decimals, &DataType::Decimal256(DECIMAL256_MAX_PRECISION, *scale))?)
-        }
-        _ => Ok(decimals.clone()),
-    }
+    let scale = decimals.as_primitive::<Decimal128Type>().scale();
+    Ok(cast(decimals, &DataType::Decimal256(DECIMAL256_MAX_PRECISION, scale))?)
 }
 
 fn quotients(counts: &UInt64Array, sums: &ArrayRef, kind: &DataType) -> Result<ArrayRef> {
     let sums = sums.as_primitive::<Decimal256Type>();
-    let DataType::Decimal128(precision, scale) = *kind else {
-        let quotient = |(sum, count): (Option<i256>, Option<u64>)| {
-            let both = sum.zip(count.filter(|count| *count > 0));
-            both.map(|(sum, count)| wide::quotient(sum, wide::widened(count.into(), 0))).transpose()
-        };
-        return Ok(wide::checked(sums.iter().zip(counts).map(quotient).collect::<Result<_, _>>()?)?);
-    };
+    let DataType::Decimal128(precision, scale) = *kind else { return internal_err!("{kind} is no decimal") };
     let shift = power_of_ten(scale - sums.scale())?;
     let quotient = |(sum, count): (Option<i256>, Option<u64>)| {
         let both = sum.zip(count.filter(|count| *count > 0));

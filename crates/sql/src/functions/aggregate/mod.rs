@@ -2,10 +2,12 @@
 //!
 //! Upstream bug: a sum of integers wraps around.
 
+pub mod distinct_numerics;
 pub mod distributions;
 mod finishing;
 mod frames;
 mod interval_totals;
+mod numerics;
 mod statistics;
 mod sum;
 pub mod zoned_frame;
@@ -15,7 +17,7 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{
     ArrowNativeTypeOp, ArrowPrimitiveType, DECIMAL128_MAX_PRECISION, DataType, Decimal128Type,
-    Decimal256Type, FieldRef, Float32Type, Float64Type, Int64Type, UInt64Type,
+    Decimal256Type, Field, FieldRef, Float32Type, Float64Type, Int64Type, UInt64Type,
 };
 use berth_types::NUMERIC;
 use datafusion::common::plan_err;
@@ -23,6 +25,7 @@ use datafusion::error::Result;
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
 use datafusion::functions_aggregate::sum::sum_udaf;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
+use datafusion::logical_expr::type_coercion::functions::fields_with_udf;
 use datafusion::logical_expr::utils::AggregateOrderSensitivity;
 use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, GroupsAccumulator, ReversedUDAF, Signature, Volatility,
@@ -35,7 +38,8 @@ use super::number::arithmetic::decimal::{QUOTIENT_SCALE, holding};
 use finishing::Finished;
 use frames::{FloatTotal, Recomputed};
 use interval_totals::{IntervalTotal, IntervalTotals};
-use sum::{Counted, DistinctSum, FloatSum, GroupSums, Sum};
+use numerics::Formula;
+use sum::{DistinctSum, FloatSum, GroupSums, Sum};
 
 /// The sum of bigints is a bigint, so that optimisers may put one sum on top of another.
 pub static SUM: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Aggregate::of(Kind::Sum, sum_udaf()));
@@ -108,7 +112,7 @@ impl Aggregate {
         let kind = call.return_field.data_type();
         match (&self.kind, kind) {
             (Kind::Min | Kind::Max, _) => None,
-            (Kind::Avg, DataType::Decimal128(..) | &NUMERIC) | (_, DataType::Float64) => Some(kind.clone()),
+            (Kind::Avg, DataType::Decimal128(..)) | (_, DataType::Float64) => Some(kind.clone()),
             _ => None,
         }
     }
@@ -117,9 +121,15 @@ impl Aggregate {
         matches!(self.kind, Kind::Sum | Kind::SqlSum | Kind::Avg) && *result.data_type() == INTERVAL
     }
 
-    /// DataFusion's sum of these would wrap around.
-    fn averages_numerics(&self, call: &AccumulatorArgs) -> bool {
-        self.kind == Kind::Avg && *call.return_field.data_type() == NUMERIC && !call.is_distinct
+    fn of_numerics(&self, result: &FieldRef) -> Option<Formula> {
+        let formula = match self.kind {
+            Kind::Sum | Kind::SqlSum => Formula::Sum,
+            Kind::Avg => Formula::Avg,
+            Kind::Min => Formula::Min,
+            Kind::Max => Formula::Max,
+            Kind::Recomputed => statistics::of_numerics(self.name()),
+        };
+        (*result.data_type() == NUMERIC).then_some(formula)
     }
 
     fn adds_floats(&self, call: &AccumulatorArgs) -> bool {
@@ -141,10 +151,25 @@ impl AggregateUDFImpl for Aggregate {
     }
 
     fn signature(&self) -> &Signature {
-        if matches!(self.kind, Kind::SqlSum | Kind::Avg) { &OWN_COERCION } else { self.builtin.signature() }
+        if matches!(self.kind, Kind::Sum | Kind::SqlSum | Kind::Avg) {
+            &OWN_COERCION
+        } else {
+            self.builtin.signature()
+        }
     }
 
     fn coerce_types(&self, kinds: &[DataType]) -> Result<Vec<DataType>> {
+        if kinds == [NUMERIC] && self.kind != Kind::Recomputed {
+            return Ok(vec![NUMERIC]);
+        }
+        if self.kind == Kind::Sum {
+            let fields =
+                Vec::from_iter(kinds.iter().map(|kind| Arc::new(Field::new("", kind.clone(), true))));
+            return Ok(fields_with_udf(&fields, self.builtin.as_ref())?
+                .iter()
+                .map(|it| it.data_type().clone())
+                .collect());
+        }
         if self.kind == Kind::Avg {
             return Ok(vec![match kinds {
                 [kind] if kind.is_floating() || kind.is_null() => DataType::Float64,
@@ -177,7 +202,7 @@ impl AggregateUDFImpl for Aggregate {
             (Kind::Avg, [DataType::Decimal128(_, scale)]) => {
                 Ok(DataType::Decimal128(DECIMAL128_MAX_PRECISION, QUOTIENT_SCALE.max(*scale)))
             }
-            (Kind::Avg, [kind @ (INTERVAL | NUMERIC)]) => Ok(kind.clone()),
+            (Kind::Avg, [kind @ INTERVAL]) | (_, [kind @ NUMERIC]) => Ok(kind.clone()),
             (Kind::SqlSum, [kind]) if kind.is_integer() => Ok(DataType::Int64),
             _ => self.builtin.return_type(kinds),
         }
@@ -187,6 +212,9 @@ impl AggregateUDFImpl for Aggregate {
         if self.adds_intervals(&call.return_field) {
             return Ok(interval_totals::state_fields(&call));
         }
+        if let Some(formula) = self.of_numerics(&call.return_field) {
+            return Ok(formula.state_fields(call.name));
+        }
         self.builtin.state_fields(call)
     }
 
@@ -194,9 +222,8 @@ impl AggregateUDFImpl for Aggregate {
         if self.adds_intervals(&call.return_field) {
             return Ok(Box::new(IntervalTotal::new(self.kind == Kind::Avg, call.is_distinct)));
         }
-        if self.averages_numerics(&call) {
-            let sums = Counted { counts: Sum::new(DataType::UInt64), sums: Sum::new(NUMERIC) };
-            return Ok(Box::new(Finished { sums: Box::new(sums) as Box<dyn Accumulator>, kind: NUMERIC }));
+        if let Some(formula) = self.of_numerics(&call.return_field) {
+            return Ok(formula.accumulator());
         }
         if self.compares_intervals(&call) {
             return Ok(Box::new(Extreme::new(self.kind == Kind::Max, false)));
@@ -220,7 +247,10 @@ impl AggregateUDFImpl for Aggregate {
     }
 
     fn create_sliding_accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        if self.adds_intervals(&call.return_field) || self.averages_numerics(&call) {
+        if let Some(formula) = self.of_numerics(&call.return_field) {
+            return Ok(formula.sliding_accumulator());
+        }
+        if self.adds_intervals(&call.return_field) {
             return self.accumulator(call);
         }
         if self.compares_intervals(&call) {
@@ -247,6 +277,9 @@ impl AggregateUDFImpl for Aggregate {
         if self.adds_intervals(&call.return_field) {
             return !call.is_distinct;
         }
+        if self.of_numerics(&call.return_field).is_some() {
+            return true;
+        }
         // DataFusion's `bit_xor` for groups passes over DISTINCT.
         let counts_repeats = call.is_distinct && self.name() == "bit_xor";
         !counts_repeats && !self.compares_intervals(&call) && self.builtin.groups_accumulator_supported(call)
@@ -256,12 +289,8 @@ impl AggregateUDFImpl for Aggregate {
         if self.adds_intervals(&call.return_field) {
             return Ok(Box::new(IntervalTotals::new(self.kind == Kind::Avg)));
         }
-        if self.averages_numerics(&call) {
-            let sums = Counted { counts: GroupSums::new(DataType::UInt64), sums: GroupSums::new(NUMERIC) };
-            return Ok(Box::new(Finished {
-                sums: Box::new(sums) as Box<dyn GroupsAccumulator>,
-                kind: NUMERIC,
-            }));
+        if let Some(formula) = self.of_numerics(&call.return_field) {
+            return Ok(formula.groups_accumulator());
         }
         return_if_checked!(self, call, GroupSums());
         if let Some(kind) = self.to_finish(&call) {

@@ -4,10 +4,10 @@ use std::fmt::Debug;
 use std::marker::PhantomData;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, PrimitiveArray, UInt64Array};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, PrimitiveArray};
 use arrow::compute::sum_checked;
 use arrow::datatypes::{
-    ArrowNativeTypeOp, ArrowNumericType, DataType, Decimal128Type, Decimal256Type, Float64Type, UInt64Type,
+    ArrowNativeTypeOp, ArrowNumericType, DataType, Decimal128Type, Decimal256Type, Float64Type,
 };
 use arrow::error::ArrowError;
 use datafusion::error::Result;
@@ -200,85 +200,6 @@ impl<T: ArrowNumericType + Debug> Accumulator for DistinctSum<T> {
 
     fn size(&self) -> usize {
         self.values.size()
-    }
-}
-
-/// The state of an average of plain numerics, which is [finished](super::finishing) elsewhere.
-#[derive(Debug)]
-pub struct Counted<Counts, Sums> {
-    pub counts: Counts,
-    pub sums: Sums,
-}
-
-fn ones(values: &ArrayRef) -> [ArrayRef; 1] {
-    [Arc::new(UInt64Array::new(vec![1; values.len()].into(), values.nulls().cloned()))]
-}
-
-impl Accumulator for Counted<Sum<UInt64Type>, Sum<Decimal256Type>> {
-    fn update_batch(&mut self, columns: &[ArrayRef]) -> Result<()> {
-        self.counts.update_batch(&ones(&columns[0]))?;
-        self.sums.update_batch(columns)
-    }
-
-    fn retract_batch(&mut self, columns: &[ArrayRef]) -> Result<()> {
-        self.counts.retract_batch(&ones(&columns[0]))?;
-        self.sums.retract_batch(columns)
-    }
-
-    fn supports_retract_batch(&self) -> bool {
-        true
-    }
-
-    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
-        self.counts.merge_batch(&states[..1])?;
-        self.sums.merge_batch(&states[1..])
-    }
-
-    fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        Ok(vec![self.counts.evaluate()?, self.sums.evaluate()?])
-    }
-
-    fn evaluate(&mut self) -> Result<ScalarValue> {
-        self.sums.evaluate()
-    }
-
-    fn size(&self) -> usize {
-        size_of::<Self>()
-    }
-}
-
-impl GroupsAccumulator for Counted<GroupSums<UInt64Type>, GroupSums<Decimal256Type>> {
-    fn update_batch(
-        &mut self,
-        columns: &[ArrayRef],
-        groups: &[usize],
-        filter: Option<&BooleanArray>,
-        group_count: usize,
-    ) -> Result<()> {
-        self.counts.update_batch(&ones(&columns[0]), groups, filter, group_count)?;
-        self.sums.update_batch(columns, groups, filter, group_count)
-    }
-
-    fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], group_count: usize) -> Result<()> {
-        self.counts.merge_batch(&states[..1], groups, group_count)?;
-        self.sums.merge_batch(&states[1..], groups, group_count)
-    }
-
-    fn evaluate(&mut self, emit: EmitTo) -> Result<ArrayRef> {
-        Ok(self.state(emit)?.swap_remove(1))
-    }
-
-    fn state(&mut self, emit: EmitTo) -> Result<Vec<ArrayRef>> {
-        Ok(vec![self.counts.evaluate(emit)?, self.sums.evaluate(emit)?])
-    }
-
-    fn convert_to_state(&self, columns: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
-        let counts = self.counts.convert_to_state(&ones(&columns[0]), filter)?;
-        Ok([counts, self.sums.convert_to_state(columns, filter)?].concat())
-    }
-
-    fn size(&self) -> usize {
-        self.counts.size() + self.sums.size()
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, StringViewArray};
 use arrow::datatypes::DataType;
-use berth_types::{Code, JSON, JSONB};
+use berth_types::{Code, JSON, JSONB, NUMERIC};
 use datafusion::error::Result;
 
 use crate::error::wrap;
@@ -60,7 +60,11 @@ fn as_json(arguments: &[ArrayRef]) -> Result<ArrayRef> {
     }
     let json = |text: &str| match kind {
         DataType::Boolean | &JSON | &JSONB => text.to_owned(),
-        _ if kind.is_numeric() && text.ends_with(|last: char| last.is_ascii_digit()) => text.to_owned(),
+        _ if (kind.is_numeric() || *kind == NUMERIC)
+            && text.ends_with(|last: char| last.is_ascii_digit()) =>
+        {
+            text.to_owned()
+        }
         DataType::Timestamp(_, zone) => {
             // ISO 8601 wants an offset's minutes.
             let has_only_hours =

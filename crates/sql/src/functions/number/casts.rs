@@ -3,26 +3,30 @@
 //! Upstream difference: Arrow divides a decimal's digits as a float, which rounds twice. It makes an infinity of a double
 //! that is too large for a real, and cuts the fraction off what becomes an integer.
 
-use std::fmt::Display;
+use std::fmt::{Debug, Display};
 use std::str::FromStr;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, ListArray, new_null_array};
+use arrow::array::{ArrayRef, AsArray, ListArray, PrimitiveArray, new_null_array};
 use arrow::compute::{CastOptions, cast_with_options, concat};
 use arrow::datatypes::{
     ArrowPrimitiveType, DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, Decimal256Type, DecimalType,
-    Float32Type, Float64Type,
+    Float32Type, Float64Type, Int16Type, Int32Type, Int64Type,
 };
 use berth_types::{Code, NUMERIC};
 use datafusion::error::Result;
+use datafusion::logical_expr::{Expr, cast, lit};
+use datafusion::scalar::ScalarValue;
 
-use super::arithmetic::wide;
+use super::arithmetic::decimal::holding;
+use super::column;
 use super::digits::TO_DECIMAL;
 use super::floats::round_to_even;
 use crate::error::wrap;
 use crate::functions::items::Items;
 use crate::functions::scalar::Scalar;
-use crate::literals::rounded_numeric;
+use crate::literals;
+use crate::numeric::{Number, Numeric, Rounding, Small, ten_to};
 
 /// Takes a value that Arrow [would cast otherwise](is_needed), and a NULL of the type that is wanted.
 pub const CAST: Scalar = Scalar {
@@ -39,6 +43,36 @@ pub const CAST_OR_NULL: Scalar = Scalar {
     compute: |arguments| convert_or_null(&arguments[0], arguments[1].data_type()),
     ..CAST
 };
+
+/// From the fixed form of a numeric to the variable one. The planner knows that it changes no value.
+pub const TO_NUMERIC: Scalar = Scalar {
+    name: "to_numeric",
+    takes: |kinds| matches!(kinds, [DataType::Decimal128(_, 0..)]).then(|| kinds.to_vec()),
+    gives: |_| NUMERIC,
+    compute: |arguments| column::variable(&arguments[0]),
+};
+
+/// A cast between numbers or arrays of them, that [`is_needed`].
+pub fn call(value: Expr, from: &DataType, to: &DataType) -> Result<Expr> {
+    let null = ScalarValue::try_from(to)?;
+    // An INSERT has thousands of constants, and a call would be folded for each.
+    let fold = |constant: &ScalarValue| ScalarValue::try_from_array(&convert(&constant.to_array()?, to)?, 0);
+    Ok(match (value.as_literal().map(fold), holding(from)) {
+        (Some(Ok(constant)), _) => lit(constant),
+        (_, Some(fixed)) if *to == NUMERIC => {
+            TO_NUMERIC.call(vec![if fixed == *from { value } else { cast(value, fixed) }])
+        }
+        _ => CAST.call(vec![value, lit(null)]),
+    })
+}
+
+/// The operand, if `value` only changes its form to the variable one.
+pub fn under_to_numeric(value: &Expr) -> Option<&Expr> {
+    match value {
+        Expr::ScalarFunction(call) if call.name() == TO_NUMERIC.name => call.args.first(),
+        _ => None,
+    }
+}
 
 /// A cast to a plain `numeric`, whose scale depends on its operand. The analyser makes it a cast once that is known.
 pub const AS_NUMERIC: Scalar = Scalar {
@@ -85,8 +119,8 @@ pub fn is_needed(from: &DataType, to: &DataType) -> bool {
         // One division is right if the float holds both the digits and the power of ten.
         (Decimal128(digits, places), Float64) => *places > 0 && (*digits > 15 || *places > 22),
         (Decimal128(digits, places), Float32) => *places >= 0 && (*digits > 7 || *places > 10),
-        (Decimal256(..), _) => to.is_floating() || to.is_integer(),
-        (Float32 | Float64, &NUMERIC) => true,
+        (Decimal256(..), _) if to.is_floating() || to.is_integer() => true,
+        (&NUMERIC, other) | (other, &NUMERIC) => other.is_numeric(),
         (Float64, Float32) | (Float32 | Float64, Decimal128(..)) => true,
         (Float32 | Float64 | Decimal128(_, 1..), _) => to.is_integer(),
         _ => false,
@@ -96,7 +130,7 @@ pub fn is_needed(from: &DataType, to: &DataType) -> bool {
 pub fn is_between_numbers(from: &DataType, to: &DataType) -> bool {
     match (from, to) {
         (DataType::List(from), DataType::List(to)) => is_between_numbers(from.data_type(), to.data_type()),
-        _ => from.is_numeric() && to.is_numeric(),
+        _ => [from, to].iter().all(|kind| kind.is_numeric() || **kind == NUMERIC),
     }
 }
 
@@ -137,11 +171,19 @@ pub fn convert(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
         (Decimal128(..), Float32) => Ok(nearest::<Decimal128Type, Float32Type>(values, |_| None)),
         (Decimal256(..), Float32) => Ok(nearest::<Decimal256Type, Float32Type>(values, |_| None)),
         (Decimal256(..), Float64) => Ok(nearest::<Decimal256Type, Float64Type>(values, |_| None)),
-        (from, &NUMERIC) => {
-            let sure = if *from == Float32 { f32::DIGITS } else { f64::DIGITS } as usize;
-            let read = |float: f64| rounded_numeric(&format!("{float:.*e}", sure - 1)).map_err(wrap);
-            Ok(wide::checked(strictly(values, &Float64)?.as_primitive::<Float64Type>().try_unary(read)?)?)
+        (&NUMERIC, _) => from_numerics(values, to),
+        (from, &NUMERIC) if from.is_floating() => {
+            let sure = if *from == Float64 { f64::DIGITS } else { f32::DIGITS };
+            let doubles = strictly(values, &Float64)?;
+            let each = |float: Option<f64>| Ok(float.map(|float| Number::of_float(float, sure).into()));
+            column::collect(doubles.as_primitive::<Float64Type>().iter().map(each))
         }
+        (from, &NUMERIC) => match holding(from) {
+            Some(fixed) => column::variable(&strictly(values, &fixed)?),
+            None => column::parse(strictly(values, &Utf8View)?.as_string_view().iter(), |text| {
+                literals::number(text).map(Some)
+            }),
+        },
         (Decimal128(..) | Decimal256(..), _) => {
             strictly(&strictly(values, &Decimal128(DECIMAL128_MAX_PRECISION, 0))?, to)
         }
@@ -151,6 +193,75 @@ pub fn convert(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
         (_, Decimal128(..)) => (TO_DECIMAL.compute)(&[values.clone(), new_null_array(to, 0)]),
         _ => strictly(&round_to_even(&strictly(values, &Float64)?)?, to),
     }
+}
+
+fn from_numerics(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    fn each<T: ArrowPrimitiveType>(
+        values: &ArrayRef,
+        to: &DataType,
+        quickly: impl Fn(&Numeric) -> Option<T::Native>,
+        slowly: impl Fn(Number) -> berth_types::Result<T::Native>,
+    ) -> Result<ArrayRef> {
+        let convert =
+            |value: Numeric| quickly(&value).map_or_else(|| column::slowly(|| slowly(value.number())), Ok);
+        let results = column::rows(values).map(|value| value.map(convert).transpose());
+        Ok(Arc::new(results.collect::<Result<PrimitiveArray<T>>>()?.with_data_type(to.clone())))
+    }
+    fn whole<T: TryFrom<i128>>(value: &Numeric) -> Option<T> {
+        value.fixed(DECIMAL128_MAX_PRECISION, 0, Rounding::Nearest)?.try_into().ok()
+    }
+    fn float<T: FromStr<Err: Debug> + Copy + Into<f64>>(value: Number, kind: &str) -> berth_types::Result<T> {
+        literals::float(kind, &value.to_string())
+    }
+    match *to {
+        DataType::Int16 => each::<Int16Type>(values, to, whole, |value| value.integer("smallint")),
+        DataType::Int32 => each::<Int32Type>(values, to, whole, |value| value.integer("integer")),
+        DataType::Int64 => each::<Int64Type>(values, to, whole, |value| value.integer("bigint")),
+        DataType::Float32 => each::<Float32Type>(values, to, |_| None, |value| float(value, "real")),
+        DataType::Float64 => {
+            let quickly = |value: &Numeric| {
+                let Small { units, scale } = value.small()?;
+                exact_double(units, scale as i8).or_else(|| format!("{units}e-{scale}").parse().ok())
+            };
+            each::<Float64Type>(values, to, quickly, |value| float(value, "double precision"))
+        }
+        DataType::Decimal128(precision, scale) => {
+            let refuse = |value: Number| {
+                value.fitted(precision.into(), scale.into())?;
+                Err(Code::Unsupported
+                    .error(format!("not supported: {value} as a numeric({precision},{scale})")))
+            };
+            each::<Decimal128Type>(
+                values,
+                to,
+                |value| value.fixed(precision, scale, Rounding::Nearest),
+                refuse,
+            )
+        }
+        // It is a key of a window's RANGE, and must not be rounded.
+        DataType::Decimal256(precision, scale) => {
+            let exactly = |value: Number| {
+                let fitted =
+                    value.fitted(precision.into(), scale.into()).ok().filter(|fitted| *fitted == value);
+                let units = fitted.and_then(|fitted| fitted.finite()?.units.to_string().parse().ok());
+                units.ok_or_else(|| {
+                    Code::OutOfRange.error(format!("here a numeric must fit a numeric({precision},{scale})"))
+                })
+            };
+            each::<Decimal256Type>(values, to, |_| None, exactly)
+        }
+        _ => convert(
+            &from_numerics(values, if to.is_integer() { &DataType::Int64 } else { &DataType::Float64 })?,
+            to,
+        ),
+    }
+}
+
+/// One division is right if a double holds both the digits and the power of ten.
+fn exact_double(units: i128, places: i8) -> Option<f64> {
+    let divisor =
+        ten_to(places.into()).filter(|_| units.unsigned_abs() < 1 << f64::MANTISSA_DIGITS && places <= 22)?;
+    Some(units as i64 as f64 / divisor as f64)
 }
 
 /// Through their digits, unless `quickly` gives the float.

@@ -3,8 +3,10 @@
 pub mod arithmetic;
 pub mod bits;
 pub mod casts;
+pub mod column;
 pub mod digits;
 pub mod double_double;
 pub mod floats;
+pub mod numerics;
 pub mod powers;
 pub mod quotient;

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, StringViewArray, StringViewBuilder};
 use arrow::compute::cast;
 use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Decimal256Type, DurationMicrosecondType,
-    Float32Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, Time64MicrosecondType,
-    TimeUnit, TimestampMicrosecondType, i256,
+    ArrowPrimitiveType, DataType, Date32Type, DurationMicrosecondType, Float32Type, Float64Type,
+    IntervalMonthDayNano, IntervalMonthDayNanoType, Time64MicrosecondType, TimeUnit,
+    TimestampMicrosecondType,
 };
 use arrow::temporal_conversions::MICROSECONDS_IN_DAY as DAY_US;
 use berth_types::{ColumnType, JSON, JSONB, NUMERIC, UUID};
@@ -23,10 +23,9 @@ use crate::functions::datetime::intervals::{DURATION, INTERVAL};
 use crate::functions::datetime::long_times::unpacked;
 use crate::functions::datetime::zone;
 use crate::functions::items::{Items, lists};
-use crate::functions::number::arithmetic::wide;
-use crate::functions::number::casts::PLAIN_SCALE_MIN;
+use crate::functions::number::column::rows;
 use crate::functions::scalar::Scalar;
-use crate::literals::{Interval, PLAIN_NUMERIC, Zone};
+use crate::literals::{Interval, Zone};
 
 /// It takes the types that Arrow's cast would print otherwise, and perhaps a zone.
 pub const AS_TEXT: Scalar = Scalar {
@@ -35,13 +34,12 @@ pub const AS_TEXT: Scalar = Scalar {
         let (kinds, zone) = zone::optional(kinds, 1)?;
         let own = match kinds {
             [kind @ (DataType::Float32 | DataType::Float64 | DataType::Date32)] => kind.clone(),
-            [kind] if *kind == PLAIN_NUMERIC.arrow() || *kind == NUMERIC => kind.clone(),
             [DataType::Time64(_)] => DataType::Time64(TimeUnit::Microsecond),
             [DataType::Timestamp(_, None)] => ColumnType::Timestamp.arrow(),
             [DataType::Timestamp(..)] => ColumnType::TimestampTz.arrow(),
             [DataType::Interval(_)] => INTERVAL,
             [DataType::Duration(_)] => DURATION,
-            [kind @ (UUID | JSON | JSONB)] => kind.clone(),
+            [kind @ (UUID | JSON | JSONB | NUMERIC)] => kind.clone(),
             [kind] if kind.is_binary() => DataType::Binary,
             [list @ DataType::List(_)] => list.clone(),
             _ => return None,
@@ -54,10 +52,7 @@ pub const AS_TEXT: Scalar = Scalar {
         Ok(match column.data_type() {
             DataType::Float32 => texts::<Float32Type>(column, real),
             DataType::Float64 => texts::<Float64Type>(column, double),
-            &DataType::Decimal128(_, scale) => {
-                texts::<Decimal128Type>(column, |units, out| plain_numeric(units, scale, out))
-            }
-            &NUMERIC => texts::<Decimal256Type>(column, numeric),
+            &NUMERIC => written(rows(column), |value, out| value.write(out)),
             DataType::Date32 => texts::<Date32Type>(column, date),
             DataType::Time64(_) => {
                 texts::<Time64MicrosecondType>(column, |us, out| clock(us.unsigned_abs(), out))
@@ -132,11 +127,15 @@ fn arrays_as_text(arguments: &[ArrayRef]) -> Result<ArrayRef> {
 }
 
 fn texts<T: ArrowPrimitiveType>(column: &ArrayRef, write: impl Fn(T::Native, &mut Vec<u8>)) -> ArrayRef {
-    let (mut texts, mut text) = (StringViewBuilder::with_capacity(column.len()), Vec::new());
-    for value in column.as_primitive::<T>() {
+    written(column.as_primitive::<T>().iter(), write)
+}
+
+fn written<T>(values: impl ExactSizeIterator<Item = Option<T>>, write: impl Fn(T, &mut Vec<u8>)) -> ArrayRef {
+    let (mut texts, mut text) = (StringViewBuilder::with_capacity(values.len()), Vec::new());
+    for value in values {
         text.clear();
-        value.inspect(|value| write(*value, &mut text));
-        texts.append_option(value.map(|_| String::from_utf8_lossy(&text)));
+        let is_written = value.map(|value| write(value, &mut text));
+        texts.append_option(is_written.map(|()| String::from_utf8_lossy(&text)));
     }
     Arc::new(texts.finish())
 }
@@ -186,32 +185,6 @@ pub fn decimal128(unscaled: i128, scale: i8, out: &mut Vec<u8>) {
         Err(_) => integer(unscaled, out),
     }
     place_point(start, scale, out);
-}
-
-/// A [`PLAIN_NUMERIC`] shows the places that every plain `numeric` has, and further ones only as far as it uses them.
-pub fn plain_numeric(unscaled: i128, scale: i8, out: &mut Vec<u8>) {
-    decimal128(unscaled, scale, out);
-    let zeros = out.iter().rev().take((scale - PLAIN_SCALE_MIN) as usize).take_while(|digit| **digit == b'0');
-    out.truncate(out.len() - zeros.count());
-}
-
-/// A [`NUMERIC`] shows the places that it uses.
-pub fn numeric(units: i256, out: &mut Vec<u8>) {
-    let (size, one) = (units.wrapping_abs(), wide::ten_to(wide::PLACES));
-    let whole = size / one;
-    out.extend(units.is_negative().then_some(b'-'));
-    match whole.to_i128() {
-        Some(whole) => decimal128(whole, 0, out),
-        None => show(whole, out),
-    }
-    let fraction = (size - whole * one).as_i128();
-    if fraction != 0 {
-        // The leading 1 keeps the zeros, and its place is the point's.
-        let point = out.len();
-        integer(one.as_i128().unsigned_abs() + fraction.unsigned_abs(), out);
-        out[point] = b'.';
-        out.truncate(out.len() - out.iter().rev().take_while(|digit| **digit == b'0').count());
-    }
 }
 
 /// Among the digits from `start` on.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use crate::literals::json;
 use arrow::array::{
-    ArrayRef, AsArray, BinaryViewArray, BooleanArray, FixedSizeBinaryArray, LargeBinaryArray, ListBuilder,
+    ArrayRef, AsArray, BooleanArray, FixedSizeBinaryArray, LargeBinaryArray, LargeStringArray, ListBuilder,
     PrimitiveArray, StringViewArray, StringViewBuilder,
 };
 use arrow::datatypes::*;
@@ -23,6 +23,7 @@ use crate::functions::datetime::intervals::{ADD_DAYS, INTERVAL};
 use crate::functions::datetime::long_times::exactly;
 use crate::functions::datetime::{time, zone};
 use crate::functions::items::{Items, lists};
+use crate::functions::number::column as numerics;
 use crate::functions::scalar::Scalar;
 use crate::literals::{self, Qualifier, Zone, printed};
 
@@ -203,7 +204,7 @@ pub fn column(texts: &ArrayRef, kind: &DataType, zone: &Zone, errors_are_null: b
             16,
         )?)),
         JSON => Ok(Arc::new(
-            source.values::<_, BinaryViewArray>(|text| json::checked(text).map(|_| text.to_owned()))?,
+            source.values::<_, LargeStringArray>(|text| json::checked(text).map(|_| text.to_owned()))?,
         )),
         JSONB => Ok(Arc::new(source.values::<_, LargeBinaryArray>(|text| json::normalised(text, false))?)),
         DataType::List(ref item) => {
@@ -219,7 +220,10 @@ pub fn column(texts: &ArrayRef, kind: &DataType, zone: &Zone, errors_are_null: b
         DataType::Decimal128(precision, scale) => {
             source.each::<Decimal128Type>(|text| literals::decimal(text, precision, scale))
         }
-        NUMERIC => source.each::<Decimal256Type>(literals::numeric),
+        NUMERIC => numerics::parse(texts.as_string_view().iter(), |text| match literals::number(text) {
+            Err(_) if errors_are_null => Ok(None),
+            outcome => outcome.map(Some),
+        }),
         DataType::Date32 => source.each::<Date32Type>(literals::date),
         DataType::Timestamp(_, None) => source.each::<TimestampMicrosecondType>(literals::timestamp),
         DataType::Timestamp(..) => {

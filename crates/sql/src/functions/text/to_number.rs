@@ -20,6 +20,14 @@ pub const DIGITS: Scalar = Scalar {
     },
 };
 
+/// As [`DIGITS`] takes it. `None` unless it has only `9`, `0`, one `.` or `D`, `,`, `G`, `L` and `$`.
+pub fn template(written: &str) -> Option<String> {
+    let template = written.to_ascii_uppercase().replace('D', ".").replace('G', ",").replace('0', "9");
+    let is_known =
+        template.chars().all(|letter| "9.,L$".contains(letter)) && template.matches('.').count() < 2;
+    (is_known && template.contains('9')).then_some(template)
+}
+
 /// `None` unless the template has only `9`, `0`, one `.` or `D`, `,`, `G`, `L` and `$`.
 pub fn to_number(value: &Expr, template: &str) -> Option<Expr> {
     let template = template.to_ascii_uppercase().replace('D', ".").replace('G', ",").replace('0', "9");

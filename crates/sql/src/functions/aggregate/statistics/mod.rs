@@ -4,8 +4,7 @@
 //! Upstream difference: the running mean is a float, so the variance of values that are large and close, such as
 //! timestamps, is wrong from the fifth digit or from the first.
 
-mod of_numerics;
-mod sums;
+mod moments;
 
 use std::hash::{Hash, Hasher};
 use std::sync::{Arc, LazyLock};
@@ -23,10 +22,9 @@ use datafusion::logical_expr::{
 };
 use datafusion::scalar::ScalarValue;
 
-use crate::functions::number::arithmetic::decimal::holding;
+use super::numerics::Formula;
 use crate::functions::scalar::is_untyped;
-use of_numerics::OfNumerics;
-use sums::{Exact, Formula, Moments, OfMoments, Sums, exact_type};
+use moments::{Moments, OfMoments};
 
 /// DataFusion's name, the number of arguments, and the result.
 const STATISTICS: [(&str, usize, OfMoments); 15] = [
@@ -53,9 +51,7 @@ fn quotient(dividend: f64, divisor: f64) -> Option<f64> {
 
 /// Ours, if `builtin` is one of the statistics.
 pub fn in_place_of(builtin: &AggregateUDF) -> Option<Arc<AggregateUDF>> {
-    let (name, arity, of_moments) = STATISTICS.into_iter().find(|(name, ..)| *name == builtin.name())?;
-    let formula =
-        Formula { of_moments, is_of_sample: !name.ends_with("_pop"), is_root: name.starts_with("stddev") };
+    let (name, arity, formula) = STATISTICS.into_iter().find(|(name, ..)| *name == builtin.name())?;
     Some(Arc::new(Statistic { name, aliases: builtin.aliases().to_vec(), arity, formula }.into()))
 }
 
@@ -64,7 +60,12 @@ struct Statistic {
     name: &'static str,
     aliases: Vec<String>,
     arity: usize,
-    formula: Formula,
+    formula: OfMoments,
+}
+
+/// What the statistic with this name is of integers and numerics.
+pub fn of_numerics(name: &str) -> Formula {
+    Formula::Variance { is_of_sample: !name.ends_with("_pop"), is_root: name.starts_with("stddev") }
 }
 
 impl PartialEq for Statistic {
@@ -96,19 +97,19 @@ impl AggregateUDFImpl for Statistic {
     }
 
     fn coerce_types(&self, kinds: &[DataType]) -> Result<Vec<DataType>> {
-        if kinds.len() != self.arity || !kinds.iter().all(|kind| kind.is_numeric() || is_untyped(kind)) {
+        if kinds.len() != self.arity
+            || !kinds.iter().all(|kind| kind.is_numeric() || *kind == NUMERIC || is_untyped(kind))
+        {
             return plan_err!("No function matches: {} takes {} numbers", self.name, self.arity);
         }
         Ok(match kinds {
-            [decimal @ DataType::Decimal128(..)] => vec![decimal.clone()],
-            [DataType::Decimal256(..)] => vec![NUMERIC],
-            [kind] if kind.is_integer() => Vec::from_iter(holding(kind)),
+            [kind] if kind.is_integer() || kind.is_decimal() || *kind == NUMERIC => vec![NUMERIC],
             _ => vec![DataType::Float64; self.arity],
         })
     }
 
     fn return_type(&self, kinds: &[DataType]) -> Result<DataType> {
-        Ok(exact_type(self.formula, &kinds[0]).unwrap_or(DataType::Float64))
+        Ok(self.coerce_types(kinds)?.swap_remove(0))
     }
 
     fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
@@ -118,11 +119,11 @@ impl AggregateUDFImpl for Statistic {
     }
 
     fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        let (formula, kind) = (self.formula, call.expr_fields[0].data_type().clone());
+        let formula = self.formula;
         match (call.is_distinct, self.arity) {
-            (false, _) => Ok(one_group(formula, kind)),
+            (false, _) => Ok(Box::new(Groups::new(formula, 1))),
             (true, 1) => {
-                let values = DistinctArrayAggAccumulator::try_new(&kind, None, true)?;
+                let values = DistinctArrayAggAccumulator::try_new(&DataType::Float64, None, true)?;
                 Ok(Box::new(Distinct { values, formula }))
             }
             (true, _) => not_impl_err!("{}(DISTINCT ...); use SELECT DISTINCT in a subquery", self.name),
@@ -133,52 +134,39 @@ impl AggregateUDFImpl for Statistic {
         !call.is_distinct
     }
 
-    fn create_groups_accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
-        Ok(match call.expr_fields[0].data_type().clone() {
-            DataType::Float64 => Box::new(Groups::<Moments>::new(self.formula, DataType::Float64, 0)),
-            NUMERIC => Box::new(Groups::<OfNumerics>::new(self.formula, NUMERIC, 0)),
-            decimal => Box::new(Groups::<Exact>::new(self.formula, decimal, 0)),
-        })
-    }
-}
-
-fn one_group(formula: Formula, kind: DataType) -> Box<dyn Accumulator> {
-    match kind {
-        DataType::Float64 => Box::new(Groups::<Moments>::new(formula, kind, 1)),
-        NUMERIC => Box::new(Groups::<OfNumerics>::new(formula, kind, 1)),
-        _ => Box::new(Groups::<Exact>::new(formula, kind, 1)),
+    fn create_groups_accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
+        Ok(Box::new(Groups::new(self.formula, 0)))
     }
 }
 
 /// As an [`Accumulator`] it has one group.
 #[derive(Debug)]
-struct Groups<S> {
-    sums: Vec<S>,
-    formula: Formula,
-    kind: DataType,
+struct Groups {
+    sums: Vec<Moments>,
+    formula: OfMoments,
 }
 
-impl<S: Sums> Groups<S> {
-    fn new(formula: Formula, kind: DataType, group_count: usize) -> Groups<S> {
-        Groups { sums: vec![S::default(); group_count], formula, kind }
+impl Groups {
+    fn new(formula: OfMoments, group_count: usize) -> Groups {
+        Groups { sums: vec![Moments::default(); group_count], formula }
     }
 }
 
-fn filtered<S: Sums>(columns: &[ArrayRef], filter: Option<&BooleanArray>) -> impl Iterator<Item = Option<S>> {
+fn filtered(columns: &[ArrayRef], filter: Option<&BooleanArray>) -> impl Iterator<Item = Option<Moments>> {
     let is_kept = move |row| filter.is_none_or(|filter| filter.is_valid(row) && filter.value(row));
-    S::of_rows(columns).enumerate().map(move |(row, sums)| sums.filter(|_| is_kept(row)))
+    Moments::of_rows(columns).enumerate().map(move |(row, sums)| sums.filter(|_| is_kept(row)))
 }
 
-fn encoded<S: Sums>(sums: S) -> Vec<u8> {
+fn encoded(sums: Moments) -> Vec<u8> {
     postcard::to_stdvec(&sums).expect("numbers can be encoded")
 }
 
-fn decoded<S: Sums>(state: Option<&[u8]>) -> Result<S> {
-    let sums = state.map_or(Ok(S::default()), postcard::from_bytes);
+fn decoded(state: Option<&[u8]>) -> Result<Moments> {
+    let sums = state.map_or(Ok(Moments::default()), postcard::from_bytes);
     sums.map_err(|cause| internal_datafusion_err!("the state of a statistic is damaged: {cause}"))
 }
 
-impl<S: Sums> GroupsAccumulator for Groups<S> {
+impl GroupsAccumulator for Groups {
     fn update_batch(
         &mut self,
         columns: &[ArrayRef],
@@ -186,13 +174,13 @@ impl<S: Sums> GroupsAccumulator for Groups<S> {
         filter: Option<&BooleanArray>,
         group_count: usize,
     ) -> Result<()> {
-        self.sums.resize(group_count, S::default());
+        self.sums.resize(group_count, Moments::default());
         let mut rows = filtered(columns, filter).zip(groups).filter_map(|(row, group)| Some((row?, *group)));
         Ok(rows.try_for_each(|(row, group)| self.sums[group].add(row))?)
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], group_count: usize) -> Result<()> {
-        self.sums.resize(group_count, S::default());
+        self.sums.resize(group_count, Moments::default());
         let mut rows = states[0].as_binary::<i32>().iter().zip(groups);
         rows.try_for_each(|(state, group)| Ok(self.sums[*group].add(decoded(state)?)?))
     }
@@ -203,22 +191,22 @@ impl<S: Sums> GroupsAccumulator for Groups<S> {
     }
 
     fn convert_to_state(&self, columns: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
-        let states = filtered::<S>(columns, filter).map(|row| row.map(encoded));
+        let states = filtered(columns, filter).map(|row| row.map(encoded));
         Ok(vec![Arc::new(states.collect::<BinaryArray>())])
     }
 
     fn evaluate(&mut self, emit: EmitTo) -> Result<ArrayRef> {
-        S::results(&emit.take_needed(&mut self.sums), self.formula, &self.kind).map_err(Into::into)
+        Ok(Moments::results(&emit.take_needed(&mut self.sums), self.formula))
     }
 
     fn size(&self) -> usize {
-        self.sums.capacity() * size_of::<S>()
+        self.sums.capacity() * size_of::<Moments>()
     }
 }
 
-impl<S: Sums> Accumulator for Groups<S> {
+impl Accumulator for Groups {
     fn update_batch(&mut self, columns: &[ArrayRef]) -> Result<()> {
-        Ok(S::of_rows(columns).flatten().try_for_each(|row| self.sums[0].add(row))?)
+        Ok(Moments::of_rows(columns).flatten().try_for_each(|row| self.sums[0].add(row))?)
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
@@ -230,18 +218,18 @@ impl<S: Sums> Accumulator for Groups<S> {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        ScalarValue::try_from_array(&S::results(&self.sums, self.formula, &self.kind)?, 0)
+        ScalarValue::try_from_array(&Moments::results(&self.sums, self.formula), 0)
     }
 
     fn size(&self) -> usize {
-        size_of::<Self>() + size_of::<S>()
+        size_of::<Self>() + size_of::<Moments>()
     }
 }
 
 #[derive(Debug)]
 struct Distinct {
     values: DistinctArrayAggAccumulator,
-    formula: Formula,
+    formula: OfMoments,
 }
 
 impl Accumulator for Distinct {
@@ -259,7 +247,7 @@ impl Accumulator for Distinct {
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
         let values = self.values.evaluate()?.to_array()?.as_list::<i32>().value(0);
-        let mut sums = one_group(self.formula, values.data_type().clone());
+        let mut sums: Box<dyn Accumulator> = Box::new(Groups::new(self.formula, 1));
         sums.update_batch(&[values])?;
         sums.evaluate()
     }

@@ -4,6 +4,7 @@
 
 pub mod chain;
 pub mod decimal;
+mod variable;
 pub mod wide;
 
 use std::sync::{Arc, LazyLock};
@@ -23,6 +24,7 @@ use datafusion::logical_expr::{
 use datafusion::scalar::ScalarValue;
 
 use super::floats;
+use super::numerics::is_numeric;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Arithmetic {
@@ -76,6 +78,11 @@ impl Arithmetic {
         }
     }
 
+    /// Of either form, in the variable one.
+    pub fn of_numerics(self, left: &dyn Datum, right: &dyn Datum) -> Result<ArrayRef> {
+        variable::compute(self, left, right)
+    }
+
     fn compute(self, operands: &[ColumnarValue], kind: &DataType) -> Result<ColumnarValue> {
         let datum = |value: &ColumnarValue| -> Result<Box<dyn Datum>> {
             Ok(match value {
@@ -86,12 +93,7 @@ impl Arithmetic {
         let (left, right) = (datum(&operands[0])?, datum(&operands[operands.len() - 1])?);
         let result = match kind {
             DataType::Decimal128(..) => decimal::compute(self, left.as_ref(), right.as_ref(), kind)?,
-            // The planner's own calls have not been coerced.
-            &NUMERIC => {
-                let [left, right] =
-                    [0, operands.len() - 1].map(|at| datum(&operands[at].cast_to(kind, None)?));
-                wide::compute(self, left?.as_ref(), right?.as_ref())?
-            }
+            &NUMERIC => self.of_numerics(left.as_ref(), right.as_ref())?,
             _ => {
                 let divides = matches!(self, Arithmetic::Divide | Arithmetic::Remainder);
                 floats::check(self.kernel(left.as_ref(), right.as_ref())?, operands, self.name(), divides)?
@@ -126,6 +128,12 @@ impl ScalarUDFImpl for Arithmetic {
     }
 
     fn coerce_types(&self, kinds: &[DataType]) -> Result<Vec<DataType>> {
+        if kinds.len() == self.arity() && kinds.contains(&NUMERIC) {
+            return Ok(kinds
+                .iter()
+                .map(|kind| if is_numeric(kind) { kind.clone() } else { NUMERIC })
+                .collect());
+        }
         if kinds.len() != self.arity() || !kinds.iter().all(|kind| kind.is_numeric() || kind.is_null()) {
             return plan_err!("{} takes {} numbers", self.name(), self.arity());
         }
@@ -134,7 +142,7 @@ impl ScalarUDFImpl for Arithmetic {
         if *self == Arithmetic::RoundToEven || is_real_and_integer {
             return Ok(vec![DataType::Float64; kinds.len()]);
         }
-        if wide::meet(kinds) {
+        if kinds.iter().any(|kind| matches!(kind, DataType::Decimal256(..))) {
             return Ok(vec![NUMERIC; kinds.len()]);
         }
         if kinds.iter().any(DataType::is_decimal) {
@@ -150,7 +158,7 @@ impl ScalarUDFImpl for Arithmetic {
             [DataType::Decimal128(p1, s1), DataType::Decimal128(p2, s2)] => {
                 decimal::result_type(*self, (*p1, *s1), (*p2, *s2))
             }
-            _ if wide::meet(kinds) => NUMERIC,
+            _ if kinds.contains(&NUMERIC) => NUMERIC,
             _ => kinds[0].clone(),
         })
     }

@@ -47,11 +47,7 @@ pub fn checked(values: Decimal256Array) -> Result<ArrayRef, ArrowError> {
     Ok(Arc::new(values.with_data_type(NUMERIC)))
 }
 
-pub(super) fn compute(
-    operation: Arithmetic,
-    left: &dyn Datum,
-    right: &dyn Datum,
-) -> Result<ArrayRef, ArrowError> {
+pub fn compute(operation: Arithmetic, left: &dyn Datum, right: &dyn Datum) -> Result<ArrayRef, ArrowError> {
     checked(match operation {
         Arithmetic::Multiply => pairwise::<Decimal256Type>(left, right, product)?,
         Arithmetic::Divide => pairwise::<Decimal256Type>(left, right, quotient)?,

@@ -8,7 +8,7 @@ mod time;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, StringViewBuilder, TimestampMicrosecondArray};
-use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, Float64Type, TimestampMicrosecondType};
+use arrow::datatypes::{DataType, Float64Type, TimestampMicrosecondType};
 use berth_types::{Code, ColumnType, NUMERIC};
 use datafusion::error::Result;
 
@@ -29,7 +29,7 @@ pub const TO_CHAR: Scalar = Scalar {
             [DataType::Timestamp(_, None) | DataType::Null, _] => ColumnType::Timestamp.arrow(),
             [DataType::Timestamp(..) | DataType::Date32, _] => ColumnType::TimestampTz.arrow(),
             [kind, _] if kind.is_floating() => DataType::Float64,
-            [DataType::Decimal256(..), _] => NUMERIC,
+            [DataType::Decimal256(..) | NUMERIC, _] => NUMERIC,
             [kind, _] => decimal::holding(kind)?,
             _ => return None,
         };
@@ -90,21 +90,14 @@ fn to_char(arguments: &[ArrayRef]) -> Result<ArrayRef> {
                 template.format(us, zone.as_ref(), out)
             })
         }
-        DataType::Decimal128(_, scale) => {
-            let numbers = values.as_primitive::<Decimal128Type>().iter();
-            format(numbers, templates, number::Template::new, |unscaled, template, out| {
-                let mut digits = Vec::new();
-                print::decimal(unscaled, scale, &mut digits);
-                template.format(&String::from_utf8_lossy(&digits), out)
-            })
-        }
-        NUMERIC => {
-            let numbers = values.as_primitive::<Decimal256Type>().iter();
-            format(numbers, templates, number::Template::new, |units, template, out| {
-                let mut digits = Vec::new();
-                print::numeric(units, &mut digits);
-                template.format(&String::from_utf8_lossy(&digits), out)
-            })
+        DataType::Decimal128(..) | NUMERIC => {
+            let numbers = print::printed(&arguments[..1])?;
+            format(
+                numbers.as_string_view().iter(),
+                templates,
+                number::Template::new,
+                |digits, template, out| template.format(digits, out),
+            )
         }
         _ => {
             let numbers = values.as_primitive::<Float64Type>().iter();

@@ -1,0 +1,149 @@
+//! Numbers that fit 128 bits. Each operation gives `None` where a [`Number`](super::Number) is needed, also for an error.
+
+use std::cmp::Ordering;
+
+use super::{Rounding, first_group, quotient_scale, rounded_scale};
+
+/// It counts units of its last place.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Small {
+    pub units: i128,
+    /// At most [`Small::SCALE_MAX`].
+    pub scale: u8,
+}
+
+const POWERS: [i128; 39] = {
+    let (mut powers, mut exponent) = ([1; 39], 1);
+    while exponent < powers.len() {
+        powers[exponent] = powers[exponent - 1] * 10;
+        exponent += 1;
+    }
+    powers
+};
+
+#[inline]
+pub fn ten_to(exponent: i64) -> Option<i128> {
+    POWERS.get(exponent as usize).copied()
+}
+
+/// Most factors fit 64 bits, and then need no check.
+#[inline]
+fn times(a: i128, b: i128) -> Option<i128> {
+    match (i64::try_from(a), i64::try_from(b)) {
+        (Ok(a), Ok(b)) => Some(i128::from(a) * i128::from(b)),
+        _ => a.checked_mul(b),
+    }
+}
+
+#[inline]
+fn divided(dividend: i128, divisor: i128, rounding: Rounding) -> Option<i128> {
+    let quotient = dividend.checked_div(divisor)?;
+    let (rest, signum) =
+        ((dividend - quotient * divisor).unsigned_abs(), dividend.signum() * divisor.signum());
+    let is_half = rest >= divisor.unsigned_abs() - rest;
+    Some(quotient + if rest != 0 && rounding.goes_out(signum < 0, is_half) { signum } else { 0 })
+}
+
+impl Small {
+    pub const SCALE_MAX: u8 = 127;
+
+    #[inline]
+    pub fn new(units: i128, scale: i64) -> Option<Small> {
+        (0..=Small::SCALE_MAX.into()).contains(&scale).then_some(Small { units, scale: scale as u8 })
+    }
+
+    #[inline]
+    pub fn whole(units: impl Into<i128>) -> Small {
+        Small { units: units.into(), scale: 0 }
+    }
+
+    /// Of its units. Zero has none.
+    #[inline]
+    pub fn digits(self) -> i64 {
+        let size = self.units.unsigned_abs();
+        // 1233 / 4096 is just under the logarithm of 2.
+        let guess = ((128 - size.leading_zeros()) * 1233 >> 12) as usize;
+        guess as i64 + i64::from(size >= POWERS[guess] as u128)
+    }
+
+    /// In units of a place that is not before its last.
+    #[inline]
+    pub fn units_at(self, scale: u8) -> Option<i128> {
+        times(self.units, ten_to(i64::from(scale) - i64::from(self.scale))?)
+    }
+
+    #[inline]
+    fn aligned(self, other: Small) -> Option<(i128, i128, u8)> {
+        let scale = self.scale.max(other.scale);
+        Some((self.units_at(scale)?, other.units_at(scale)?, scale))
+    }
+
+    #[inline]
+    pub fn compare(self, other: Small) -> Option<Ordering> {
+        self.aligned(other).map(|(a, b, _)| a.cmp(&b))
+    }
+
+    #[inline]
+    pub fn plus(self, other: Small) -> Option<Small> {
+        let (a, b, scale) = self.aligned(other)?;
+        Some(Small { units: a.checked_add(b)?, scale })
+    }
+
+    #[inline]
+    pub fn negated(self) -> Option<Small> {
+        Some(Small { units: self.units.checked_neg()?, ..self })
+    }
+
+    #[inline]
+    pub fn times(self, other: Small) -> Option<Small> {
+        Small::new(times(self.units, other.units)?, i64::from(self.scale) + i64::from(other.scale))
+    }
+
+    pub fn over(self, divisor: Small) -> Option<Small> {
+        let (own, others) = (i64::from(self.scale), i64::from(divisor.scale));
+        let scale = quotient_scale(self.first_group(), divisor.first_group(), own.max(others));
+        let dividend = self.units.checked_mul(ten_to(scale - own + others)?)?;
+        Small::new(divided(dividend, divisor.units, Rounding::Nearest)?, scale)
+    }
+
+    pub fn remainder(self, divisor: Small) -> Option<Small> {
+        let (a, b, scale) = self.aligned(divisor)?;
+        Some(Small { units: a.checked_rem(b)?, scale })
+    }
+
+    /// Places that are negative are before the point.
+    #[inline]
+    pub fn rounded(self, places: i64, rounding: Rounding) -> Option<Small> {
+        let dropped = i64::from(self.scale) - places;
+        if dropped <= 0 {
+            return Small::new(times(self.units, ten_to(-dropped)?)?, places);
+        }
+        let kept = divided(self.units, ten_to(dropped)?, rounding)?;
+        Small::new(times(kept, ten_to((-places).max(0))?)?, places.max(0))
+    }
+
+    /// Without zeros at the end of its fraction.
+    pub fn trimmed(mut self) -> Small {
+        while self.scale > 0 && self.units % 10 == 0 {
+            self = Small { units: self.units / 10, scale: self.scale - 1 };
+        }
+        self
+    }
+
+    pub fn sqrt(self) -> Option<Small> {
+        let scale = rounded_scale(2 * self.first_group().0 + 1, self.scale.into());
+        let square = self.units.checked_mul(ten_to(2 * scale - i64::from(self.scale))?)?;
+        let root = square.checked_isqrt()?;
+        Small::new(root + i128::from(square - root * root > root), scale)
+    }
+
+    fn first_group(self) -> (i64, u32) {
+        if self.units == 0 {
+            return (0, 0);
+        }
+        let (size, digits) = (self.units.unsigned_abs(), self.digits());
+        let (weight, own) = first_group(digits - i64::from(self.scale));
+        let factor = POWERS[digits.abs_diff(own) as usize] as u128;
+        (weight, if digits > own { size / factor } else { size * factor } as u32)
+    }
+}
