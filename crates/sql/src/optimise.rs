@@ -15,7 +15,7 @@ use crate::functions::text::reading::is_relative_time;
 use crate::literals::Zone;
 use crate::once::Draws;
 use crate::rewrite::subquery::Hider;
-use crate::rewrite::{fence, has_call, prepare, shared, shared_views};
+use crate::rewrite::{fence, has_call, prepare, set_operations, shared, shared_views};
 use crate::search::{any_expression, any_operator};
 use crate::session::{SESSION, analyse_typed};
 use crate::times::Times;
@@ -66,6 +66,12 @@ impl Optimiser {
         shared_views::narrow(&plan, &mut shared, &views, &run_rules)?;
         let shared = shared.into_iter().map(chain::as_calls).collect::<Result<_>>()?;
         Ok(Optimised { plan: chain::as_calls(plan)?, shared, reusable })
+    }
+
+    /// For a submitted plan that the binder has not made.
+    pub fn optimise_foreign(&self, plan: LogicalPlan) -> Result<Optimised> {
+        crate::parse::check_size(&plan)?;
+        self.optimise(set_operations::count_copies(plan)?, true)
     }
 
     /// For the places where DataFusion takes only a literal. Gives the value if it is the same for all rows, and says

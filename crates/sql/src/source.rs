@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use berth_types::{FragmentId, Modifier, TableState};
+use berth_types::{FragmentId, TableState};
 use datafusion::logical_expr::TableSource;
 
 /// Its schema has the dropped columns too, so that a field's index is its column's position.
@@ -20,8 +20,6 @@ impl TableSource for Source {
 pub struct Received {
     pub from: FragmentId,
     pub schema: SchemaRef,
-    /// Those of its first columns.
-    pub modifiers: Vec<Option<Modifier>>,
 }
 
 impl TableSource for Received {

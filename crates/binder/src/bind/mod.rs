@@ -5,6 +5,7 @@ mod change;
 mod expr;
 mod from;
 mod grouping;
+mod kernels;
 mod names;
 mod query;
 mod relations;
@@ -35,6 +36,8 @@ pub struct Environment<'a> {
     pub tables: &'a Tables,
     /// Is asked for each name before `tables` is.
     pub given: Option<&'a dyn Fn(&Name) -> Result<Option<Given>>>,
+    /// Whether a call that fits no line of the table may be of a kernel, as in an exported plan.
+    pub calls_kernels: bool,
     pub search_path: SearchPath,
     pub session: SessionValues,
     pub zone: Zone,
@@ -80,6 +83,7 @@ impl<'a> Environment<'a> {
         Environment {
             tables,
             given: None,
+            calls_kernels: false,
             search_path: SearchPath::default(),
             session: SessionValues::default(),
             zone: Zone::default(),

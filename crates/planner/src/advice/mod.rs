@@ -13,7 +13,7 @@ mod needs;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use berth_sql::bind;
+use berth_binder::plan::{Reader, plan};
 use berth_sql::functions::text::quoting::identifier;
 use berth_sql::literals::Zone;
 use berth_sql::{Tables, planning_error};
@@ -90,7 +90,7 @@ fn with_tree<T>(sample: &Sample, tables: &Tables, work: impl FnOnce(&Tree, &mut 
         let (time_zone, search_path) = (sample.zone.clone(), sample.search_path.clone());
         let options = Options { time_zone, search_path, ..Options::default() };
         let bound =
-            bind::bind(statement, &sample.parameters, options.provider(tables)).map_err(planning_error)?;
+            plan(&crate::plain(statement)?, &sample.parameters, &options.environment(tables), Reader::Plan)?;
         let mut columns = Columns::default();
         let relation = import(&bound, &mut columns, &|_, _| None, Some(tables)).map_err(planning_error)?;
         Ok(work(&relation.tree, &mut columns))

@@ -4,10 +4,13 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
-use berth_sql::bind::{self, Bound, Provider, Received};
+use berth_binder::bind::{self, Environment, Given};
+use berth_binder::plan::{Reader, plan_bound};
+use berth_binder::types::Type;
+use berth_sql::bind::{Bound, Received};
 use berth_sql::error;
-use berth_types::{Code, Error, Fragment, FragmentId, Input, Modifier, Result, Table};
-use datafusion::error::DataFusionError;
+use berth_sql::times::Times;
+use berth_types::{Code, Error, Fragment, FragmentId, Input, Name, Result, Table};
 use datafusion::logical_expr::TableScan;
 
 use super::document::{Spec, find, refusal};
@@ -36,7 +39,8 @@ pub struct Built {
     pub names: Vec<usize>,
     pub tables: Vec<Arc<Table>>,
     pub reusable: bool,
-    pub modifiers: Vec<Option<Modifier>>,
+    /// Those of its columns.
+    pub types: Vec<Type>,
 }
 
 pub enum Stop {
@@ -47,30 +51,42 @@ pub enum Stop {
 
 pub fn build(position: usize, context: &Context) -> Result<(Fragment, Built), Stop> {
     let named = RefCell::new(Vec::new());
-    let received = |id: &str| {
-        let spec = input(id, context.specs).map_err(|cause| DataFusionError::External(Box::new(cause)))?;
+    let fragment = |name: &Name| {
+        if name.schema.as_deref() != Some("fragment") {
+            return Ok(None);
+        }
+        let spec = input(&name.table, context.specs)?;
         named.borrow_mut().push(spec);
-        let from =
-            context.id_of(spec).ok_or_else(|| DataFusionError::Plan(format!("{id} is not built yet")))?;
+        let from = context.id_of(spec).ok_or_else(|| refusal(format!("{name} is not built yet")))?;
         let schema = context.fragments[from.index()].schema.clone();
-        Ok(Arc::new(Received { from, schema, modifiers: context.built[from.index()].modifiers.clone() }) as _)
+        let names = schema.fields().iter().map(|field| field.name().clone());
+        let columns = names.zip(context.built[from.index()].types.iter().copied()).collect();
+        Ok(Some(Given { source: Arc::new(Received { from, schema }), columns }))
     };
-    let provider = Provider::new(context.tables)
-        .in_zone(&context.options.time_zone)
-        .at(context.options.times)
-        .with_wide_numbers(context.options.wide_numbers)
-        .with_fragments(&received);
+    let environment = Environment {
+        given: Some(&fragment),
+        calls_kernels: true,
+        zone: context.options.time_zone.clone(),
+        times: context.options.times.unwrap_or_else(Times::now),
+        ..Environment::new(context.tables)
+    };
     let spec = &context.specs[position];
-    let finish = |bound: Bound| {
+    let finish = |bound: Bound, types: Vec<Type>| {
         let (fragment, target) = assemble(spec, &bound, context)?;
-        Ok((fragment, bound.tables.into_iter().chain(target).collect(), bound.reusable, bound.modifiers))
+        Ok((fragment, bound.tables.into_iter().chain(target).collect(), bound.reusable, types))
     };
     let outcome = match (&spec.sql, &spec.substrait) {
         (Some(text), None) => berth_sql::parse::with_statement(text, |statement| {
-            let bind = if spec.is_result() { bind::bind_result } else { bind::bind };
-            finish(bind(statement, &[], provider).map_err(error)?)
+            let statement = bind::statement(&crate::plain(statement)?, &environment)?;
+            let types = statement.query.columns.iter().map(|column| column.of).collect();
+            let reader = if spec.is_result() { Reader::Client } else { Reader::Plan };
+            finish(plan_bound(statement, &[], &environment, reader)?, types)
         }),
-        (None, Some(encoded)) => substrait::with_plan(encoded, provider, finish),
+        (None, Some(encoded)) => substrait::with_plan(encoded, &environment, |bound| {
+            let types =
+                bound.plan.schema().fields().iter().map(|field| Type::of_form(field.data_type())).collect();
+            finish(bound, types)
+        }),
         _ => Err(refusal(r#"it needs one body: either "sql" or "substrait""#)),
     };
     let names = named
@@ -78,8 +94,8 @@ pub fn build(position: usize, context: &Context) -> Result<(Fragment, Built), St
         .into_iter()
         .map(|spec| context.id_of(spec).map(FragmentId::index).ok_or(Stop::Needs(spec)));
     let names = names.collect::<Result<_, _>>()?;
-    let (fragment, tables, reusable, modifiers) = outcome.map_err(Stop::Refused)?;
-    Ok((fragment, Built { spec: position, names, tables, reusable, modifiers }))
+    let (fragment, tables, reusable, types) = outcome.map_err(Stop::Refused)?;
+    Ok((fragment, Built { spec: position, names, tables, reusable, types }))
 }
 
 impl Context<'_> {
@@ -126,7 +142,7 @@ fn assemble(spec: &Spec, bound: &Bound, context: &Context) -> Result<(Fragment, 
     let leaves = fragment::leaves(&root).into_iter().map(|node| Leaf::of(node, &context.fragments));
     let leaves = leaves.collect::<Result<Vec<_>>>()?;
     let partitioning = layout::partitioning(&leaves, zone)?;
-    layout::check_padding(&leaves, |from, column| *context.built[from.index()].modifiers.get(column)?)?;
+    layout::check_padding(&leaves, |from, column| context.built[from.index()].types[column])?;
     layout::check_instances(spec, &root, &leaves, &partitioning, by_input.as_ref())?;
     let fields = bound.plan.schema().fields().iter();
     let fields = fields.map(|field| field.as_ref().clone().with_name(berth_sql::column_name(field.name())));

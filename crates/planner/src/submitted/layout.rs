@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Schema};
+use berth_binder::types::{Base, Type};
 use berth_sql::literals::Zone;
 use berth_types::{
-    BucketSet, Code, Fragment, FragmentId, Layout, Modifier, Output, Partitioning, Result, Split, SplitBy,
-    Table,
+    BucketSet, Code, Fragment, FragmentId, Layout, Output, Partitioning, Result, Split, SplitBy, Table,
 };
 
 use super::document::{OutputSpec, Spec, Whole, find, refusal};
@@ -72,10 +72,10 @@ impl<'a> Leaf<'a> {
     }
 
     /// Those of the key by which it is partitioned. `sent` has those of a fragment's output.
-    fn key_modifiers(&self, sent: &impl Fn(FragmentId, usize) -> Option<Modifier>) -> Vec<Option<Modifier>> {
+    fn key_types(&self, sent: &impl Fn(FragmentId, usize) -> Type) -> Vec<Type> {
         match self {
             Leaf::Scan(scan) if let Layout::Bucketed { key, buckets: 2.. } = &scan.state.table.layout => {
-                key.iter().map(|column| scan.state.table.columns[*column].modifier).collect()
+                key.iter().map(|column| Type::of_column(&scan.state.table.columns[*column])).collect()
             }
             Leaf::Received(from, sender)
                 if let Output::Hash { by } | Output::BucketsOf { by, .. } = &sender.program.output =>
@@ -131,9 +131,9 @@ pub fn partitioning(leaves: &[Leaf], zone: &Zone) -> Result<Partitioning> {
 }
 
 /// A `varchar` is hashed with the spaces at its end, though it equals a `char` without them.
-pub fn check_padding(leaves: &[Leaf], sent: impl Fn(FragmentId, usize) -> Option<Modifier>) -> Result<()> {
-    let keys = Vec::from_iter(leaves.iter().map(|leaf| (leaf, leaf.key_modifiers(&sent))));
-    let differ = |pair| matches!(pair, (&Some(Modifier::Varchar(_)), &Some(Modifier::Char(_))));
+pub fn check_padding(leaves: &[Leaf], sent: impl Fn(FragmentId, usize) -> Type) -> Result<()> {
+    let keys = Vec::from_iter(leaves.iter().map(|leaf| (leaf, leaf.key_types(&sent))));
+    let differ = |(own, theirs): (&Type, &Type)| (own.base, theirs.base) == (Base::Varchar, Base::Bpchar);
     for ((one, own), (other, theirs)) in
         keys.iter().flat_map(|one| keys.iter().map(move |other| (one, other)))
     {

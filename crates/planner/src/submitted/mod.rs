@@ -13,7 +13,6 @@ mod substrait;
 
 use std::sync::Arc;
 
-use berth_sql::values::pg_type;
 use berth_types::{FragmentId, Graph, Input, Result};
 
 use self::body::{Built, Context, Stop};
@@ -22,23 +21,9 @@ pub use self::export::export;
 use crate::{Options, Plan, Tables};
 pub(crate) use export::expression::Printer;
 
-/// Of the options, only the time zone, the times and the wide numbers apply.
+/// Of the options, only the time zone and the times apply.
 pub async fn plan(json: &str, tables: &Tables, options: &Options) -> Result<Plan> {
-    let specs = document::parse(json)?;
-    let narrow = build(&specs, tables, &Options { wide_numbers: false, ..options.clone() })?;
-    // A Substrait body states its types, and the client may have been told those of the narrow result.
-    if !options.wide_numbers || specs.iter().any(|spec| spec.substrait.is_some()) {
-        return Ok(narrow);
-    }
-    Ok(build(&specs, tables, options).ok().filter(|wide| told(wide) == told(&narrow)).unwrap_or(narrow))
-}
-
-fn told(plan: &Plan) -> Vec<u32> {
-    let result = plan.graph.fragments.last().expect("a plan has a result");
-    result.schema.fields().iter().map(|field| pg_type(field.data_type()).oid()).collect()
-}
-
-fn build(specs: &[Spec], tables: &Tables, options: &Options) -> Result<Plan> {
+    let specs = &document::parse(json)?;
     let mut context = Context { specs, tables, options, fragments: Vec::new(), built: Vec::new() };
     for position in 0..specs.len() {
         build_with_inputs(position, &mut context)?;

@@ -130,7 +130,7 @@ pub fn optimise(plan: LogicalPlan, change: Option<Change>, provider: Provider) -
     let finish = |plan| run_rules(fence::add(analyse(plan, &provider.analysis)?)?);
     let finish_hidden = |plan| chain::as_calls(finish(plan)?);
     let (hider, draws) = (Hider::new(&finish_hidden), Draws::default());
-    let optimise = |plan| finish(hider.hide(prepare(plan, &draws)?)?.data);
+    let optimise = |plan| finish(hider.hide(prepare(set_operations::count_copies(plan)?, &draws)?)?.data);
     let (plan, mut shared, views) = shared::extract(plan, provider.is_submitted(), &optimise)?;
     let plan = optimise(plan)?;
     shared_views::narrow(&plan, &mut shared, &views, &run_rules)?;

@@ -39,5 +39,5 @@ pub use subquery::{has_call, is_correlated};
 pub fn prepare(plan: LogicalPlan, draws: &once::Draws) -> Result<LogicalPlan> {
     let plan = inner_order::drop_unseen_sorts(distinct_on::number_rows(plan)?)?;
     let plan = membership::spell_out_nulls(draws.number(once::after_unnest(plan)?)?)?;
-    membership::quantifiers_as_exists(set_operations::count_copies(plan)?)
+    membership::quantifiers_as_exists(plan)
 }

@@ -95,13 +95,7 @@ fn in_common_types(side: &LogicalPlan, other: &LogicalPlan, wider: Wider) -> Opt
 /// A join keeps all copies of a row or none, which is wrong with `ALL`. Numbering the copies on each side,
 /// and joining on that number too, keeps the right count.
 pub fn count_copies(plan: LogicalPlan) -> Result<LogicalPlan> {
-    // The binder's are right as they are, and all their keys have made-up names.
-    let is_lowered = |join: &Join| {
-        let columns = join.on.iter().flat_map(|(_, key)| key.column_refs());
-        columns.filter_map(|key| key.relation.as_ref()).any(|side| side.table().starts_with("side\u{1}"))
-    };
-    let has_copies =
-        |join: &Join| !matches!(*join.left, LogicalPlan::Distinct(Distinct::All(_))) && !is_lowered(join);
+    let has_copies = |join: &Join| !matches!(*join.left, LogicalPlan::Distinct(Distinct::All(_)));
     let rewritten = plan.transform_up_with_subqueries(|plan| match plan {
         LogicalPlan::Join(join) if is_set_operation(&join) && has_copies(&join) => {
             counted(join).map(Transformed::yes)

@@ -13,7 +13,7 @@ use super::names::VARCHAR;
 use crate::functions::arrays::dimensions;
 use crate::functions::datetime::time::ROUND;
 use crate::functions::modifiers::{CUT_CHAR, CUT_VARCHAR, FIT_CHAR, FIT_VARCHAR};
-use crate::source::{Received, Source};
+use crate::source::Source;
 
 /// The length of a `char` whose values may have any, as those of a `coalesce` do.
 pub(super) const ANY_LENGTH: u32 = u32::MAX;
@@ -228,9 +228,6 @@ pub(super) fn of_inner_output(
     match plan {
         LogicalPlan::TableScan(scan) => {
             let at = scan.projection.as_ref().map_or(position, |positions| positions[position]);
-            if let Some(Received { modifiers, .. }) = scan.source.downcast_ref() {
-                return *modifiers.get(at)?;
-            }
             let Source(state) = scan.source.downcast_ref()?;
             state.table.columns.get(at)?.modifier
         }

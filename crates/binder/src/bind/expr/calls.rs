@@ -112,7 +112,12 @@ impl Binder<'_> {
         name: &str,
         arguments: Vec<Bound>,
     ) -> Result<(&'static Function, Vec<Expr>, Type)> {
-        let choice = self.choose(name, &Vec::from_iter(arguments.iter().map(Bound::of)))?;
+        let choice = match self.choose(name, &Vec::from_iter(arguments.iter().map(Bound::of))) {
+            Err(refusal) if self.environment.calls_kernels => {
+                return self.kernel(name, arguments)?.ok_or(refusal);
+            }
+            other => other?,
+        };
         let arguments = arguments.into_iter().zip(choice.arguments);
         let arguments = arguments.map(|(value, to)| self.coerce(value, to, Context::Implicit));
         Ok((choice.function, arguments.collect::<Result<_>>()?, choice.result))

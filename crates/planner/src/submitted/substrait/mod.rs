@@ -14,15 +14,17 @@ use std::sync::{Arc, Mutex};
 use async_trait::async_trait;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use berth_sql::bind::{self, Bound, Provider};
-use berth_sql::error;
+use berth_binder::bind::Environment;
+use berth_sql::bind::{Bound, Source};
+use berth_sql::error::{error, wrap};
+use berth_sql::optimise::{Optimised, Optimiser};
+use berth_sql::reference::missing_table;
 use berth_sql::session::SESSION;
-use berth_types::{Code, Result};
+use berth_types::{Code, Name, Result, Table};
 use datafusion::catalog::TableProvider;
 use datafusion::common::{DFSchema, TableReference, internal_err, not_impl_err, plan_err};
 use datafusion::error::Result as Consumed;
 use datafusion::execution::FunctionRegistry;
-use datafusion::logical_expr::planner::ContextProvider;
 use datafusion::logical_expr::{Expr, LogicalPlan, TableSource};
 use datafusion_substrait::extensions::Extensions;
 use datafusion_substrait::logical_plan::consumer::{
@@ -42,7 +44,11 @@ const STACK_BYTES: usize = 256 << 20;
 type Sources = HashMap<TableReference, Arc<dyn TableSource>>;
 
 /// Binds a plan, given in base64, and calls `work` with it.
-pub fn with_plan<T>(encoded: &str, provider: Provider, work: impl FnOnce(Bound) -> Result<T>) -> Result<T> {
+pub fn with_plan<T>(
+    encoded: &str,
+    environment: &Environment,
+    work: impl FnOnce(Bound) -> Result<T>,
+) -> Result<T> {
     let malformed =
         |cause: &dyn std::fmt::Display| Code::Syntax.error(format!("its Substrait is malformed: {cause}"));
     let bytes =
@@ -55,16 +61,28 @@ pub fn with_plan<T>(encoded: &str, provider: Provider, work: impl FnOnce(Bound) 
     stacker::grow(STACK_BYTES, || {
         let plan = Plan::decode(&bytes[..]).map_err(|cause| malformed(&cause))?;
         // The consumer unwraps fields that a plan may lack.
-        let plan = catch_unwind(AssertUnwindSafe(|| consume(&plan, &provider)));
+        let mut tables = Vec::new();
+        let plan = catch_unwind(AssertUnwindSafe(|| consume(&plan, environment, &mut tables)));
         let plan = plan.map_err(|_| malformed(&"a field is missing or out of range"))?.map_err(error)?;
-        berth_sql::parse::check_size(&plan).map_err(error)?;
-        work(bind::optimise(plan, None, provider).map_err(error)?)
+        let optimiser = Optimiser::new(&environment.zone, environment.times);
+        let Optimised { plan, shared, reusable } = optimiser.optimise_foreign(plan).map_err(error)?;
+        work(Bound {
+            plan,
+            shared,
+            reusable,
+            tables,
+            change: None,
+            modifiers: Vec::new(),
+            is_wide: false,
+            bindings: Vec::new(),
+            passed_over: Vec::new(),
+        })
     })
 }
 
-/// The consumer must be `Sync`, and a provider is not. So it is given the tables that it was found to
+/// The consumer must be `Sync`, and an environment is not. So it is given the tables that it was found to
 /// lack, one by one, until it has them all.
-fn consume(plan: &Plan, provider: &Provider) -> Consumed<LogicalPlan> {
+fn consume(plan: &Plan, environment: &Environment, tables: &mut Vec<Arc<Table>>) -> Consumed<LogicalPlan> {
     relations::check_extension(&plan.advanced_extensions)?;
     let mut consumer = Consumer {
         extensions: Extensions::try_from(&plan.extensions)?,
@@ -83,9 +101,21 @@ fn consume(plan: &Plan, provider: &Provider) -> Consumed<LogicalPlan> {
         let Some(name) = consumer.lacking.get_mut().expect("no thread shares it").take() else {
             return consumed;
         };
-        consumer.sources.insert(name.clone(), provider.get_table_source(name)?);
+        let source = find(&name, environment).map_err(wrap)?;
+        tables.extend(source.downcast_ref().map(|Source(state)| state.table.clone()));
+        consumer.sources.insert(name, source);
         consumer.outer = Mutex::default();
     }
+}
+
+fn find(name: &TableReference, environment: &Environment) -> Result<Arc<dyn TableSource>> {
+    let written = Name { schema: name.schema().map(str::to_owned), table: name.table().to_owned() };
+    if let Some(given) = environment.given.map(|find| find(&written)).transpose()?.flatten() {
+        return Ok(given.source);
+    }
+    let state =
+        environment.search_path.find(&written, environment.tables).ok_or_else(|| missing_table(name))?;
+    Ok(Arc::new(Source(state.clone())))
 }
 
 struct Consumer {
