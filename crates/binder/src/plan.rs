@@ -1,16 +1,31 @@
 //! Takes a statement through every stage, to an optimised logical plan.
 
+use std::sync::Arc;
+
+use arrow::datatypes::{Schema, SchemaRef};
 use berth_sql::bind::Bound;
 use berth_sql::optimise::Optimiser;
 use berth_sql::planning_error;
-use berth_sql::values::TextType;
-use berth_types::Result;
+use berth_types::{Result, encoded_schema};
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::ast;
+use serde::{Deserialize, Serialize};
 
 use crate::bind::{self, Environment, Statement};
 use crate::lower::lower;
-use crate::types::Type;
+use crate::types::{Base, Type};
+
+/// What a statement takes and gives.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Description {
+    /// `None` where the statement does not say.
+    pub parameters: Vec<Option<Type>>,
+    /// Each field [has its type](Type::of_field).
+    #[serde(with = "encoded_schema")]
+    pub schema: SchemaRef,
+    /// The keys of the tables and views that it names itself.
+    pub named: Vec<String>,
+}
 
 /// Who reads a plan's rows.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -26,11 +41,20 @@ pub fn plan(
     environment: &Environment,
     reader: Reader,
 ) -> Result<Bound> {
+    plan_bound(bind_for(statement, parameters, environment)?, parameters, environment, reader)
+}
+
+/// Unless the client has declared the types of its `parameters`, their values tell them.
+pub fn bind_for(
+    statement: &ast::Statement,
+    parameters: &[ScalarValue],
+    environment: &Environment,
+) -> Result<Statement> {
     let mut environment = environment.clone();
     if environment.parameters.is_empty() {
         environment.parameters = parameters.iter().map(declared).collect();
     }
-    plan_bound(bind::statement(statement, &environment)?, parameters, &environment, reader)
+    bind::statement(statement, &environment)
 }
 
 /// The same for a statement that has been bound in `environment`.
@@ -61,15 +85,31 @@ pub fn plan_bound(
     })
 }
 
-/// The type that a parameter's value shows. Text of no declared type is read as whatever it stands beside.
-fn declared(value: &ScalarValue) -> Option<Type> {
-    match TextType::of(value) {
-        Some(TextType::Open) => None,
-        Some(TextType::Text) => Some(Type::TEXT),
-        Some(TextType::Varchar) => Some(Type::VARCHAR),
-        Some(TextType::Char) => Some(Type::BPCHAR),
-        None => Some(value.data_type())
-            .filter(|form| !form.is_null() && !form.is_string())
-            .map(|form| Type::of_form(&form).unmodified()),
+/// Without planning how to run it.
+pub fn describe(statement: &ast::Statement, environment: &Environment) -> Result<Description> {
+    let Statement { query, change, parameters, uses, .. } = bind::statement(statement, environment)?;
+    let first_shown = change.map_or(0, |change| change.first_returned());
+    let mut forms = Vec::from_iter(query.columns.iter().map(|column| column.of.form()));
+    // Only lowering settles these. A NULL cannot stand for every parameter, as for the unit of `extract`.
+    let is_open = |of: Type| of.base == Base::Record || of.base == Base::Numeric && of.modifier.is_none();
+    if query.columns[first_shown..].iter().any(|column| is_open(column.of)) {
+        let (nulls, optimiser) =
+            (vec![ScalarValue::Null; parameters.len()], Optimiser::new(&environment.zone, environment.times));
+        match lower(&query, &nulls, first_shown, &optimiser) {
+            Ok(lowered) => {
+                forms = lowered.plan.schema().fields().iter().map(|field| field.data_type().clone()).collect()
+            }
+            Err(cause) if nulls.is_empty() => return Err(planning_error(cause)),
+            Err(_) => {}
+        }
     }
+    let fields = query.columns.iter().zip(forms).map(|(column, form)| column.of.field(&column.name, form));
+    let schema = Arc::new(Schema::new(Vec::from_iter(fields.skip(first_shown))));
+    Ok(Description { parameters, schema, named: uses.named() })
+}
+
+/// The type that a parameter's value shows. Text is read as whatever it stands beside.
+fn declared(value: &ScalarValue) -> Option<Type> {
+    let form = value.data_type();
+    (!form.is_null() && !form.is_string()).then(|| Type::of_form(&form).unmodified())
 }

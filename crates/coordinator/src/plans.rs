@@ -190,7 +190,10 @@ impl Planned {
         let rows = |table: &Table| snapshot.table(table.id).map_or(0, |state| state.rows);
         let result = graph.result();
         let shown = &result.schema.fields()[..result.schema.fields().len() - graph.hidden];
-        let fields = shown.iter().map(|field| field.as_ref().clone().with_nullable(true));
+        let fields = shown.iter().enumerate().map(|(at, field)| match plan.types.get(at) {
+            Some(of) => of.field(field.name(), field.data_type().clone()),
+            None => field.as_ref().clone().with_nullable(true),
+        });
         Ok(Planned {
             schema: Arc::new(Schema::new(fields.collect::<Vec<_>>())),
             programs: graph

@@ -26,7 +26,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::client_memory::is_crowded_out;
 use crate::coalescing::{Flight, Role};
 use crate::execution::QueryExecution;
-use crate::planners::{Job, described};
+use crate::planners::Job;
 use crate::plans::Planned;
 use crate::records::Live;
 use crate::results::Shared;
@@ -193,7 +193,7 @@ impl Coordinator {
     ) -> Result<Description> {
         let job = &Job::Describe { sql: sql.to_owned(), options: settings.planner.clone() };
         let describe = |snapshot: Arc<Snapshot>| async move {
-            described(self.planners.run(user, job, &snapshot.tables).await?)
+            self.planners.run(user, job, &snapshot.tables).await?.decode()
         };
         match version {
             Some(version) => describe(version.snapshot().as_edited(edits)?).await,
@@ -210,7 +210,7 @@ impl Coordinator {
         tables: &Tables,
     ) -> Result<(PlainView, Description)> {
         let describe = Job::Describe { sql: sql.to_owned(), options: settings.planner.clone() };
-        let description = described(self.planners.run(user, &describe, tables).await?)?;
+        let description = self.planners.run(user, &describe, tables).await?.decode()?;
         let define = Job::DefinePlainView { sql: sql.into(), options: settings.planner.clone() };
         Ok((self.planners.run(user, &define, tables).await?.decode()?, description))
     }
@@ -264,8 +264,6 @@ impl Coordinator {
             .await?;
         Ok(Description {
             parameters: Vec::new(),
-            modifiers: Vec::new(),
-            origins: Vec::new(),
             schema: planned.schema.clone(),
             named: planned.named.clone(),
         })
@@ -284,7 +282,7 @@ impl Coordinator {
 
     pub async fn describe_introspection(&self, user: &str, sql: &str, input: Bytes) -> Result<Description> {
         let job = Job::DescribeIntrospection { sql: sql.to_owned(), input };
-        described(self.planners.run(user, &job, &Tables::new()).await?)
+        self.planners.run(user, &job, &Tables::new()).await?.decode()
     }
 
     /// Tries the tables as last seen, and before it reports an error, as they are: another coordinator

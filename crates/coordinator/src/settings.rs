@@ -222,6 +222,12 @@ impl Settings {
         self
     }
 
+    /// See [`Options::parameters`].
+    pub fn with_parameters(mut self, declared: &[Option<berth_planner::Type>]) -> Settings {
+        self.planner.parameters = declared.to_vec();
+        self
+    }
+
     /// See [`Options::stored_text`].
     pub fn for_stored_text(mut self, is_stored: bool) -> Settings {
         self.planner.stored_text = is_stored;

@@ -13,7 +13,7 @@ use berth_rpc::Router;
 use berth_types::{Code, Result, Table, TableId, View};
 use futures::future::join_all;
 
-use crate::planners::{Job, described};
+use crate::planners::Job;
 use crate::{Coordinator, Settings};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -49,7 +49,7 @@ impl Coordinator {
         let define = Job::DefineView { sql: sql.into(), options: settings.planner.clone() };
         let (view, compiled): (View, _) = self.planners.run(user, &define, tables).await?.decode()?;
         let describe = Job::Describe { sql: sql.to_owned(), options: settings.planner.clone() };
-        let description = described(self.planners.run(user, &describe, tables).await?)?;
+        let description = self.planners.run(user, &describe, tables).await?.decode()?;
         let fact_table = tables[&view.fact_table().name].table.clone();
         Ok(DefinedView { view, description, fact_table, compiled })
     }

@@ -13,7 +13,9 @@ pub mod views;
 
 use std::sync::Arc;
 
-use berth_binder::plan::Reader;
+pub use berth_binder::plan::Description;
+use berth_binder::plan::{self, Reader};
+pub use berth_binder::types::Type;
 use berth_sql::planning_error;
 use berth_types::{Assembly, Graph, PlainView, Result, Table};
 use datafusion::common::ScalarValue;
@@ -21,9 +23,9 @@ use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast;
 use serde::{Deserialize, Serialize};
 
+pub use berth_sql::Tables;
 use berth_sql::bind::{self, Bound};
 pub use berth_sql::change::Change;
-pub use berth_sql::{Description, Tables};
 use import::{Relation, import};
 use tree::{Col, Columns};
 use views::{Candidate, Note};
@@ -33,6 +35,8 @@ pub use options::{JoinStrategy, Options};
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Plan {
     pub graph: Graph,
+    /// Those of the result's columns. A submitted plan has only their Arrow types.
+    pub types: Vec<Type>,
     /// Every table that it reads. The plan is good for as long as these exist.
     pub tables: Vec<Arc<Table>>,
     /// The keys of those that the statement names itself, and does not only read through a view.
@@ -62,6 +66,7 @@ pub fn plan_with_views(
     berth_sql::parse::with_statement(sql, |statement| {
         let Distributed {
             bound,
+            types,
             columns,
             root,
             assembly,
@@ -81,20 +86,22 @@ pub fn plan_with_views(
         };
         let named = bound.bindings.iter().map(|binding| binding.key.clone()).collect();
         let Bound { tables, passed_over, change, reusable, .. } = bound;
-        Ok(Plan { graph, tables, named, passed_over, change, reusable, notes })
+        Ok(Plan { graph, types, tables, named, passed_over, change, reusable, notes })
     })
 }
 
 /// What a statement takes and gives, without planning how to run it.
 pub async fn describe(sql: &str, tables: &Tables, options: &Options) -> Result<Description> {
     berth_sql::parse::with_statement(sql, |statement| {
-        bind::describe(statement, options.provider(tables)).map_err(planning_error)
+        plan::describe(&plain(statement)?, &options.environment(tables))
     })
 }
 
-/// See [`bind::named`].
+/// See [`berth_binder::bind::named`].
 pub fn named(sql: &str, tables: &Tables, options: &Options) -> Result<Vec<String>> {
-    berth_sql::parse::with_statement(sql, |statement| Ok(bind::named(statement, options.provider(tables))))
+    berth_sql::parse::with_statement(sql, |statement| {
+        Ok(berth_binder::bind::named(&plain(statement)?, &options.environment(tables)))
+    })
 }
 
 /// What the catalog is to keep of a plain view.
@@ -113,6 +120,7 @@ pub fn with_offsets(sql: &str, tables: &Tables, options: &Options) -> Result<Str
 /// A statement with its exchanges, before it is cut at them.
 struct Distributed {
     bound: Bound,
+    types: Vec<Type>,
     columns: Columns,
     root: distribute::Placed,
     assembly: Assembly,
@@ -132,7 +140,9 @@ fn distributed(
     options: &Options,
 ) -> Result<Distributed> {
     let environment = options.environment(tables);
-    let mut bound = berth_binder::plan::plan(&plain(statement)?, parameters, &environment, Reader::Client)?;
+    let statement = plan::bind_for(&plain(statement)?, parameters, &environment)?;
+    let types = statement.query.columns.iter().map(|column| column.of).collect();
+    let mut bound = plan::plan_bound(statement, parameters, &environment, Reader::Client)?;
     let mut columns = Columns::default();
     let Relation { tree, columns: mut result } =
         import(&bound, &mut columns, &|_, _| None, Some(tables)).map_err(planning_error)?;
@@ -161,6 +171,7 @@ fn distributed(
         hidden: result.len() - shown,
         result: result.into_iter().zip(names.chain(["grouping".to_owned()])).collect(),
         bound,
+        types,
         columns,
         root,
         assembly,

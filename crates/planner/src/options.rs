@@ -4,6 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use berth_binder::bind::Environment;
+use berth_binder::types::Type;
 use berth_sql::bind::Provider;
 use berth_sql::literals::Zone;
 use berth_sql::times::Times;
@@ -35,6 +36,8 @@ pub struct Options {
     pub time_zone: Zone,
     pub search_path: SearchPath,
     pub session: SessionValues,
+    /// The types that the client has declared. If it is empty, those of the values.
+    pub parameters: Vec<Option<Type>>,
     /// No plan that is reusable depends on them.
     pub times: Option<Times>,
 }
@@ -54,6 +57,7 @@ impl Default for Options {
             time_zone: Zone::default(),
             search_path: SearchPath::default(),
             session: SessionValues::default(),
+            parameters: Vec::new(),
             times: None,
         }
     }
@@ -66,6 +70,7 @@ impl Options {
             session: self.session.clone(),
             zone: self.time_zone.clone(),
             times: self.times.unwrap_or_else(Times::now),
+            parameters: self.parameters.clone(),
             ..Environment::new(tables)
         }
     }

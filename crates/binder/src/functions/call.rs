@@ -59,7 +59,13 @@ impl<'a> Call<'a> {
         };
         let peers = Vec::from_iter((0..arguments.len()).filter(|at| is_polymorphic(*at)));
         if peers.len() > 1 && arguments[peers[0]].of.base == Base::Numeric {
-            let forms = Vec::from_iter(peers.iter().map(|at| item_form(&arguments[*at].form)));
+            let forms = Vec::from_iter(
+                peers
+                    .iter()
+                    .map(|at| &arguments[*at])
+                    .filter(|it| !it.is_null())
+                    .map(|it| item_form(&it.form)),
+            );
             let item = super::common_form(Type::NUMERIC, &forms);
             for at in peers {
                 let form = array_form(item.clone(), arguments[at].of.dimensions);
@@ -172,6 +178,11 @@ impl Value {
     /// A `bigint`.
     pub fn integer(number: i64) -> Value {
         Value::constant(number, Type::INT8)
+    }
+
+    /// Whether it is the constant NULL.
+    pub fn is_null(&self) -> bool {
+        self.expr.as_literal().is_some_and(ScalarValue::is_null)
     }
 
     /// Its text, if it is a constant one.

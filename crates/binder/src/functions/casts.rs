@@ -21,7 +21,7 @@ pub fn cast(value: Value, to: Type, kind: CastKind, zone: &Zone) -> Result<Value
     if from == to {
         return Ok(value);
     }
-    if value.expr.as_literal().is_some_and(ScalarValue::is_null) && to.base != Record {
+    if value.is_null() && to.base != Record {
         return Ok(Value::constant(ScalarValue::try_from(to.form())?, to));
     }
     if from.is_array() && to.is_array() && from.dimensions != to.dimensions {
@@ -162,7 +162,10 @@ pub fn in_form(value: Value, form: &DataType) -> Result<Value> {
 /// Values of one type, each in their [common form](common_form).
 pub fn in_common_form(values: Vec<Value>) -> Result<Vec<Value>> {
     let Some(first) = values.first() else { return Ok(values) };
-    let form = common_form(first.of, &Vec::from_iter(values.iter().map(|value| value.form.clone())));
+    let form = common_form(
+        first.of,
+        &Vec::from_iter(values.iter().filter(|value| !value.is_null()).map(|value| value.form.clone())),
+    );
     values.into_iter().map(|value| in_form(value, &form)).collect()
 }
 

@@ -34,7 +34,7 @@ fn by_name(call: Call) -> Result<Value> {
 
 fn shifted(mut call: Call) -> Result<Value> {
     // DataFusion takes a NULL offset for none.
-    if call.arguments[1].expr.as_literal().is_some_and(ScalarValue::is_null) {
+    if call.arguments[1].is_null() {
         call.arguments = vec![Value::constant(ScalarValue::try_from(&call.arguments[0].form)?, call.result)];
     }
     let varies = |part: &Expr| Ok(!matches!(part, Expr::Literal(..) | Expr::Cast(_) | Expr::Negative(_)));

@@ -2,7 +2,6 @@
 
 use berth_sql::once::{self, value_may_differ};
 use berth_sql::rewrite::has_call;
-use berth_sql::values::TextType;
 use berth_types::Code;
 use datafusion::common::{DFSchema, Result, internal_datafusion_err};
 use datafusion::logical_expr::{self as logical, Operator, Volatility, lit};
@@ -163,7 +162,7 @@ impl<'a> Lowerer<'a> {
     fn parameter(&mut self, at: usize, of: Type) -> Result<Value> {
         let missing =
             || berth_sql::error::wrap(Code::Syntax.error(format!("there is no parameter ${}", at + 1)));
-        let given = TextType::removed(self.parameters.get(at).ok_or_else(missing)?.clone());
+        let given = self.parameters.get(at).ok_or_else(missing)?.clone();
         if given.is_null() {
             return Ok(Value::new(null(&of.form())?, of));
         }

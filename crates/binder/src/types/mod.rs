@@ -1,6 +1,7 @@
 //! SQL's types, as PostgreSQL has them: their names, their forms in a plan, and the casts between them.
 
 mod casts;
+mod columns;
 mod declared;
 mod forms;
 mod names;

@@ -3,13 +3,12 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, Schema, SchemaRef};
 use berth_planner::views::Candidate;
 use berth_planner::{Description, Options, Tables, advice, submitted};
 use berth_protocol::coordinators::Dashboard;
 use berth_sql::error;
 use berth_sql::literals::Zone;
-use berth_types::{Error, Name, Result, Table, TableState, encoded_schema};
+use berth_types::{Error, Name, Result, Table, TableState};
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use datafusion_proto::protobuf;
@@ -34,7 +33,7 @@ pub enum Job {
     CompileView { name: String, sql: Arc<str> },
     /// Gives a list of [`advice::Proposal`].
     Advise { dashboards: Vec<Dashboard>, views: Vec<Candidate> },
-    /// Gives what [`described`] reads.
+    /// Gives a [`Description`].
     Describe { sql: String, options: Options },
     /// Gives what [`berth_planner::named`] does.
     Named { sql: Arc<str>, options: Options },
@@ -48,7 +47,7 @@ pub enum Job {
     CheckStandalone { texts: Vec<String>, place: String },
     /// Gives the bytes of [`Introspector::query`].
     Introspect { sql: String, parameters: Vec<Bytes>, input: Bytes },
-    /// Gives what [`described`] reads.
+    /// Gives a [`Description`].
     DescribeIntrospection { sql: String, input: Bytes },
 }
 
@@ -64,19 +63,6 @@ pub type Request<J> = (J, Vec<(String, Option<Arc<TableState>>)>);
 
 /// The encoded outcome of a job.
 pub struct Reply(pub(super) Vec<u8>);
-
-#[derive(Serialize, Deserialize)]
-struct Described {
-    /// One field for each parameter whose type is known, named by its position.
-    #[serde(with = "encoded_schema")]
-    known: SchemaRef,
-    parameters: usize,
-    #[serde(with = "encoded_schema")]
-    schema: SchemaRef,
-    modifiers: Vec<Option<berth_types::Modifier>>,
-    origins: Vec<berth_sql::typing::Origin>,
-    named: Vec<String>,
-}
 
 impl Job {
     pub fn plan(source: &Source, options: &Options) -> Result<Job> {
@@ -224,13 +210,13 @@ impl Job {
                     .collect::<Result<Vec<_>>>(),
             ),
             Job::Describe { sql, options } => {
-                message(&runtime.block_on(berth_planner::describe(&sql, tables, &options)).map(Described::of))
+                message(&runtime.block_on(berth_planner::describe(&sql, tables, &options)))
             }
             Job::Introspect { sql, parameters, input } => {
                 message(&(introspector.query)(runtime, &sql, decode(parameters)?, input))
             }
             Job::DescribeIntrospection { sql, input } => {
-                message(&(introspector.describe)(runtime, &sql, input).map(Described::of))
+                message(&(introspector.describe)(runtime, &sql, input))
             }
         }
     }
@@ -245,33 +231,6 @@ impl Reply {
     pub fn decode<T: DeserializeOwned>(self) -> Result<T> {
         postcard::from_bytes(&self.0).map_err(Error::internal)?
     }
-}
-
-impl Described {
-    fn of(Description { parameters, schema, modifiers, origins, named }: Description) -> Described {
-        let field = |(position, kind): (usize, &Option<_>)| {
-            Some(Field::new(position.to_string(), kind.clone()?, true))
-        };
-        let known: Vec<_> = parameters.iter().enumerate().filter_map(field).collect();
-        Described {
-            known: Arc::new(Schema::new(known)),
-            parameters: parameters.len(),
-            schema,
-            modifiers,
-            origins,
-            named,
-        }
-    }
-}
-
-pub fn described(reply: Reply) -> Result<Description> {
-    let Described { known, parameters, schema, modifiers, origins, named } = reply.decode()?;
-    let mut parameters = vec![None; parameters];
-    for field in known.fields() {
-        let position: usize = field.name().parse().map_err(Error::internal)?;
-        parameters[position] = Some(field.data_type().clone());
-    }
-    Ok(Description { parameters, schema, modifiers, origins, named })
 }
 
 pub fn encode_parameters(parameters: &[ScalarValue]) -> Result<Vec<Bytes>> {

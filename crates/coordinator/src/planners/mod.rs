@@ -31,7 +31,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::client_memory::{Quotas, crowded_out};
 
 pub use child::serve;
-pub use job::{Introspector, Job, Reply, described, encode_parameters};
+pub use job::{Introspector, Job, Reply, encode_parameters};
 use process::{Process, ResourceUse};
 use slots::{Pool, Slot};
 

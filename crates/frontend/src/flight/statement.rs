@@ -12,7 +12,6 @@ use berth_sql::values::{Encoder, Form, arrow_type, pg_type};
 use berth_types::{Code, Error, Name, Result, UUID};
 use berth_writer::TableSpec;
 use bytes::Bytes;
-use datafusion::scalar::ScalarValue;
 use futures::TryStreamExt;
 use pgwire::api::Type;
 use serde::{Deserialize, Serialize};
@@ -21,7 +20,7 @@ use super::bindings::{BindingId, UsedBindings};
 use crate::copy::{Format, Load, Messages, sizes};
 use crate::http::REQUEST_BYTES_MAX;
 use crate::rows::Rows;
-use crate::session::{Outcome, Prepared, Session, charged_parameter, columns_for};
+use crate::session::{Outcome, Parameters, Prepared, Session, charged_parameter, columns_for};
 use crate::settings::IDLE_MAX;
 use crate::sql::{self, Change, Statement};
 
@@ -184,12 +183,12 @@ fn row_count(outcome: Outcome) -> u64 {
     if let Outcome::Done { rows, .. } = outcome { rows.unwrap_or(0) } else { 0 }
 }
 
-fn values(parameters: &[Parameter], charge: &mut Charge) -> Result<Vec<ScalarValue>> {
+fn values(parameters: &[Parameter], charge: &mut Charge) -> Result<Parameters> {
     let value = |(oid, text): &Parameter| {
         let pg = Type::from_oid(*oid).ok_or_else(|| malformed("a parameter's type is unknown"))?;
         charged_parameter(&pg, text.as_ref().map(String::as_bytes), Form::Text, &Zone::default(), charge)
     };
-    parameters.iter().map(value).collect()
+    Ok(Parameters { values: parameters.iter().map(value).collect::<Result<_>>()?, declared: Vec::new() })
 }
 
 fn row_as_text(batch: &RecordBatch, row: usize, charge: &mut Charge) -> Result<Vec<Parameter>> {
@@ -268,7 +267,7 @@ pub async fn ingest(
         };
         let if_not_exists = options.if_exists() == TableExistsOption::Append;
         let create = Statement::CreateTable { spec: Box::new(spec), if_not_exists, rows_from: None };
-        session.run(&create, &[], &session.interrupt()).await?;
+        session.run(&create, &Parameters::default(), &session.interrupt()).await?;
     }
     let columns = schema.fields().iter().map(|field| field.name().clone()).collect();
     let copy = Statement::CopyFrom {
@@ -277,7 +276,8 @@ pub async fn ingest(
         format: Format::Arrow,
         load: Load::default(),
     };
-    let Outcome::CopyIn(mut load) = session.run(&copy, &[], &session.interrupt()).await? else {
+    let Outcome::CopyIn(mut load) = session.run(&copy, &Parameters::default(), &session.interrupt()).await?
+    else {
         return Err(Error::internal("COPY did not ask for data"));
     };
     let mut next = Some(first);

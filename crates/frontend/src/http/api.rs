@@ -25,7 +25,7 @@ use super::bodies::charged_reply;
 use crate::Frontend;
 use crate::interrupt::Interrupt;
 use crate::rows::Rows;
-use crate::session::{Block, Outcome, PARAMETERS_MAX, Prepared, Session, charged_parameter};
+use crate::session::{Block, Outcome, PARAMETERS_MAX, Parameters, Prepared, Session, charged_parameter};
 use crate::sql::{self, Query, Reads, Statement};
 use crate::users::Login;
 
@@ -101,7 +101,11 @@ pub async fn sql(
             &mut charge,
         )?;
         reply
-            .run(prepared.statement.as_ref().ok_or_else(|| malformed("sql is empty"))?, &values, true)
+            .run(
+                prepared.statement.as_ref().ok_or_else(|| malformed("sql is empty"))?,
+                &prepared.with_values(values),
+                true,
+            )
             .await?;
     }
     Ok(reply.finish().await?)
@@ -121,7 +125,9 @@ pub async fn plan(
         Some(Explain::Analyze) => Mode::Analyze,
     };
     let mut reply = Reply::new(Session::new(frontend, login)?, limit);
-    reply.run(&Statement::Query(Query { text, reads: Reads::Plan, mode }), &[], true).await?;
+    reply
+        .run(&Statement::Query(Query { text, reads: Reads::Plan, mode }), &Parameters::default(), true)
+        .await?;
     Ok(reply.finish().await?)
 }
 
@@ -184,7 +190,7 @@ impl Reply {
             if number > 1 || statements.peek().is_some() {
                 self.session.note_script();
             }
-            self.run(&statement, &[], statements.peek().is_none()).await?;
+            self.run(&statement, &Parameters::default(), statements.peek().is_none()).await?;
             if commits {
                 self.committed = number;
             }
@@ -204,7 +210,7 @@ impl Reply {
         }
     }
 
-    async fn run(&mut self, statement: &Statement, parameters: &[ScalarValue], is_last: bool) -> Result<()> {
+    async fn run(&mut self, statement: &Statement, parameters: &Parameters, is_last: bool) -> Result<()> {
         if matches!(statement, Statement::CopyFrom { .. } | Statement::CopyTo { .. }) {
             return Err(Code::Unsupported.error("COPY needs the PostgreSQL protocol"));
         }

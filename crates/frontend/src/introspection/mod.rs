@@ -55,6 +55,8 @@ pub struct Introspection {
 
 /// The session that a query comes from.
 pub struct Asker<'a> {
+    /// The types that the client has declared.
+    pub parameters: &'a [Option<berth_planner::Type>],
     pub login: &'a Login,
     pub settings: &'a Settings,
     pub edits: &'a [Edit],
@@ -152,7 +154,7 @@ impl Introspection {
 
     /// An encoded [`Input`], and what it costs the user.
     async fn input(&self, sql: &str, asker: &Asker<'_>) -> Result<(Bytes, Charge)> {
-        let &Asker { login, settings, edits, ref version, pid, times } = asker;
+        let &Asker { login, settings, edits, ref version, pid, times, .. } = asker;
         let catalog = self.coordinator.catalog();
         // A table that was just made through another coordinator must be listed.
         let newest = if lists_tables(sql) { catalog.latest().await? } else { catalog.cached() };

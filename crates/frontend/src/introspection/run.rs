@@ -96,10 +96,12 @@ impl Input {
 fn describe(runtime: &Runtime, sql: &str, input: Bytes) -> Result<Description> {
     with_plan(runtime, sql, input, async |state, plan, _| {
         let parameters = berth_sql::bind::parameter_types(&plan).map_err(error)?;
+        let parameters =
+            parameters.iter().map(|form| form.as_ref().map(berth_planner::Type::of_form)).collect();
         let plan = pg_catalog::typed(plan).map_err(error)?;
         let coerced = state.analyzer().execute_and_check(plan.clone(), state.config_options(), |_, _| {});
         let schema = with_plain_names(coerced.unwrap_or(plan).schema().inner());
-        Ok(Description { parameters, schema, modifiers: Vec::new(), origins: Vec::new(), named: Vec::new() })
+        Ok(Description { parameters, schema, named: Vec::new() })
     })
 }
 

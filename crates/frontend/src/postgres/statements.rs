@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
+use berth_binder::types;
 use berth_coordinator::{Charge, Quota};
-use berth_sql::values::{pg_type, type_modifiers};
 use berth_types::{Code, Result};
 use parking_lot::Mutex;
 use pgwire::api::Type;
@@ -27,33 +27,21 @@ pub struct NamedStatement {
 }
 
 struct Told {
-    columns: Vec<(String, Type)>,
-    /// The `typmod`s of the first ones. JDBC rounds decimals by them.
-    modifiers: Vec<i32>,
+    columns: Vec<(String, (Type, i32))>,
     _charge: Charge,
 }
 
 impl NamedStatement {
-    pub fn tell(&self, schema: &Schema, modifiers: &[i32], quota: &Quota) -> Result<()> {
+    pub fn tell(&self, schema: &Schema, quota: &Quota) -> Result<()> {
         let bytes = schema.fields().iter().map(|field| size_of::<(String, Type, i32)>() + field.name().len());
-        let (columns, modifiers) = (columns(schema), modifiers.to_vec());
-        *self.told.lock() = Some(Told { _charge: quota.charge(bytes.sum())?, columns, modifiers });
+        *self.told.lock() = Some(Told { _charge: quota.charge(bytes.sum())?, columns: columns(schema) });
         Ok(())
     }
 
     /// Drivers know this message, and prepare the statement again.
     pub fn check_as_told(&self, schema: &Schema) -> Result<()> {
-        // A bare parameter has no name when it runs, and was described as a cast, which has.
-        let is_same = |(told, is): (&(String, Type), (String, Type))| {
-            told.1 == is.1 && (told.0 == is.0 || is.0.starts_with("?column?"))
-        };
-        let holds = |(told, is): (&i32, i32)| [-1, is].contains(told);
         match &*self.told.lock() {
-            Some(Told { columns: told, modifiers, .. })
-                if told.len() != schema.fields().len()
-                    || !told.iter().zip(columns(schema)).all(is_same)
-                    || !modifiers.iter().zip(type_modifiers(schema)).all(holds) =>
-            {
+            Some(told) if told.columns != columns(schema) => {
                 Err(Code::Unsupported.error(super::wire::CHANGED_RESULT))
             }
             _ => Ok(()),
@@ -61,9 +49,10 @@ impl NamedStatement {
     }
 }
 
-/// With their names, since a table may be replaced by one that has the same types in another order.
-fn columns(schema: &Schema) -> Vec<(String, Type)> {
-    schema.fields().iter().map(|field| (field.name().clone(), pg_type(field.data_type()))).collect()
+/// With their names, since a table may be replaced by one that has the same types in another order, and with
+/// their `typmod`s, by which JDBC rounds decimals.
+fn columns(schema: &Schema) -> Vec<(String, (Type, i32))> {
+    schema.fields().iter().map(|field| (field.name().clone(), types::Type::sent(field))).collect()
 }
 
 #[derive(Default)]

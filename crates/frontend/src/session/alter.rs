@@ -131,8 +131,14 @@ impl Session {
             let cast = if is_char { cast } else { "" };
             let text = format!("SELECT 1 FROM {table} WHERE {value}{cast} <> {fitted}{cast} LIMIT 1");
             self.writes().lock_table(before.id, snapshot.version);
-            let mut changed =
-                self.rows(&Query { text, reads: Reads::Tables, mode: Mode::Run }, &[], false, cancel).await?;
+            let mut changed = self
+                .rows(
+                    &Query { text, reads: Reads::Tables, mode: Mode::Run },
+                    &Default::default(),
+                    false,
+                    cancel,
+                )
+                .await?;
             while let Some(rows) = changed.next(u64::MAX).await? {
                 if rows.num_rows() > 0 {
                     return Err(needs_a_rewrite(column));

@@ -15,10 +15,9 @@ use std::time::Duration;
 
 use arrow::datatypes::Schema;
 use berth_types::{Code, Error, Result};
-use datafusion::scalar::ScalarValue;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Block, Outcome, Session};
+use super::{Block, Outcome, Parameters, Session};
 use crate::interrupt::Interrupt;
 use crate::sql::{Control, Statement};
 
@@ -51,7 +50,7 @@ impl Session {
     pub async fn run_last(
         &mut self,
         statement: &Statement,
-        parameters: &[ScalarValue],
+        parameters: &Parameters,
         check_columns: &(dyn Fn(&Schema) -> Result<()> + Sync),
         interrupt: &Interrupt,
     ) -> Result<Outcome> {

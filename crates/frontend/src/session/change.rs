@@ -12,7 +12,7 @@ use berth_types::{Column, Error, Result, Table, batch_bytes};
 use datafusion::scalar::ScalarValue;
 use tokio_util::sync::CancellationToken;
 
-use super::{Block, Outcome, Session};
+use super::{Block, Outcome, Parameters, Session};
 use crate::copy::{convert, sizes};
 use crate::rows::Rows;
 use crate::sql::{Change, Statement};
@@ -29,7 +29,7 @@ impl Session {
     pub(super) async fn write_rows(
         &mut self,
         statement: &Statement,
-        parameters: &[ScalarValue],
+        parameters: &Parameters,
         cancel: &CancellationToken,
     ) -> Result<Outcome> {
         let before = self.transaction.writes.as_ref().map(berth_writer::Transaction::savepoint);
@@ -63,7 +63,7 @@ impl Session {
     async fn change(
         &mut self,
         statement: &Change,
-        parameters: &[ScalarValue],
+        parameters: &Parameters,
         is_wide: bool,
         cancel: &CancellationToken,
     ) -> Result<Outcome> {

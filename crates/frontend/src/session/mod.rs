@@ -31,10 +31,9 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
 use berth_coordinator::{Answer, Mode, Quota, Request, Source};
-use berth_planner::Description;
+use berth_planner::{Description, Type};
 use berth_sql::times::Times;
 use berth_types::{Code, Result};
-use datafusion::scalar::ScalarValue;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
@@ -47,7 +46,7 @@ use crate::users::{Login, Role};
 use crate::{Frontend, audit};
 
 pub use copy_in::CopyIn;
-pub use prepared::{PARAMETERS_MAX, Prepared, charged_parameter};
+pub use prepared::{PARAMETERS_MAX, Parameters, Prepared, charged_parameter};
 pub use tables::columns_for;
 pub use transaction::Block;
 
@@ -131,7 +130,7 @@ impl Session {
     pub async fn run(
         &mut self,
         statement: &Statement,
-        parameters: &[ScalarValue],
+        parameters: &Parameters,
         interrupt: &Interrupt,
     ) -> Result<Outcome> {
         self.transaction.times =
@@ -154,7 +153,7 @@ impl Session {
     async fn run_if_allowed(
         &mut self,
         statement: &Statement,
-        parameters: &[ScalarValue],
+        parameters: &Parameters,
         interrupt: &Interrupt,
     ) -> Result<Outcome> {
         self.transaction.seen.clear();
@@ -183,7 +182,7 @@ impl Session {
     async fn dispatch(
         &mut self,
         statement: &Statement,
-        parameters: &[ScalarValue],
+        parameters: &Parameters,
         interrupt: &Interrupt,
     ) -> Result<Outcome> {
         self.check_allowed(statement)?;
@@ -249,7 +248,7 @@ impl Session {
             Statement::Prepare { name, types, sql } => self.prepare(name, types, sql)?,
             Statement::Execute { name, arguments } => {
                 let (statement, _charge) = self.to_execute(name, arguments).await?;
-                Box::pin(self.dispatch(&statement, &[], interrupt)).await?
+                Box::pin(self.dispatch(&statement, &Parameters::default(), interrupt)).await?
             }
             Statement::Deallocate(name) => done(if name.is_some() { "DEALLOCATE" } else { "DEALLOCATE ALL" }),
             Statement::Undrop { name, new_name } => self.undrop(name, new_name.as_ref()).await?,
@@ -279,18 +278,22 @@ impl Session {
         })
     }
 
-    /// The columns that the statement would return, if any. `sql` stands in for its query's text.
-    pub async fn columns(&self, statement: &Statement, sql: &str) -> Result<Option<SchemaRef>> {
+    /// The columns that the statement would return, if any.
+    pub async fn columns(
+        &self,
+        statement: &Statement,
+        declared: &[Option<Type>],
+    ) -> Result<Option<SchemaRef>> {
         Ok(match statement {
             Statement::Query(query) if query.mode != Mode::Run => {
                 Some(text_row(&[("QUERY PLAN", "")]).schema())
             }
             Statement::Query(query) | Statement::Change(Change { query, returns: true, .. }) => {
-                Some(self.describe(sql, query.reads).await?.schema)
+                Some(self.describe(&query.text, query.reads, declared).await?.schema)
             }
             Statement::Execute { name, arguments } => {
                 let (statement, _charge) = self.to_execute(name, arguments).await?;
-                Box::pin(self.columns(&statement, statement.query().map_or("", |query| &query.text))).await?
+                Box::pin(self.columns(&statement, &[])).await?
             }
             Statement::Show(name) => Some(self.show(name)?.schema()),
             Statement::Backup(_) | Statement::Restore(..) => {
@@ -301,7 +304,8 @@ impl Session {
         })
     }
 
-    pub async fn describe(&self, sql: &str, reads: Reads) -> Result<Description> {
+    /// `declared` are its parameters' types, where the client has given them.
+    pub async fn describe(&self, sql: &str, reads: Reads, declared: &[Option<Type>]) -> Result<Description> {
         let coordinator = &self.frontend.coordinator;
         if reads != Reads::SystemTables {
             // Rows and parameters are decoded by these types, and a table may just have been replaced.
@@ -309,13 +313,14 @@ impl Session {
         }
         let description = match reads {
             Reads::Tables | Reads::TablesAndSession | Reads::StoredDefaults => {
-                let (settings, version) = (self.settings_for(sql, reads).await?, self.pinned_version());
+                let (settings, version) =
+                    (self.settings_for(sql, reads).await?.with_parameters(declared), self.pinned_version());
                 let version = version.as_deref();
                 let outcome =
                     coordinator.describe(&self.login.name, sql, &settings, self.edits(), version).await;
                 self.concealing(outcome, Source::sql(sql), &settings, version).await
             }
-            Reads::SystemTables => self.frontend.introspection.describe(sql, self.asker()).await,
+            Reads::SystemTables => self.frontend.introspection.describe(sql, self.asker(declared)).await,
             Reads::Plan => {
                 let outcome = coordinator.describe_plan(&self.login.name, sql, self.edits()).await;
                 self.concealing(outcome, Source::Plan(sql.into()), &Default::default(), None).await
@@ -369,8 +374,9 @@ impl Session {
         Ok(())
     }
 
-    fn asker(&self) -> Asker<'_> {
+    fn asker<'a>(&'a self, parameters: &'a [Option<Type>]) -> Asker<'a> {
         Asker {
+            parameters,
             login: &self.login,
             settings: &self.settings,
             edits: self.edits(),
@@ -383,7 +389,7 @@ impl Session {
     async fn rows(
         &mut self,
         query: &Query,
-        parameters: &[ScalarValue],
+        parameters: &Parameters,
         is_wide: bool,
         cancel: &CancellationToken,
     ) -> Result<Rows> {
@@ -396,8 +402,11 @@ impl Session {
             } else if concerns_others(&query.text) {
                 self.confirm_admin().await?;
             }
-            let (rows, effects) =
-                self.frontend.introspection.query(&query.text, parameters, self.asker()).await?;
+            let (rows, effects) = self
+                .frontend
+                .introspection
+                .query(&query.text, &parameters.values, self.asker(&parameters.declared))
+                .await?;
             for effect in effects {
                 match effect {
                     Effect::Signal(signal) => self.frontend.coordinator.signal_session(signal).await,
@@ -418,17 +427,19 @@ impl Session {
     async fn answer(
         &mut self,
         query: &Query,
-        parameters: &[ScalarValue],
+        parameters: &Parameters,
         is_wide: bool,
         cancel: &CancellationToken,
     ) -> Result<Answer> {
         let version = self.repeatable_version().await?;
         let source = match query.reads {
             Reads::Plan => Source::Plan(query.text.as_str().into()),
-            _ => Source::Sql { text: query.text.as_str().into(), parameters: parameters.to_vec() },
+            _ => Source::Sql { text: query.text.as_str().into(), parameters: parameters.values.clone() },
         };
-        let (user, settings) =
-            (self.login.name.to_string(), self.settings_for(&query.text, query.reads).await?);
+        let (user, settings) = (
+            self.login.name.to_string(),
+            self.settings_for(&query.text, query.reads).await?.with_parameters(&parameters.declared),
+        );
         let settings =
             settings.with_wide_numbers(is_wide).for_stored_text(query.reads == Reads::StoredDefaults);
         let (cancel, edits) = (cancel.clone(), self.edits().to_vec());

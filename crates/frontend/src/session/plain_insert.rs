@@ -10,12 +10,12 @@ use arrow::compute::concat;
 use arrow::datatypes::DataType;
 use berth_catalog::Privileges;
 use berth_sql::literals::Zone;
-use berth_sql::values::{Form, TextType, reading_bytes};
+use berth_sql::values::{Form, reading_bytes};
 use berth_types::{Column, Result, Table, Textual};
 use datafusion::scalar::ScalarValue;
 use pgwire::api::Type;
 
-use super::{Block, Outcome, Session};
+use super::{Block, Outcome, Parameters, Session};
 use crate::copy::{CELL_BYTES, convert};
 use crate::sql::{Cell, PlainInsert};
 
@@ -29,7 +29,7 @@ impl Session {
     pub(super) async fn insert_plainly(
         &mut self,
         insert: &PlainInsert,
-        parameters: &[ScalarValue],
+        parameters: &Parameters,
     ) -> Result<Option<Outcome>> {
         let table = match &self.transaction.batch_table {
             Some((name, table)) if *name == insert.table => table.clone(),
@@ -53,12 +53,12 @@ impl Session {
 }
 
 /// A parameter is copied for each cell that names it, and a column that is left out takes room too.
-fn bytes_of_rows(insert: &PlainInsert, table: &Table, parameters: &[ScalarValue]) -> usize {
+fn bytes_of_rows(insert: &PlainInsert, table: &Table, parameters: &Parameters) -> usize {
     let has_jsonb = table.columns.iter().any(|column| column.textual == Some(Textual::Jsonb));
     let value_bytes = |(cell, _): &(Cell, _)| match cell {
         Cell::Quoted(text) if has_jsonb => reading_bytes(&Type::JSONB, text.as_bytes(), Form::Text),
         Cell::Quoted(text) => text.len(),
-        Cell::Parameter(index) => parameters.get(*index).map_or(0, ScalarValue::size),
+        Cell::Parameter(index) => parameters.values.get(*index).map_or(0, ScalarValue::size),
         _ => 0,
     };
     let cells = insert.cells.len() / insert.width * table.columns.len();
@@ -80,12 +80,7 @@ fn compact(values: ArrayRef) -> ArrayRef {
     }
 }
 
-fn rows_of(
-    insert: &PlainInsert,
-    table: &Table,
-    parameters: &[ScalarValue],
-    zone: &Zone,
-) -> Option<RecordBatch> {
+fn rows_of(insert: &PlainInsert, table: &Table, parameters: &Parameters, zone: &Zone) -> Option<RecordBatch> {
     let given: Vec<usize> = match &insert.columns[..] {
         [] => table.visible_columns().map(|(position, _)| position).take(insert.width).collect(),
         names => names.iter().map(|name| table.position(name)).collect::<Option<_>>()?,
@@ -118,7 +113,7 @@ fn value(
     cell: &Cell,
     cast: Option<&DataType>,
     column: &Column,
-    parameters: &[ScalarValue],
+    parameters: &Parameters,
     zone: &Zone,
 ) -> Option<ArrayRef> {
     let wanted = column.data_type();
@@ -135,8 +130,15 @@ fn value(
             ScalarValue::Utf8View(Some(text.clone()))
         }
         Cell::Quoted(text) => ScalarValue::Utf8View(Some(text.clone())),
-        Cell::Parameter(index) => Some(TextType::as_text(parameters.get(*index)?.clone()))
-            .filter(|value| fits(value.data_type()))?,
+        // It would lose its spaces.
+        Cell::Parameter(index)
+            if parameters.declared.get(*index) == Some(&Some(berth_planner::Type::BPCHAR)) =>
+        {
+            return None;
+        }
+        Cell::Parameter(index) => {
+            parameters.values.get(*index).filter(|value| fits(value.data_type()))?.clone()
+        }
         _ => return None,
     };
     convert(&value.to_array().ok()?, column, zone).ok()

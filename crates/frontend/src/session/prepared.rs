@@ -2,12 +2,12 @@
 
 use std::sync::OnceLock;
 
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::SchemaRef;
+use berth_binder::types;
 use berth_coordinator::Charge;
 use berth_sql::literals::Zone;
 use berth_sql::parse::skim::{self, Lexeme};
-use berth_sql::typing::Origin;
-use berth_sql::values::{Form, arrow_type, parameter, pg_type, reading_bytes, sql_name, type_modifiers};
+use berth_sql::values::{Form, arrow_type, parameter, reading_bytes};
 use berth_types::{Code, Result};
 use datafusion::scalar::ScalarValue;
 use pgwire::api::Type;
@@ -27,9 +27,16 @@ pub struct Prepared {
     /// The memory that it takes, roughly.
     pub bytes: usize,
     /// None where the client left the type to us.
-    pub declared: Vec<Option<Type>>,
+    declared: Vec<Option<types::Type>>,
     types: OnceLock<Vec<Type>>,
-    origins: OnceLock<Vec<Origin>>,
+}
+
+/// Those of one run of a statement.
+#[derive(Default)]
+pub struct Parameters {
+    pub values: Vec<ScalarValue>,
+    /// See [`berth_planner::Options::parameters`].
+    pub declared: Vec<Option<types::Type>>,
 }
 
 impl Prepared {
@@ -44,21 +51,22 @@ impl Prepared {
             .filter(|query| query.reads == Reads::SystemTables)
             .map_or(Vec::new(), |query| lists_of_ids(&query.text));
         let declared = |index: usize| match type_oids.get(index).copied() {
-            None | Some(0) if as_ids.contains(&(index + 1)) => Ok(Some(Type::OID_ARRAY)),
+            None | Some(0) if as_ids.contains(&(index + 1)) => Ok(Some(types::Type::OID.array())),
             None => Ok(None),
             Some(oid) if oid == 0 || oid == Type::UNKNOWN.oid() => Ok(None),
-            Some(oid) => {
-                Type::from_oid(oid).filter(|pg| arrow_type(pg).is_some()).map(Some).ok_or_else(|| {
+            Some(oid) => types::Type::from_oid(oid)
+                .filter(|of| arrow_type(&of.pg()).is_some())
+                .map(Some)
+                .ok_or_else(|| {
                     let name = Type::from_oid(oid).map_or(oid.to_string(), |pg| pg.to_string());
                     Code::Unsupported.error(format!("a parameter of type {name} is not supported"))
-                })
-            }
+                }),
         };
         let declared = (0..count).map(declared).collect::<Result<_>>()?;
         let excerpt = sql::as_shown(text).to_owned();
         let parsed_bytes = statement.as_ref().map_or(0, |statement| statement.bytes(text));
         let bytes = parsed_bytes + excerpt.len() + 64 * count;
-        Ok(Prepared { statement, excerpt, bytes, declared, types: OnceLock::new(), origins: OnceLock::new() })
+        Ok(Prepared { statement, excerpt, bytes, declared, types: OnceLock::new() })
     }
 
     /// What nothing in the query decides is text, as in PostgreSQL.
@@ -70,44 +78,23 @@ impl Prepared {
         if let Some(query) =
             self.statement.as_ref().and_then(Statement::query).filter(|_| self.declared.contains(&None))
         {
-            inferred = session
-                .audited(session.describe(&with_casts(&query.text, &self.declared), query.reads).await)?
-                .parameters;
+            inferred =
+                session.audited(session.describe(&query.text, query.reads, &self.declared).await)?.parameters;
         }
         let types = self.declared.iter().enumerate().map(|(index, declared)| {
-            let inferred = || inferred.get(index)?.as_ref().map(pg_type);
-            declared.clone().or_else(inferred).unwrap_or(Type::TEXT)
+            declared.or_else(|| *inferred.get(index)?).map_or(Type::TEXT, types::Type::pg)
         });
         Ok(self.types.get_or_init(|| types.collect()))
     }
 
-    /// The `typmod`s of its `columns` that hold for every run. Those of the others follow from values, and JDBC would
-    /// round later runs' decimals by them.
-    pub async fn lasting_modifiers(&self, columns: &Schema, session: &Session) -> Result<Vec<i32>> {
-        let mut modifiers = type_modifiers(columns);
-        let query = self.statement.as_ref().and_then(Statement::query);
-        if let Some(query) = query.filter(|query| query.reads != Reads::Plan)
-            && self.origins.get().is_none()
-            && modifiers.iter().any(|modifier| *modifier != -1)
-        {
-            let types: Vec<_> = self.parameter_types(session).await?.iter().cloned().map(Some).collect();
-            // The statement may have run already, and must not fail for this.
-            let described = session.describe(&with_casts(&query.text, &types), query.reads).await;
-            _ = self.origins.set(described.map(|it| it.origins).unwrap_or_default());
-        }
-        for (at, modifier) in modifiers.iter_mut().enumerate() {
-            if self.origins.get().and_then(|all| all.get(at)) != Some(&Origin::Declared) {
-                *modifier = -1;
-            }
-        }
-        Ok(modifiers)
-    }
-
     pub async fn columns(&self, session: &Session) -> Result<Option<SchemaRef>> {
         let Some(statement) = &self.statement else { return Ok(None) };
-        let types: Vec<_> = self.parameter_types(session).await?.iter().cloned().map(Some).collect();
-        let sql = with_casts(statement.query().map_or("", |query| &query.text), &types);
-        session.audited(session.columns(statement, &sql).await)
+        session.audited(session.columns(statement, &self.declared).await)
+    }
+
+    /// `values` have its [parameters' types](Prepared::parameter_types).
+    pub fn with_values(&self, values: Vec<ScalarValue>) -> Parameters {
+        Parameters { values, declared: self.declared.clone() }
     }
 }
 
@@ -133,22 +120,4 @@ fn lists_of_ids(sql: &str) -> Vec<usize> {
         _ => None,
     };
     skim::lexemes(sql).filter_map(number).take(LISTS_OF_IDS_MAX).collect()
-}
-
-/// The planner describes text alone, so the types that are known are written into it.
-pub(super) fn with_casts(sql: &str, types: &[Option<Type>]) -> String {
-    let (mut out, mut copied) = (String::with_capacity(sql.len()), 0);
-    // The parser takes no cast in `FETCH FIRST $1` or `ESCAPE $1`, where no other type depends on it.
-    let mut must_be_bare = false;
-    for (lexeme, place) in skim::lexemes(sql) {
-        if let Lexeme::Parameter(number @ 1..) = lexeme
-            && let Some(Some(pg)) = types.get(number - 1)
-            && !must_be_bare
-        {
-            out += &format!("{} CAST(${number} AS {}) ", &sql[copied..place.start], sql_name(pg));
-            copied = place.end;
-        }
-        must_be_bare = ["first", "next", "escape"].iter().any(|word| lexeme.is_word(word));
-    }
-    out + &sql[copied..]
 }

@@ -3,26 +3,21 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, FieldRef, Schema};
+use arrow::datatypes::{FieldRef, Schema};
+use berth_binder::types::{Base, Type};
 use berth_catalog::Snapshot;
+use berth_sql::functions::modifiers::LENGTH_MAX;
 use berth_sql::literals::PLAIN_NUMERIC;
-use berth_sql::typing::{Origin, is_mixed};
-use berth_sql::values::{TextType, column_for, pg_type};
+use berth_sql::values::column_for;
 use berth_types::{
     Code, Column, ColumnType, Head, Layout, Modifier, Name, RelationKind, Result, Table, Textual,
 };
 use berth_writer::TableSpec;
-use datafusion::scalar::ScalarValue;
 use tokio_util::sync::CancellationToken;
 
-use super::prepared::with_casts;
-use super::{Block, Outcome, Session, check_new_name, done};
+use super::{Block, Outcome, Parameters, Session, check_new_name, done};
 use crate::sql::Query;
 
-/// Of a column that is made from a constant such as `0.0`. With more, its variance would be a float.
-const WHOLE_DIGITS_MIN: u8 = 11;
-/// A quotient's. With so many a column has rounded values already, and its own query may give more places next time.
-const ROUNDED_PLACES_MIN: u32 = 16;
 /// What builds up to fcc8f3c made of a plain numeric.
 const FIRST_PLAIN_NUMERIC: ColumnType = ColumnType::Decimal { precision: 38, scale: FIRST_PLACES };
 const FIRST_PLACES: i8 = 10;
@@ -39,17 +34,23 @@ pub fn columns_for(schema: &Schema) -> Result<Vec<Column>> {
     schema.fields().iter().map(column).collect()
 }
 
-/// For a view or CREATE TABLE AS, which may name the first of them.
+/// For a view, which may name the first of them.
 pub(super) fn named_columns<'a>(
     schema: &Schema,
     names: impl ExactSizeIterator<Item = &'a String>,
 ) -> Result<Vec<Column>> {
-    let mut columns = columns_for(schema)?;
-    if names.len() > columns.len() {
-        return Err(Code::Syntax.error("too many column names were specified"));
-    }
-    columns.iter_mut().zip(names).for_each(|(column, name)| column.name.clone_from(name));
-    Ok(columns)
+    let columns = columns_for(schema)?.into_iter().zip(column_names(schema, names)?);
+    Ok(columns.map(|(column, name)| Column { name, ..column }).collect())
+}
+
+/// Those that are `given`, and then the outputs' own.
+fn column_names<'a>(
+    outputs: &Schema,
+    given: impl ExactSizeIterator<Item = &'a String>,
+) -> Result<Vec<String>> {
+    let rest = outputs.fields().get(given.len()..);
+    let rest = rest.ok_or_else(|| Code::Syntax.error("too many column names were specified"))?;
+    Ok(given.cloned().chain(rest.iter().map(|field| field.name().clone())).collect())
 }
 
 pub(super) fn lacks_numerics(snapshot: &Snapshot) -> bool {
@@ -66,22 +67,14 @@ pub(super) fn narrow_numeric(column: &mut Column) -> bool {
     true
 }
 
-/// PostgreSQL makes a plain numeric of a decimal whose type nobody declared, and so rounds nothing that is written later.
-/// Ours is slow and shows 2.50 as 2.5, so a computed one stays a decimal, which refuses what it would round.
-fn keep_later_digits(column: &mut Column, origin: Origin) {
-    let kind = match &mut column.textual {
-        Some(Textual::Array(item)) => item,
-        _ => &mut column.kind,
-    };
-    match (origin, kind) {
-        (Origin::PlainCast, _) => (column.kind, column.textual) = (ColumnType::Text, Some(Textual::Numeric)),
-        (Origin::Computed, ColumnType::Decimal { precision, scale }) if *scale >= 0 => {
-            *precision = (*precision).max(*scale as u8 + WHOLE_DIGITS_MIN).min(DECIMAL128_MAX_PRECISION);
-            let places = *scale as u32;
-            column.modifier = (places < ROUNDED_PLACES_MIN).then_some(Modifier::Unrounded(places));
-        }
-        _ => {}
-    }
+/// A column of a table that is made from a query. It has the output's type, with its modifier.
+fn column_like(output: &FieldRef, name: &str) -> Result<Column> {
+    let of = Type::of_field(output);
+    // No column has that many digits, and a plain numeric keeps them all.
+    let column = of.column(name).or_else(|| of.unmodified().column(name));
+    column.ok_or_else(|| {
+        Code::Unsupported.error(format!("column {name} of type {of} cannot be stored: cast it"))
+    })
 }
 
 /// The columns of the bucket key in whose place the table's group has one of this `kind`.
@@ -90,17 +83,6 @@ fn keys_beside(spec: &TableSpec, snapshot: &Snapshot, kind: ColumnType) -> Optio
     let Layout::Bucketed { key, .. } = &peer.layout else { return None };
     let pairs = spec.bucket_key().ok()?.into_iter().zip(key);
     Some(pairs.filter(|(_, at)| peer.columns[**at].kind == kind).map(|(own, _)| own).collect())
-}
-
-/// A sum of bigints is a numeric, whose quotient is not truncated. A colocated key stays a bigint, as that of the
-/// other tables of its group may be.
-fn narrow_integers(spec: &mut TableSpec, origins: &[Origin]) {
-    let colocated = spec.colocate_with.as_ref().and_then(|_| spec.bucket_key().ok()).unwrap_or_default();
-    for ((at, column), origin) in spec.columns.iter_mut().enumerate().zip(origins) {
-        if (*origin, column.kind) == (Origin::Integer, ColumnType::BigInt) && !colocated.contains(&at) {
-            column.kind = ColumnType::Integer;
-        }
-    }
 }
 
 impl Session {
@@ -255,7 +237,7 @@ impl Session {
         mut spec: TableSpec,
         if_not_exists: bool,
         query: &Query,
-        parameters: &[ScalarValue],
+        parameters: &Parameters,
         is_wide: bool,
         cancel: &CancellationToken,
     ) -> Result<Outcome> {
@@ -267,28 +249,26 @@ impl Session {
             self.check_create(&spec, &snapshot)?;
         }
         let mut rows = rows?;
-        spec.columns = named_columns(&rows.schema, spec.columns.iter().map(|column| &column.name))?;
-        // Text is left open, as it was for the rows.
-        let kinds = parameters.iter().map(TextType::bare_type);
-        let types = kinds.map(|kind| (!kind.is_string() && !kind.is_null()).then(|| pg_type(&kind)));
-        let typed = with_casts(&query.text, &Vec::from_iter(types));
-        let berth_sql::Description { modifiers, origins, .. } = self.describe(&typed, query.reads).await?;
+        let outputs = rows.schema.fields().clone();
+        let names = column_names(&rows.schema, spec.columns.iter().map(|column| &column.name))?;
+        spec.columns = outputs
+            .iter()
+            .zip(names)
+            .map(|(output, name)| column_like(output, &name))
+            .collect::<Result<_>>()?;
         let snapshot = self.newest().await?;
-        for (column, modifier) in spec.columns.iter_mut().zip(&modifiers) {
-            column.modifier = modifier.filter(|modifier| !is_mixed(Some(*modifier)));
-            self.keep_to_features(column, &snapshot);
-        }
-        narrow_integers(&mut spec, &origins);
-        for (column, origin) in spec.columns.iter_mut().zip(origins).filter(|_| !lacks_numerics(&snapshot)) {
-            keep_later_digits(column, origin);
-        }
+        spec.columns.iter_mut().for_each(|column| self.keep_to_features(column, &snapshot));
         drop(snapshot);
         let Some(table) = self.create_table(&spec, if_not_exists).await? else {
             return Ok(done("CREATE TABLE AS"));
         };
         // A `char` comes with its padding, which it must lose even if its column keeps no modifier.
         let (mut count, mut fitting) = (0, Table::clone(&table));
-        fitting.columns.iter_mut().zip(modifiers).for_each(|(column, modifier)| column.modifier = modifier);
+        for (column, output) in fitting.columns.iter_mut().zip(&outputs) {
+            if Type::of_field(output).base == Base::Bpchar {
+                column.modifier = Some(Modifier::Char(LENGTH_MAX as u32));
+            }
+        }
         while let Some(batch) = rows.next(u64::MAX).await? {
             count += batch.num_rows() as u64;
             let batch = self.stored(&fitting, batch.columns())?;

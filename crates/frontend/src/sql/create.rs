@@ -1,9 +1,9 @@
 //! CREATE TABLE.
 
-use berth_sql::ast::is_plain_numeric;
-use berth_types::{Code, Column, ColumnType, Modifier, Name, Result, TEMPORARY, Textual};
+use berth_binder::types::{Base, Type, TypeModifier};
+use berth_types::{Code, Column, ColumnType, Name, Result, TEMPORARY};
 use berth_writer::TableSpec;
-use datafusion::sql::sqlparser::ast::{ArrayElemTypeDef, DataType, ExactNumberInfo, TimezoneInfo};
+use datafusion::sql::sqlparser::ast::DataType;
 use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::Statement;
@@ -143,69 +143,29 @@ fn refuse_constraint(reader: &Reader) -> Result<()> {
 /// Reads the column's type.
 pub fn typed_column(name: String, reader: &mut Reader) -> Result<Column> {
     let declared = reader.data_type()?;
-    let modifier = berth_sql::functions::modifier_of(&declared)?;
-    let textual = match declared {
-        DataType::Time(None | Some(6), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Textual::Time,
-        DataType::Interval { fields: None, precision: None | Some(6) } => Textual::Interval,
-        DataType::Bytea => Textual::Bytea,
-        DataType::Uuid => Textual::Uuid,
-        DataType::JSON => Textual::Json,
-        DataType::JSONB => Textual::Jsonb,
-        DataType::Array(ArrayElemTypeDef::SquareBracket(item, _)) => array_of(&item)?,
-        item if reader.eat("array") => array_of(&item)?,
-        plain if is_plain_numeric(&plain) => Textual::Numeric,
-        DataType::Varchar(None) | DataType::CharacterVarying(None) | DataType::CharVarying(None) => {
-            return Ok(Column {
-                modifier: Some(Modifier::ANY_VARCHAR),
-                ..Column::new(name, ColumnType::Text)
-            });
-        }
-        other => return Ok(Column { modifier, ..Column::new(name, column_type(&other)?) }),
+    let unfit = || {
+        Code::Unsupported.error(format!(
+            "the column type {declared} is not supported: use BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE PRECISION, \
+             NUMERIC, DECIMAL(p,s) of up to 38 digits, TEXT, DATE, TIMESTAMP or TIMESTAMPTZ, an array of one of those, \
+             or TIME, INTERVAL, BYTEA, UUID, JSON or JSONB"
+        ))
     };
-    Ok(Column { textual: Some(textual), modifier, ..Column::new(name, ColumnType::Text) })
-}
-
-fn array_of(item: &DataType) -> Result<Textual> {
-    if is_plain_numeric(item) { Ok(Textual::NumericArray) } else { column_type(item).map(Textual::Array) }
-}
-
-fn column_type(declared: &DataType) -> Result<ColumnType> {
-    use DataType as T;
-    Ok(match declared {
-        T::Bool | T::Boolean => ColumnType::Boolean,
-        T::SmallInt(None) | T::Int2(None) => ColumnType::SmallInt,
-        T::Int(None) | T::Integer(None) | T::Int4(None) => ColumnType::Integer,
-        T::BigInt(None) | T::Int8(None) => ColumnType::BigInt,
-        T::Real | T::Float4 | T::Float(ExactNumberInfo::Precision(1..=24)) => ColumnType::Real,
-        T::DoublePrecision | T::Float8 | T::Double(ExactNumberInfo::None) => ColumnType::Double,
-        T::Float(ExactNumberInfo::None | ExactNumberInfo::Precision(25..=53)) => ColumnType::Double,
-        T::Decimal(digits) | T::Numeric(digits) | T::Dec(digits) => match *digits {
-            ExactNumberInfo::None => unreachable!("a plain numeric is stored as text"),
-            ExactNumberInfo::Precision(precision) => decimal(precision, 0)?,
-            ExactNumberInfo::PrecisionAndScale(precision, scale) => decimal(precision, scale)?,
-        },
-        T::Text | T::Varchar(_) | T::CharacterVarying(_) | T::CharVarying(_) => ColumnType::Text,
-        T::Char(_) | T::Character(_) => ColumnType::Text,
-        T::Date => ColumnType::Date,
-        T::Timestamp(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => ColumnType::Timestamp,
-        T::Timestamp(_, TimezoneInfo::WithTimeZone | TimezoneInfo::Tz) => ColumnType::TimestampTz,
-        other => {
-            return Err(Code::Unsupported.error(format!(
-                "the column type {other} is not supported: use BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, \
-                 DOUBLE PRECISION, DECIMAL(p,s), TEXT, DATE, TIMESTAMP or TIMESTAMPTZ, an array of one of those, \
-                 or TIME, INTERVAL, BYTEA, UUID, JSON or JSONB"
-            )));
+    let is_lacking =
+        |error: &berth_types::Error| matches!(error.code, Code::Unsupported | Code::UndefinedObject);
+    let of = Type::declared(&declared).map_err(|error| if is_lacking(&error) { unfit() } else { error })?;
+    let of = if reader.eat("array") { of.array() } else { of };
+    // A column that would lose some of its type's meaning is refused.
+    let is_whole = |column: &Column| match of.base {
+        Base::Time | Base::Timestamp | Base::Timestamptz | Base::Interval
+            if of.modifier == Some(TypeModifier::Places(6)) =>
+        {
+            true
         }
-    })
-}
-
-fn decimal(precision: u64, scale: i64) -> Result<ColumnType> {
-    if !(1..=38).contains(&precision) || !(0..=precision as i64).contains(&scale) {
-        return Err(Code::Unsupported.error(format!(
-            "DECIMAL({precision},{scale}): the precision must be 1 to 38, and the scale 0 to the precision"
-        )));
-    }
-    Ok(ColumnType::Decimal { precision: precision as u8, scale: scale as i8 })
+        Base::Varchar => true,
+        _ => Type::of_column(column) == of,
+    };
+    let has_fields = matches!(declared, DataType::Interval { fields: Some(_), .. });
+    of.column(&name).filter(|column| is_whole(column) && !has_fields).ok_or_else(unfit)
 }
 
 fn option(reader: &mut Reader, spec: &mut TableSpec) -> Result<()> {

@@ -9,6 +9,7 @@ use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use berth_types::{Code, Error, JSON, JSONB, NUMERIC, Result, UUID};
 use bytes::BufMut;
+use postgres_types::{Kind, Type};
 
 use super::types::{canonical, pg_type};
 use super::{DAY_US, EPOCH_DAYS, EPOCH_US, Form, JSONB_VERSION, numeric};
@@ -32,11 +33,18 @@ pub struct Encoder {
 impl Encoder {
     /// A `timestamptz` in text is shown in `zone`.
     pub fn new(column: &ArrayRef, form: Form, zone: &Zone) -> Result<Encoder> {
+        Encoder::of_type(column, &pg_type(column.data_type()), form, zone)
+    }
+
+    /// For one of the types that share an Arrow type, as `oid` and `bigint` do.
+    pub fn of_type(column: &ArrayRef, pg: &Type, form: Form, zone: &Zone) -> Result<Encoder> {
         let strict = CastOptions { safe: false, ..CastOptions::default() };
         let column =
             cast_with_options(column, &canonical(column.data_type()), &strict).map_err(unsendable)?;
         let write = match form {
             Form::Text => text_form(&column, zone)?,
+            Form::Binary if *pg == Type::OID => each::<Int64Type>(&column, |id, out| out.put_u32(id as u32)),
+            Form::Binary if let Kind::Array(item) = pg.kind() => binary_array(&column, item, zone)?,
             Form::Binary => binary_form(&column, zone)?,
         };
         Ok(Encoder { column, write })
@@ -180,7 +188,6 @@ fn binary_form(column: &ArrayRef, zone: &Zone) -> Result<WriteValue> {
         DataType::Duration(_) => each::<DurationMicrosecondType>(column, move |us, out| {
             put_interval(0, (us / DAY_US) as i32, us % DAY_US, out)
         }),
-        DataType::List(_) => binary_array(column, zone)?,
         _ => text_form(column, zone)?,
     })
 }
@@ -201,10 +208,10 @@ struct Arrays {
 }
 
 impl Arrays {
-    fn new(column: &ArrayRef, form: Form, zone: &Zone) -> Result<Arrays> {
+    fn new(column: &ArrayRef, item: &Type, form: Form, zone: &Zone) -> Result<Arrays> {
         let inner = |lists: &ListArray| lists.values().as_list_opt().cloned();
         let levels: Vec<ListArray> = std::iter::successors(Some(column.as_list().clone()), inner).collect();
-        let elements = Encoder::new(levels[levels.len() - 1].values(), form, zone)?;
+        let elements = Encoder::of_type(levels[levels.len() - 1].values(), item, form, zone)?;
         let arrays = Arrays { levels, elements };
         let is_ragged = |row| column.is_valid(row) && arrays.shape(row).is_none();
         if arrays.levels.len() > 1 && (0..column.len()).any(is_ragged) {
@@ -256,16 +263,15 @@ impl Arrays {
 }
 
 fn text_array(column: &ArrayRef, zone: &Zone) -> Result<WriteValue> {
-    let arrays = Arrays::new(column, Form::Text, zone)?;
+    let arrays = Arrays::new(column, &Type::TEXT, Form::Text, zone)?;
     Ok(Box::new(move |row, out| {
         let (lengths, mut places) = arrays.shape(row).expect("all shapes were checked");
         arrays.write_text(&lengths, &mut places, &mut Vec::new(), out);
     }))
 }
 
-fn binary_array(column: &ArrayRef, zone: &Zone) -> Result<WriteValue> {
-    let arrays = Arrays::new(column, Form::Binary, zone)?;
-    let element_type = pg_type(arrays.elements.column.data_type());
+fn binary_array(column: &ArrayRef, item: &Type, zone: &Zone) -> Result<WriteValue> {
+    let (arrays, element_type) = (Arrays::new(column, item, Form::Binary, zone)?, item.clone());
     Ok(Box::new(move |row, out| {
         let (lengths, places) = arrays.shape(row).expect("all shapes were checked");
         let has_nulls = places.clone().any(|place| arrays.elements.column.is_null(place));

@@ -35,7 +35,7 @@ pub fn canonical(data_type: &DataType) -> DataType {
 }
 
 /// Scalar types with their array types.
-const ARRAYS: [(Type, Type); 19] = [
+const ARRAYS: [(Type, Type); 22] = [
     (Type::UUID, Type::UUID_ARRAY),
     (Type::JSON, Type::JSON_ARRAY),
     (Type::JSONB, Type::JSONB_ARRAY),
@@ -48,6 +48,9 @@ const ARRAYS: [(Type, Type); 19] = [
     (Type::NUMERIC, Type::NUMERIC_ARRAY),
     (Type::TEXT, Type::TEXT_ARRAY),
     (Type::VARCHAR, Type::VARCHAR_ARRAY),
+    (Type::BPCHAR, Type::BPCHAR_ARRAY),
+    (Type::NAME, Type::NAME_ARRAY),
+    (Type::CHAR, Type::CHAR_ARRAY),
     (Type::BYTEA, Type::BYTEA_ARRAY),
     (Type::DATE, Type::DATE_ARRAY),
     (Type::TIME, Type::TIME_ARRAY),
@@ -166,8 +169,10 @@ fn column_type(data_type: &DataType) -> Option<ColumnType> {
 pub fn type_size(pg: &Type) -> i16 {
     match *pg {
         Type::BOOL => 1,
+        Type::CHAR => 1,
+        Type::NAME => 64,
         Type::INT2 => 2,
-        Type::INT4 | Type::FLOAT4 | Type::DATE => 4,
+        Type::INT4 | Type::FLOAT4 | Type::DATE | Type::OID => 4,
         Type::INT8 | Type::FLOAT8 | Type::TIME | Type::TIMESTAMP | Type::TIMESTAMPTZ => 8,
         Type::INTERVAL | Type::UUID => 16,
         _ => -1,
@@ -185,10 +190,6 @@ pub fn declared_type(column: &Column) -> (Type, i32) {
             (pg_type(&column.data_type()), type_modifier(&column.data_type()))
         }
     }
-}
-
-pub fn type_modifiers(columns: &arrow::datatypes::Schema) -> Vec<i32> {
-    columns.fields().iter().map(|field| type_modifier(field.data_type())).collect()
 }
 
 /// PostgreSQL's `typmod`, from which drivers read a decimal's precision and scale.

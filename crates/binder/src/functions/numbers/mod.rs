@@ -47,16 +47,3 @@ pub fn compared(values: Vec<Value>) -> Result<Vec<Value>> {
     let form = forms::holding(&[forms_of(&needs_room), vec![of_columns.clone()]].concat());
     values.into_iter().map(|value| in_form(value, &form)).collect()
 }
-
-pub fn has_key(_value: &Value) -> bool {
-    false
-}
-
-pub fn key(value: Value) -> Result<Value> {
-    Ok(value)
-}
-
-pub fn one_of_group(value: Value) -> Result<Value> {
-    let of = value.of;
-    Value::aggregate("min", vec![value], of)
-}

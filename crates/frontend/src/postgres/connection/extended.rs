@@ -5,9 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use berth_coordinator::Charge;
-use berth_sql::values::TextType;
 use berth_types::{Code, Result};
-use datafusion::scalar::ScalarValue;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
     Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete, PortalSuspended,
@@ -22,7 +20,7 @@ use crate::interrupt::Interrupt;
 use crate::introspection::may_have_effects;
 use crate::postgres::statements::NamedStatement;
 use crate::rows::Rows;
-use crate::session::{Block, Prepared, charged_parameter};
+use crate::session::{Block, Parameters, Prepared, charged_parameter};
 use crate::sql::{Reads, Statement};
 
 const PORTALS_MAX: usize = 1000;
@@ -39,7 +37,7 @@ struct Portal {
 }
 
 enum State {
-    Bound(Vec<ScalarValue>),
+    Bound(Parameters),
     /// A Describe has started it, and its timeout goes on into the Execute that follows.
     Described(Rows, Interrupt),
     Suspended(Rows),
@@ -124,11 +122,12 @@ impl Connection {
         let zone = self.session.settings.time_zone();
         let parameters = types.iter().zip(&bind.parameters).enumerate().map(|(index, (pg, bytes))| {
             let value = charged_parameter(pg, bytes.as_deref(), formats.form(index), zone, &mut charge);
-            let value = value.map(|value| TextType::added(value, prepared.declared[index].as_ref()));
             value.map_err(|error| error.at(format_args!("parameter ${}", index + 1)))
         });
-        let (parameters, formats) =
-            (parameters.collect::<Result<_>>()?, Formats(bind.result_column_format_codes));
+        let (parameters, formats) = (
+            prepared.with_values(parameters.collect::<Result<_>>()?),
+            Formats(bind.result_column_format_codes),
+        );
         let mut state = State::Bound(parameters);
         // Other statements may come before a named portal's Execute, and its rows are those of now. A query on system
         // tables is left for later, since it may have effects.
@@ -164,7 +163,7 @@ impl Connection {
         let types = self.wire.watch(interrupt.guard(prepared.parameter_types(&self.session))).await?;
         let columns = self.wire.watch(interrupt.guard(prepared.columns(&self.session))).await?;
         self.wire.send(ParameterDescription::new(types.iter().map(|pg| pg.oid()).collect()));
-        self.tell_columns(&named, columns, &Formats::default(), false).await
+        self.tell_columns(&named, columns, &Formats::default())
     }
 
     /// An Execute nearly always follows, so a query is started here instead of being planned twice, unless it
@@ -187,34 +186,22 @@ impl Connection {
             State::Described(rows, _) | State::Suspended(rows) => Some(rows.schema.clone()),
             _ => self.wire.watch(interrupt.guard(portal.named.prepared.columns(&self.session))).await?,
         };
-        let is_of_one_run =
-            portal.named.is_unnamed && matches!(portal.state, State::Described(..) | State::Suspended(_));
-        self.tell_columns(&portal.named, columns, &portal.formats, is_of_one_run).await?;
+        self.tell_columns(&portal.named, columns, &portal.formats)?;
         self.portals.put(name, portal)
     }
 
-    async fn tell_columns(
+    fn tell_columns(
         &mut self,
         named: &NamedStatement,
         columns: Option<SchemaRef>,
         formats: &Formats,
-        is_of_one_run: bool,
     ) -> Result<()> {
         let Some(schema) = columns else {
             self.wire.send(NoData::new());
             return Ok(());
         };
-        if is_of_one_run {
-            named.tell(&schema, &[], &self.session.quota)?;
-            return self.send_columns(&schema, formats);
-        }
-        let interrupt = self.interrupt();
-        let modifiers = self
-            .wire
-            .watch(interrupt.guard(named.prepared.lasting_modifiers(&schema, &self.session)))
-            .await?;
-        named.tell(&schema, &modifiers, &self.session.quota)?;
-        self.send_modified_columns(&schema, &modifiers, formats)
+        named.tell(&schema, &self.session.quota)?;
+        self.send_columns(&schema, formats)
     }
 
     pub async fn execute(&mut self, execute: Execute) -> Result<()> {

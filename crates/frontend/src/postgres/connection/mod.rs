@@ -13,7 +13,6 @@ use berth_coordinator::Registration;
 use berth_protocol::coordinators::SessionState;
 use berth_sql::parse::skim;
 use berth_types::{Code, Error, Result};
-use datafusion::scalar::ScalarValue;
 use futures::FutureExt;
 use pgwire::messages::PgWireFrontendMessage as Received;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
@@ -25,7 +24,7 @@ use super::statements::{NamedStatement, Statements};
 use super::wire::Wire;
 use crate::interrupt::Interrupt;
 use crate::rows::Rows;
-use crate::session::{Block, Outcome, Session};
+use crate::session::{Block, Outcome, Parameters, Session};
 use crate::sql::{self, Control, Statement};
 
 /// How long a client may take none of the rows that wait for it.
@@ -202,7 +201,9 @@ impl Connection {
             }
             self.registration.begins(sql::as_shown(text));
             let statement = interrupt.guard(sql::parse_off_thread(text)).await?;
-            let started = self.start(&statement, None, &[], statements.peek().is_none(), &interrupt).await?;
+            let started = self
+                .start(&statement, None, &Parameters::default(), statements.peek().is_none(), &interrupt)
+                .await?;
             let interrupt = self.session.interrupt_after(interrupt);
             self.unconfirmed = Some(match started {
                 Started::Done(tag) => tag,
@@ -233,7 +234,7 @@ impl Connection {
         &mut self,
         statement: &Statement,
         named: Option<&NamedStatement>,
-        parameters: &[ScalarValue],
+        parameters: &Parameters,
         ends_request: bool,
         interrupt: &Interrupt,
     ) -> Result<Started> {

@@ -5,8 +5,9 @@ use std::collections::VecDeque;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
+use berth_binder::types::Type;
 use berth_sql::literals::Zone;
-use berth_sql::values::{Encoder, Form, pg_type, type_modifiers, type_size};
+use berth_sql::values::{Encoder, Form, type_size};
 use berth_types::{Code, Error, Result, batch_bytes};
 use bytes::BufMut;
 use pgwire::messages::data::{FieldDescription, MESSAGE_TYPE_BYTE_DATA_ROW as DATA_ROW, RowDescription};
@@ -75,31 +76,22 @@ pub fn column_count(schema: &Schema) -> Result<i16> {
     }
 }
 
-fn encoders(batch: &RecordBatch, formats: &Formats, zone: &Zone) -> Result<Vec<Encoder>> {
-    batch
-        .columns()
-        .iter()
-        .enumerate()
-        .map(|(index, column)| Encoder::new(column, formats.form(index), zone))
+fn encoders(batch: &RecordBatch, schema: &Schema, formats: &Formats, zone: &Zone) -> Result<Vec<Encoder>> {
+    let columns = batch.columns().iter().zip(schema.fields()).enumerate();
+    columns
+        .map(|(index, (column, field))| {
+            Encoder::of_type(column, &Type::sent(field).0, formats.form(index), zone)
+        })
         .collect()
 }
 
 impl Connection {
     pub fn send_columns(&mut self, schema: &Schema, formats: &Formats) -> Result<()> {
-        self.send_modified_columns(schema, &type_modifiers(schema), formats)
-    }
-
-    pub fn send_modified_columns(
-        &mut self,
-        schema: &Schema,
-        modifiers: &[i32],
-        formats: &Formats,
-    ) -> Result<()> {
         formats.check(column_count(schema)? as usize)?;
         // As fields, as a message, and in the output.
         self.wire.make_room(3 * schema.fields().iter().map(|field| field.name().len()).sum::<usize>())?;
         let fields = schema.fields().iter().enumerate().map(|(index, field)| {
-            let (pg, modifier) = (pg_type(field.data_type()), modifiers[index]);
+            let (pg, modifier) = Type::sent(field);
             let (name, format) = (field.name().replace('\0', ""), format_code(formats.form(index)));
             FieldDescription::new(name, 0, 0, pg.oid(), type_size(&pg), modifier, format)
         });
@@ -142,8 +134,10 @@ impl Connection {
             }
             let next = rows.next((most - sent).min(PIECE_ROWS));
             let Some(batch) = self.wire.watch(interrupt.guard(next)).await? else { break };
-            let (columns, count) =
-                (encoders(&batch, formats, self.session.settings.time_zone())?, batch.num_rows());
+            let (columns, count) = (
+                encoders(&batch, &rows.schema, formats, self.session.settings.time_zone())?,
+                batch.num_rows(),
+            );
             sent += count as u64;
             let bytes = batch_bytes(&batch) + FIELD_BYTES * count * columns.len();
             if sent > PIECE_ROWS && bytes <= PIECE_BYTES_MAX {
