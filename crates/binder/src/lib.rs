@@ -14,5 +14,7 @@ pub mod bind;
 pub mod functions;
 pub mod lower;
 pub mod plan;
+pub mod print;
+pub mod stored;
 pub mod tree;
 pub mod types;

@@ -2,7 +2,7 @@
 //! build before its own could not read. It is asked before an append and never in a replay, since a log that was
 //! accepted must stay so.
 
-use berth_types::{Code, Column, Modifier, Result, Table, Textual};
+use berth_types::{Code, Column, Modifier, Result, StoredSql, Table, Textual};
 
 use crate::{Change, Edit, Snapshot};
 
@@ -17,6 +17,11 @@ impl Snapshot {
 
     pub fn check_features_of(&self, edits: &[Edit]) -> Result<()> {
         edits.iter().try_for_each(|edit| self.check_feature_version(needed_by_edit(edit)))
+    }
+
+    /// Whether no build can come back that needs views and defaults as they were written.
+    pub fn stores_resolved_sql(&self) -> bool {
+        self.check_feature_version(StoredSql::SINCE_FEATURE_VERSION).is_ok()
     }
 
     fn check_feature_version(&self, needed: u32) -> Result<()> {

@@ -10,6 +10,7 @@ mod compilations;
 mod coordinator;
 mod costs;
 mod dashboards;
+mod definitions;
 mod execution;
 mod explain;
 mod fleet;

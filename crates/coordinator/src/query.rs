@@ -13,7 +13,7 @@ use berth_scheduler::admission::Estimate;
 use berth_scheduler::tuning::FIXED_COST_US;
 use berth_sql::change::Kind;
 use berth_sql::functions::needs_more_digits;
-use berth_types::{Code, Error, PlainView, Result, batch_bytes};
+use berth_types::{Code, Error, Result, batch_bytes};
 use berth_writer::Transaction;
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
@@ -199,62 +199,6 @@ impl Coordinator {
             Some(version) => describe(version.snapshot().as_edited(edits)?).await,
             None => self.with_fresh_names(edits, describe).await,
         }
-    }
-
-    /// Checks that `sql` can be a plain view over these tables. Gives the view, and its columns.
-    pub async fn define_plain_view(
-        &self,
-        user: &str,
-        sql: &str,
-        settings: &Settings,
-        tables: &Tables,
-    ) -> Result<(PlainView, Description)> {
-        let describe = Job::Describe { sql: sql.to_owned(), options: settings.planner.clone() };
-        let description = self.planners.run(user, &describe, tables).await?.decode()?;
-        let define = Job::DefinePlainView { sql: sql.into(), options: settings.planner.clone() };
-        Ok((self.planners.run(user, &define, tables).await?.decode()?, description))
-    }
-
-    /// A query with the offsets of the session's zone in its constants of type `timestamptz`.
-    pub async fn with_offsets(
-        &self,
-        user: &str,
-        sql: &str,
-        settings: &Settings,
-        tables: &Tables,
-    ) -> Result<String> {
-        if !sql.contains(['\'', '$']) {
-            return Ok(sql.to_owned());
-        }
-        let job = Job::WriteOffsets { sql: sql.into(), options: settings.planner.clone() };
-        self.planners.run(user, &job, tables).await?.decode()
-    }
-
-    /// What a dump is to have in place of `sql`, the query of the plain view `key`.
-    pub async fn restorable_query(
-        &self,
-        user: &str,
-        key: &str,
-        sql: &str,
-        tables: &Tables,
-    ) -> Result<String> {
-        let job = Job::DumpView { key: key.into(), sql: sql.into() };
-        match self.planners.run(user, &job, tables).await.and_then(|reply| reply.decode()) {
-            // One view that cannot be planned must not fail the dump of all the rest.
-            Err(error) if !matches!(error.code, Code::Busy | Code::Unavailable) => Ok(sql.to_owned()),
-            outcome => outcome,
-        }
-    }
-
-    /// Fails unless each of `texts` is an expression that may stand in `place`. Says which are volatile.
-    pub async fn check_standalone(&self, user: &str, texts: Vec<String>, place: &str) -> Result<Vec<bool>> {
-        if texts.is_empty() {
-            return Ok(Vec::new());
-        }
-        self.planners
-            .run(user, &Job::CheckStandalone { texts, place: place.into() }, &Tables::new())
-            .await?
-            .decode()
     }
 
     pub async fn describe_plan(&self, user: &str, json: &str, edits: &[Edit]) -> Result<Description> {

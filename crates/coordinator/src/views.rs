@@ -10,7 +10,7 @@ use berth_planner::views::Compiled;
 use berth_protocol::members::{ListViews, ViewStatus};
 use berth_protocol::rollups::{FetchRecipe, ListRollups, WantedRollup};
 use berth_rpc::Router;
-use berth_types::{Code, Result, Table, TableId, View};
+use berth_types::{Code, Result, StoredSql, Table, TableId, View};
 use futures::future::join_all;
 
 use crate::planners::Job;
@@ -45,8 +45,10 @@ impl Coordinator {
         settings: &Settings,
         edits: &[Edit],
     ) -> Result<DefinedView> {
-        let tables = &self.catalog.latest().await?.as_edited(edits)?.tables;
-        let define = Job::DefineView { sql: sql.into(), options: settings.planner.clone() };
+        let snapshot = self.catalog.latest().await?.as_edited(edits)?;
+        let (tables, options) = (&snapshot.tables, settings.planner.clone());
+        let define =
+            Job::DefineView { sql: sql.into(), options, is_upgraded: snapshot.stores_resolved_sql() };
         let (view, compiled): (View, _) = self.planners.run(user, &define, tables).await?.decode()?;
         let describe = Job::Describe { sql: sql.to_owned(), options: settings.planner.clone() };
         let description = self.planners.run(user, &describe, tables).await?.decode()?;
@@ -135,7 +137,7 @@ impl Coordinator {
             ViewRow {
                 name: &table.name,
                 fact_table: &view.fact_table().name,
-                sql: &view.sql,
+                sql: StoredSql::of(&view.sql).1,
                 built_fraction,
                 total,
             }

@@ -15,16 +15,19 @@ use std::sync::Arc;
 
 pub use berth_binder::plan::Description;
 use berth_binder::plan::{self, Reader};
+use berth_binder::stored;
 pub use berth_binder::types::Type;
 use berth_sql::planning_error;
-use berth_types::{Assembly, Graph, PlainView, Result, Table};
+use berth_types::{Assembly, Column, Graph, PlainView, Result, Table};
 use datafusion::common::ScalarValue;
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast;
 use serde::{Deserialize, Serialize};
 
+pub use berth_binder::bind::definitions::{Standalone, check_standalone};
+pub use berth_binder::stored::reprinted;
 pub use berth_sql::Tables;
-use berth_sql::bind::{self, Bound};
+use berth_sql::bind::Bound;
 pub use berth_sql::change::Change;
 use import::{Relation, import};
 use tree::{Col, Columns};
@@ -104,17 +107,20 @@ pub fn named(sql: &str, tables: &Tables, options: &Options) -> Result<Vec<String
     })
 }
 
-/// What the catalog is to keep of a plain view.
-pub fn plain_view(sql: &str, tables: &Tables, options: &Options) -> Result<PlainView> {
-    berth_sql::parse::with_statement(sql, |statement| {
-        berth_sql::parse::check_dumpable(sql, &statement)?;
-        bind::plain_view(sql, statement, options.provider(tables))
-    })
+/// See [`stored::new_view`].
+pub fn plain_view(
+    sql: &str,
+    replaced: Option<&Table>,
+    tables: &Tables,
+    options: &Options,
+    is_upgraded: bool,
+) -> Result<PlainView> {
+    stored::new_view(sql, replaced, &options.environment(tables), is_upgraded)
 }
 
-/// The query `sql` as a view or a default keeps it, so that its constants mean the same in every time zone.
-pub fn with_offsets(sql: &str, tables: &Tables, options: &Options) -> Result<String> {
-    bind::with_offsets(sql, &options.time_zone, || options.provider(tables))
+/// See [`stored::new_default`].
+pub fn default(column: &Column, options: &Options, is_upgraded: bool) -> Result<String> {
+    stored::new_default(column, &options.environment(&Tables::new()), is_upgraded)
 }
 
 /// A statement with its exchanges, before it is cut at them.

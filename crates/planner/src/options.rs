@@ -5,7 +5,6 @@ use std::str::FromStr;
 
 use berth_binder::bind::Environment;
 use berth_binder::types::Type;
-use berth_sql::bind::Provider;
 use berth_sql::literals::Zone;
 use berth_sql::times::Times;
 use berth_sql::{SessionValues, Tables};
@@ -71,17 +70,9 @@ impl Options {
             zone: self.time_zone.clone(),
             times: self.times.unwrap_or_else(Times::now),
             parameters: self.parameters.clone(),
+            has_stored_text: self.stored_text,
             ..Environment::new(tables)
         }
-    }
-
-    pub(crate) fn provider<'a>(&self, tables: &'a Tables) -> Provider<'a> {
-        Provider::new(tables)
-            .in_zone(&self.time_zone)
-            .in_session(&self.search_path, &self.session)
-            .with_wide_numbers(self.wide_numbers)
-            .for_stored_text(self.stored_text)
-            .at(self.times)
     }
 }
 

@@ -51,6 +51,7 @@ pub use runtime_filter::{Cutoff, KeySet, RuntimeFilter, Test, TextTest};
 pub use segment_id::SegmentId;
 pub use table::name::{DATABASE, Name, PUBLIC, SearchPath, TEMPORARY};
 pub use table::plain_view::{Binding, PlainSource, PlainView, RelationKind, SeenColumn};
+pub use table::stored_sql::StoredSql;
 pub use table::view::{RollupId, View, ViewSource};
 pub use table::{BucketState, ColumnStats, Index, Layout, Table, TableState};
 pub use text::{fingerprint, same_bytes, text_hash, text_hashes};

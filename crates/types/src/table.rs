@@ -2,6 +2,7 @@
 
 pub(crate) mod name;
 pub(crate) mod plain_view;
+pub(crate) mod stored_sql;
 pub(crate) mod view;
 
 use std::collections::BTreeMap;

@@ -69,7 +69,7 @@ impl Binder<'_> {
                 let names = left_scope.columns.iter().map(|(name, _)| name.clone());
                 names.filter(|name| right_scope.columns.iter().any(|(other, _)| other == name)).collect()
             }
-            Constraint::None if !matches!(operator, Is::CrossJoin(_)) && self.open_views.is_empty() => {
+            Constraint::None if !matches!(operator, Is::CrossJoin(_)) && !self.is_earlier() => {
                 return Err(
                     Code::Syntax.error("syntax error: a JOIN needs ON or USING, unless it is a CROSS JOIN")
                 );

@@ -2,6 +2,7 @@
 
 mod calls;
 mod change;
+pub mod definitions;
 mod expr;
 mod from;
 mod grouping;
@@ -12,7 +13,6 @@ mod relations;
 mod scope;
 mod select;
 mod sets;
-mod views;
 mod windows;
 mod with;
 
@@ -23,7 +23,7 @@ use berth_sql::change::Change;
 use berth_sql::literals::Zone;
 use berth_sql::times::Times;
 use berth_sql::{SessionValues, Tables};
-use berth_types::{Binding, Code, Error, Name, Result, SearchPath, Table, TableId};
+use berth_types::{Binding, Code, Error, Name, Result, SearchPath, StoredSql, Table, TableId};
 use datafusion::logical_expr::TableSource;
 use datafusion::sql::sqlparser::ast;
 
@@ -44,6 +44,8 @@ pub struct Environment<'a> {
     pub times: Times,
     /// The types that the client has declared.
     pub parameters: Vec<Option<Type>>,
+    /// Whether the statement is made of defaults, which an earlier build may have stored.
+    pub has_stored_text: bool,
 }
 
 /// A system table, or another fragment's output.
@@ -89,6 +91,7 @@ impl<'a> Environment<'a> {
             zone: Zone::default(),
             times: Times::now(),
             parameters: Vec::new(),
+            has_stored_text: false,
         }
     }
 }
@@ -103,8 +106,7 @@ impl Uses {
 pub fn statement(statement: &ast::Statement, environment: &Environment) -> Result<Statement> {
     let mut binder = Binder::new(environment);
     let (query, change) = binder.statement(statement)?;
-    let Binder { parameters, uses, reads_clock, .. } = binder;
-    Ok(Statement { query, change, parameters, uses, reads_clock })
+    Ok(binder.finish(query, change))
 }
 
 /// The keys of the tables and views that a statement names itself, up to its first mistake.
@@ -131,6 +133,8 @@ struct Binder<'a> {
     with_queries: Vec<WithQuery>,
     /// The stored definitions that are being bound, from the outermost.
     open_views: Vec<OpenView>,
+    /// `None` in a statement's own text, unless that is to be stored.
+    stored: Option<StoredSql>,
     columns_made: u32,
     with_queries_made: u32,
     views_opened: usize,
@@ -259,6 +263,7 @@ impl<'a> Binder<'a> {
             level: Level::default(),
             with_queries: Vec::new(),
             open_views: Vec::new(),
+            stored: environment.has_stored_text.then_some(StoredSql::Written),
             columns_made: 0,
             with_queries_made: 0,
             views_opened: 0,
@@ -271,6 +276,21 @@ impl<'a> Binder<'a> {
             (None, ast::Statement::Query(query)) => Ok((self.query(query)?, None)),
             (None, _) => unreachable!("all else is a change"),
         }
+    }
+
+    fn finish(self, query: Query, change: Option<Change>) -> Statement {
+        Statement {
+            query,
+            change,
+            parameters: self.parameters,
+            uses: self.uses,
+            reads_clock: self.reads_clock,
+        }
+    }
+
+    /// Whether the text is one that an earlier build has accepted and stored, and so must keep its meaning.
+    fn is_earlier(&self) -> bool {
+        self.stored == Some(StoredSql::Written)
     }
 
     fn new_column(&mut self, name: impl Into<String>, of: Type) -> Column {

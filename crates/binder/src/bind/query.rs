@@ -115,8 +115,8 @@ impl Binder<'_> {
     }
 
     fn own_clauses<'q>(&self, query: &'q ast::Query) -> Result<Clauses<'q>> {
-        // A materialized view that an older build has let through locks nothing, as nobody runs it in a transaction.
-        if !query.locks.is_empty() && self.open_views.is_empty() {
+        // An earlier build passed over them in a view.
+        if !query.locks.is_empty() && !self.is_earlier() {
             return Err(unsupported("FOR UPDATE or FOR SHARE in brackets, a view or another statement"));
         }
         let foreign = || Code::Syntax.error("syntax error: a clause of another dialect follows the query");

@@ -113,6 +113,7 @@ impl Binder<'_> {
         seen: Option<Vec<(usize, String)>>,
         alias: Option<&ast::TableAlias>,
     ) -> Result<(Relation, Scope)> {
+        let state = self.with_present_types(state);
         let table = state.table.clone();
         let (source, columns) = match &table.plain_view {
             Some(view) => {

@@ -34,7 +34,7 @@ impl Binder<'_> {
     fn written_out(&self, window: &ast::WindowSpec) -> Result<ast::WindowSpec> {
         let Some(name) = &window.window_name else { return Ok(window.clone()) };
         let base = self.window_called(name)?;
-        if self.open_views.is_empty() {
+        if !self.is_earlier() {
             let name = folded(name);
             if !window.partition_by.is_empty() {
                 return Err(windowing(format!("cannot override PARTITION BY clause of window \"{name}\"")));

@@ -4,11 +4,11 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use berth_planner::views::Candidate;
-use berth_planner::{Description, Options, Tables, advice, submitted};
+use berth_planner::{Description, Options, Standalone, Tables, advice, submitted};
 use berth_protocol::coordinators::Dashboard;
 use berth_sql::error;
 use berth_sql::literals::Zone;
-use berth_types::{Error, Name, Result, Table, TableState};
+use berth_types::{Column, Error, Name, Result, Table, TableState};
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use datafusion_proto::protobuf;
@@ -28,7 +28,7 @@ pub enum Job {
     /// Gives the JSON of a plan.
     Export { sql: Arc<str>, options: Options },
     /// Gives a [`berth_types::View`], and what it is [compiled](berth_planner::views::Compiled) to.
-    DefineView { sql: Arc<str>, options: Options },
+    DefineView { sql: Arc<str>, options: Options, is_upgraded: bool },
     /// Gives the latter, for the view that has this key.
     CompileView { name: String, sql: Arc<str> },
     /// Gives a list of [`advice::Proposal`].
@@ -38,13 +38,13 @@ pub enum Job {
     /// Gives what [`berth_planner::named`] does.
     Named { sql: Arc<str>, options: Options },
     /// Gives a [`berth_types::PlainView`].
-    DefinePlainView { sql: Arc<str>, options: Options },
-    /// Gives what [`berth_planner::with_offsets`] does.
-    WriteOffsets { sql: Arc<str>, options: Options },
-    /// Gives what [`berth_sql::bind::restorable_query`] does, for the plain view that has this key and query.
-    DumpView { key: String, sql: Arc<str> },
-    /// Gives, for each, what [`berth_sql::check_standalone`] does.
-    CheckStandalone { texts: Vec<String>, place: String },
+    DefinePlainView { sql: Arc<str>, replaced: Option<Arc<Table>>, options: Options, is_upgraded: bool },
+    /// Gives what [`berth_planner::default`] does.
+    DefineDefault { column: Column, options: Options, is_upgraded: bool },
+    /// Gives what [`berth_planner::reprinted`] does, for the table or view that has this key and query.
+    Reprint { key: String, sql: Arc<str> },
+    /// Gives, for each, what [`berth_planner::check_standalone`] does.
+    CheckStandalone { texts: Vec<String>, place: Standalone },
     /// Gives the bytes of [`Introspector::query`].
     Introspect { sql: String, parameters: Vec<Bytes>, input: Bytes },
     /// Gives a [`Description`].
@@ -88,14 +88,13 @@ impl Job {
             | Job::DefineView { sql, .. }
             | Job::CompileView { sql, .. }
             | Job::Named { sql, .. }
-            | Job::WriteOffsets { sql, .. }
-            | Job::DumpView { sql, .. }
+            | Job::Reprint { sql, .. }
             | Job::DefinePlainView { sql, .. } => sql,
             Job::Describe { sql, .. }
             | Job::Introspect { sql, .. }
             | Job::DescribeIntrospection { sql, .. } => sql,
             Job::Submitted { json, .. } => json,
-            Job::Advise { .. } | Job::CheckStandalone { .. } => "",
+            Job::Advise { .. } | Job::DefineDefault { .. } | Job::CheckStandalone { .. } => "",
         }
     }
 
@@ -130,7 +129,6 @@ impl Job {
             | Job::DefineView { options, .. }
             | Job::Describe { options, .. }
             | Job::Named { options, .. }
-            | Job::WriteOffsets { options, .. }
             | Job::DefinePlainView { options, .. } => {
                 options.search_path.schemas_for(&bare).any(|schema| schema == table.schema_name())
                     || !table.is_temporary() && is_written(table.schema_name())
@@ -139,7 +137,7 @@ impl Job {
             _ => !table.is_temporary(),
         };
         let is_wanted = |table: &Table| match self {
-            Job::DumpView { key, .. } => table.name == *key,
+            Job::Reprint { key, .. } => table.name == *key,
             _ => is_named(table.local_name()) && is_in_reach(table),
         };
         let mut wanted: Vec<_> = tables.iter().filter(|(_, state)| is_wanted(&state.table)).collect();
@@ -172,8 +170,8 @@ impl Job {
             Job::Export { sql, options } => {
                 message(&runtime.block_on(submitted::export(&sql, tables, &options)))
             }
-            Job::DefineView { sql, options } => {
-                message(&berth_planner::views::define(&sql, tables, &options))
+            Job::DefineView { sql, options, is_upgraded } => {
+                message(&berth_planner::views::define(&sql, tables, &options, is_upgraded))
             }
             Job::CompileView { name, .. } => {
                 let view = tables[&name].table.view.as_ref().expect("it is a materialized view");
@@ -195,18 +193,18 @@ impl Job {
                 let samples: Result<Vec<_>> = dashboards.into_iter().map(sample).collect();
                 message(&samples.map(|samples| advice::advise(&samples, tables, &views)))
             }
-            Job::DefinePlainView { sql, options } => {
-                message(&berth_planner::plain_view(&sql, tables, &options))
+            Job::DefinePlainView { sql, replaced, options, is_upgraded } => {
+                message(&berth_planner::plain_view(&sql, replaced.as_deref(), tables, &options, is_upgraded))
             }
             Job::Named { sql, options } => message(&berth_planner::named(&sql, tables, &options)),
-            Job::WriteOffsets { sql, options } => {
-                message(&berth_planner::with_offsets(&sql, tables, &options))
+            Job::DefineDefault { column, options, is_upgraded } => {
+                message(&berth_planner::default(&column, &options, is_upgraded))
             }
-            Job::DumpView { key, .. } => message(&berth_sql::bind::restorable_query(tables, &key)),
+            Job::Reprint { key, .. } => message(&berth_planner::reprinted(&tables[&key].table, tables)),
             Job::CheckStandalone { texts, place } => message(
                 &texts
                     .iter()
-                    .map(|text| berth_sql::check_standalone(text, &place))
+                    .map(|text| berth_planner::check_standalone(text, place))
                     .collect::<Result<Vec<_>>>(),
             ),
             Job::Describe { sql, options } => {

@@ -1,6 +1,6 @@
 //! What the catalog tables and functions are made from. Object ids are the same on every coordinator.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{
@@ -12,12 +12,8 @@ use berth_catalog::{EVERYONE, Privileges, Snapshot, free_name};
 use berth_coordinator::system_schema;
 use berth_protocol::coordinators::{Activity, SessionState, SignalSession};
 use berth_sql::functions::text::quoting::{identifier, quoted_identifier};
-use berth_sql::parse::FormerColumns;
-use berth_sql::parse::skim::{self, Lexeme};
 use berth_sql::values::{declared_type, pg_type, type_modifier, type_size};
-use berth_types::{
-    Binding, Column, Layout, Name, PUBLIC, PlainSource, RelationKind, SeenColumn, TEMPORARY, Table, UTC,
-};
+use berth_types::{Column, Layout, PUBLIC, RelationKind, StoredSql, TEMPORARY, Table, UTC};
 use datafusion_pg_catalog::pg_catalog::PgCatalogStaticTables;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -100,6 +96,8 @@ pub struct Relation {
     pub options: Option<Vec<String>>,
     /// A view's query.
     pub definition: Option<String>,
+    /// Whether that has been printed with the names that things have now, so that a dump may have it.
+    pub is_reprinted: bool,
     /// As `relkind`.
     pub kind: char,
     pub owner: Option<String>,
@@ -107,10 +105,6 @@ pub struct Relation {
     pub indexes: Vec<Index>,
     /// The tables and views that it reads.
     pub sources: Vec<i32>,
-    /// Which of those its `definition` means by each name.
-    pub bindings: Vec<(Name, i32)>,
-    /// For the names whose columns have changed.
-    pub former_columns: Vec<(Name, FormerColumns)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -169,9 +163,6 @@ pub fn relations(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Relation> 
         let table = &*state.table;
         let sources: BTreeSet<_> =
             table.sources().filter_map(|key| Some(oid(&snapshot.tables.get(key)?.table))).collect();
-        let plain =
-            table.plain_view.iter().flat_map(|view| &view.sources).map(|source| source.binding.clone());
-        let bindings = plain.chain(table.view.iter().flat_map(|view| view.bindings()));
         Relation {
             oid: oid(table),
             schema: shown(table.schema_name()),
@@ -180,11 +171,8 @@ pub fn relations(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Relation> 
             rows: state.rows,
             bytes: state.bytes,
             options: (table.kind() == RelationKind::Table).then(|| options(table, snapshot)),
-            definition: table
-                .view
-                .as_ref()
-                .map(|view| view.sql.clone())
-                .or_else(|| Some(table.plain_view.as_ref()?.sql.clone())),
+            definition: table.view_sql().map(|sql| StoredSql::of(sql).1.to_owned()),
+            is_reprinted: false,
             kind: match table.kind() {
                 RelationKind::Table => 'r',
                 RelationKind::View => 'v',
@@ -194,19 +182,6 @@ pub fn relations(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Relation> 
             comment: table.comment.as_deref().map(shown),
             indexes: Index::all_of(table),
             sources: sources.into_iter().collect(),
-            bindings: bindings
-                .filter_map(|Binding { written, key }| {
-                    Some((written, oid(&snapshot.tables.get(&key)?.table)))
-                })
-                .collect(),
-            former_columns: table
-                .plain_view
-                .iter()
-                .flat_map(|view| view.sources.iter().map(move |source| (view, source)))
-                .filter_map(|(view, source)| {
-                    Some((source.binding.written.clone(), former_columns(&view.sql, source, snapshot)?))
-                })
-                .collect(),
         }
     });
     let system = (15_001..).zip(SYSTEM_TABLES.iter().copied()).filter_map(|(oid, name)| {
@@ -220,56 +195,21 @@ pub fn relations(snapshot: &Snapshot, temporary: Option<&str>) -> Vec<Relation> 
             bytes: 0,
             options: None,
             definition: None,
+            is_reprinted: false,
             kind: 'v',
             owner: None,
             comment: None,
             indexes: Vec::new(),
             sources: Vec::new(),
-            bindings: Vec::new(),
-            former_columns: Vec::new(),
         })
     });
     users.chain(system).collect()
 }
 
-/// If they have changed since the view was made of `sql`.
-fn former_columns(sql: &str, source: &PlainSource, snapshot: &Snapshot) -> Option<FormerColumns> {
-    let table = &snapshot.tables.get(&source.binding.key)?.table;
-    let visible: HashMap<_, _> = table.visible_columns().map(|(at, column)| (at, &column.name)).collect();
-    let is_kept = |seen: &&SeenColumn| visible.get(&seen.position) == Some(&&seen.name);
-    let kept: HashSet<_> = source.columns.iter().filter(is_kept).map(|seen| &seen.name).collect();
-    if kept.len() == visible.len().max(source.columns.len()) {
-        return None;
-    }
-    let mut read = source.columns.iter().filter(|seen| seen.may_be_read(table));
-    let may_grow = read.clone().count() == source.columns.len();
-    let is_renamed = !read.all(|seen| is_kept(&seen));
-    let new: HashSet<_> =
-        visible.values().filter(|name| !kept.contains(*name)).map(|it| it.as_str()).collect();
-    // A join in brackets may have an alias, which qualifies the columns of all its tables.
-    let mut depth = 0;
-    let has_join_in_brackets = skim::lexemes(sql).any(|(it, _)| {
-        depth +=
-            i32::from(matches!(it, Lexeme::Symbol(b'('))) - i32::from(matches!(it, Lexeme::Symbol(b')')));
-        depth > 0 && it.is_word("join")
-    });
-    let mut previous = None;
-    let may_mean_a_new_one = skim::lexemes(sql).any(|(it, _)| {
-        let is_qualified =
-            matches!(previous.replace(it), Some(Lexeme::Symbol(b'.'))) && !has_join_in_brackets;
-        !is_qualified && (it.is_word("natural") || it.name().is_some_and(|name| new.contains(&*name)))
-    });
-    let names = source
-        .columns
-        .iter()
-        .map(|seen| (visible.get(&seen.position).map(|now| shown(now)), shown(&seen.name)));
-    Some(FormerColumns { names: names.collect(), are_needed: may_grow || is_renamed || may_mean_a_new_one })
-}
-
 /// Each field has its column's default, comment and declared type as metadata.
 fn visible_schema(table: &Table) -> SchemaRef {
     let field = |(position, column): (usize, &Column)| {
-        let default = column.default.iter().map(|it| (DEFAULT.to_owned(), shown(it)));
+        let default = column.default.iter().map(|it| (DEFAULT.to_owned(), shown(StoredSql::of(it).1)));
         let comment = table.column_comments.get(&position).map(|it| (COMMENT.to_owned(), shown(it)));
         let (pg, modifier) = declared_type(column);
         let declared =

@@ -10,7 +10,7 @@ use arrow::datatypes::{DataType, FieldRef, Int32Type};
 use berth_catalog::{Object, Privileges};
 use berth_protocol::coordinators::SignalSession;
 use berth_sql::functions::text::quoting::identifier;
-use berth_sql::parse::{Meant, default_for_dump, for_dump, skim};
+use berth_sql::parse::{default_for_dump, for_script, skim};
 use berth_sql::values::{pg_type, type_modifier, type_name};
 use berth_types::{Code, DATABASE, Name, Result};
 use datafusion::error::DataFusionError;
@@ -322,19 +322,7 @@ fn relation_named<'a>(facts: &'a Facts, name: &Name) -> Option<&'a Relation> {
     schemas.find_map(|schema| facts.relations.iter().find(|it| it.name == name.table && it.schema == schema))
 }
 
-/// A view's query, with a schema before each name that would now mean another table. pg_dump has no search path.
 fn definition(facts: &Facts, view: &Relation) -> Option<Result<String>> {
-    // Only the query is dumped, so it must say all that the catalog knows of columns.
-    let is_restored = facts.settings.is_dumping() && view.kind == 'v';
-    let renamed = |written: &Name| {
-        let (_, oid) = view.bindings.iter().find(|(name, _)| name == written)?;
-        let meant = facts.relations.iter().find(|relation| relation.oid == *oid)?;
-        let is_found = relation_named(facts, written).is_some_and(|found| found.oid == *oid);
-        let former = view.former_columns.iter().find(|(name, _)| is_restored && name == written);
-        let name = Name { schema: Some(meant.schema.clone()), table: meant.name.clone() };
-        (!is_found || former.is_some()).then(|| Meant { name, columns: former.map(|(_, columns)| columns) })
-    };
-    let names = Vec::from_iter(view.columns.fields().iter().map(|field| field.name().as_str()));
     // It has the view's columns, so that those over it are restored, and fails when it is read.
     let stand_in = || {
         let column = |field: &FieldRef| {
@@ -344,7 +332,10 @@ fn definition(facts: &Facts, view: &Relation) -> Option<Result<String>> {
         let columns = Vec::from_iter(view.columns.fields().iter().map(column)).join(", ");
         format!("SELECT {columns} WHERE ('this view {NOT_DUMPED} ' || random()::text)::boolean")
     };
-    let text = for_dump(view.definition.as_ref()?, renamed, is_restored.then_some(&names));
+    let text = match view.definition.as_ref()? {
+        _ if facts.settings.is_dumping() && !view.is_reprinted => Ok(stand_in()),
+        sql => for_script(sql),
+    };
     Some(or_in_a_dump(facts, text, stand_in).map(|sql| sql + ";"))
 }
 

@@ -178,18 +178,7 @@ impl Introspection {
             sessions: Vec::new(),
             system_tables: Vec::new(),
         };
-        // pg_dump asks for one view at a time, by its number.
-        if settings.is_dumping() && sql.contains("pg_get_viewdef") {
-            for view in input.relations.iter_mut().filter(|it| it.kind == 'v') {
-                if let Some(query) = &mut view.definition
-                    && sql.contains(&format!("'{}'", view.oid))
-                {
-                    let key = Name::key(&view.schema, &view.name);
-                    *query =
-                        self.coordinator.restorable_query(&login.name, &key, query, &read.tables).await?;
-                }
-            }
-        }
+        self.reprint_views(sql, &mut input.relations, login, &read.tables).await?;
         if lists_sessions(sql) {
             input.sessions = self.coordinator.activity(login.viewer()).await;
         }
@@ -201,6 +190,35 @@ impl Introspection {
         let input = input.map_err(Error::internal)?;
         charge.grow(COPIES_OF_AN_INPUT * input.len())?;
         Ok((input.into(), charge))
+    }
+
+    /// If `sql` may show their queries, in which tables and columns may have been renamed since they were stored.
+    async fn reprint_views(
+        &self,
+        sql: &str,
+        relations: &mut [facts::Relation],
+        login: &Login,
+        tables: &berth_sql::Tables,
+    ) -> Result<()> {
+        let sql = sql.to_ascii_lowercase();
+        if !(sql.contains("viewdef")
+            || sql.contains("views") && (sql.contains("definition") || sql.contains('*')))
+        {
+            return Ok(());
+        }
+        // pg_dump and psql ask for one view at a time, by its number.
+        let is_numbered = |view: &facts::Relation| sql.contains(&format!("'{}'", view.oid));
+        let wants_all = !relations.iter().any(is_numbered);
+        let views =
+            relations.iter_mut().filter(|it| it.definition.is_some() && (wants_all || is_numbered(it)));
+        for view in Vec::from_iter(views) {
+            let Some(state) = tables.get(&Name::key(&view.schema, &view.name)) else { continue };
+            if let Ok(now) = self.coordinator.reprinted(&login.name, &state.table, tables).await? {
+                view.definition = now.view_sql().map(|sql| berth_types::StoredSql::of(sql).1.to_owned());
+                view.is_reprinted = true;
+            }
+        }
+        Ok(())
     }
 
     /// On a blocking thread, as it may have a row for every replica.

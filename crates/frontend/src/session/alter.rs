@@ -49,7 +49,7 @@ impl Session {
                 Alteration::AddColumn { column, .. } => {
                     self.keep_to_features(column, &snapshot);
                     column.missing = self.default_of_old_rows(column, cancel).await?;
-                    self.write_offsets(column).await?;
+                    self.resolve_default(column).await?;
                 }
                 Alteration::Widen(column) => {
                     // A decimal's rows are not rewritten, so it stays one.
@@ -61,7 +61,7 @@ impl Session {
                 Alteration::SetDefault { name, default } if let Some(position) = after.position(name) => {
                     let mut column = Column { default: default.clone(), ..after.columns[position].clone() };
                     self.defaults(&[&column], cancel).await?;
-                    self.write_offsets(&mut column).await?;
+                    self.resolve_default(&mut column).await?;
                     *default = column.default;
                 }
                 Alteration::SetSchema(schema) if before.is_temporary() || schema == TEMPORARY => {

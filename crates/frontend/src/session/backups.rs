@@ -19,12 +19,13 @@ impl Session {
 
     pub(super) async fn restore(&mut self, location: &Location, selection: &Selection) -> Result<Outcome> {
         // Its edits rely on the roles and grants that it finds.
-        self.newest().await?;
+        let before = self.newest().await?;
         let coordinator = self.frontend.coordinator.clone();
         let (catalog, network) = (coordinator.catalog(), coordinator.network());
         let report = berth_backup::restore(catalog, network, self.writes(), location, selection).await?;
         // So that it is this statement that fails, if a view lacks its table.
         self.snapshot().await?;
+        self.convert_definitions(|table| before.visible_table(table.id).is_none()).await?;
         Ok(self.reported(report))
     }
 

@@ -1,10 +1,9 @@
 //! The values of columns' defaults, for statements that have no plan of their own to compute them in.
 
 use berth_coordinator::Mode;
-use berth_sql::Tables;
-use berth_sql::ast::{sql_type, written_type};
-use berth_sql::parse::default_for_dump;
-use berth_types::{Code, Column, Constant, Error, Result};
+use berth_planner::Standalone;
+use berth_sql::ast::written_type;
+use berth_types::{Code, Column, Constant, Error, Result, StoredSql};
 use tokio_util::sync::CancellationToken;
 
 use super::Session;
@@ -51,7 +50,7 @@ impl Session {
         // Each by itself, before they are joined into one text.
         let texts = columns.iter().map(|column| text_of(column).to_owned()).collect();
         let volatile =
-            self.frontend.coordinator.check_standalone(&self.login.name, texts, "a DEFAULT").await?;
+            self.frontend.coordinator.check_standalone(&self.login.name, texts, Standalone::Default).await?;
         // Kept, for its charge.
         let mut rows = self.draw_defaults(columns, 1, reads, cancel).await?;
         let row = rows.next(u64::MAX).await?.ok_or_else(|| Error::internal("a default has no value"))?;
@@ -67,15 +66,14 @@ impl Session {
         row.columns().iter().zip(columns).zip(volatile).map(computed).collect()
     }
 
-    /// Gives a new default, once it is [checked](Session::defaults), the offsets that the session's zone has.
-    pub(super) async fn write_offsets(&self, column: &mut Column) -> Result<()> {
-        let (before, after) = ("SELECT CAST((", format!(") AS {})", sql_type(column)));
-        let Some(default) = &mut column.default else { return Ok(()) };
-        let (sql, coordinator) = (format!("{before}{default}{after}"), &self.frontend.coordinator);
-        let sql =
-            coordinator.with_offsets(&self.login.name, &sql, &self.settings.query, &Tables::new()).await?;
-        *default = sql[before.len()..sql.len() - after.len()].to_owned();
-        default_for_dump(default).map(drop)
+    /// Gives a new default the text that the catalog is to keep.
+    pub(super) async fn resolve_default(&self, column: &mut Column) -> Result<()> {
+        if column.default.is_some() {
+            let resolved =
+                self.frontend.coordinator.define_default(&self.login.name, column, &self.settings.query);
+            column.default = Some(resolved.await?);
+        }
+        Ok(())
     }
 
     /// `count` rows of them, once they are [checked](Session::defaults).
@@ -113,5 +111,5 @@ impl Session {
 }
 
 fn text_of(column: &Column) -> &str {
-    column.default.as_deref().unwrap_or("NULL")
+    StoredSql::of(column.default.as_deref().unwrap_or("NULL")).1
 }

@@ -63,7 +63,7 @@ impl Session {
         let checked = self.frontend.coordinator.check_standalone(
             &self.login.name,
             arguments.to_vec(),
-            "an argument of EXECUTE",
+            berth_planner::Standalone::Argument,
         );
         if checked.await?.contains(&true) {
             return Err(Code::Unsupported.error("an argument of EXECUTE must be a constant"));

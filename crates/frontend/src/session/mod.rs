@@ -264,6 +264,7 @@ impl Session {
                 if !self.frontend.coordinator.finish_upgrade().await? {
                     self.notices.push("the cluster has this build's feature version already".into());
                 }
+                self.convert_definitions(|_| true).await?;
                 done("FINISH UPGRADE")
             }
             Statement::CancelQuery(id) => {

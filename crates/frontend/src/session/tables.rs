@@ -148,7 +148,7 @@ impl Session {
         drop(snapshot);
         self.defaults(&Vec::from_iter(&spec.columns), cancel).await?;
         for column in &mut spec.columns {
-            self.write_offsets(column).await?;
+            self.resolve_default(column).await?;
         }
         self.create_table(&spec, if_not_exists).await.map(|_| done("CREATE TABLE"))
     }

@@ -3,12 +3,12 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::{FieldRef, Schema};
+use berth_binder::types::Type;
 use berth_catalog::{Object, Premise, Snapshot};
 use berth_coordinator::{DefinedView, Source};
-use berth_sql::{may_gain_zones, with_uncast_view};
 use berth_types::{Code, Column, Name, RelationKind, Result, TEMPORARY, Table};
 use berth_writer::TableSpec;
-use datafusion::sql::sqlparser::ast::Ident;
 
 use super::tables::{lacks_numerics, named_columns, narrow_numeric};
 use super::{Outcome, Session, check_new_name, done};
@@ -48,12 +48,10 @@ impl Session {
             }
             ViewStatement::Create { name, columns, if_not_exists, sql } => {
                 let (coordinator, settings) = (self.frontend.coordinator.clone(), &self.settings.query);
-                let fixed = coordinator.with_offsets(&self.login.name, sql, settings, &snapshot.tables).await;
-                let sql = &self.concealing(fixed, Source::sql(sql), settings, None).await?;
                 let defined = coordinator.define_view(&self.login.name, sql, settings, self.edits()).await;
                 let defined = self.concealing(defined, Source::sql(sql), settings, None).await?;
                 self.check_sources(&defined.description.named, &snapshot)?;
-                let spec = view_spec(name, columns, &defined)?;
+                let spec = view_spec(name, columns, &defined, &snapshot)?;
                 let room = self.room_for_view(&defined.view.fact_table().name).await?;
                 if let Some(table) = self.create_table(&spec, *if_not_exists).await? {
                     self.writes().rely_on([room]);
@@ -84,13 +82,11 @@ impl Session {
         snapshot: &Snapshot,
     ) -> Result<()> {
         let (coordinator, settings) = (&self.frontend.coordinator, &self.settings.query);
-        let fixed = coordinator.with_offsets(&self.login.name, sql, settings, &snapshot.tables).await;
-        let sql = &self.concealing(fixed, Source::sql(sql), settings, None).await?;
-        let defined = coordinator.define_plain_view(&self.login.name, sql, settings, &snapshot.tables).await;
+        let defined = coordinator.define_plain_view(&self.login.name, (sql, None), settings, snapshot).await;
         let (view, description) = self.concealing(defined, Source::sql(sql), settings, None).await?;
         self.check_sources(&description.named, snapshot)?;
         names.iter().try_for_each(|name| check_new_name(name))?;
-        let columns = named_columns(&description.schema, names.iter())?;
+        let columns = view_columns(&description.schema, names, RelationKind::View, snapshot)?;
         // As in PostgreSQL, a view of a temporary table is temporary.
         let is_temporary =
             view.sources.iter().any(|source| snapshot.tables[&source.binding.key].table.is_temporary());
@@ -102,7 +98,7 @@ impl Session {
         }
         let placed =
             Name { schema: Some(self.schema_for_new(written, snapshot)?), table: name.table.clone() };
-        let mut spec = TableSpec {
+        let spec = TableSpec {
             name: name.table.clone(),
             schema: placed.schema.clone(),
             columns,
@@ -112,22 +108,23 @@ impl Session {
         };
         match self.relation_named(snapshot, &placed, Some(RelationKind::View)) {
             Ok(before) if or_replace => {
-                if let (Some(old), Some(new)) = (&before.plain_view, &spec.plain_view) {
-                    berth_sql::bind::keep_floats(&before.columns, &mut spec.columns, [old, new]);
-                }
                 self.check_create(&spec, snapshot)?;
                 spec.check_columns()?;
                 spec.columns.iter().skip(before.columns.len()).try_for_each(|it| check_new_name(&it.name))?;
-                let TableSpec { mut columns, plain_view, .. } = spec;
-                if !self.keeps_columns(&before, &columns, sql, snapshot).await {
+                let mut columns = spec.columns;
+                if before.columns.iter().zip(&columns).any(|(old, new)| old.name != new.name) {
                     return Err(Code::InvalidDefinition
                         .error("cannot drop, rename or change the columns of a view by replacing it"));
                 }
+                let (coordinator, settings) = (&self.frontend.coordinator, &self.settings.query);
+                let replacing = (sql, Some(before.clone()));
+                let (view, _) =
+                    coordinator.define_plain_view(&self.login.name, replacing, settings, snapshot).await?;
                 if lacks_numerics(snapshot) {
                     columns.iter_mut().for_each(|column| _ = narrow_numeric(column));
                 }
                 columns[..before.columns.len()].clone_from_slice(&before.columns);
-                let after = Table { columns, plain_view: plain_view.map(Box::new), ..Table::clone(&before) };
+                let after = Table { columns, plain_view: Some(Box::new(view)), ..Table::clone(&before) };
                 self.writes().alter_table(before, Arc::new(after));
                 Ok(())
             }
@@ -139,35 +136,23 @@ impl Session {
         }
     }
 
-    /// The catalog lists the types that a view's query had in the build which created it. Readers get those it has now,
-    /// but for local times, which a `new_query` that [may gain zones](may_gain_zones) too is also cast to.
-    async fn keeps_columns(
-        &self,
-        view: &Table,
-        columns: &[Column],
-        new_query: &str,
-        snapshot: &Snapshot,
-    ) -> bool {
-        let keeps = |earlier: &[Column]| {
-            let is_kept =
-                |(old, new): (&Column, &Column)| (&old.name, old.data_type()) == (&new.name, new.data_type());
-            columns.len() >= earlier.len() && earlier.iter().zip(columns).all(is_kept)
-        };
-        if keeps(&view.columns) {
-            return true;
-        }
-        let quoted = |name: &str| Ident::with_quote('"', name);
-        let sql = format!("SELECT * FROM {}.{}", quoted(view.schema_name()), quoted(view.local_name()));
-        let (coordinator, settings) = (&self.frontend.coordinator, &self.settings.query);
-        let old = view.plain_view.as_ref().filter(|_| may_gain_zones(new_query));
-        let uncast = old.map(|old| with_uncast_view(&snapshot.tables, &view.name, &old.sql));
-        for tables in std::iter::once(&snapshot.tables).chain(&uncast) {
-            let read = coordinator.define_plain_view(&self.login.name, &sql, settings, tables).await;
-            if read.and_then(|(_, now)| named_columns(&now.schema, [].iter())).is_ok_and(|now| keeps(&now)) {
-                return true;
+    /// Stores resolved those views and defaults that an earlier build has left as they were written, if they are
+    /// `wanted`. One that this build cannot read stays as it is.
+    pub(super) async fn convert_definitions(&mut self, wanted: impl Fn(&Table) -> bool) -> Result<()> {
+        let snapshot = self.newest().await?;
+        let tables = snapshot.tables.values().map(|state| &state.table);
+        let is_due = |table: &&Arc<Table>| table.has_written_sql() && !table.is_temporary() && wanted(table);
+        for table in Vec::from_iter(tables.filter(is_due).filter(|_| snapshot.stores_resolved_sql())) {
+            match self.frontend.coordinator.reprinted(&self.login.name, table, &snapshot.tables).await? {
+                Ok(converted) => self.writes().alter_table(table.clone(), Arc::new(converted)),
+                Err(error) => self.notices.push(format!(
+                    "the definition of {} \"{}\" stays as it was written: {error}",
+                    table.kind(),
+                    table.name
+                )),
             }
         }
-        false
+        Ok(())
     }
 
     /// Other transactions may take as many of the table's places as this one leaves.
@@ -180,7 +165,7 @@ impl Session {
     }
 }
 
-fn view_spec(name: &Name, names: &[String], defined: &DefinedView) -> Result<TableSpec> {
+fn view_spec(name: &Name, names: &[String], defined: &DefinedView, snapshot: &Snapshot) -> Result<TableSpec> {
     let DefinedView { view, description, .. } = defined;
     if view.sources.iter().any(|source| source.table.is_temporary()) {
         return Err(Code::Unsupported.error("materialized views must not use temporary tables or views"));
@@ -188,11 +173,26 @@ fn view_spec(name: &Name, names: &[String], defined: &DefinedView) -> Result<Tab
     Ok(TableSpec {
         name: name.table.clone(),
         schema: name.schema.clone(),
-        columns: named_columns(&description.schema, names.iter())?,
+        columns: view_columns(&description.schema, names, RelationKind::MaterializedView, snapshot)?,
         replicated: true,
         view: Some(view.clone()),
         ..TableSpec::default()
     })
+}
+
+/// A materialized view's rows pass through its columns, so there a numeric stays the decimal that it is computed as.
+fn view_columns(
+    outputs: &Schema,
+    names: &[String],
+    kind: RelationKind,
+    snapshot: &Snapshot,
+) -> Result<Vec<Column>> {
+    let typed = |(column, output): (Column, &FieldRef)| {
+        let stays = kind == RelationKind::MaterializedView && output.data_type().is_decimal();
+        let declared = Type::of_field(output).column(&column.name);
+        declared.filter(|_| snapshot.stores_resolved_sql() && !stays).unwrap_or(column)
+    };
+    Ok(named_columns(outputs, names.iter())?.into_iter().zip(outputs.fields()).map(typed).collect())
 }
 
 /// After one more. Those who own the table have their places, and those who only read it have theirs. None stands for

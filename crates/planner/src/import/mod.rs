@@ -12,11 +12,10 @@ use self::domain::Outer;
 use self::repeated::Repeated;
 use arrow::compute::SortOptions;
 use berth_sql::Tables;
-use berth_sql::bind::{self, Bound, Source};
-use berth_sql::literals::Zone;
+use berth_sql::bind::{Bound, Source};
 use berth_sql::rewrite::{CorrelatedWith, Fence, Lateral, SharedRef, SubqueryCall, has_call};
 use berth_sql::search::{nulled_in_each_set, recurses, takes_rows_in_order};
-use berth_types::{ColumnType, View};
+use berth_types::View;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{
     DFSchema, DataFusionError, JoinType, NullEquality, Result, TableReference, internal_err, not_impl_err,
@@ -55,7 +54,6 @@ pub fn import(
         other_leaf,
         tables,
         repeated,
-        is_wide: bound.is_wide,
         shared: Vec::new(),
         shared_uses: once::count_uses(bound)?,
         evaluated: HashSet::new(),
@@ -73,7 +71,6 @@ struct Importer<'a> {
     other_leaf: OtherLeaf<'a>,
     /// As they are now. A view is bound to its tables as they once were.
     tables: Option<&'a Tables>,
-    is_wide: bool,
     shared: Vec<Relation>,
     /// How often each of those is read, at most.
     shared_uses: Vec<usize>,
@@ -265,32 +262,29 @@ impl Importer<'_> {
         let positions = scan.projection.clone().unwrap_or_else(|| (0..columns.len()).collect());
         let columns_at = columns.iter().copied().zip(positions).collect();
         if let Some(view) = &state.table.view {
-            return Ok(Relation { tree: self.view(view, columns_at)?, columns });
+            return Ok(Relation { tree: self.view(view, &state.table.columns, columns_at)?, columns });
         }
         let state = self.tables.and_then(|tables| tables.get(&state.table.name)).unwrap_or(state);
         Ok(Relation { tree: Node::new(Op::Scan(Scan::whole(state.clone(), columns_at)), vec![]), columns })
     }
 
     /// The view's query, giving each of `wanted` the value of the output at its position.
-    fn view(&mut self, view: &View, wanted: Vec<(Col, usize)>) -> Result<Tree> {
+    fn view(
+        &mut self,
+        view: &View,
+        listed: &[berth_types::Column],
+        wanted: Vec<(Col, usize)>,
+    ) -> Result<Tree> {
         let Some(tables) = self.tables else {
             return not_impl_err!("a materialized view in a fragmented plan");
         };
-        let imported = bind::with_view(&bind::view_over(view, tables), self.is_wide, |bound| {
+        let imported = berth_binder::stored::with_plan(view, listed, tables, |bound| {
             Ok(import(&bound, self.columns, self.other_leaf, Some(tables)))
         });
         let Relation { tree, columns } =
             imported.map_err(|error| DataFusionError::External(error.into()))??;
-        let zone =
-            Zone::of_session(&view.time_zone).map_err(|error| DataFusionError::External(error.into()))?;
         let value = |&(column, position): &(Col, usize)| {
             let (mut value, kind) = (columns[position].expr(), self.columns.kind(column));
-            // Earlier builds took `date_trunc` of a date for a local time, and their views keep that type.
-            if (self.columns.kind(columns[position]), kind)
-                == (&ColumnType::TimestampTz.arrow(), &ColumnType::Timestamp.arrow())
-            {
-                value = berth_sql::functions::local_time(value, &zone);
-            }
             if kind.is_string() {
                 value = berth_sql::functions::as_stored_text(value, self.columns.kind(columns[position]));
             }

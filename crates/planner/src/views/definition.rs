@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use berth_sql::bind::{self, Bound};
+use berth_binder::stored;
+use berth_sql::bind::Bound;
 use berth_sql::{Tables, planning_error};
 use berth_types::{
-    Code, Column, Error, Input, Layout, Recipe, RelationKind, Result, Table, TableState, View, ViewSource,
+    Code, Column, Error, Input, Layout, PlainView, Recipe, RelationKind, Result, Table, TableState, View,
+    ViewSource,
 };
 use datafusion::logical_expr::lit;
-use datafusion::sql::sqlparser::ast;
 
 use super::compiled::{Compiled, Derived, Outline, cpu_time};
 use super::region::Region;
@@ -23,35 +24,26 @@ use crate::{Options, fragment, prune};
 const COMPILED_BYTES_MAX: usize = 2 << 20;
 
 /// Checks that `sql` can be a materialized view.
-pub fn define(sql: &str, tables: &Tables, options: &Options) -> Result<(View, Compiled)> {
-    let bound = berth_sql::parse::with_statement(sql, |statement| {
-        if let datafusion::sql::parser::Statement::Statement(inner) = &statement
-            && !matches!(**inner, ast::Statement::Query(_))
-        {
-            return Err(refused("it is not a query"));
-        }
-        berth_sql::parse::check_dumpable(sql, &statement)?;
-        bind::bind(statement, &[], options.provider(tables)).map_err(planning_error)
-    })?;
-    if bound.change.is_some() {
-        return Err(refused("it changes or locks rows"));
-    }
-    if let Some(view) = bound.tables.iter().find(|table| table.kind() != RelationKind::Table) {
+pub fn define(sql: &str, tables: &Tables, options: &Options, is_upgraded: bool) -> Result<(View, Compiled)> {
+    let PlainView { sql, sources } = stored::new_view(sql, None, &options.environment(tables), is_upgraded)?;
+    let read = BTreeMap::from_iter(
+        sources.iter().map(|source| &*tables[&source.binding.key].table).map(|it| (it.id, it)),
+    );
+    if let Some(view) = read.values().find(|table| table.kind() != RelationKind::Table) {
         return Err(refused(format!(
             "it reads the {} \"{}\": name its tables instead",
             view.kind(),
             view.name
         )));
     }
-    let source = |table: &Arc<Table>| ViewSource { table: Table::clone(table), columns: Vec::new() };
-    let sources = bound.tables.iter().map(source).collect();
+    let source = |table: &Table| ViewSource { table: table.clone(), columns: Vec::new() };
     let mut view = View {
-        sql: sql.to_owned(),
+        sql,
         time_zone: options.time_zone.name().to_owned(),
-        sources,
-        bindings: bound.bindings,
+        sources: read.into_values().map(source).collect(),
+        bindings: sources.into_iter().map(|source| source.binding).collect(),
     };
-    let (fact, mut read) = with_tree(&view, |bound, tree, columns| {
+    let (fact, mut read) = with_tree(&view, tables, |bound, tree, columns| {
         if !bound.reusable || tree.nodes().iter().any(|node| is_volatile(node)) {
             return Err(refused("its rows would change by themselves, as they do with now() or random()"));
         }
@@ -67,7 +59,7 @@ pub fn define(sql: &str, tables: &Tables, options: &Options) -> Result<(View, Co
 
 /// For its fact table as `tables` has it, which need not be the one that it was created over.
 pub fn compile(view: &View, tables: &Tables) -> Result<Compiled> {
-    let view = &bind::view_over(view, tables);
+    let view = &view.with_present_types(|key| Some(&*tables.get(key)?.table));
     let mut fact = view.fact_table().clone();
     let now = tables.get(&fact.name).ok_or_else(|| Error::internal("a view lacks its fact table"))?;
     let read = &view.sources[0].columns;
@@ -80,7 +72,7 @@ pub fn compile(view: &View, tables: &Tables) -> Result<Compiled> {
     let scan = Scan::whole(Arc::new(TableState::empty(Arc::new(fact))), positions.collect());
 
     // All of it runs on a stack as deep as the view's expressions need.
-    with_tree(view, |_, tree, columns| {
+    with_tree(view, tables, |_, tree, columns| {
         let is_fact = |other: &Scan| other.state.table.name == scan.state.table.name;
         let regions = Region::all(only_aggregate(tree)?, &is_fact);
         let region = regions.first().ok_or_else(|| Error::internal("a view does not read its fact table"))?;
@@ -152,8 +144,12 @@ fn refused(reason: impl std::fmt::Display) -> Error {
     Code::Unsupported.error(format!("this query cannot be kept up as a materialized view: {reason}"))
 }
 
-fn with_tree<T>(view: &View, work: impl FnOnce(&Bound, &Tree, &Columns) -> Result<T>) -> Result<T> {
-    bind::with_view(view, false, |bound| {
+fn with_tree<T>(
+    view: &View,
+    tables: &Tables,
+    work: impl FnOnce(&Bound, &Tree, &Columns) -> Result<T>,
+) -> Result<T> {
+    stored::with_plan(view, &[], tables, |bound| {
         let mut columns = Columns::default();
         let relation = import(&bound, &mut columns, &|_, _| None, None).map_err(planning_error)?;
         work(&bound, &relation.tree, &columns)

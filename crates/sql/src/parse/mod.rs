@@ -7,7 +7,6 @@
 mod dialect;
 mod grammar;
 mod nesting;
-mod relations;
 mod screen;
 mod script;
 pub mod skim;
@@ -18,5 +17,5 @@ pub use dialect::Postgres;
 pub use grammar::unless_valid;
 pub use nesting::with_expression;
 pub use nesting::{check_size, with_statement};
-pub use relations::{FormerColumns, Meant, check_dumpable, default_for_dump, for_dump};
+pub use script::{default_for_dump, for_script};
 pub use tokens::{DEFAULT_VALUES, DO_NOTHING};

@@ -7,7 +7,7 @@ use berth_types::{Code, Result};
 use datafusion::sql::sqlparser::ast::DollarQuotedString;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
-use super::nesting::raw_tokens;
+use super::nesting::{raw_tokens, with_expression};
 use super::{screen, tokens};
 
 /// Text that is [one piece](is_one_piece), and that has the same tokens for the parser as `sql`.
@@ -21,6 +21,13 @@ pub fn for_script(sql: &str) -> Result<String> {
         return Ok(spelt);
     }
     Err(Code::Unsupported.error("this definition is not supported: psql would read it differently in a dump"))
+}
+
+/// The same for a default, which must be one expression.
+pub fn default_for_dump(sql: &str) -> Result<String> {
+    let text = for_script(sql)?;
+    with_expression(&text, |_| Ok(()))?;
+    Ok(text)
 }
 
 fn as_parsed(tokens: Vec<TokenWithSpan>) -> Vec<Token> {
@@ -76,7 +83,7 @@ fn respelt(sql: &str, tokens: &[TokenWithSpan]) -> String {
     out
 }
 
-pub(super) fn quoted(name: &str) -> String {
+fn quoted(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 

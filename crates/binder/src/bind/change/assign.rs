@@ -6,22 +6,17 @@ use datafusion::sql::sqlparser::ast::{self, Assignment, AssignmentTarget, Functi
 
 use super::rows::{Rows, bare, derived, over_rows};
 use super::{Rewriter, syntax};
-use crate::bind::expr::{Bound, Unknown};
+use crate::bind::expr::Bound;
 use crate::bind::{Binder, Place, Scope, unsupported};
 use crate::functions::internal::{FIRST, ONLY_ROW};
 use crate::tree::{Body, Expr, Grouping, Kind};
-use crate::types::{Context, Type};
+use crate::types::Type;
 
 impl Binder<'_> {
     /// As a new row has it.
     pub(in crate::bind) fn default_of(&mut self, column: &Column) -> Result<Expr> {
-        let place = Place { has_references: false, ..Place::plain("a DEFAULT") };
-        let bind = |sql| berth_sql::parse::with_expression(sql, |value| self.at(place, |it| it.expr(&value)));
-        let value = column.default.as_deref().map_or(Ok(Bound::Unknown(Unknown::Null)), bind)?;
-        // An earlier build may have taken a default that needs a cast.
-        let to = written_type(column);
-        let is_assignable = value.of().is_none_or(|of| of.casts_to(to, Context::Assignment));
-        self.coerce(value, to, if is_assignable { Context::Assignment } else { Context::Explicit })
+        let value = self.stored_default(column)?;
+        self.assign(value.into(), written_type(column), &column.name)
     }
 }
 

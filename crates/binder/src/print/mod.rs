@@ -1,0 +1,87 @@
+//! From the bound tree back to SQL, which binds to the same tree in any session.
+//!
+//! Every table has its schema, every column its relation, and every constant its type. Every cast is written, and there
+//! is no `*`, `USING` or `NATURAL`:
+//!
+//! ```text
+//! written:  SELECT *, n / 2.0 FROM t WHERE day > '2024-01-01'
+//! printed:  SELECT t.n, t.day, t.n::numeric / 2.0 AS "?column?" FROM public.t WHERE t.day > '2024-01-01'::date
+//! ```
+
+mod constants;
+mod expr;
+mod query;
+
+use std::collections::{HashMap, HashSet};
+
+use berth_sql::functions::text::quoting::{identifier, quoted_identifier};
+use berth_types::{Name, PUBLIC, Result, TEMPORARY, Table};
+use datafusion::sql::sqlparser::keywords::ALL_KEYWORDS;
+
+use crate::tree::{ColumnId, Expr, Query, WithId};
+
+pub fn query(query: &Query) -> Result<String> {
+    let names = Vec::from_iter(query.columns.iter().map(|column| column.name.clone()));
+    let mut printer = Printer::default();
+    query.each_query(&mut |inner| {
+        let columns = inner.relations().into_iter().flat_map(|relation| &relation.columns);
+        printer.column_names.extend(columns.map(|column| column.name.clone()));
+    });
+    printer.query(query, &names)
+}
+
+/// One that reads no column.
+pub fn expression(expr: &Expr) -> Result<String> {
+    Printer::default().expr(expr)
+}
+
+/// What printed SQL calls a table.
+pub fn name_of(table: &Table) -> Name {
+    let schema = if table.is_temporary() { TEMPORARY } else { table.schema_name() };
+    Name { schema: Some(schema.to_owned()), table: table.local_name().to_owned() }
+}
+
+#[derive(Default)]
+struct Printer {
+    /// The name of each column's relation, and its own.
+    columns: HashMap<ColumnId, (String, String)>,
+    /// The columns that each relation shows, by its name.
+    relations: HashMap<String, Vec<ColumnId>>,
+    /// With the names of its columns.
+    with_queries: HashMap<WithId, (String, Vec<String>)>,
+    /// Those of relations and WITH queries. No two have one, so none hides another.
+    taken: HashSet<String>,
+    column_names: HashSet<String>,
+    /// How many queries are open.
+    depth: usize,
+}
+
+impl Printer {
+    fn list<T>(
+        &mut self,
+        items: impl IntoIterator<Item = T>,
+        print: impl Fn(&mut Self, T) -> Result<String>,
+    ) -> Result<String> {
+        Ok(items.into_iter().map(|item| print(self, item)).collect::<Result<Vec<_>>>()?.join(", "))
+    }
+
+    /// What parts two clauses.
+    fn new_line(&self) -> String {
+        format!("\n{}", "    ".repeat(self.depth.clamp(1, 8) - 1))
+    }
+}
+
+/// Takes `wanted`, or else that name with a number after it.
+fn free_name(wanted: &str, taken: &mut HashSet<String>) -> String {
+    let numbered = (taken.len().saturating_sub(8).max(1)..).map(|number| format!("{wanted}_{number}"));
+    let mut names = [wanted.to_owned()].into_iter().chain(numbered);
+    names.find(|name| taken.insert(name.clone())).expect("there is no last number")
+}
+
+/// A name that begins an expression or a relation, where the parser has more keywords than PostgreSQL.
+fn leading(name: &str) -> String {
+    match name != PUBLIC && ALL_KEYWORDS.binary_search(&&*name.to_ascii_uppercase()).is_ok() {
+        true => quoted_identifier(name),
+        false => identifier(name),
+    }
+}

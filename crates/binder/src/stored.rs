@@ -1,0 +1,172 @@
+//! What the catalog keeps of a view or a default: SQL that is [printed](crate::print) from its bound tree, so that no
+//! session and no later build reads it otherwise, and the tables and columns that it depends on.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+
+use berth_sql::Tables;
+use berth_sql::optimise::Optimiser;
+use berth_sql::parse::{for_script, with_statement};
+use berth_types::{Binding, Column, PlainSource, PlainView, Result, SeenColumn, StoredSql, Table, View};
+use datafusion::common::ScalarValue;
+
+use crate::bind::{Environment, definitions};
+use crate::lower::lower;
+use crate::tree::{Expr, Kind, Query, Relation, Source};
+use crate::types::Base;
+use crate::{plan, print};
+
+/// The query of a new view of either kind, with its sources. `replaced` is the view whose place it takes.
+pub fn new_view(
+    sql: &str,
+    replaced: Option<&Table>,
+    environment: &Environment,
+    is_upgraded: bool,
+) -> Result<PlainView> {
+    let was_earlier =
+        replaced.and_then(Table::view_sql).is_some_and(|sql| StoredSql::of(sql).0 != StoredSql::Resolved);
+    with_statement(sql, |statement| {
+        let bound = definitions::new_view(&statement, replaced, environment)?;
+        // What Berth cannot run is refused now, and not at each reading.
+        let optimiser = Optimiser::new(&environment.zone, environment.times);
+        lower(&bound.query, &[], usize::MAX, &optimiser).map_err(berth_sql::planning_error)?;
+        let mut has_instants = false;
+        bound.query.each_expr(&mut |part| has_instants |= is_instant(part));
+        if stays_as_written(sql, is_upgraded, has_instants) {
+            let sources = sources(&bound.query, bound.uses.bindings, environment.tables);
+            return Ok(PlainView { sql: for_script(sql)?, sources });
+        }
+        printed(
+            &bound.query,
+            if was_earlier { StoredSql::Converted } else { StoredSql::Resolved },
+            environment.tables,
+        )
+    })
+}
+
+/// The text to keep for a column's new default.
+pub fn new_default(column: &Column, environment: &Environment, is_upgraded: bool) -> Result<String> {
+    let (value, sql) = (
+        definitions::default(column, StoredSql::Resolved, environment)?,
+        column.default.as_deref().unwrap_or("NULL"),
+    );
+    match stays_as_written(sql, is_upgraded, value.any(&is_instant)) {
+        true => for_script(sql),
+        false => Ok(StoredSql::Resolved.mark(&print::expression(&value)?)),
+    }
+}
+
+/// An earlier build may still have to read it. But an instant must not be read again in another zone.
+fn stays_as_written(sql: &str, is_upgraded: bool, has_instants: bool) -> bool {
+    !is_upgraded && !has_instants && StoredSql::of(sql).0 == StoredSql::Written
+}
+
+fn is_instant(part: &Expr) -> bool {
+    part.of.base == Base::Timestamptz
+        && matches!(&part.kind, Kind::Constant(value) if !ScalarValue::is_null(value))
+}
+
+/// The table with its query and its defaults printed anew, by the names that tables and columns have now.
+pub fn reprinted(table: &Table, tables: &Tables) -> Result<Table> {
+    let (mut now, environment) = (table.clone(), Environment::new(tables));
+    let form_for = |sql: &str| {
+        if StoredSql::of(sql).0 == StoredSql::Resolved { StoredSql::Resolved } else { StoredSql::Converted }
+    };
+    let print = |mut query: Query, sql: &str, tables: &Tables| {
+        query
+            .columns
+            .iter_mut()
+            .zip(&table.columns)
+            .for_each(|(output, column)| output.name.clone_from(&column.name));
+        printed(&query, form_for(sql), tables)
+    };
+    if let Some(view) = &mut now.plain_view {
+        **view = print(definitions::plain_view(table, view, &environment)?, &view.sql, tables)?;
+    }
+    if let Some(view) = &mut now.view {
+        let PlainView { sql, sources } = definitions::as_created(view, tables, |statement, environment| {
+            let bound = definitions::materialized_view(&statement, view, &table.columns, environment)?;
+            print(bound.query, &view.sql, environment.tables)
+        })?;
+        (view.sql, view.bindings) = (sql, sources.into_iter().map(|source| source.binding).collect());
+    }
+    for column in now.columns.iter_mut().filter(|column| column.is_visible()) {
+        if let Some((StoredSql::Written, _)) = column.default.as_deref().map(StoredSql::of) {
+            let value = definitions::default(column, StoredSql::Written, &environment)?;
+            column.default = Some(StoredSql::Converted.mark(&print::expression(&value)?));
+        }
+    }
+    Ok(now)
+}
+
+/// Plans a materialized view's query, which gives `columns` if they are known, and calls `work` with it. What `work`
+/// returns must not be deep.
+pub fn with_plan<T>(
+    view: &View,
+    columns: &[Column],
+    tables: &Tables,
+    work: impl FnOnce(berth_sql::bind::Bound) -> Result<T>,
+) -> Result<T> {
+    definitions::as_created(view, tables, |statement, environment| {
+        let bound = definitions::materialized_view(&statement, view, columns, environment)?;
+        work(plan::plan_bound(bound, &[], environment, plan::Reader::Plan)?)
+    })
+}
+
+/// Fails unless the text can be read again: it is longer than what was written, and may pass a limit.
+fn printed(query: &Query, form: StoredSql, tables: &Tables) -> Result<PlainView> {
+    let named = own_relations(query)
+        .into_iter()
+        .filter_map(table_of)
+        .map(|table| (&table.name, print::name_of(table)));
+    let bindings =
+        BTreeMap::from_iter(named).into_iter().map(|(key, written)| Binding { written, key: key.clone() });
+    let view = PlainView {
+        sql: form.mark(&print::query(query)?),
+        sources: sources(query, bindings.collect(), tables),
+    };
+    definitions::plain_view(&Table::default(), &view, &Environment::new(tables))?;
+    Ok(view)
+}
+
+fn sources(query: &Query, bindings: Vec<Binding>, tables: &Tables) -> Vec<PlainSource> {
+    let (mut used, mut read) = (HashSet::new(), HashSet::new());
+    query.each_expr(&mut |part| used.extend(if let Kind::Column(id) = part.kind { Some(id) } else { None }));
+    for relation in own_relations(query) {
+        let positions = (0..relation.columns.len()).filter(|at| used.contains(&relation.columns[*at].id));
+        read.extend(positions.filter_map(|position| Some((&table_of(relation)?.name, position))));
+    }
+    let source = |binding: Binding| {
+        let seen = |(position, column): (usize, &Column)| SeenColumn {
+            position,
+            name: column.name.clone(),
+            read_as: read.contains(&(&binding.key, position)).then_some(column.kind),
+        };
+        PlainSource { columns: tables[&binding.key].table.visible_columns().map(seen).collect(), binding }
+    };
+    bindings.into_iter().map(source).collect()
+}
+
+/// All but those inside the views that it reads.
+fn own_relations(query: &Query) -> Vec<&Relation> {
+    let (mut all, mut of_views) = (Vec::new(), HashSet::new());
+    query.each_query(&mut |inner| {
+        if of_views.contains(&std::ptr::from_ref(inner)) {
+            return;
+        }
+        for relation in inner.relations() {
+            if let Source::View(_, view) = &relation.source {
+                view.each_query(&mut |hidden| _ = of_views.insert(std::ptr::from_ref(hidden)));
+            }
+            all.push(relation);
+        }
+    });
+    all
+}
+
+fn table_of(relation: &Relation) -> Option<&Arc<Table>> {
+    match &relation.source {
+        Source::Table(state) | Source::View(state, _) => Some(&state.0.table),
+        _ => None,
+    }
+}

@@ -1,0 +1,58 @@
+//! The SQL of plain views and of defaults, which only planner processes read and print.
+
+use std::sync::Arc;
+
+use berth_catalog::Snapshot;
+use berth_planner::{Description, Standalone, Tables};
+use berth_types::{Code, Column, PlainView, Result, Table};
+
+use crate::planners::Job;
+use crate::{Coordinator, Settings};
+
+impl Coordinator {
+    /// Checks that `sql` can be a plain view, in the place of any that is `replaced`. Gives the view, and its columns.
+    pub async fn define_plain_view(
+        &self,
+        user: &str,
+        (sql, replaced): (&str, Option<Arc<Table>>),
+        settings: &Settings,
+        snapshot: &Snapshot,
+    ) -> Result<(PlainView, Description)> {
+        let (options, is_upgraded) = (settings.planner.clone(), snapshot.stores_resolved_sql());
+        let describe = Job::Describe { sql: sql.to_owned(), options: options.clone() };
+        let description = self.planners.run(user, &describe, &snapshot.tables).await?.decode()?;
+        let define = Job::DefinePlainView { sql: sql.into(), replaced, options, is_upgraded };
+        Ok((self.planners.run(user, &define, &snapshot.tables).await?.decode()?, description))
+    }
+
+    /// Checks a column's new default, and gives the text that the catalog is to keep.
+    pub async fn define_default(&self, user: &str, column: &Column, settings: &Settings) -> Result<String> {
+        let (options, is_upgraded) =
+            (settings.planner.clone(), self.catalog.recent().await?.stores_resolved_sql());
+        let job = Job::DefineDefault { column: column.clone(), options, is_upgraded };
+        self.planners.run(user, &job, &Tables::new()).await?.decode()
+    }
+
+    /// One of `tables`, with its query and its defaults printed anew. The inner error says why this build cannot read
+    /// them, which must not fail a dump, a restore or an upgrade of all the rest.
+    pub async fn reprinted(&self, user: &str, table: &Table, tables: &Tables) -> Result<Result<Table>> {
+        let job = Job::Reprint { key: table.name.clone(), sql: table.view_sql().unwrap_or_default().into() };
+        match self.planners.run(user, &job, tables).await.and_then(|reply| reply.decode()) {
+            Err(error) if matches!(error.code, Code::Busy | Code::Unavailable) => Err(error),
+            outcome => Ok(outcome),
+        }
+    }
+
+    /// Fails unless each of `texts` is an expression that may stand in `place`. Says which are volatile.
+    pub async fn check_standalone(
+        &self,
+        user: &str,
+        texts: Vec<String>,
+        place: Standalone,
+    ) -> Result<Vec<bool>> {
+        if texts.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.planners.run(user, &Job::CheckStandalone { texts, place }, &Tables::new()).await?.decode()
+    }
+}
