@@ -37,6 +37,13 @@ pub struct FragmentPlan {
     pub(crate) parts: usize,
 }
 
+/// For the process that has built it.
+impl From<crate::Plan> for FragmentPlan {
+    fn from(plan: crate::Plan) -> FragmentPlan {
+        FragmentPlan { root: plan.into_operator(), parts: 0 }
+    }
+}
+
 impl FragmentPlan {
     /// About the most that [`FragmentPlan::decode`] will hold, without the values of constants.
     pub fn decoding_bytes(bytes: &Bytes) -> Result<usize> {

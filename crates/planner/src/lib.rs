@@ -4,6 +4,7 @@ pub mod advice;
 mod distribute;
 mod fragment;
 mod import;
+pub mod local;
 mod options;
 mod prune;
 mod split;

@@ -77,10 +77,10 @@ pub fn ending(
 ) -> Result<(), Violation> {
     match &ending.outcome {
         Outcome::Answer(answer) if *answer != query.answer => return Err(Violation::WrongAnswer(index)),
-        Outcome::Error(Error { code: Code::Internal, message }) => {
+        Outcome::Error(Error { code: Code::Internal, message, .. }) => {
             return Err(Violation::InternalError(index, message.clone()));
         }
-        Outcome::Error(Error { code: Code::Unavailable, message }) if fault_mode != FaultMode::Storm => {
+        Outcome::Error(Error { code: Code::Unavailable, message, .. }) if fault_mode != FaultMode::Storm => {
             return Err(Violation::NeedlessError(index, message.clone()));
         }
         _ => {}

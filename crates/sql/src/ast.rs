@@ -5,8 +5,8 @@ use std::ops::ControlFlow;
 use berth_types::{Column, ColumnType, Modifier, Textual};
 use datafusion::sql::sqlparser::ast::{
     ArrayElemTypeDef, BinaryOperator, CastKind, DataType, ExactNumberInfo, Expr, Function, FunctionArg,
-    FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident, Query, SelectItem, SetExpr, TableFactor,
-    TimezoneInfo, Value, ValueWithSpan, Visit,
+    FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident, ObjectName, Query, SelectItem, SetExpr,
+    TableFactor, TimezoneInfo, TypedString, Value, ValueWithSpan, Visit,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -22,6 +22,26 @@ pub fn folded(name: &Ident) -> String {
 pub fn has_part(tree: &impl Visit, test: impl Fn(&Expr) -> bool) -> bool {
     each_expression(tree, |part| if test(part) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         .is_break()
+}
+
+/// Whether an expression in it calls a function, or casts to a type, whose name or schema passes the test.
+pub fn has_function_or_type(statement: &impl Visit, test: fn(&str) -> bool) -> bool {
+    let passes =
+        |name: &ObjectName| name.0.iter().filter_map(|part| part.as_ident()).any(|it| test(&it.value));
+    has_part(statement, |part| match part {
+        Expr::Function(call) => passes(&call.name),
+        Expr::Identifier(word) => is_value_word(word) && test(&word.value),
+        Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. }) => {
+            data_type.to_string().split(['.', '"', '[', '(']).any(test)
+        }
+        _ => false,
+    })
+}
+
+/// Whether PostgreSQL reads it as a value, where the parser takes it for a column.
+pub fn is_value_word(word: &Ident) -> bool {
+    let words = ["current_catalog", "current_role", "current_schema", "default"];
+    word.quote_style.is_none() && words.iter().any(|own| own.eq_ignore_ascii_case(&word.value))
 }
 
 pub fn is_name(expr: &Expr) -> bool {

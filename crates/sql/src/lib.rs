@@ -25,7 +25,6 @@
 //! | how text is read as a number, a date or an interval | `literals` |
 //! | how a value is sent to a client, or received from one | `values` |
 //! | the SQLSTATE or the words of an error | `error`, and `reference` for what PostgreSQL has and Berth lacks |
-//! | how a client's query of `pg_catalog` is made fit to plan | `pg_catalog` |
 //! | which functions and rules DataFusion is given | `session` |
 //!
 //! Put a correction in the latest stage that still has what it needs: a submitted Substrait plan has no syntax tree,
@@ -55,7 +54,6 @@ pub mod numeric;
 pub mod once;
 pub mod optimise;
 pub mod parse;
-pub mod pg_catalog;
 pub mod reference;
 mod repair;
 mod resolve;

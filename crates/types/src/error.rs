@@ -10,6 +10,20 @@ pub struct Error {
     pub code: Code,
     /// Written for the person who sent the statement: what is wrong, and what to do.
     pub message: String,
+    /// Where in its statement the mistake is. It does not pass between nodes, whose builds may differ.
+    #[serde(skip)]
+    pub position: Option<Position>,
+}
+
+/// In characters, from 1.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Position {
+    /// In the text that was parsed, which may be only a part of what the client has sent.
+    InQuery {
+        line: u32,
+        column: u32,
+    },
+    InRequest(u32),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +94,11 @@ pub enum Code {
     OutcomeUnknown,
     /// Our own bug.
     Internal,
+    // More ways in which the input is wrong. They come last, as each is sent by its place in this list.
+    CannotCoerce,
+    AmbiguousFunction,
+    UndefinedParameter,
+    IndeterminateDatatype,
 }
 
 impl Code {
@@ -144,6 +163,10 @@ impl Code {
             Code::Conflict => "40001",
             Code::OutcomeUnknown => "40003",
             Code::Internal => "XX000",
+            Code::CannotCoerce => "42846",
+            Code::AmbiguousFunction => "42725",
+            Code::UndefinedParameter => "42P02",
+            Code::IndeterminateDatatype => "42P18",
         }
     }
 
@@ -156,7 +179,7 @@ impl Code {
             message =
                 [start, " ... ", &message[message.ceil_char_boundary(message.len() - END_BYTES)..]].concat();
         }
-        Error { code: self, message }
+        Error { code: self, message, position: None }
     }
 }
 
@@ -168,6 +191,14 @@ impl Error {
     /// The same error, after the place where it arose.
     pub fn at(self, place: impl std::fmt::Display) -> Error {
         self.code.error(format!("{place}: {self}"))
+    }
+
+    /// With its position in a request, in which `query` has `before` characters before it.
+    pub fn in_request(self, query: &str, before: usize) -> Error {
+        let Some(Position::InQuery { line, column }) = self.position else { return self };
+        let lines = query.split_inclusive('\n').take(line as usize - 1);
+        let before = before + lines.map(|line| line.chars().count()).sum::<usize>();
+        Error { position: Some(Position::InRequest(before as u32 + column)), ..self }
     }
 
     pub fn from_panic(payload: Box<dyn std::any::Any + Send>) -> Error {

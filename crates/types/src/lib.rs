@@ -32,7 +32,7 @@ pub use column::textual::{JSON, JSONB, NUMERIC, Textual, UUID};
 pub use column::{Column, ColumnType, Constant, UTC};
 pub use effect::{Effect, Key, KeyColumn, Operation, Step, Unseen, Violation};
 pub use epochs::{Epochs, Mark};
-pub use error::{Code, Error, Result};
+pub use error::{Code, Error, Position, Result};
 pub use graph::{
     Assembly, BucketSet, ColumnRange, Decomposable, Fragment, Graph, HASH_PARTITIONS, Input, Output,
     Partitioning, Program, Purpose, Scan, SortColumn, Split, SplitBy, Value, Variant, ViewScan,

@@ -6,6 +6,7 @@ mod aggregates;
 mod arrays;
 mod call;
 mod casts;
+pub mod catalog;
 mod comparisons;
 mod extensions;
 pub mod internal;
@@ -46,6 +47,7 @@ pub const FAMILIES: &[(&str, &[&[Function]])] = &[
     ("Arrays", arrays::LINES),
     ("Aggregates", aggregates::LINES),
     ("Window functions", windows::LINES),
+    ("System information", catalog::LINES),
     ("Beyond PostgreSQL", extensions::LINES),
 ];
 

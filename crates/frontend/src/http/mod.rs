@@ -43,7 +43,7 @@ impl From<Error> for Failure {
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        let Error { code, message } = self.0;
+        let Error { code, message, .. } = self.0;
         let status = match code {
             Code::BadLogin => StatusCode::UNAUTHORIZED,
             Code::Forbidden => StatusCode::FORBIDDEN,
@@ -59,7 +59,7 @@ impl IntoResponse for Failure {
     }
 }
 
-pub fn grpc_status(Error { code, message }: Error) -> tonic::Status {
+pub fn grpc_status(Error { code, message, .. }: Error) -> tonic::Status {
     let grpc = match code {
         Code::BadLogin => tonic::Code::Unauthenticated,
         Code::Forbidden => tonic::Code::PermissionDenied,

@@ -1,10 +1,9 @@
 -- PostgreSQL's catalog, as views over the tables in facts.rs. Each starts with "CREATE VIEW name AS".
+-- The columns of those in pg_catalog are then given PostgreSQL's order and types.
 
--- A `tableoid` is the id of the catalog that a row is in, by which pg_dump tells objects apart.
 CREATE VIEW pg_catalog.pg_namespace AS
 SELECT oid, name AS nspname, owner AS nspowner,
-  CASE WHEN is_open THEN ARRAY[replace('@=UC/@', '@', quote_ident(pg_get_userbyid(owner))), '=U/' || quote_ident(pg_get_userbyid(owner))] END::text[] AS nspacl,
-  2615::int AS tableoid
+  CASE WHEN is_open THEN ARRAY[replace('@=UC/@', '@', quote_ident(pg_get_userbyid(owner))), '=U/' || quote_ident(pg_get_userbyid(owner))] END::text[] AS nspacl
 FROM facts.schemas;
 
 CREATE VIEW pg_catalog.pg_class AS
@@ -17,7 +16,7 @@ SELECT r.oid, r.name AS relname, s.oid AS relnamespace, 0::int AS reltype, 0::in
   r.checks::smallint AS relchecks, false AS relhasrules, false AS relhastriggers, false AS relhassubclass,
   false AS relrowsecurity, false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident,
   false AS relispartition, 0::int AS relfrozenxid, 0::int AS relminmxid, NULL::text[] AS relacl,
-  r.options AS reloptions, NULL::text AS relpartbound, 1259::int AS tableoid
+  r.options AS reloptions, NULL::text AS relpartbound
 FROM (
   SELECT oid, name, schema_name, owner, row_count, has_index, is_temporary, kind, column_count, checks, options
   FROM facts.relations
@@ -29,11 +28,18 @@ FROM (
 
 -- PostgreSQL's own, without the row types of its catalog.
 CREATE VIEW pg_catalog.pg_type AS
-SELECT *, 1247::int AS tableoid FROM facts.types
+SELECT oid, typname, typnamespace, typowner, typlen, typbyval, typtype, typcategory, typispreferred, typisdefined, typdelim,
+  typrelid, typsubscript::regproc, typelem, typarray, typinput::regproc, typoutput::regproc, typreceive::regproc,
+  typsend::regproc, typmodin::regproc, typmodout::regproc, typanalyze::regproc, typalign, typstorage, typnotnull,
+  typbasetype, typtypmod, typndims, typcollation
+FROM facts.types
 WHERE oid < 10000 AND typtype <> 'c' AND typelem NOT IN (71, 75, 81, 83, 1248, 2842, 2843, 4066, 6101);
 
-CREATE VIEW facts.receivers AS
-SELECT DISTINCT typreceive AS oid, typreceive AS proname FROM facts.types WHERE typreceive <> '-';
+-- Only those by which Npgsql tells kinds of types apart.
+CREATE VIEW pg_catalog.pg_proc AS
+SELECT oid, proname, pronamespace, proowner, prolang, procost, prorows, provariadic, 0 AS prosupport, prokind, prosecdef,
+  proleakproof, proisstrict, proretset, provolatile, proparallel, pronargs, pronargdefaults, prorettype, proargtypes, prosrc
+FROM facts.functions WHERE proname IN (SELECT typreceive FROM facts.types);
 
 CREATE VIEW pg_catalog.pg_attribute AS
 SELECT a.relation AS attrelid, a.name AS attname, a.type_oid AS atttypid, -1::int AS attstattarget,
@@ -47,7 +53,7 @@ FROM facts.attributes a JOIN facts.types t ON t.oid = a.type_oid;
 
 CREATE VIEW pg_catalog.pg_attrdef AS
 SELECT row_number() OVER (ORDER BY relation, number)::int AS oid, relation AS adrelid, number::smallint AS adnum,
-  default_sql AS adbin, 2604::int AS tableoid
+  default_sql AS adbin
 FROM facts.attributes WHERE default_sql IS NOT NULL;
 
 CREATE VIEW pg_catalog.pg_description AS
@@ -57,7 +63,7 @@ UNION ALL SELECT relation, 1259::int AS classoid, number, comment FROM facts.att
 UNION ALL SELECT oid, 2615::int AS classoid, 0::int AS objsubid, comment FROM facts.schemas WHERE comment IS NOT NULL;
 
 CREATE VIEW pg_catalog.pg_am AS
-SELECT 403::int AS oid, 'btree' AS amname, 'bthandler' AS amhandler, 'i' AS amtype, 2601::int AS tableoid;
+SELECT 403::int AS oid, 'btree' AS amname, 'bthandler'::regproc AS amhandler, 'i' AS amtype;
 
 CREATE VIEW pg_catalog.pg_index AS
 SELECT oid AS indexrelid, relation AS indrelid, column_count::smallint AS indnatts,
@@ -76,20 +82,19 @@ SELECT i.oid, i.name AS conname, s.oid AS connamespace, CASE WHEN i.is_inline TH
   true AS convalidated, i.relation AS conrelid, 0::int AS contypid, i.oid AS conindid, 0::int AS conparentid,
   0::int AS confrelid, ' ' AS confupdtype, ' ' AS confdeltype, ' ' AS confmatchtype, true AS conislocal,
   0::int AS coninhcount, true AS connoinherit, string_to_array(i.numbers, ' ')::smallint[] AS conkey,
-  NULL::smallint[] AS confkey, NULL::text AS conbin, 2606::int AS tableoid
+  NULL::smallint[] AS confkey, NULL::text AS conbin
 FROM facts.indexes i JOIN facts.relations r ON r.oid = i.relation JOIN facts.schemas s ON s.name = r.schema_name
 WHERE i.is_primary;
 
 -- A view's one rule has the view's own id.
 CREATE VIEW pg_catalog.pg_rewrite AS
-SELECT oid, '_RETURN' AS rulename, oid AS ev_class, '1' AS ev_type, 'O' AS ev_enabled, true AS is_instead,
-  2618::int AS tableoid
+SELECT oid, '_RETURN' AS rulename, oid AS ev_class, '1' AS ev_type, 'O' AS ev_enabled, true AS is_instead
 FROM facts.relations WHERE definition IS NOT NULL;
 
 -- The schema `system` and its tables belong to a built-in extension, which is how pg_dump knows to leave them out.
 CREATE VIEW pg_catalog.pg_extension AS
 SELECT 14999::int AS oid, 'berth' AS extname, 10::int AS extowner, 11::int AS extnamespace, false AS extrelocatable,
-  '1.0' AS extversion, NULL::int[] AS extconfig, NULL::text[] AS extcondition, 3079::int AS tableoid;
+  '1.0' AS extversion, NULL::int[] AS extconfig, NULL::text[] AS extcondition;
 
 CREATE VIEW pg_catalog.pg_depend AS
 SELECT 2618::int AS classid, view AS objid, 0::int AS objsubid, 1259::int AS refclassid, source AS refobjid,
@@ -111,18 +116,11 @@ FROM (
   UNION ALL SELECT 2615::int AS classid, oid FROM facts.schemas WHERE name = 'system'
 ) m;
 
-CREATE VIEW pg_catalog.pg_transform AS
-SELECT 0::int AS oid, 0::int AS trftype, 0::int AS trflang, 0::int AS trffromsql, 0::int AS trftosql WHERE false;
-
-CREATE VIEW pg_catalog.pg_seclabels AS
-SELECT 0::int AS objoid, 0::int AS classoid, 0::int AS objsubid, '' AS provider, '' AS label WHERE false;
-
 CREATE VIEW pg_catalog.pg_database AS
 SELECT 1::int AS oid, current_database() AS datname, 10::int AS datdba, 6::int AS encoding,
        'c' AS datlocprovider, false AS datistemplate, true AS datallowconn, -1::int AS datconnlimit,
        0::int AS dattablespace, 'C' AS datcollate, 'C' AS datctype, NULL::text AS daticulocale,
-       NULL::text[] AS datacl, 0::int AS datfrozenxid, 0::int AS datminmxid, NULL::text AS datcollversion,
-       1262::int AS tableoid;
+       NULL::text[] AS datacl, 0::int AS datfrozenxid, 0::int AS datminmxid, NULL::text AS datcollversion;
 
 CREATE VIEW pg_catalog.pg_roles AS
 SELECT oid, name AS rolname, is_admin AS rolsuper, true AS rolinherit, false AS rolcreaterole,

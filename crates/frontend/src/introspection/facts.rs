@@ -1,7 +1,7 @@
 //! What the catalog tables and functions are made from. Object ids are the same on every coordinator.
 
 use std::collections::{BTreeSet, HashMap};
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use arrow::array::{
     ArrayRef, BooleanArray, Int32Array, Int64Array, ListBuilder, RecordBatch, StringArray, StringBuilder,
@@ -14,7 +14,6 @@ use berth_protocol::coordinators::{Activity, SessionState, SignalSession};
 use berth_sql::functions::text::quoting::{identifier, quoted_identifier};
 use berth_sql::values::{declared_type, pg_type, type_modifier, type_size};
 use berth_types::{Column, Layout, PUBLIC, RelationKind, StoredSql, TEMPORARY, Table, UTC};
-use datafusion_pg_catalog::pg_catalog::PgCatalogStaticTables;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -23,9 +22,6 @@ use super::indexes::{Index, Quote};
 use super::shown;
 use crate::settings::Settings;
 use crate::users::Login;
-
-pub static POSTGRES: LazyLock<Arc<PgCatalogStaticTables>> =
-    LazyLock::new(|| Arc::new(PgCatalogStaticTables::try_new().expect("they are compiled in")));
 
 const TYPE_OID: &str = "type_oid";
 const MODIFIER: &str = "modifier";
@@ -366,7 +362,7 @@ impl Facts {
         )
     }
 
-    fn oid_of(&self, owner: Option<&str>) -> i32 {
+    pub fn oid_of(&self, owner: Option<&str>) -> i32 {
         let is_it = |user: &RoleFacts| owner == Some(&user.name) && user.name != OWNER.1;
         self.users.iter().position(is_it).map_or(OWNER.0, |index| FIRST_USER_OID + index as i32)
     }

@@ -1,82 +1,60 @@
-//! The functions that clients call on the catalog. They see few rows, so values pass as text.
+//! The values of the functions that clients call on the catalog. `berth_binder::functions::catalog` has their types.
 
-use std::fmt;
-use std::hash::{Hash, Hasher};
-use std::sync::{Arc, LazyLock};
+use std::collections::HashMap;
+use std::sync::LazyLock;
 
-use arrow::array::{Array, ArrayRef, AsArray, ListBuilder, StringArray, StringBuilder};
-use arrow::compute::cast;
-use arrow::datatypes::{DataType, FieldRef, Int32Type};
+use arrow::datatypes::FieldRef;
+use arrow::util::display::array_value_to_string;
 use berth_catalog::{Object, Privileges};
 use berth_protocol::coordinators::SignalSession;
+use berth_sql::functions::text::array_text;
 use berth_sql::functions::text::quoting::identifier;
 use berth_sql::parse::{default_for_dump, for_script, skim};
 use berth_sql::values::{pg_type, type_modifier, type_name};
 use berth_types::{Code, DATABASE, Name, Result};
-use datafusion::error::DataFusionError;
-use datafusion::logical_expr::{
-    ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
-};
-use datafusion_pg_catalog::pg_catalog::array_bounds_udf;
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::Parser;
 use pgwire::api::Type;
 
 use super::access::{Held, Holder};
-use super::facts::{
-    COMMENT, Effect, FIRST_USER_OID, Facts, Namespace, OWNER, POSTGRES, Relation, SYSTEM_SCHEMAS,
-};
+use super::facts::{COMMENT, Effect, FIRST_USER_OID, Facts, Namespace, OWNER, Relation, SYSTEM_SCHEMAS};
 use super::indexes::Index;
+use super::postgres;
 
 /// Gets no call if the first argument is NULL. A later NULL is the empty string.
 type Body = fn(&Facts, &[&str]) -> Result<Option<String>>;
-
-const TEXT: DataType = DataType::Utf8;
-/// Stands for `text[]`, whose items a body joins by [`APART`].
-const LIST: DataType = DataType::Null;
-const APART: &str = "\0";
-const OID: DataType = DataType::Int32;
-const BOOLEAN: DataType = DataType::Boolean;
 
 pub(super) const WITH_EFFECTS: [&str; 3] = ["pg_cancel_backend", "pg_terminate_backend", "set_config"];
 const NOT_DUMPED: &str = "could not be dumped, and must be defined again";
 const EFFECTS_MAX: usize = 10_000;
 /// They describe what Berth does not have.
-const ALWAYS_NULL: &str = "shobj_description pg_get_partkeydef pg_get_serial_sequence";
-/// Those that say what kind of object another id is.
-const CATALOG_IDS: [(i32, &str); 12] = [
-    (1247, "pg_type"),
-    (1249, "pg_attribute"),
-    (1255, "pg_proc"),
-    (1259, "pg_class"),
-    (2602, "pg_amop"),
-    (2603, "pg_amproc"),
-    (2604, "pg_attrdef"),
-    (2606, "pg_constraint"),
-    (2615, "pg_namespace"),
-    (2618, "pg_rewrite"),
-    (2753, "pg_opfamily"),
-    (3079, "pg_extension"),
-];
+const ALWAYS_NULL: &str = "shobj_description pg_get_partkeydef pg_get_serial_sequence pg_get_function_arguments \
+    pg_get_function_identity_arguments pg_get_function_result pg_get_function_sqlbody pg_get_functiondef \
+    pg_get_partition_constraintdef pg_get_ruledef pg_get_statisticsobjdef pg_get_statisticsobjdef_columns \
+    pg_get_statisticsobjdef_expressions pg_get_triggerdef pg_tablespace_location pg_tablespace_size \
+    pg_sequence_last_value pg_partition_root pg_partition_ancestors.relid aclexplode.grantor aclexplode.grantee \
+    aclexplode.privilege_type aclexplode.is_grantable";
+/// All that Berth has of these kinds is in `pg_catalog`.
+const ALWAYS_VISIBLE: &str = "pg_type_is_visible pg_function_is_visible pg_collation_is_visible \
+    pg_conversion_is_visible pg_opclass_is_visible pg_operator_is_visible pg_opfamily_is_visible \
+    pg_statistics_obj_is_visible pg_ts_config_is_visible pg_ts_dict_is_visible pg_ts_parser_is_visible \
+    pg_ts_template_is_visible";
 
-/// Names apart by spaces, what they return, how many arguments they need, and the body.
-const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
-    ("version", TEXT, 0, |facts, _| some(format!("PostgreSQL {}", facts.settings.get("server_version")?))),
-    ("current_database current_catalog", TEXT, 0, |_, _| some(DATABASE)),
-    ("current_schemas", LIST, 1, |facts, arguments| {
+/// Names apart by spaces, and their body.
+const FUNCTIONS: &[(&str, Body)] = &[
+    ("version", |facts, _| some(format!("PostgreSQL {}", facts.settings.get("server_version")?))),
+    ("current_database current_catalog", |_, _| some(DATABASE)),
+    ("current_schemas", |facts, arguments| {
         let implicit =
             facts.settings.query.search_path().temporary.as_deref().into_iter().chain(["pg_catalog"]);
         let implicit = implicit
             .filter(|name| arguments[0] == "true" && searched(facts).all(|named| named.name != *name));
-        some(
-            implicit
-                .chain(searched(facts).map(|schema| schema.name.as_str()))
-                .collect::<Vec<_>>()
-                .join(APART),
-        )
+        array(implicit.chain(searched(facts).map(|schema| schema.name.as_str())))
     }),
-    ("current_schema", TEXT, 0, |facts, _| Ok(searched(facts).next().map(|schema| schema.name.clone()))),
-    ("pg_cancel_backend", BOOLEAN, 1, |facts, arguments| signal(facts, arguments[0], false)),
-    ("pg_terminate_backend", BOOLEAN, 1, |facts, arguments| signal(facts, arguments[0], true)),
-    ("set_config", TEXT, 3, |facts, arguments| {
+    ("current_schema", |facts, _| Ok(searched(facts).next().map(|schema| schema.name.clone()))),
+    ("pg_cancel_backend", |facts, arguments| signal(facts, arguments[0], false)),
+    ("pg_terminate_backend", |facts, arguments| signal(facts, arguments[0], true)),
+    ("set_config", |facts, arguments| {
         let (name, value, mut settings) =
             (arguments[0].to_lowercase(), arguments[1].to_owned(), facts.settings.clone());
         let shown = settings.set(&name, &value).and_then(|()| settings.get(&name))?;
@@ -84,16 +62,16 @@ const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
         some(shown)
     }),
     // There are no advisory locks to take.
-    ("pg_advisory_unlock_all", TEXT, 0, |_, _| some("")),
-    ("pg_backend_pid", OID, 0, |facts, _| some(facts.pid)),
-    ("pg_my_temp_schema", OID, 0, |facts, _| {
+    ("pg_advisory_unlock_all", |_, _| some("")),
+    ("pg_backend_pid", |facts, _| some(facts.pid)),
+    ("pg_my_temp_schema", |facts, _| {
         let own =
             facts.settings.query.search_path().temporary.as_deref().and_then(|name| schema(facts, name));
         some(own.map_or(0, |schema| schema.oid))
     }),
     // Those of other sessions are not listed.
-    ("pg_is_other_temp_schema", BOOLEAN, 1, |_, _| some(false)),
-    ("obj_description", TEXT, 1, |facts, arguments| {
+    ("pg_is_other_temp_schema", |_, _| some(false)),
+    ("obj_description", |facts, arguments| {
         let of_schema = || schema(facts, arguments[0])?.comment.clone();
         Ok(match arguments.get(1).copied() {
             None => relation(facts, arguments[0]).map_or_else(of_schema, |found| found.comment.clone()),
@@ -102,54 +80,52 @@ const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
             Some(_) => None,
         })
     }),
-    ("col_description", TEXT, 2, |facts, arguments| {
+    ("col_description", |facts, arguments| {
         let position = arguments[1].parse::<usize>().ok().and_then(|number| number.checked_sub(1));
         let field = relation(facts, arguments[0]).and_then(|found| found.columns.fields().get(position?));
         Ok(field.and_then(|field| field.metadata().get(COMMENT).cloned()))
     }),
-    ("current_user session_user current_role user", TEXT, 0, |facts, _| some(&facts.login.name)),
-    ("current_setting", TEXT, 1, |facts, arguments| match facts.settings.get(&arguments[0].to_lowercase()) {
+    ("current_user session_user current_role user", |facts, _| some(&facts.login.name)),
+    ("current_setting", |facts, arguments| match facts.settings.get(&arguments[0].to_lowercase()) {
         Err(_) if arguments.get(1) == Some(&"true") => Ok(None),
         value => value.map(Some),
     }),
-    ("pg_encoding_to_char", TEXT, 1, |_, _| some("UTF8")),
-    ("pg_is_in_recovery", BOOLEAN, 0, |_, _| some(false)),
-    ("pg_get_userbyid", TEXT, 1, user_name),
-    ("has_table_privilege has_any_column_privilege", BOOLEAN, 2, |facts, arguments| {
-        has_on_table(facts, arguments, 2)
-    }),
-    ("has_column_privilege", BOOLEAN, 3, |facts, arguments| has_on_table(facts, arguments, 3)),
-    ("has_schema_privilege", BOOLEAN, 2, |facts, arguments| {
+    ("pg_encoding_to_char", |_, _| some("UTF8")),
+    ("pg_is_in_recovery", |_, _| some(false)),
+    ("pg_get_userbyid", user_name),
+    ("has_table_privilege has_any_column_privilege", |facts, arguments| has_on_table(facts, arguments, 2)),
+    ("has_column_privilege", |facts, arguments| has_on_table(facts, arguments, 3)),
+    ("has_schema_privilege", |facts, arguments| {
         has_privilege(facts, arguments, 2, Code::UndefinedSchema, |_, id_or_name| {
             let Namespace { oid, name, .. } = schema(facts, id_or_name)?;
             Some(SYSTEM_SCHEMAS.iter().all(|(own, _)| own != oid).then(|| Object::Schema(name.clone())))
         })
     }),
-    ("has_database_privilege", BOOLEAN, 2, |facts, arguments| {
+    ("has_database_privilege", |facts, arguments| {
         has_privilege(facts, arguments, 2, Code::UndefinedObject, |_, _| Some(Some(Object::Database)))
     }),
-    ("pg_table_is_visible", BOOLEAN, 1, |facts, arguments| {
+    ("pg_table_is_visible", |facts, arguments| {
         let indexed = || index(facts, arguments[0]).map(|(table, _)| table);
         Ok(relation(facts, arguments[0]).or_else(indexed).map(|found| is_visible(facts, found).to_string()))
     }),
-    ("pg_type_is_visible pg_function_is_visible pg_collation_is_visible", BOOLEAN, 1, |_, _| some(true)),
-    ("pg_table_size pg_relation_size pg_total_relation_size", DataType::Int64, 1, |facts, arguments| {
+    (ALWAYS_VISIBLE, |_, _| some(true)),
+    ("pg_table_size pg_relation_size pg_total_relation_size", |facts, arguments| {
         Ok(relation(facts, arguments[0]).map(|found| found.bytes.to_string()))
     }),
-    ("pg_get_viewdef", TEXT, 1, |facts, arguments| {
+    ("pg_get_viewdef", |facts, arguments| {
         relation(facts, arguments[0]).and_then(|found| definition(facts, found)).transpose()
     }),
-    ("pg_size_pretty", TEXT, 1, |_, arguments| Ok(arguments[0].parse().ok().map(pretty_size))),
-    (ALWAYS_NULL, TEXT, 1, |_, _| Ok(None)),
+    ("pg_size_pretty", |_, arguments| Ok(arguments[0].parse().ok().map(pretty_size))),
+    (ALWAYS_NULL, |_, _| Ok(None)),
     // The catalog holds a default as SQL already.
-    ("pg_get_expr", TEXT, 1, |facts, arguments| {
+    ("pg_get_expr", |facts, arguments| {
         let stand_in = || format!("CASE WHEN 'this default {NOT_DUMPED}' IS NULL THEN NULL END");
         or_in_a_dump(facts, default_for_dump(arguments[0]), stand_in).map(Some)
     }),
-    ("pg_get_constraintdef", TEXT, 1, |facts, arguments| {
+    ("pg_get_constraintdef", |facts, arguments| {
         Ok(index(facts, arguments[0]).and_then(|(_, index)| index.constraint(facts.quote())))
     }),
-    ("pg_get_indexdef", TEXT, 1, |facts, arguments| {
+    ("pg_get_indexdef", |facts, arguments| {
         let position = arguments.get(1).and_then(|number| number.parse::<usize>().ok()?.checked_sub(1));
         let part = |(table, index): (&Relation, &Index)| match position {
             Some(at) => index.columns.get(at).map_or(String::new(), |(_, name)| facts.quote()(name)),
@@ -157,7 +133,7 @@ const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
         };
         Ok(index(facts, arguments[0]).map(part))
     }),
-    ("acldefault", TEXT, 2, |facts, arguments| {
+    ("acldefault", |facts, arguments| {
         let (owner, rights) = (
             identifier(&user_name(facts, &arguments[1..])?.unwrap_or_default()),
             match arguments[0] {
@@ -166,61 +142,150 @@ const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
                 _ => "U",
             },
         );
-        let item = format!("{owner}={rights}/{owner}");
-        some(match item.contains('"') {
-            true => format!("{{\"{}\"}}", item.replace('\\', r"\\").replace('"', "\\\"")),
-            false => format!("{{{item}}}"),
-        })
+        array([format!("{owner}={rights}/{owner}")])
     }),
-    ("pg_stat_get_numscans", DataType::Int64, 1, |_, _| some(0)),
-    ("parse_ident", LIST, 1, |_, arguments| {
-        some(Vec::from_iter(skim::lexemes(arguments[0]).filter_map(|(lexeme, _)| lexeme.name())).join(APART))
+    ("pg_stat_get_numscans", |_, _| some(0)),
+    ("parse_ident", |_, arguments| {
+        array(skim::lexemes(arguments[0]).filter_map(|(lexeme, _)| lexeme.name()))
     }),
-    ("to_regclass", OID, 1, |facts, arguments| {
-        let own = CATALOG_IDS
-            .iter()
-            .find(|(_, name)| *name == arguments[0].trim_start_matches("pg_catalog."))
-            .map(|(oid, _)| *oid);
-        Ok(own.or_else(|| Some(relation(facts, arguments[0])?.oid)).map(|oid| oid.to_string()))
+    ("pg_relation_is_publishable", |_, _| some(false)),
+    ("pg_get_keywords.word", |_, _| keywords("word")),
+    ("pg_get_keywords.catcode", |_, _| keywords("catcode")),
+    ("pg_get_keywords.barelabel", |_, _| keywords("barelabel")),
+    ("pg_get_keywords.catdesc", |_, _| keywords("catdesc")),
+    ("pg_get_keywords.baredesc", |_, _| keywords("baredesc")),
+    ("pg_options_to_table.option_name", |_, arguments| options(arguments[0], 0)),
+    ("pg_options_to_table.option_value", |_, arguments| options(arguments[0], 1)),
+    // Of a vector, such as `1 2`.
+    ("array_lower", |_, arguments| Ok(subscripts(arguments).next().map(|first| first.to_string()))),
+    ("array_upper", |_, arguments| Ok(subscripts(arguments).next_back().map(|last| last.to_string()))),
+    ("generate_subscripts", |_, arguments| array(subscripts(arguments).map(|at| at.to_string()))),
+    ("to_regclass", |facts, arguments| Ok(class_id(facts, arguments[0]))),
+    ("regclassin", |facts, arguments| {
+        id_or(arguments[0], class_id(facts, arguments[0]), Code::UndefinedTable, "relation")
     }),
-    ("regclassout", TEXT, 1, |facts, arguments| {
-        some(match relation(facts, arguments[0]) {
-            Some(found) if is_visible(facts, found) => identifier(&found.name),
-            Some(found) => format!("{}.{}", identifier(&found.schema), identifier(&found.name)),
-            None => arguments[0].to_owned(),
-        })
+    ("regclassout", |facts, arguments| {
+        let named = |found: &Relation, name: &str| match is_visible(facts, found) {
+            true => identifier(name),
+            false => format!("{}.{}", identifier(&found.schema), identifier(name)),
+        };
+        let name = relation(facts, arguments[0])
+            .map(|found| named(found, &found.name))
+            .or_else(|| index(facts, arguments[0]).map(|(table, index)| named(table, &index.name)));
+        name_or(arguments[0], name.or_else(|| Some(postgres::table_name(arguments[0].parse().ok()?)?.into())))
     }),
-    ("to_regnamespace", OID, 1, |facts, arguments| {
-        Ok(schema(facts, arguments[0]).map(|found| found.oid.to_string()))
+    ("to_regnamespace", |facts, arguments| Ok(schema_id(facts, arguments[0]))),
+    ("regnamespacein", |facts, arguments| {
+        id_or(arguments[0], schema_id(facts, arguments[0]), Code::UndefinedSchema, "schema")
     }),
-    ("regnamespaceout", TEXT, 1, |facts, arguments| {
-        some(schema(facts, arguments[0]).map_or(arguments[0], |found| &found.name))
+    ("regnamespaceout", |facts, arguments| {
+        name_or(arguments[0], schema(facts, arguments[0]).map(|found| identifier(&found.name)))
     }),
-    ("to_regtype", OID, 1, |_, arguments| Ok(type_named(arguments[0]).map(|pg| pg.oid().to_string()))),
-    ("format_type regtypeout", TEXT, 1, |_, arguments| Ok(format_type(arguments))),
-    // The catalog holds the names of functions, where PostgreSQL has their ids.
-    ("to_regproc regprocout", TEXT, 1, |_, arguments| some(arguments[0].trim_start_matches("pg_catalog."))),
+    ("to_regrole", |facts, arguments| Ok(role_id(facts, arguments[0]))),
+    ("regrolein", |facts, arguments| {
+        id_or(arguments[0], role_id(facts, arguments[0]), Code::UndefinedObject, "role")
+    }),
+    ("regroleout", |facts, arguments| {
+        name_or(arguments[0], name_of_role(facts, arguments[0]).map(identifier))
+    }),
+    ("to_regtype", |_, arguments| Ok(type_id(arguments[0]))),
+    ("regtypein", |_, arguments| id_or(arguments[0], type_id(arguments[0]), Code::UndefinedObject, "type")),
+    ("format_type regtypeout", |_, arguments| Ok(format_type(arguments))),
+    ("to_regproc", |_, arguments| Ok(function_id(arguments[0]))),
+    ("regprocin", |_, arguments| {
+        id_or(arguments[0], function_id(arguments[0]), Code::UndefinedFunction, "function")
+    }),
+    ("regprocout", |_, arguments| {
+        name_or(arguments[0], arguments[0].parse().ok().and_then(postgres::function_name).map(String::from))
+    }),
 ];
 
+static BODIES: LazyLock<HashMap<&str, Body>> = LazyLock::new(|| {
+    FUNCTIONS.iter().flat_map(|(names, body)| names.split_whitespace().map(|name| (name, *body))).collect()
+});
+
+/// Whether a call with this name may need the catalog.
 pub fn exists(word: &str) -> bool {
-    static NAMES: LazyLock<Vec<&str>> =
-        LazyLock::new(|| FUNCTIONS.iter().flat_map(|(names, ..)| names.split(' ')).collect());
-    NAMES.iter().any(|name| name.eq_ignore_ascii_case(word))
+    let is_of_vector =
+        ["array_lower", "array_upper", "generate_subscripts"].iter().any(|it| it.eq_ignore_ascii_case(word));
+    !is_of_vector && BODIES.keys().any(|name| name.eq_ignore_ascii_case(word))
 }
 
-pub fn all(facts: &Arc<Facts>) -> impl Iterator<Item = ScalarUDF> {
-    let own = FUNCTIONS.iter().flat_map(move |(names, returns, least, body)| {
-        names.split(' ').map(move |name| {
-            let arities = (*least..=4)
-                .map(|count| if count == 0 { TypeSignature::Nullary } else { TypeSignature::Any(count) });
-            let signature = Signature::one_of(
-                arities.collect(),
-                if WITH_EFFECTS.contains(&name) { Volatility::Volatile } else { Volatility::Stable },
-            );
-            ScalarUDF::from(Function { name, signature, returns, body: *body, facts: facts.clone() })
-        })
+pub fn call(facts: &Facts, name: &str, arguments: &[&str]) -> Result<Option<String>> {
+    let body = BODIES.get(name).ok_or_else(|| berth_sql::reference::missing_call(name))?;
+    body(facts, arguments)
+}
+
+fn array(items: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Option<String>> {
+    let written = items.into_iter().map(|item| {
+        let mut text = Vec::new();
+        array_text::write_item(item.as_ref().as_bytes(), &mut text);
+        String::from_utf8_lossy(&text).into_owned()
     });
-    own.chain([array_bounds_udf::create_array_lower_udf(), array_bounds_udf::create_array_upper_udf()])
+    some(format!("{{{}}}", Vec::from_iter(written).join(",")))
+}
+
+fn keywords(column: &str) -> Result<Option<String>> {
+    let rows = postgres::rows("keywords").expect("they are compiled in");
+    array((0..rows.num_rows()).flat_map(|row| array_value_to_string(&rows[column], row)))
+}
+
+/// The part before the `=` of each item, or the part after it.
+fn options(items: &str, part: usize) -> Result<Option<String>> {
+    let items = array_text::items(items).into_iter().flatten().flatten();
+    array(items.map(|item| String::from_utf8_lossy(&item).splitn(2, '=').nth(part).unwrap_or("").to_owned()))
+}
+
+fn subscripts(vector_and_dimension: &[&str]) -> std::ops::Range<usize> {
+    0..if vector_and_dimension[1] == "1" { vector_and_dimension[0].split_whitespace().count() } else { 0 }
+}
+
+/// A number stands for itself, whether or not anything has it.
+fn id_or(written: &str, id: Option<String>, missing: Code, kind: &str) -> Result<Option<String>> {
+    match id {
+        _ if written == "-" => some(0),
+        _ if written.parse::<u32>().is_ok() => some(written),
+        None => Err(missing.error(format!("{kind} \"{written}\" does not exist"))),
+        found => Ok(found),
+    }
+}
+
+fn name_or(id: &str, name: Option<String>) -> Result<Option<String>> {
+    some(name.unwrap_or_else(|| if id == "0" { "-" } else { id }.into()))
+}
+
+fn parsed(written: &str) -> Option<Name> {
+    let parts = skim::lexemes(written).filter_map(|(lexeme, _)| Some(lexeme.name()?.into_owned()));
+    Name::of_parts(parts.collect()).ok()
+}
+
+fn class_id(facts: &Facts, written: &str) -> Option<String> {
+    let name = parsed(written)?;
+    let of_postgres = postgres::table_id(&name.table)
+        .filter(|_| name.schema.as_deref().is_none_or(|it| it == "pg_catalog"));
+    let of_index = || {
+        let mut schemas = facts.settings.query.search_path().schemas_for(&name);
+        let found = |schema| {
+            facts.indexes().find(|(table, index)| index.name == name.table && table.schema == schema)
+        };
+        schemas.find_map(found).map(|(_, index)| index.oid)
+    };
+    let own = || relation_named(facts, &name).map(|found| found.oid).or_else(of_index);
+    of_postgres.map(|id| id.to_string()).or_else(|| Some(own()?.to_string()))
+}
+
+fn schema_id(facts: &Facts, written: &str) -> Option<String> {
+    Some(schema(facts, &parsed(written)?.table)?.oid.to_string())
+}
+
+fn role_id(facts: &Facts, written: &str) -> Option<String> {
+    let name = parsed(written)?.table;
+    let id = facts.oid_of(Some(&name));
+    (id != OWNER.0 || name == OWNER.1).then(|| id.to_string())
+}
+
+fn function_id(written: &str) -> Option<String> {
+    postgres::function_id(&parsed(written)?.table).map(|id| id.to_string())
 }
 
 fn some(value: impl ToString) -> Result<Option<String>> {
@@ -308,8 +373,7 @@ fn relation<'a>(facts: &'a Facts, id_or_name: &str) -> Option<&'a Relation> {
     if let Ok(oid) = id_or_name.parse::<i32>() {
         return facts.relations.iter().find(|relation| relation.oid == oid);
     }
-    let parts = skim::lexemes(id_or_name).filter_map(|(lexeme, _)| Some(lexeme.name()?.into_owned()));
-    relation_named(facts, &Name::of_parts(parts.collect()).ok()?)
+    relation_named(facts, &parsed(id_or_name)?)
 }
 
 fn index<'a>(facts: &'a Facts, id: &str) -> Option<(&'a Relation, &'a Index)> {
@@ -358,12 +422,18 @@ fn searched(facts: &Facts) -> impl Iterator<Item = &Namespace> {
     facts.settings.query.search_path().schemas.iter().filter_map(|name| schema(facts, name))
 }
 
-fn type_named(id_or_name: &str) -> Option<Type> {
-    let name = id_or_name.trim_start_matches("pg_catalog.").to_lowercase();
-    let oids =
-        POSTGRES.pg_type.data().iter().flat_map(|rows| rows["oid"].as_primitive::<Int32Type>().values());
-    let mut types = oids.filter_map(|oid| Type::from_oid(*oid as u32));
-    types.find(|pg| pg.name() == name || name.parse() == Ok(pg.oid()) || type_name(pg, None) == name)
+fn type_id(written: &str) -> Option<String> {
+    // The parser has no limit on a type's depth.
+    const BYTES_MAX: usize = 100;
+    let written = Some(written).filter(|written| written.len() <= BYTES_MAX)?;
+    let name = written.trim_start_matches("pg_catalog.").to_lowercase();
+    let mut types = postgres::type_ids().filter_map(Type::from_oid);
+    let listed = types.find(|pg| pg.name() == name || type_name(pg, None) == name).map(|pg| pg.oid());
+    let declared = || {
+        let name = Parser::new(&PostgreSqlDialect {}).try_with_sql(written).ok()?.parse_data_type().ok()?;
+        berth_binder::types::Type::declared(&name).ok().map(|of| of.oid())
+    };
+    listed.or_else(declared).map(|id| id.to_string())
 }
 
 fn format_type(arguments: &[&str]) -> Option<String> {
@@ -378,69 +448,4 @@ fn pretty_size(bytes: u64) -> String {
     let units = (0..).step_by(10).zip(["bytes", "kB", "MB", "GB", "TB"]);
     let (shift, unit) = units.into_iter().find(|(shift, _)| bytes >> shift < 10_240).unwrap_or((50, "PB"));
     format!("{:.0} {unit}", bytes as f64 / (1u64 << shift) as f64)
-}
-
-struct Function {
-    name: &'static str,
-    signature: Signature,
-    returns: &'static DataType,
-    body: Body,
-    facts: Arc<Facts>,
-}
-
-impl ScalarUDFImpl for Function {
-    fn name(&self) -> &str {
-        self.name
-    }
-
-    fn signature(&self) -> &Signature {
-        &self.signature
-    }
-
-    fn return_type(&self, _: &[DataType]) -> datafusion::error::Result<DataType> {
-        Ok(if *self.returns == LIST { DataType::new_list(TEXT, true) } else { self.returns.clone() })
-    }
-
-    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> datafusion::error::Result<ColumnarValue> {
-        let as_text = |argument: &ColumnarValue| Ok(cast(&argument.to_array(call.number_rows)?, &TEXT)?);
-        let columns = call.args.iter().map(as_text).collect::<datafusion::error::Result<Vec<ArrayRef>>>()?;
-        let values = (0..call.number_rows).map(|row| {
-            if columns.first().is_some_and(|first| first.is_null(row)) {
-                return Ok(None);
-            }
-            let texts = columns.iter().map(|column| column.as_string::<i32>());
-            let arguments = texts.map(|text| if text.is_null(row) { "" } else { text.value(row) });
-            (self.body)(&self.facts, &arguments.collect::<Vec<_>>())
-        });
-        let values = values
-            .collect::<Result<StringArray>>()
-            .map_err(|error| DataFusionError::External(error.into()))?;
-        if *self.returns == LIST {
-            let mut lists = ListBuilder::new(StringBuilder::new());
-            lists.extend(values.iter().map(|items| Some(items?.split_terminator(APART).map(Some))));
-            return Ok(ColumnarValue::Array(Arc::new(lists.finish())));
-        }
-        Ok(cast(&values, self.returns)?.into())
-    }
-}
-
-// Within one query, the name says which function it is.
-impl PartialEq for Function {
-    fn eq(&self, other: &Function) -> bool {
-        self.name == other.name
-    }
-}
-
-impl Eq for Function {}
-
-impl Hash for Function {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        self.name.hash(hasher);
-    }
-}
-
-impl fmt::Debug for Function {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str(self.name)
-    }
 }

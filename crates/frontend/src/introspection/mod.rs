@@ -1,11 +1,12 @@
 //! Queries that read only `system`, `pg_catalog` and `information_schema`. They skip admission: an operator must be
-//! able to look at a cluster that is overloaded. What they may see is gathered here, and DataFusion runs them in a
+//! able to look at a cluster that is overloaded. What they may see is gathered here, and they are planned and run in a
 //! planner process, where a cancel or a budget can stop them.
 
 mod access;
 mod facts;
 mod functions;
 mod indexes;
+mod postgres;
 mod run;
 mod tables;
 
@@ -69,7 +70,7 @@ pub struct Asker<'a> {
 /// Whether a query with this word in it may read these tables, or call their functions.
 pub fn knows_word(word: &str) -> bool {
     word.get(..3).is_some_and(|start| start.eq_ignore_ascii_case("pg_"))
-        || ["system", "information_schema", "regclass", "regtype"]
+        || ["system", "information_schema", "regclass", "regtype", "regproc", "regnamespace", "regrole"]
             .iter()
             .any(|own| own.eq_ignore_ascii_case(word))
         || functions::exists(word)
@@ -80,7 +81,7 @@ pub fn has_table(table: &TableReference) -> bool {
         Some(schema) => {
             !is_table_function(table) && ["system", "pg_catalog", "information_schema"].contains(&schema)
         }
-        None => tables::in_pg_catalog(table.table()),
+        None => postgres::table_id(table.table()).is_some(),
     }
 }
 
@@ -154,7 +155,7 @@ impl Introspection {
 
     /// An encoded [`Input`], and what it costs the user.
     async fn input(&self, sql: &str, asker: &Asker<'_>) -> Result<(Bytes, Charge)> {
-        let &Asker { login, settings, edits, ref version, pid, times, .. } = asker;
+        let &Asker { login, settings, edits, ref version, pid, times, parameters } = asker;
         let catalog = self.coordinator.catalog();
         // A table that was just made through another coordinator must be listed.
         let newest = if lists_tables(sql) { catalog.latest().await? } else { catalog.cached() };
@@ -169,6 +170,7 @@ impl Introspection {
             relations: relations(&snapshot, temporary.as_deref()),
             schemas: schemas(&snapshot, temporary.as_deref()),
             temporary,
+            parameters: parameters.to_vec(),
             pid,
             times: times.unwrap_or_else(Times::now),
             users: access::roles(&self.users, &snapshot),

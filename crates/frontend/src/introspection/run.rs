@@ -1,32 +1,38 @@
 //! The part that runs in a planner process, from nothing but the query and its [`Input`].
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::RecordBatch;
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, StringViewArray};
+use arrow::datatypes::{Int64Type, Schema, SchemaRef};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
+use berth_binder::bind::{Environment, Given};
+use berth_binder::plan::{Reader, bind_for, plan_bound};
+use berth_binder::types::{Base, Type};
 use berth_coordinator::Introspector;
-use berth_exec::{Memory, RunContext};
+use berth_exec::{FragmentPlan, Memory, Request, RunContext};
 use berth_planner::Description;
+use berth_planner::local::{self, Input as Source};
 use berth_protocol::coordinators::Activity;
-use berth_sql::error;
-use berth_sql::pg_catalog;
+use berth_sql::functions::catalog::with_catalog;
 use berth_sql::times::Times;
-use berth_types::{Code, Error, Result};
+use berth_sql::{SESSION_FUNCTIONS, Tables, planning_error};
+use berth_types::{Code, Error, Name, Result};
 use bytes::Bytes;
-use datafusion::execution::SessionState;
-use datafusion::logical_expr::LogicalPlan;
-use datafusion::prelude::SQLOptions;
 use datafusion::scalar::ScalarValue;
-use futures::TryStreamExt;
+use datafusion::sql::parser::Statement;
+use datafusion::sql::sqlparser::ast;
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
 
 use super::access::{Held, RoleFacts};
 use super::facts::{Facts, Namespace, Relation};
-use super::tables;
+use super::functions;
+use super::tables::{self, Columns, Table, schema_of};
 use crate::settings::Settings;
 use crate::users::Login;
 
@@ -44,6 +50,8 @@ pub struct Input {
     pub temporary: Option<Arc<str>>,
     pub pid: i32,
     pub times: Times,
+    /// The types that the client has declared.
+    pub parameters: Vec<Option<Type>>,
     pub sessions: Vec<Activity>,
     pub users: Vec<RoleFacts>,
     pub held: Option<Held>,
@@ -62,6 +70,7 @@ impl Input {
             temporary,
             pid,
             times: _,
+            parameters: _,
             sessions,
             users,
             held,
@@ -94,72 +103,173 @@ impl Input {
 }
 
 fn describe(runtime: &Runtime, sql: &str, input: Bytes) -> Result<Description> {
-    with_plan(runtime, sql, input, async |state, plan, _| {
-        let parameters = berth_sql::bind::parameter_types(&plan).map_err(error)?;
-        let parameters =
-            parameters.iter().map(|form| form.as_ref().map(berth_planner::Type::of_form)).collect();
-        let plan = pg_catalog::typed(plan).map_err(error)?;
-        let coerced = state.analyzer().execute_and_check(plan.clone(), state.config_options(), |_, _| {});
-        let schema = with_plain_names(coerced.unwrap_or(plan).schema().inner());
-        Ok(Description { parameters, schema, named: Vec::new() })
+    with_runner(runtime, input, |runner, declared| {
+        runner.with_statement(sql, declared, |statement, environment| {
+            let description = berth_binder::plan::describe(statement, environment)?;
+            let fields = description.schema.fields().iter().map(|field| match Type::of_field(field) {
+                of if is_named(of) => Type::TEXT.field(field.name(), Type::TEXT.form()),
+                _ => field.as_ref().clone(),
+            });
+            Ok(Description { schema: Schema::new(Vec::from_iter(fields)).into(), ..description })
+        })
     })
 }
 
 /// Gives its effects, and then its rows as an Arrow stream.
 fn query(runtime: &Runtime, sql: &str, parameters: Vec<ScalarValue>, input: Bytes) -> Result<Bytes> {
-    with_plan(runtime, sql, input, async |state, plan, facts| {
-        let plan = pg_catalog::complete(plan, &parameters).map_err(error)?;
-        let plan = state.optimize(&plan).map_err(error)?;
-        let mut writer = writer(&with_plain_names(plan.schema().inner()))?;
-        // A cancel kills this process.
-        let context = RunContext {
-            memory: Memory::without_disk(BYTES_MAX).query(BYTES_MAX),
-            cancel: Default::default(),
-        };
-        let mut stream = berth_exec::run_locally(&plan, state, &context)?;
-        while let Some(batch) = stream.try_next().await? {
-            writer.write(&batch).map_err(Error::internal)?;
-            if writer.get_ref().len() > BYTES_MAX {
-                return Err(Code::OutOfMemory.error("a result from system tables may take 256 MiB at most"));
-            }
+    with_runner(runtime, input, |runner, declared| {
+        let Table { columns, rows } = runner.run(sql, &parameters, declared)?;
+        let rows =
+            rows.iter().map(|rows| with_names(rows, &columns, &runner.facts)).collect::<Result<Vec<_>>>()?;
+        let mut writer = writer(rows[0].schema_ref())?;
+        for batch in rows.iter().filter(|batch| batch.num_rows() > 0) {
+            writer.write(batch).map_err(Error::internal)?;
+            check_size(writer.get_ref().len())?;
         }
-        let effects = postcard::to_stdvec(&*facts.effects.lock()).map_err(Error::internal)?;
+        let effects = postcard::to_stdvec(&*runner.facts.effects.lock()).map_err(Error::internal)?;
         Ok([effects, writer.into_inner().map_err(Error::internal)?].concat().into())
     })
 }
 
-/// Plans the query, and gives the plan to `then`.
-fn with_plan<T>(
+/// `work` is also given the types that the client has declared.
+fn with_runner<T>(
     runtime: &Runtime,
-    sql: &str,
     input: Bytes,
-    then: impl AsyncFnOnce(SessionState, LogicalPlan, &Facts) -> Result<T>,
+    work: impl FnOnce(&Runner, Vec<Option<Type>>) -> Result<T>,
 ) -> Result<T> {
     let decoded = postcard::from_bytes::<Input>(&input).map_err(Error::internal)?;
     drop(input);
-    let (times, facts) = (decoded.times, Arc::new(decoded.into_facts()?));
-    let work = async |mut statement| {
-        let mut state = tables::state(&facts).map_err(Error::internal)?;
-        state.execution_props_mut().query_execution_start_time = Some(times.transaction());
-        pg_catalog::rewrite(&mut statement, &state, tables::contents(&facts), times)?;
-        for table in state.resolve_table_references(&statement).map_err(error)? {
-            tables::provide(&state, &table, &facts).await?;
-        }
-        let plan = pg_catalog::bind(statement, &mut state).await?;
-        berth_sql::parse::check_size(&plan).map_err(error)?;
-        let only_queries =
-            SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
-        only_queries.verify_plan(&plan).map_err(error)?;
-        then(state, plan, &facts).await
-    };
-    berth_sql::parse::with_statement(sql, |statement| runtime.block_on(work(statement)))
+    let (times, declared, facts) =
+        (decoded.times, decoded.parameters.clone(), Rc::new(decoded.into_facts()?));
+    let runner = Runner { runtime, facts: facts.clone(), times, tables: RefCell::default() };
+    with_catalog(Rc::new(move |name, arguments| functions::call(&facts, name, arguments)), || {
+        work(&runner, declared)
+    })
 }
 
-fn with_plain_names(schema: &Schema) -> SchemaRef {
-    let plain = |field: &Arc<Field>| {
-        Field::new(berth_sql::column_name(field.name()), field.data_type().clone(), true)
-    };
-    Arc::new(Schema::new(schema.fields().iter().map(plain).collect::<Vec<_>>()))
+/// Runs a client's query, and those of the views that it names.
+struct Runner<'a> {
+    runtime: &'a Runtime,
+    facts: Rc<Facts>,
+    times: Times,
+    /// Those made so far. A plan knows each by its position.
+    tables: RefCell<Vec<(Name, Table)>>,
+}
+
+impl Runner<'_> {
+    fn with_statement<T>(
+        &self,
+        sql: &str,
+        declared: Vec<Option<Type>>,
+        then: impl FnOnce(&ast::Statement, &Environment) -> Result<T>,
+    ) -> Result<T> {
+        let (no_tables, given) = (Tables::new(), |name: &Name| self.given(name).map(Some));
+        let mut environment = Environment {
+            given: Some(&given),
+            zone: self.facts.settings.time_zone().clone(),
+            times: self.times,
+            parameters: declared,
+            ..Environment::new(&no_tables)
+        };
+        for name in SESSION_FUNCTIONS.into_iter().filter(|name| *name != "current_setting") {
+            environment.session.functions.insert(name.into(), functions::call(&self.facts, name, &[])?);
+        }
+        berth_sql::parse::with_statement(sql, |statement| match statement {
+            Statement::Statement(statement) if matches!(*statement, ast::Statement::Query(_)) => {
+                then(&statement, &environment)
+            }
+            _ => Err(not_a_query()),
+        })
+    }
+
+    fn given(&self, name: &Name) -> Result<Given> {
+        let made = self.tables.borrow().iter().position(|(own, _)| own == name);
+        if made.is_none() {
+            let table = tables::table(name, &self.facts, |query| self.run(query, &[], Vec::new()))?;
+            self.tables.borrow_mut().push((name.clone(), table));
+        }
+        let all = self.tables.borrow();
+        let number = made.unwrap_or(all.len() - 1);
+        let Table { columns, rows } = &all[number].1;
+        let (schema, rows) = (schema_of(columns), rows.iter().map(RecordBatch::num_rows).sum());
+        Ok(Given { source: Arc::new(local::Table { number, schema, rows }), columns: columns.clone() })
+    }
+
+    /// The result has at least one batch.
+    fn run(&self, sql: &str, parameters: &[ScalarValue], declared: Vec<Option<Type>>) -> Result<Table> {
+        self.with_statement(sql, declared, |statement, environment| {
+            let statement = bind_for(statement, parameters, environment)?;
+            if statement.change.is_some() {
+                return Err(not_a_query());
+            }
+            let columns =
+                Columns::from_iter(statement.query.columns.iter().map(|it| (it.name.clone(), it.of)));
+            let bound = plan_bound(statement, parameters, environment, Reader::Client)?;
+            let mut outputs: Vec<Vec<RecordBatch>> = Vec::new();
+            for stage in local::stages(&bound).map_err(planning_error)? {
+                let inputs = stage.inputs.iter().map(|input| match *input {
+                    Source::Table(number) => self.tables.borrow()[number].1.rows.clone(),
+                    Source::Stage(number) => outputs[number].clone(),
+                });
+                let rows = self.runtime.block_on(output(stage.plan, inputs.collect()))?;
+                outputs.push(rows);
+            }
+            let named = |rows: RecordBatch| batch(&columns, rows.columns().to_vec(), rows.num_rows());
+            let rows = outputs.pop().into_iter().flatten().map(named).collect::<Result<_>>()?;
+            Ok(Table { columns, rows })
+        })
+    }
+}
+
+async fn output(plan: berth_exec::Plan, inputs: Vec<Vec<RecordBatch>>) -> Result<Vec<RecordBatch>> {
+    // A cancel kills this process.
+    let context =
+        RunContext { memory: Memory::without_disk(BYTES_MAX).query(BYTES_MAX), cancel: Default::default() };
+    let (mut rows, mut bytes) = (vec![RecordBatch::new_empty(plan.schema().clone())], 0);
+    let open = move |Request { index, .. }| stream::iter(inputs[index].clone()).map(Ok).boxed();
+    let mut stream = FragmentPlan::from(plan).run(open, None, &context)?;
+    while let Some(batch) = stream.try_next().await? {
+        bytes +=
+            batch.columns().iter().filter_map(|it| it.to_data().get_slice_memory_size().ok()).sum::<usize>();
+        check_size(bytes)?;
+        rows.push(batch);
+    }
+    Ok(rows)
+}
+
+fn check_size(bytes: usize) -> Result<()> {
+    match bytes {
+        ..=BYTES_MAX => Ok(()),
+        _ => Err(Code::OutOfMemory.error("a result from system tables may take 256 MiB at most")),
+    }
+}
+
+/// A `regclass` or one of its kin is sent as the name that it stands for.
+fn is_named(of: Type) -> bool {
+    matches!(of.base, Base::Reg(_)) && !of.is_array()
+}
+
+fn with_names(rows: &RecordBatch, columns: &Columns, facts: &Facts) -> Result<RecordBatch> {
+    let (mut shown, mut values) = (columns.clone(), rows.columns().to_vec());
+    for ((_, of), values) in shown.iter_mut().zip(&mut values).filter(|((_, of), _)| is_named(*of)) {
+        let function = format!("{of}out");
+        let name = |id: i64| functions::call(facts, &function, &[&id.to_string()]);
+        let names = values.as_primitive::<Int64Type>().iter().map(|id| id.map_or(Ok(None), name));
+        (*of, *values) = (Type::TEXT, Arc::new(names.collect::<Result<StringViewArray>>()?));
+    }
+    batch(&shown, values, rows.num_rows())
+}
+
+fn batch(columns: &Columns, values: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
+    let fields =
+        columns.iter().zip(&values).map(|((name, of), values)| of.field(name, values.data_type().clone()));
+    let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    RecordBatch::try_new_with_options(Schema::new(Vec::from_iter(fields)).into(), values, &options)
+        .map_err(Error::internal)
+}
+
+fn not_a_query() -> Error {
+    Code::Unsupported.error("not supported: changing or locking a system table's rows")
 }
 
 fn writer(schema: &Schema) -> Result<StreamWriter<Vec<u8>>> {

@@ -4,6 +4,7 @@ use berth_sql::SESSION_FUNCTIONS;
 use berth_sql::parse::skim::{self, Lexeme};
 use berth_types::{Code, Result};
 use datafusion::common::TableReference;
+use datafusion::sql::parser::Statement;
 use datafusion::sql::resolve::resolve_table_references;
 
 use super::Reads;
@@ -74,7 +75,9 @@ fn read_by(sql: &str) -> Result<Vec<TableReference>> {
 /// A word alone does not tell, as `version` may be an alias.
 fn uses_catalog(sql: &str) -> Result<bool> {
     berth_sql::parse::with_statement(sql, |statement| {
-        Ok(berth_sql::pg_catalog::has_function_or_type(&statement, introspection::knows_word))
+        Ok(
+            matches!(&statement, Statement::Statement(own) if berth_sql::ast::has_function_or_type(&**own, introspection::knows_word)),
+        )
     })
 }
 

@@ -122,9 +122,10 @@ impl<'a> Lowering<'a> {
     fn leaf(&mut self, node: &Node) -> Result<Lowered> {
         let (index, columns) = (self.next_input, node.op.columns(&node.inputs));
         self.next_input += 1;
-        let plan = match &self.inputs[index] {
-            Input::Exchange { from, .. } => Plan::input(index, &self.fragments[from.index()].schema)?,
-            Input::Scan(_) => Plan::input(index, &self.schema(&columns))?,
+        let plan = match self.inputs.get(index) {
+            Some(Input::Exchange { from, .. }) => Plan::input(index, &self.fragments[from.index()].schema)?,
+            // A query that runs in one process lists no inputs.
+            Some(Input::Scan(_)) | None => Plan::input(index, &self.schema(&columns))?,
         };
         Ok(Lowered { plan, columns })
     }

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use self::lower::Lowering;
+pub use self::lower::Lowering;
 use self::variants::Draft;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use berth_sql::error;

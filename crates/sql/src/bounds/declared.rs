@@ -36,7 +36,7 @@ const SCALARS: &[(CostBound, &str)] = &[
          numeric_fit numeric_series exact_date_part cast_number try_cast_number as_numeric try_as_numeric as_numerics
          to_plain_numeric read_plain_numeric",
     ),
-    (CostBound::Expands, "as_text items_as_text to_char parse_timestamp similar_to_escape string_to_array quote_ident
+    (CostBound::Expands, "ask_catalog tell_catalog as_text items_as_text to_char parse_timestamp similar_to_escape string_to_array quote_ident
          quote_literal quote_nullable format_literal
          format_identifier digits_by_template json_values json_value_texts as_json as_json_key json_typeof json_array_length json_items json_item_texts json_keys jsonb_scalar"),
     (

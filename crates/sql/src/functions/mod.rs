@@ -8,6 +8,7 @@
 
 pub mod aggregate;
 pub mod arrays;
+pub mod catalog;
 pub mod checked;
 mod coalesce;
 pub mod datetime;
@@ -119,6 +120,8 @@ pub fn scalar_functions() -> Vec<Arc<ScalarUDF>> {
         scalars.chain(arithmetic::functions()).chain([time::now(), time_series::function(), only_row()]);
     let scalars = scalars.chain([
         concatenation::CONCATENATE.clone(),
+        catalog::ASK.clone(),
+        catalog::TELL.clone(),
         coalesce::function(),
         datetime::bins::function(),
         extract::function(),

@@ -22,8 +22,9 @@ impl Binder<'_> {
         let items = items.collect::<Result<Vec<_>>>()?;
         let (of, items) = match cast_item {
             None if items.is_empty() => {
-                return Err(Code::DatatypeMismatch /*IndeterminateDatatype*/
-                    .error("cannot determine type of empty array: cast it"));
+                return Err(
+                    Code::IndeterminateDatatype.error("cannot determine type of empty array: cast it")
+                );
             }
             None => self.common(items, "ARRAY")?,
             Some(item) => {

@@ -54,7 +54,7 @@ impl Binder<'_> {
     pub(in crate::bind) fn arguments(&mut self, written: &[FunctionArg]) -> Result<Vec<Bound>> {
         let argument = |field| match field {
             Field::Value(value) => self.expr(value),
-            Field::All(name) => self.relation_as_value(name).map(Bound::Typed),
+            Field::All(name) => self.whole_row(name).map(Bound::Typed),
         };
         Field::all(written)?.into_iter().map(argument).collect()
     }
@@ -130,10 +130,8 @@ impl Binder<'_> {
                 Err(unsupported(format!("the {}", described(name, given))))
             }
             Ok(choice) => Ok(choice),
-            Err(NoChoice::Ambiguous) => {
-                Err(Code::UndefinedFunction /*AmbiguousFunction*/
-                    .error(format!("{} is not unique: add a cast", described(name, given))))
-            }
+            Err(NoChoice::Ambiguous) => Err(Code::AmbiguousFunction
+                .error(format!("{} is not unique: add a cast", described(name, given)))),
             Err(NoChoice::NoneFits) if lines.is_empty() => Err(reference::missing_call(name)),
             Err(NoChoice::NoneFits) => Err(no_overload(name, given)),
         }

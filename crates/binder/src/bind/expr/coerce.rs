@@ -47,8 +47,9 @@ impl Binder<'_> {
         })?;
         // Rule 6.
         match inputs.iter().flatten().find(|of| !of.casts_to(common, Context::Implicit)) {
-            Some(of) => Err(Code::DatatypeMismatch /*CannotCoerce*/
-                .error(format!("{construct} could not convert type {of} to {common}"))),
+            Some(of) => {
+                Err(Code::CannotCoerce.error(format!("{construct} could not convert type {of} to {common}")))
+            }
             None => Ok(common),
         }
     }
@@ -74,7 +75,7 @@ impl Binder<'_> {
     pub(super) fn try_cast(&mut self, value: Bound, to: Type) -> Result<Expr> {
         let value = if value == Bound::Unknown(Unknown::Null) { null(to)? } else { self.settled(value)? };
         match value.of.casts_to(to, Context::Explicit) {
-            true => cast(value, to, CastKind::OrNull),
+            true => cast(self.before_cast(value, to, false)?, to, CastKind::OrNull),
             false => Err(no_cast(value.of, to)),
         }
     }
@@ -94,15 +95,22 @@ impl Binder<'_> {
             }
             // An earlier place may have given it another type, since it was first seen.
             Bound::Unknown(Unknown::Parameter(number)) => {
-                let of = *self.parameters[number].get_or_insert(to.unmodified());
-                Expr { kind: Kind::Parameter(number), of }
+                let is_named = matches!(to.base, Base::Reg(_)) && !to.is_array();
+                let of = *self.parameters[number].get_or_insert(if is_named {
+                    Type::TEXT
+                } else {
+                    to.unmodified()
+                });
+                let value = Expr { kind: Kind::Parameter(number), of };
+                // Only the catalog can read a `regclass`, so the client sends it as text.
+                if is_named { self.before_cast(value, to, true)? } else { value }
             }
         };
         match context {
             _ if value.of == to => Ok(value),
             _ if !value.of.casts_to(to, context) => Err(refusal(value.of)),
-            Context::Explicit => cast(value, to, CastKind::Explicit),
-            _ => cast(value, to, CastKind::Implicit),
+            Context::Explicit => cast(self.before_cast(value, to, true)?, to, CastKind::Explicit),
+            _ => cast(self.before_cast(value, to, true)?, to, CastKind::Implicit),
         }
     }
 }
@@ -129,8 +137,7 @@ fn cast(value: Expr, to: Type, how: CastKind) -> Result<Expr> {
 }
 
 fn no_cast(from: Type, to: Type) -> Error {
-    Code::DatatypeMismatch /*CannotCoerce*/
-        .error(format!("cannot cast type {from} to {to}"))
+    Code::CannotCoerce.error(format!("cannot cast type {from} to {to}"))
 }
 
 fn check_operator(of: Type, kind: &str) -> Result<()> {

@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::ast::{self, DateTimeField, UnaryOperator, Value}
 
 use super::{Bound, Unknown, bare, constant, null, text};
 use crate::bind::{Binder, unsupported};
-use crate::tree::{CastKind, Expr, Kind};
+use crate::tree::{Expr, Kind};
 use crate::types::{Base, Context, Type};
 
 /// The protocol counts them in 16 bits.
@@ -40,8 +40,7 @@ impl Binder<'_> {
             return Err(Code::Syntax.error(format!("syntax error at or near \"{name}\"")));
         };
         if !(1..=PARAMETERS_MAX).contains(&number) {
-            return Err(Code::Syntax /*UndefinedParameter*/
-                .error(format!("there is no parameter {name}")));
+            return Err(Code::UndefinedParameter.error(format!("there is no parameter {name}")));
         }
         self.check_parameter()?;
         self.parameters.resize(self.parameters.len().max(number), None);
@@ -69,9 +68,9 @@ impl Binder<'_> {
         match to.base {
             Record => Err(unsupported("a row that is written as text")),
             // The catalog is asked when the statement runs.
-            Reg(_) => Ok(Expr { kind: Kind::Cast(text(written).into(), CastKind::Explicit), of: to }),
-            // Each item is read as a constant is: a numeric has its own digits, and a name is cut.
-            Numeric | Name | Char
+            Reg(_) if !to.is_array() => self.before_cast(text(written), to, true),
+            // Each item is read as a constant is: a numeric has its own digits.
+            Numeric | Char | Reg(_)
                 if to.dimensions == 1
                     && let Some(items) = array_text::items(&written) =>
             {
@@ -88,9 +87,6 @@ impl Binder<'_> {
                 Ok(value)
             }
             Numeric if !to.is_array() => Ok(constant(literals::exact(&written)?, to)),
-            Name if !to.is_array() => {
-                Ok(Expr { of: to, ..text(&written[..written.floor_char_boundary(63)]) })
-            }
             Char if !to.is_array() => Ok(Expr { of: to, ..text(String::from_iter(written.chars().take(1))) }),
             _ if to.is_text() => Ok(Expr { of: to, ..text(written) }),
             _ => {

@@ -2,6 +2,7 @@
 
 mod arrays;
 mod calls;
+mod catalog;
 mod choices;
 mod coerce;
 mod comparisons;
@@ -10,7 +11,7 @@ mod rows;
 mod session;
 mod special;
 
-use berth_types::{Code, Error, Result};
+use berth_types::{Code, Error, Position, Result};
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Spanned, UnaryOperator};
 use datafusion::sql::sqlparser::tokenizer::Span;
@@ -77,7 +78,11 @@ impl Binder<'_> {
             ast::Expr::Collate { expr, collation } => self.collated(expr, collation),
             other => self.compound(other).map(Bound::Typed),
         })
-        .map_err(|error| at(error, start(expr)))
+        .map_err(|error| match self.open_views.is_empty() && self.place.has_references {
+            true => at(error, start(expr)),
+            // The client has not sent the text of a view or a default.
+            false => Error { position: None, ..error },
+        })
     }
 
     /// One that is text if nothing in it says otherwise.
@@ -97,7 +102,7 @@ impl Binder<'_> {
             E::Identifier(word) if let Some(value) = self.value_word(word) => value,
             E::Identifier(word) => self.named_value(std::slice::from_ref(word)),
             E::CompoundIdentifier(words) => self.named_value(words),
-            E::QualifiedWildcard(name, _) => self.relation_as_value(name),
+            E::QualifiedWildcard(name, _) => self.whole_row(name),
             E::CompoundFieldAccess { root, access_chain } => self.accessed(root, access_chain),
             E::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => self.chain(expr, op),
             E::BinaryOp { left, op: BinaryOperator::Overlaps, right } => self.overlaps(left, right),
@@ -257,8 +262,9 @@ impl Binder<'_> {
 }
 
 /// Gives an error its place in the statement, unless it has one.
-pub(super) fn at(error: Error, _span: Span) -> Error {
-    error
+pub(super) fn at(error: Error, span: Span) -> Error {
+    let (line, column) = (span.start.line as u32, span.start.column as u32);
+    Error { position: error.position.or((line > 0).then_some(Position::InQuery { line, column })), ..error }
 }
 
 /// That of its first word or constant.

@@ -64,13 +64,11 @@ impl Binder<'_> {
         Ok(Expr { kind: Kind::Row(named.collect::<Result<_>>()?), of: Type::RECORD })
     }
 
-    pub(super) fn relation_as_value(&mut self, relation: &ast::ObjectName) -> Result<Expr> {
-        self.terms.columns += 1;
-        Ok(Expr { kind: Kind::Row(self.all_of(relation)?), of: Type::RECORD })
-    }
-
     /// `(row).name`.
     pub(super) fn field_of(&mut self, row: Expr, name: &str) -> Result<Expr> {
+        if let Some(field) = self.field_of_expansion(&row, name) {
+            return field;
+        }
         match row.kind {
             Kind::Row(fields) => {
                 fields.into_iter().find(|(own, _)| own == name).map(|(_, value)| value).ok_or_else(|| {

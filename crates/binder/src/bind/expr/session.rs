@@ -1,7 +1,7 @@
 //! Functions of the session, such as `current_user`, become constants. The plan is then good for all who agree on them.
 
 use berth_sql::SESSION_FUNCTIONS;
-use berth_sql::ast::folded;
+use berth_sql::ast::{folded, is_value_word};
 use berth_sql::reference::missing_setting;
 use berth_types::Result;
 use datafusion::common::ScalarValue;
@@ -12,14 +12,10 @@ use crate::bind::{Binder, unsupported};
 use crate::tree::{Expr, Kind};
 use crate::types::Type;
 
-/// Words that PostgreSQL reads as values, and the parser as columns.
-const VALUE_WORDS: [&str; 4] = ["current_catalog", "current_role", "current_schema", "default"];
-
 impl Binder<'_> {
     /// `None` for a column's name.
     pub(super) fn value_word(&mut self, word: &ast::Ident) -> Option<Result<Expr>> {
-        let is_one = |own: &&str| word.quote_style.is_none() && own.eq_ignore_ascii_case(&word.value);
-        VALUE_WORDS.iter().any(is_one).then(|| {
+        is_value_word(word).then(|| {
             let refusal = || Err(unsupported(format!("{} in this place", word.value.to_uppercase())));
             self.session_function(&folded(word), &[]).unwrap_or_else(refusal)
         })
@@ -32,6 +28,12 @@ impl Binder<'_> {
             ("pg_typeof", [value]) => {
                 let name = value.of().map_or("unknown".into(), |of| of.to_string());
                 Some(self.read(name, Type::TEXT))
+            }
+            // A query on the system's tables can ask for any setting as it runs.
+            ("current_setting", _)
+                if self.environment.session.settings.is_empty() && self.environment.given.is_some() =>
+            {
+                None
             }
             _ => SESSION_FUNCTIONS.contains(&name).then(|| self.session_value(name, arguments)),
         }
