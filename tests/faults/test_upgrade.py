@@ -1,12 +1,11 @@
-"""Rolling upgrades between this build and a copy of it under another name.
+"""Rolling upgrades to this build: from a copy of it under another name, and from the release before.
 
-To the nodes these are two builds. `scripts/faults upgrade` takes one that really differs."""
+`BERTH_RELEASED` names a binary of 5c98419e, and `BERTH_FCC8F3C` one that is too old to run beside this build."""
 
 import contextlib
 import os
-import subprocess
 import time
-from datetime import datetime
+from decimal import Decimal
 from pathlib import Path
 from unittest import mock
 
@@ -18,7 +17,6 @@ import cluster as clusters
 import run
 import upgrade
 from cluster import BERTH, ask, build_of, fill, total, wait_until
-from known_bugs import expect, known_bug
 
 
 @pytest.fixture(scope="module")
@@ -31,10 +29,22 @@ def renamed(tmp_path_factory):
     path.unlink()
 
 
+def binary(variable):
+    if variable not in os.environ:
+        pytest.skip(f"it needs the binary that {variable} names")
+    return Path(os.environ[variable])
+
+
+@pytest.fixture
+def released():
+    return binary("BERTH_RELEASED")
+
+
 @pytest.mark.root
-def test_an_upgrade_and_its_rollback_fail_no_statement(tmp_path, renamed):
+@pytest.mark.parametrize("old", ["renamed", "released"])
+def test_an_upgrade_and_its_rollback_fail_no_statement(tmp_path, old, request):
     options = run.Options(workers=6, coordinators=2, buckets=48, clients=8, writers=3, abandon="")
-    upgrade.record(tmp_path / "run", options, renamed, pause_s=1)
+    upgrade.record(tmp_path / "run", options, request.getfixturevalue(old), pause_s=1)
     record = check.Record.read(tmp_path / "run")
     print(*check.summary(record), sep="\n")
     assert not {promise: lines[:3] for promise, lines in upgrade.breaches(record).items()}
@@ -85,12 +95,10 @@ def test_a_coordinator_whose_builds_worker_has_died_sends_clients_to_another(sta
 
 
 @pytest.fixture
-def earlier(tmp_path):
-    """A cluster of fcc8f3c, whose binary `BERTH_FCC8F3C` names, and what upgrades a worker and its second coordinator."""
-    if "BERTH_FCC8F3C" not in os.environ:
-        pytest.skip("it needs a build of fcc8f3c")
+def earlier(tmp_path, released):
+    """A cluster of the release before, and what upgrades a worker and its second coordinator."""
     with contextlib.ExitStack() as stack:
-        with mock.patch.object(clusters, "BERTH", Path(os.environ["BERTH_FCC8F3C"])):
+        with mock.patch.object(clusters, "BERTH", released):
             cluster = stack.enter_context(clusters.Cluster(tmp_path, workers=3, coordinators=2))
         cluster.sql("CREATE TABLE t AS SELECT 1 AS k, 1 AS v")
 
@@ -105,7 +113,7 @@ def earlier(tmp_path):
 
 @pytest.fixture
 def half_upgraded(earlier):
-    """Connections to a coordinator of fcc8f3c and to one of this build."""
+    """Connections to a coordinator of the release before and to one of this build."""
     cluster, upgrade_half = earlier
     upgrade_half()
     with cluster.connect(0) as old, cluster.connect(1) as new:
@@ -138,85 +146,53 @@ def test_workers_bring_back_their_spares_though_etcd_has_lost_the_end_of_the_upg
     wait_until(lambda: answer("SELECT x FROM u") == [(2,)], "the row")
 
 
-def test_a_doubt_is_cleared_though_the_workers_keep_to_a_coordinator_that_knows_of_none(earlier):
-    cluster, _ = earlier
-    upgraded = cluster.coordinators[1]
-    for node in upgraded, cluster.workers[0], *cluster.catalogs:
-        node.kill()
-        node.argv = [str(BERTH), *node.argv[1:]]
-    cluster.catalogs[0].wipe()
-    for member in cluster.catalogs:
-        member.start(wait=False)
-    for worker in cluster.workers:
-        worker.restart()
-    upgraded.start()
-    wait_until(lambda: upgrade.attempt(cluster.sql, "SELECT k FROM t", coordinator=1) == [(1,)], "the row")
-
-
 SWAP = "CREATE TABLE u AS TABLE t; ALTER TABLE t RENAME TO earlier; ALTER TABLE u RENAME TO t"
 MIGRATIONS = [SWAP, "ALTER TABLE t ADD w BIGINT; UPDATE t SET w = v; ALTER TABLE t DROP v; ALTER TABLE t RENAME w TO v"]
 
 
-def test_no_migration_strands_the_open_rows_of_a_coordinator_without_premises(half_upgraded):
-    cluster, old, new = half_upgraded
-    old.execute("BEGIN; INSERT INTO t VALUES (2, 2)")
-    assert [ask(new, migration) for migration in MIGRATIONS] == ["58000"] * 2
-    cluster.coordinators[0].pause()
-    try:
-        # Until its session has expired.
-        time.sleep(20)
-        assert ask(new, SWAP) == "58000"
-    finally:
-        cluster.coordinators[0].resume()
-    old.execute("COMMIT")
-    upgrade.replace(cluster, cluster.coordinators[0], BERTH)
-    try:
-        for worker in cluster.workers[1:]:
-            upgrade.replace(cluster, worker, BERTH)
-        new.execute("FINISH UPGRADE")
-        assert [ask(new, migration) for migration in MIGRATIONS] == [None] * 2
-        assert ask(new, "SELECT k, v FROM t ORDER BY k") == [(1, 1), (2, 2)]
-    finally:
-        for node in cluster.coordinators[0], *cluster.workers:
-            node.kill()
+@pytest.mark.parametrize("migration", MIGRATIONS, ids=["swap", "retype"])
+@pytest.mark.parametrize("writer", [0, 1], ids=["old", "new"])
+def test_no_migration_strands_the_open_rows_of_the_other_build(half_upgraded, migration, writer):
+    _, *both = half_upgraded
+    both[writer].execute("BEGIN; INSERT INTO t VALUES (2, 2)")
+    both[1 - writer].execute(migration)
+    assert ask(both[writer], "COMMIT") == "40001"
+    both[writer].execute("INSERT INTO t VALUES (2, 2)")
+    assert [ask(db, "SELECT k, v FROM t ORDER BY k") for db in both] == [[(1, 1), (2, 2)]] * 2
 
 
-@known_bug("t1: a migration that a coordinator of fcc8f3c runs loses the rows that are committed meanwhile")
-def test_a_migration_through_a_coordinator_without_premises_loses_nothing(half_upgraded):
-    _, old, new = half_upgraded
-    old.execute("CREATE TABLE u (k INT, v INT)")
-    old.execute("BEGIN; INSERT INTO u SELECT * FROM t")
-    new.execute("INSERT INTO t VALUES (2, 2)")
-    outcome = ask(old, "DROP TABLE t; ALTER TABLE u RENAME TO t; COMMIT")
-    expect(outcome == "40001" or ask(new, "SELECT count(*) FROM t") == [(2,)])
+@pytest.mark.parametrize("writer", [0, 1], ids=["old", "new"])
+def test_a_migration_loses_nothing_that_the_other_build_commits_meanwhile(half_upgraded, writer):
+    _, *both = half_upgraded
+    migrator = both[1 - writer]
+    migrator.execute("CREATE TABLE u (k INT, v INT)")
+    migrator.execute("BEGIN; INSERT INTO u SELECT * FROM t")
+    both[writer].execute("INSERT INTO t VALUES (2, 2)")
+    assert ask(migrator, "DROP TABLE t; ALTER TABLE u RENAME TO t; COMMIT") == "40001"
+    assert ask(both[writer], "SELECT count(*) FROM t") == [(2,)]
 
 
-@known_bug("date_bin of a date in a view of fcc8f3c now bins instants, and so shifts with daylight saving")
-def test_an_earlier_view_bins_dates_as_it_did(half_upgraded):
+def test_views_and_declared_types_of_the_release_before_mean_the_same(half_upgraded):
     _, old, new = half_upgraded
     old.execute("CREATE VIEW weeks AS SELECT date_bin('7 days', DATE '2024-07-09' + k::int, '2024-01-01') FROM t")
+    old.execute("CREATE TABLE ports (name VARCHAR); INSERT INTO ports VALUES ('OSL ')")
     for db in old, new:
         db.execute("SET TIME ZONE 'Europe/Oslo'")
-    assert ask(old, "TABLE weeks") == [(datetime(2024, 7, 8),)]
-    expect((found := ask(new, "TABLE weeks")) == [(datetime(2024, 7, 8),)], found)
+    assert ask(new, "TABLE weeks") == old.execute("TABLE weeks").fetchall()
+    assert ask(new, "SELECT name = 'OSL'::char(5) FROM ports") == [(True,)]
 
 
-@known_bug("a VARCHAR without a length that an earlier build made is a TEXT beside a CHAR")
-def test_an_earlier_varchar_equals_a_char(half_upgraded):
+def test_the_release_before_reads_and_changes_the_numerics_that_this_build_wrote(half_upgraded):
     _, old, new = half_upgraded
-    old.execute("CREATE TABLE ports (name VARCHAR); INSERT INTO ports VALUES ('OSL ')")
-    expect((found := ask(new, "SELECT name = 'OSL'::char(5) FROM ports")) == [(True,)], found)
+    new.execute("CREATE TABLE quotes (x NUMERIC, prices NUMERIC[]); INSERT INTO quotes VALUES (1e22, '{1.5,NULL}')")
+    new.execute("INSERT INTO quotes SELECT 2.50, ARRAY[0.25]")
+    expected = [(Decimal("2.5"), [Decimal("0.25")]), (10**22, [Decimal("1.5"), None])]
+    assert [ask(db, "SELECT * FROM quotes ORDER BY x") for db in (old, new)] == [expected] * 2
+    assert ask(old, "BEGIN; DELETE FROM quotes; COMMIT") is None
+    assert ask(new, "SELECT count(*) FROM quotes") == [(0,)]
 
 
-@known_bug("until FINISH UPGRADE, a new plain NUMERIC is a decimal with 19 digits before its point")
-def test_a_new_numeric_takes_a_large_number_during_an_upgrade(half_upgraded):
-    _, _, new = half_upgraded
-    new.execute("CREATE TABLE large (x NUMERIC)")
-    expect((refusal := ask(new, "INSERT INTO large VALUES (1e22)")) is None, refusal)
-
-
-@pytest.mark.parametrize("is_finished", [False, True])
-def test_no_migration_strands_the_open_rows_of_a_coordinator_that_no_later_build_has_seen(earlier, is_finished):
+def test_a_paused_coordinator_of_the_release_before_commits_nothing_after_the_upgrade(earlier):
     cluster, upgrade_half = earlier
     with cluster.connect(0) as old:
         old.execute("BEGIN; INSERT INTO t VALUES (2, 2)")
@@ -225,36 +201,52 @@ def test_no_migration_strands_the_open_rows_of_a_coordinator_that_no_later_build
             # Until its session has expired.
             time.sleep(20)
             with mock.patch.object(clusters.Cluster, "coordinators", cluster.coordinators[1:] * 2):
-                upgrade_half(cluster.workers if is_finished else None)
-            with cluster.connect(1) as new:
-                if is_finished:
-                    new.execute("FINISH UPGRADE")
-                assert ask(new, SWAP) == (None if is_finished else "58000")
+                upgrade_half(cluster.workers)
+            cluster.sql("FINISH UPGRADE", coordinator=1)
+            cluster.sql(SWAP, coordinator=1)
         finally:
             cluster.coordinators[0].resume()
-        assert ask(old, "COMMIT") == ("58000" if is_finished else None)
-    assert cluster.sql("SELECT count(*) FROM t", coordinator=1) == [(1 if is_finished else 2,)]
+        assert ask(old, "COMMIT") == "58000"
+    assert cluster.sql("SELECT count(*) FROM t", coordinator=1) == [(1,)]
 
 
-def test_a_table_and_an_index_of_one_name_are_dumped_and_restored(earlier, start_cluster, tmp_path_factory):
-    (cluster, upgrade_half), folder = earlier, tmp_path_factory.mktemp("saved")
-    cluster.sql("CREATE INDEX twin ON t (v); CREATE TABLE twin AS SELECT 2 AS n")
-    cluster.sql(f"BACKUP TO '{folder}/backup'")
-    upgrade_half()
-    subprocess.run(["pg_dump", cluster.coordinators[1].url, "--file", folder / "dump.sql"], check=True, timeout=60)
-    target = start_cluster(workers=1)
-    for source in ["--file", folder / "dump.sql"], ["--command", f"RESTORE FROM '{folder}/backup'"]:
-        subprocess.run(["psql", target.url, "--set=ON_ERROR_STOP=1", *source], check=True, timeout=60)
-        assert target.sql("SELECT v, n FROM t, twin") == [(1, 2)]
-        [(index,)] = target.sql("SELECT indexname FROM pg_indexes")
-        assert index != "twin"
-        target.sql("DROP TABLE t, twin")
+@pytest.fixture
+def too_old(tmp_path):
+    with contextlib.ExitStack() as stack:
+        with mock.patch.object(clusters, "BERTH", binary("BERTH_FCC8F3C")):
+            cluster = stack.enter_context(clusters.Cluster(tmp_path, workers=3, coordinators=2))
+        stack.callback(lambda: [node.kill() for node in cluster.coordinators + cluster.workers])
+        cluster.sql("CREATE TABLE t AS SELECT 1 AS k, 1 AS v")
+        yield cluster
 
 
-def test_the_earlier_build_changes_the_numeric_arrays_that_this_one_wrote(half_upgraded):
-    _, old, new = half_upgraded
-    new.execute("CREATE TABLE quotes (id INT, prices NUMERIC[]); INSERT INTO quotes VALUES (1, '{1.5,NULL}')")
-    new.execute("INSERT INTO quotes SELECT 2, ARRAY[0.25]")
-    assert ask(new, "SELECT prices::text FROM quotes WHERE id = 2") == [("{0.2500000000}",)]
-    assert ask(old, "BEGIN; DELETE FROM quotes; COMMIT") is None
-    assert ask(new, "SELECT count(*) FROM quotes") == [(0,)]
+def start_as_this_build(*nodes):
+    for node in nodes:
+        node.kill()
+        node.argv[0] = str(BERTH)
+    for node in nodes:
+        node.start(wait=False)
+
+
+def test_no_node_serves_beside_a_build_that_is_too_old(too_old):
+    for node in too_old.coordinators[1], too_old.workers[0]:
+        start_as_this_build(node)
+        wait_until(lambda: "stop all coordinators and workers" in node.log.read_text(), f"{node.name} to refuse")
+        assert not node.is_healthy()
+    too_old.sql("INSERT INTO t VALUES (2, 2)")
+    start_as_this_build(*too_old.coordinators, *too_old.workers)
+    wait_until(lambda: upgrade.attempt(too_old.sql, "SELECT sum(k) FROM t") == [(3,)], "the rows")
+
+
+def test_a_coordinator_that_is_too_old_and_was_only_paused_commits_nothing(too_old):
+    with too_old.connect(0) as old:
+        old.execute("BEGIN; INSERT INTO t VALUES (2, 2)")
+        too_old.coordinators[0].pause()
+        try:
+            start_as_this_build(too_old.coordinators[1], *too_old.workers)
+            wait_until(lambda: upgrade.attempt(too_old.sql, "SELECT 1 FROM t", coordinator=1), "the row", 60)
+            too_old.sql(SWAP, coordinator=1)
+        finally:
+            too_old.coordinators[0].resume()
+        assert ask(old, "COMMIT") == "58000"
+    assert too_old.sql("SELECT count(*) FROM t", coordinator=1) == [(1,)]

@@ -4,9 +4,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use berth_protocol::backups::{
-    BackUp, BackUpWhole, BackedUp, Job, Location, Progress, Restore, RestoreWhole, Restored,
-};
+use berth_protocol::backups::{BackUp, BackedUp, Job, Location, Progress, Restore, Restored};
 use berth_replication::Replicas;
 use berth_rpc::Router;
 use berth_types::{Code, Error, Result};
@@ -16,7 +14,6 @@ use tokio::sync::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::allowance::Allowance;
-use crate::cut::Rule;
 use crate::download::Download;
 use crate::repository::Repository;
 use crate::upload::{Findings, Pace, Upload};
@@ -56,11 +53,7 @@ impl Agent {
         });
         let this = agent.clone();
         router.on(move |call: BackUp| this.clone().back_up(call));
-        let this = agent.clone();
-        router.on(move |BackUpWhole(call)| this.clone().back_up(call));
-        let this = agent.clone();
-        router.on(move |call: Restore| this.clone().restore(call, Rule::First));
-        router.on(move |RestoreWhole(call)| agent.clone().restore(call, Rule::Whole));
+        router.on(move |call: Restore| agent.clone().restore(call));
     }
 
     async fn back_up(self: Arc<Self>, BackUp { job, heads }: BackUp) -> Result<Vec<Progress<BackedUp>>> {
@@ -75,7 +68,7 @@ impl Agent {
         self.answer(job, work).await
     }
 
-    async fn restore(self: Arc<Self>, call: Restore, rule: Rule) -> Result<Vec<Progress<Restored>>> {
+    async fn restore(self: Arc<Self>, call: Restore) -> Result<Vec<Progress<Restored>>> {
         let Restore { job, commit, listings } = call;
         let work = move |agent: Arc<Agent>, job, repository, until| async move {
             let (replicas, scratch) = (agent.replicas.clone(), agent.scratch.clone());
@@ -86,7 +79,6 @@ impl Agent {
                 repository,
                 job: Arc::new(job),
                 commit,
-                rule,
                 until,
             };
             let buckets = stream::iter(listings).map(|(bucket, name)| download.bucket(bucket, name));

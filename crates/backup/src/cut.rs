@@ -21,19 +21,10 @@ use crate::format::{Content, DataFile};
 /// As Arrow. A segment passes it by less than one row.
 const SEGMENT_BYTES: u64 = 16 << 20;
 
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Rule {
-    /// That of builds up to feature version 2: no markers, and segments of equally many rows, however long those are.
-    First,
-    Whole,
-}
-
 /// What is left of a file.
 pub(crate) struct Cut {
     rows: u64,
     segments: u64,
-    rows_max: u64,
-    bytes_max: u64,
     /// What each row gains from the columns that the file lacks.
     added_bytes: u64,
     /// As Arrow, with those.
@@ -55,26 +46,15 @@ pub(crate) struct Cutter {
 }
 
 impl Cut {
-    pub fn new(rule: Rule, data: &DataFile, content: Content, table: &Table) -> Result<Cut> {
+    pub fn new(data: &DataFile, content: Content, table: &Table) -> Result<Cut> {
         let rows = data.live_rows();
-        if rule == Rule::First {
-            let rows_max = (data.rows * SEGMENT_BYTES / data.arrow_bytes.max(1)).clamp(1, rows.max(1));
-            return Ok(Cut {
-                rows,
-                segments: rows.div_ceil(rows_max),
-                rows_max,
-                bytes_max: u64::MAX,
-                added_bytes: 0,
-                bytes: data.arrow_bytes,
-            });
-        }
         let added = content.positions(table).into_iter().skip(data.columns);
         let added = added.map(|position| Ok(arrow_bytes(&table.columns[position].conform(None, 1)?)));
         let added_bytes = added.sum::<Result<u64>>()?;
         // Enough even if the deleted rows were the shortest. Those that are not needed get one row each.
         let bytes = data.arrow_bytes + rows * added_bytes;
         let segments = bytes.div_ceil(SEGMENT_BYTES).max(1).min(rows);
-        Ok(Cut { rows, segments, rows_max: rows, bytes_max: SEGMENT_BYTES, added_bytes, bytes })
+        Ok(Cut { rows, segments, added_bytes, bytes })
     }
 
     pub fn segments(&self) -> u32 {
@@ -113,8 +93,8 @@ impl Cutter {
     /// Blocks.
     pub fn next_segment(&mut self) -> Result<RecordBatch> {
         self.cut.segments -= 1;
-        let rows_max = self.cut.rows_max.min(self.cut.rows - self.cut.segments);
-        let bytes_max = if self.cut.segments == 0 { u64::MAX } else { self.cut.bytes_max };
+        let rows_max = self.cut.rows - self.cut.segments;
+        let bytes_max = if self.cut.segments == 0 { u64::MAX } else { SEGMENT_BYTES };
         let (mut pieces, mut rows, mut bytes) = (Vec::new(), 0, 0);
         while rows < rows_max && bytes < bytes_max {
             if self.rest.num_rows() == 0 {
@@ -184,7 +164,7 @@ mod tests {
     const ROWS: u32 = 100_000;
 
     /// Of a file whose first hundred rows have nearly all its bytes, and whose every seventh row is deleted.
-    fn segments(rule: Rule, added: Option<Column>) -> Vec<RecordBatch> {
+    fn segments(added: Option<Column>) -> Vec<RecordBatch> {
         let long = "x".repeat(1 << 20);
         let bodies =
             StringViewArray::from_iter_values((0..ROWS).map(|row| if row < 100 { &long } else { "" }));
@@ -202,7 +182,7 @@ mod tests {
         let data = DataFile { file, columns: 2, rows: ROWS.into(), deleted_rows, arrow_bytes };
         let stored = [Column::new("id", ColumnType::BigInt), Column::new("body", ColumnType::Text)];
         let table = Table { columns: stored.into_iter().chain(added).collect(), ..Table::default() };
-        let cut = Cut::new(rule, &data, Content::Rows, &table).unwrap();
+        let cut = Cut::new(&data, Content::Rows, &table).unwrap();
         let (count, mut cutter) = (cut.segments(), cut.open(writer.into_inner().unwrap(), deleted).unwrap());
         let segments = Vec::from_iter((0..count).map(|_| cutter.next_segment().unwrap()));
         let ids = segments.iter().flat_map(|rows| rows.column(0).as_primitive::<Int64Type>().values());
@@ -213,7 +193,7 @@ mod tests {
 
     #[test]
     fn long_values_that_lie_together_make_no_large_segment() {
-        for rows in segments(Rule::Whole, None) {
+        for rows in segments(None) {
             assert!(rows.columns().iter().map(arrow_bytes).sum::<u64>() < SEGMENT_BYTES + (2 << 20));
         }
     }
@@ -221,14 +201,7 @@ mod tests {
     #[test]
     fn nor_does_a_long_default() {
         let missing = Some(Constant::Text("y".repeat(10_000)));
-        let segments =
-            segments(Rule::Whole, Some(Column { missing, ..Column::new("added", ColumnType::Text) }));
+        let segments = segments(Some(Column { missing, ..Column::new("added", ColumnType::Text) }));
         assert!(segments.iter().all(|rows| rows.num_rows() as u64 * 10_000 <= SEGMENT_BYTES));
-    }
-
-    #[test]
-    fn the_first_rule_cuts_where_earlier_builds_do() {
-        let rows = Vec::from_iter(segments(Rule::First, None).iter().map(RecordBatch::num_rows));
-        assert_eq!(rows, [15_641, 15_641, 15_641, 15_641, 15_641, 7509]);
     }
 }

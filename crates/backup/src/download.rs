@@ -24,7 +24,7 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use tokio::task::spawn_blocking;
 
 use crate::allowance::Allowance;
-use crate::cut::{Cut, Rule};
+use crate::cut::Cut;
 use crate::format::{Content, DataFile, Listing, hex};
 use crate::repository::Repository;
 
@@ -37,7 +37,6 @@ pub(crate) struct Download {
     pub repository: Repository,
     pub job: Arc<Job>,
     pub commit: CommitId,
-    pub rule: Rule,
     pub until: Instant,
 }
 
@@ -56,10 +55,9 @@ impl Download {
         };
         let (key, mut segments) = (ReplicaKey { table: self.job.table.id, bucket }, 0);
         // The markers first, or they would delete the rows that SQL has since inserted with lower versions.
-        let markers = listing.markers.iter().filter(|_| self.rule == Rule::Whole);
-        let markers = markers.map(|data| (Content::Markers, data));
+        let markers = listing.markers.iter().map(|data| (Content::Markers, data));
         for (content, data) in markers.chain(listing.files.iter().map(|data| (Content::Rows, data))) {
-            let cut = Cut::new(self.rule, data, content, &self.job.table)?;
+            let cut = Cut::new(data, content, &self.job.table)?;
             let ordinals = segments..segments + cut.segments();
             segments = ordinals.end;
             if self.replicas.store().unstaged(self.commit, ordinals.clone().map(|at| (key, at))).is_empty() {

@@ -8,8 +8,6 @@ use serde::{Deserialize, Serialize};
 
 /// Format 1 had neither labels nor markers.
 pub(crate) const FORMAT: u32 = 2;
-/// Until then the cluster may go back to a build that knows only format 1.
-const FORMAT_SINCE_FEATURE_VERSION: u32 = 3;
 /// Of a BLAKE3 hash, in a name.
 const HASH_BYTES: usize = 14;
 
@@ -118,12 +116,6 @@ impl DataFile {
     pub fn live_rows(&self) -> u64 {
         self.rows - self.deleted_rows
     }
-}
-
-/// What a manifest says that it is. Labels and markers are written either way: a build that knows only format 1 passes
-/// over them, and restores as much as its own backup would have had.
-pub(crate) fn format_at(feature_version: u32) -> u32 {
-    if feature_version < FORMAT_SINCE_FEATURE_VERSION { 1 } else { FORMAT }
 }
 
 pub(crate) fn hex(hash: &[u8]) -> String {

@@ -6,10 +6,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use berth_catalog::{
-    Access, AccessEdit, Acl, BucketDelta, Catalog, Edit, MemberState, Object, Role, RoleChange, SchemaEdit,
-    Snapshot,
+    Access, AccessEdit, Acl, BucketDelta, Catalog, Edit, Object, Role, RoleChange, SchemaEdit, Snapshot,
 };
-use berth_protocol::backups::{Job, Location, Restore, RestoreWhole, Restored};
+use berth_protocol::backups::{Job, Location, Restore, Restored};
 use berth_rpc::Network;
 use berth_types::{Bucket, Code, CommitId, Name, PUBLIC, RelationKind, Result, Table};
 use berth_writer::{Imported, Transaction};
@@ -19,9 +18,6 @@ use crate::choice::{newest, read_manifest};
 use crate::dispatch::{Dispatch, Need, Stragglers};
 use crate::format::{Manifest, SavedSchema, SavedTable};
 use crate::repository::Repository;
-
-/// Of the first build whose workers take [`RestoreWhole`].
-const WHOLE_SINCE_FEATURE_VERSION: u32 = 3;
 
 /// What to restore.
 #[derive(Debug, Clone, Default)]
@@ -132,18 +128,7 @@ impl Restoration<'_> {
             need: Need::Majority,
             stragglers: &self.stragglers,
         };
-        let (snapshot, buckets) = (self.catalog.cached(), listings.keys().copied());
-        let mut workers = snapshot.workers.iter().filter(|member| member.state != MemberState::Removed);
-        let (restored, bytes) = match workers.find(|it| it.feature_version < WHOLE_SINCE_FEATURE_VERSION) {
-            None => dispatch.run(buckets, |to, buckets| RestoreWhole(call(to, buckets))).await?,
-            Some(_) if saved.markers == 0 => dispatch.run(buckets, call).await?,
-            Some(earlier) => {
-                return Err(Code::Unsupported.error(format!(
-                    "worker {} runs a build that would lose the deleted keys of \"{}\": upgrade it first",
-                    earlier.name, draft.name
-                )));
-            }
-        };
+        let (restored, bytes) = dispatch.run(listings.keys().copied(), call).await?;
         *copied_bytes += bytes;
         let delta = |(bucket, Restored { segments, rows, arrow_bytes })| {
             (segments > 0).then_some((BucketDelta { bucket, rows, bytes: arrow_bytes }, segments))
@@ -194,10 +179,7 @@ fn surroundings(manifest: &Manifest, present: &Snapshot, notices: &mut Vec<Strin
     edits.extend(
         acls.into_iter().map(|(object, acl)| Edit::Access(AccessEdit::Restore { object, acl: acl.clone() })),
     );
-    let is_own = manifest.cluster == present.cluster.to_string();
-    if !manifest.labels.is_empty()
-        && (!is_own || present.needs_own_labels(&manifest.labels, manifest.version))
-    {
+    if !manifest.labels.is_empty() {
         edits.push(Edit::Labels(manifest.labels.clone()));
     }
     edits

@@ -1,13 +1,13 @@
 //! Takes a backup: pins a version, has the workers copy its buckets, and then writes the manifest.
 
 use berth_catalog::{Catalog, ColumnSummary, Object, Snapshot};
-use berth_protocol::backups::{BackUp, BackUpWhole, Job, Location};
+use berth_protocol::backups::{BackUp, Job, Location};
 use berth_rpc::Network;
 use berth_types::{Bucket, Head, PUBLIC, Result, TableState};
 
 use crate::Report;
 use crate::dispatch::{Dispatch, Need, Stragglers};
-use crate::format::{Manifest, SavedSchema, SavedTable, format_at, hash_of, json};
+use crate::format::{FORMAT, Manifest, SavedSchema, SavedTable, hash_of, json};
 use crate::repository::Repository;
 
 /// Dropping the future leaves an unfinished backup, whose files the next one need not copy.
@@ -27,7 +27,7 @@ pub async fn take(catalog: &Catalog, network: &Network, location: &Location) -> 
         let call = |to, buckets: &[Bucket]| {
             let (location, backup, folder) = (location.clone(), name.clone(), saved.folder.clone());
             let job = Job { to, location, backup, table: table.clone(), folder };
-            BackUpWhole(BackUp { job, heads: buckets.iter().map(|&bucket| (bucket, head(bucket))).collect() })
+            BackUp { job, heads: buckets.iter().map(|&bucket| (bucket, head(bucket))).collect() }
         };
         let dispatch = Dispatch { catalog, network, group: table.group, need: Need::AnyVoter, stragglers };
         let copied = dispatch.run((0..table.buckets()).filter(|&bucket| head(bucket) != Head::EMPTY), call);
@@ -61,7 +61,7 @@ fn manifest(snapshot: &Snapshot, tables: Vec<SavedTable>) -> Manifest {
         acl: snapshot.access.schema(name).clone(),
     };
     Manifest {
-        format: format_at(snapshot.feature_version),
+        format: FORMAT,
         cluster: snapshot.cluster.to_string(),
         version: snapshot.version,
         tables,

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use berth_types::{Bucket, BucketMap, Code, GroupId, Result, TableId, Version, WorkerId, Zone};
 
 use crate::change::{conflict, require};
+use crate::features::FEATURE_VERSION_MIN;
 use crate::{
     Change, Commit, Edit, Group, Joiner, Member, MemberState, PendingMove, Registration, Snapshot, Start,
     TableDelta, WaiterId,
@@ -230,8 +231,11 @@ impl Snapshot {
 
     fn raise_feature_version(&mut self, version: u32) -> Result<()> {
         require(self.feature_version < version, "the feature version only rises")?;
-        let is_behind =
-            |member: &&Member| member.state != MemberState::Removed && member.feature_version < version;
+        // One whose build is too old holds nothing up, since it can come back only with a later one.
+        let is_behind = |member: &&Member| {
+            member.state != MemberState::Removed
+                && (FEATURE_VERSION_MIN..version).contains(&member.feature_version)
+        };
         if let Some(Member { name, build, .. }) = self.workers.iter().find(is_behind) {
             return Err(Code::Conflict.error(format!(
                 "worker {name} last ran build {build}, which does not know feature version {version}: upgrade it, or \

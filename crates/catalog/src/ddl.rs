@@ -61,7 +61,7 @@ impl Snapshot {
                     view.check_definition(old)?;
                     Arc::make_mut(&mut view).copy_acl(old.id, new);
                 }
-                Edit::Unchanged { .. } | Edit::Expire { .. } => {}
+                Edit::Unchanged { .. } | Edit::Expire { .. } | Edit::Labels(_) => {}
                 Edit::Undrop(ref table) => {
                     // Or newer rows would be read by an older definition.
                     if view.retained_table(table.id).is_some_and(|now| now.table.columns != table.columns) {
@@ -72,7 +72,6 @@ impl Snapshot {
                 }
                 Edit::Access(ref edit) => Arc::make_mut(&mut view).edit_access(edit)?,
                 Edit::Purge(id) => Arc::make_mut(&mut view).purge(id),
-                Edit::Labels(_) => view.check_labels_restorable()?,
                 Edit::Recycle { table, unix_s } => Arc::make_mut(&mut view).recycle(table, unix_s),
                 // As with a table, a rival of the same name is only found at the commit.
                 Edit::Schema { ref name, edit: SchemaEdit::Create { .. } } if view.has_schema(name) => {}
@@ -160,7 +159,10 @@ impl Snapshot {
             }
             Edit::Access(ref edit) => self.edit_access(edit),
             Edit::Undrop(ref table) => self.undrop(table),
-            Edit::Labels(ref labels) => self.restore_labels(labels),
+            Edit::Labels(ref labels) => {
+                self.restore_labels(labels);
+                Ok(())
+            }
             Edit::Unchanged { .. } => Ok(()),
             Edit::Expire { table, partitioning, kept_from } => self.expire(table, partitioning, kept_from),
             Edit::Schema { ref name, ref edit } => self.edit_schema(name, edit),

@@ -2,14 +2,22 @@
 //! build before its own could not read. It is asked before an append and never in a replay, since a log that was
 //! accepted must stay so.
 
-use berth_types::{Code, Column, Modifier, Result, Table, Textual};
+use berth_types::{Code, Result};
 
-use crate::{Change, Edit, Snapshot};
+use crate::{Change, Edit, Member, MemberState, Snapshot};
+
+/// That of the oldest release that may run beside this build.
+pub const FEATURE_VERSION_MIN: u32 = 5;
 
 impl Snapshot {
+    /// Whether a build that is too old to run beside this one could still serve. A new cluster has version 0 too.
+    pub fn admits_old_builds(&self) -> bool {
+        (1..FEATURE_VERSION_MIN).contains(&self.feature_version)
+            || self.feature_version == 0 && self.workers.iter().any(Member::last_ran_old_build)
+    }
+
     pub(crate) fn check_features(&self, change: &Change) -> Result<()> {
         match change {
-            Change::Draft { table, .. } => self.check_feature_version(needed_by_table(table)),
             Change::Commit(commit) => self.check_features_of(&commit.edits),
             _ => Ok(()),
         }
@@ -19,7 +27,7 @@ impl Snapshot {
         edits.iter().try_for_each(|edit| self.check_feature_version(needed_by_edit(edit)))
     }
 
-    fn check_feature_version(&self, needed: u32) -> Result<()> {
+    pub fn check_feature_version(&self, needed: u32) -> Result<()> {
         // A cluster of version 0 has no build to go back to.
         if self.feature_version == 0 || needed <= self.feature_version {
             return Ok(());
@@ -29,29 +37,18 @@ impl Snapshot {
     }
 }
 
-/// It names every kind, so that a new one cannot be added without its version.
-fn needed_by_edit(edit: &Edit) -> u32 {
-    match edit {
-        Edit::Publish(_) | Edit::Drop(_) | Edit::Recycle { .. } | Edit::Purge(_) => 1,
-        Edit::Replace { .. } | Edit::Unchanged { .. } | Edit::Expire { .. } => 1,
-        Edit::Undrop(table) | Edit::Alter { after: table, .. } => needed_by_table(table),
-        Edit::Access(_) | Edit::Schema { .. } => 2,
-        Edit::Labels(_) => 3,
+impl Member {
+    pub fn last_ran_old_build(&self) -> bool {
+        self.state != MemberState::Removed && self.feature_version < FEATURE_VERSION_MIN
     }
 }
 
-fn needed_by_table(table: &Table) -> u32 {
-    let is_unrounded = |column: &Column| matches!(column.modifier, Some(Modifier::Unrounded(_)));
-    if table.columns.iter().any(|column| column.is_plain_numeric() || is_unrounded(column)) {
-        return Textual::NUMERIC_SINCE_FEATURE_VERSION;
+/// It names every kind, so that a new one cannot be added without its version.
+fn needed_by_edit(edit: &Edit) -> u32 {
+    match edit {
+        Edit::Publish(_) | Edit::Drop(_) | Edit::Recycle { .. } | Edit::Purge(_) => FEATURE_VERSION_MIN,
+        Edit::Replace { .. } | Edit::Unchanged { .. } | Edit::Expire { .. } => FEATURE_VERSION_MIN,
+        Edit::Undrop(_) | Edit::Alter { .. } => FEATURE_VERSION_MIN,
+        Edit::Access(_) | Edit::Schema { .. } | Edit::Labels(_) => FEATURE_VERSION_MIN,
     }
-    if table.columns.iter().any(|column| column.modifier.is_some()) {
-        return Modifier::SINCE_FEATURE_VERSION;
-    }
-    let is_of_second = table.schema.is_some()
-        || table.plain_view.is_some()
-        || table.comment.is_some()
-        || !table.column_comments.is_empty()
-        || table.columns.iter().any(|column| column.textual.is_some());
-    if is_of_second { 2 } else { 1 }
 }

@@ -75,11 +75,6 @@ impl WeakLabels {
         self.0.iter().map(|&((high, low), _)| Label(high, low, None))
     }
 
-    /// Whether later commits have pushed out all labels up to that version.
-    pub fn is_full_since(&self, version: Version) -> bool {
-        self.0.len() >= LABELS_MAX && self.0[0].1 > version
-    }
-
     pub fn push(&mut self, Label(high, low, _): Label, version: Version, most: usize) {
         let queue = Arc::make_mut(&mut self.0);
         if queue.len() >= most {

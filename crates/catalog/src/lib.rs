@@ -13,7 +13,6 @@
 //! | `access`, `grants`, `rights` | roles, owners and grants: what they are, how they change, and what they allow |
 //! | `premises`, `features` | what a commit asks of the version that it follows |
 //! | `names` | the names that tables and indexes share |
-//! | `unchecked` | what must wait while coordinators without premises may commit |
 //! | `recycle_bin` | dropped tables that can be brought back |
 //! | `zones` | what a quorum is, and which buckets cannot do without a zone |
 //! | `eras`, `spare`, `spare_key` | going on after etcd has lost the end of the log |
@@ -52,7 +51,6 @@ mod spare;
 mod spare_key;
 mod store;
 mod summary;
-mod unchecked;
 mod views;
 mod zones;
 
@@ -66,6 +64,7 @@ pub use change::{
     WaiterId,
 };
 pub use eras::is_of_later_era;
+pub use features::FEATURE_VERSION_MIN;
 pub use labels::{LABELS_MAX, Label};
 pub use lock_queue::LockWaiter;
 pub use log::CasOutcome;

@@ -296,9 +296,6 @@ impl Log {
             return Ok(CasOutcome::Lost);
         }
         base.snapshot.check_features(change)?;
-        if !self.store.is_exclusive() {
-            base.snapshot.check_unchecked_rows(change)?;
-        }
         base.snapshot.check_room(change)?;
         let snapshot = Arc::new(base.snapshot.then(change)?);
         let position = Position { version: snapshot.version, nonce: rand::random() };

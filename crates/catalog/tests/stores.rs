@@ -361,25 +361,8 @@ async fn an_edit_waits_for_the_feature_version_that_it_needs() {
     let create = edit(0, vec![Edit::Schema { name: "sales".into(), edit: create }]);
     assert_eq!(append(create.clone()).await.unwrap_err().code, Code::Unsupported);
     assert!(catalog.cached().then(&create).is_ok(), "a log that has it already is still replayed");
-    append(Change::RaiseFeatureVersion(2)).await.unwrap();
+    append(Change::RaiseFeatureVersion(berth_catalog::FEATURE_VERSION_MIN)).await.unwrap();
     append(create).await.unwrap();
-}
-
-#[tokio::test]
-async fn a_rename_waits_until_no_coordinator_without_premises_can_come_back() {
-    let (members, dir) = (Members::start(), TempDir::new().unwrap());
-    for catalog in [members.open().await, Catalog::embedded(dir.path()).await.unwrap()] {
-        append(&catalog, set_up(1).into_iter().chain([Change::RaiseFeatureVersion(2)])).await;
-        let before = catalog.cached().tables["notes"].table.clone();
-        let after = Table { name: "earlier".into(), ..Table::clone(&before) }.into();
-        let rename = edit(0, vec![Edit::Alter { before, after }]);
-        if !catalog.is_embedded() {
-            let refusal = catalog.change(|_| Ok(Some(rename.clone()))).await.unwrap_err();
-            assert!(refusal.message.contains("FINISH UPGRADE"), "{refusal}");
-            append(&catalog, [Change::RaiseFeatureVersion(3)]).await;
-        }
-        append(&catalog, [rename]).await;
-    }
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use berth_catalog::{Catalog, Change, Joiner, Member, MemberState, Snapshot};
+use berth_catalog::{Catalog, Change, FEATURE_VERSION_MIN, Joiner, Member, MemberState, Snapshot};
 use berth_protocol::members::{Heartbeat, HeartbeatReply};
 use berth_rpc::Network;
 use berth_types::{Code, Error, FEATURE_VERSION, Incarnation, ReplicaKey, Result, WorkerId};
@@ -16,8 +16,6 @@ use crate::desired_state::DesiredStates;
 use crate::failure_detector::passes_probe;
 use crate::witnesses::Witnesses;
 
-/// Earlier coordinators pin only the oldest of the versions that a transaction's changes were read at.
-const UNPINNED_SINCE_FEATURE_VERSION: u32 = 5;
 const JOINERS_MAX: usize = 2048;
 const NAME_BYTES_MAX: usize = 255;
 const REPORT_LIFE: Duration = Duration::from_secs(10);
@@ -104,6 +102,9 @@ impl Membership {
         };
         // Workers delete data by this reply, so a coordinator that cannot reach the catalog gives none.
         let recent = self.catalog.recent().await?;
+        if feature_version < FEATURE_VERSION_MIN {
+            return Err(Error::too_old(format_args!("worker {}", joiner.name)));
+        }
         if feature_version < recent.feature_version {
             return Err(Code::Unsupported.error(format!(
                 "the cluster has been upgraded to feature version {}, and this worker's build knows up to \
@@ -129,10 +130,7 @@ impl Membership {
             worker,
             desired_state,
             epochs: self.catalog.epochs().recent(),
-            unpinned: match snapshot.feature_version >= UNPINNED_SINCE_FEATURE_VERSION {
-                true => self.catalog.sessions().unpinned(),
-                false => Vec::new(),
-            },
+            unpinned: Some(self.catalog.sessions().unpinned()),
         })
     }
 

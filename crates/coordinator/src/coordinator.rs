@@ -187,6 +187,7 @@ impl Coordinator {
             registry,
         });
         coordinator.catalog.announce(Presence { name, incarnation, address: advertise, http }).await;
+        coordinator.check_no_old_build_runs().await?;
 
         let mut router = Router::default();
         coordinator.controller.route(&mut router);
@@ -197,6 +198,7 @@ impl Coordinator {
         tokio::spawn(coordinator.controller.clone().run());
         tokio::spawn(coordinator.clone().watch_workers());
         tokio::spawn(coordinator.clone().share_admission());
+        tokio::spawn(coordinator.clone().shut_out_old_builds());
         tokio::spawn(coordinator.clone().watch_builds());
         tokio::spawn(coordinator.clone().keep_history());
         tokio::spawn(coordinator.clone().keep_views_compiled());

@@ -14,17 +14,20 @@
 //!
 //! A coordinator whose build lacks some bucket on the workers that are up, while another coordinator's has them all,
 //! *stands aside*: it sends its clients there, as if it were stopping.
+//!
+//! Builds below [`FEATURE_VERSION_MIN`] may not run beside this one. A coordinator does not start while one of them
+//! answers, and serves only once it has raised the cluster's version that far, which stops any that was only paused.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use berth_catalog::{Change, Group, MemberState, Snapshot};
+use berth_catalog::{Change, FEATURE_VERSION_MIN, Group, MemberState, Snapshot};
 use berth_protocol::coordinators::DescribeBuild;
 use berth_protocol::data::{Addressee, CatchUp};
 use berth_scheduler::placement::Health;
-use berth_types::{Code, FEATURE_VERSION, Result, WorkerId};
+use berth_types::{Code, Error, FEATURE_VERSION, Result, WorkerId};
 use futures::future::join_all;
 use tokio::time::timeout;
 
@@ -52,8 +55,41 @@ impl Coordinator {
         Ok(self.catalog.change(raise).await?.is_some())
     }
 
-    /// Fails while it stands aside.
+    pub(crate) async fn check_no_old_build_runs(&self) -> Result<()> {
+        let snapshot = self.catalog.cached();
+        if !snapshot.admits_old_builds() {
+            return Ok(());
+        }
+        let mut coordinators = self.ask_others(&DescribeBuild).await;
+        if let Some((build, _)) = coordinators.find(|(_, knows)| *knows < FEATURE_VERSION_MIN) {
+            return Err(Error::too_old(format!("a coordinator of build {build}")));
+        }
+        let old = snapshot.members().filter(|(_, it)| it.last_ran_old_build()).map(|(worker, _)| worker);
+        match self.answering(&snapshot, old.collect()).await.iter().min() {
+            Some(worker) => Err(Error::too_old(format!("worker {}", snapshot.workers[worker.index()].name))),
+            None => Ok(()),
+        }
+    }
+
+    pub(crate) async fn shut_out_old_builds(self: Arc<Self>) {
+        let raise = |snapshot: &Snapshot| {
+            Ok(snapshot.admits_old_builds().then_some(Change::RaiseFeatureVersion(FEATURE_VERSION_MIN)))
+        };
+        while self.catalog.cached().admits_old_builds() {
+            if let Err(error) = self.catalog.change(raise).await {
+                tracing::warn!(%error, "cannot shut out the cluster's old build yet");
+                tokio::time::sleep(PROBE_TIMEOUT).await;
+            }
+        }
+    }
+
+    /// Fails while it stands aside, or an old build could still serve.
     pub fn check_build(&self) -> Result<()> {
+        if self.catalog.cached().admits_old_builds() {
+            return Err(
+                Code::Unavailable.error("this coordinator has not shut out the cluster's old build yet")
+            );
+        }
         if !self.stands_aside.load(Relaxed) {
             return Ok(());
         }

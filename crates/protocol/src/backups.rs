@@ -38,12 +38,7 @@ pub struct BackUp {
     pub job: Job,
     pub heads: Vec<(Bucket, Head)>,
 }
-call!(70, Bulk, BackUp => Result<Vec<Progress<BackedUp>>>);
-
-/// The same, under a number that a worker declines if it would leave out the markers, or trust a file unread.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct BackUpWhole(pub BackUp);
-call!(74, Bulk, BackUpWhole => Result<Vec<Progress<BackedUp>>>);
+call!(74, Bulk, BackUp => Result<Vec<Progress<BackedUp>>>);
 
 /// Asks a voter to stage the rows of these listings under `commit`. Those that the reply calls done are synced.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -52,13 +47,7 @@ pub struct Restore {
     pub commit: CommitId,
     pub listings: Vec<(Bucket, String)>,
 }
-call!(71, Bulk, Restore => Result<Vec<Progress<Restored>>>);
-
-/// The same with the markers, and in segments that are cut by their bytes. Its segments' ids mean other rows than those
-/// of [`Restore`], so a table is restored by only one of the two.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct RestoreWhole(pub Restore);
-call!(75, Bulk, RestoreWhole => Result<Vec<Progress<Restored>>>);
+call!(75, Bulk, Restore => Result<Vec<Progress<Restored>>>);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Progress<T> {

@@ -53,9 +53,10 @@ pub struct HeartbeatReply {
     pub desired_state: Option<DesiredState>,
     #[serde(default)]
     pub epochs: Epochs,
-    /// Versions that no query reads, and none will. They become more without a new version.
+    /// Versions that no query reads, and none will. They become more without a new version. Only a coordinator that is
+    /// too old to run beside this build leaves them out.
     #[serde(default)]
-    pub unpinned: Vec<Range<Version>>,
+    pub unpinned: Option<Vec<Range<Version>>>,
 }
 
 /// The intended state of one worker's disk, as of one version.

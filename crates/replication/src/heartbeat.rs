@@ -140,6 +140,7 @@ impl Replicas {
         let sent_at = Instant::now();
         let HeartbeatReply { cluster, worker, desired_state, epochs, unpinned } =
             self.call_within(coordinator, &heartbeat, TIMEOUT, DEADLINE).await?;
+        let unpinned = unpinned.ok_or_else(|| Error::too_old(format!("the coordinator at {coordinator}")))?;
 
         let version = desired_state.as_ref().map(|desired_state| desired_state.version);
         if version.is_some() || self.identity.joined() != Some((cluster, worker)) {

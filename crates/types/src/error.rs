@@ -165,6 +165,14 @@ impl Error {
         Code::Internal.error(format!("internal error, please report it: {cause}"))
     }
 
+    /// `node` runs a build that may not run beside this one.
+    pub fn too_old(node: impl std::fmt::Display) -> Error {
+        Code::Unsupported.error(format!(
+            "{node} is too old for a rolling upgrade: stop all coordinators and workers, replace their binaries, \
+             and start them again"
+        ))
+    }
+
     /// The same error, after the place where it arose.
     pub fn at(self, place: impl std::fmt::Display) -> Error {
         self.code.error(format!("{place}: {self}"))

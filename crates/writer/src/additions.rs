@@ -11,9 +11,6 @@ use crate::commit::{BucketWrite, OrderedSegment};
 use crate::rows::Write;
 use crate::segments::Encoded;
 
-/// Earlier workers keep no record of the commits to a table without a key, and would abstain from every check.
-const KEYLESS_READS_SINCE_FEATURE_VERSION: u32 = 3;
-
 /// By table and bucket.
 #[derive(Default)]
 pub(crate) struct Additions {
@@ -82,8 +79,6 @@ impl Additions {
             let read = if let Write::Delete(read) = &write { Some(read) } else { None };
             let order = Order { statement, follows_deletes: read.is_none(), flush };
             let has_key = !table.primary_key.is_empty();
-            let read =
-                read.filter(|read| has_key || read.feature_version >= KEYLESS_READS_SINCE_FEATURE_VERSION);
             let read_state = read.and_then(|read| read.table(table.id));
             self.reads.extend(read.map(|read| (read.version, read.guard())));
             for segment in segments {

@@ -11,10 +11,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
+use arrow::array::{BooleanArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use berth_catalog::{AccessEdit, Change, Edit, Label, Object, Pinned, Premise, SchemaEdit, Snapshot};
-use berth_types::{Code, Column, CommitId, Error, Result, Table, TableId, Textual, Version};
+use berth_types::{Code, CommitId, Error, Result, Table, TableId, Version};
 
 use crate::commit::Conditions;
 use crate::definition::Definition;
@@ -298,7 +298,6 @@ impl Transaction {
     /// the transaction can only be dropped or rolled back to a savepoint.
     pub async fn append(&mut self, table: &Arc<Table>, rows: RecordBatch) -> Result<()> {
         self.prepare_for(table, Some(&rows))?;
-        self.check_readable(table, &rows).await?;
         self.write(table, Rows::appended(table, self.statement, &rows)?).await
     }
 
@@ -313,7 +312,6 @@ impl Transaction {
     /// Upserts `rows` in order, except that those marked in `deletes` delete their keys.
     pub async fn feed(&mut self, table: &Arc<Table>, rows: RecordBatch, deletes: BooleanArray) -> Result<()> {
         self.prepare_for(table, Some(&rows))?;
-        self.check_readable(table, &rows).await?;
         self.write(table, Rows::fed(table, self.statement, &rows, deletes)?).await
     }
 
@@ -333,27 +331,6 @@ impl Transaction {
         if !self.conditions.premises.contains(&premise) {
             self.conditions.premises.push(premise);
         }
-    }
-
-    /// Refuses what an earlier build could not read, while the cluster may have one.
-    async fn check_readable(&mut self, table: &Table, rows: &RecordBatch) -> Result<()> {
-        let catalog = &self.writer.context.catalog;
-        let is_early = |snapshot: &Snapshot| {
-            (1..Textual::LONG_HOURS_SINCE_FEATURE_VERSION).contains(&snapshot.feature_version)
-        };
-        let has_long_hours = |(column, values): (&Column, &ArrayRef)| {
-            column.textual == Some(Textual::Interval)
-                && values.as_string_view().iter().flatten().any(Textual::has_long_hours)
-        };
-        if is_early(&catalog.cached())
-            && table.columns.iter().zip(rows.columns()).any(has_long_hours)
-            && is_early(&*catalog.latest().await?)
-        {
-            return Err(Code::Unsupported.error(
-                "an interval with over 292 years of hours cannot be stored until FINISH UPGRADE has been run",
-            ));
-        }
-        Ok(())
     }
 
     /// Notes what a write of `rows`, or a delete, relies on.

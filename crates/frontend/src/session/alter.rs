@@ -47,16 +47,16 @@ impl Session {
         for mut alteration in alterations.iter().cloned() {
             match &mut alteration {
                 Alteration::AddColumn { column, .. } => {
-                    self.keep_to_features(column, &snapshot);
                     column.missing = self.default_of_old_rows(column, cancel).await?;
                     self.write_offsets(column).await?;
                 }
-                Alteration::Widen(column) => {
-                    // A decimal's rows are not rewritten, so it stays one.
-                    if after.position(&column.name).is_some_and(|at| !after.columns[at].is_plain_numeric()) {
-                        super::tables::narrow_numeric(column);
-                    }
-                    self.keep_to_features(column, &snapshot)
+                // A decimal's rows are not rewritten, so it stays one.
+                Alteration::Widen(column)
+                    if after
+                        .position(&column.name)
+                        .is_some_and(|at| !after.columns[at].is_plain_numeric()) =>
+                {
+                    super::tables::narrow_numeric(column)
                 }
                 Alteration::SetDefault { name, default } if let Some(position) = after.position(name) => {
                     let mut column = Column { default: default.clone(), ..after.columns[position].clone() };

@@ -52,18 +52,13 @@ pub(super) fn named_columns<'a>(
     Ok(columns)
 }
 
-pub(super) fn lacks_numerics(snapshot: &Snapshot) -> bool {
-    (1..Textual::NUMERIC_SINCE_FEATURE_VERSION).contains(&snapshot.feature_version)
-}
-
-/// Makes a decimal of a plain numeric, and tells whether it was one.
-pub(super) fn narrow_numeric(column: &mut Column) -> bool {
+/// Makes a decimal of a plain numeric.
+pub(super) fn narrow_numeric(column: &mut Column) {
     match column.textual {
         Some(Textual::Numeric) => (column.kind, column.textual) = (PLAIN_NUMERIC, None),
         Some(Textual::NumericArray) => column.textual = Some(Textual::Array(PLAIN_NUMERIC)),
-        _ => return false,
+        _ => {}
     }
-    true
 }
 
 /// PostgreSQL makes a plain numeric of a decimal whose type nobody declared, and so rounds nothing that is written later.
@@ -162,7 +157,6 @@ impl Session {
     ) -> Result<Outcome> {
         let snapshot = self.newest().await?;
         self.keep_to_earlier_keys(&mut spec, &snapshot);
-        spec.columns.iter_mut().for_each(|column| self.keep_to_features(column, &snapshot));
         drop(snapshot);
         self.defaults(&Vec::from_iter(&spec.columns), cancel).await?;
         for column in &mut spec.columns {
@@ -177,31 +171,12 @@ impl Session {
             let column = &mut spec.columns[at];
             if column.textual == Some(Textual::Numeric) {
                 (column.kind, column.textual) = (FIRST_PLAIN_NUMERIC, None);
-                column.modifier =
-                    (!lacks_numerics(snapshot)).then_some(Modifier::Unrounded(FIRST_PLACES as u32));
+                column.modifier = Some(Modifier::Unrounded(FIRST_PLACES as u32));
                 self.notices.push(format!(
                     "column \"{}\" is made with 28 digits before its point and 10 after it, as the key that it is colocated with",
                     column.name
                 ));
             }
-        }
-    }
-
-    /// While the cluster may go back to a build that knows no modifiers or plain numerics, a column is made as that would make it.
-    pub(super) fn keep_to_features(&mut self, column: &mut Column, snapshot: &Snapshot) {
-        if (1..Modifier::SINCE_FEATURE_VERSION).contains(&snapshot.feature_version)
-            && column.modifier.take().is_some_and(|modifier| modifier.limits())
-        {
-            self.notices.push(format!(
-                "column \"{}\" is made without its length or precision, since FINISH UPGRADE has not been run",
-                column.name
-            ));
-        }
-        if lacks_numerics(snapshot) && narrow_numeric(column) {
-            self.notices.push(format!(
-                "column \"{}\" is made with 19 digits before its point and 18 after it, since FINISH UPGRADE has not been run",
-                column.name
-            ));
         }
     }
 
@@ -221,7 +196,7 @@ impl Session {
         for (at, column) in spec.columns.iter_mut().enumerate() {
             // Versions are compared as they are stored, and the texts of numbers are in another order.
             let is_version = spec.version_by.as_ref() == Some(&column.name);
-            if lacks_numerics(&snapshot) || is_version || hashed_as_decimals.contains(&at) {
+            if is_version || hashed_as_decimals.contains(&at) {
                 narrow_numeric(column);
             }
         }
@@ -273,16 +248,13 @@ impl Session {
         let types = kinds.map(|kind| (!kind.is_string() && !kind.is_null()).then(|| pg_type(&kind)));
         let typed = with_casts(&query.text, &Vec::from_iter(types));
         let berth_sql::Description { modifiers, origins, .. } = self.describe(&typed, query.reads).await?;
-        let snapshot = self.newest().await?;
         for (column, modifier) in spec.columns.iter_mut().zip(&modifiers) {
             column.modifier = modifier.filter(|modifier| !is_mixed(Some(*modifier)));
-            self.keep_to_features(column, &snapshot);
         }
         narrow_integers(&mut spec, &origins);
-        for (column, origin) in spec.columns.iter_mut().zip(origins).filter(|_| !lacks_numerics(&snapshot)) {
+        for (column, origin) in spec.columns.iter_mut().zip(origins) {
             keep_later_digits(column, origin);
         }
-        drop(snapshot);
         let Some(table) = self.create_table(&spec, if_not_exists).await? else {
             return Ok(done("CREATE TABLE AS"));
         };

@@ -10,7 +10,7 @@ use berth_types::{Code, Column, Name, RelationKind, Result, TEMPORARY, Table};
 use berth_writer::TableSpec;
 use datafusion::sql::sqlparser::ast::Ident;
 
-use super::tables::{lacks_numerics, named_columns, narrow_numeric};
+use super::tables::named_columns;
 use super::{Outcome, Session, check_new_name, done};
 use crate::sql::ViewStatement;
 
@@ -122,9 +122,6 @@ impl Session {
                 if !self.keeps_columns(&before, &columns, sql, snapshot).await {
                     return Err(Code::InvalidDefinition
                         .error("cannot drop, rename or change the columns of a view by replacing it"));
-                }
-                if lacks_numerics(snapshot) {
-                    columns.iter_mut().for_each(|column| _ = narrow_numeric(column));
                 }
                 columns[..before.columns.len()].clone_from_slice(&before.columns);
                 let after = Table { columns, plain_view: plain_view.map(Box::new), ..Table::clone(&before) };

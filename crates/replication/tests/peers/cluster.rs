@@ -116,7 +116,7 @@ impl Catalog {
             cluster: self.cluster,
             worker: WorkerId(worker as u32),
             desired_state,
-            unpinned: Vec::new(),
+            unpinned: Some(Vec::new()),
             epochs: Epochs::default(),
         }
     }

@@ -17,7 +17,7 @@ const SCALARS: &[(CostBound, &str)] = &[
          sin cos tan cot asin acos atan atan2 sinh cosh tanh asinh acosh atanh
          now current_date current_time round_timestamp
          age date_pli duration_in_days interval_div interval_mul interval_span interval_larger interval_smaller
-         time_mi_time local_in_order as_difference interval_blocks_as_days",
+         time_mi_time as_difference interval_blocks_as_days",
     ),
     (
         CostBound::Linear,

@@ -111,7 +111,6 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     time::ROUND,
     zone::ADD,
     zone::AT_ZONE,
-    zone::IN_ORDER,
     zone::ITEMS_AT_ZONE,
 ];
 

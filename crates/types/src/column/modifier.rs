@@ -17,9 +17,6 @@ pub enum Modifier {
 }
 
 impl Modifier {
-    /// Builds of an earlier feature version would pass over it.
-    pub const SINCE_FEATURE_VERSION: u32 = 4;
-
     /// A `varchar` without a length, which unlike `text` loses its last spaces beside a `char`. No text is so long, and
     /// PostgreSQL's `typmod`, which is four more, comes to its -1 for none. So earlier builds read it rightly.
     pub const ANY_VARCHAR: Modifier = Modifier::Varchar((-5i32).cast_unsigned());

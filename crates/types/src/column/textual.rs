@@ -34,19 +34,6 @@ pub enum Textual {
 }
 
 impl Textual {
-    /// Builds of an earlier feature version know neither of the numerics.
-    pub const NUMERIC_SINCE_FEATURE_VERSION: u32 = 5;
-    /// Nor can they read an interval that [has long hours](Self::has_long_hours).
-    pub const LONG_HOURS_SINCE_FEATURE_VERSION: u32 = 5;
-
-    /// Whether the stored text of an interval has more hours than 64 bits of nanoseconds are sure to hold.
-    pub fn has_long_hours(text: &str) -> bool {
-        let hours = text.split_once(':').and_then(|(before, _)| before.rsplit([' ', '+', '-']).next());
-        hours
-            .and_then(|hours| hours.parse().ok())
-            .is_some_and(|hours: i64| hours >= i64::MAX / 3_600_000_000_000)
-    }
-
     pub fn arrow(self) -> DataType {
         match self {
             Textual::Time => DataType::Time64(TimeUnit::Microsecond),

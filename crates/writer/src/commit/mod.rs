@@ -270,10 +270,6 @@ impl CommitMachine {
 
     fn change(&self) -> Change {
         let mut commit = self.commit.clone();
-        let label = commit.label.map(|label| self.snapshot.storable(label));
-        if label != commit.label {
-            Arc::make_mut(&mut commit).label = label;
-        }
         if !self.conditions.optional_drafts.is_empty() {
             let edits = self.snapshot.without_taken_names(&commit.edits, &self.conditions.optional_drafts);
             Arc::make_mut(&mut commit).edits = edits;

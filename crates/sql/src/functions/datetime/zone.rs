@@ -11,7 +11,7 @@ use arrow::array::{Array, ArrayRef, AsArray, TimestampMicrosecondArray};
 use arrow::compute::try_binary;
 use arrow::datatypes::{DataType, IntervalMonthDayNanoType, TimestampMicrosecondType};
 use arrow::error::ArrowError;
-use berth_types::{Code, ColumnType};
+use berth_types::ColumnType;
 use datafusion::error::Result;
 use datafusion::logical_expr::{Expr, lit};
 use datafusion::scalar::ScalarValue;
@@ -86,26 +86,6 @@ pub(crate) const ADD: Scalar = Scalar {
             |us, step| zone.add(us, unpacked(step)).map_err(|error| ArrowError::ExternalError(error.into())),
         )?;
         Ok(Arc::new(sums.with_data_type(arguments[0].data_type().clone())))
-    },
-};
-
-/// As [`AT_ZONE`] of an instant, unless it is beside a change of the clocks. Only coordinators of earlier builds call it,
-/// for the key of a frame that goes by days.
-pub(crate) const IN_ORDER: Scalar = Scalar {
-    name: "local_in_order",
-    takes: |kinds| (kinds.len() == 2).then(|| vec![ColumnType::TimestampTz.arrow(), DataType::Utf8View]),
-    gives: |_| ColumnType::Timestamp.arrow(),
-    compute: |arguments| {
-        let local = |zone: &Zone, us| {
-            match zone.keeps_order_at(us) {
-            true => zone.local(us),
-            false => Err(Code::Unsupported.error(
-                "not supported: RANGE by days or months over a timestamptz beside a change of the clocks; give hours, \
-                 or order by a timestamp",
-            )),
-        }
-        };
-        Ok(Arc::new(in_zones(&arguments[0], &arguments[1], local)?))
     },
 };
 
