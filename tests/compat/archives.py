@@ -31,18 +31,24 @@ CREATE TABLE dropped (id BIGINT) WITH (buckets = 2)
 """
 KEPT = ["wide", "ticks", "names", "ports", "unfilled"]
 
-#: etcd's members keep each other's addresses, so these are fixed. `berth up` gives this block to no other cluster.
-ETCD_LAYOUT = """
+
+def etcd_layout(folder, first_port):
+    """etcd's members keep each other's addresses, so these are fixed. `berth up` gives their block to no other cluster.
+    Give each archive ports of its own, so that their tests can run together."""
+    names = ["sql_port", "http_port", "node_port", "client_port", "metrics_port"]
+    ports = ", ".join(f"{name} = {port}" for port, name in enumerate(names, first_port))
+    (Path(folder) / "config").mkdir()
+    (Path(folder) / "config/layout.toml").write_text(f"""
 workers = 3
 coordinators = 1
 catalog = "etcd"
 node_tls = true
 pin_workers = false
 is_new = true
-addresses = { block = 255, sql_port = 9900, http_port = 9901, node_port = 9902, client_port = 9903, metrics_port = 9904 }
-worker_settings = {}
-coordinator_settings = {}
-"""
+addresses = {{ block = 255, {ports} }}
+worker_settings = {{}}
+coordinator_settings = {{}}
+""")
 
 
 def wide_rows(first, last):
@@ -97,8 +103,7 @@ def fill(cluster, db):
 def make(archive, catalog):
     with tempfile.TemporaryDirectory() as folder:
         if catalog == "etcd":
-            (Path(folder) / "config").mkdir()
-            (Path(folder) / "config/layout.toml").write_text(ETCD_LAYOUT)
+            etcd_layout(folder, first_port=9910)
         with Cluster(folder, workers=3) as cluster, cluster.connect() as db:
             rows = fill(cluster, db)
             assert all(worker.metric("berth_links") > worker.metric("berth_replicas") for worker in cluster.workers)

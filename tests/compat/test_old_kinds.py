@@ -1,0 +1,61 @@
+"""The numerics, CHARs, views and defaults of earlier releases mean what they did. `kinds.py` made them."""
+
+import json
+import shutil
+
+import pytest
+
+from archives import HERE
+from cluster import Cluster, ask
+from kinds import CONSTANT, answers
+
+
+def archives(folder):
+    found = sorted(HERE.glob(f"{folder}/*-kinds*.tar.xz"))
+    return pytest.mark.parametrize("archive", found, ids=lambda path: path.name.removesuffix(".tar.xz"))
+
+
+def unpack(archive, folder):
+    shutil.unpack_archive(archive, folder)
+    return json.loads((folder / "answers.json").read_text())
+
+
+def check(cluster, recorded):
+    found = answers(cluster)
+    assert {query: rows for query, rows in found.items() if rows != recorded[query]} == {
+        query: rows for query, rows in recorded.items() if rows != found[query]
+    }
+    with cluster.connect() as db:
+        db.execute("BEGIN; INSERT INTO shop.filled (id) VALUES (3)")
+        with db.cursor().copy("COPY shop.filled (id) FROM STDIN") as stream:
+            stream.write("4\n")
+        old, *new = db.execute(f"SELECT {CONSTANT} FROM shop.filled WHERE id > 1 ORDER BY id")
+        assert new == [old] * 2
+        fresh = "SELECT count(DISTINCT drawn) FROM shop.filled WHERE made = now() AND today = current_date"
+        assert ask(db, fresh) == [(2,)]
+        # A row is deleted by its stored values, and a key is refused in any spelling.
+        assert [db.execute(f"DELETE FROM {table}").rowcount for table in ["entries", "renamed"]] == [7, 30]
+        assert ask(db, "SELECT count(*) FROM entries UNION ALL SELECT count(*) FROM renamed") == [(0,), (0,)]
+        assert ask(db, "INSERT INTO accounts VALUES (2.5000, 'a')") == "23505"
+
+
+@archives("folders")
+def test_a_folder_means_the_same_before_and_after_the_upgrade_is_finished(archive, tmp_path):
+    recorded = unpack(archive, tmp_path)
+    with Cluster(tmp_path, workers=3) as cluster:
+        check(cluster, recorded)
+        cluster.sql("FINISH UPGRADE")
+        check(cluster, recorded)
+        cluster.sql("VACUUM")
+        cluster.down()
+        cluster.up()
+        check(cluster, recorded)
+    assert not cluster.panics()
+
+
+@archives("backups")
+def test_a_backup_means_the_same(archive, start_cluster, tmp_path):
+    recorded = unpack(archive, tmp_path / "old")
+    cluster = start_cluster(workers=1)
+    cluster.sql(f"RESTORE FROM '{tmp_path}/old/backup'")
+    check(cluster, recorded)
