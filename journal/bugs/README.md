@@ -412,3 +412,4 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 - [Resource groups got equal shares, whatever their weights](resource_groups_ignore_weights.md)
 - [Weights counted only among queries of one class of cost](weights_count_within_one_class.md)
 - [Shuffles and plans that waited for memory held all of it](waiters_hold_all_memory_in_transit.md)
+- [A worker that restarted quickly had not died](a_quick_restart_hides_a_death.md)

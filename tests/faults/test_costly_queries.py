@@ -255,7 +255,24 @@ def test_a_query_that_meets_two_deaths_is_not_sent_to_a_third_worker(everywhere)
     assert code == "58000" and "two workers died" in message
 
 
-def test_work_that_keeps_meeting_deaths_is_given_up_though_the_workers_come_back(start_cluster):
+def restart_unseen(cluster, worker):
+    """The worker's next process is up before the coordinator hears that its connection has closed."""
+
+    def listens():
+        with contextlib.suppress(OSError):
+            return worker.get("/metrics")
+
+    cluster.coordinators[0].pause()
+    try:
+        worker.restart(wait=False)
+        wait_until(listens, "it to listen")
+    finally:
+        cluster.coordinators[0].resume()
+    worker.wait_healthy()
+
+
+@pytest.mark.parametrize("restart", [lambda _, worker: worker.restart(), restart_unseen], ids=["seen", "unseen"])
+def test_work_that_keeps_meeting_deaths_is_given_up_though_the_workers_come_back(start_cluster, restart):
     cluster = start_cluster(workers=3, flags=["--worker-set", "threads=1"])
     cluster.sql(f"CREATE TABLE t WITH (buckets = 1) AS SELECT id FROM {SERIES}")
 
@@ -271,7 +288,7 @@ def test_work_that_keeps_meeting_deaths_is_given_up_though_the_workers_come_back
             for _ in range(4):
                 wait_until(lambda: outcome.done() or runner(), "it to run")
                 assert not outcome.done(), outcome.result()
-                runner().restart()
+                restart(cluster, runner())
             code, message = outcome.result(FREED_WITHIN_S)
         finally:
             db.cancel()

@@ -197,13 +197,13 @@ pub struct Page {
     pub rows: Option<Bytes>,
 }
 
-/// Stops one attempt and drops its output.
+/// Stops one attempt and drops its output. The reply is the age of the worker's process.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Abort {
     pub query: QueryId,
     pub attempt: AttemptId,
 }
-call!(3, Control, Abort => ());
+call!(3, Control, Abort => Duration);
 
 /// Frees all that a query has on a worker. If it is lost, the next renewal does the same.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

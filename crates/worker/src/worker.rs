@@ -189,10 +189,10 @@ impl Worker {
         router.on(move |run: Run| worker.run(run));
         let worker = self.clone();
         router.on_large(move |fetch: Fetch, backlog| worker.clone().fetch(fetch, backlog.clone()));
-        let queries = self.queries.clone();
+        let (queries, began) = (self.queries.clone(), Instant::now());
         router.on(move |Abort { query, attempt }| {
             queries.abort(query, attempt);
-            async {}
+            async move { began.elapsed() }
         });
         let queries = self.queries.clone();
         router.on(move |Release { query }| {

@@ -54,8 +54,8 @@ const TIMEOUT: Duration = Duration::from_millis(2500);
 /// Giving up on a worker can cost a query all that it has done, so it waits about as long as it has run.
 /// Where workers are silent only because they are starved, its retries then slow down instead of adding to that.
 const TIMEOUT_MAX: Duration = Duration::from_secs(8);
-/// For a worker that has closed its connection to refuse another, which its kernel does at once.
-const REDIAL_TIMEOUT: Duration = Duration::from_millis(100);
+/// For a worker that has closed its connection to refuse another, which its kernel does at once unless it is starved.
+const REDIAL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// An attempt that got no reply.
 struct Lost {
@@ -66,10 +66,13 @@ struct Lost {
 
 impl Lost {
     /// A worker that is paused or cut off is silent, and one that was dead already refuses the call. A connection can
-    /// also be reset under a worker that lives, so it is dialled again.
-    async fn examine(cause: Unreachable, peer: Peer, abort: Abort) -> Lost {
+    /// also be reset under a worker that lives, so it is dialled again. By then its next process may answer.
+    async fn examine(cause: Unreachable, peer: Peer, abort: Abort, sent: Instant) -> Lost {
         let has_ended = cause.symptom == Symptom::Closed
-            && peer.call(&abort, REDIAL_TIMEOUT).await.is_err_and(|again| again.symptom != Symptom::Other);
+            && match peer.call(&abort, REDIAL_TIMEOUT).await {
+                Ok(age) => age < sent.elapsed(),
+                Err(again) => again.symptom != Symptom::Other,
+            };
         Lost { cause, has_ended }
     }
 }
@@ -231,13 +234,13 @@ impl QueryExecution {
                 timeout: self.fetch_timeout(),
             },
         };
-        let reply = reservation.peer.call(&run, self.timeout(TIMEOUT));
+        let (sent, reply) = (Instant::now(), reservation.peer.call(&run, self.timeout(TIMEOUT)));
         let (peer, abort) = (reservation.peer.clone(), Abort { query: self.live.id, attempt });
         self.calls.push(Box::pin(async move {
             let _charge = charge;
             match reply.await {
                 Ok(report) => (attempt, Ok(report)),
-                Err(cause) => (attempt, Err(Box::pin(Lost::examine(cause, peer, abort)).await)),
+                Err(cause) => (attempt, Err(Box::pin(Lost::examine(cause, peer, abort, sent)).await)),
             }
         }));
         self.on_workers.insert(attempt, worker);
