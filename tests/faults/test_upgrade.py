@@ -136,7 +136,12 @@ def test_workers_bring_back_their_spares_though_etcd_has_lost_the_end_of_the_upg
     left.kill()
     wait_until(lambda: answer("CREATE TABLE IF NOT EXISTS u AS SELECT 2 AS x") == "done", "a commit")
     wait_until(lambda: answer("FINISH UPGRADE") == "done", "the upgrade")
-    wait_until(lambda: all((it.data_dir / "spare-catalog").exists() for it in cluster.workers), "the spares")
+    # The workers have had spares all along. The first to come now may have been made earlier, but not the second.
+    spares = [worker.data_dir / "spare-catalog" for worker in cluster.workers]
+    for role in "first", "second":
+        since = time.time()
+        cluster.sql(f"CREATE ROLE {role}")
+        wait_until(lambda: all(it.exists() and it.stat().st_mtime > since for it in spares), "the spares")
     for node in lost + cluster.coordinators:
         node.kill()
         node.wipe()
@@ -190,6 +195,20 @@ def test_the_release_before_reads_and_changes_the_numerics_that_this_build_wrote
     assert [ask(db, "SELECT * FROM quotes ORDER BY x") for db in (old, new)] == [expected] * 2
     assert ask(old, "BEGIN; DELETE FROM quotes; COMMIT") is None
     assert ask(new, "SELECT count(*) FROM quotes") == [(0,)]
+
+
+def test_a_layout_is_changed_only_once_the_upgrade_is_finished(half_upgraded):
+    cluster, _, new = half_upgraded
+    assert ask(new, "ALTER TABLE t SET (buckets = 5)") == "0A000"
+    try:
+        for node in cluster.coordinators[0], *cluster.workers[1:]:
+            upgrade.replace(cluster, node, BERTH)
+        new.execute("FINISH UPGRADE")
+        new.execute("ALTER TABLE t SET (buckets = 5)")
+        assert ask(new, "TABLE t") == [(1, 1)]
+    finally:
+        for node in cluster.coordinators[0], *cluster.workers:
+            node.kill()
 
 
 def test_a_paused_coordinator_of_the_release_before_commits_nothing_after_the_upgrade(earlier):

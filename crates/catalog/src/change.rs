@@ -109,7 +109,7 @@ pub enum Edit {
         before: Arc<Table>,
         after: Arc<Table>,
     },
-    /// Says that the draft `new` is what TRUNCATE makes of `old`, whose drop and replacement follow. Refused unless that
+    /// Says that the draft `new` is what TRUNCATE or a change of layout makes of `old`, whose drop and replacement follow. Refused unless that
     /// is the table's present definition.
     Replace {
         old: Arc<Table>,

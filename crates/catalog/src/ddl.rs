@@ -11,7 +11,8 @@
 //!
 //! [`Edit::Alter`] gives a visible table its next definition. Rows that were prepared under an earlier one may still be
 //! committed if that [loses none of their values](crate::Premise::Rows), and are read as the table's older rows are.
-//! TRUNCATE drops a table, and publishes an empty draft just like it.
+//! TRUNCATE drops a table, and publishes an empty draft just like it. A change of layout does the same with a draft that
+//! has the table's rows.
 //!
 //! Invariant: visible tables have distinct names, and so do the groups that have a visible table.
 
@@ -201,8 +202,8 @@ impl Snapshot {
     }
 
     /// Fails unless this is a visible table's present definition.
-    pub fn check_definition(&self, table: &Arc<Table>) -> Result<()> {
-        if self.visible_table(table.id).is_some_and(|state| state.table == *table) {
+    pub fn check_definition(&self, table: &Table) -> Result<()> {
+        if self.visible_table(table.id).is_some_and(|state| *state.table == *table) {
             return Ok(());
         }
         Err(overtaken(format_args!("altered, truncated or dropped table \"{}\"", table.name)))
@@ -216,7 +217,9 @@ impl Snapshot {
     /// Fails if the table lives on under another id, so that a statement that named it may be run again.
     pub fn check_not_truncated(&self, id: TableId) -> Result<()> {
         match self.retained.values().find(|table| table.dropped.is_none() && table.replaces.contains(&id)) {
-            Some(Retained { name, .. }) => Err(overtaken(format_args!("truncated table \"{name}\""))),
+            Some(Retained { name, .. }) => {
+                Err(overtaken(format_args!("truncated table \"{name}\", or changed its layout")))
+            }
             None => Ok(()),
         }
     }
@@ -225,14 +228,16 @@ impl Snapshot {
     /// since only under its newest id, so that one's grants count.
     pub fn with_grants_for(mut self: Arc<Self>, older: &Snapshot) -> Arc<Snapshot> {
         let newest = self.clone();
-        for Table { id, group, .. } in older.tables.values().map(|state| &*state.table) {
+        for Table { id, group, name, .. } in older.tables.values().map(|state| &*state.table) {
             if newest.table(*id).is_some() || newest.is_recycled(*id) {
                 continue;
             }
             let mut later = newest.retained.range(id..).rev();
             let may_have_forgotten = |(successor, table): (&TableId, &Retained)| {
                 table.replaces.get(REPLACED_IDS_MAX - 1).is_some_and(|oldest| oldest > id)
-                    && newest.retained_table(*successor).is_some_and(|it| it.table.group == *group)
+                    && newest
+                        .retained_table(*successor)
+                        .is_some_and(|it| it.table.group == *group || it.table.name == *name)
             };
             let acl = match later.clone().find(|(_, table)| table.replaces.contains(id)) {
                 Some((&successor, _)) if !later.any(may_have_forgotten) => {

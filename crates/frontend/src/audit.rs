@@ -59,6 +59,11 @@ pub fn describe(edits: &[Edit], snapshot: &Snapshot) -> Vec<String> {
             Edit::Drop(id) => format!("drop {}", table(id)),
             Edit::Purge(id) => format!("purge {}", table(id)),
             Edit::Undrop(new) => format!("undrop {} as {}", table(&new.id), new.name),
+            Edit::Replace { old, new }
+                if snapshot.table(*new).is_some_and(|new| !new.table.is_laid_out_as(old)) =>
+            {
+                format!("change the layout of {}", table(&old.id))
+            }
             Edit::Replace { old, .. } => format!("truncate {}", table(&old.id)),
             Edit::Alter { before, after } if before.name != after.name => {
                 format!("rename {} {} to {}", before.kind(), before.name, after.name)

@@ -11,6 +11,7 @@ pub mod data;
 pub mod members;
 pub mod proxied;
 pub mod query;
+pub mod readout;
 pub mod rollups;
 pub mod seals;
 pub mod staged;

@@ -33,6 +33,7 @@ mod mend;
 mod metrics;
 mod peers;
 mod pull;
+mod readout;
 mod repair;
 mod sealing;
 mod spare;
@@ -163,6 +164,7 @@ impl Replicas {
         self.route_pulls(router);
         self.route_transfers(router);
         self.route_seals(router);
+        self.route_readouts(router);
         self.route_versions(router);
         self.route_cancels(router);
         self.route_spares(router);

@@ -141,6 +141,10 @@ impl Table {
         RecordBatch::try_new(self.schema(), values.collect::<Result<_>>()?).map_err(Error::internal)
     }
 
+    pub fn is_laid_out_as(&self, other: &Table) -> bool {
+        (self.group, &self.layout, &self.sort_by) == (other.group, &other.layout, &other.sort_by)
+    }
+
     pub fn buckets(&self) -> u32 {
         match self.layout {
             Layout::Bucketed { buckets, .. } => buckets,

@@ -5,6 +5,7 @@
 
 use berth_types::{Code, Column, Error, Layout, Result, Table};
 
+use crate::LayoutChange;
 use crate::definition::COLUMNS_MAX;
 
 #[derive(Debug, Clone)]
@@ -41,7 +42,7 @@ pub enum Alteration {
         column: Option<String>,
         text: Option<String>,
     },
-    /// With no value, back to the default.
+    /// With no value, back to the default. The caller takes out those of a [`LayoutChange`](crate::LayoutChange).
     SetOptions(Vec<(String, Option<String>)>),
 }
 
@@ -121,7 +122,7 @@ fn drop_column(table: &mut Table, position: usize) -> Result<()> {
     let (name, kind) = (&table.columns[position].name, table.columns[position].kind);
     let role = key_role(table, position).or(table.sort_by.contains(&position).then_some("sort_by"));
     if let Some(role) = role {
-        return Err(needs_a_copy(format!("dropping \"{name}\", which is in {role},")));
+        return Err(held_by(role, format!("dropping \"{name}\"")));
     }
     if table.visible_columns().count() == 1 {
         return Err(Code::Unsupported.error("dropping a table's last column is not supported"));
@@ -144,7 +145,7 @@ fn widen(table: &mut Table, position: usize, to: &Column) -> Result<()> {
         )));
     }
     if let Some(role) = key_role(table, position).filter(|_| *kind != wider) {
-        return Err(needs_a_copy(format!("changing the type of \"{name}\", which is in {role},")));
+        return Err(held_by(role, format!("changing the type of \"{name}\"")));
     }
     table.columns[position].kind = wider;
     table.columns[position].modifier = to.modifier;
@@ -174,10 +175,7 @@ fn set_option(table: &mut Table, name: &str, value: Option<&str>) -> Result<()> 
         "partition_interval" => {
             partitioning?.interval = value.map(str::parse).transpose()?.unwrap_or_default()
         }
-        "bucket_by" | "buckets" | "colocate_with" | "partition_by" | "replicas" | "replicated"
-        | "sort_by" | "version_by" => {
-            return Err(needs_a_copy(format!("changing {name}")));
-        }
+        "partition_by" | "version_by" => return Err(needs_a_copy(format!("changing {name}"))),
         _ => return Err(Code::InvalidDefinition.error(format!("unknown table option {name}"))),
     }
     Ok(())
@@ -207,6 +205,15 @@ fn check_free(table: &Table, name: &str) -> Result<()> {
     }
     Err(Code::DuplicateColumn
         .error(format!("column \"{name}\" of relation \"{}\" already exists", table.name)))
+}
+
+/// For a change to a column that has this `role`.
+fn held_by(role: &str, change: String) -> Error {
+    match LayoutChange::OPTIONS.contains(&role) {
+        true => Code::Unsupported
+            .error(format!("{change}, which is in {role}, is not supported: first SET another {role}")),
+        false => needs_a_copy(format!("{change}, which is in {role},")),
+    }
 }
 
 fn needs_a_copy(change: impl std::fmt::Display) -> Error {

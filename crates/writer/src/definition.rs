@@ -10,7 +10,7 @@ use berth_types::{
 pub(crate) const COLUMNS_MAX: usize = 1600;
 const BUCKETS_MAX: u32 = 65_536;
 const REPLICAS_MAX: u32 = 7;
-const REPLICAS_DEFAULT: u32 = 3;
+pub(crate) const REPLICAS_DEFAULT: u32 = 3;
 /// Enough to distribute a table evenly, also once the cluster has grown severalfold.
 const BUCKETS_PER_WORKER: usize = 12;
 const BUCKETS_DEFAULT_MIN: usize = 64;
@@ -49,11 +49,11 @@ pub(crate) struct Definition {
 }
 
 /// Where a new table's buckets go.
-struct Placement {
-    group: GroupId,
-    new_group: Option<NewGroup>,
-    buckets: u32,
-    notices: Vec<String>,
+pub(crate) struct Placement {
+    pub group: GroupId,
+    pub new_group: Option<NewGroup>,
+    pub buckets: u32,
+    pub notices: Vec<String>,
 }
 
 fn invalid(message: String) -> Error {
@@ -69,12 +69,7 @@ impl TableSpec {
         let primary_key = self.positions("the primary key", &self.primary_key)?;
         let version_by = self.positions("version_by", self.version_by.as_slice())?.pop();
         let partitioning = self.partitioning()?;
-        let mut sort_by = self.positions("sort_by", &self.sort_by)?;
-        if sort_by.is_empty() {
-            sort_by.extend(partitioning.map(|partitioning| partitioning.column));
-        }
-        // So that a key lies in few row groups, and their zones say in which.
-        sort_by.extend(Vec::from_iter(primary_key.iter().filter(|column| !sort_by.contains(column))));
+        let sort_by = self.sort_order(&primary_key, partitioning)?;
         let key = self.bucket_key()?;
         self.check_primary_key(&primary_key, &key, partitioning, version_by)?;
         let mut columns = self.columns.clone();
@@ -101,10 +96,24 @@ impl TableSpec {
         Ok(Definition { table, group: new_group, creator: self.owner.clone(), notices })
     }
 
+    pub(crate) fn sort_order(
+        &self,
+        primary_key: &[usize],
+        partitioning: Option<TimePartitions>,
+    ) -> Result<Vec<usize>> {
+        let mut sort_by = self.positions("sort_by", &self.sort_by)?;
+        if sort_by.is_empty() {
+            sort_by.extend(partitioning.map(|partitioning| partitioning.column));
+        }
+        // So that a key lies in few row groups, and their zones say in which.
+        sort_by.extend(Vec::from_iter(primary_key.iter().filter(|column| !sort_by.contains(column))));
+        Ok(sort_by)
+    }
+
     /// The positions of its columns.
     pub fn bucket_key(&self) -> Result<Vec<usize>> {
         match (&self.bucket_by[..], &self.primary_key[..]) {
-            ([], []) => Ok(vec![0]),
+            ([], []) => Ok(vec![self.columns.iter().position(Column::is_visible).unwrap_or(0)]),
             ([], key) => self.positions("the primary key", key),
             (key, _) => self.positions("bucket_by", key),
         }
@@ -158,7 +167,7 @@ impl TableSpec {
     }
 
     /// `key` is the bucket key.
-    fn place(&self, snapshot: &Snapshot, key: &[usize]) -> Result<Placement> {
+    pub(crate) fn place(&self, snapshot: &Snapshot, key: &[usize]) -> Result<Placement> {
         // A temporary table may join a group, but one that it founds is its session's own.
         let temporary = self.schema.as_ref().filter(|schema| schema.starts_with(TEMPORARY));
         let own_name =
@@ -212,7 +221,7 @@ impl TableSpec {
         Ok(())
     }
 
-    fn check_options(&self) -> Result<()> {
+    pub(crate) fn check_options(&self) -> Result<()> {
         let bucketing = [
             ("bucket_by", !self.bucket_by.is_empty()),
             ("buckets", self.buckets.is_some()),
@@ -251,7 +260,7 @@ impl TableSpec {
         }))
     }
 
-    fn check_primary_key(
+    pub(crate) fn check_primary_key(
         &self,
         key: &[usize],
         bucket_key: &[usize],
@@ -372,7 +381,7 @@ impl TableSpec {
     }
 }
 
-fn key_types(columns: &[Column], key: &[usize]) -> String {
+pub(crate) fn key_types(columns: &[Column], key: &[usize]) -> String {
     let name = |&position: &usize| match columns[position].kind {
         ColumnType::Decimal { precision, scale } => format!("DECIMAL({precision},{scale})"),
         ColumnType::Double => "DOUBLE PRECISION".to_owned(),

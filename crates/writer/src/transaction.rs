@@ -22,7 +22,7 @@ use crate::ids::{OpenCommit, nothing_committed};
 use crate::load::{BulkLoad, SMALL_BYTES_MAX, TendedLoad};
 use crate::rows::Rows;
 use crate::runner::{self, Committed, Contents, Terms};
-use crate::{Imported, TableSpec, View, Writer, group_commit, witnesses};
+use crate::{Context, Imported, TableSpec, View, Writer, group_commit, witnesses};
 
 /// Dropping it aborts it.
 pub struct Transaction {
@@ -83,6 +83,10 @@ impl Transaction {
             written: BTreeMap::new(),
             undone: Vec::new(),
         }
+    }
+
+    pub(crate) fn context(&self) -> &Arc<Context> {
+        &self.writer.context
     }
 
     /// Its DDL so far, for [`berth_catalog::Snapshot::as_edited`].
@@ -161,11 +165,20 @@ impl Transaction {
             let creator = view.charged_for(&old).map(str::to_owned);
             Ok(Definition { table, group: None, creator, notices: Vec::new() })
         };
-        let (new, _) = self.publish_draft(empty).await?;
+        self.replace(old.clone(), empty).await.map(drop)
+    }
+
+    /// Puts a new, empty table in the place of `old`, with its owner and grants.
+    pub(crate) async fn replace(
+        &mut self,
+        old: Arc<Table>,
+        define: impl Fn(&Snapshot) -> Result<Definition>,
+    ) -> Result<(Arc<Table>, Vec<String>)> {
+        let (new, notices) = self.publish_draft(define).await?;
         let before_publish = self.edits.len() - 1;
         let edits = [Edit::Replace { old: old.clone(), new: new.id }, Edit::Drop(old.id)];
         self.edits.splice(before_publish..before_publish, edits);
-        Ok(())
+        Ok((new, notices))
     }
 
     /// Drafts a table with the very definition of `like`, which may be another cluster's, on this cluster's workers. The

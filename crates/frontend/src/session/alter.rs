@@ -1,4 +1,4 @@
-//! ALTER TABLE, TRUNCATE and LOCK, none of which changes a row.
+//! ALTER TABLE, TRUNCATE and LOCK.
 
 use std::sync::Arc;
 
@@ -7,12 +7,12 @@ use berth_coordinator::Mode;
 use berth_sql::functions::fitting;
 use berth_sql::values::fitted;
 use berth_types::{Code, Column, Error, Modifier, Name, RelationKind, Result, TEMPORARY, Table};
-use berth_writer::Alteration;
+use berth_writer::{Alteration, LayoutChange};
 use datafusion::sql::sqlparser::ast::{Expr, Ident};
 use tokio_util::sync::CancellationToken;
 
 use super::{Outcome, Session, check_new_name, done};
-use crate::sql::{Query, Reads};
+use crate::sql::{Query, Reads, set_table_option};
 
 impl Session {
     pub(super) async fn alter_table(
@@ -43,7 +43,7 @@ impl Session {
             return Err(Code::WrongObjectType
                 .error(format!("\"{name}\" is a {}, and can only be renamed", before.kind())));
         }
-        let mut after = Table::clone(&before);
+        let (mut after, mut layout_options) = (Table::clone(&before), Vec::new());
         for mut alteration in alterations.iter().cloned() {
             match &mut alteration {
                 Alteration::AddColumn { column, .. } => {
@@ -70,6 +70,9 @@ impl Session {
                     );
                 }
                 Alteration::SetSchema(schema) => drop(self.schema_for_new(Some(schema), &snapshot)?),
+                Alteration::SetOptions(options) => layout_options.extend(
+                    options.extract_if(.., |(name, _)| LayoutChange::OPTIONS.contains(&name.as_str())),
+                ),
                 _ => {}
             }
             let width = after.columns.len();
@@ -93,12 +96,36 @@ impl Session {
             snapshot.check_name_is_free(after.schema_name(), &index.name)?;
         }
         self.check_fit(&before, &after, &snapshot, cancel).await?;
-        if after != *before {
-            self.writes().alter_table(before, Arc::new(after));
+        let after = Arc::new(after);
+        if after != before {
+            self.writes().alter_table(before, after.clone());
             // So that it is this statement that fails, if a view needs what it has taken away.
             self.snapshot().await?;
         }
+        if !layout_options.is_empty() {
+            self.change_layout(after, layout_options).await?;
+        }
         Ok(done(tag))
+    }
+
+    async fn change_layout(
+        &mut self,
+        table: Arc<Table>,
+        options: Vec<(String, Option<String>)>,
+    ) -> Result<()> {
+        let mut change = LayoutChange::default();
+        change.spec.columns.clone_from(&table.columns);
+        for (name, value) in options {
+            if !change.named.insert(name.clone()) {
+                return Err(Code::InvalidDefinition.error(format!("{name} is specified more than once")));
+            }
+            value.map(|value| set_table_option(&mut change.spec, &name, value)).transpose()?;
+        }
+        change.spec.colocate_with.iter().try_for_each(|name| check_new_name(name))?;
+        let version = self.pin().await?;
+        let notices = self.writes().change_layout(table, &change, version).await?;
+        self.notices.extend(notices);
+        Ok(())
     }
 
     /// Reads the columns that `after` gives a narrower modifier. A write that comes in between fails one of the commits.

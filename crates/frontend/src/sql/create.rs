@@ -211,12 +211,17 @@ fn decimal(precision: u64, scale: i64) -> Result<ColumnType> {
 fn option(reader: &mut Reader, spec: &mut TableSpec) -> Result<()> {
     let name = reader.name()?;
     let value = if reader.eat_token(Token::Eq) { reader.value()? } else { "true".to_owned() };
+    set_option(spec, &name, value)
+}
+
+/// `spec` has its columns.
+pub fn set_option(spec: &mut TableSpec, name: &str, value: String) -> Result<()> {
     let count = || {
         let invalid =
             |_| Code::InvalidDefinition.error(format!("{name} must be a positive number, not {value}"));
         value.parse().map_err(invalid)
     };
-    match name.as_str() {
+    match name {
         "bucket_by" => spec.bucket_by = columns(&value, &spec.columns)?,
         // As `reloptions` has it, and so the dumps of earlier builds.
         "primary_key" => set_primary_key(spec, columns(&value, &spec.columns)?)?,
@@ -237,7 +242,7 @@ fn option(reader: &mut Reader, spec: &mut TableSpec) -> Result<()> {
         // Lets every worker join the table without an exchange; that gain was not measured by itself. Off,
         // since each keeps a copy, and all commits compete for one bucket. Turn it on for small tables that
         // seldom change. See journal/competing-commits.md.
-        "replicated" => spec.replicated = boolean(&name, &value)?,
+        "replicated" => spec.replicated = boolean(name, &value)?,
         _ => {
             return Err(Code::InvalidDefinition.error(format!(
                 "unknown table option {name}: there are bucket_by, buckets, replicas, colocate_with, sort_by, \

@@ -29,6 +29,7 @@ use tokio::time::timeout;
 
 use crate::copy::{Format, Load};
 pub use access::{AccessStatement, Target};
+pub use create::set_option as set_table_option;
 use parse::parse;
 pub use plain_insert::{Cell, PlainInsert};
 pub use secrets::as_shown;
