@@ -75,6 +75,14 @@ now sends none while its last one was refused, and says `53100`.
 History was compacted every 5 minutes, up to the time before, so etcd held as much as 10 minutes of deleted entries and checkpoints. That is now 10 s. At 100 small commits a second
 the database stays at 4 MiB from 75 s on. Before, it had reached 9 MiB when we stopped at 150 s, and was still growing.
 
+The leading coordinator did that, and so also to an etcd that an operator shared with other programs. etcd cannot compact a range of keys: about 12 s after a coordinator
+began, another key's old revision, and a watch from it, failed with `required revision has been compacted`. The options:
+
+- Say in the manual that the etcd must be Berth's alone. Whoever overlooks that still loses history, with no error from us.
+- Compact only while etcd holds no key outside `/berth/`. A program whose keys come and go, such as a queue or a lock, would be missed.
+- Compact only from our own members' probes, at the same pace. Chosen: no coordinator has the code any more. An outside etcd must now compact itself, and
+  one that does not fills up and refuses commits with `53100`, which is loud and loses nothing.
+
 ## An emptied catalog beside emptied workers
 
 Those two look exactly like a new cluster, and a table that was created then made it one for good. Workers with data were turned away and deleted nothing, but queries said that

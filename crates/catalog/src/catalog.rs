@@ -389,11 +389,6 @@ impl Catalog {
         self.shared.log.checkpoint(ENTRIES_BETWEEN_CHECKPOINTS).await
     }
 
-    /// Has the store forget values that were overwritten before the previous call.
-    pub async fn reclaim(&self) -> Result<()> {
-        self.shared.log.store.reclaim().await
-    }
-
     async fn confirmed(&self) -> Result<()> {
         let began = Instant::now();
         while !self.cached().is_era_settled() {

@@ -25,8 +25,6 @@ const WATERMARK_SLACK_ROUNDS: usize = 3;
 /// A new watermark makes every worker look at its disk again.
 const WATERMARK_EVERY_ROUNDS: u64 = 3;
 const CHECKPOINT_EVERY_ROUNDS: u64 = 5;
-/// etcd holds on to every entry and checkpoint that was deleted since the reclaim before the last.
-const RECLAIM_EVERY_ROUNDS: u64 = 5;
 
 impl Controller {
     pub(crate) async fn collect_garbage(&self) {
@@ -68,9 +66,6 @@ impl Controller {
         self.change_if_due(removal).await?;
         if round.is_multiple_of(CHECKPOINT_EVERY_ROUNDS) {
             self.catalog.checkpoint().await?;
-        }
-        if round.is_multiple_of(RECLAIM_EVERY_ROUNDS) {
-            self.catalog.reclaim().await?;
         }
         Ok(())
     }

@@ -240,7 +240,7 @@ fn command(binary: &Path, args: &Args, members: &Members, client_port: u16) -> R
     etcd.args([
         // A member that was cut off does not depose the leader when it returns.
         "--pre-vote=true",
-        // Coordinators compact more often. This is for when none is running.
+        // The leader's probe compacts more often. This is for when that fails.
         "--auto-compaction-mode=periodic",
         "--auto-compaction-retention=10m",
         "--logger=zap",

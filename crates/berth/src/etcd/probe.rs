@@ -82,6 +82,7 @@ async fn serve(args: &Args, members: Arc<Members>) -> Result<()> {
     tokio::spawn(donor.serve(args.node.bind(args.catch_up_port, "--catch-up-port")?));
     let (all_members, quota_bytes) = (members.clone(), args.quota.as_u64());
     tokio::spawn(async move { space::keep_room(&all_members, quota_bytes).await });
+    tokio::spawn(space::keep_compacting(members.clone()));
     tokio::spawn(stall::replace_stalled_leaders(members.clone(), etcd_peers));
     tokio::spawn(keep_beginning_eras(members.clone()));
 

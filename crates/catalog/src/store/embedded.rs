@@ -60,10 +60,6 @@ impl Store for Embedded {
     fn is_exclusive(&self) -> bool {
         true
     }
-
-    async fn reclaim(&self) -> Result<()> {
-        Ok(())
-    }
 }
 
 fn open(path: &Path) -> Result<Database, redb::Error> {

@@ -73,7 +73,6 @@ pub(crate) struct Etcd {
     /// Whether it refuses the replies between an override and its era.
     is_fenced: bool,
     doubts: Doubts,
-    revision_at_last_reclaim: AtomicI64,
     /// Whether the last put that etcd answered was refused for lack of space. Every lease renewal is a put.
     is_full: watch::Sender<bool>,
 }
@@ -97,7 +96,6 @@ impl Etcd {
             has_gone_back: AtomicBool::new(false),
             is_fenced: true,
             doubts: Doubts::default(),
-            revision_at_last_reclaim: AtomicI64::new(0),
             is_full: watch::Sender::new(false),
         })
     }
@@ -250,20 +248,6 @@ impl Store for Etcd {
 
     fn is_exclusive(&self) -> bool {
         false
-    }
-
-    /// etcd keeps every old value until told otherwise, and stops at its quota.
-    async fn reclaim(&self) -> Result<()> {
-        let revision = self.revision_at_last_reclaim.swap(self.highest_revision.load(Relaxed), Relaxed);
-        let mut client = kv(&self.clients.get()[self.preferred.load(Relaxed)]);
-        if revision > 0 {
-            let compacted = timeout(WAIT_MAX, client.compact(revision, None)).await;
-            let failed = |error: String| Code::Unavailable.error(format!("cannot compact etcd: {error}"));
-            compacted
-                .map_err(|error| failed(error.to_string()))?
-                .map_err(|error| failed(error.to_string()))?;
-        }
-        Ok(())
     }
 }
 

@@ -39,9 +39,6 @@ pub(crate) trait Store: Send + Sync {
 
     /// Whether this process is the only one that can write.
     fn is_exclusive(&self) -> bool;
-
-    /// Gives back the space of overwritten values. Called every few seconds.
-    async fn reclaim(&self) -> Result<()>;
 }
 
 #[derive(Debug, Clone, Default)]
