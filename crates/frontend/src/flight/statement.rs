@@ -9,7 +9,7 @@ use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExist
 use berth_coordinator::Charge;
 use berth_sql::literals::Zone;
 use berth_sql::values::{Encoder, Form, arrow_type, pg_type};
-use berth_types::{Code, Error, Name, Result, UUID};
+use berth_types::{Code, DATABASE, Error, Name, Result, UUID};
 use berth_writer::TableSpec;
 use bytes::Bytes;
 use datafusion::scalar::ScalarValue;
@@ -255,11 +255,17 @@ pub async fn ingest(
     {
         return Err(Code::Unsupported.error("ingestion can only create, or append to, a permanent table"));
     }
+    if let Some(other) = command.catalog.as_deref().filter(|catalog| !["", DATABASE].contains(catalog)) {
+        return Err(
+            Code::Unsupported.error(format!("there is no catalog {other}: the only one is {DATABASE}"))
+        );
+    }
     let first = next_data(&mut upload).await?.ok_or_else(|| malformed("there is no schema"))?;
     let mut messages = Messages::default();
     messages.read(&first.data_header, &first.data_body)?;
     let schema = messages.schema().ok_or_else(|| malformed("there is no schema"))?;
-    if options.if_not_exist() == TableNotExistOption::Create {
+    let creates = options.if_not_exist() == TableNotExistOption::Create;
+    if creates {
         let spec = TableSpec {
             name: command.table.clone(),
             schema: command.schema.clone(),
@@ -272,7 +278,7 @@ pub async fn ingest(
     }
     let columns = schema.fields().iter().map(|field| field.name().clone()).collect();
     let copy = Statement::CopyFrom {
-        table: Name { schema: command.schema, table: command.table },
+        table: Name { schema: command.schema, table: command.table.clone() },
         columns,
         format: Format::Arrow,
         load: Load::default(),
@@ -280,6 +286,9 @@ pub async fn ingest(
     let Outcome::CopyIn(mut load) = session.run(&copy, &[], &session.interrupt()).await? else {
         return Err(Error::internal("COPY did not ask for data"));
     };
+    if !creates && options.if_exists() == TableExistsOption::Fail {
+        return Err(Code::DuplicateTable.error(format!("table {} already exists", command.table)));
+    }
     let mut next = Some(first);
     while let Some(FlightData { data_header, data_body, .. }) = next {
         let body = data_body
