@@ -5,6 +5,7 @@ import base64
 import pyarrow as pa
 import pytest
 from pyarrow import flight
+
 from test_outcomes import field
 
 # TableDefinitionOptions: fail if the table does not exist, and fail if it does.

@@ -14,6 +14,7 @@
 //! | Module | Idea |
 //! |---|---|
 //! | `format`, `repository` | what the files say, and reading and writing them |
+//! | `s3` | which store an address and its options name |
 //! | `choice` | which backup a restore takes, and its manifest |
 //! | `take`, `restore`, `dispatch` | a coordinator's side: which worker copies which bucket |
 //! | `agent`, `upload`, `download`, `cut` | a worker's side: the bytes, which pass through no coordinator |
@@ -30,6 +31,7 @@ mod download;
 mod format;
 mod repository;
 mod restore;
+pub mod s3;
 mod take;
 mod upload;
 

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use berth_protocol::backups::Location;
+use berth_rpc::AnyError;
 use berth_types::{Code, Error, Result};
 use bytes::Bytes;
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
-use object_store::aws::AmazonS3Builder;
 use object_store::buffered::BufWriter;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -19,6 +19,7 @@ use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig};
 use serde::de::DeserializeOwned;
 
 use crate::format::{hash_of, hex, is_named_by};
+use crate::s3;
 
 /// For one request, with its body. The largest is the download of a sealed file.
 const REQUEST_TIME_MAX: Duration = Duration::from_secs(300);
@@ -46,7 +47,7 @@ impl Repository {
         let Location { address, options } = location;
         let store: Arc<dyn ObjectStore> = if let Some(rest) = address.strip_prefix("s3://") {
             let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-            let s3 = s3(bucket, options).map_err(|error| unusable(location, error))?;
+            let s3 = in_s3(bucket, options).map_err(|error| unusable(location, error))?;
             Arc::new(PrefixStore::new(s3, prefix))
         } else if address.starts_with('/') && options.is_empty() {
             let folder = LocalFileSystem::new_with_prefix(address);
@@ -157,16 +158,9 @@ impl Repository {
     }
 }
 
-/// What `options` leave out comes from the node's own `AWS_*` variables, or its machine's role.
-fn s3(bucket: &str, options: &BTreeMap<String, String>) -> object_store::Result<impl ObjectStore> {
-    let client = ClientOptions::new().with_timeout(REQUEST_TIME_MAX).with_allow_http(true);
-    let mut builder = AmazonS3Builder::from_env()
-        .with_client_options(client)
-        .with_retry(RetryConfig { retry_timeout: RETRIES_FOR, ..RetryConfig::default() });
-    for (key, value) in options {
-        builder = builder.with_config(key.parse()?, value);
-    }
-    builder.with_bucket_name(bucket).build()
+fn in_s3(bucket: &str, options: &s3::Options) -> Result<impl ObjectStore, AnyError> {
+    let builder = s3::builder(bucket, options, ClientOptions::new().with_timeout(REQUEST_TIME_MAX))?;
+    Ok(builder.with_retry(RetryConfig { retry_timeout: RETRIES_FOR, ..RetryConfig::default() }).build()?)
 }
 
 fn unusable(location: &Location, cause: impl std::fmt::Display) -> Error {

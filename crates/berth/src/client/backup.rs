@@ -12,17 +12,6 @@ use super::{Session, Target, quote_literal};
 const TRIES_MAX: u32 = 10;
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
-/// Those that are set here are passed on. The nodes' own settings fill in the rest.
-const S3_VARIABLES: [&str; 7] = [
-    "AWS_ACCESS_KEY_ID",
-    "AWS_SECRET_ACCESS_KEY",
-    "AWS_SESSION_TOKEN",
-    "AWS_DEFAULT_REGION",
-    "AWS_REGION",
-    "AWS_ENDPOINT",
-    "AWS_ENDPOINT_URL",
-];
-
 #[derive(clap::Args)]
 #[group(id = "backup")]
 pub struct BackupArgs {
@@ -95,8 +84,9 @@ fn location(address: &str) -> Result<(String, String)> {
         let path = std::path::absolute(address)?;
         return Ok((quote_literal(path.to_str().context("the path is not UTF-8")?), String::new()));
     }
-    let option = |name: &&str| Some(format!("{name} = {}", quote_literal(&std::env::var(name).ok()?)));
-    let options = Vec::from_iter(S3_VARIABLES.iter().filter_map(option));
+    let options = berth_backup::s3::options_of_command().map_err(anyhow::Error::from_boxed)?;
+    let options =
+        Vec::from_iter(options.iter().map(|(name, value)| format!("{name} = {}", quote_literal(value))));
     let clause = if options.is_empty() { String::new() } else { format!(" WITH ({})", options.join(", ")) };
     Ok((quote_literal(address), clause))
 }

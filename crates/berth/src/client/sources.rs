@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use berth_backup::s3;
 use futures::TryStreamExt;
-use object_store::aws::AmazonS3Builder;
 use object_store::{ObjectStore, ObjectStoreExt};
 use tempfile::NamedTempFile;
 
@@ -98,12 +98,9 @@ fn on_disk(path: &Path) -> Result<Vec<Source>> {
 /// The keys and the endpoint come from the `AWS_*` variables, or the machine's role.
 async fn in_s3(address: &str) -> Result<Vec<Source>> {
     let (bucket, key) = address.split_once('/').unwrap_or((address, ""));
-    let options = object_store::ClientOptions::new()
-        .with_allow_http(true)
-        .with_timeout_disabled()
-        .with_read_timeout(SILENCE_MAX);
-    let store: Arc<dyn ObjectStore> =
-        Arc::new(AmazonS3Builder::from_env().with_client_options(options).with_bucket_name(bucket).build()?);
+    let client = object_store::ClientOptions::new().with_timeout_disabled().with_read_timeout(SILENCE_MAX);
+    let builder = s3::options_of_command().and_then(|options| s3::builder(bucket, &options, client));
+    let store: Arc<dyn ObjectStore> = Arc::new(builder.map_err(anyhow::Error::from_boxed)?.build()?);
     let prefix = object_store::path::Path::parse(key)?;
     let mut objects: Vec<_> = store.list(Some(&prefix)).try_collect().await?;
     objects.retain(|object| {

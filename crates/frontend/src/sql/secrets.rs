@@ -16,7 +16,15 @@ pub fn as_shown(sql: &str) -> &str {
         let precedes_literal = matches!(lexemes.peek(), Some((_, (Lexeme::Literal, _))));
         if has_location && (lexeme.is_word("with") || lexeme == Lexeme::Symbol(b'('))
             || is_among(lexeme, &["password"]) && (has_role || precedes_literal)
-            || is_among(lexeme, &["aws_access_key_id", "aws_secret_access_key", "aws_session_token"])
+            || is_among(
+                lexeme,
+                &[
+                    "aws_access_key_id",
+                    "aws_secret_access_key",
+                    "aws_session_token",
+                    "aws_sse_customer_key_base64",
+                ],
+            )
         {
             return &sql[..place.end];
         }
