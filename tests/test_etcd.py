@@ -316,7 +316,7 @@ def test_an_old_disk_has_every_commit_before_its_etcd_first_runs(cluster, tmp_pa
         spoil()
     # Those two can only wait and answer: they have no etcd to run, so no leader helps.
     idle = tmp_path / "idle"
-    idle.write_text("#!/bin/sh\nexec /bin/sleep 600\n")
+    idle.write_text('#!/bin/sh\n[ "$1" = --version ] && exec echo etcd Version: 3.4.0\nexec /bin/sleep 600\n')
     idle.chmod(0o755)
     with contextlib.ExitStack() as stack:
         for member in (knowing, lagging):

@@ -25,6 +25,7 @@ mod members;
 mod probe;
 mod raft;
 mod relay;
+mod release;
 mod space;
 mod stall;
 mod trial;
@@ -45,6 +46,7 @@ use self::disk::{Disk, Vouch};
 pub use self::members::RELAYED_HOST;
 use self::members::{Member, Members};
 use self::probe::Probe;
+use self::release::Release;
 use self::trial::Verdict;
 use crate::files;
 use crate::node::Node;
@@ -118,6 +120,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let binary = args.etcd_binary.clone().map_or_else(find_binary, Ok)?;
     ensure!(binary.is_file(), "{} is missing: install etcd, or correct --etcd-binary", binary.display());
+    let release = Release::of(&binary)?;
     for (port, flag) in [
         (args.port, "--port"),
         (args.node_port, "--node-port"),
@@ -129,7 +132,7 @@ pub async fn run(args: Args) -> Result<()> {
     let lock = disk.lock()?;
     let probe = Probe::spawn(args.relay)?;
     let etcd = |client_port| -> Result<Command> {
-        let mut etcd = command(&binary, &args, &members, client_port)?;
+        let mut etcd = command(&binary, release, &args, &members, client_port)?;
         etcd.envs(probe.relay.map(|address| ("HTTPS_PROXY", format!("http://{address}"))));
         // So etcd holds the lock, and no second copy of this process can write to its log.
         etcd.stdin(lock.try_clone()?);
@@ -217,7 +220,13 @@ async fn prepare(
     }
 }
 
-fn command(binary: &Path, args: &Args, members: &Members, client_port: u16) -> Result<Command> {
+fn command(
+    binary: &Path,
+    release: Release,
+    args: &Args,
+    members: &Members,
+    client_port: u16,
+) -> Result<Command> {
     let (node, own) = (&args.node, members.own());
     let listen = |port| format!("{}://{}", members.scheme(), SocketAddr::new(node.listen, port));
     let cluster: Vec<_> =
@@ -255,7 +264,7 @@ fn command(binary: &Path, args: &Args, members: &Members, client_port: u16) -> R
             etcd.arg(format!("--{side}key-file")).arg(credentials.key_path());
         }
         // etcd cannot choose the address that it sends from, so that may not be in its certificate.
-        etcd.arg("--experimental-peer-skip-client-san-verification=true");
+        etcd.arg(release.any_peer_address());
     }
     if let Some(path) = &node.logging.log_file {
         etcd.stderr(files::open_log(path)?);
