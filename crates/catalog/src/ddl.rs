@@ -11,7 +11,8 @@
 //!
 //! [`Edit::Alter`] gives a visible table its next definition. Rows that were prepared under an earlier one may still be
 //! committed if that [loses none of their values](crate::Premise::Rows), and are read as the table's older rows are.
-//! TRUNCATE drops a table, and publishes an empty draft just like it.
+//! TRUNCATE drops a table, and publishes an empty draft just like it. A change of layout does the same with a draft that
+//! has the table's rows.
 //!
 //! Invariant: visible tables have distinct names, and so do the groups that have a visible table.
 
@@ -61,7 +62,7 @@ impl Snapshot {
                     view.check_definition(old)?;
                     Arc::make_mut(&mut view).copy_acl(old.id, new);
                 }
-                Edit::Unchanged { .. } | Edit::Expire { .. } => {}
+                Edit::Unchanged { .. } | Edit::Expire { .. } | Edit::Labels(_) => {}
                 Edit::Undrop(ref table) => {
                     // Or newer rows would be read by an older definition.
                     if view.retained_table(table.id).is_some_and(|now| now.table.columns != table.columns) {
@@ -72,7 +73,6 @@ impl Snapshot {
                 }
                 Edit::Access(ref edit) => Arc::make_mut(&mut view).edit_access(edit)?,
                 Edit::Purge(id) => Arc::make_mut(&mut view).purge(id),
-                Edit::Labels(_) => view.check_labels_restorable()?,
                 Edit::Recycle { table, unix_s } => Arc::make_mut(&mut view).recycle(table, unix_s),
                 // As with a table, a rival of the same name is only found at the commit.
                 Edit::Schema { ref name, edit: SchemaEdit::Create { .. } } if view.has_schema(name) => {}
@@ -160,7 +160,10 @@ impl Snapshot {
             }
             Edit::Access(ref edit) => self.edit_access(edit),
             Edit::Undrop(ref table) => self.undrop(table),
-            Edit::Labels(ref labels) => self.restore_labels(labels),
+            Edit::Labels(ref labels) => {
+                self.restore_labels(labels);
+                Ok(())
+            }
             Edit::Unchanged { .. } => Ok(()),
             Edit::Expire { table, partitioning, kept_from } => self.expire(table, partitioning, kept_from),
             Edit::Schema { ref name, ref edit } => self.edit_schema(name, edit),
@@ -199,8 +202,8 @@ impl Snapshot {
     }
 
     /// Fails unless this is a visible table's present definition.
-    pub fn check_definition(&self, table: &Arc<Table>) -> Result<()> {
-        if self.visible_table(table.id).is_some_and(|state| state.table == *table) {
+    pub fn check_definition(&self, table: &Table) -> Result<()> {
+        if self.visible_table(table.id).is_some_and(|state| *state.table == *table) {
             return Ok(());
         }
         Err(overtaken(format_args!("altered, truncated or dropped table \"{}\"", table.name)))
@@ -214,7 +217,9 @@ impl Snapshot {
     /// Fails if the table lives on under another id, so that a statement that named it may be run again.
     pub fn check_not_truncated(&self, id: TableId) -> Result<()> {
         match self.retained.values().find(|table| table.dropped.is_none() && table.replaces.contains(&id)) {
-            Some(Retained { name, .. }) => Err(overtaken(format_args!("truncated table \"{name}\""))),
+            Some(Retained { name, .. }) => {
+                Err(overtaken(format_args!("truncated table \"{name}\", or changed its layout")))
+            }
             None => Ok(()),
         }
     }
@@ -223,14 +228,16 @@ impl Snapshot {
     /// since only under its newest id, so that one's grants count.
     pub fn with_grants_for(mut self: Arc<Self>, older: &Snapshot) -> Arc<Snapshot> {
         let newest = self.clone();
-        for Table { id, group, .. } in older.tables.values().map(|state| &*state.table) {
+        for Table { id, group, name, .. } in older.tables.values().map(|state| &*state.table) {
             if newest.table(*id).is_some() || newest.is_recycled(*id) {
                 continue;
             }
             let mut later = newest.retained.range(id..).rev();
             let may_have_forgotten = |(successor, table): (&TableId, &Retained)| {
                 table.replaces.get(REPLACED_IDS_MAX - 1).is_some_and(|oldest| oldest > id)
-                    && newest.retained_table(*successor).is_some_and(|it| it.table.group == *group)
+                    && newest
+                        .retained_table(*successor)
+                        .is_some_and(|it| it.table.group == *group || it.table.name == *name)
             };
             let acl = match later.clone().find(|(_, table)| table.replaces.contains(id)) {
                 Some((&successor, _)) if !later.any(may_have_forgotten) => {

@@ -53,18 +53,13 @@ fn column_names<'a>(
     Ok(given.cloned().chain(rest.iter().map(|field| field.name().clone())).collect())
 }
 
-pub(super) fn lacks_numerics(snapshot: &Snapshot) -> bool {
-    (1..Textual::NUMERIC_SINCE_FEATURE_VERSION).contains(&snapshot.feature_version)
-}
-
-/// Makes a decimal of a plain numeric, and tells whether it was one.
-pub(super) fn narrow_numeric(column: &mut Column) -> bool {
+/// Makes a decimal of a plain numeric.
+pub(super) fn narrow_numeric(column: &mut Column) {
     match column.textual {
         Some(Textual::Numeric) => (column.kind, column.textual) = (PLAIN_NUMERIC, None),
         Some(Textual::NumericArray) => column.textual = Some(Textual::Array(PLAIN_NUMERIC)),
-        _ => return false,
+        _ => {}
     }
-    true
 }
 
 /// A column of a table that is made from a query. It has the output's type, with its modifier.
@@ -144,7 +139,6 @@ impl Session {
     ) -> Result<Outcome> {
         let snapshot = self.newest().await?;
         self.keep_to_earlier_keys(&mut spec, &snapshot);
-        spec.columns.iter_mut().for_each(|column| self.keep_to_features(column, &snapshot));
         drop(snapshot);
         self.defaults(&Vec::from_iter(&spec.columns), cancel).await?;
         for column in &mut spec.columns {
@@ -159,31 +153,12 @@ impl Session {
             let column = &mut spec.columns[at];
             if column.textual == Some(Textual::Numeric) {
                 (column.kind, column.textual) = (FIRST_PLAIN_NUMERIC, None);
-                column.modifier =
-                    (!lacks_numerics(snapshot)).then_some(Modifier::Unrounded(FIRST_PLACES as u32));
+                column.modifier = Some(Modifier::Unrounded(FIRST_PLACES as u32));
                 self.notices.push(format!(
                     "column \"{}\" is made with 28 digits before its point and 10 after it, as the key that it is colocated with",
                     column.name
                 ));
             }
-        }
-    }
-
-    /// While the cluster may go back to a build that knows no modifiers or plain numerics, a column is made as that would make it.
-    pub(super) fn keep_to_features(&mut self, column: &mut Column, snapshot: &Snapshot) {
-        if (1..Modifier::SINCE_FEATURE_VERSION).contains(&snapshot.feature_version)
-            && column.modifier.take().is_some_and(|modifier| modifier.limits())
-        {
-            self.notices.push(format!(
-                "column \"{}\" is made without its length or precision, since FINISH UPGRADE has not been run",
-                column.name
-            ));
-        }
-        if lacks_numerics(snapshot) && narrow_numeric(column) {
-            self.notices.push(format!(
-                "column \"{}\" is made with 19 digits before its point and 18 after it, since FINISH UPGRADE has not been run",
-                column.name
-            ));
         }
     }
 
@@ -203,7 +178,7 @@ impl Session {
         for (at, column) in spec.columns.iter_mut().enumerate() {
             // Versions are compared as they are stored, and the texts of numbers are in another order.
             let is_version = spec.version_by.as_ref() == Some(&column.name);
-            if lacks_numerics(&snapshot) || is_version || hashed_as_decimals.contains(&at) {
+            if is_version || hashed_as_decimals.contains(&at) {
                 narrow_numeric(column);
             }
         }
@@ -256,9 +231,6 @@ impl Session {
             .zip(names)
             .map(|(output, name)| column_like(output, &name))
             .collect::<Result<_>>()?;
-        let snapshot = self.newest().await?;
-        spec.columns.iter_mut().for_each(|column| self.keep_to_features(column, &snapshot));
-        drop(snapshot);
         let Some(table) = self.create_table(&spec, if_not_exists).await? else {
             return Ok(done("CREATE TABLE AS"));
         };

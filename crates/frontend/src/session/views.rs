@@ -10,7 +10,7 @@ use berth_coordinator::{DefinedView, Source};
 use berth_types::{Code, Column, Name, RelationKind, Result, TEMPORARY, Table};
 use berth_writer::TableSpec;
 
-use super::tables::{lacks_numerics, named_columns, narrow_numeric};
+use super::tables::named_columns;
 use super::{Outcome, Session, check_new_name, done};
 use crate::sql::ViewStatement;
 
@@ -120,9 +120,6 @@ impl Session {
                 let replacing = (sql, Some(before.clone()));
                 let (view, _) =
                     coordinator.define_plain_view(&self.login.name, replacing, settings, snapshot).await?;
-                if lacks_numerics(snapshot) {
-                    columns.iter_mut().for_each(|column| _ = narrow_numeric(column));
-                }
                 columns[..before.columns.len()].clone_from_slice(&before.columns);
                 let after = Table { columns, plain_view: Some(Box::new(view)), ..Table::clone(&before) };
                 self.writes().alter_table(before, Arc::new(after));
