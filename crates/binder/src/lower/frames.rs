@@ -17,6 +17,9 @@ use crate::functions::{self, Value};
 use crate::tree::{Frame, FrameBound, FrameUnits};
 use crate::types::{Base, Type};
 
+/// What a plain numeric is measured as. The cast is exact, or an error.
+const WIDE: DataType = DataType::Decimal256(76, 38);
+
 impl<'a> Lowerer<'a> {
     /// `key` is the first of the window's order. It may become one that the offsets can be added to.
     pub(super) fn frame(&mut self, frame: &'a Frame, key: Option<&mut Value>) -> Result<WindowFrame> {
@@ -108,19 +111,12 @@ impl<'a> Lowerer<'a> {
                 *key = match places(&own) {
                     Some(places) if Some(places) >= most => own,
                     Some(_) => functions::in_form(own, &DataType::Decimal128(38, most.unwrap_or(0)))?,
-                    None => self.with_fixed_places(own)?,
+                    None => Value { expr: cast(own.expr, WIDE), form: WIDE, ..own },
                 };
             }
             _ => key.expr = value,
         }
         Ok(())
-    }
-
-    /// A plain numeric as a decimal, or an error if that would round it.
-    fn with_fixed_places(&mut self, value: Value) -> Result<Value> {
-        const PLACES: i16 = 20;
-        let to = Type::NUMERIC.modified(crate::types::TypeModifier::Digits { precision: 38, scale: PLACES });
-        functions::cast(value, to, functions::CastKind::Explicit, self.optimiser.zone())
     }
 }
 

@@ -15,7 +15,7 @@ mod select;
 mod series;
 mod subquery;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field};
@@ -204,15 +204,16 @@ impl<'a> Lowerer<'a> {
         input: LogicalPlan,
         values: impl IntoIterator<Item = (&'n str, Value)>,
     ) -> Result<LogicalPlan> {
-        let (mut list, mut forms, mut kept) = (Vec::new(), Vec::new(), std::collections::HashSet::new());
-        for (name, value) in values {
+        // DataFusion refuses a bare name beside the same one with a table, so every output gets a table.
+        let table = TableReference::bare(self.new_name("outputs"));
+        let (mut list, mut forms, mut taken) = (Vec::new(), Vec::new(), HashSet::new());
+        for (at, (name, value)) in values.into_iter().enumerate() {
             list.push(match value.expr {
-                logical::Expr::Column(column)
-                    if column_name(&column.name) == name && kept.insert(column.name.clone()) =>
-                {
-                    logical::Expr::Column(column)
+                expr if !taken.insert(name) => expr.alias_qualified(Some(table.clone()), numbered(name, at)),
+                logical::Expr::Column(column) if column.relation.is_some() && column.name == name => {
+                    column.into()
                 }
-                other => other.alias(self.new_name(name)),
+                expr => expr.alias_qualified(Some(table.clone()), name),
             });
             forms.push(value.form);
         }
@@ -247,6 +248,11 @@ impl<'a> Lowerer<'a> {
         self.reads_clock |= reads_clock;
         Ok(constant)
     }
+}
+
+/// For the output at this position. No [new name](Lowerer::new_name) has so short a suffix.
+fn numbered(name: &str, at: usize) -> String {
+    format!("{name}{NAME_SUFFIX}{at}")
 }
 
 fn names(columns: &[Column]) -> impl Iterator<Item = &str> {

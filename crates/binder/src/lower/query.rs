@@ -12,7 +12,7 @@ use datafusion::common::{
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{self as logical, LogicalPlan, LogicalPlanBuilder, RecursiveQuery, Union};
 
-use super::{Lowerer, Open, names, one_row, output, outputs, with_alias};
+use super::{Lowerer, Open, names, numbered, one_row, output, outputs, with_alias};
 use crate::functions::{self, Value};
 use crate::tree::{Body, Column, Expr, Query, SetOperator, With};
 
@@ -226,8 +226,10 @@ impl<'a> Lowerer<'a> {
             let arms = arms.collect::<Result<_>>()?;
             return self.union(arms, true, columns);
         }
-        let fields =
-            names(columns).zip(forms).map(|(name, form)| Field::new(self.new_name(name), form, true));
+        let fields = names(columns)
+            .zip(forms)
+            .enumerate()
+            .map(|(at, (name, form))| Field::new(numbered(name, at), form, true));
         let schema = Arc::new(DFSchema::from_unqualified_fields(fields.collect(), Default::default())?);
         let values = rows.into_iter().map(|row| row.into_iter().map(|cell| cell.expr).collect()).collect();
         Ok(LogicalPlan::Values(logical::Values { schema, values }))
