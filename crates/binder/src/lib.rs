@@ -13,6 +13,7 @@
 pub mod bind;
 pub mod functions;
 pub mod lower;
+pub mod outputs;
 pub mod plan;
 pub mod print;
 pub mod stored;

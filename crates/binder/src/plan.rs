@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bind::{self, Environment, Statement};
 use crate::lower::lower;
+use crate::outputs::Output;
 use crate::types::{Base, Type};
 
 /// What a statement takes and gives.
@@ -103,7 +104,8 @@ pub fn describe(statement: &ast::Statement, environment: &Environment) -> Result
             Err(_) => {}
         }
     }
-    let fields = query.columns.iter().zip(forms).map(|(column, form)| column.of.field(&column.name, form));
+    let outputs = query.columns.iter().zip(Output::all(&query)).zip(forms);
+    let fields = outputs.map(|((column, output), form)| output.field(&column.name, form));
     let schema = Arc::new(Schema::new(Vec::from_iter(fields.skip(first_shown))));
     Ok(Description { parameters, schema, named: uses.named() })
 }

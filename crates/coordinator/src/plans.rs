@@ -190,7 +190,7 @@ impl Planned {
         let rows = |table: &Table| snapshot.table(table.id).map_or(0, |state| state.rows);
         let result = graph.result();
         let shown = &result.schema.fields()[..result.schema.fields().len() - graph.hidden];
-        let fields = shown.iter().enumerate().map(|(at, field)| match plan.types.get(at) {
+        let fields = shown.iter().enumerate().map(|(at, field)| match plan.outputs.get(at) {
             Some(of) => of.field(field.name(), field.data_type().clone()),
             None => field.as_ref().clone().with_nullable(true),
         });

@@ -2,25 +2,40 @@
 
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, RecordBatch, RecordBatchOptions, StructArray};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Schema, SchemaRef};
+use berth_binder::outputs::Output;
 use berth_coordinator::{Charge, Quota};
+use berth_sql::functions::items::{Items, lists};
+use berth_sql::functions::keys::holds;
+use berth_sql::functions::number::column::rows;
+use berth_sql::functions::text::print::printed;
 use berth_sql::functions::with_blocks_as_days;
-use berth_types::{Error, JSON, JSONB, Result, batch_bytes};
+use berth_sql::literals::excerpt;
+use berth_sql::numeric::{Numeric, Rounding};
+use berth_types::{Code, Error, JSON, JSONB, NUMERIC, Result, batch_bytes};
 
 pub fn portable_schema(schema: &Schema) -> SchemaRef {
-    let fields =
-        schema.fields().iter().map(|field| Field::new(field.name(), portable_type(field.data_type()), true));
-    Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+    let field = |field: &FieldRef| {
+        Field::new(field.name(), portable_type(field.data_type(), Output::places(field)), true)
+    };
+    Arc::new(Schema::new(Vec::from_iter(schema.fields().iter().map(field))))
 }
 
-fn portable_type(data_type: &DataType) -> DataType {
+fn portable_type(data_type: &DataType, places: Option<i8>) -> DataType {
     match data_type {
-        DataType::Utf8View => DataType::Utf8,
-        &JSON | &JSONB => DataType::Utf8,
-        DataType::Dictionary(_, values) => portable_type(values),
-        DataType::List(item) => DataType::new_list(portable_type(item.data_type()), true),
+        DataType::Utf8View | &JSON | &JSONB => DataType::Utf8,
+        &NUMERIC => {
+            places.map_or(DataType::Utf8, |places| DataType::Decimal128(DECIMAL128_MAX_PRECISION, places))
+        }
+        DataType::Dictionary(_, values) => portable_type(values, places),
+        DataType::List(item) => DataType::new_list(portable_type(item.data_type(), places), true),
+        DataType::Struct(fields) if holds(data_type, |kind| *kind == NUMERIC) => {
+            let field =
+                |field: &FieldRef| Field::new(field.name(), portable_type(field.data_type(), None), true);
+            DataType::Struct(fields.iter().map(field).collect())
+        }
         other => other.clone(),
     }
 }
@@ -32,12 +47,52 @@ pub fn charge_copies(batch: &RecordBatch, quota: &Quota) -> Result<Charge> {
 }
 
 pub fn portable(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
-    let columns =
-        batch.columns().iter().zip(schema.fields()).map(|(column, field)| match *column.data_type() {
-            JSONB => cast(&cast(column, &DataType::LargeUtf8)?, field.data_type()),
-            _ => cast(&with_blocks_as_days(column), field.data_type()),
-        });
+    let columns = batch
+        .columns()
+        .iter()
+        .zip(schema.fields())
+        .map(|(column, field)| converted(column, field.data_type()));
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-    let columns = columns.collect::<Result<_, _>>().map_err(Error::internal)?;
-    RecordBatch::try_new_with_options(schema.clone(), columns, &options).map_err(Error::internal)
+    RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_>>()?, &options)
+        .map_err(Error::internal)
+}
+
+fn converted(column: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    let has_numerics = holds(column.data_type(), |kind| *kind == NUMERIC);
+    let plain = match (column.data_type(), to) {
+        (&NUMERIC, &DataType::Decimal128(precision, scale)) => return decimals(column, precision, scale),
+        (&NUMERIC, _) => printed(std::slice::from_ref(column)).map_err(berth_sql::error)?,
+        (_, DataType::List(item)) if has_numerics => {
+            let Items { values, offsets } = Items::of(column);
+            lists(offsets, converted(&values, item.data_type())?, column)
+        }
+        (_, DataType::Struct(fields)) if has_numerics => {
+            let parts = column.as_struct().columns().iter().zip(fields);
+            let parts =
+                parts.map(|(part, field)| converted(part, field.data_type())).collect::<Result<_>>()?;
+            Arc::new(
+                StructArray::try_new(fields.clone(), parts, column.nulls().cloned())
+                    .map_err(Error::internal)?,
+            )
+        }
+        (&JSONB, _) => cast(column, &DataType::LargeUtf8).map_err(Error::internal)?,
+        _ => with_blocks_as_days(column),
+    };
+    cast(&plain, to).map_err(Error::internal)
+}
+
+/// Only a quotient or the like has more places, and it is never rounded to zero.
+fn decimals(numerics: &ArrayRef, precision: u8, scale: i8) -> Result<ArrayRef> {
+    let units = |value: Numeric| {
+        let units = value.fixed(precision, scale, Rounding::Nearest);
+        units.filter(|units| *units != 0 || value.exactly_fixed(precision, scale).is_some()).ok_or_else(|| {
+            Code::OutOfRange.error(format!(
+                "{} does not fit Arrow's decimal128({precision}, {scale}): cast its column to TEXT or DOUBLE PRECISION",
+                excerpt(&value.number().to_string())
+            ))
+        })
+    };
+    let decimals =
+        rows(numerics).map(|value| value.map(units).transpose()).collect::<Result<Decimal128Array>>()?;
+    Ok(Arc::new(decimals.with_data_type(DataType::Decimal128(precision, scale))))
 }

@@ -14,6 +14,7 @@ pub mod views;
 
 use std::sync::Arc;
 
+pub use berth_binder::outputs::Output;
 pub use berth_binder::plan::Description;
 use berth_binder::plan::{self, Reader};
 use berth_binder::stored;
@@ -39,8 +40,8 @@ pub use options::{JoinStrategy, Options};
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Plan {
     pub graph: Graph,
-    /// Those of the result's columns. A submitted plan has only their Arrow types.
-    pub types: Vec<Type>,
+    /// The result's columns. A submitted plan has only their Arrow types.
+    pub outputs: Vec<Output>,
     /// Every table that it reads. The plan is good for as long as these exist.
     pub tables: Vec<Arc<Table>>,
     /// The keys of those that the statement names itself, and does not only read through a view.
@@ -70,7 +71,7 @@ pub fn plan_with_views(
     berth_sql::parse::with_statement(sql, |statement| {
         let Distributed {
             bound,
-            types,
+            outputs,
             columns,
             root,
             assembly,
@@ -90,7 +91,7 @@ pub fn plan_with_views(
         };
         let named = bound.bindings.iter().map(|binding| binding.key.clone()).collect();
         let Bound { tables, passed_over, change, reusable, .. } = bound;
-        Ok(Plan { graph, types, tables, named, passed_over, change, reusable, notes })
+        Ok(Plan { graph, outputs, tables, named, passed_over, change, reusable, notes })
     })
 }
 
@@ -127,7 +128,7 @@ pub fn default(column: &Column, options: &Options, is_upgraded: bool) -> Result<
 /// A statement with its exchanges, before it is cut at them.
 struct Distributed {
     bound: Bound,
-    types: Vec<Type>,
+    outputs: Vec<Output>,
     columns: Columns,
     root: distribute::Placed,
     assembly: Assembly,
@@ -148,7 +149,7 @@ fn distributed(
 ) -> Result<Distributed> {
     let environment = options.environment(tables);
     let statement = plan::bind_for(&plain(statement)?, parameters, &environment)?;
-    let types = statement.query.columns.iter().map(|column| column.of).collect();
+    let outputs = Output::all(&statement.query);
     let mut bound = plan::plan_bound(statement, parameters, &environment, Reader::Client)?;
     let mut columns = Columns::default();
     let Relation { tree, columns: mut result } =
@@ -178,7 +179,7 @@ fn distributed(
         hidden: result.len() - shown,
         result: result.into_iter().zip(names.chain(["grouping".to_owned()])).collect(),
         bound,
-        types,
+        outputs,
         columns,
         root,
         assembly,

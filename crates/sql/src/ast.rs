@@ -153,8 +153,8 @@ pub fn sql_type(column: &Column) -> DataType {
         Some(Textual::Uuid) => DataType::Uuid,
         Some(Textual::Json) => DataType::JSON,
         Some(Textual::Jsonb) => DataType::JSONB,
-        Some(Textual::Numeric) => WIDE_NUMERIC,
-        Some(Textual::NumericArray) => {
+        Some(Textual::Numeric | Textual::ScaledNumeric) => WIDE_NUMERIC,
+        Some(Textual::NumericArray | Textual::ScaledNumericArray) => {
             DataType::Array(ArrayElemTypeDef::SquareBracket(WIDE_NUMERIC.into(), None))
         }
         Some(Textual::Array(item)) => {

@@ -100,9 +100,15 @@ impl Column {
         self.textual.map_or_else(|| self.kind.arrow(), Textual::arrow)
     }
 
-    /// Whether it is a `NUMERIC` with no precision, or an array of them.
+    /// Whether it is a `NUMERIC` that is stored as text, or an array of them.
     pub fn is_plain_numeric(&self) -> bool {
-        matches!(self.textual, Some(Textual::Numeric | Textual::NumericArray))
+        self.textual.and_then(Textual::zeros_max).is_some()
+    }
+
+    /// Whether equal values are stored alike, as those of a key must be.
+    pub fn has_one_spelling(&self) -> bool {
+        let has_one_scale = self.textual == Some(Textual::ScaledNumeric) && self.modifier.is_some();
+        has_one_scale || self.textual.is_none_or(Textual::has_one_spelling)
     }
 
     pub fn not_null(self) -> Column {
@@ -117,7 +123,8 @@ impl Column {
     /// Whether every value of `earlier` is one of this column's.
     pub fn holds(&self, earlier: &Column) -> bool {
         earlier.kind.widens_to(self.kind)
-            && (self.textual == earlier.textual || self.is_dropped)
+            && ([earlier.textual, earlier.textual.map(Textual::scaled)].contains(&self.textual)
+                || self.is_dropped)
             && (self.nullable || !earlier.nullable)
     }
 

@@ -3,7 +3,7 @@
 //! Invariant: the next definition [holds](Table::holds) the rows of the one before, so none is rewritten, and rows that
 //! another transaction prepared meanwhile are still right. Whatever would break that is refused.
 
-use berth_types::{Code, Column, Error, Layout, Result, Table};
+use berth_types::{Code, Column, Error, Layout, Modifier, Result, Table, Textual};
 
 use crate::LayoutChange;
 use crate::definition::COLUMNS_MAX;
@@ -138,7 +138,21 @@ fn drop_column(table: &mut Table, position: usize) -> Result<()> {
 
 fn widen(table: &mut Table, position: usize, to: &Column) -> Result<()> {
     let (Column { name, kind, textual, .. }, wider) = (&table.columns[position], to.kind);
-    if !kind.widens_to(wider) || *textual != to.textual {
+    // A key's numerics must stay as they are written. Others may keep their scales from now on.
+    let is_respelt =
+        *textual != to.textual && textual.map(Textual::scaled) == to.textual && to.modifier.is_none();
+    if is_respelt {
+        if key_role(table, position).is_none() {
+            table.columns[position].textual = to.textual;
+        }
+        return Ok(());
+    }
+    // Rows are not rewritten with other zeros, and a key's would no longer be found.
+    let places = |column: &Column| match column.modifier {
+        Some(Modifier::Digits { scale, .. }) => Some(scale),
+        _ => None,
+    };
+    if !kind.widens_to(wider) || *textual != to.textual || places(&table.columns[position]) != places(to) {
         return Err(Code::Unsupported.error(format!(
             "this change to the type of \"{name}\" is not supported, as it would rewrite the table: an integer can \
              be widened, a REAL made DOUBLE PRECISION, and a DECIMAL given more digits at the same scale"

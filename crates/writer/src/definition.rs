@@ -277,8 +277,7 @@ impl TableSpec {
                 column.name
             )));
         }
-        let has_spellings =
-            |column: &&Column| column.textual.is_some_and(|textual| !textual.has_one_spelling());
+        let has_spellings = |column: &&Column| !column.has_one_spelling();
         if let Some(column) = key.iter().chain(&version_by).map(|&at| &self.columns[at]).find(has_spellings) {
             return Err(Code::Unsupported.error(format!("an interval, an array or JSON, as \"{}\" is, is not supported in a primary key or as version_by", column.name)));
         }

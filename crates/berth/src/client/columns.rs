@@ -7,7 +7,7 @@ use std::path::Path;
 use ::arrow::datatypes::DataType;
 use anyhow::{Context, Result, bail, ensure};
 use berth_sql::literals::{self, Zone, excerpt};
-use berth_sql::values::{column_for, pg_type, type_modifier, type_name};
+use berth_sql::values::{column_for, foreign, pg_type, type_modifier, type_name};
 
 use super::sources::{Format, Plain};
 use super::{csv, json_lines, parquet, quote_identifier};
@@ -107,7 +107,7 @@ fn is_within(kind: &DataType, column: &DataType) -> bool {
     match (kind, column) {
         (List(item), List(column)) => is_within(item.data_type(), column.data_type()),
         (Decimal128(_, scale), Decimal128(_, most)) => scale <= most,
-        (Decimal128(..), Decimal256(..)) => true,
+        (Decimal128(..), &berth_types::NUMERIC) => true,
         (Null, _) | (Int16 | Int32 | Float32, Float64) | (Date32, Timestamp(..)) => true,
         (_, Null) => kind.is_string(),
         _ => kind == column || kind.is_integer() && (column.is_integer() || column.is_decimal()),
@@ -145,8 +145,8 @@ fn of_parquet(path: &Path) -> Result<Vec<(String, DataType)>> {
     let footer = parquet::footer(path)?;
     let columns = footer.schema().fields().iter().map(|field| {
         let (name, kind) = (field.name(), field.data_type());
-        let column =
-            column_for(name, kind).with_context(|| format!("no column can hold {name}, a {kind}"))?;
+        let column = column_for(name, &foreign(kind))
+            .with_context(|| format!("no column can hold {name}, a {kind}"))?;
         Ok((name.clone(), if kind.is_null() { DataType::Null } else { column.data_type() }))
     });
     columns.collect()

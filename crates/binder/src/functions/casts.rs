@@ -6,7 +6,7 @@ use arrow::datatypes::DataType;
 use berth_sql::functions::modifiers::{LENGTH_MAX, fitted_text};
 use berth_sql::functions::text::reading::STORED;
 use berth_sql::literals::Zone;
-use berth_types::{Column, Modifier};
+use berth_types::{Column, Modifier, Textual};
 use datafusion::common::{Result, not_impl_err};
 use datafusion::logical_expr::{Expr, lit, try_cast};
 use datafusion::scalar::ScalarValue;
@@ -175,7 +175,9 @@ pub fn read_column(stored: Expr, column: &Column) -> Result<Value> {
     if column.textual.is_none() {
         return Ok(Value { expr: stored, of, form: column.data_type() });
     }
-    Ok(Value::new(STORED.call(vec![stored, lit(ScalarValue::try_from(of.form())?)]), of))
+    let zeros = column.textual.and_then(Textual::zeros_max).filter(|_| of == Type::NUMERIC);
+    let arguments = [stored, lit(ScalarValue::try_from(of.form())?)].into_iter();
+    Ok(Value::new(STORED.call(arguments.chain(zeros.map(|zeros| lit(zeros as i64))).collect()), of))
 }
 
 /// A stored `uuid` is compared as the text that it is stored as, by which a scan can skip and a join finds its buckets.

@@ -38,7 +38,7 @@ impl Type {
     pub fn column(self, name: &str) -> Option<Column> {
         use Base::*;
         let kind = match self.base {
-            Numeric if self.modifier.is_none() => None,
+            Numeric if self.item().form() == berth_types::NUMERIC => None,
             Bytea | Time | Interval | Uuid | Json | Jsonb => None,
             Record => return None,
             Timestamptz => Some(ColumnType::TimestampTz),
@@ -60,6 +60,9 @@ impl Type {
         let modifier = match (self.base, self.modifier) {
             (Varchar, None) if !self.is_array() => Some(Modifier::ANY_VARCHAR),
             (Varchar, Some(TypeModifier::Length(length))) => Some(Modifier::Varchar(length)),
+            (Numeric, Some(TypeModifier::Digits { precision, scale })) if kind.is_none() => {
+                Some(Modifier::Digits { precision, scale })
+            }
             (Bpchar, Some(TypeModifier::Length(length))) => Some(Modifier::Char(length)),
             (Timestamp | Timestamptz, Some(TypeModifier::Places(places @ ..6))) => {
                 Some(Modifier::Places(places.into()))

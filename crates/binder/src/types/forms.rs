@@ -64,6 +64,9 @@ impl Type {
             Some(Modifier::Varchar(length)) => text(Base::Varchar, length),
             Some(Modifier::Char(length)) => text(Base::Bpchar, length),
             Some(Modifier::Places(places)) => plain.modified(TypeModifier::Places(places as u8)),
+            Some(Modifier::Digits { precision, scale }) => {
+                plain.modified(TypeModifier::Digits { precision, scale })
+            }
             None | Some(Modifier::Unrounded(_)) => plain,
         }
     }

@@ -10,9 +10,10 @@ use arrow::datatypes::{
 };
 use arrow::error::ArrowError;
 use arrow::util::display::array_value_to_string;
+use berth_sql::functions::number::casts;
 use berth_sql::literals::{PLAIN_NUMERIC, Zone, excerpt, is_date, is_timestamp, rounded_decimal};
-use berth_sql::values::{check_unrounded, fitted, pg_type, sql_name, stored_text};
-use berth_types::{Code, Column, ColumnType, Error};
+use berth_sql::values::{check_unrounded, fitted, foreign, pg_type, sql_name, stored_text};
+use berth_types::{Code, Column, ColumnType, Error, NUMERIC};
 
 use super::null_refused;
 use super::text_column::text_column;
@@ -51,7 +52,8 @@ pub fn convert(values: &ArrayRef, column: &Column, zone: &Zone) -> Result<ArrayR
 
 /// For what a client has sent, which may hold dates that no literal stands for, such as another system's infinity.
 pub fn convert_foreign(values: &ArrayRef, column: &Column, zone: &Zone) -> Result<ArrayRef, Misfit> {
-    let converted = convert(values, column, zone)?;
+    let values = cast(values, &foreign(values.data_type())).map_err(whole_column)?;
+    let converted = convert(&values, column, zone)?;
     let row = match converted.data_type() {
         DataType::Date32 => {
             let mut dates = converted.as_primitive::<Date32Type>().iter();
@@ -89,6 +91,9 @@ fn to_type(values: &ArrayRef, kind: ColumnType, zone: &Zone) -> Result<ArrayRef,
     };
     match (values.data_type(), &to) {
         (Null, _) => strictly(&to),
+        (&NUMERIC, Decimal128(..)) => {
+            casts::convert(values, &to).map_err(|cause| Misfit { row: 0, error: berth_sql::error(cause) })
+        }
         // Views share the dictionary's bytes. Arrow's own cast to them overlooks a NULL among its values.
         (Dictionary(_, plain), _) if plain.is_string() => {
             let dictionary = values.as_any_dictionary();

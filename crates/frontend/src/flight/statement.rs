@@ -8,8 +8,8 @@ use arrow_flight::sql::server::PeekableFlightDataStream as Upload;
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
 use berth_coordinator::Charge;
 use berth_sql::literals::Zone;
-use berth_sql::values::{Encoder, Form, arrow_type, pg_type};
-use berth_types::{Code, DATABASE, Error, Name, Result, UUID};
+use berth_sql::values::{Encoder, Form, arrow_type, foreign, pg_type};
+use berth_types::{Code, DATABASE, Error, Name, Result};
 use berth_writer::TableSpec;
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -195,9 +195,7 @@ fn row_as_text(batch: &RecordBatch, row: usize, charge: &mut Charge) -> Result<V
     let mut values = Vec::new();
     for column in batch.columns() {
         let value = column.slice(row, 1);
-        // A `uuid` goes out as 16 bytes, and may come back so.
-        let kind = if *value.data_type() == UUID { &UUID } else { plain_bytes(value.data_type()) };
-        let value = cast(&value, kind).map_err(malformed)?;
+        let value = cast(&value, &foreign(value.data_type())).map_err(malformed)?;
         charge.grow(sizes(&value, &Type::TEXT).map_or(0, |sizes| 2 * sizes(0)))?;
         let encoder = Encoder::new(&value, Form::Text, &Zone::default())?;
         let text = encoder.value(0, &mut Vec::new()).map(|text| String::from_utf8_lossy(text).into_owned());
@@ -231,13 +229,10 @@ async fn next_batch(
     Ok(None)
 }
 
-/// From a client, no kind of bytes means JSON.
-fn plain_bytes(kind: &DataType) -> &DataType {
-    if kind.is_binary() { &DataType::Binary } else { kind }
-}
-
-fn with_plain_bytes(schema: &Schema) -> Schema {
-    let plain = |field: &FieldRef| Field::new(field.name(), plain_bytes(field.data_type()).clone(), true);
+fn foreign_schema(schema: &Schema) -> Schema {
+    // Sixteen bytes are not taken for a `uuid`.
+    let kind = |own: &DataType| if own.is_binary() { DataType::Binary } else { foreign(own) };
+    let plain = |field: &FieldRef| Field::new(field.name(), kind(field.data_type()), true);
     Schema::new(Vec::from_iter(schema.fields().iter().map(plain)))
 }
 
@@ -268,7 +263,7 @@ pub async fn ingest(
         let spec = TableSpec {
             name: command.table.clone(),
             schema: command.schema.clone(),
-            columns: columns_for(&with_plain_bytes(schema))?,
+            columns: columns_for(&foreign_schema(schema))?,
             ..TableSpec::default()
         };
         let if_not_exists = options.if_exists() == TableExistsOption::Append;

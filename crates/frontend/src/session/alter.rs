@@ -47,16 +47,16 @@ impl Session {
         for mut alteration in alterations.iter().cloned() {
             match &mut alteration {
                 Alteration::AddColumn { column, .. } => {
+                    super::tables::keep_scale(column, &snapshot)?;
                     column.missing = self.default_of_old_rows(column, cancel).await?;
                     self.resolve_default(column).await?;
                 }
-                // A decimal's rows are not rewritten, so it stays one.
-                Alteration::Widen(column)
-                    if after
-                        .position(&column.name)
-                        .is_some_and(|at| !after.columns[at].is_plain_numeric()) =>
-                {
-                    super::tables::narrow_numeric(column)
+                Alteration::Widen(column) => {
+                    // A decimal's rows are not rewritten, so it stays one.
+                    if after.position(&column.name).is_some_and(|at| !after.columns[at].is_plain_numeric()) {
+                        super::tables::narrow_numeric(column);
+                    }
+                    super::tables::keep_scale(column, &snapshot)?
                 }
                 Alteration::SetDefault { name, default } if let Some(position) = after.position(name) => {
                     let mut column = Column { default: default.clone(), ..after.columns[position].clone() };

@@ -53,9 +53,20 @@ fn column_names<'a>(
     Ok(given.cloned().chain(rest.iter().map(|field| field.name().clone())).collect())
 }
 
+/// Makes a numeric keep its scale, if every build can read that. One that declares its scale must.
+pub(super) fn keep_scale(column: &mut Column, snapshot: &Snapshot) -> Result<()> {
+    match snapshot.check_feature_version(Textual::SCALES_SINCE_FEATURE_VERSION) {
+        Ok(()) => column.textual = column.textual.map(Textual::scaled),
+        Err(refusal) if matches!(column.modifier, Some(Modifier::Digits { .. })) => return Err(refusal),
+        Err(_) => {}
+    }
+    Ok(())
+}
+
 /// Makes a decimal of a plain numeric.
 pub(super) fn narrow_numeric(column: &mut Column) {
     match column.textual {
+        _ if column.modifier.is_some() => {}
         Some(Textual::Numeric) => (column.kind, column.textual) = (PLAIN_NUMERIC, None),
         Some(Textual::NumericArray) => column.textual = Some(Textual::Array(PLAIN_NUMERIC)),
         _ => {}
@@ -175,11 +186,22 @@ impl Session {
             ..spec.clone()
         };
         let hashed_as_decimals = keys_beside(&spec, &snapshot, PLAIN_NUMERIC).unwrap_or_default();
+        // A key's equal numbers must have one text. A first column that nobody chose as the bucket key need not.
+        let is_chosen = !spec.bucket_by.is_empty() || spec.colocate_with.is_some();
+        let bucket_key = spec.bucket_key().ok().filter(|_| is_chosen).unwrap_or_default();
         for (at, column) in spec.columns.iter_mut().enumerate() {
             // Versions are compared as they are stored, and the texts of numbers are in another order.
             let is_version = spec.version_by.as_ref() == Some(&column.name);
             if is_version || hashed_as_decimals.contains(&at) {
                 narrow_numeric(column);
+            }
+            if is_version && column.is_plain_numeric() {
+                return Err(Code::Unsupported.error("a version_by column may have at most 38 digits"));
+            }
+            if column.modifier.is_some()
+                || !(bucket_key.contains(&at) || spec.primary_key.contains(&column.name))
+            {
+                keep_scale(column, &snapshot)?;
             }
         }
         let spec = &spec;

@@ -146,7 +146,7 @@ pub fn typed_column(name: String, reader: &mut Reader) -> Result<Column> {
     let unfit = || {
         Code::Unsupported.error(format!(
             "the column type {declared} is not supported: use BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE PRECISION, \
-             NUMERIC, DECIMAL(p,s) of up to 38 digits, TEXT, DATE, TIMESTAMP or TIMESTAMPTZ, an array of one of those, \
+             NUMERIC, DECIMAL(p,s), TEXT, DATE, TIMESTAMP or TIMESTAMPTZ, an array of one of those, \
              or TIME, INTERVAL, BYTEA, UUID, JSON or JSONB"
         ))
     };

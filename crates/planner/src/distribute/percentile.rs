@@ -18,7 +18,7 @@ use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Expr, ExprFunctionExt, Operator, binary_expr, cast, lit};
 
 use super::positions::{Positioned, Selection};
-use super::ranges::{choose, has_ranges};
+use super::ranges::{choose, has_ranges, key_has_ranges};
 use super::{Distributor, Placed};
 use crate::tree::{Aggregate, Col, ColSet, Join, Node, Op, SortKey, Tree};
 
@@ -48,7 +48,7 @@ impl Distributor<'_> {
         let lists: ColSet = aggregate.calls.iter().filter(is_list).map(|(column, _)| *column).collect();
         if lists.is_empty()
             || !self.has_large_groups(rows.rows(), input.rows())
-            || !groups.iter().all(|group| has_ranges(self.columns.kind(*group)))
+            || !groups.iter().all(|group| key_has_ranges(self.columns.kind(*group)))
             || !rows.is_repeatable(self.columns)
         {
             return None;

@@ -83,7 +83,7 @@ impl Distributor<'_> {
         let mut keys = groups.iter().copied().chain(order.iter().map(|key| key.column));
         input.distribution.as_single().is_none()
             && !order.is_empty()
-            && keys.all(|key| has_ranges(self.columns.kind(key)))
+            && keys.all(|key| key_has_ranges(self.columns.kind(key)))
             && self.has_large_groups(rows, input.tree.estimate.groups(groups))
     }
 
@@ -238,6 +238,11 @@ pub fn has_ranges(kind: &DataType) -> bool {
     kind.is_numeric()
         || kind.is_string()
         || matches!(kind, DataType::Boolean | DataType::Date32 | DataType::Timestamp(..))
+}
+
+/// The same for what is grouped or sorted by, which for a numeric is its key.
+pub fn key_has_ranges(kind: &DataType) -> bool {
+    has_ranges(kind) || *kind == berth_types::NUMERIC
 }
 
 pub fn is_scan(tree: &Node) -> bool {

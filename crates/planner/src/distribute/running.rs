@@ -145,7 +145,7 @@ impl Method {
                 return Some(Method::Tiles(tiles));
             }
             ("count", _) => "count",
-            ("sum", _) if kind.is_numeric() => "sum",
+            ("sum", _) if kind.is_numeric() || *kind == berth_types::NUMERIC => "sum",
             ("min", _) if kind.is_primitive() && has_exact_order(kind) => "min",
             ("max", _) if kind.is_primitive() && has_exact_order(kind) => "max",
             _ => return None,

@@ -285,8 +285,10 @@ impl Importer<'_> {
             imported.map_err(|error| DataFusionError::External(error.into()))??;
         let value = |&(column, position): &(Col, usize)| {
             let (mut value, kind) = (columns[position].expr(), self.columns.kind(column));
-            if kind.is_string() {
-                value = berth_sql::functions::as_stored_text(value, self.columns.kind(columns[position]));
+            if let Some(textual) = listed[position].textual {
+                let limited = listed[position].modifier.is_none().then_some(textual);
+                value = self.columns.cast(value, &textual.arrow());
+                value = berth_sql::functions::as_stored_text(value, &textual.arrow(), limited);
             }
             (column, self.columns.cast(value, kind))
         };

@@ -41,7 +41,7 @@ pub async fn plan(json: &str, tables: &Tables, options: &Options) -> Result<Plan
     Ok(Plan {
         named: tables.iter().map(|table| table.name.clone()).collect(),
         passed_over: Vec::new(),
-        types: Vec::new(),
+        outputs: Vec::new(),
         graph: without_unread(Graph {
             fragments,
             assembly: Default::default(),

@@ -72,7 +72,7 @@ fn by_columns(names: &[String], inputs: &[Leaf], zone: &Zone) -> Result<Wanted> 
 
 /// A scan hashes what is stored, and `1 day` is not stored as `24:00:00` is.
 pub fn can_split(column: &Column) -> bool {
-    column.textual.is_none_or(|kind| kind.has_one_spelling())
+    column.has_one_spelling()
 }
 
 fn by_rows(name: &str, inputs: &[Leaf]) -> Result<Wanted> {

@@ -4,9 +4,18 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
+use berth_sql::functions::arrays::dimensions;
+use berth_sql::functions::number::arithmetic::decimal::holding;
+use berth_sql::functions::number::casts;
+use berth_sql::functions::text::print::AS_TEXT;
+use berth_sql::functions::text::reading::STORED;
+use berth_sql::numeric::Numeric;
+use berth_sql::numeric::forms::digits;
+use berth_types::NUMERIC;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, ExprSchema, Result, internal_datafusion_err};
 use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
+use datafusion::scalar::ScalarValue;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Col(u32);
@@ -112,7 +121,14 @@ impl Columns {
 
     /// `expr` without the casts around it that make a number wider, and so never fail.
     pub fn unwidened<'e>(&self, expr: &'e Expr) -> &'e Expr {
-        self.under_casts(expr, is_widening)
+        // A numeric of the variable form has the scale of the fixed one that it is made of.
+        let scale = |value: &Expr| {
+            self.kind_of(value).and_then(|kind| digits(&holding(&kind)?)).map(|(_, places)| places)
+        };
+        match casts::under_to_numeric(expr).map(|fixed| (fixed, self.under_casts(fixed, is_widening))) {
+            Some((fixed, narrowest)) if scale(fixed) == scale(narrowest) => narrowest,
+            _ => self.under_casts(expr, is_widening),
+        }
     }
 
     fn under_casts<'e>(&self, mut expr: &'e Expr, is_passed: fn(&DataType, &DataType) -> bool) -> &'e Expr {
@@ -126,7 +142,21 @@ impl Columns {
 
     /// `expr` as a value of `kind`, with a cast only if it needs one.
     pub fn cast(&self, expr: Expr, kind: &DataType) -> Expr {
-        if self.kind_of(&expr).as_ref() == Some(kind) { expr } else { cast(expr, kind.clone()) }
+        match (self.kind_of(&expr), kind) {
+            (Some(own), _) if own == *kind => expr,
+            // Arrow takes a numeric for bytes.
+            (Some(NUMERIC), DataType::Utf8View) => AS_TEXT.call(vec![expr]),
+            (Some(DataType::Utf8View), &NUMERIC) => {
+                STORED.call(vec![expr, lit(ScalarValue::BinaryView(None))])
+            }
+            (Some(own), _)
+                if casts::is_needed(&own, kind)
+                    && [&own, kind].map(|it| dimensions(it).1).contains(&&NUMERIC) =>
+            {
+                casts::call(expr, &own, kind).expect("numbers have a NULL")
+            }
+            _ => cast(expr, kind.clone()),
+        }
     }
 
     /// `expr` in words, for EXPLAIN.
@@ -137,6 +167,8 @@ impl Columns {
             Expr::Literal(value, _) if matches!(value.data_type(), DataType::Timestamp(..)) => Ok(value
                 .cast_to(&DataType::Utf8)
                 .map_or(Transformed::no(part.clone()), |text| Transformed::yes(lit(text)))),
+            Expr::Literal(value @ ScalarValue::BinaryView(_), _) => Ok(Numeric::of(value)
+                .map_or(Transformed::no(part.clone()), |it| Transformed::yes(lit(it.number().to_string())))),
             _ => Ok(Transformed::no(part)),
         });
         readable.map(|expr| expr.data.human_display().to_string()).unwrap_or_default()

@@ -3,6 +3,8 @@
 //! Both lists name what is safe, so that a new function is taken not to be.
 
 use arrow::datatypes::DataType;
+use berth_sql::functions::keys::CANONICAL;
+use berth_sql::numeric::Numeric;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::utils::split_binary;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
@@ -12,8 +14,9 @@ use crate::tree::{Col, ColSet, Columns};
 
 /// They fail only by an overflow, and give equal results for 0 and -0.
 const ARITHMETIC: &str =
-    "+ - * negate abs signum ceil floor round round_as_numeric round_to_even trunc cast_number
-    numeric_product_or_zero short_numeric try_cast_number to_plain_numeric coalesce nullif nullif_by_key greatest least isnan";
+    "+ - * negate abs signum ceil floor round round_to_even trunc cast_number try_cast_number to_numeric numeric_abs
+    numeric_sign numeric_round numeric_trunc numeric_floor numeric_ceil coalesce nullif nullif_by_key greatest least
+    greatest_by_key least_by_key isnan";
 /// These fail only by an overflow too.
 const TOTAL: &str = "|| concat concat_ws as_text lower upper initcap character_length octet_length left right reverse btrim ltrim
     rtrim replace strpos starts_with ends_with md5 age date_pli duration_in_days canonical order_key interval_span interval_mul round_timestamp
@@ -78,12 +81,9 @@ fn is_total<'e>(expr: &'e Expr, nonzero: &[&'e Expr], columns: &Columns) -> bool
             is_never_zero(right, nonzero, columns)
         }
         Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
-            ("numeric_product_or_zero", [Expr::Literal(steps, _), _, operands @ ..]) => {
-                let steps = steps.to_string();
-                let mut steps = steps.chars().zip(operands);
-                steps.all(|(step, operand)| step != '/' || is_never_zero(operand, nonzero, columns))
+            ("/" | "%" | "numeric_div" | "interval_div", [_, divisor]) => {
+                is_never_zero(divisor, nonzero, columns)
             }
-            ("/" | "%" | "div" | "interval_div", [_, divisor]) => is_never_zero(divisor, nonzero, columns),
             (name, arguments)
                 if let Some((_, free)) = WITH_CONSTANTS.iter().find(|(known, _)| *known == name) =>
             {
@@ -150,7 +150,7 @@ fn branches<'e>(choice: &'e Expr, nonzero: &[&'e Expr], columns: &Columns) -> Ve
                 Expr::BinaryExpr(BinaryExpr { left, op, right })
                     if case.expr.is_none() && operators.contains(op) && is_zero(right) =>
                 {
-                    Some(columns.unwidened(left))
+                    Some(columns.unwidened(without_key(left)))
                 }
                 _ => None,
             })
@@ -158,14 +158,24 @@ fn branches<'e>(choice: &'e Expr, nonzero: &[&'e Expr], columns: &Columns) -> Ve
         let taken = tests(Operator::And, &[Operator::NotEq, Operator::Gt, Operator::Lt]);
         parts.extend([(&**when, known.clone()), (&**then, known.iter().copied().chain(taken).collect())]);
         known.extend(tests(Operator::Or, &[Operator::Eq, Operator::LtEq, Operator::GtEq]));
-        known.extend(case.expr.iter().filter(|_| is_zero(when)).map(|subject| columns.unwidened(subject)));
+        known.extend(
+            case.expr.iter().filter(|_| is_zero(when)).map(|subject| columns.unwidened(without_key(subject))),
+        );
     }
     parts.extend(case.else_expr.iter().map(|otherwise| (&**otherwise, known.clone())));
     parts
 }
 
+fn without_key(compared: &Expr) -> &Expr {
+    match compared {
+        Expr::ScalarFunction(call) if call.name() == CANONICAL.name => &call.args[0],
+        value => value,
+    }
+}
+
 fn is_zero(constant: &Expr) -> bool {
-    constant
-        .as_literal()
-        .is_some_and(|value| ScalarValue::new_zero(&value.data_type()).is_ok_and(|zero| zero == *value))
+    constant.as_literal().is_some_and(|value| match Numeric::of(value) {
+        Some(numeric) => numeric.number() == 0.into(),
+        None => ScalarValue::new_zero(&value.data_type()).is_ok_and(|zero| zero == *value),
+    })
 }

@@ -197,6 +197,9 @@ impl Matcher<'_> {
                     let rows = self.columns.cast(rows, if kind.is_decimal() { &COUNT } else { kind });
                     arithmetic("*", self.columns.cast(value, kind), rows)
                 }
+                Function::Sum if *kind == berth_types::NUMERIC => {
+                    arithmetic("*", self.columns.cast(value, kind), self.columns.cast(rows, &COUNT))
+                }
                 Function::Sum => return Err(format!("no view can answer a sum of {kind}")),
                 _ => self.check_zeros(&function.call(value.clone())).map(|()| value)?,
             });

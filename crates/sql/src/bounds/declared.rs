@@ -33,7 +33,7 @@ const SCALARS: &[(CostBound, &str)] = &[
          array_normalize array_distance cosine_distance inner_product map_keys map_values map_entries
          array_elements canonical nullif_by_key shift_left shift_right exclusive_or bytea_length text_to_bytea
          fit_varchar fit_char fit_scale pad_chars cut_varchar cut_char round_timestamps items_at_zone
-         numeric_fit numeric_series exact_date_part cast_number try_cast_number as_numeric try_as_numeric as_numerics
+         numeric_fit numeric_limit_zeros numeric_series exact_date_part cast_number try_cast_number as_numeric try_as_numeric as_numerics
          to_plain_numeric read_plain_numeric",
     ),
     (CostBound::Expands, "ask_catalog tell_catalog as_text items_as_text to_char parse_timestamp similar_to_escape string_to_array quote_ident

@@ -142,7 +142,12 @@ pub fn scalar_functions() -> Vec<Arc<ScalarUDF>> {
 }
 
 /// `value` as a column [stores it](berth_types::Textual), if it is of such a type.
-pub fn as_stored_text(value: Expr, kind: &DataType) -> Expr {
+pub fn as_stored_text(mut value: Expr, kind: &DataType, textual: Option<berth_types::Textual>) -> Expr {
+    if let Some(zeros) = textual.and_then(berth_types::Textual::zeros_max)
+        && *arrays::dimensions(kind).1 == berth_types::NUMERIC
+    {
+        value = number::numerics::LIMIT_ZEROS.call(vec![value, datafusion::logical_expr::lit(zeros as i64)]);
+    }
     match (print::AS_TEXT.takes)(std::slice::from_ref(kind)) {
         Some(taken) => {
             print::AS_TEXT.call(vec![if taken[0] == *kind { value } else { cast(value, taken[0].clone()) }])

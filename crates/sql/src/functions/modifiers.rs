@@ -16,7 +16,7 @@ use super::arrays::dimensions;
 use super::datetime::time::ROUND;
 use super::items::{Items, lists};
 use super::number::column::rows;
-use super::number::numerics::is_numeric;
+use super::number::numerics::{self, is_numeric};
 use super::scalar::{Scalar, is_untyped};
 use crate::ast::{call, whole};
 use crate::bounds::meter;
@@ -117,6 +117,7 @@ pub fn fitting(value: ast::Expr, modifier: Modifier, is_array: bool, is_cast: bo
         Modifier::Char(length) => (if is_cast { CUT_CHAR } else { FIT_CHAR }, length),
         Modifier::Places(places) => (if is_array { FIT_PLACES } else { ROUND }, places),
         Modifier::Unrounded(places) => (FIT_SCALE, places),
+        Modifier::Digits { .. } => return value,
     };
     call(function.name, [value, whole(number.into())])
 }
@@ -179,6 +180,9 @@ pub fn fitted(values: &ArrayRef, modifier: Modifier, cuts: bool) -> Result<Array
         Modifier::Places(places) => {
             (ROUND.compute)(&[values.clone(), Arc::new(Int64Array::from_value(places.into(), values.len()))])
         }
+        Modifier::Digits { precision, scale } => {
+            numerics::fitted(values, precision.into(), scale.into(), false)
+        }
         // Any other decimal has its column's type already.
         Modifier::Unrounded(places) => {
             if *values.data_type() == NUMERIC {
@@ -217,7 +221,7 @@ pub fn fitted_text(text: &str, modifier: Modifier, cuts: bool) -> berth_types::R
     let (length, name) = match modifier {
         Modifier::Varchar(length) => (length, "character varying"),
         Modifier::Char(length) => (length, "character"),
-        Modifier::Places(_) => return Ok(text),
+        Modifier::Places(_) | Modifier::Digits { .. } => return Ok(text),
         Modifier::Unrounded(places) => return check_places(&number(text)?, places).map(|()| text),
     };
     let (kept, rest) =

@@ -12,6 +12,7 @@ mod comparisons;
 pub mod dependencies;
 mod keys;
 mod large_constants;
+mod numerics;
 pub mod optimiser;
 pub mod session_zone;
 mod short_circuit;

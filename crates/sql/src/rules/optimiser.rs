@@ -19,7 +19,7 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 
 use super::dependencies::{DropDependencies, RULES_USING_DEPENDENCIES};
-use super::{comparisons, short_circuit, underflow, volatile};
+use super::{comparisons, numerics, short_circuit, underflow, volatile};
 use crate::functions::datetime::intervals::INTERVAL;
 use crate::functions::datetime::long_times::{BLOCKS_AS_DAYS, is_long};
 use crate::functions::datetime::time::CompareAsDates;
@@ -40,7 +40,9 @@ pub fn rules() -> Vec<Rule> {
         let guard: Guard = match rule.name() {
             "simplify_expressions" => |plan, rewrite| {
                 let plan = short_circuit::keep_choices(with_plain_days(plan)?)?;
-                keep_lists_apart(plan, rewrite)?.map_data(comparisons::in_lists)
+                keep_lists_apart(plan, rewrite)?
+                    .map_data(comparisons::in_lists)?
+                    .map_data(numerics::as_stored)
             },
             "extract_equijoin_predicate" => keep_null_safe_keys_out,
             "eliminate_cross_join" => keep_wide_keys,

@@ -51,6 +51,7 @@ pub(super) const CHAR_PARAMETER: &str = "char parameter";
 pub fn modifiers(query: &LogicalPlan) -> Vec<Option<Modifier>> {
     let each = |at| {
         of_output(query, at).filter(|modifier| match modifier {
+            Modifier::Digits { .. } => unreachable!(),
             Places(_) => {
                 matches!(dimensions(query.schema().field(at).data_type()).1, DataType::Timestamp(..))
             }
@@ -191,6 +192,7 @@ fn common(
     quoted: &[&Expr],
 ) -> Option<Modifier> {
     match first {
+        Modifier::Digits { .. } => unreachable!(),
         Char(_) => {
             let mixed = |so_far, other| match other {
                 Some(other @ Char(_)) if other != SPACED_CHAR && so_far != SPACED_CHAR => {

@@ -13,7 +13,9 @@ pub use encode::Encoder;
 pub use parameter::{TextType, from_binary, parameter, reading_bytes};
 pub use stored::{check_unrounded, fitted, stored_text};
 pub use type_names::type_name;
-pub use types::{arrow_type, column_for, declared_type, pg_type, sql_name, type_modifier, type_size};
+pub use types::{
+    arrow_type, column_for, declared_type, foreign, pg_type, sql_name, type_modifier, type_size,
+};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Form {

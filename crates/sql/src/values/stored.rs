@@ -4,13 +4,14 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::DataType::{self, Duration, List, Null, Utf8View};
 use arrow::datatypes::Time64MicrosecondType;
-use berth_types::{Code, Column, Modifier, NUMERIC, Result, Textual};
+use berth_types::{Code, Column, Modifier, Result, Textual};
 
 use super::{DAY_US, pg_type, sql_name};
 use crate::error;
-use crate::functions::items::{Items, lists};
+use crate::functions::arrays::dimensions;
 use crate::functions::modifiers;
-use crate::functions::number::numerics::TRIM_SCALE;
+use crate::functions::number::casts::{convert, is_between_numbers};
+use crate::functions::number::numerics::limit_zeros;
 use crate::functions::text::print::printed;
 use crate::functions::text::reading;
 use crate::literals::Zone;
@@ -59,25 +60,28 @@ pub fn stored_text(values: &ArrayRef, kind: Textual, zone: &Zone) -> Result<Arra
         }
         (_, Textual::Bytea | Textual::Uuid) if from.is_binary() => strictly(values, &to)?,
         (DataType::Dictionary(_, plain), _) => return stored_text(&strictly(values, plain)?, kind, zone),
-        (_, Textual::Numeric) if from.is_numeric() && *from != to => {
+        _ if kind.zeros_max().is_some() && is_between_numbers(from, &to) && !is_float(from) => {
+            convert(values, &to).map_err(error)?
+        }
+        // By the digits that it prints as.
+        (_, Textual::Numeric | Textual::ScaledNumeric) if from.is_floating() => {
             read(printed(std::slice::from_ref(values)).map_err(error)?)?
         }
         // In its own unit, as in any column of numbers.
-        (Duration(_), Textual::Numeric) => {
+        (Duration(_), Textual::Numeric | Textual::ScaledNumeric) => {
             return stored_text(&strictly(values, &DataType::Int64)?, kind, zone);
         }
         (Duration(_), Textual::Interval) => read(printed(std::slice::from_ref(values)).map_err(error)?)?,
         // Through text, so that items are rounded and checked as they are anywhere else.
-        (List(_), Textual::Array(_) | Textual::NumericArray) if *from != to => {
+        (List(_), Textual::Array(_) | Textual::NumericArray | Textual::ScaledNumericArray) if *from != to => {
             read(printed(std::slice::from_ref(values)).map_err(error)?)?
         }
         (
             DataType::LargeList(item) | DataType::FixedSizeList(item, _),
-            Textual::Array(_) | Textual::NumericArray,
+            Textual::Array(_) | Textual::NumericArray | Textual::ScaledNumericArray,
         ) => {
             return stored_text(&strictly(values, &List(item.clone()))?, kind, zone);
         }
-        (&NUMERIC, Textual::Numeric) => values.clone(),
         _ if pg_type(from) == pg_type(&to) => strictly(values, &to)?,
         _ => {
             let message =
@@ -90,26 +94,20 @@ pub fn stored_text(values: &ArrayRef, kind: Textual, zone: &Zone) -> Result<Arra
     {
         return Err(Code::DatetimeOverflow.error("time out of range"));
     }
-    let typed = match kind {
-        Textual::Numeric | Textual::NumericArray => canonical_items(&typed).map_err(error)?,
-        _ => typed,
-    };
+    let typed =
+        kind.zeros_max().map_or(Ok(typed.clone()), |zeros| limit_zeros(&typed, zeros)).map_err(error)?;
     let texts = printed(&[typed]).map_err(error)?;
     if texts.as_string_view().lengths().any(|length| length > BYTES_MAX) {
         return Err(Code::TooComplex.error(format!("a value's text may have {} MiB", BYTES_MAX >> 20)));
     }
     // Only these have values that no literal stands for.
-    if matches!(kind, Textual::Interval | Textual::Array(_) | Textual::Numeric | Textual::NumericArray) {
+    if matches!(kind, Textual::Interval | Textual::Array(_)) {
         read(texts.clone())?;
     }
     Ok(texts)
 }
 
-/// Without zeros at their ends.
-fn canonical_items(numerics: &ArrayRef) -> datafusion::error::Result<ArrayRef> {
-    if !numerics.data_type().is_list() {
-        return (TRIM_SCALE.compute)(std::slice::from_ref(numerics));
-    }
-    let Items { values, offsets } = Items::of(numerics);
-    Ok(lists(offsets, canonical_items(&values)?, numerics))
+/// Or an array of floats.
+fn is_float(kind: &DataType) -> bool {
+    dimensions(kind).1.is_floating()
 }

@@ -34,6 +34,21 @@ pub fn canonical(data_type: &DataType) -> DataType {
     }
 }
 
+/// What a client or a file means by this type. From there, no kind of bytes or of text stands for JSON or a numeric.
+pub fn foreign(kind: &DataType) -> DataType {
+    use DataType::*;
+    let inner = |item: &Field| Arc::new(item.clone().with_data_type(foreign(item.data_type())));
+    match kind {
+        LargeBinary | BinaryView => Binary,
+        LargeUtf8 => Utf8View,
+        Dictionary(key, values) => Dictionary(key.clone(), foreign(values).into()),
+        List(item) => List(inner(item)),
+        LargeList(item) => LargeList(inner(item)),
+        FixedSizeList(item, length) => FixedSizeList(inner(item), *length),
+        other => other.clone(),
+    }
+}
+
 /// Scalar types with their array types.
 const ARRAYS: [(Type, Type); 22] = [
     (Type::UUID, Type::UUID_ARRAY),
@@ -186,6 +201,9 @@ pub fn declared_type(column: &Column) -> (Type, i32) {
         Some(Modifier::Varchar(length)) => (either(Type::VARCHAR, Type::VARCHAR_ARRAY), length as i32 + 4),
         Some(Modifier::Char(length)) => (either(Type::BPCHAR, Type::BPCHAR_ARRAY), length as i32 + 4),
         Some(Modifier::Places(places)) => (pg_type(&column.data_type()), places as i32),
+        Some(Modifier::Digits { precision, scale }) => {
+            (pg_type(&column.data_type()), (i32::from(precision) << 16 | i32::from(scale) & 0x7ff) + 4)
+        }
         None | Some(Modifier::Unrounded(_)) => {
             (pg_type(&column.data_type()), type_modifier(&column.data_type()))
         }

@@ -13,7 +13,10 @@ pub enum Modifier {
     /// A timestamp is rounded to so many places of a second, which are fewer than six.
     Places(u32),
     /// A decimal of this scale refuses a value with more places. Nobody declared the scale: a query computed in it.
+    /// Only earlier builds made such columns.
     Unrounded(u32),
+    /// Those of a `NUMERIC(p,s)` that no decimal of 38 digits can stand for, and that is stored as text.
+    Digits { precision: u16, scale: i16 },
 }
 
 impl Modifier {
@@ -34,9 +37,12 @@ impl Modifier {
     }
 
     fn holds(self, earlier: Modifier) -> bool {
-        use Modifier::{Char, Places, Varchar};
+        use Modifier::{Char, Digits, Places, Varchar};
         match (earlier, self) {
             (Varchar(less) | Char(less), Varchar(more)) | (Char(less), Char(more)) => less <= more,
+            (Digits { precision, scale }, Digits { precision: more, scale: same }) => {
+                precision <= more && scale == same
+            }
             (Places(less), Places(more)) => less <= more,
             _ => earlier == self,
         }

@@ -29,11 +29,44 @@ pub enum Textual {
     Jsonb,
     /// Of one dimension.
     Array(ColumnType),
+    /// It has no zeros at its end, as a key must not.
     Numeric,
     NumericArray,
+    /// It keeps its scale.
+    ScaledNumeric,
+    ScaledNumericArray,
 }
 
 impl Textual {
+    /// Builds of an earlier feature version know no scaled numerics, and read none that [is long](Self::is_long_numeric).
+    pub const SCALES_SINCE_FEATURE_VERSION: u32 = 6;
+
+    /// Whether the stored text of numerics has NaN, an infinity, or over 38 digits on one side of a point.
+    pub fn is_long_numeric(text: &str) -> bool {
+        text.contains("NaN")
+            || text.contains('I')
+            || text.split(|it: char| !it.is_ascii_digit()).any(|run| run.len() > 38)
+    }
+
+    /// How many zeros a numeric of this kind keeps at the end of its fraction, unless its column declares a scale. There is
+    /// a limit, so that an index can be asked for every text that a number may have.
+    pub fn zeros_max(self) -> Option<usize> {
+        match self {
+            Textual::Numeric | Textual::NumericArray => Some(0),
+            Textual::ScaledNumeric | Textual::ScaledNumericArray => Some(40),
+            _ => None,
+        }
+    }
+
+    /// The same, but a numeric keeps its scale. It reads what this one stored.
+    pub fn scaled(self) -> Textual {
+        match self {
+            Textual::Numeric => Textual::ScaledNumeric,
+            Textual::NumericArray => Textual::ScaledNumericArray,
+            other => other,
+        }
+    }
+
     pub fn arrow(self) -> DataType {
         match self {
             Textual::Time => DataType::Time64(TimeUnit::Microsecond),
@@ -43,8 +76,8 @@ impl Textual {
             Textual::Json => JSON,
             Textual::Jsonb => JSONB,
             Textual::Array(item) => DataType::new_list(item.arrow(), true),
-            Textual::Numeric => NUMERIC,
-            Textual::NumericArray => DataType::new_list(NUMERIC, true),
+            Textual::Numeric | Textual::ScaledNumeric => NUMERIC,
+            Textual::NumericArray | Textual::ScaledNumericArray => DataType::new_list(NUMERIC, true),
         }
     }
 

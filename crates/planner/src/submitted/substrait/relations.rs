@@ -132,10 +132,8 @@ fn column(source: &Arc<dyn TableSource>, table: &TableReference, declared: &Fiel
     // The texts of intervals, arrays and numerics do not compare as their values do.
     let as_text = |kind: &Textual| {
         wanted.is_string()
-            && !matches!(
-                kind,
-                Textual::Interval | Textual::Array(_) | Textual::Numeric | Textual::NumericArray
-            )
+            && !matches!(kind, Textual::Interval | Textual::Array(_))
+            && kind.zeros_max().is_none()
     };
     let typed = textual.filter(|kind| !as_text(kind)).map(Textual::arrow);
     let kind = typed.as_ref().unwrap_or(stored.data_type());

@@ -17,7 +17,7 @@ use crate::functions::items::{Items, lists};
 use crate::functions::scalar::Scalar;
 use crate::numeric::{Number, Numeric, Rounding, Small};
 
-pub const FUNCTIONS: [Scalar; 19] = [
+pub const FUNCTIONS: [Scalar; 20] = [
     of_one("numeric_abs", |all| {
         map(
             &all[0],
@@ -47,6 +47,7 @@ pub const FUNCTIONS: [Scalar; 19] = [
     to_places("numeric_ceil", |all| rounded(all, Rounding::Up)),
     FACTORIAL,
     FIT,
+    LIMIT_ZEROS,
     Scalar {
         name: "numeric_series",
         takes: numerics::<3>,
@@ -55,7 +56,7 @@ pub const FUNCTIONS: [Scalar; 19] = [
     },
 ];
 
-pub const TRIM_SCALE: Scalar = of_one("numeric_trim_scale", |all| {
+const TRIM_SCALE: Scalar = of_one("numeric_trim_scale", |all| {
     map(&all[0], |value| Some(value.trimmed()), |value| Ok(value.trimmed()))
 });
 
@@ -84,6 +85,33 @@ pub const FIT: Scalar = Scalar {
         fitted(&all[0], precision.into(), scale.into(), all[3].as_boolean().has_true())
     },
 };
+
+/// As [`limit_zeros`], with a constant.
+pub const LIMIT_ZEROS: Scalar = Scalar {
+    name: "numeric_limit_zeros",
+    takes: |kinds| matches!(kinds, [value, DataType::Int64] if is_variable(value)).then(|| kinds.to_vec()),
+    gives: |kinds| kinds[0].clone(),
+    compute: |all| {
+        limit_zeros(&all[0], all[1].as_primitive::<Int64Type>().values().first().map_or(0, |it| *it as usize))
+    },
+};
+
+/// Leaves at most so many at the end of each fraction, also in arrays.
+pub fn limit_zeros(values: &ArrayRef, zeros: usize) -> Result<ArrayRef> {
+    if values.data_type().is_list() {
+        let items = Items::of(values);
+        return Ok(lists(items.offsets, limit_zeros(&items.values, zeros)?, values));
+    }
+    let small = |value: Small| match usize::from(value.scale) <= zeros {
+        true => Some(value),
+        false => (zeros == 0).then(|| value.trimmed()),
+    };
+    map(values, small, |value| {
+        let Some(own) = value.finite() else { return Ok(value.clone()) };
+        let needed = value.trimmed().finite().map_or(0, |trimmed| trimmed.scale);
+        value.rounded(own.scale.min(needed + zeros as i64), Rounding::Nearest)
+    })
+}
 
 type Compute = fn(&[ArrayRef]) -> Result<ArrayRef>;
 

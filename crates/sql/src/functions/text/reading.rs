@@ -60,14 +60,27 @@ pub fn stored_parts(value: &ast::Expr) -> Option<[ast::Expr; 2]> {
 }
 
 /// The value in a column that is [stored as text](berth_types::Textual). As [`READ`], but the text is one that we printed.
+/// For a numeric it may also take the most zeros that the text can end in.
 pub const STORED: Scalar = Scalar {
     name: "stored_as",
     takes: |kinds| {
-        matches!(kinds, [text, _] if text.is_string()).then(|| vec![DataType::Utf8View, kinds[1].clone()])
+        matches!(kinds, [text, _] | [text, _, DataType::Int64] if text.is_string())
+            .then(|| [&[DataType::Utf8View], &kinds[1..]].concat())
     },
     compute: |arguments| stored(&arguments[0], arguments[1].data_type()),
     ..READ
 };
+
+/// The text that a numeric is read from, and the most zeros that it can end in.
+pub fn stored_numeric(value: &Expr) -> Option<(&Expr, usize)> {
+    match value {
+        Expr::ScalarFunction(call) if call.name() == STORED.name => match &call.args[..] {
+            [text, _, Expr::Literal(ScalarValue::Int64(Some(zeros)), _)] => Some((text, *zeros as usize)),
+            _ => None,
+        },
+        _ => None,
+    }
+}
 
 /// Writes were not always checked, so a table may hold longer arrays and other times than a literal can be.
 fn stored(texts: &ArrayRef, kind: &DataType) -> Result<ArrayRef> {
