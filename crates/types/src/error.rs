@@ -204,7 +204,7 @@ impl Error {
     /// With its position in a request, in which `query` has `before` characters before it.
     pub fn in_request(self, query: &str, before: usize) -> Error {
         let Some(Position::InQuery { line, column }) = self.position else { return self };
-        let lines = query.split_inclusive('\n').take(line as usize - 1);
+        let lines = query.split_inclusive('\n').take(line.saturating_sub(1) as usize);
         let before = before + lines.map(|line| line.chars().count()).sum::<usize>();
         Error { position: Some(Position::InRequest(before as u32 + column)), ..self }
     }

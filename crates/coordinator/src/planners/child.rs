@@ -12,7 +12,7 @@ use berth_planner::Tables;
 use berth_types::{Error, Result};
 use tokio::runtime::Runtime;
 
-use super::job::{Introspector, Job, Request, message};
+use super::job::{Introspector, Job, Request, reply};
 use super::process::ResourceUse;
 
 /// Planning recurses over the statement.
@@ -48,10 +48,10 @@ fn answer_all(socket: UnixStream, introspector: Introspector) -> io::Result<()> 
         requests.read_exact(&mut length)?;
         let mut request = vec![0; u64::from_le_bytes(length) as usize];
         requests.read_exact(&mut request)?;
-        let reply = catch_unwind(AssertUnwindSafe(|| answer(request, &mut kept, &runtime, introspector)));
-        let reply = reply.unwrap_or_else(|panic| Err(Error::from_panic(panic)));
-        let reply = reply.or_else(|error| message(&Err::<(), _>(error))).map_err(io::Error::other)?;
-        (&socket).write_all(&reply)?;
+        let answer = catch_unwind(AssertUnwindSafe(|| answer(request, &mut kept, &runtime, introspector)));
+        let answer = answer.unwrap_or_else(|panic| Err(Error::from_panic(panic)));
+        let answer = answer.or_else(|error| reply(&Err::<(), _>(error))).map_err(io::Error::other)?;
+        (&socket).write_all(&answer)?;
     }
 }
 

@@ -158,24 +158,21 @@ impl Job {
         introspector: Introspector,
     ) -> Result<Vec<u8>> {
         match self {
-            Job::Plan { sql, parameters, options, views } => message(&berth_planner::plan_with_views(
-                &sql,
-                &decode(parameters)?,
-                (tables, &views),
-                &options,
-            )),
+            Job::Plan { sql, parameters, options, views } => {
+                reply(&berth_planner::plan_with_views(&sql, &decode(parameters)?, (tables, &views), &options))
+            }
             Job::Submitted { json, options } => {
-                message(&runtime.block_on(submitted::plan(&json, tables, &options)))
+                reply(&runtime.block_on(submitted::plan(&json, tables, &options)))
             }
             Job::Export { sql, options } => {
-                message(&runtime.block_on(submitted::export(&sql, tables, &options)))
+                reply(&runtime.block_on(submitted::export(&sql, tables, &options)))
             }
             Job::DefineView { sql, options, is_upgraded } => {
-                message(&berth_planner::views::define(&sql, tables, &options, is_upgraded))
+                reply(&berth_planner::views::define(&sql, tables, &options, is_upgraded))
             }
             Job::CompileView { name, .. } => {
                 let view = tables[&name].table.view.as_ref().expect("it is a materialized view");
-                message(&berth_planner::views::compile(view, tables))
+                reply(&berth_planner::views::compile(view, tables))
             }
             Job::Advise { dashboards, views } => {
                 let sample =
@@ -191,30 +188,30 @@ impl Job {
                         })
                     };
                 let samples: Result<Vec<_>> = dashboards.into_iter().map(sample).collect();
-                message(&samples.map(|samples| advice::advise(&samples, tables, &views)))
+                reply(&samples.map(|samples| advice::advise(&samples, tables, &views)))
             }
             Job::DefinePlainView { sql, replaced, options, is_upgraded } => {
-                message(&berth_planner::plain_view(&sql, replaced.as_deref(), tables, &options, is_upgraded))
+                reply(&berth_planner::plain_view(&sql, replaced.as_deref(), tables, &options, is_upgraded))
             }
-            Job::Named { sql, options } => message(&berth_planner::named(&sql, tables, &options)),
+            Job::Named { sql, options } => reply(&berth_planner::named(&sql, tables, &options)),
             Job::DefineDefault { column, options, is_upgraded } => {
-                message(&berth_planner::default(&column, &options, is_upgraded))
+                reply(&berth_planner::default(&column, &options, is_upgraded))
             }
-            Job::Reprint { key, .. } => message(&berth_planner::reprinted(&tables[&key].table, tables)),
-            Job::CheckStandalone { texts, place } => message(
+            Job::Reprint { key, .. } => reply(&berth_planner::reprinted(&tables[&key].table, tables)),
+            Job::CheckStandalone { texts, place } => reply(
                 &texts
                     .iter()
                     .map(|text| berth_planner::check_standalone(text, place))
                     .collect::<Result<Vec<_>>>(),
             ),
             Job::Describe { sql, options } => {
-                message(&runtime.block_on(berth_planner::describe(&sql, tables, &options)))
+                reply(&runtime.block_on(berth_planner::describe(&sql, tables, &options)))
             }
             Job::Introspect { sql, parameters, input } => {
-                message(&(introspector.query)(runtime, &sql, decode(parameters)?, input))
+                reply(&(introspector.query)(runtime, &sql, decode(parameters)?, input))
             }
             Job::DescribeIntrospection { sql, input } => {
-                message(&(introspector.describe)(runtime, &sql, input))
+                reply(&(introspector.describe)(runtime, &sql, input))
             }
         }
     }
@@ -223,11 +220,13 @@ impl Job {
 impl Reply {
     /// If the job has failed. It decodes nothing else.
     pub fn error(&self) -> Option<Error> {
-        postcard::from_bytes::<Result<()>>(&self.0).ok()?.err()
+        let (outcome, position): (Result<()>, _) = postcard::from_bytes(&self.0).ok()?;
+        outcome.err().map(|error| Error { position, ..error })
     }
 
     pub fn decode<T: DeserializeOwned>(self) -> Result<T> {
-        postcard::from_bytes(&self.0).map_err(Error::internal)?
+        let (outcome, position): (Result<T>, _) = postcard::from_bytes(&self.0).map_err(Error::internal)?;
+        outcome.map_err(|error| Error { position, ..error })
     }
 }
 
@@ -245,6 +244,11 @@ fn decode(parameters: Vec<Bytes>) -> Result<Vec<ScalarValue>> {
         ScalarValue::try_from(&value).map_err(Error::internal)
     };
     parameters.into_iter().map(one).collect()
+}
+
+/// With an error's position, which its own encoding leaves out.
+pub fn reply<T: Serialize>(outcome: &Result<T>) -> Result<Vec<u8>> {
+    message(&(outcome, outcome.as_ref().err().and_then(|error| error.position)))
 }
 
 /// The value, after its length.

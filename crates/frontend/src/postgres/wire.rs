@@ -242,6 +242,9 @@ impl Wire {
     pub fn send_error(&mut self, error: &Error) {
         let severity = if self.broken { "FATAL" } else { "ERROR" };
         let mut fields = report(severity, error.code.sqlstate(), &error.message);
+        if let Some(berth_types::Position::InRequest(place)) = error.position {
+            fields.push((b'P', place.to_string()));
+        }
         // By this routine JDBC and asyncpg know to prepare the statement again, and to run it.
         fields.extend((error.message == CHANGED_RESULT).then(|| (b'R', "RevalidateCachedQuery".into())));
         self.send(ErrorResponse::new(fields));

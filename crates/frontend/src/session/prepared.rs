@@ -8,7 +8,7 @@ use berth_coordinator::Charge;
 use berth_sql::literals::Zone;
 use berth_sql::parse::skim::{self, Lexeme};
 use berth_sql::values::{Form, arrow_type, parameter, reading_bytes};
-use berth_types::{Code, Result};
+use berth_types::{Code, Error, Result};
 use datafusion::scalar::ScalarValue;
 use pgwire::api::Type;
 
@@ -29,6 +29,8 @@ pub struct Prepared {
     /// None where the client left the type to us.
     declared: Vec<Option<types::Type>>,
     types: OnceLock<Vec<Type>>,
+    /// How many characters of its text are before its query.
+    query_start: Option<usize>,
 }
 
 /// Those of one run of a statement.
@@ -66,7 +68,16 @@ impl Prepared {
         let excerpt = sql::as_shown(text).to_owned();
         let parsed_bytes = statement.as_ref().map_or(0, |statement| statement.bytes(text));
         let bytes = parsed_bytes + excerpt.len() + 64 * count;
-        Ok(Prepared { statement, excerpt, bytes, declared, types: OnceLock::new() })
+        let query_start = query.and_then(|query| Some(text[..text.rfind(&*query.text)?].chars().count()));
+        Ok(Prepared { query_start, statement, excerpt, bytes, declared, types: OnceLock::new() })
+    }
+
+    /// With its position in the text that the client has sent.
+    pub fn located(&self, error: Error) -> Error {
+        match (self.statement.as_ref().and_then(Statement::query), self.query_start) {
+            (Some(query), Some(start)) => error.in_request(&query.text, start),
+            _ => error,
+        }
     }
 
     /// What nothing in the query decides is text, as in PostgreSQL.
@@ -78,8 +89,9 @@ impl Prepared {
         if let Some(query) =
             self.statement.as_ref().and_then(Statement::query).filter(|_| self.declared.contains(&None))
         {
-            inferred =
-                session.audited(session.describe(&query.text, query.reads, &self.declared).await)?.parameters;
+            let description =
+                session.audited(session.describe(&query.text, query.reads, &self.declared).await);
+            inferred = description.map_err(|error| self.located(error))?.parameters;
         }
         let types = self.declared.iter().enumerate().map(|(index, declared)| {
             declared.or_else(|| *inferred.get(index)?).map_or(Type::TEXT, types::Type::pg)
@@ -89,7 +101,7 @@ impl Prepared {
 
     pub async fn columns(&self, session: &Session) -> Result<Option<SchemaRef>> {
         let Some(statement) = &self.statement else { return Ok(None) };
-        session.audited(session.columns(statement, &self.declared).await)
+        session.audited(session.columns(statement, &self.declared).await).map_err(|error| self.located(error))
     }
 
     /// `values` have its [parameters' types](Prepared::parameter_types).

@@ -67,9 +67,7 @@ fn from_datafusion(cause: &DataFusionError) -> Error {
             ParserError::RecursionLimitExceeded => {
                 Code::TooComplex.error("the statement is nested too deeply")
             }
-            ParserError::TokenizerError(text) | ParserError::ParserError(text) => {
-                Code::Syntax.error(format!("syntax error: {text}"))
-            }
+            ParserError::TokenizerError(text) | ParserError::ParserError(text) => syntax_error(text),
         },
         DataFusionError::SchemaError(inner, _) => match inner.as_ref() {
             SchemaError::FieldNotFound { .. } => Code::UndefinedColumn.error(inner.to_string()),
@@ -142,6 +140,15 @@ fn from_other(cause: &(dyn StdError + 'static)) -> Error {
     } else {
         Code::InvalidData.error(cause.to_string())
     }
+}
+
+/// sqlparser tells where the mistake is only in the words of its error.
+fn syntax_error(text: &str) -> Error {
+    let place = text.rsplit_once(" at Line: ").and_then(|(_, place)| place.split_once(", Column: "));
+    let position = place.and_then(|(line, column)| {
+        Some(berth_types::Position::InQuery { line: line.parse().ok()?, column: column.parse().ok()? })
+    });
+    Error { position, ..Code::Syntax.error(format!("syntax error: {text}")) }
 }
 
 #[cfg(test)]

@@ -135,7 +135,10 @@ impl Connection {
             (&state, &prepared.statement)
             && !name.is_empty()
             && query.reads != Reads::SystemTables
-            && let Started::Rows(rows) = self.start(statement, None, parameters, false, &interrupt).await?
+            && let Started::Rows(rows) = self
+                .start(statement, None, parameters, false, &interrupt)
+                .await
+                .map_err(|error| prepared.located(error))?
         {
             state = State::Suspended(rows);
         }
@@ -178,7 +181,10 @@ impl Connection {
         if let (State::Bound(parameters), Some(statement @ Statement::Query(query))) =
             (&portal.state, &portal.named.prepared.statement)
             && !(query.reads == Reads::SystemTables && may_have_effects(&query.text))
-            && let Started::Rows(rows) = self.start(statement, None, parameters, false, &interrupt).await?
+            && let Started::Rows(rows) = self
+                .start(statement, None, parameters, false, &interrupt)
+                .await
+                .map_err(|error| portal.named.prepared.located(error))?
         {
             portal.state = State::Described(rows, interrupt.clone());
         }
@@ -221,9 +227,10 @@ impl Connection {
         let ends_request = self.session.may_commit_early(statement) && self.wire.next_is_sync().await?;
         let mut interrupt = self.interrupt();
         let started = match state {
-            State::Bound(parameters) => {
-                self.start(statement, Some(&named), &parameters, ends_request, &interrupt).await?
-            }
+            State::Bound(parameters) => self
+                .start(statement, Some(&named), &parameters, ends_request, &interrupt)
+                .await
+                .map_err(|error| named.prepared.located(error))?,
             State::Described(rows, earlier) => {
                 interrupt = self.resume(earlier);
                 Started::Rows(rows)

@@ -179,14 +179,14 @@ impl Connection {
         }
     }
 
-    async fn simple_query(&mut self, text: &str) -> Result<()> {
+    async fn simple_query(&mut self, request: &str) -> Result<()> {
         self.statements.remove("");
         self.portals.remove("");
-        let mut statements = skim::statements(text).peekable();
+        let mut statements = skim::statements(request).peekable();
         let empty = statements.peek().is_none();
-        if text.contains(';') {
+        if request.contains(';') {
             let interrupt = self.interrupt();
-            self.wire.watch(interrupt.guard(sql::check_syntax_after_commit(text))).await?;
+            self.wire.watch(interrupt.guard(sql::check_syntax_after_commit(request))).await?;
         }
         let mut is_script = false;
         while let Some(text) = statements.next() {
@@ -203,7 +203,8 @@ impl Connection {
             let statement = interrupt.guard(sql::parse_off_thread(text)).await?;
             let started = self
                 .start(&statement, None, &Parameters::default(), statements.peek().is_none(), &interrupt)
-                .await?;
+                .await
+                .map_err(|error| located(error, &statement, text, request))?;
             let interrupt = self.session.interrupt_after(interrupt);
             self.unconfirmed = Some(match started {
                 Started::Done(tag) => tag,
@@ -363,4 +364,14 @@ impl Connection {
     async fn flush(&mut self) -> Result<()> {
         self.wire.flush(self.session.settings.idle_timeout().min(STALL_MAX)).await
     }
+}
+
+/// With its position in `request`, of which `text` is the slice that has `statement`.
+fn located(error: Error, statement: &Statement, text: &str, request: &str) -> Error {
+    let query = statement.query().filter(|_| error.position.is_some());
+    let Some((query, start)) = query.and_then(|query| Some((query, text.rfind(&*query.text)?))) else {
+        return error;
+    };
+    let start = start + (text.as_ptr().addr() - request.as_ptr().addr());
+    error.in_request(&query.text, request[..start].chars().count())
 }
