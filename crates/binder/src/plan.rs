@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{Schema, SchemaRef};
-use berth_sql::bind::Bound;
+use berth_sql::change::Change;
 use berth_sql::optimise::Optimiser;
 use berth_sql::planning_error;
-use berth_types::{Result, encoded_schema};
+use berth_types::{Binding, Result, Table, encoded_schema};
 use datafusion::common::ScalarValue;
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +16,21 @@ use crate::bind::{self, Environment, Statement};
 use crate::lower::lower;
 use crate::outputs::Output;
 use crate::types::{Base, Type};
+
+/// A statement as an optimised plan.
+pub struct Bound {
+    pub plan: LogicalPlan,
+    /// See [`Optimised::shared`](berth_sql::optimise::Optimised::shared).
+    pub shared: Vec<LogicalPlan>,
+    pub tables: Vec<Arc<Table>>,
+    /// What the rows of `plan` mean, unless the statement is a query.
+    pub change: Option<Change>,
+    /// Whether it is right for later runs too. One that has read the clock is not.
+    pub reusable: bool,
+    pub bindings: Vec<Binding>,
+    /// The plan is wrong once a table has one of these keys.
+    pub passed_over: Vec<String>,
+}
 
 /// What a statement takes and gives.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -79,8 +95,6 @@ pub fn plan_bound(
         reusable: optimised.reusable && !reads_clock && !lowered.reads_clock,
         tables: uses.tables,
         change,
-        modifiers: Vec::new(),
-        is_wide: false,
         bindings: uses.bindings,
         passed_over: uses.passed_over,
     })

@@ -4,9 +4,9 @@
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
+use crate::parse::{for_script, with_statement};
 use berth_sql::Tables;
 use berth_sql::optimise::Optimiser;
-use berth_sql::parse::{for_script, with_statement};
 use berth_types::{Binding, Column, PlainSource, PlainView, Result, SeenColumn, StoredSql, Table, View};
 use datafusion::common::ScalarValue;
 
@@ -105,7 +105,7 @@ pub fn with_plan<T>(
     view: &View,
     columns: &[Column],
     tables: &Tables,
-    work: impl FnOnce(berth_sql::bind::Bound) -> Result<T>,
+    work: impl FnOnce(crate::plan::Bound) -> Result<T>,
 ) -> Result<T> {
     definitions::as_created(view, tables, |statement, environment| {
         let bound = definitions::materialized_view(&statement, view, columns, environment)?;

@@ -5,8 +5,8 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use berth_binder::parse::skim::{self, Lexeme};
 use berth_protocol::coordinators::{Dashboard, ListDashboards};
-use berth_sql::parse::skim::{self, Lexeme};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 

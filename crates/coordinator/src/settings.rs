@@ -3,9 +3,9 @@
 use std::str::FromStr;
 use std::time::Duration;
 
+use berth_binder::SessionValues;
 use berth_scheduler::placement::Policy;
 use berth_scheduler::supervisor::Routing;
-use berth_sql::SessionValues;
 use berth_sql::literals::Zone;
 use berth_sql::times::Times;
 use berth_types::{Code, Error, Result, SearchPath};

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use berth_binder::parse::skim::{self, Lexeme};
 use berth_coordinator::parse_duration;
 use berth_sql::literals::{Zone, boolean};
-use berth_sql::parse::skim::{self, Lexeme};
 use berth_types::{Code, Result};
 
 use crate::users::{Login, Role};

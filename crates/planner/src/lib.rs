@@ -22,14 +22,13 @@ pub use berth_binder::types::Type;
 use berth_sql::planning_error;
 use berth_types::{Assembly, Column, Graph, PlainView, Result, Table};
 use datafusion::common::ScalarValue;
-use datafusion::sql::parser::Statement;
-use datafusion::sql::sqlparser::ast;
+use datafusion::sql::sqlparser::ast::Statement;
 use serde::{Deserialize, Serialize};
 
 pub use berth_binder::bind::definitions::{Standalone, check_standalone};
+use berth_binder::plan::Bound;
 pub use berth_binder::stored::reprinted;
 pub use berth_sql::Tables;
-use berth_sql::bind::Bound;
 pub use berth_sql::change::Change;
 use import::{Relation, import};
 use tree::{Col, Columns};
@@ -68,7 +67,7 @@ pub fn plan_with_views(
     (tables, views): (&Tables, &[Candidate]),
     options: &Options,
 ) -> Result<Plan> {
-    berth_sql::parse::with_statement(sql, |statement| {
+    berth_binder::parse::with_statement(sql, |statement| {
         let Distributed {
             bound,
             outputs,
@@ -97,15 +96,15 @@ pub fn plan_with_views(
 
 /// What a statement takes and gives, without planning how to run it.
 pub async fn describe(sql: &str, tables: &Tables, options: &Options) -> Result<Description> {
-    berth_sql::parse::with_statement(sql, |statement| {
-        plan::describe(&plain(statement)?, &options.environment(tables))
+    berth_binder::parse::with_statement(sql, |statement| {
+        plan::describe(&statement, &options.environment(tables))
     })
 }
 
 /// See [`berth_binder::bind::named`].
 pub fn named(sql: &str, tables: &Tables, options: &Options) -> Result<Vec<String>> {
-    berth_sql::parse::with_statement(sql, |statement| {
-        Ok(berth_binder::bind::named(&plain(statement)?, &options.environment(tables)))
+    berth_binder::parse::with_statement(sql, |statement| {
+        Ok(berth_binder::bind::named(&statement, &options.environment(tables)))
     })
 }
 
@@ -148,7 +147,7 @@ fn distributed(
     options: &Options,
 ) -> Result<Distributed> {
     let environment = options.environment(tables);
-    let statement = plan::bind_for(&plain(statement)?, parameters, &environment)?;
+    let statement = plan::bind_for(&statement, parameters, &environment)?;
     let outputs = Output::all(&statement.query);
     let mut bound = plan::plan_bound(statement, parameters, &environment, Reader::Client)?;
     let mut columns = Columns::default();
@@ -173,8 +172,12 @@ fn distributed(
         sorted_by.clear();
     }
     let (root, assembly) = distribute::distribute(&tree, &result, &mut columns, options);
-    let names =
-        bound.plan.schema().fields().iter().map(|field| berth_sql::column_name(field.name()).to_owned());
+    let names = bound
+        .plan
+        .schema()
+        .fields()
+        .iter()
+        .map(|field| berth_sql::suffix::column_name(field.name()).to_owned());
     Ok(Distributed {
         hidden: result.len() - shown,
         result: result.into_iter().zip(names.chain(["grouping".to_owned()])).collect(),
@@ -188,16 +191,4 @@ fn distributed(
         sorted_by,
         notes,
     })
-}
-
-/// DataFusion's parser has statements of its own.
-fn plain(statement: Statement) -> Result<ast::Statement> {
-    match statement {
-        Statement::Statement(plain) => Ok(*plain),
-        other => {
-            let text = other.to_string();
-            let word = text.split_whitespace().next().unwrap_or_default();
-            Err(berth_types::Code::Unsupported.error(format!("not supported: {word}")))
-        }
-    }
 }

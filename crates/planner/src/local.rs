@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use berth_sql::bind::Bound;
+use berth_binder::plan::Bound;
 use datafusion::common::Result;
 use datafusion::logical_expr::{LogicalPlan, TableScan, TableSource};
 

@@ -3,11 +3,12 @@
 use std::fmt;
 use std::str::FromStr;
 
+use berth_binder::SessionValues;
 use berth_binder::bind::Environment;
 use berth_binder::types::Type;
+use berth_sql::Tables;
 use berth_sql::literals::Zone;
 use berth_sql::times::Times;
-use berth_sql::{SessionValues, Tables};
 use berth_types::{Code, Error, SearchPath};
 use serde::{Deserialize, Serialize};
 

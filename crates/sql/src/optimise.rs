@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use berth_types::Code;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::config::ConfigOptions;
@@ -10,6 +11,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Volatility
 use datafusion::optimizer::OptimizerContext;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 
+use crate::error::wrap;
 use crate::functions::number::arithmetic::chain;
 use crate::functions::text::reading::is_relative_time;
 use crate::literals::Zone;
@@ -17,8 +19,11 @@ use crate::once::Draws;
 use crate::rewrite::subquery::Hider;
 use crate::rewrite::{fence, has_call, prepare, set_operations, shared, shared_views};
 use crate::search::{any_expression, any_operator};
-use crate::session::{SESSION, analyse_typed};
+use crate::session::{SESSION, analyse};
 use crate::times::Times;
+
+/// A WITH query is copied to each use, which can double a plan with each line of SQL.
+const OPERATORS_MAX: usize = 5000;
 
 /// For one statement.
 pub struct Optimiser {
@@ -52,12 +57,12 @@ impl Optimiser {
 
     /// If `is_one_run`, as a submitted fragment is, there is no exchange by which to share a query.
     pub fn optimise(&self, plan: LogicalPlan, is_one_run: bool) -> Result<Optimised> {
-        crate::parse::check_size(&plan)?;
+        check_size(&plan)?;
         let reusable = !is_folded_too_early(&plan)?;
         let context = OptimizerContext::new_with_config_options(SESSION.config_options().clone())
             .with_query_execution_start_time(self.times.transaction());
         let run_rules = |plan| SESSION.optimizer().optimize(plan, &context, |_, _| {});
-        let finish = |plan| run_rules(fence::add(analyse_typed(plan, &self.analysis)?)?);
+        let finish = |plan| run_rules(fence::add(analyse(plan, &self.analysis)?)?);
         let finish_hidden = |plan| chain::as_calls(finish(plan)?);
         let (hider, draws) = (Hider::new(&finish_hidden), Draws::default());
         let optimise = |plan| finish(hider.hide(prepare(plan, &draws)?)?.data);
@@ -70,8 +75,11 @@ impl Optimiser {
 
     /// For a submitted plan that the binder has not made.
     pub fn optimise_foreign(&self, plan: LogicalPlan) -> Result<Optimised> {
-        crate::parse::check_size(&plan)?;
-        self.optimise(set_operations::count_copies(plan)?, true)
+        check_size(&plan)?;
+        self.optimise(
+            set_operations::count_copies(crate::rules::foreign::with_casts(plan, SESSION.config_options())?)?,
+            true,
+        )
     }
 
     /// For the places where DataFusion takes only a literal. Gives the value if it is the same for all rows, and says
@@ -84,8 +92,7 @@ impl Optimiser {
             return Ok((None, false));
         }
         let plan = LogicalPlanBuilder::empty(true).project([value.clone().alias("value")])?.build()?;
-        let analysed =
-            analyse_typed(plan, &self.analysis)?.expressions().swap_remove(0).unalias_nested().data;
+        let analysed = analyse(plan, &self.analysis)?.expressions().swap_remove(0).unalias_nested().data;
         let context = SimplifyContext::builder().with_config_options(SESSION.config_options().clone());
         let context = context.with_query_execution_start_time(Some(self.times.transaction())).build();
         let constant = match ExprSimplifier::new(context).simplify(analysed)? {
@@ -101,6 +108,20 @@ impl Optimiser {
         };
         Ok((Some(constant), value.exists(|part| Ok(is_stable(part)))?))
     }
+}
+
+fn check_size(plan: &LogicalPlan) -> Result<()> {
+    let mut operators = 0;
+    let is_too_many = |_: &LogicalPlan| {
+        operators += 1;
+        Ok(operators > OPERATORS_MAX)
+    };
+    if any_operator(plan, is_too_many)? {
+        let message =
+            "the statement reads too many relations, counting each use of a WITH query: split it up";
+        return Err(wrap(Code::TooComplex.error(message)));
+    }
+    Ok(())
 }
 
 /// Whether planning will compute a value that the next run must compute again.

@@ -13,12 +13,10 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::optimizer::Analyzer;
 use datafusion::prelude::SessionConfig;
 
-use crate::desugar::refusals;
-use crate::functions::{self, subscripts};
+use crate::functions;
 use crate::rules::{bounding, checks, optimiser, session_zone, zoned_frames};
-use crate::typing::{array_operators, common_type, merged, operators, relations, tagged, type_planner};
 
-/// The session in which every statement is bound and optimised.
+/// The session in which every statement is optimised.
 pub static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
     let mut session = builder().build();
     session.mark_start_execution();
@@ -42,23 +40,7 @@ pub static CONFIG: LazyLock<SessionConfig> = LazyLock::new(|| {
 });
 
 fn builder() -> SessionStateBuilder {
-    let mut planners = SessionStateDefaults::default_expr_planners();
-    planners.splice(
-        ..0,
-        [
-            Arc::new(refusals::Refusals) as _,
-            Arc::new(array_operators::QuotedOperands) as _,
-            Arc::new(tagged::TaggedOperators) as _,
-            Arc::new(array_operators::ArrayOperators) as _,
-            Arc::new(subscripts::Subscripts) as _,
-        ],
-    );
-    planners.insert(0, Arc::new(merged::Merged));
-    planners.push(Arc::new(operators::Operators));
-
     let mut analyser = Analyzer::new().rules;
-    let coercion = analyser.iter().position(|rule| rule.name() == "type_coercion");
-    analyser.insert(coercion.unwrap_or(0), Arc::new(common_type::CommonType));
     analyser.push(Arc::new(session_zone::SessionZone));
     analyser.push(Arc::new(checks::Checks));
     analyser.push(Arc::new(bounding::Bounds));
@@ -68,9 +50,7 @@ fn builder() -> SessionStateBuilder {
     SessionStateBuilder::new()
         .with_config(CONFIG.clone())
         .with_runtime_env(Arc::new(runtime().expect("it needs no resources")))
-        .with_type_planner(type_planner())
-        .with_relation_planners(vec![Arc::new(relations::Relations)])
-        .with_expr_planners(planners)
+        .with_expr_planners(SessionStateDefaults::default_expr_planners())
         .with_scalar_functions(functions::scalar_functions())
         .with_aggregate_functions(functions::aggregate_functions())
         .with_window_functions(functions::window_functions())
@@ -91,13 +71,4 @@ fn runtime() -> Result<RuntimeEnv> {
 
 pub(crate) fn analyse(plan: LogicalPlan, config: &ConfigOptions) -> Result<LogicalPlan> {
     SESSION.analyzer().execute_and_check(plan, config, |_, _| {})
-}
-
-/// For a plan in which every cast is written.
-pub(crate) fn analyse_typed(plan: LogicalPlan, config: &ConfigOptions) -> Result<LogicalPlan> {
-    static TYPED: LazyLock<Analyzer> = LazyLock::new(|| {
-        let rules = SESSION.analyzer().rules.iter().filter(|rule| rule.name() != "postgres_peers");
-        Analyzer::with_rules(rules.cloned().collect())
-    });
-    TYPED.execute_and_check(plan, config, |_, _| {})
 }

@@ -27,6 +27,3 @@ impl TableSource for Received {
         self.schema.clone()
     }
 }
-
-/// In place of a schema, it says that the table's name is its key in the catalog.
-pub const BY_KEY: &str = "\u{1}key";

@@ -29,13 +29,6 @@ impl Named {
     }
 }
 
-/// The second suffix of a table function that is given a bigint. Its scan keeps no arguments.
-pub(crate) const OF_BIGINTS: &str = "\u{1}64";
-
-pub(crate) fn is_of_bigints(scan: &str) -> bool {
-    scan.trim_end_matches("()").ends_with(OF_BIGINTS)
-}
-
 /// For a name that a client gives.
 pub fn check_name(name: &str) -> Result<()> {
     match is_made_up(name) {

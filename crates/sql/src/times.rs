@@ -1,13 +1,7 @@
 //! The clock that a statement sees. It is read once for a transaction, and once for each of its statements.
 
-use std::ops::ControlFlow;
-
 use chrono::{DateTime, Utc};
-use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, FunctionArguments, Statement};
 use serde::{Deserialize, Serialize};
-
-use crate::ast::{binary, call, folded, interval};
-use crate::walk::each_expression_mut;
 
 /// In microseconds since 1970.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -35,20 +29,5 @@ impl Times {
     /// From the start of the transaction to that of the statement.
     pub fn statement_delay_us(self) -> i64 {
         self.statement_us - self.transaction_us
-    }
-
-    /// Writes `statement_timestamp()` in terms of `now()`, which keeps its plan from being used again.
-    pub(crate) fn write_into(self, statement: &mut Statement) {
-        let _ = each_expression_mut(statement, |part| {
-            if let Expr::Function(function) = part
-                && function.name.0.last().and_then(|last| last.as_ident()).map(folded).as_deref()
-                    == Some("statement_timestamp")
-                && matches!(&function.args, FunctionArguments::List(list) if list.args.is_empty())
-            {
-                let since = interval(&format!("{} microseconds", self.statement_us - self.transaction_us));
-                *part = binary(call("now", []), BinaryOperator::Plus, since);
-            }
-            ControlFlow::<()>::Continue(())
-        });
     }
 }

@@ -3,13 +3,12 @@
 use std::mem::{replace, take};
 use std::sync::Arc;
 
-use berth_sql::parse::{with_expression, with_statement};
+use crate::parse::{with_expression, with_statement};
 use berth_types::{
     Code, Column, Error, PlainSource, PlainView, Result, SeenColumn, StoredSql, Table, TableState, View,
     ViewSource,
 };
 use datafusion::logical_expr::Volatility;
-use datafusion::sql::parser;
 use datafusion::sql::sqlparser::ast;
 use serde::{Deserialize, Serialize};
 
@@ -34,7 +33,7 @@ pub enum Standalone {
 
 /// The query of a new view. `replaced` is the view whose columns it must begin with.
 pub fn new_view(
-    statement: &parser::Statement,
+    statement: &ast::Statement,
     replaced: Option<&Table>,
     environment: &Environment,
 ) -> Result<Statement> {
@@ -57,7 +56,7 @@ pub fn plain_view(table: &Table, view: &PlainView, environment: &Environment) ->
 
 /// That of a materialized view, which gives `columns` if they are known. Its tables have no rows.
 pub fn materialized_view(
-    statement: &parser::Statement,
+    statement: &ast::Statement,
     view: &View,
     columns: &[Column],
     environment: &Environment,
@@ -84,7 +83,7 @@ pub fn materialized_view(
 pub fn as_created<T>(
     view: &View,
     tables: &berth_sql::Tables,
-    work: impl FnOnce(parser::Statement, &Environment) -> Result<T>,
+    work: impl FnOnce(ast::Statement, &Environment) -> Result<T>,
 ) -> Result<T> {
     let as_it_was = |ViewSource { mut table, .. }| {
         table.columns.iter_mut().for_each(|column| column.nullable = true);
@@ -125,7 +124,7 @@ impl Binder<'_> {
 
     fn stored_query(
         &mut self,
-        statement: &parser::Statement,
+        statement: &ast::Statement,
         form: StoredSql,
         sources: Vec<PlainSource>,
         columns: &[Column],
@@ -238,12 +237,11 @@ fn passes_for(actual: Type, listed: Type) -> bool {
         || actual.base == Base::Numeric && (listed.is_integer() || listed.base == Base::Float8)
 }
 
-fn as_query(statement: &parser::Statement) -> Result<&ast::Query> {
+fn as_query(statement: &ast::Statement) -> Result<&ast::Query> {
     use ast::SetExpr::{Delete, Insert, Merge, Update};
     match statement {
-        parser::Statement::Statement(statement)
-            if let ast::Statement::Query(query) = &**statement
-                && !matches!(*query.body, Insert(_) | Update(_) | Delete(_) | Merge(_)) =>
+        ast::Statement::Query(query)
+            if !matches!(*query.body, Insert(_) | Update(_) | Delete(_) | Merge(_)) =>
         {
             Ok(query)
         }

@@ -1,6 +1,6 @@
 //! FROM clauses and their joins, and what they bring into sight.
 
-use berth_sql::ast::folded;
+use crate::ast::folded;
 use berth_types::{Code, Result};
 use datafusion::sql::sqlparser::ast;
 

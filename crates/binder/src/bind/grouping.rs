@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use berth_sql::ast::folded;
+use crate::ast::folded;
 use berth_types::{Code, Result};
 use datafusion::sql::sqlparser::ast;
 
@@ -260,5 +260,5 @@ fn as_sets(call: &ast::Function) -> Option<ast::Expr> {
         "cube" => ast::Expr::Cube,
         _ => return None,
     };
-    Some(make(berth_sql::ast::plain_arguments(&list.args)?.into_iter().map(|part| vec![part]).collect()))
+    Some(make(crate::ast::plain_arguments(&list.args)?.into_iter().map(|part| vec![part]).collect()))
 }

@@ -18,11 +18,12 @@ mod with;
 
 use std::sync::Arc;
 
-use berth_sql::ast::folded;
+use crate::SessionValues;
+use crate::ast::folded;
+use berth_sql::Tables;
 use berth_sql::change::Change;
 use berth_sql::literals::Zone;
 use berth_sql::times::Times;
-use berth_sql::{SessionValues, Tables};
 use berth_types::{Binding, Code, Error, Name, Result, SearchPath, StoredSql, Table, TableId};
 use datafusion::logical_expr::TableSource;
 use datafusion::sql::sqlparser::ast;

@@ -1,6 +1,6 @@
 //! What PostgreSQL calls an output that has no alias.
 
-use berth_sql::ast::folded;
+use crate::ast::folded;
 use datafusion::sql::sqlparser::ast::{AccessExpr, DataType, Expr, SelectItem, SetExpr, TrimWhereField};
 
 use crate::types::Type;

@@ -1,6 +1,6 @@
 //! A query's own clauses: WITH, ORDER BY and LIMIT around its body.
 
-use berth_sql::ast::folded;
+use crate::ast::folded;
 use berth_types::{Code, Result};
 use datafusion::sql::sqlparser::ast;
 
@@ -144,7 +144,7 @@ impl Binder<'_> {
     }
 
     fn limit(&mut self, query: &mut Query, clauses: &Clauses) -> Result<()> {
-        let one = berth_sql::ast::whole(1);
+        let one = crate::ast::whole(1);
         let limit = match (clauses.limit, clauses.fetch) {
             (limit, None) => limit,
             (Some(_), _) => return Err(Code::Syntax.error("multiple LIMIT clauses not allowed")),

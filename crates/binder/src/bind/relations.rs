@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use berth_sql::ast::folded;
+use crate::ast::folded;
 use berth_sql::reference::missing_table;
 use berth_types::{Binding, Code, Error, Name, RelationKind, Result, TableState};
 use datafusion::common::TableReference;
@@ -169,7 +169,7 @@ impl Binder<'_> {
         let only_name =
             alias.filter(|_| lists.len() == 1).map_or(own_name.clone(), |alias| folded(&alias.name));
         for arguments in lists {
-            let mut written = berth_sql::ast::call("", []);
+            let mut written = crate::ast::call("", []);
             if let ast::Expr::Function(ast::Function {
                 name: own,
                 args: ast::FunctionArguments::List(list),

@@ -1,6 +1,6 @@
 //! What the name of a column or a relation means in an expression.
 
-use berth_sql::ast::folded;
+use crate::ast::folded;
 use berth_types::{Code, Error, Name, Result, TEMPORARY};
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::ast;

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use berth_sql::ast::folded;
+use crate::ast::folded;
 use berth_types::{Code, Result};
 use datafusion::sql::sqlparser::ast;
 

@@ -1,6 +1,6 @@
 //! OVER and WINDOW clauses.
 
-use berth_sql::ast::folded;
+use crate::ast::folded;
 use berth_types::{Code, Error, Result};
 use datafusion::sql::sqlparser::ast;
 

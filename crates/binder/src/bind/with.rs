@@ -1,6 +1,6 @@
 //! WITH clauses.
 
-use berth_sql::ast::folded;
+use crate::ast::folded;
 use berth_types::{Code, Result};
 use datafusion::sql::sqlparser::ast;
 

@@ -1,6 +1,6 @@
 //! The type that a statement names.
 
-use berth_sql::ast::folded;
+use crate::ast::folded;
 use berth_sql::reference::missing_type;
 use berth_types::{Code, Error, Result};
 use datafusion::sql::sqlparser::ast::{

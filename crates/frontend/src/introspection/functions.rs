@@ -5,11 +5,11 @@ use std::sync::LazyLock;
 
 use arrow::datatypes::FieldRef;
 use arrow::util::display::array_value_to_string;
+use berth_binder::parse::{default_for_dump, for_script, skim};
 use berth_catalog::{Object, Privileges};
 use berth_protocol::coordinators::SignalSession;
 use berth_sql::functions::text::array_text;
 use berth_sql::functions::text::quoting::identifier;
-use berth_sql::parse::{default_for_dump, for_script, skim};
 use berth_sql::values::{pg_type, type_modifier, type_name};
 use berth_types::{Code, DATABASE, Name, Result};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;

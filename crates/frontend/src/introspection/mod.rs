@@ -15,10 +15,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::run::Input;
+use berth_binder::parse::skim::{self, Lexeme};
 use berth_catalog::{Edit, Pinned};
 use berth_coordinator::{Charge, Coordinator, system_schema};
 use berth_planner::Description;
-use berth_sql::parse::skim::{self, Lexeme};
 use berth_sql::times::Times;
 use berth_types::{Code, Error, Name, Result};
 use bytes::Bytes;

@@ -9,6 +9,7 @@ use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, StringVie
 use arrow::datatypes::{Int64Type, Schema, SchemaRef};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
+use berth_binder::SESSION_FUNCTIONS;
 use berth_binder::bind::{Environment, Given};
 use berth_binder::plan::{Reader, bind_for, plan_bound};
 use berth_binder::types::{Base, Type};
@@ -19,11 +20,10 @@ use berth_planner::local::{self, Input as Source};
 use berth_protocol::coordinators::Activity;
 use berth_sql::functions::catalog::with_catalog;
 use berth_sql::times::Times;
-use berth_sql::{SESSION_FUNCTIONS, Tables, planning_error};
+use berth_sql::{Tables, planning_error};
 use berth_types::{Code, Error, Name, Result};
 use bytes::Bytes;
 use datafusion::scalar::ScalarValue;
-use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -174,10 +174,8 @@ impl Runner<'_> {
         for name in SESSION_FUNCTIONS.into_iter().filter(|name| *name != "current_setting") {
             environment.session.functions.insert(name.into(), functions::call(&self.facts, name, &[])?);
         }
-        berth_sql::parse::with_statement(sql, |statement| match statement {
-            Statement::Statement(statement) if matches!(*statement, ast::Statement::Query(_)) => {
-                then(&statement, &environment)
-            }
+        berth_binder::parse::with_statement(sql, |statement| match statement {
+            ast::Statement::Query(_) => then(&statement, &environment),
             _ => Err(not_a_query()),
         })
     }

@@ -10,8 +10,8 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::{RecordBatch, new_null_array};
 use arrow::compute::cast;
 use arrow::datatypes::{Field, Schema};
+use berth_binder::parse::skim;
 use berth_binder::types::Type;
-use berth_sql::parse::skim;
 use berth_types::{Error, Name, Result};
 use datafusion::common::TableReference;
 

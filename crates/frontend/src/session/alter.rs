@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
+use berth_binder::types::Type;
 use berth_catalog::{Privileges, Snapshot, check_definition_size};
 use berth_coordinator::Mode;
-use berth_sql::functions::fitting;
 use berth_sql::values::fitted;
 use berth_types::{Code, Column, Error, Modifier, Name, RelationKind, Result, TEMPORARY, Table};
 use berth_writer::{Alteration, LayoutChange};
-use datafusion::sql::sqlparser::ast::{Expr, Ident};
+use datafusion::sql::sqlparser::ast::Ident;
 use tokio_util::sync::CancellationToken;
 
 use super::{Outcome, Session, check_new_name, done};
@@ -150,13 +150,15 @@ impl Session {
                 continue;
             }
             let value = quoted(&earlier.name);
-            let fitted = fitting(Expr::Identifier(value.clone()), modifier, column.textual.is_some(), false);
+            let cut = format!("CAST({value} AS {})", Type::of_column(column).sql());
             let table = format!("{}.{}", quoted(before.schema_name()), quoted(before.local_name()));
             // Beside a CHAR, a VARCHAR would lose the very spaces that are looked for.
             let is_char = matches!(modifier, Modifier::Char(_));
             let cast = if column.textual.is_some() { "::TEXT[]" } else { "::TEXT" };
             let cast = if is_char { cast } else { "" };
-            let text = format!("SELECT 1 FROM {table} WHERE {value}{cast} <> {fitted}{cast} LIMIT 1");
+            let stored = if column.textual.is_some() { "::TEXT" } else { "" };
+            let text =
+                format!("SELECT {value}{stored} FROM {table} WHERE {value}{cast} <> {cut}{cast} LIMIT 1");
             self.writes().lock_table(before.id, snapshot.version);
             let mut changed = self
                 .rows(
@@ -168,6 +170,8 @@ impl Session {
                 .await?;
             while let Some(rows) = changed.next(u64::MAX).await? {
                 if rows.num_rows() > 0 {
+                    // A value that the column would refuse says so itself.
+                    fitted(rows.column(0).clone(), column)?;
                     return Err(needs_a_rewrite(column));
                 }
             }

@@ -1,8 +1,8 @@
 //! The values of columns' defaults, for statements that have no plan of their own to compute them in.
 
+use berth_binder::ast::written_type;
 use berth_coordinator::Mode;
 use berth_planner::Standalone;
-use berth_sql::ast::written_type;
 use berth_types::{Code, Column, Constant, Error, Result, StoredSql};
 use tokio_util::sync::CancellationToken;
 

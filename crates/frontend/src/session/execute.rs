@@ -2,8 +2,8 @@
 
 use std::sync::OnceLock;
 
+use berth_binder::parse::skim::{self, Lexeme};
 use berth_coordinator::Charge;
-use berth_sql::parse::skim::{self, Lexeme};
 use berth_types::{Code, Result};
 
 use super::{Outcome, Session, done};

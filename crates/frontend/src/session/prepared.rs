@@ -3,10 +3,10 @@
 use std::sync::OnceLock;
 
 use arrow::datatypes::SchemaRef;
+use berth_binder::parse::skim::{self, Lexeme};
 use berth_binder::types;
 use berth_coordinator::Charge;
 use berth_sql::literals::Zone;
-use berth_sql::parse::skim::{self, Lexeme};
 use berth_sql::values::{Form, arrow_type, parameter, reading_bytes};
 use berth_types::{Code, Error, Result};
 use datafusion::scalar::ScalarValue;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use berth_sql::parse::skim::{self, Lexeme};
-use berth_sql::{SESSION_FUNCTIONS, SessionValues};
+use berth_binder::parse::skim::{self, Lexeme};
+use berth_binder::{SESSION_FUNCTIONS, SessionValues};
 use berth_types::{DATABASE, Result};
 
 use super::Session;

@@ -1,8 +1,8 @@
 //! INSERT, UPDATE, DELETE, MERGE and SELECT FOR UPDATE. As with a query, only the planner parses one in full, and says
 //! what it needs. One that is taken for a query here is refused once it is planned.
 
+use berth_binder::parse::skim::{self, Lexeme};
 use berth_coordinator::Mode;
-use berth_sql::parse::skim::{self, Lexeme};
 
 use super::plain_insert::PlainInsert;
 use super::{Change, Query, relations};

@@ -20,8 +20,8 @@ use berth_backup::{Location, Selection};
 use std::sync::Arc;
 use std::time::Duration;
 
+use berth_binder::parse::skim;
 use berth_coordinator::Mode;
-use berth_sql::parse::skim;
 use berth_types::{Code, Error, Name, RelationKind, Result};
 use berth_writer::{Alteration, TableSpec};
 use tokio::sync::Semaphore;
@@ -327,7 +327,7 @@ pub async fn check_syntax_after_commit(request: &str) -> Result<()> {
             && query.reads != Reads::Plan
             && !relations::is_long(&query.text)
         {
-            berth_sql::parse::with_statement(&query.text, |_| Ok(()))?;
+            berth_binder::parse::with_statement(&query.text, |_| Ok(()))?;
         }
         tokio::task::yield_now().await;
     }

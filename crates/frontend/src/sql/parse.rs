@@ -1,8 +1,8 @@
 //! One statement's text to a [`Statement`].
 
+use berth_binder::parse::skim;
 use berth_coordinator::Mode;
 use berth_sql::functions::text::quoting::identifier;
-use berth_sql::parse::skim;
 use berth_types::{Code, Result};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
@@ -33,7 +33,7 @@ pub fn parse(sql: &str) -> Result<Statement> {
     if starts_query(sql) {
         return Ok(Statement::Query(query(sql)?));
     }
-    whole_statement(sql).map_err(|error| berth_sql::parse::unless_valid(sql, error))
+    whole_statement(sql).map_err(|error| berth_binder::parse::unless_valid(sql, error))
 }
 
 /// Outside its constants and names.

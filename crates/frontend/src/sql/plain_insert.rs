@@ -4,7 +4,7 @@ use std::iter::Peekable;
 use std::ops::Range;
 
 use arrow::datatypes::DataType;
-use berth_sql::parse::skim::{self, Lexeme};
+use berth_binder::parse::skim::{self, Lexeme};
 use berth_types::{ColumnType, JSON, JSONB, Name, Textual, UUID};
 
 /// Its cells take several times as much as its text.

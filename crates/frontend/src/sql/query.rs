@@ -1,7 +1,7 @@
 //! A query, alone or inside another statement. Only the planner parses it in full.
 
+use berth_binder::parse::skim::{self, Lexeme};
 use berth_coordinator::Mode;
-use berth_sql::parse::skim::{self, Lexeme};
 use berth_types::{Code, Result};
 
 use super::{Query, relations};

@@ -5,8 +5,8 @@
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
-use berth_sql::ast::folded;
-use berth_sql::parse::skim::{self, Lexeme};
+use berth_binder::ast::folded;
+use berth_binder::parse::skim::{self, Lexeme};
 use berth_types::{Code, Error, Name, RelationKind, Result};
 use datafusion::sql::sqlparser::ast::DataType;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
@@ -36,7 +36,7 @@ fn first_tokens(sql: &str) -> Result<(Vec<TokenWithSpan>, bool)> {
         count += 1;
         if count > TOKENS_MAX { resume_unwind(Box::new(OutOfTokens)) } else { token }
     };
-    let dialect = berth_sql::parse::Postgres::with_steps(usize::MAX);
+    let dialect = berth_binder::parse::Postgres::with_steps(usize::MAX);
     let mut tokeniser = Tokenizer::new(&dialect, sql);
     match catch_unwind(AssertUnwindSafe(|| {
         tokeniser.tokenize_with_location_into_buf_with_mapper(&mut tokens, counted)

@@ -1,10 +1,9 @@
 //! Which tables a query reads. It is parsed only where a skim of its words leaves that in doubt.
 
-use berth_sql::SESSION_FUNCTIONS;
-use berth_sql::parse::skim::{self, Lexeme};
+use berth_binder::SESSION_FUNCTIONS;
+use berth_binder::parse::skim::{self, Lexeme};
 use berth_types::{Code, Result};
 use datafusion::common::TableReference;
-use datafusion::sql::parser::Statement;
 use datafusion::sql::resolve::resolve_table_references;
 
 use super::Reads;
@@ -67,17 +66,16 @@ fn first_after_from(sql: &str) -> Vec<TableReference> {
 }
 
 fn read_by(sql: &str) -> Result<Vec<TableReference>> {
-    berth_sql::parse::with_statement(sql, |statement| {
+    berth_binder::parse::with_statement(sql, |statement| {
+        let statement = datafusion::sql::parser::Statement::Statement(statement.into());
         Ok(resolve_table_references(&statement, true).map_err(berth_sql::error)?.0)
     })
 }
 
 /// A word alone does not tell, as `version` may be an alias.
 fn uses_catalog(sql: &str) -> Result<bool> {
-    berth_sql::parse::with_statement(sql, |statement| {
-        Ok(
-            matches!(&statement, Statement::Statement(own) if berth_sql::ast::has_function_or_type(&**own, introspection::knows_word)),
-        )
+    berth_binder::parse::with_statement(sql, |statement| {
+        Ok(berth_binder::ast::has_function_or_type(&statement, introspection::knows_word))
     })
 }
 

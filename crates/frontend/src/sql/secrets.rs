@@ -1,7 +1,7 @@
 //! What others may see of a statement's text.
 
+use berth_binder::parse::skim::{self, Lexeme};
 use berth_coordinator::STATEMENT_BYTES_SHOWN;
-use berth_sql::parse::skim::{self, Lexeme};
 
 /// Its start, which ends before any password or key. It goes by words alone, so as to cover what is misspelt too.
 pub fn as_shown(sql: &str) -> &str {

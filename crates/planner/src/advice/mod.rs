@@ -86,11 +86,10 @@ pub fn advise(samples: &[Sample], tables: &Tables, views: &[Candidate]) -> Vec<P
 }
 
 fn with_tree<T>(sample: &Sample, tables: &Tables, work: impl FnOnce(&Tree, &mut Columns) -> T) -> Result<T> {
-    berth_sql::parse::with_statement(&sample.sql, |statement| {
+    berth_binder::parse::with_statement(&sample.sql, |statement| {
         let (time_zone, search_path) = (sample.zone.clone(), sample.search_path.clone());
         let options = Options { time_zone, search_path, ..Options::default() };
-        let bound =
-            plan(&crate::plain(statement)?, &sample.parameters, &options.environment(tables), Reader::Plan)?;
+        let bound = plan(&statement, &sample.parameters, &options.environment(tables), Reader::Plan)?;
         let mut columns = Columns::default();
         let relation = import(&bound, &mut columns, &|_, _| None, Some(tables)).map_err(planning_error)?;
         Ok(work(&relation.tree, &mut columns))

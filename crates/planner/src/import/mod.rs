@@ -11,10 +11,11 @@ use std::collections::{HashMap, HashSet};
 use self::domain::Outer;
 use self::repeated::Repeated;
 use arrow::compute::SortOptions;
+use berth_binder::plan::Bound;
 use berth_sql::Tables;
-use berth_sql::bind::{Bound, Source};
 use berth_sql::rewrite::{CorrelatedWith, Fence, Lateral, SharedRef, SubqueryCall, has_call};
 use berth_sql::search::{nulled_in_each_set, recurses, takes_rows_in_order};
+use berth_sql::source::Source;
 use berth_types::View;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{

@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 
-use berth_sql::bind::Bound;
+use berth_binder::plan::Bound;
 use berth_sql::rewrite::{CorrelatedWith, Draw, SharedRef, SubqueryCall};
 use berth_sql::search::any_expression;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use arrow::datatypes::Schema;
 use berth_binder::bind::{self, Environment, Given};
+use berth_binder::plan::Bound;
 use berth_binder::plan::{Reader, plan_bound};
 use berth_binder::types::Type;
-use berth_sql::bind::{Bound, Received};
 use berth_sql::error;
+use berth_sql::source::Received;
 use berth_sql::times::Times;
 use berth_types::{Code, Error, Fragment, FragmentId, Input, Name, Result, Table};
 use datafusion::logical_expr::TableScan;
@@ -76,8 +77,8 @@ pub fn build(position: usize, context: &Context) -> Result<(Fragment, Built), St
         Ok((fragment, bound.tables.into_iter().chain(target).collect(), bound.reusable, types))
     };
     let outcome = match (&spec.sql, &spec.substrait) {
-        (Some(text), None) => berth_sql::parse::with_statement(text, |statement| {
-            let statement = bind::statement(&crate::plain(statement)?, &environment)?;
+        (Some(text), None) => berth_binder::parse::with_statement(text, |statement| {
+            let statement = bind::statement(&statement, &environment)?;
             let types = statement.query.columns.iter().map(|column| column.of).collect();
             let reader = if spec.is_result() { Reader::Client } else { Reader::Plan };
             finish(plan_bound(statement, &[], &environment, reader)?, types)
@@ -145,7 +146,8 @@ fn assemble(spec: &Spec, bound: &Bound, context: &Context) -> Result<(Fragment, 
     layout::check_padding(&leaves, |from, column| context.built[from.index()].types[column])?;
     layout::check_instances(spec, &root, &leaves, &partitioning, by_input.as_ref())?;
     let fields = bound.plan.schema().fields().iter();
-    let fields = fields.map(|field| field.as_ref().clone().with_name(berth_sql::column_name(field.name())));
+    let fields =
+        fields.map(|field| field.as_ref().clone().with_name(berth_sql::suffix::column_name(field.name())));
     let schema = &Schema::new(fields.collect::<Vec<_>>());
     let (output, target) = layout::output(&spec.output, schema, context.tables, zone)?;
     let inputs = leaves.iter().map(|leaf| match leaf {

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use berth_sql::bind::Received;
+use berth_sql::source::Received;
 use berth_types::{Fragment, FragmentId};
 use datafusion::logical_expr::{LogicalPlan, TableScan};
 

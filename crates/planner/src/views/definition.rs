@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use berth_binder::plan::Bound;
 use berth_binder::stored;
-use berth_sql::bind::Bound;
 use berth_sql::{Tables, planning_error};
 use berth_types::{
     Code, Column, Error, Input, Layout, PlainView, Recipe, RelationKind, Result, Table, TableState, View,

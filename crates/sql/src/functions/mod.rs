@@ -42,7 +42,7 @@ pub use datetime::extract::period_of_part;
 pub use datetime::long_times::{add_intervals, is_long, with_blocks_as_days};
 pub use datetime::time::period_around;
 pub use keys::canonical;
-pub use modifiers::{fitted_text, fitting, modifier_of};
+pub use modifiers::fitted_text;
 pub use number::arithmetic::decimal::{QUOTIENT_SCALE, add_small, needs_more_digits, or_zero};
 pub use number::floats::with_one_nan;
 pub use only_row::only_row;

@@ -10,7 +10,6 @@ use berth_types::{Code, Modifier, NUMERIC};
 use datafusion::common::not_impl_err;
 use datafusion::error::Result;
 use datafusion::logical_expr::{Expr, Operator, ScalarUDF, binary_expr, lit};
-use datafusion::sql::sqlparser::ast::{self, ArrayElemTypeDef, CharacterLength};
 
 use super::arrays::dimensions;
 use super::datetime::time::ROUND;
@@ -18,7 +17,6 @@ use super::items::{Items, lists};
 use super::number::column::rows;
 use super::number::numerics::{self, is_numeric};
 use super::scalar::{Scalar, is_untyped};
-use crate::ast::{call, whole};
 use crate::bounds::meter;
 use crate::error::wrap;
 use crate::literals::{excerpt, number};
@@ -89,38 +87,6 @@ const FIT_SCALE: Scalar = Scalar {
     compute: |arguments| by_number(arguments, Modifier::Unrounded, false),
     ..FIT_VARCHAR
 };
-
-/// That of a type, or of its items.
-pub fn modifier_of(kind: &ast::DataType) -> berth_types::Result<Option<Modifier>> {
-    use ast::DataType as T;
-    let checked = |length: &CharacterLength| match *length {
-        CharacterLength::IntegerLength { length: length @ 1..=LENGTH_MAX, unit: None } => Ok(length as u32),
-        _ => Err(Code::InvalidSetting.error(format!("the length of {kind} must be 1 to {LENGTH_MAX}"))),
-    };
-    Ok(match kind {
-        T::Varchar(Some(length)) | T::CharacterVarying(Some(length)) | T::CharVarying(Some(length)) => {
-            Some(Modifier::Varchar(checked(length)?))
-        }
-        T::Char(length) | T::Character(length) => {
-            Some(Modifier::Char(length.as_ref().map_or(Ok(1), checked)?))
-        }
-        T::Timestamp(Some(places @ ..6), _) => Some(Modifier::Places(*places as u32)),
-        T::Array(ArrayElemTypeDef::SquareBracket(item, _)) => modifier_of(item)?,
-        _ => None,
-    })
-}
-
-/// `value` as a column takes it, or else as a cast does.
-pub fn fitting(value: ast::Expr, modifier: Modifier, is_array: bool, is_cast: bool) -> ast::Expr {
-    let (function, number) = match modifier {
-        Modifier::Varchar(length) => (if is_cast { CUT_VARCHAR } else { FIT_VARCHAR }, length),
-        Modifier::Char(length) => (if is_cast { CUT_CHAR } else { FIT_CHAR }, length),
-        Modifier::Places(places) => (if is_array { FIT_PLACES } else { ROUND }, places),
-        Modifier::Unrounded(places) => (FIT_SCALE, places),
-        Modifier::Digits { .. } => return value,
-    };
-    call(function.name, [value, whole(number.into())])
-}
 
 /// With spaces up to `length`. A longer value stays, as a materialized view sees the length that its table once had.
 pub fn padded(value: Expr, length: u32) -> Expr {

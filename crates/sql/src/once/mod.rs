@@ -22,7 +22,6 @@ mod with;
 
 use std::cell::Cell;
 use std::collections::HashMap;
-use std::sync::Arc;
 
 use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
@@ -30,8 +29,8 @@ use datafusion::common::{Result, internal_err};
 use datafusion::logical_expr::expr::{Between, InSubquery, SetComparison};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
-    ColumnarValue, Distinct, Expr, LogicalPlan, LogicalPlanBuilder, Projection, ReturnFieldArgs,
-    ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
+    ColumnarValue, Distinct, Expr, LogicalPlan, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF,
+    ScalarUDFImpl, Signature, Volatility, lit,
 };
 
 use crate::functions::labelled::LABELLED;
@@ -222,31 +221,6 @@ pub fn is_volatile_call(part: &Expr) -> bool {
         Some((call, _)) => call.is_volatile,
         None => part.is_volatile_node() && Draw::of(part).is_none(),
     }
-}
-
-/// Computes a volatile output beside `unnest` for each item, where the binder has it once for the array.
-pub fn after_unnest(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let moved = plan.transform_up_with_subqueries(|plan| {
-        let LogicalPlan::Unnest(unnest) = &plan else { return Ok(Transformed::no(plan)) };
-        let LogicalPlan::Projection(list) = unnest.input.as_ref() else { return Ok(Transformed::no(plan)) };
-        let (late, early): (Vec<_>, Vec<_>) = (list.schema.columns().into_iter().zip(list.expr.clone()))
-            .partition(|(column, value)| value.is_volatile() && !unnest.exec_columns.contains(column));
-        if late.is_empty() {
-            return Ok(Transformed::no(plan));
-        }
-        let inputs = list.input.schema().columns().into_iter().filter(|input| !list.schema.has_column(input));
-        let early = early.into_iter().map(|(_, value)| value).chain(inputs.map(Expr::Column)).collect();
-        let items = LogicalPlanBuilder::from(LogicalPlan::Projection(Projection::try_new(
-            early,
-            list.input.clone(),
-        )?))
-        .unnest_columns_with_options(unnest.exec_columns.clone(), unnest.options.clone())?;
-        let mut late = HashMap::<_, _>::from_iter(late);
-        let outputs = unnest.schema.columns().into_iter();
-        let outputs = outputs.map(|column| late.remove(&column).unwrap_or(column.into())).collect();
-        Ok(Transformed::yes(LogicalPlan::Projection(Projection::try_new(outputs, Arc::new(items.build()?))?)))
-    });
-    moved.data()
 }
 
 impl ScalarUDFImpl for Draw {

@@ -12,7 +12,6 @@
 //! | [`Draw`] | a value that is computed once for each row, however often it is written |
 //! | [`Fence`] | its input, unchanged |
 
-pub mod distinct_on;
 pub mod fence;
 mod inner_order;
 mod lateral;
@@ -21,7 +20,6 @@ mod outer_zeros;
 pub mod set_operations;
 pub mod shared;
 pub mod shared_views;
-pub mod sort_inputs;
 pub mod subquery;
 
 use datafusion::common::Result;
@@ -37,7 +35,7 @@ pub use subquery::{has_call, is_correlated};
 
 /// Rewrites what DataFusion would get wrong.
 pub fn prepare(plan: LogicalPlan, draws: &once::Draws) -> Result<LogicalPlan> {
-    let plan = inner_order::drop_unseen_sorts(distinct_on::number_rows(plan)?)?;
-    let plan = membership::spell_out_nulls(draws.number(once::after_unnest(plan)?)?)?;
+    let plan = inner_order::drop_unseen_sorts(plan)?;
+    let plan = membership::spell_out_nulls(draws.number(plan)?)?;
     membership::quantifiers_as_exists(plan)
 }

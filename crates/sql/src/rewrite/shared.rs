@@ -21,7 +21,7 @@ use crate::once::{CorrelatedWith, has_outer_draw, is_volatile, may_differ};
 use crate::search::{has_outer_columns, reads_outer_round};
 use crate::suffix::Named;
 
-/// A leaf that stands for one of [`Bound::shared`](crate::bind::Bound::shared).
+/// A leaf that stands for one of [`Optimised::shared`](crate::optimise::Optimised::shared).
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct SharedRef {
     pub index: usize,

@@ -23,7 +23,6 @@ use datafusion::logical_expr::{
     Aggregate, BinaryExpr, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator, ScalarUDF,
     Signature, Volatility,
 };
-use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use super::lateral::Lateral;
 use super::outer_zeros;
@@ -31,7 +30,6 @@ use crate::functions::keys::{has_parts, is_told_apart};
 use crate::once::SubqueryCall;
 use crate::once::{Draw, is_volatile, may_differ};
 use crate::search::{any_expression, outer_columns};
-use crate::session::{SESSION, analyse};
 
 /// DataFusion's checks of a plan take time that doubles with each subquery inside another.
 const SHOWN_NESTING_MAX: usize = 3;
@@ -66,7 +64,7 @@ impl<'a> Hider<'a> {
             && let Some(subquery) = lateral_subquery(join)?
         {
             let mut arguments = Vec::new();
-            let schema = coerced_schema(&[&join.left])?;
+            let schema = join.left.schema().clone();
             let subquery = (self.optimise)(with_placeholders(subquery, &schema, &mut arguments)?)?;
             let added = subquery.schema().clone();
             let call = self.call_of(subquery, true, arguments, &schema)?;
@@ -77,7 +75,7 @@ impl<'a> Hider<'a> {
             return Ok(Transformed::yes(plan));
         }
         let plan = plan.map_subqueries(|subquery| self.hide(subquery))?.data;
-        let (schema, names) = (coerced_schema(&plan.inputs())?, NamePreserver::new(&plan));
+        let (schema, names) = (merge_schema(&plan.inputs()), NamePreserver::new(&plan));
         let place = plan.clone();
         // The copies of a draw hold the same calls.
         let mut draws = HashMap::new();
@@ -108,7 +106,7 @@ impl<'a> Hider<'a> {
         let is_simple = match (is_exists, place) {
             // DataFusion's join would compare them as they are written.
             _ if let Some(tested) = tested
-                && [&final_type(tested, schema)?, subquery.subquery.schema().field(0).data_type()]
+                && [&tested.get_type(schema)?, subquery.subquery.schema().field(0).data_type()]
                     .into_iter()
                     .any(|kind| {
                         has_parts(kind) || is_told_apart(kind) || matches!(kind, DataType::Duration(_))
@@ -154,7 +152,7 @@ impl<'a> Hider<'a> {
         arguments: Vec<Expr>,
         schema: &DFSchema,
     ) -> Result<Expr> {
-        let kinds = arguments.iter().map(|argument| final_type(argument, schema)).collect::<Result<_>>()?;
+        let kinds = arguments.iter().map(|argument| argument.get_type(schema)).collect::<Result<_>>()?;
         let is_volatile = is_volatile(&plan)?;
         let differs = is_volatile || may_differ(if is_exists { counted_rows(&plan) } else { &plan })?;
         let volatility = if differs { Volatility::Volatile } else { Volatility::Stable };
@@ -209,13 +207,6 @@ fn has_call_of_outer_query(node: &Aggregate) -> Result<bool> {
     Ok(false)
 }
 
-/// Arguments need their final types, and a union or a CASE has that only after coercion.
-fn coerced_schema(inputs: &[&LogicalPlan]) -> Result<DFSchema> {
-    let coerce = |input: &&LogicalPlan| analyse((*input).clone(), SESSION.config_options());
-    let inputs = inputs.iter().map(coerce).collect::<Result<Vec<_>>>()?;
-    Ok(merge_schema(&inputs.iter().collect::<Vec<_>>()))
-}
-
 fn has_subquery(plan: &LogicalPlan) -> Result<bool> {
     Ok(plan.apply_subqueries(|_| Ok(TreeNodeRecursion::Stop))? == TreeNodeRecursion::Stop)
 }
@@ -242,18 +233,18 @@ fn with_placeholders(plan: LogicalPlan, outer: &DFSchema, arguments: &mut Vec<Ex
         part.map_expressions(|expr| {
             let name = names.save(&expr);
             let expr = outer_zeros::with_signs(expr, outer)?;
-            let expr = expr.transform_down(|part| match Draw::of_outer(&part).or(outer_zeros::as_test(&part)) {
-                Some(value) => placeholder(from_outside(value, outer)?, outer, arguments).map(Transformed::yes),
-                None => Ok(Transformed::no(part)),
-            })?;
+            let expr =
+                expr.transform_down(|part| match Draw::of_outer(&part).or(outer_zeros::as_test(&part)) {
+                    Some(value) => {
+                        placeholder(from_outside(value, outer)?, outer, arguments).map(Transformed::yes)
+                    }
+                    None => Ok(Transformed::no(part)),
+                })?;
             let replaced = expr.data.transform_up(|part| match part {
                 Expr::OuterReferenceColumn(_, name) if outer.has_column(&name) => {
                     placeholder(Expr::Column(name), outer, arguments).map(Transformed::yes)
                 }
                 Expr::OuterReferenceColumn(..) => placeholder(part, outer, arguments).map(Transformed::yes),
-                _ if is_mistyped(&part) => not_impl_err!(
-                    "a nested subquery that refers to a UNION or CASE of mixed types further out; cast them to one type"
-                ),
                 other => Ok(Transformed::no(other)),
             })?;
             Ok(replaced.update_data(|expr| name.restore(expr)))
@@ -271,21 +262,8 @@ fn from_outside(value: &Expr, outer: &DFSchema) -> Result<Expr> {
     own.data()
 }
 
-/// A call is planned before the queries around it, with the types that their columns claimed when bound.
-fn is_mistyped(expr: &Expr) -> bool {
-    let Some((call, arguments)) = SubqueryCall::of(expr) else { return false };
-    arguments.iter().zip(&call.kinds).any(|(argument, kind)| {
-        let has_outer = argument.exists(|part| Ok(matches!(part, Expr::Placeholder(_)))).unwrap_or(false);
-        has_outer && final_type(argument, &DFSchema::empty()).is_ok_and(|now| now != *kind)
-    })
-}
-
-fn final_type(expr: &Expr, schema: &DFSchema) -> Result<DataType> {
-    expr.clone().rewrite(&mut TypeCoercionRewriter::new(schema))?.data.get_type(schema)
-}
-
 fn placeholder(argument: Expr, outer: &DFSchema, arguments: &mut Vec<Expr>) -> Result<Expr> {
-    let field = Arc::new(Field::new("", final_type(&argument, outer)?, true));
+    let field = Arc::new(Field::new("", argument.get_type(outer)?, true));
     let position = arguments.iter().position(|other| *other == argument).unwrap_or_else(|| {
         arguments.push(argument);
         arguments.len() - 1

@@ -10,6 +10,7 @@ pub mod casts;
 pub mod checks;
 mod comparisons;
 pub mod dependencies;
+pub(crate) mod foreign;
 mod keys;
 mod large_constants;
 mod numerics;

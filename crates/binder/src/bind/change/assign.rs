@@ -1,6 +1,6 @@
 //! The values that a statement gives to columns: SET lists, column lists and DEFAULT.
 
-use berth_sql::ast::folded;
+use crate::ast::folded;
 use berth_types::{Code, Column, Modifier, Result};
 use datafusion::sql::sqlparser::ast::{self, Assignment, AssignmentTarget, FunctionArguments, ObjectName};
 

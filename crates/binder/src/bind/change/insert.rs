@@ -1,7 +1,7 @@
 //! INSERT, and its ON CONFLICT clause. The rows that it is given are the *proposed* ones, which that clause calls
 //! `excluded`.
 
-use berth_sql::ast::folded;
+use crate::ast::folded;
 use berth_sql::change::{Action, Change, Kind};
 use berth_types::{Code, Result};
 use datafusion::sql::sqlparser::ast::{

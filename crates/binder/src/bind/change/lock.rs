@@ -7,7 +7,7 @@
 //! SELECT Replace, k, k, n, n * 2 FROM t ORDER BY 5 LIMIT 5           action, old key, new row, returned
 //! ```
 
-use berth_sql::ast::folded;
+use crate::ast::folded;
 use berth_sql::change::{Action, Change, Kind};
 use berth_types::{Code, Result};
 use datafusion::sql::sqlparser::ast::{self, LockClause, LockType, NonBlock, SetExpr, TableWithJoins};

@@ -1,9 +1,9 @@
 //! MERGE: each row of the source, with the row of the table that it matches if any, goes to the first WHEN clause
 //! that wants it.
 
-use berth_sql::ast::folded;
+use crate::ast::folded;
+use crate::parse::{DEFAULT_VALUES, DO_NOTHING};
 use berth_sql::change::{Action, Change, Kind};
-use berth_sql::parse::{DEFAULT_VALUES, DO_NOTHING};
 use berth_types::Result;
 use datafusion::sql::sqlparser::ast::{
     self, Merge, MergeAction, MergeClause, MergeClauseKind, MergeInsertExpr, MergeInsertKind,

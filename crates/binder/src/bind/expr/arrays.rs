@@ -1,6 +1,6 @@
 //! Arrays that are written out, and subscripts.
 
-use berth_sql::ast::folded;
+use crate::ast::folded;
 use berth_types::{Code, Result};
 use datafusion::sql::sqlparser::ast::{self, AccessExpr};
 

@@ -1,6 +1,6 @@
 //! Calls of functions and operators.
 
-use berth_sql::ast::folded;
+use crate::ast::folded;
 use berth_sql::reference::{self, is_operator};
 use berth_types::{Code, Error, Result};
 use datafusion::sql::sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments};

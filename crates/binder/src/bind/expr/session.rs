@@ -1,7 +1,7 @@
 //! Functions of the session, such as `current_user`, become constants. The plan is then good for all who agree on them.
 
-use berth_sql::SESSION_FUNCTIONS;
-use berth_sql::ast::{folded, is_value_word};
+use crate::SESSION_FUNCTIONS;
+use crate::ast::{folded, is_value_word};
 use berth_sql::reference::missing_setting;
 use berth_types::Result;
 use datafusion::common::ScalarValue;

@@ -20,7 +20,7 @@ use crate::{Distributed, Options, Tables, distributed, split};
 /// The JSON of a plan that gives the same answer as `sql`.
 pub async fn export(sql: &str, tables: &Tables, options: &Options) -> Result<String> {
     let options = &Options { for_export: true, ..options.clone() };
-    let fragments = berth_sql::parse::with_statement(sql, |statement| {
+    let fragments = berth_binder::parse::with_statement(sql, |statement| {
         let Distributed { bound, columns, root, result, .. } =
             distributed(statement, &[], (tables, &[]), options)?;
         if bound.change.is_some() {

@@ -15,11 +15,12 @@ use async_trait::async_trait;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use berth_binder::bind::Environment;
-use berth_sql::bind::{Bound, Source};
+use berth_binder::plan::Bound;
 use berth_sql::error::{error, wrap};
 use berth_sql::optimise::{Optimised, Optimiser};
 use berth_sql::reference::missing_table;
 use berth_sql::session::SESSION;
+use berth_sql::source::Source;
 use berth_types::{Code, Name, Result, Table};
 use datafusion::catalog::TableProvider;
 use datafusion::common::{DFSchema, TableReference, internal_err, not_impl_err, plan_err};
@@ -72,8 +73,6 @@ pub fn with_plan<T>(
             reusable,
             tables,
             change: None,
-            modifiers: Vec::new(),
-            is_wide: false,
             bindings: Vec::new(),
             passed_over: Vec::new(),
         })

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field};
-use berth_sql::bind::Source;
 use berth_sql::session::SESSION;
+use berth_sql::source::Source;
 use berth_types::Textual;
 use datafusion::common::{
     Column, DFSchema, JoinType, NullEquality, Result, ScalarValue, TableReference, not_impl_err, plan_err,

@@ -6,9 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, StringViewArray};
 use arrow::datatypes::DataType;
-use datafusion::sql::sqlparser::ast::Expr;
 
-use crate::ast::{call, text};
 use crate::functions::scalar::{Scalar, is_untyped};
 
 /// Takes a pattern and its escape, and gives it with the backslash, the only escape that DataFusion knows.
@@ -32,22 +30,4 @@ fn with_backslashes(pattern: &str, escape: Option<char>) -> String {
         }
     }
     out
-}
-
-/// `format`, if its template has only `%s`, `%I`, `%L` and `%%`.
-pub fn formatted(template: &str, values: &[Expr]) -> Option<Expr> {
-    let (mut parts, mut values, mut rest) = (Vec::new(), values.iter(), template);
-    while let Some((before, after)) = rest.split_once('%') {
-        let value = match after.chars().next()? {
-            's' => values.next()?.clone(),
-            'L' => call("format_literal", [values.next()?.clone()]),
-            'I' => call("format_identifier", [values.next()?.clone()]),
-            '%' => text("%"),
-            _ => return None,
-        };
-        parts.extend([text(before), value]);
-        rest = &after[1..];
-    }
-    parts.push(text(rest));
-    Some(call("concat", parts))
 }

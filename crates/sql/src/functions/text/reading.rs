@@ -15,7 +15,6 @@ use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::error::Result;
 use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
 use datafusion::scalar::ScalarValue;
-use datafusion::sql::sqlparser::ast;
 
 use super::array_text::{self, ITEMS_MAX};
 use crate::error::wrap;
@@ -49,15 +48,6 @@ pub const READ_OR_NULL: Scalar = Scalar {
     },
     ..READ
 };
-
-/// The column and the typed NULL of a call of [`STORED`].
-pub fn stored_parts(value: &ast::Expr) -> Option<[ast::Expr; 2]> {
-    let ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. }) = value
-    else {
-        return None;
-    };
-    (name.to_string() == STORED.name).then(|| crate::ast::plain_arguments(&list.args))??.try_into().ok()
-}
 
 /// The value in a column that is [stored as text](berth_types::Textual). As [`READ`], but the text is one that we printed.
 /// For a numeric it may also take the most zeros that the text can end in.

@@ -4,12 +4,10 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, StringViewArray};
 use arrow::datatypes::DataType;
-use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo, Expr};
 
-use crate::ast::{call, cast, text};
 use crate::functions::scalar::{Scalar, is_untyped};
 
-/// Takes a text and a template that [`to_number`] has checked, and gives the number's plain text.
+/// Takes a text and a template that [`template`] has checked, and gives the number's plain text.
 pub const DIGITS: Scalar = Scalar {
     name: "digits_by_template",
     takes: |kinds| (kinds.len() == 2 && kinds.iter().all(is_untyped)).then(|| vec![DataType::Utf8View; 2]),
@@ -26,17 +24,6 @@ pub fn template(written: &str) -> Option<String> {
     let is_known =
         template.chars().all(|letter| "9.,L$".contains(letter)) && template.matches('.').count() < 2;
     (is_known && template.contains('9')).then_some(template)
-}
-
-/// `None` unless the template has only `9`, `0`, one `.` or `D`, `,`, `G`, `L` and `$`.
-pub fn to_number(value: &Expr, template: &str) -> Option<Expr> {
-    let template = template.to_ascii_uppercase().replace('D', ".").replace('G', ",").replace('0', "9");
-    let (whole, fraction) = template.split_once('.').unwrap_or((&template, ""));
-    let [whole, places] = [whole, fraction].map(|part| part.matches('9').count() as u64);
-    let is_known = template.chars().all(|letter| "9.,L$".contains(letter)) && !fraction.contains('.');
-    let kind = ast::DataType::Decimal(ExactNumberInfo::PrecisionAndScale(whole + places, places as i64));
-    (is_known && (1..=38).contains(&(whole + places)))
-        .then(|| cast(call(DIGITS.name, [value.clone(), text(&template)]), kind))
 }
 
 fn digits(text: &str, template: &str) -> String {

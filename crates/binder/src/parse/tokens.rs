@@ -6,7 +6,7 @@ use datafusion::sql::sqlparser::ast::DollarQuotedString;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan, Word};
 
-use crate::reference::is_operator;
+use berth_sql::reference::is_operator;
 
 /// Stands before the `*` of `OPERATOR(pg_catalog.*)`, in place of all the rest.
 pub const QUALIFIED_OPERATOR: Token = Token::Char('\0');

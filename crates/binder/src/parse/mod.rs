@@ -16,6 +16,6 @@ mod tokens;
 pub use dialect::Postgres;
 pub use grammar::unless_valid;
 pub use nesting::with_expression;
-pub use nesting::{check_size, with_statement};
+pub use nesting::with_statement;
 pub use script::{default_for_dump, for_script};
 pub use tokens::{DEFAULT_VALUES, DO_NOTHING};

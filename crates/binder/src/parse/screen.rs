@@ -11,7 +11,7 @@ use berth_types::{Code, Result};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::skim;
-use crate::suffix::{check_name, is_made_up};
+use berth_sql::suffix::{check_name, is_made_up};
 
 /// `tokens` are all those of `sql`, with the white space.
 pub fn check(sql: &str, tokens: &[TokenWithSpan]) -> Result<()> {

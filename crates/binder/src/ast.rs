@@ -5,8 +5,8 @@ use std::ops::ControlFlow;
 use berth_types::{Column, ColumnType, Modifier, Textual};
 use datafusion::sql::sqlparser::ast::{
     ArrayElemTypeDef, BinaryOperator, CastKind, DataType, ExactNumberInfo, Expr, Function, FunctionArg,
-    FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident, ObjectName, Query, SelectItem, SetExpr,
-    TableFactor, TimezoneInfo, TypedString, Value, ValueWithSpan, Visit,
+    FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident, ObjectName, Query, TimezoneInfo,
+    TypedString, Value, Visit,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -44,37 +44,10 @@ pub fn is_value_word(word: &Ident) -> bool {
     word.quote_style.is_none() && words.iter().any(|own| own.eq_ignore_ascii_case(&word.value))
 }
 
-pub fn is_name(expr: &Expr) -> bool {
-    matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
-}
-
-pub fn has_subquery(tree: &impl Visit) -> bool {
-    has_part(tree, |part| matches!(part, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. }))
-}
-
-/// `None` for a `*`.
-pub fn item_value(item: &SelectItem) -> Option<&Expr> {
-    match item {
-        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
-        _ => None,
-    }
-}
-
 /// From SQL of our own, which is easier to read than its tree.
 pub fn query(sql: &str) -> Box<Query> {
     let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(sql);
     parser.and_then(|mut parser| parser.parse_query()).expect("our own SQL is valid")
-}
-
-/// The same, with `rows` in place of the subquery that its FROM starts with.
-pub fn query_over(sql: &str, rows: Box<Query>) -> Box<Query> {
-    let mut outer = query(sql);
-    let SetExpr::Select(select) = outer.body.as_mut() else { unreachable!("{sql} is no SELECT") };
-    let TableFactor::Derived { subquery, .. } = &mut select.from[0].relation else {
-        unreachable!("{sql} reads no subquery")
-    };
-    *subquery = rows;
-    outer
 }
 
 /// The arguments of a call, if none is named or is `*`.
@@ -109,36 +82,12 @@ pub(crate) fn function(name: &str, arguments: impl IntoIterator<Item = Expr>) ->
     }
 }
 
-pub fn text(text: impl Into<String>) -> Expr {
-    Expr::value(Value::SingleQuotedString(text.into()))
-}
-
-pub(crate) fn quoted(expr: &Expr) -> Option<&str> {
-    let Expr::Value(ValueWithSpan {
-        value: Value::SingleQuotedString(text) | Value::EscapedStringLiteral(text),
-        ..
-    }) = expr
-    else {
-        return None;
-    };
-    Some(text)
-}
-
-pub(crate) fn interval(length: &str) -> Expr {
-    cast(text(length), DataType::Interval { fields: None, precision: None })
-}
-
 pub fn whole(number: u64) -> Expr {
     Expr::value(Value::Number(number.to_string(), false))
 }
 
 pub fn cast(value: Expr, data_type: DataType) -> Expr {
     Expr::Cast { kind: CastKind::Cast, expr: Box::new(value), data_type, array: false, format: None }
-}
-
-pub fn is_plain_numeric(kind: &DataType) -> bool {
-    use DataType::{Dec, Decimal, Numeric};
-    matches!(kind, Numeric(digits) | Decimal(digits) | Dec(digits) if *digits == ExactNumberInfo::None)
 }
 
 /// Names [`berth_types::NUMERIC`]. A cast to a plain `numeric` leaves an exact number in a narrower type.
@@ -196,20 +145,6 @@ pub fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
     *nested(Expr::BinaryOp { left: nested(left), op, right: nested(right) })
 }
 
-/// Without its brackets.
-pub(crate) fn bare(value: &Expr) -> &Expr {
-    if let Expr::Nested(inner) = value { bare(inner) } else { value }
-}
-
 pub(crate) fn nested(expr: Expr) -> Box<Expr> {
     Box::new(Expr::Nested(Box::new(expr)))
-}
-
-/// As a balanced tree, which stays shallow.
-pub fn joined(mut terms: Vec<Expr>, op: &BinaryOperator) -> Option<Expr> {
-    if terms.len() < 2 {
-        return terms.pop();
-    }
-    let second_half = terms.split_off(terms.len() / 2);
-    Some(binary(joined(terms, op)?, op.clone(), joined(second_half, op)?))
 }

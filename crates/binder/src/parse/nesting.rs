@@ -8,11 +8,9 @@ use std::ops::ControlFlow;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use berth_types::{Code, Error, Result};
-use datafusion::error::DataFusionError;
-use datafusion::logical_expr::LogicalPlan;
-use datafusion::sql::parser::{DFParserBuilder, Statement};
+use datafusion::sql::parser::{self, DFParserBuilder};
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, Expr, GroupByExpr, ObjectName, Query, Select, SelectItem, SetExpr, Visitor,
+    BinaryOperator, Expr, GroupByExpr, ObjectName, Query, Select, SelectItem, SetExpr, Statement, Visitor,
 };
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
@@ -20,9 +18,8 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use super::dialect::{OutOfSteps, Postgres};
 use super::screen;
 use crate::ast::{folded, query, whole};
-use crate::error;
-use crate::search::any_operator;
 use crate::walk::Walk;
+use berth_sql::error;
 
 /// About 1,500 terms joined by OR, or 1,000 arms of a union.
 const DEPTH_MAX: usize = 5000;
@@ -40,7 +37,6 @@ const STACK_BYTES_PER_LEVEL: usize = 8 << 10;
 const STACK_BYTES_MIN: usize = 256 << 10;
 /// Common table expressions are copied to each use, which can double a plan with each line of SQL.
 const RELATIONS_MAX: usize = 1000;
-const OPERATORS_MAX: usize = 5000;
 /// As in PostgreSQL. It is a CUBE of 12 keys.
 const GROUPING_SETS_MAX: usize = 4096;
 
@@ -52,8 +48,14 @@ pub fn with_statement<T>(sql: &str, work: impl FnOnce(Statement) -> Result<T>) -
     stacker::maybe_grow(stack_bytes, stack_bytes, || {
         let mut statements = parse(tokens).map_err(|cause| super::grammar::unless_valid(sql, cause))?;
         match (statements.pop_front(), statements.is_empty()) {
-            (Some(statement), true) => {
-                check_shape(&statement).and_then(|()| crate::bounds::meter::folding(|| work(statement)))
+            (Some(parser::Statement::Statement(statement)), true) => {
+                check_shape(&statement).and_then(|()| berth_sql::bounds::meter::folding(|| work(*statement)))
+            }
+            // DataFusion's parser has statements of its own.
+            (Some(other), true) => {
+                let text = other.to_string();
+                let word = text.split_whitespace().next().unwrap_or_default();
+                Err(Code::Unsupported.error(format!("not supported: {word}")))
             }
             _ => Err(Code::Syntax.error("expected exactly one statement")),
         }
@@ -63,8 +65,7 @@ pub fn with_statement<T>(sql: &str, work: impl FnOnce(Statement) -> Result<T>) -
 /// The same for text that must be one expression, and nothing more.
 pub fn with_expression<T>(sql: &str, work: impl FnOnce(Expr) -> Result<T>) -> Result<T> {
     with_statement(&format!("SELECT {sql}"), |statement| {
-        if let Statement::Statement(statement) = statement
-            && let ast::Statement::Query(mut given) = *statement
+        if let Statement::Query(mut given) = statement
             && let SetExpr::Select(select) = given.body.as_mut()
             && let [SelectItem::UnnamedExpr(value)] = &mut select.projection[..]
             && let value = std::mem::replace(value, whole(1))
@@ -88,7 +89,7 @@ fn tokenise(sql: &str) -> Result<Vec<TokenWithSpan>> {
     Ok(tokens)
 }
 
-fn parse(tokens: Vec<TokenWithSpan>) -> Result<VecDeque<Statement>> {
+fn parse(tokens: Vec<TokenWithSpan>) -> Result<VecDeque<parser::Statement>> {
     let words = tokens.iter().filter(|token| !matches!(token.token, Token::Whitespace(_))).count();
     let dialect = Postgres::with_steps(STEPS_MIN + STEPS_PER_TOKEN * words);
     // The parser must not reach its own limit: it would back up, and report a syntax error.
@@ -106,7 +107,6 @@ fn too_deep() -> Error {
 
 /// Refuses what the binder would take too long over.
 fn check_shape(statement: &Statement) -> Result<()> {
-    let Statement::Statement(statement) = statement else { return Ok(()) };
     statement.walk(&mut Shape::default()).break_value().map_or(Ok(()), Err)
 }
 
@@ -226,19 +226,6 @@ fn depth(tokens: &[TokenWithSpan]) -> Option<usize> {
         }
     }
     Some(outer.iter().map(close).sum::<usize>() + close(&level) + relations)
-}
-
-pub fn check_size(plan: &LogicalPlan) -> datafusion::common::Result<()> {
-    let mut operators = 0;
-    let is_too_many = |_: &LogicalPlan| {
-        operators += 1;
-        Ok(operators > OPERATORS_MAX)
-    };
-    if any_operator(plan, is_too_many)? {
-        Err(DataFusionError::External(Box::new(too_large())))
-    } else {
-        Ok(())
-    }
 }
 
 fn too_large() -> Error {

@@ -19,7 +19,7 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::tokens::{QUALIFIED_OPERATOR, is_word};
 use crate::ast::{binary, call, cast, whole};
-use crate::reference::has_type;
+use berth_sql::reference::has_type;
 
 type Parsed = Result<Expr, ParserError>;
 
