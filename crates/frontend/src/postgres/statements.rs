@@ -20,7 +20,6 @@ const OVERHEAD_BYTES: usize = 1 << 10;
 /// The unnamed statement has the empty name.
 pub struct NamedStatement {
     pub prepared: Prepared,
-    pub is_unnamed: bool,
     /// The columns that the client was last told, by which it reads rows that come without a description.
     told: Mutex<Option<Told>>,
     charge: Charge,
@@ -77,9 +76,7 @@ impl Statements {
         }
         let charge = quota.charge(bytes)?;
         self.bytes += bytes;
-        let is_unnamed = name.is_empty();
-        self.by_name
-            .insert(name, Arc::new(NamedStatement { prepared, is_unnamed, told: Mutex::default(), charge }));
+        self.by_name.insert(name, Arc::new(NamedStatement { prepared, told: Mutex::default(), charge }));
         Ok(())
     }
 

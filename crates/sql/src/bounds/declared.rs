@@ -19,14 +19,15 @@ const SCALARS: &[(CostBound, &str)] = &[
          sin cos tan cot asin acos atan atan2 sinh cosh tanh asinh acosh atanh
          now current_date current_time round_timestamp
          age date_pli duration_in_days interval_div interval_mul interval_span interval_larger interval_smaller
-         time_mi_time as_difference interval_blocks_as_days",
+         time_mi_time time_of_fields overlaps justify_days justify_hours justify_interval
+         as_difference interval_blocks_as_days",
     ),
     (
         CostBound::Linear,
         "coalesce nullif nvl nvl2 only_row arrow_typeof version uuid struct named_struct get_field
          || concat ascii chr bit_length octet_length character_length left right substr overlay reverse ends_with
          lower upper initcap to_hex encode decode digest md5 sha224 sha256 sha384 sha512 like_escape wide_number add_in_zone
-         make_date make_time date_bin date_part date_trunc from_unixtime timezone to_local_time width_bucket
+         make_date make_time interval_trunc date_bin date_part date_trunc from_unixtime timezone to_local_time width_bucket
          make_array array_append array_prepend array_concat array_element subscript subscript_in_chain array_slice array_pop_back
          array_pop_front array_any_value array_compact array_reverse flatten cardinality array_length array_ndims
          empty array_min array_max array_sum array_avg array_product array_add array_subtract array_scale
@@ -42,7 +43,8 @@ const SCALARS: &[(CostBound, &str)] = &[
     (
         CostBound::Sorts,
         "array_sort array_distinct array_union array_intersect array_except array_mode array_percentile_cont
-         array_percentile_disc map arraycontains arrayoverlap array_sorted_set order_key greatest_by_key least_by_key",
+         array_percentile_disc map arraycontains arrayoverlap array_sorted_set array_sorted_set_chars array_mode_chars
+         order_key greatest_by_key least_by_key",
     ),
     (
         CostBound::EachArgument,
@@ -63,7 +65,7 @@ const SCALARS: &[(CostBound, &str)] = &[
     (
         CostBound::EachItem,
         "array_to_string array_has array_position array_positions array_remove array_remove_n array_remove_all
-         array_replace array_replace_n array_replace_all map_extract",
+         array_replace array_replace_n array_replace_all map_extract array_remove_chars array_replace_chars",
     ),
     (CostBound::Like, "textlike texticlike"),
     (CostBound::Matches, "regexp_like"),

@@ -17,32 +17,36 @@ use datafusion::error::Result;
 use datafusion::logical_expr::type_coercion::binary::comparison_coercion;
 
 use super::items::{Items, lists};
-use super::keys::canonical;
+use super::keys::{Key, canonical};
 use super::scalar::{Scalar, has_text_for_uuids};
 
 pub const REMOVE: Scalar = Scalar {
     name: "array_remove",
     takes: |kinds| with_items(kinds).filter(|_| kinds.len() == 2),
     gives: |kinds| kinds[0].clone(),
-    compute: |arguments| {
-        let items = Items::of(&arguments[0]);
-        let kept = not(&items.matching(&arguments[1])?)?;
-        let count = |ends: &[i32]| kept.slice(ends[0] as usize, (ends[1] - ends[0]) as usize).true_count();
-        let offsets = OffsetBuffer::from_lengths(items.offsets.windows(2).map(count));
-        Ok(lists(offsets, filter(&items.values, &kept)?, &arguments[0]))
-    },
+    compute: |arguments| removed(arguments, canonical),
 };
+
+pub(super) fn removed(arguments: &[ArrayRef], key: Key) -> Result<ArrayRef> {
+    let items = Items::of(&arguments[0]);
+    let kept = not(&items.matching(&arguments[1], key)?)?;
+    let count = |ends: &[i32]| kept.slice(ends[0] as usize, (ends[1] - ends[0]) as usize).true_count();
+    let offsets = OffsetBuffer::from_lengths(items.offsets.windows(2).map(count));
+    Ok(lists(offsets, filter(&items.values, &kept)?, &arguments[0]))
+}
 
 pub const REPLACE: Scalar = Scalar {
     name: "array_replace",
     takes: |kinds| with_items(kinds).filter(|_| kinds.len() == 3),
     gives: |kinds| kinds[0].clone(),
-    compute: |arguments| {
-        let items = Items::of(&arguments[0]);
-        let values = zip(&items.matching(&arguments[1])?, &items.beside(&arguments[2])?, &items.values)?;
-        Ok(lists(items.offsets, values, &arguments[0]))
-    },
+    compute: |arguments| replaced(arguments, canonical),
 };
+
+pub(super) fn replaced(arguments: &[ArrayRef], key: Key) -> Result<ArrayRef> {
+    let items = Items::of(&arguments[0]);
+    let values = zip(&items.matching(&arguments[1], key)?, &items.beside(&arguments[2])?, &items.values)?;
+    Ok(lists(items.offsets, values, &arguments[0]))
+}
 
 /// An array of any number of dimensions, as one of one.
 pub const ELEMENTS: Scalar = Scalar {
@@ -157,7 +161,7 @@ impl Items {
         Ok(take(column, &UInt32Array::from_iter_values(rows), None)?)
     }
 
-    fn matching(&self, wanted: &ArrayRef) -> Result<BooleanArray> {
-        Ok(not_distinct(&canonical(&self.values)?, &self.beside(&canonical(wanted)?)?)?)
+    fn matching(&self, wanted: &ArrayRef, key: Key) -> Result<BooleanArray> {
+        Ok(not_distinct(&key(&self.values)?, &self.beside(&key(wanted)?)?)?)
     }
 }

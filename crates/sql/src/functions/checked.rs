@@ -5,6 +5,7 @@
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
+use arrow::compute::cast;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Int32Type, Int64Type, TimeUnit};
 use berth_types::{Code, UTC};
 use datafusion::common::{not_impl_err, plan_datafusion_err, plan_err};
@@ -22,6 +23,7 @@ use super::datetime::intervals::INTERVAL;
 use super::datetime::zone::{is_instant, timestamp_for};
 use super::number::floats;
 use super::scalar::{chosen_uuid, has_text_for_uuids, is_bytes, is_tagged, is_untyped, uuid_peers};
+use super::text::case::recased;
 use crate::error::wrap;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -48,6 +50,8 @@ enum Check {
     Peers,
     /// It joins the texts of its arguments. DataFusion would take a `uuid` or JSON for bytes.
     Joins,
+    /// It changes the case of letters, which it does as PostgreSQL does only for ASCII.
+    Recases,
 }
 
 /// Leaves out the function's own simplifications, such as `log(x, 1) = 0`, which ignore its domain.
@@ -70,6 +74,7 @@ pub fn checked(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
         "array_subtract" | "array_sum" | "cosine_distance" | "inner_product" => Check::Lax,
         "array_concat" | "greatest" | "least" | "nullif" => Check::Peers,
         "concat" | "concat_ws" => Check::Joins,
+        "lower" | "upper" | "initcap" => Check::Recases,
         _ => return function,
     };
     Arc::new(Checked(function, check).into())
@@ -184,6 +189,12 @@ impl ScalarUDFImpl for Checked {
             }
             ("make_date", [years, ..]) => *years = with_year_zero(&years.to_array(call.number_rows)?)?.into(),
             _ => {}
+        }
+        if self.1 == Check::Recases {
+            let texts = cast(&call.args[0].to_array(call.number_rows)?, &DataType::Utf8View)?;
+            if !texts.as_string_view().is_ascii() {
+                return Ok(cast(&recased(self.name(), texts.as_string_view()), call.return_type())?.into());
+            }
         }
         if matches!(self.1, Check::Finite | Check::Powers) {
             let (operands, rows) = (call.args.clone(), call.number_rows);

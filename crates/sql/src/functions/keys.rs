@@ -24,6 +24,9 @@ use super::scalar::Scalar;
 use crate::error::wrap;
 use crate::literals::json::{sort_key, without_final_zeros};
 
+/// Gives what values are compared by.
+pub type Key = fn(&ArrayRef) -> Result<ArrayRef>;
+
 /// How SQL orders the parts of a value.
 const ASCENDING: SortOptions = SortOptions { descending: false, nulls_first: false };
 
@@ -52,7 +55,7 @@ pub const SORTED_SET: Scalar = Scalar {
         DataType::List(item) => DataType::new_list(item.data_type().clone(), true),
         other => other.clone(),
     },
-    compute: sorted_set,
+    compute: |arguments| sorted_set(arguments, sortable),
 };
 
 /// `greatest`, of values that have been given one type.
@@ -176,10 +179,10 @@ fn order_key(values: &ArrayRef) -> Result<ArrayRef> {
     Ok(Arc::new(keys.finish()))
 }
 
-fn sorted_set(arguments: &[ArrayRef]) -> Result<ArrayRef> {
+pub(super) fn sorted_set(arguments: &[ArrayRef], key: Key) -> Result<ArrayRef> {
     let Items { values, offsets } = Items::of(&arguments[0]);
     let [descending, nulls_first] = [1, 2].map(|at| arguments[at].as_boolean().has_true());
-    let keys = sortable(&values)?;
+    let keys = key(&values)?;
     let order = make_comparator(&keys, &keys, SortOptions { descending, nulls_first })?;
     let (mut kept, mut lengths) = (Vec::new(), Vec::new());
     for ends in offsets.windows(2) {

@@ -9,6 +9,7 @@
 pub mod aggregate;
 pub mod arrays;
 pub mod catalog;
+mod chars;
 pub mod checked;
 mod coalesce;
 pub mod datetime;
@@ -131,6 +132,8 @@ pub fn scalar_functions() -> Vec<Arc<ScalarUDF>> {
         OWN_SCALARS,
         &bits::FUNCTIONS,
         &bytea::FUNCTIONS,
+        &chars::FUNCTIONS,
+        &datetime::fields::FUNCTIONS,
         &number::numerics::FUNCTIONS,
         &modifiers::FUNCTIONS,
         &quoting::FUNCTIONS,

@@ -223,6 +223,11 @@ impl Zone {
     /// A time that the clocks show twice is the later. One that they skip is read as before the change.
     pub fn instant(&self, local_us: i64) -> Result<i64> {
         let instant = |east_s: i64| local_us.checked_sub(east_s * SECOND_US).ok_or_else(out_of_range);
+        // What it means goes by the instant at which Moscow's clocks showed that time.
+        if let Rules::Moscow(region) = &self.rules {
+            let moscow = Zone { name: self.name.clone(), rules: Rules::Region(region.clone()) };
+            return instant(self.east_s(moscow.instant(local_us)?));
+        }
         let (before, after) = self.offsets_around(local_us);
         instant(if before == after || self.east_s(instant(after)?) == after { after } else { before })
     }

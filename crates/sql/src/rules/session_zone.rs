@@ -66,10 +66,11 @@ struct Rewriter<'a> {
     schema: &'a DFSchema,
 }
 
-/// Or an array of them.
+/// Or an array or a row that has some.
 fn has_instants(kind: &DataType) -> bool {
     match kind {
         DataType::List(item) => has_instants(item.data_type()),
+        DataType::Struct(fields) => fields.iter().any(|field| has_instants(field.data_type())),
         other => is_instant(other),
     }
 }

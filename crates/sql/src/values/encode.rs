@@ -127,6 +127,10 @@ fn text_form(column: &ArrayRef, zone: &Zone) -> Result<WriteValue> {
         DataType::Interval(_) => each::<IntervalMonthDayNanoType>(column, interval),
         DataType::Duration(_) => each::<DurationMicrosecondType>(column, duration),
         DataType::List(_) => text_array(column, zone)?,
+        DataType::Struct(_) => {
+            let arguments = [column.clone(), crate::functions::datetime::zone::column(zone)];
+            text_form(&printed(&arguments).map_err(crate::error)?, zone)?
+        }
         _ => {
             let values = strings(column)?;
             Box::new(move |row, out| out.extend(values.value(row).as_bytes()))

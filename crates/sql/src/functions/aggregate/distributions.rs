@@ -19,7 +19,7 @@ use datafusion::error::Result;
 
 use crate::error::wrap;
 use crate::functions::datetime::intervals::{DURATION, IN_DAYS, INTERVAL, SPAN, is_interval, parts, scaled};
-use crate::functions::keys::sortable;
+use crate::functions::keys::{Key, sortable};
 use crate::functions::number::column::Numerics;
 use crate::functions::scalar::Scalar;
 use crate::numeric::Number;
@@ -35,7 +35,7 @@ pub const PERCENTILE: Scalar = Scalar {
     },
     gives: item_type,
     compute: |arguments| {
-        pick(arguments, |row, sorted| {
+        pick(arguments, sortable, |row, sorted| {
             Ok(((fraction(arguments, row)? * sorted.len() as f64).ceil() as usize).max(1) - 1)
         })
     },
@@ -57,13 +57,15 @@ pub const MODE: Scalar = Scalar {
     name: "array_mode",
     takes: |kinds| matches!(kinds, [DataType::List(_), _]).then(|| vec![kinds[0].clone(), DataType::Boolean]),
     gives: item_type,
-    compute: |arguments| {
-        pick(arguments, |_, sorted| {
-            let runs = partition(std::slice::from_ref(sorted))?.ranges();
-            Ok(runs.into_iter().rev().max_by_key(Range::len).map_or(0, |longest| longest.start))
-        })
-    },
+    compute: |arguments| mode(arguments, sortable),
 };
+
+pub fn mode(arguments: &[ArrayRef], key: Key) -> Result<ArrayRef> {
+    pick(arguments, key, |_, sorted| {
+        let runs = partition(std::slice::from_ref(sorted))?.ranges();
+        Ok(runs.into_iter().rev().max_by_key(Range::len).map_or(0, |longest| longest.start))
+    })
+}
 
 /// Takes a value, the start and the end of the buckets, and their number.
 pub const WIDTH_BUCKET: Scalar = Scalar {
@@ -175,7 +177,11 @@ fn item_type(kinds: &[DataType]) -> DataType {
 }
 
 /// From each list, the item that `position` chooses among those that are not NULL, once they are sorted.
-fn pick(arguments: &[ArrayRef], position: impl Fn(usize, &ArrayRef) -> Result<usize>) -> Result<ArrayRef> {
+fn pick(
+    arguments: &[ArrayRef],
+    key: Key,
+    position: impl Fn(usize, &ArrayRef) -> Result<usize>,
+) -> Result<ArrayRef> {
     let lists = arguments[0].as_list::<i32>();
     let mut picked = vec![new_empty_array(&lists.value_type())];
     for (row, list) in lists.iter().enumerate() {
@@ -184,7 +190,7 @@ fn pick(arguments: &[ArrayRef], position: impl Fn(usize, &ArrayRef) -> Result<us
             continue;
         };
         let order = SortOptions { descending: arguments[1].as_boolean().value(row), nulls_first: false };
-        let keys = sortable(&list)?;
+        let keys = key(&list)?;
         let places =
             sort_to_indices(&keys, Some(order), None)?.slice(0, list.len() - list.logical_null_count());
         let chosen = position(row, &take(&keys, &places, None)?)?;

@@ -19,6 +19,7 @@ use super::intervals::{DAYS_IN_MONTH, INTERVAL, SPAN, is_interval, out_of_range}
 use super::long_times::microseconds;
 use crate::functions::scalar::{Scalar, is_untyped};
 
+/// Of equal ones, each gives the first.
 pub const LONGEST: Scalar = Scalar {
     name: "interval_larger",
     takes: |kinds| {
@@ -26,7 +27,7 @@ pub const LONGEST: Scalar = Scalar {
             .then(|| vec![INTERVAL; kinds.len()])
     },
     gives: |_| INTERVAL,
-    compute: |arguments| Ok(in_each_row(arguments, |all| all.max_by_key(length_ns))),
+    compute: |arguments| Ok(in_each_row(arguments, |all| all.min_by_key(|it| -length_ns(it)))),
 };
 
 pub const SHORTEST: Scalar = Scalar {

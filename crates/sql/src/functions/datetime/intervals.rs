@@ -26,6 +26,7 @@ pub use super::long_times::out_of_range;
 use super::long_times::{fields, microseconds, packed};
 use crate::error::wrap;
 use crate::functions::scalar::{Scalar, is_untyped};
+use crate::literals::is_date;
 
 pub const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 pub const DURATION: DataType = DataType::Duration(TimeUnit::Microsecond);
@@ -142,7 +143,9 @@ pub const ADD_DAYS: Scalar = Scalar {
     compute: |arguments| {
         let dates: Date32Array = pairwise::<Date32Type, Int64Type, _>(arguments, |date, days| {
             let sum = i32::try_from(days).ok().and_then(|days| date.checked_add(days));
-            sum.ok_or_else(|| ArrowError::ArithmeticOverflow("date".into()))
+            let too_far =
+                || ArrowError::ExternalError(Code::DatetimeOverflow.error("date out of range").into());
+            sum.filter(|sum| is_date((*sum).into())).ok_or_else(too_far)
         })?;
         Ok(Arc::new(dates))
     },

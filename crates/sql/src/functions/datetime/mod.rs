@@ -2,6 +2,7 @@
 
 pub mod bins;
 pub mod extract;
+pub mod fields;
 pub mod interval_order;
 pub mod intervals;
 pub mod long_times;

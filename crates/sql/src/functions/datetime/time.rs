@@ -5,8 +5,10 @@
 use std::sync::Arc;
 
 use arrow::array::AsArray;
-use arrow::compute::binary;
-use arrow::datatypes::{DataType, Float64Type, Int64Type, TimeUnit, TimestampMicrosecondType};
+use arrow::compute::{binary, cast, try_binary};
+use arrow::datatypes::{
+    DataType, Float64Type, Int64Type, IntervalMonthDayNanoType, TimeUnit, TimestampMicrosecondType,
+};
 use berth_types::{Code, ColumnType, UTC};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, internal_err};
@@ -19,6 +21,8 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use datafusion::scalar::ScalarValue;
 
+use super::intervals::INTERVAL;
+use super::long_times::{fields, packed};
 use super::truncate;
 use crate::error::wrap;
 use crate::functions::scalar::Scalar;
@@ -81,26 +85,36 @@ pub const FROM_EPOCH: Scalar = Scalar {
     },
 };
 
-/// For a cast to `timestamp(digits)`. PostgreSQL counts from 2000, and a half goes away from then.
+/// For a cast to `timestamp(digits)`, or to such a time or interval. PostgreSQL counts from 2000, and a half goes away from then.
 pub const ROUND: Scalar = Scalar {
     name: "round_timestamp",
     takes: |kinds| {
-        let [DataType::Timestamp(_, zone), _] = kinds else { return None };
-        Some(vec![DataType::Timestamp(TimeUnit::Microsecond, zone.clone()), DataType::Int64])
+        let time = match kinds {
+            [DataType::Timestamp(_, zone), _] => DataType::Timestamp(TimeUnit::Microsecond, zone.clone()),
+            [DataType::Time64(_), _] => DataType::Time64(TimeUnit::Microsecond),
+            [INTERVAL, _] => INTERVAL,
+            _ => return None,
+        };
+        Some(vec![time, DataType::Int64])
     },
     gives: |kinds| kinds[0].clone(),
     compute: |arguments| {
-        let origin = Date::new_year(2000).days() * DAY_US;
+        let (kind, digits) = (arguments[0].data_type(), arguments[1].as_primitive::<Int64Type>());
+        let origin =
+            if matches!(kind, DataType::Timestamp(..)) { Date::new_year(2000).days() * DAY_US } else { 0 };
         let round = |us: i64, digits: i64| {
             let rounded = us.checked_sub(origin).and_then(|us| rounded_us(us, digits.clamp(0, 6) as u32));
             rounded.and_then(|us| us.checked_add(origin)).unwrap_or(us)
         };
-        let (times, digits) = (
-            arguments[0].as_primitive::<TimestampMicrosecondType>(),
-            arguments[1].as_primitive::<Int64Type>(),
-        );
-        let rounded = binary::<_, _, _, TimestampMicrosecondType>(times, digits, round)?;
-        Ok(Arc::new(rounded.with_data_type(arguments[0].data_type().clone())))
+        if let Some(intervals) = arguments[0].as_primitive_opt::<IntervalMonthDayNanoType>() {
+            let each = |interval, digits| {
+                let [months, days, us] = fields(interval);
+                packed([months, days, round(us as i64, digits).into()])
+            };
+            return Ok(Arc::new(try_binary::<_, _, _, IntervalMonthDayNanoType>(intervals, digits, each)?));
+        }
+        let times = cast(&arguments[0], &DataType::Int64)?;
+        Ok(cast(&binary::<_, _, _, Int64Type>(times.as_primitive::<Int64Type>(), digits, round)?, kind)?)
     },
 };
 

@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, TimestampMicrosecondArray};
+use arrow::array::{Array, ArrayRef, AsArray, StringViewArray, TimestampMicrosecondArray};
 use arrow::compute::try_binary;
 use arrow::datatypes::{DataType, IntervalMonthDayNanoType, TimestampMicrosecondType};
 use arrow::error::ArrowError;
@@ -102,7 +102,16 @@ pub fn is_instant(kind: &DataType) -> bool {
 
 /// Names a session's zone. The colon keeps `CET` from being taken for the abbreviation.
 pub fn argument(session: &Zone) -> Expr {
-    lit(ScalarValue::Utf8View(Some(format!(":{}", session.name()))))
+    lit(ScalarValue::Utf8View(Some(spelling(session))))
+}
+
+/// The same, as a kernel is given it.
+pub fn column(session: &Zone) -> ArrayRef {
+    Arc::new(StringViewArray::from(vec![spelling(session)]))
+}
+
+fn spelling(session: &Zone) -> String {
+    format!(":{}", session.name())
 }
 
 /// The zone of an [`argument`], which is UTC if there is none.

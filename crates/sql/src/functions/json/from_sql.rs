@@ -7,6 +7,7 @@ use arrow::datatypes::DataType;
 use berth_types::{Code, JSON, JSONB, NUMERIC};
 use datafusion::error::Result;
 
+use crate::bounds::meter;
 use crate::error::wrap;
 use crate::functions::datetime::zone;
 use crate::functions::items::{Items, lists};
@@ -17,9 +18,7 @@ use crate::literals::json::quoted;
 /// NULL stays NULL. It may be given a zone.
 pub const AS_JSON: Scalar = Scalar {
     name: "as_json",
-    takes: |kinds| {
-        matches!(zone::optional(kinds, 1)?, ([kind], _) if !is_record(kind)).then(|| kinds.to_vec())
-    },
+    takes: |kinds| zone::optional(kinds, 1).map(|_| kinds.to_vec()),
     gives: |_| DataType::Utf8View,
     compute: as_json,
 };
@@ -39,10 +38,6 @@ pub const AS_KEY: Scalar = Scalar {
     },
 };
 
-fn is_record(kind: &DataType) -> bool {
-    if let DataType::List(item) = kind { is_record(item.data_type()) } else { kind.is_nested() }
-}
-
 fn as_json(arguments: &[ArrayRef]) -> Result<ArrayRef> {
     let (column, kind) = (&arguments[0], arguments[0].data_type());
     if let DataType::List(_) = kind {
@@ -57,6 +52,27 @@ fn as_json(arguments: &[ArrayRef]) -> Result<ArrayRef> {
         return Ok(Arc::new(
             items.as_list::<i32>().iter().map(|items| items.map(array)).collect::<StringViewArray>(),
         ));
+    }
+    if let Some(rows) = column.as_struct_opt() {
+        let fields = rows
+            .columns()
+            .iter()
+            .map(|field| as_json(&[std::slice::from_ref(field), &arguments[1..]].concat()));
+        let (names, fields) = (
+            Vec::from_iter(rows.column_names().into_iter().map(quoted)),
+            fields.collect::<Result<Vec<_>>>()?,
+        );
+        meter::admit(3 * rows.len() * names.concat().len(), 0.0)?;
+        let object = |row| {
+            let members = names.iter().zip(&fields).map(|(name, values)| {
+                format!(
+                    "{name}:{}",
+                    if values.is_null(row) { "null" } else { values.as_string_view().value(row) }
+                )
+            });
+            rows.is_valid(row).then(|| format!("{{{}}}", Vec::from_iter(members).join(",")))
+        };
+        return Ok(Arc::new((0..rows.len()).map(object).collect::<StringViewArray>()));
     }
     let json = |text: &str| match kind {
         DataType::Boolean | &JSON | &JSONB => text.to_owned(),

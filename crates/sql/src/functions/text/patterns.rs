@@ -26,6 +26,8 @@ fn with_backslashes(pattern: &str, escape: Option<char>) -> String {
     while let Some(next) = chars.next() {
         match if Some(next) == escape { chars.next() } else { (next == '\\').then_some(next) } {
             Some(special @ ('%' | '_' | '\\')) => out.extend(['\\', special]),
+            // An escape at the end is no wildcard.
+            None if Some(next) == escape => out.push('\\'),
             plain => out.push(plain.unwrap_or(next)),
         }
     }

@@ -6,7 +6,7 @@ use std::fmt::{Display, LowerExp};
 use std::io::Write;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, StringViewArray, StringViewBuilder};
+use arrow::array::{Array, ArrayRef, AsArray, StringViewArray, StringViewBuilder};
 use arrow::compute::cast;
 use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Date32Type, DurationMicrosecondType, Float32Type, Float64Type,
@@ -19,6 +19,7 @@ use chrono::{Datelike, NaiveDate, TimeDelta};
 use datafusion::error::Result;
 
 use super::{array_text, bytea};
+use crate::bounds::{meter, sizes};
 use crate::functions::datetime::intervals::{DURATION, INTERVAL};
 use crate::functions::datetime::long_times::unpacked;
 use crate::functions::datetime::zone;
@@ -41,7 +42,7 @@ pub const AS_TEXT: Scalar = Scalar {
             [DataType::Duration(_)] => DURATION,
             [kind @ (UUID | JSON | JSONB | NUMERIC)] => kind.clone(),
             [kind] if kind.is_binary() => DataType::Binary,
-            [list @ DataType::List(_)] => list.clone(),
+            [whole @ (DataType::List(_) | DataType::Struct(_))] => whole.clone(),
             _ => return None,
         };
         Some([own].into_iter().chain(zone).collect())
@@ -73,6 +74,7 @@ pub const AS_TEXT: Scalar = Scalar {
             &JSON => cast(column, &DataType::Utf8View)?,
             &JSONB => cast(&cast(column, &DataType::LargeUtf8)?, &DataType::Utf8View)?,
             DataType::List(_) => arrays_as_text(arguments)?,
+            DataType::Struct(_) => rows_as_text(arguments)?,
             DataType::Interval(_) => texts::<IntervalMonthDayNanoType>(column, interval),
             _ => texts::<DurationMicrosecondType>(column, duration),
         })
@@ -86,15 +88,42 @@ pub const ITEMS_AS_TEXT: Scalar = Scalar {
     gives: |_| DataType::new_list(DataType::Utf8View, true),
     compute: |arguments| {
         let Items { values, offsets } = Items::of(&arguments[0]);
-        let letter = |truth: Option<bool>| truth.map(|truth| if truth { "t" } else { "f" });
-        let texts = match ((AS_TEXT.takes)(&[values.data_type().clone()]), values.as_boolean_opt()) {
-            (Some(taken), _) => (AS_TEXT.compute)(&[&[cast(&values, &taken[0])?], &arguments[1..]].concat())?,
-            (_, Some(truths)) => Arc::new(truths.iter().map(letter).collect::<StringViewArray>()),
-            _ => cast(&values, &DataType::Utf8View)?,
-        };
+        let texts = as_parts(values, &arguments[1..])?;
         Ok(lists(offsets, texts, &arguments[0]))
     },
 };
+
+/// As they look in an array or a row.
+fn as_parts(values: ArrayRef, zone: &[ArrayRef]) -> Result<ArrayRef> {
+    let letter = |truth: Option<bool>| truth.map(|truth| if truth { "t" } else { "f" });
+    match values.as_boolean_opt() {
+        Some(truths) => Ok(Arc::new(truths.iter().map(letter).collect::<StringViewArray>())),
+        None => printed(&[&[values], zone].concat()),
+    }
+}
+
+fn rows_as_text(arguments: &[ArrayRef]) -> Result<ArrayRef> {
+    let rows = arguments[0].as_struct();
+    let fields = rows
+        .columns()
+        .iter()
+        .map(|field| as_parts(field.clone(), &arguments[1..]))
+        .collect::<Result<Vec<_>>>()?;
+    // Each level of rows doubles the quotes of those inside it.
+    meter::admit(fields.iter().map(|field| 4 * sizes::all_bytes(field)).sum(), 0.0)?;
+    let is_special = |symbol: char| symbol.is_ascii_whitespace() || "\"\\(),".contains(symbol);
+    let quoted = |text: &str| match text.is_empty() || text.contains(is_special) {
+        true => format!("\"{}\"", text.replace('\\', r"\\").replace('"', "\"\"")),
+        false => text.to_owned(),
+    };
+    let text = |row| {
+        let each =
+            fields.iter().map(|field| field.is_valid(row).then(|| quoted(field.as_string_view().value(row))));
+        rows.is_valid(row)
+            .then(|| format!("({})", Vec::from_iter(each.map(Option::unwrap_or_default)).join(",")))
+    };
+    Ok(Arc::new((0..rows.len()).map(text).collect::<StringViewArray>()))
+}
 
 /// What a cast to text gives, of the first of `arguments`. A zone may come second.
 pub fn printed(arguments: &[ArrayRef]) -> Result<ArrayRef> {
