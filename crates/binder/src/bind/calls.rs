@@ -61,6 +61,9 @@ impl Binder<'_> {
             let (aggregate, of) = self.at(IN_AGGREGATE, |binder| binder.aggregate(&name, call, &inside))?;
             return self.plain_aggregate(aggregate, of, &inside).map(Some);
         };
+        if self.place.name == IN_AGGREGATE.name {
+            return Err(Code::Grouping.error("aggregate function calls cannot contain window function calls"));
+        }
         self.place.check_window()?;
         let (aggregate, of) = self.at(IN_WINDOW_CALL, |binder| binder.aggregate(&name, call, &inside))?;
         let refusal = match aggregate.function.lowering {
@@ -91,22 +94,26 @@ impl Binder<'_> {
         if inside.ignores_nulls {
             return Err(unsupported("IGNORE NULLS without OVER"));
         }
-        // Such a one belongs to the outer query.
-        let (mut has_outer, mut has_own) = (false, false);
-        for part in call.children() {
-            part.each_part(&mut |part| {
-                if let Kind::Column(id) = part.kind {
-                    *if id.0 < self.level.first_column { &mut has_outer } else { &mut has_own } = true;
-                }
-            });
-        }
-        if has_outer && !has_own {
-            return Err(unsupported(
-                "an aggregate of only an outer query's columns; compute it in that query",
-            ));
-        }
+        self.check_level(call.children())?;
         self.place.check_aggregate()?;
         Ok(Expr { kind: Kind::Aggregate(Box::new(call)), of })
+    }
+
+    /// An aggregate or a GROUPING of only an outer query's columns belongs to that query.
+    fn check_level<'e>(&self, parts: impl IntoIterator<Item = &'e Expr>) -> Result<()> {
+        let (mut has_outer, mut has_own) = (false, false);
+        let mut note = |part: &Expr| match part.kind {
+            Kind::Column(id) if id.0 < self.level.first_column => has_outer = true,
+            Kind::Column(id) => has_own |= id.0 < self.level.end_of_input,
+            _ => {}
+        };
+        parts.into_iter().for_each(|part| part.each_part(&mut note));
+        match has_outer && !has_own {
+            true => {
+                Err(unsupported("an aggregate of only an outer query's columns; compute it in that query"))
+            }
+            false => Ok(()),
+        }
     }
 
     /// Or a window function, without its OVER.
@@ -196,7 +203,8 @@ impl Binder<'_> {
         let place = Place { has_sets: true, ..IN_AGGREGATE };
         let arguments = self.at(place, |binder| binder.arguments(inside.arguments))?;
         let arguments =
-            arguments.into_iter().map(|argument| self.settled(argument)).collect::<Result<_>>()?;
+            arguments.into_iter().map(|argument| self.settled(argument)).collect::<Result<Vec<_>>>()?;
+        self.check_level(&arguments)?;
         Ok(Expr { kind: Kind::Grouping(arguments), of: Type::INT4 })
     }
 }

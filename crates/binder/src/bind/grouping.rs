@@ -131,6 +131,7 @@ impl Binder<'_> {
                 Some(position) => self.settle_output(list, position)?,
                 None => self.at(GROUP_BY, |binder| binder.typed(item))?,
             };
+            let output = output.or_else(|| list.outputs.iter().position(|(_, own)| *own == value));
             set.push(self.add_key(keys, value, output)?);
         }
         Ok(set)

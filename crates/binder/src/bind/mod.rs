@@ -136,6 +136,8 @@ struct Binder<'a> {
     open_views: Vec<OpenView>,
     /// `None` in a statement's own text, unless that is to be stored.
     stored: Option<StoredSql>,
+    /// The ids of those that tables have, in text that an earlier build has stored.
+    table_columns: Vec<std::ops::Range<u32>>,
     columns_made: u32,
     with_queries_made: u32,
     views_opened: usize,
@@ -215,6 +217,8 @@ struct Origin {
 struct Level {
     /// Columns with smaller ids are those of the queries around it.
     first_column: u32,
+    /// Those from this id on are not of its FROM, but of its subqueries.
+    end_of_input: u32,
     /// Those of its WINDOW clause, with the windows that they build on written out.
     windows: Vec<(String, ast::WindowSpec)>,
     /// What a bare name means if no input has it.
@@ -265,6 +269,7 @@ impl<'a> Binder<'a> {
             with_queries: Vec::new(),
             open_views: Vec::new(),
             stored: environment.has_stored_text.then_some(StoredSql::Written),
+            table_columns: Vec::new(),
             columns_made: 0,
             with_queries_made: 0,
             views_opened: 0,
@@ -292,6 +297,11 @@ impl<'a> Binder<'a> {
     /// Whether the text is one that an earlier build has accepted and stored, and so must keep its meaning.
     fn is_earlier(&self) -> bool {
         self.stored == Some(StoredSql::Written)
+    }
+
+    /// Earlier builds had all of DataFusion's functions.
+    fn may_call_kernels(&self) -> bool {
+        self.environment.calls_kernels || self.stored.is_some_and(|form| form != StoredSql::Resolved)
     }
 
     fn new_column(&mut self, name: impl Into<String>, of: Type) -> Column {

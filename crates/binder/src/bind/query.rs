@@ -81,7 +81,7 @@ impl Binder<'_> {
 
     /// Runs `work` as a query of its own, which has no input so far.
     pub(super) fn in_level<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
-        let level = Level { first_column: self.columns_made, ..Level::default() };
+        let level = Level { first_column: self.columns_made, end_of_input: u32::MAX, ..Level::default() };
         let outer = std::mem::replace(&mut self.level, level);
         let outcome = work(self);
         self.level = outer;

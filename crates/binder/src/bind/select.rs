@@ -22,6 +22,7 @@ impl Binder<'_> {
         check_clauses(select)?;
         self.in_level(|binder| {
             let (from, mut input) = binder.from(&select.from)?;
+            binder.level.end_of_input = binder.columns_made;
             binder
                 .within(&mut input, |binder| binder.select_from(Select::of(Vec::new(), from), select, order))
         })

@@ -1,4 +1,4 @@
-//! The calls that a statement which changes rows is written with. No statement can name them.
+//! The calls that the binder writes by itself, mostly for a statement that changes rows. No statement can name them.
 
 use berth_sql::functions::text::reading::STORED;
 use datafusion::logical_expr::Expr;
@@ -18,3 +18,7 @@ pub static FIRST: Function =
 
 /// Takes a subquery's number of rows, and its value. It fails if there are several.
 pub static ONLY_ROW: Function = same("only_row", &[INT8, ELEMENT], ELEMENT);
+
+/// Gives its argument, which is how long after `now()` the statement began. A stored definition must not keep that.
+pub static STATEMENT_DELAY: Function =
+    scalar("statement_delay", &[INTERVAL], INTERVAL, |mut call| Ok(call.arguments.swap_remove(0)));

@@ -7,6 +7,7 @@ use berth_types::{Error, Result};
 use super::constants::constant;
 use super::{Printer, leading};
 use crate::functions::Lowering;
+use crate::functions::internal::STATEMENT_DELAY;
 use crate::tree::{
     Aggregate, CastKind, Expr, Frame, FrameBound, Kind, Quantifier, Query, SortKey, SubqueryKind, Subscript,
     Test, Window,
@@ -57,6 +58,9 @@ impl Printer {
                 (text, false) => atom(text),
             },
             Kind::Parameter(number) => (format!("${}::{}", number + 1, expr.of.sql()), Hold::Cast),
+            Kind::Call(_, arguments) if matches!(arguments[..], [_, Expr { kind: Kind::Call(delay, _), .. }] if *delay == STATEMENT_DELAY) => {
+                atom("statement_timestamp()".to_owned())
+            }
             Kind::Call(function, arguments) if is_operator(function.name) => {
                 self.operator(function.name, arguments)?
             }

@@ -48,8 +48,8 @@ impl Session {
             match &mut alteration {
                 Alteration::AddColumn { column, .. } => {
                     super::tables::keep_scale(column, &snapshot)?;
-                    column.missing = self.default_of_old_rows(column, cancel).await?;
                     self.resolve_default(column).await?;
+                    column.missing = self.default_of_old_rows(column, cancel).await?;
                 }
                 Alteration::Widen(column) => {
                     // A decimal's rows are not rewritten, so it stays one.
@@ -60,8 +60,8 @@ impl Session {
                 }
                 Alteration::SetDefault { name, default } if let Some(position) = after.position(name) => {
                     let mut column = Column { default: default.clone(), ..after.columns[position].clone() };
-                    self.defaults(&[&column], cancel).await?;
                     self.resolve_default(&mut column).await?;
+                    self.defaults(&[&column], cancel).await?;
                     *default = column.default;
                 }
                 Alteration::SetSchema(schema) if before.is_temporary() || schema == TEMPORARY => {

@@ -151,10 +151,10 @@ impl Session {
         let snapshot = self.newest().await?;
         self.keep_to_earlier_keys(&mut spec, &snapshot);
         drop(snapshot);
-        self.defaults(&Vec::from_iter(&spec.columns), cancel).await?;
         for column in &mut spec.columns {
             self.resolve_default(column).await?;
         }
+        self.defaults(&Vec::from_iter(&spec.columns), cancel).await?;
         self.create_table(&spec, if_not_exists).await.map(|_| done("CREATE TABLE"))
     }
 

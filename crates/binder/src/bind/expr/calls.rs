@@ -112,8 +112,9 @@ impl Binder<'_> {
         name: &str,
         arguments: Vec<Bound>,
     ) -> Result<(&'static Function, Vec<Expr>, Type)> {
+        let arguments = if self.is_earlier() { self.earlier_arguments(name, arguments)? } else { arguments };
         let choice = match self.choose(name, &Vec::from_iter(arguments.iter().map(Bound::of))) {
-            Err(refusal) if self.environment.calls_kernels => {
+            Err(refusal) if self.may_call_kernels() => {
                 return self.kernel(name, arguments)?.ok_or(refusal);
             }
             other => other?,

@@ -2,7 +2,7 @@
 
 use berth_types::{Code, Error, Result};
 
-use super::{Bound, Unknown, at, null};
+use super::{Bound, Unknown, at, earlier, null};
 use crate::bind::{Binder, unsupported};
 use crate::tree::{CastKind, Expr, Kind};
 use crate::types::{self, Base, Context, Mismatch, Type};
@@ -42,6 +42,9 @@ impl Binder<'_> {
 
     /// The one type for values that `construct`, such as UNION, makes one of (section 10.5).
     pub(in crate::bind) fn common_type(&self, inputs: &[Option<Type>], construct: &str) -> Result<Type> {
+        if let Some(common) = self.is_earlier().then(|| earlier::mixed_type(inputs)).flatten() {
+            return Ok(common);
+        }
         let common = types::common_type(inputs.iter().copied()).map_err(|Mismatch(first, second)| {
             Code::DatatypeMismatch.error(format!("{construct} types {first} and {second} cannot be matched"))
         })?;
@@ -87,6 +90,8 @@ impl Binder<'_> {
         context: Context,
         refusal: impl FnOnce(Type) -> Error,
     ) -> Result<Expr> {
+        let (value, context) =
+            if self.is_earlier() { self.earlier_value(value, to, context)? } else { (value, context) };
         let value = match value {
             Bound::Typed(expr) => expr,
             Bound::Unknown(Unknown::Null) => return null(to),

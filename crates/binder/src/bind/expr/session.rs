@@ -9,6 +9,7 @@ use datafusion::sql::sqlparser::ast;
 
 use super::{Bound, Unknown, constant, null};
 use crate::bind::{Binder, unsupported};
+use crate::functions::internal::STATEMENT_DELAY;
 use crate::tree::{Expr, Kind};
 use crate::types::Type;
 
@@ -43,7 +44,8 @@ impl Binder<'_> {
     fn statement_time(&mut self) -> Result<Expr> {
         let since = ScalarValue::new_interval_mdn(0, 0, self.environment.times.statement_delay_us() * 1000);
         let now = self.call("now", Vec::new())?;
-        self.operator("+", now.into(), constant(since, Type::INTERVAL).into())
+        let since = Kind::Call(&STATEMENT_DELAY, vec![constant(since, Type::INTERVAL)]);
+        self.operator("+", now.into(), Expr { kind: since, of: Type::INTERVAL }.into())
     }
 
     fn session_value(&mut self, name: &str, arguments: &[Bound]) -> Result<Expr> {

@@ -1,0 +1,176 @@
+//! What earlier builds made of SQL that PostgreSQL refuses or reads otherwise. It holds only in the views and defaults
+//! that they stored [as written](berth_types::StoredSql::Written), and puts that meaning in PostgreSQL's own terms:
+//!
+//! ```text
+//! day > 5                day > '1970-01-01'::date + 5
+//! 1024 * 1024 * 4096     1024::bigint * 1024 * 4096
+//! tags || 'x'            tags || 'x'::text
+//! ```
+//!
+//! Nothing else in the binder knows of those meanings.
+
+use crate::parse::with_expression;
+use berth_sql::literals::{Zone, timestamptz};
+use berth_sql::reference::is_operator;
+use berth_types::Result;
+
+use super::{Bound, Unknown};
+use crate::bind::{Binder, Place, Scope};
+use crate::functions::{Function, Lowering, Slot, overloads};
+use crate::tree::{Expr, Kind};
+use crate::types::{Base, Category, Context, Type};
+
+impl Binder<'_> {
+    /// With the casts that an earlier build made of them, which let a line of the table take them.
+    pub(super) fn earlier_arguments(&mut self, name: &str, arguments: Vec<Bound>) -> Result<Vec<Bound>> {
+        let given = Vec::from_iter(arguments.iter().map(Bound::of));
+        let wanted = match (name, &arguments[..]) {
+            ("+" | "-" | "*", [Bound::Typed(left), Bound::Typed(right)])
+                if left.of.is_integer() && right.of.is_integer() && !self.was_narrow(&[left, right]) =>
+            {
+                vec![Some(Type::INT8), given[1]]
+            }
+            (
+                "||",
+                [Bound::Typed(array), Bound::Unknown(Unknown::Quoted(text, _))]
+                | [Bound::Unknown(Unknown::Quoted(text, _)), Bound::Typed(array)],
+            ) if array.of.is_array() && !text.trim_start().starts_with('{') => {
+                given.iter().map(|of| of.or(Some(array.of.item().unmodified()))).collect()
+            }
+            ("sum", [Bound::Typed(Expr { of: Type::FLOAT4, .. })]) => vec![Some(Type::FLOAT8)],
+            _ if self.choose(name, &given).is_ok() => return Ok(arguments),
+            _ => self.fitting_types(name, &given).unwrap_or(given),
+        };
+        let cast = |(value, to): (Bound, Option<Type>)| match to {
+            Some(to) if value.of() != Some(to) => self.coerce(value, to, Context::Implicit).map(Bound::Typed),
+            _ => Ok(value),
+        };
+        arguments.into_iter().zip(wanted).map(cast).collect()
+    }
+
+    /// A whole number was a bigint, unless it stood beside a narrower column of a table.
+    fn was_narrow(&self, operands: &[&Expr]) -> bool {
+        let is_plain = |operand: &&Expr| match &operand.kind {
+            Kind::Constant(_) => true,
+            Kind::Column(id) => self.table_columns.iter().any(|range| range.contains(&id.0)),
+            // It would be a bigint by now, if it had been one.
+            Kind::Call(function, _) => is_operator(function.name),
+            _ => operand.of == Type::INT8,
+        };
+        operands.iter().all(is_plain)
+            && operands.iter().any(|operand| !matches!(operand.kind, Kind::Constant(_)))
+    }
+
+    /// For arguments that no line takes as they are. An operator's meet in one type, if they can. Otherwise they go to
+    /// the line that needs the mildest casts.
+    fn fitting_types(&self, name: &str, given: &[Option<Type>]) -> Option<Vec<Option<Type>>> {
+        let common = vec![common_type(given); given.len()];
+        let meets = is_operator(name) && self.choose(name, &common).is_ok();
+        let cost = |line: &Function| -> Option<usize> {
+            let of_one = |(given, slot): (&Option<Type>, &Slot)| match (*given, *slot) {
+                (Some(from), Slot::Is(to)) if from.is(to) => Some(0),
+                (Some(from), Slot::Is(to)) if from.casts_to(to, Context::Implicit) => Some(1),
+                (Some(from), Slot::Is(to)) if from.is_integer() && to.is_integer() => Some(2),
+                (Some(from), Slot::Is(to)) if meets || !from.casts_to(to, Context::Explicit) => None,
+                (Some(from), Slot::Is(to)) if from.category() == to.category() => {
+                    Some(if to.is_integer() { 8 } else { 4 })
+                }
+                (Some(_), Slot::Is(to)) => Some(if to.is_preferred() { 16 } else { 17 }),
+                (None, Slot::Is(to)) => Some(usize::from(!to.is_preferred())),
+                _ => Some(1),
+            };
+            given.iter().zip(line.arguments).map(of_one).sum()
+        };
+        let lines = overloads(name).iter().filter(|line| {
+            line.arguments.len() == given.len() && !matches!(line.lowering, Lowering::Missing)
+        });
+        let Some((_, line)) =
+            lines.filter_map(|line| Some((cost(line)?, line))).min_by_key(|(cost, _)| *cost)
+        else {
+            return meets.then_some(common);
+        };
+        let taken = |(given, slot): (&Option<Type>, &Slot)| match (*given, *slot) {
+            (_, Slot::Is(to)) if given.is_none_or(|from| !from.is(to)) => Some(to),
+            _ => *given,
+        };
+        let is_polymorphic = line.arguments.iter().any(|slot| !matches!(slot, Slot::Is(_)));
+        Some(if meets && is_polymorphic {
+            common
+        } else {
+            given.iter().zip(line.arguments).map(taken).collect()
+        })
+    }
+
+    /// A value on its way to the type `to`, and how freely it may then be cast.
+    pub(super) fn earlier_value(
+        &mut self,
+        value: Bound,
+        to: Type,
+        context: Context,
+    ) -> Result<(Bound, Context)> {
+        let is_moment =
+            |of: Type| matches!(of.base, Base::Date | Base::Timestamp | Base::Timestamptz) && !of.is_array();
+        let is_number = |of: Type| of.category() == Category::Number;
+        let meaning = match &value {
+            // It had no zone of its own, so it is read in each reader's.
+            Bound::Unknown(Unknown::Quoted(text, _)) if to.is(Type::TIMESTAMPTZ) && depends_on_zone(text) => {
+                return Ok((self.coerce(value, Type::TIMESTAMP, context)?.into(), context));
+            }
+            Bound::Typed(Expr { of, .. }) => match (of.base, to.base) {
+                (_, Base::Date) if is_number(*of) && is_moment(to) => "'1970-01-01'::date + x::integer",
+                (_, Base::Timestamp) if is_number(*of) && is_moment(to) => {
+                    "'1970-01-01'::timestamp + x * '1 microsecond'::interval"
+                }
+                _ if is_number(*of) && is_moment(to) => {
+                    "'1970-01-01 00:00Z'::timestamptz + x * '1 microsecond'::interval"
+                }
+                (Base::Date, _) if is_moment(*of) && is_number(to) => "x - '1970-01-01'::date",
+                _ if is_moment(*of) && is_number(to) => "extract(epoch FROM x) * 1000000",
+                (Base::Bool, _) if is_number(to) && to != Type::INT4 => "x::integer",
+                (_, Base::Bool) if is_number(*of) && *of != Type::INT4 => "x <> 0",
+                _ if of.casts_to(to, context) => return Ok((value, context)),
+                _ => return Ok((value, Context::Explicit)),
+            },
+            Bound::Unknown(_) => return Ok((value, context)),
+        };
+        Ok((self.in_terms_of(meaning, value)?.into(), Context::Explicit))
+    }
+
+    /// `sql` has one name, `x`.
+    fn in_terms_of(&mut self, sql: &str, x: Bound) -> Result<Expr> {
+        let mut scope = Scope { relations: Vec::new(), columns: vec![("x".to_owned(), self.settled(x)?)] };
+        let outer = self.stored.take();
+        let value = with_expression(sql, |meaning| {
+            self.within(&mut scope, |binder| {
+                binder.at(Place::plain("a cast"), |binder| binder.typed(&meaning))
+            })
+        });
+        self.stored = outer;
+        value
+    }
+}
+
+/// The type in which values of several categories met.
+pub(super) fn mixed_type(inputs: &[Option<Type>]) -> Option<Type> {
+    crate::types::common_type(inputs.iter().copied()).err().and_then(|_| common_type(inputs))
+}
+
+/// Text gives way to all others, and a number to a date or a timestamp.
+fn common_type(inputs: &[Option<Type>]) -> Option<Type> {
+    let rank = |of: &Type| match of.category() {
+        Category::String => 0,
+        Category::Boolean => 1,
+        Category::Number => 2,
+        _ => 3,
+    };
+    let (types, highest) = (inputs.iter().flatten(), inputs.iter().flatten().map(rank).max()?);
+    let common =
+        crate::types::common_type(types.filter(|of| rank(of) == highest).map(|of| Some(*of))).ok()?;
+    Some(common.unmodified())
+}
+
+fn depends_on_zone(text: &str) -> bool {
+    let [one, other] =
+        ["UTC", "Asia/Tokyo"].map(|zone| Zone::named(zone).and_then(|zone| timestamptz(text, &zone)).ok());
+    one != other && !text.trim().eq_ignore_ascii_case("now")
+}
