@@ -52,3 +52,43 @@ fn needed_by_edit(edit: &Edit) -> u32 {
         Edit::Access(_) | Edit::Schema { .. } | Edit::Labels(_) => FEATURE_VERSION_MIN,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Joiner;
+
+    fn cluster(feature_version: u32, worker_knows: u32) -> Snapshot {
+        let joiner = Joiner {
+            name: "w0".into(),
+            zone: "a".into(),
+            address: ([127, 0, 0, 1], 1).into(),
+            cores: 1,
+            is_new: true,
+            build: String::new(),
+            feature_version: worker_knows,
+            incarnation: None,
+        };
+        Snapshot { feature_version, ..Snapshot::default() }.then(&Change::Join(vec![joiner])).unwrap()
+    }
+
+    #[test]
+    fn old_builds_are_shut_out_though_their_workers_never_come_back() {
+        for old in [cluster(0, 0), cluster(2, 2), cluster(4, FEATURE_VERSION_MIN)] {
+            assert!(old.admits_old_builds());
+            assert!(
+                !old.then(&Change::RaiseFeatureVersion(FEATURE_VERSION_MIN)).unwrap().admits_old_builds()
+            );
+        }
+        assert!(
+            !Snapshot::default().admits_old_builds() && !cluster(0, FEATURE_VERSION_MIN).admits_old_builds()
+        );
+    }
+
+    #[test]
+    fn a_worker_of_the_release_before_holds_up_the_end_of_an_upgrade() {
+        let raise = Change::RaiseFeatureVersion(FEATURE_VERSION_MIN + 1);
+        assert!(cluster(FEATURE_VERSION_MIN, FEATURE_VERSION_MIN).then(&raise).is_err());
+        assert!(cluster(FEATURE_VERSION_MIN, FEATURE_VERSION_MIN + 1).then(&raise).is_ok());
+    }
+}
