@@ -90,7 +90,8 @@ impl Replicas {
     pub(crate) async fn keep_sending_heartbeats(self: &Arc<Self>) {
         // Spreads the workers over the coordinators.
         let mut coordinator_index = usize::from(rand::random::<u16>());
-        let (mut last_failure, mut failing_since) = (None, None);
+        // By code, or a coordinator that is down would hide why another refuses.
+        let (mut logged, mut failing_since) = (Vec::<(Code, Instant)>::new(), None);
         loop {
             let coordinators = self.coordinators();
             let outcome = match coordinators.get(coordinator_index % coordinators.len().max(1)) {
@@ -99,14 +100,15 @@ impl Replicas {
             };
             let pause = match outcome {
                 Ok(()) => {
-                    (last_failure, failing_since) = (None, None);
+                    (logged, failing_since) = (Vec::new(), None);
                     *self.contact.lost.lock() = None;
                     INTERVAL
                 }
                 Err(error) => {
-                    if last_failure.is_none_or(|at: Instant| at.elapsed() > 30 * INTERVAL) {
+                    logged.retain(|(_, at)| at.elapsed() < 30 * INTERVAL);
+                    if logged.iter().all(|(code, _)| *code != error.code) {
                         tracing::warn!(%error, "cannot send a heartbeat, and will keep trying");
-                        last_failure = Some(Instant::now());
+                        logged.push((error.code, Instant::now()));
                     }
                     if failing_since.get_or_insert_with(Instant::now).elapsed() >= OUT_OF_TOUCH_AFTER {
                         *self.contact.lost.lock() = Some(error);
