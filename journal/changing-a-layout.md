@@ -39,6 +39,8 @@ and is the first thing to mend when the copy moves to the workers, where an atte
 Markers are copied in a pass of their own, before any row. In the other order they would delete a row that SQL inserted later with a lower version. Bucket by bucket would be
 right too, but each switch between deletes and rows ends a run, and so makes one more segment in every new bucket.
 
+On a busy host with three workers, 4 million keyed rows of about 50 bytes took 2.15, 2.68 and 1.88 s. `INSERT ... SELECT` into the same layouts, run alternately, took 2.42, 2.79 and 2.02 s.
+
 ## Colocated tables
 
 Changing a whole group in one statement would touch tables that the role may not own, and hide a very large copy behind one table's name. Leaving the group silently would turn
