@@ -40,6 +40,7 @@ CENTS = parquet(a=pa.array([Decimal("1.25")], pa.decimal128(10, 2)))
 STORED = {
     "lines that end in CR": ("a INT, b TEXT", {"1.csv": b"a,b\r1,x\r2,y\r"}, ["1", "2"]),
     "lines of one column that end in CR": ("a TEXT", {"1.csv": b"x\ry\r"}, ["x", "y"]),
+    "a header below an empty line": (TEXTS, {"1.csv": b"\na,b\nNO,Oslo\n"}, ["NO"]),
     "a byte order mark": ("a TEXT", {"1.csv": b"\xef\xbb\xbfx\n"}, ["x"]),
     "INT96": (None, {"1.parquet": parquet(INT96, a=ENDS)}, ["0001-01-01 00:00:00", "9999-12-31 00:00:00"]),
     "INT96 into a table that exists": (
@@ -105,7 +106,7 @@ ROTTEN = parquet(CHECKED, a=[1001, 1002]).replace((1002).to_bytes(8, "little"), 
 NUMBERS = parquet({"row_group_size": 100}, a=range(1000))
 
 REFUSED = {
-    "a stray CR": (TEXTS, {"1.csv": b"x,y\nx,y\rz\n"}, "1.csv: COPY t, line 2"),
+    "a stray CR": (TEXTS, {"1.csv": b"x,y\nx,y\rz\n"}, "1.csv: line 2"),
     "a page that fails its checksum": ("a BIGINT", {"1.parquet": ROTTEN}, "1.parquet is damaged"),
     "a file that was cut to nothing": ("a INT", {"1.csv.gz": b""}, "1.csv.gz: it was cut short"),
     "a zero byte": ("a TEXT", {"1.parquet": parquet(a=["x", "up\0down"])}, "1.parquet: COPY t, row 2, column a"),
@@ -152,7 +153,7 @@ REFUSED = {
     ),
     "no header to make a table from": (None, {"1.csv": b"1,x\n2,y\n"}, "1.csv: 1 in line 1"),
     "half a header": (TEXTS, {"1.csv": b"country,a\nNO,Oslo\n"}, "1.csv: line 1"),
-    "a header in line 2": (TEXTS, {"1.csv": b"\na,b\nNO,Oslo\n"}, "1.csv: line 1"),
+    "a header in line 2": (TEXTS, {"1.csv": b"DE,Kiel\na,b\nNO,Oslo\n"}, "1.csv: line 2"),
     "a header in one part": (TEXTS, {"1.csv": b"b,a\nDE,Kiel\n", "2.csv": b"NO,Oslo\n"}, "2.csv does not name"),
 }
 

@@ -1,20 +1,18 @@
 //! Loading a file with one JSON object on each line. Its values are sent as text, so that they are read as literals are.
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::{BufRead, BufReader};
+use std::io::BufRead;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
-use bytes::Bytes;
 use indicatif::ProgressBar;
 use serde_json::value::RawValue;
 use tokio_postgres::types::Kind;
 use tokio_postgres::types::Type;
 
-use super::{Destination, Refusal, Session, column_list, quote_identifier, quote_literal};
-
-const CHUNK_BYTES: usize = 1 << 20;
+use super::options::Options;
+use super::spelling::{Class, Speller};
+use super::{Destination, Session, column_list, quote_identifier, quote_literal, text};
 
 /// Numbers keep all their digits.
 pub type Object = BTreeMap<String, Box<RawValue>>;
@@ -23,17 +21,23 @@ pub type Object = BTreeMap<String, Box<RawValue>>;
 struct Given {
     name: String,
     kind: Type,
+    /// If it is a column of dates.
+    speller: Option<Speller>,
     /// For the lines that lack it, in turn.
     defaults: Box<dyn Iterator<Item = Option<String>> + Send>,
 }
 
 /// Each with the number of its line.
-pub fn objects(path: &Path) -> Result<impl Iterator<Item = Result<(u64, Object)>> + use<>> {
-    let lines = BufReader::new(File::open(path)?).lines().zip(1..);
-    let lines = lines.filter(|(line, _)| !line.as_ref().is_ok_and(|line| line.trim().is_empty()));
-    Ok(lines.map(|(line, number): (_, u64)| {
-        let object = line.and_then(|line| Ok(serde_json::from_str(&line)?));
-        Ok((number, object.with_context(|| format!("line {number} is no JSON object"))?))
+pub fn objects(path: &Path, options: &Options) -> Result<impl Iterator<Item = Result<(u64, Object)>>> {
+    let lines = text::open(path, options.encoding, &ProgressBar::hidden())?.split(b'\n').zip(1..);
+    let lines = lines.filter(|(line, _)| !line.as_ref().is_ok_and(|line| line.trim_ascii().is_empty()));
+    Ok(lines.map(|(line, number): (std::io::Result<Vec<u8>>, u64)| {
+        let line = line?;
+        let line = text::checked(&line, options.encoding).with_context(|| format!("line {number}"))?;
+        let mut object: Object =
+            serde_json::from_str(line).with_context(|| format!("line {number} is no JSON object"))?;
+        object.retain(|key, _| !options.ignores(key));
+        Ok((number, object))
     }))
 }
 
@@ -45,9 +49,9 @@ pub struct Keys {
 
 impl Keys {
     /// One that the table lacks is an error.
-    pub fn of(path: &Path, columns: &[String]) -> Result<Keys> {
+    pub fn of(path: &Path, columns: &[String], options: &Options) -> Result<Keys> {
         let (mut lines, mut counts) = (0, BTreeMap::new());
-        for object in objects(path)? {
+        for object in objects(path, options)? {
             let (line, object) = object?;
             lines += 1;
             for key in object.into_keys() {
@@ -75,6 +79,7 @@ pub async fn copy(
     destination: Destination<'_>,
     path: &Path,
     keys: &Keys,
+    options: &Options,
     progress: &ProgressBar,
 ) -> Result<u64> {
     if keys.lines == 0 {
@@ -92,33 +97,31 @@ pub async fn copy(
         given.push(Given {
             name: name.clone(),
             kind: column.map_or(Type::TEXT, |column| column.type_().clone()),
+            speller: column
+                .filter(|column| Class::of(column.type_()) == Class::Dated)
+                .map(|_| Speller::of_dates(options.dates)),
             defaults: Box::new(
                 values.into_iter().flat_map(|(value, times)| std::iter::repeat_n(value, times)),
             ),
         });
     }
-    let mut lines = objects(path)?;
-    let mut chunk = move || {
-        let mut text = String::new();
-        while text.len() < CHUNK_BYTES
-            && let Some((line, object)) = lines.next().transpose()?
-        {
-            let fields = given.iter_mut().map(|Given { name, kind, defaults }| {
-                let value = match object.get(name) {
-                    Some(json) => {
-                        value(json.get(), kind).with_context(|| format!("line {line}, column {name}"))?
-                    }
-                    None => defaults.next().flatten(),
-                };
-                Ok(field(value))
-            });
-            text += &(fields.collect::<Result<Vec<_>>>()?.join("\t") + "\n");
+    let mut lines = objects(path, options)?;
+    let next_row = |row: &mut Vec<u8>| {
+        let Some((line, object)) = lines.next().transpose()? else { return Ok(false) };
+        for column in &mut given {
+            let value = match object.get(&column.name) {
+                Some(json) => {
+                    column.read(json.get()).with_context(|| format!("line {line}, column {}", column.name))?
+                }
+                None => column.defaults.next().flatten(),
+            };
+            text::push_field(row, value.as_deref());
         }
-        anyhow::Ok((!text.is_empty()).then(|| Bytes::from(text)))
+        Ok(true)
     };
-    let chunks = futures::stream::iter(std::iter::from_fn(move || chunk().transpose()));
+    let line_of = |rows_before| Some(objects(path, options).ok()?.nth(rows_before)?.ok()?.0);
     let statement = destination.statement(&column_list(&keys.names()), "FORMAT text");
-    let rows = session.copy_in(&statement, chunks).await.map_err(|error| with_own_line(error, path))?;
+    let rows = text::copy(session, &statement, next_row, line_of).await?;
     progress.inc(path.metadata()?.len());
     Ok(rows)
 }
@@ -156,30 +159,12 @@ async fn evaluate(session: &Session, expression: &str, rows: u64) -> Result<Vec<
     session.query(&query).await?.rows.into_iter().map(counted).collect()
 }
 
-/// The coordinator has not counted the empty lines.
-fn with_own_line(mut error: anyhow::Error, path: &Path) -> anyhow::Error {
-    let renumbered = |message: &str| {
-        let (before, rest) = message.split_once(", line ")?;
-        let (sent, after) = rest.split_at(rest.find([',', ':'])?);
-        let (line, _) = objects(path).ok()?.nth(sent.parse::<usize>().ok()?.checked_sub(1)?)?.ok()?;
-        Some(format!("{before}, line {line}{after}"))
-    };
-    if let Some(refusal) = error.downcast_mut::<Refusal>()
-        && let Some(message) = renumbered(&refusal.message)
-    {
-        refusal.message = message;
-    }
-    error
-}
-
-/// In COPY's text format.
-fn field(value: Option<String>) -> String {
-    match value {
-        None => r"\N".to_owned(),
-        Some(text) if !text.contains(['\\', '\n', '\r', '\t']) => text,
-        Some(text) => {
-            text.replace('\\', r"\\").replace('\n', r"\n").replace('\r', r"\r").replace('\t', r"\t")
-        }
+impl Given {
+    fn read(&mut self, json: &str) -> Result<Option<String>> {
+        Ok(match (value(json, &self.kind)?, &mut self.speller) {
+            (Some(text), Some(speller)) => Some(speller.date(&text)?.into_owned()),
+            (value, _) => value,
+        })
     }
 }
 

@@ -4,9 +4,12 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail};
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
+use tokio_postgres::types::Type;
 
 use super::columns::Columns;
+use super::options::Options;
 use super::sources::{self, Format, Source};
+use super::spelling::Class;
 use super::{Destination, Refusal, Session, Target, csv, json_lines, parquet, quote_literal, readable};
 
 #[derive(clap::Args)]
@@ -34,7 +37,7 @@ pub struct Args {
     #[arg(long)]
     label: Option<String>,
     #[command(flatten)]
-    csv: csv::Options,
+    options: Options,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -43,8 +46,8 @@ pub async fn run(args: Args) -> Result<()> {
     let session = Session::open(&args.target.url).await?;
     let progress =
         progress_bar(&args.table, inputs.iter().map(|input| input.bytes).sum(), "{binary_bytes_per_sec}");
-    let rows = match stage(&session, &args, &inputs, false, &progress).await {
-        Ok(rows) => rows,
+    let (rows, made) = match stage(&session, &args, &inputs, false, &progress).await {
+        Ok(staged) => staged,
         Err(error) => {
             progress.finish_and_clear();
             bail!("{:#}. Nothing was loaded", placed(error, &session, &args, &inputs).await)
@@ -65,6 +68,9 @@ pub async fn run(args: Args) -> Result<()> {
         println!("Nothing new was loaded: a load with the label {label} has been committed.");
         return Ok(());
     }
+    if let Some(columns) = made {
+        println!("Created {} ({}).", args.table, columns.definition());
+    }
     println!("Loaded {} rows into {} in {:.1?}.", HumanCount(rows), args.table, began.elapsed());
     Ok(())
 }
@@ -84,25 +90,27 @@ async fn placed(error: anyhow::Error, session: &Session, args: &Args, inputs: &[
     stage(session, args, inputs, true, &progress).await.err().filter(names_a_row).unwrap_or(error)
 }
 
+/// Returns the number of rows, and the columns of the table if it has made that.
 async fn stage(
     session: &Session,
     args: &Args,
     inputs: &[Source],
     keeps_order: bool,
     progress: &ProgressBar,
-) -> Result<u64> {
+) -> Result<(u64, Option<Columns>)> {
     let (mode, operation, label) = (args.mode.as_deref(), args.operation.as_deref(), args.label.as_deref());
     let destination = Destination { table: &args.table, mode, operation, label, keeps_order };
-    let creates = args.create.is_some() && column_names(session, destination).await.is_err();
+    let creates = args.create.is_some() && table_columns(session, destination).await.is_err();
     session.execute("BEGIN").await?;
     // Parquet files that are here already are read several at a time.
     let (mut rows, mut waiting) = (0, Vec::new());
     let (mut made, mut parts) = (None, csv::Parts::default());
+    let mut known_columns = None;
     for (position, input) in inputs.iter().enumerate() {
         let file = input.plain().await.with_context(|| format!("cannot read {}", input.name))?;
         let cannot_load = || format!("cannot load {}", input.name);
         if let (0, true, Some(options)) = (position, creates, &args.create) {
-            let columns = Columns::of(&file, &args.csv)
+            let columns = Columns::of(&file, &args.options)
                 .with_context(|| format!("cannot make a table from {}", input.name))?;
             let options = if options.is_empty() { String::new() } else { format!(" WITH ({options})") };
             let definition = made.insert(columns).definition();
@@ -113,51 +121,92 @@ async fn stage(
         if let Some(columns) = &made {
             input.check_partitions(&input.partitioned_by, &columns.names()).with_context(cannot_load)?;
             if position > 0 {
-                columns.check(&file, &args.csv).with_context(cannot_load)?;
+                columns.check(&file, &args.options).with_context(cannot_load)?;
             }
         }
+        let columns = match &known_columns {
+            Some(columns) => columns,
+            None => &*known_columns.insert(table_columns(session, destination).await?),
+        };
         if file.format != Format::Csv {
             parts = csv::Parts::default();
         }
         let waits = file.format == Format::Parquet && !file.is_a_copy() && !keeps_order;
         waiting.extend(waits.then(|| (input.name.as_str(), file.path.clone())));
         if !waits || waiting.len() == parquet::FILES_AT_ONCE || position + 1 == inputs.len() {
-            rows += parquet::copy(session, destination, &std::mem::take(&mut waiting), progress).await?;
+            rows += parquet::copy(
+                session,
+                destination,
+                &std::mem::take(&mut waiting),
+                columns,
+                &args.options,
+                progress,
+            )
+            .await?;
         }
         progress.inc_length(file.path.metadata()?.len().saturating_sub(input.bytes));
         if file.format == Format::Parquet && !waits {
-            rows +=
-                parquet::copy(session, destination, &[(&input.name, file.path.clone())], progress).await?;
+            rows += parquet::copy(
+                session,
+                destination,
+                &[(&input.name, file.path.clone())],
+                columns,
+                &args.options,
+                progress,
+            )
+            .await?;
         }
         let copied = async {
+            let (path, options) = (&file.path, &args.options);
+            let names = Vec::from_iter(columns.iter().map(|(name, _)| name.clone()));
             match file.format {
                 Format::Parquet => Ok(0),
                 Format::Csv => {
-                    let columns = column_names(session, destination).await?;
-                    let header = csv::Header::of(&file.path, &args.csv, &columns)?;
-                    input.check_partitions(&columns, header.names.as_ref().unwrap_or(&columns))?;
-                    let key = key_of_deletes(session, destination, &columns).await?;
-                    parts.add(input, &header, &columns, key.as_deref())?;
-                    csv::copy(session, destination, &file.path, &header, &args.csv, progress).await
+                    let layout = csv::Layout::of(path, options, Some(&names))?;
+                    for notice in layout.notices.iter().filter(|_| !keeps_order) {
+                        progress.suspend(|| eprintln!("notice: {}: {notice}", input.name));
+                    }
+                    input.check_partitions(&names, layout.names.as_ref().unwrap_or(&names))?;
+                    let key = key_of_deletes(session, destination, &names).await?;
+                    parts.add(input, &layout, &names, key.as_deref())?;
+                    let fields = fields(&layout, columns, key.as_deref());
+                    csv::copy(session, destination, path, &layout, &fields, options, progress).await
                 }
                 Format::JsonLines => {
-                    let columns = column_names(session, destination).await?;
-                    let keys = json_lines::Keys::of(&file.path, &columns)?;
-                    input.check_partitions(&columns, &keys.names())?;
-                    json_lines::copy(session, destination, &file.path, &keys, progress).await
+                    let keys = json_lines::Keys::of(path, &names, options)?;
+                    input.check_partitions(&names, &keys.names())?;
+                    json_lines::copy(session, destination, path, &keys, options, progress).await
                 }
             }
         };
         rows += copied.await.with_context(cannot_load)?;
     }
-    Ok(rows)
+    Ok((rows, made))
 }
 
 /// Those that a file may have.
-async fn column_names(session: &Session, destination: Destination<'_>) -> Result<Vec<String>> {
+async fn table_columns(session: &Session, destination: Destination<'_>) -> Result<Vec<(String, Type)>> {
     let description = session.describe(&format!("SELECT * FROM {}", destination.table)).await?;
-    let names = description.columns().iter().map(|column| column.name()).chain(destination.operation);
-    Ok(names.map(str::to_owned).collect())
+    let own = description.columns().iter().map(|column| (column.name().to_owned(), column.type_().clone()));
+    Ok(own.chain(destination.operation.map(|name| (name.to_owned(), Type::TEXT))).collect())
+}
+
+/// The column of each field of a CSV file. `key` is that of a load that only deletes.
+fn fields<'a>(
+    layout: &'a csv::Layout,
+    columns: &'a [(String, Type)],
+    key: Option<&'a [String]>,
+) -> Vec<(&'a str, Class)> {
+    let field = |name: &'a String| {
+        let column = columns.iter().find(|(column, _)| column == name);
+        (name.as_str(), column.map_or(Class::Text, |(_, kind)| Class::of(kind)))
+    };
+    match (&layout.names, key) {
+        (Some(names), _) => names.iter().map(field).collect(),
+        // A version may be a time. A number passes as it is.
+        (None, Some(key)) => key.iter().map(field).chain([("of the version", Class::Dated)]).collect(),
+        (None, None) => columns.iter().map(|(name, _)| field(name)).collect(),
+    }
 }
 
 /// The primary key, if the load only deletes. `columns` are the table's.

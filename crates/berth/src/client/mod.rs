@@ -4,12 +4,17 @@ pub mod arrow;
 pub mod backup;
 mod columns;
 mod csv;
+mod guess;
 mod json_lines;
+mod lakes;
 pub mod load;
+mod options;
 pub mod output;
 mod parquet;
 mod sources;
+mod spelling;
 pub mod submit;
+mod text;
 
 use std::future::poll_fn;
 use std::time::Duration;

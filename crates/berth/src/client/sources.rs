@@ -14,7 +14,19 @@ use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
 use tempfile::NamedTempFile;
 
+use super::lakes;
+
 const SILENCE_MAX: Duration = Duration::from_secs(60);
+/// How files begin that would otherwise be taken for CSV in a wrong encoding.
+const UNREAD_FORMATS: [(&[u8], &str); 7] = [
+    (b"PK\x03\x04", "a workbook or a zip archive"),
+    (b"\xd0\xcf\x11\xe0", "a workbook"),
+    (b"BZh91AY&", "in bzip2"),
+    (b"\xfd7zXZ", "in xz"),
+    (b"Obj\x01", "Avro"),
+    (b"ORC\x11", "ORC"),
+    (b"ARROW1\0", "an Arrow file"),
+];
 
 pub struct Source {
     /// As the user would write it.
@@ -44,7 +56,7 @@ pub async fn list(addresses: &[String]) -> Result<Vec<Source>> {
     for address in addresses {
         let found = match address.strip_prefix("s3://") {
             Some(rest) => in_s3(rest).await,
-            None => on_disk(Path::new(address)),
+            None => check_above(Path::new(address)).and_then(|()| on_disk(Path::new(address))),
         };
         let mut found = found.with_context(|| format!("cannot read {address}"))?;
         ensure!(!found.is_empty(), "there are no files in {address}");
@@ -75,6 +87,11 @@ fn is_data(name: &str) -> bool {
     !name.starts_with(['.', '_'])
 }
 
+fn check_above(path: &Path) -> Result<()> {
+    // What has no such path is a pipe, or is missing, and gets an error of its own.
+    path.canonicalize().iter().flat_map(|path| path.ancestors().skip(1)).try_for_each(lakes::check_folder)
+}
+
 fn on_disk(path: &Path) -> Result<Vec<Source>> {
     let metadata = path.metadata()?;
     if !metadata.is_dir() {
@@ -85,6 +102,7 @@ fn on_disk(path: &Path) -> Result<Vec<Source>> {
         let (name, bytes) = (path.display().to_string(), metadata.len());
         return Ok(vec![Source { name, bytes, partitioned_by: Vec::new(), remote: None }]);
     }
+    lakes::check_folder(path)?;
     let mut found = Vec::new();
     for entry in path.read_dir()? {
         let entry = entry?;
@@ -103,6 +121,13 @@ async fn in_s3(address: &str) -> Result<Vec<Source>> {
     let store: Arc<dyn ObjectStore> = Arc::new(builder.map_err(anyhow::Error::from_boxed)?.build()?);
     let prefix = object_store::path::Path::parse(key)?;
     let mut objects: Vec<_> = store.list(Some(&prefix)).try_collect().await?;
+    lakes::check_keys(bucket, objects.iter().map(|object| object.location.as_ref()))?;
+    lakes::check_above(&store, bucket, &prefix).await?;
+    // S3's console marks a folder by an empty object, whose last slash the library drops.
+    let parents =
+        objects.iter().filter_map(|object| Some(object.location.as_ref().rsplit_once('/')?.0.to_owned()));
+    let folders = BTreeSet::from_iter(parents.chain([prefix.to_string()]));
+    objects.retain(|object| object.size > 0 || !folders.contains(object.location.as_ref()));
     objects.retain(|object| {
         object.location.parts().skip(prefix.parts().count()).all(|part| is_data(part.as_ref()))
     });
@@ -146,7 +171,7 @@ impl Source {
         let file = File::open(path_of(&copy))?;
         let unpacked: Option<Box<dyn Read>> = match start_of(&path_of(&copy))?[..] {
             [0x1f, 0x8b, ..] => Some(Box::new(flate2::bufread::MultiGzDecoder::new(BufReader::new(file)))),
-            [0x28, 0xb5, 0x2f, 0xfd] => Some(Box::new(zstd::Decoder::new(file)?)),
+            [0x28, 0xb5, 0x2f, 0xfd, ..] => Some(Box::new(zstd::Decoder::new(file)?)),
             [] | [0x1f] | [0x28] | [0x28, 0xb5] | [0x28, 0xb5, 0x2f]
                 if self.name.ends_with(".gz") || self.name.ends_with(".zst") =>
             {
@@ -159,9 +184,13 @@ impl Source {
                 .context("it cannot be unpacked")?;
         }
         let (path, name) = (path_of(&copy), self.name.trim_end_matches(".gz").trim_end_matches(".zst"));
-        let format = match (name.rsplit('.').next(), &start_of(&path)?[..]) {
+        let start = start_of(&path)?;
+        if let Some((_, format)) = UNREAD_FORMATS.iter().find(|(magic, _)| start.starts_with(magic)) {
+            bail!("it is {format}, which is not read: save it as CSV or Parquet, plain or in gzip or zstd");
+        }
+        let format = match (name.rsplit('.').next(), &start[..]) {
             (Some("csv"), _) => Format::Csv,
-            (Some("parquet"), _) | (_, b"PAR1") => Format::Parquet,
+            (Some("parquet"), _) | (_, [b'P', b'A', b'R', b'1', ..]) => Format::Parquet,
             (Some("json" | "jsonl" | "ndjson"), _) | (_, [b'{', b'"', ..]) => Format::JsonLines,
             _ => Format::Csv,
         };
@@ -177,6 +206,6 @@ impl Plain {
 
 fn start_of(path: &Path) -> Result<Vec<u8>> {
     let mut start = Vec::new();
-    File::open(path)?.take(4).read_to_end(&mut start)?;
+    File::open(path)?.take(8).read_to_end(&mut start)?;
     Ok(start)
 }

@@ -1,0 +1,204 @@
+//! Where a CSV file's rows begin, and which column each field is for.
+
+use std::path::Path;
+
+use anyhow::{Result, bail, ensure};
+use berth_sql::literals::excerpt;
+use indicatif::ProgressBar;
+
+use super::records::{Dialect, Record, Records};
+use super::sample::{Sample, column_named};
+use crate::client::options::{EmptyRows, Options};
+
+pub struct Layout {
+    pub dialect: Dialect,
+    pub header: Option<Record>,
+    /// The column of each field that is loaded. None if they go by position.
+    pub names: Option<Vec<String>>,
+    /// What is left out without the user's having said so.
+    pub notices: Vec<String>,
+    uses: Vec<Use>,
+    options: Options,
+}
+
+/// Of a field.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Use {
+    Loaded,
+    Ignored,
+    /// It has no name, and is the first: pandas' index.
+    RowNumber,
+    /// It has no name, as after a delimiter at the end of each line.
+    Empty,
+}
+
+/// The rows below the header.
+pub struct Rows<'a> {
+    layout: &'a Layout,
+    records: Records,
+    record: Record,
+}
+
+impl Layout {
+    /// `columns` are the table's, which a header may name in any order. Without them, the header is to give them.
+    pub fn of(path: &Path, options: &Options, columns: Option<&[String]>) -> Result<Layout> {
+        let sample = Sample::of(path, options, columns)?;
+        let has_header = match (options.header, columns) {
+            (Some(told), _) => told,
+            (None, Some(columns)) => has_header(&sample, options, columns)?,
+            (None, None) => check_header_of_new_table(&sample, options).map(|()| true)?,
+        };
+        let (first, rest) =
+            sample.records.split_first().map_or((None, &[][..]), |(first, rest)| (Some(first), rest));
+        let header = first.filter(|_| has_header).cloned();
+        let mut uses = vec![Use::Loaded; first.map_or(columns.map_or(0, <[_]>::len), Record::width)];
+        let mut names = None;
+        if let Some(header) = header.as_ref().filter(|_| columns.is_none() || sample.named(0) > 0) {
+            let names = names.insert(Vec::new());
+            for (position, field) in header.texts().enumerate() {
+                match field.trim() {
+                    "" => uses[position] = if position == 0 { Use::RowNumber } else { Use::Empty },
+                    name if options.ignores(name) => uses[position] = Use::Ignored,
+                    name => names.push(
+                        column_named(field, columns.unwrap_or_default()).map_or(name, |it| it).to_owned(),
+                    ),
+                }
+            }
+            ensure!(!names.is_empty(), "--ignore leaves no column to load");
+        }
+        ensure!(
+            names.is_some() || first.is_none() || options.ignore.is_empty(),
+            "--ignore needs a header that names the columns"
+        );
+        // One row alone may as well have a delimiter inside a value.
+        let rows = if has_header { rest } else { &sample.records };
+        let width = if names.is_some() { uses.len() } else { columns.map_or(0, <[_]>::len) };
+        if rows.len() > 1 && rows.iter().all(|row| row.width() == width + 1 && row.get(width) == Some("")) {
+            uses.resize(width, Use::Loaded);
+            uses.push(Use::Empty);
+        }
+        let title = sample.titles_end.map(|line| format!("up to line {line} is a title, and is not loaded"));
+        let numbers = (uses.first() == Some(&Use::RowNumber)).then(|| {
+            "the first field has no name, so it is taken for row numbers, and is not loaded".to_owned()
+        });
+        let notices = title.into_iter().chain(numbers).collect();
+        Ok(Layout { dialect: sample.dialect, header, names, notices, uses, options: options.clone() })
+    }
+
+    pub fn rows(&self, path: &Path, progress: &ProgressBar) -> Result<Rows<'_>> {
+        let (mut records, mut record) = (Records::open(path, self.dialect, progress)?, Record::default());
+        while self.header.as_ref().is_some_and(|header| record.line < header.line)
+            && records.read(&mut record)?
+        {}
+        Ok(Rows { layout: self, records, record })
+    }
+
+    /// Whether it is a row to load.
+    fn takes(&self, record: &Record) -> Result<bool> {
+        let (line, width, expected) = (record.line, record.width(), self.uses.len());
+        if record.is_empty() {
+            match self.options.empty_rows {
+                _ if width == 1 && expected > 1 => return Ok(false),
+                Some(EmptyRows::Skip) => return Ok(false),
+                Some(EmptyRows::Keep) => {}
+                None => bail!(
+                    "line {line} is an empty row: give --empty-rows skip, or keep if it is a row of NULLs"
+                ),
+            }
+        }
+        ensure!(
+            width == expected,
+            "line {line} has {width} fields, and the first has {expected}: correct it, or give --delimiter or --quote, \
+             or --skip with the number of lines above the header"
+        );
+        if self.options.header.is_none()
+            && self.header.as_ref().is_some_and(|it| it.texts().eq(record.texts()))
+        {
+            bail!("line {line} repeats the header: remove it, or give --header if it is a row");
+        }
+        for (position, usage) in self.uses.iter().enumerate().filter(|(_, usage)| **usage != Use::Loaded) {
+            let text = record.get(position).unwrap_or_default().trim();
+            let is_unwanted = match usage {
+                Use::RowNumber => text.bytes().all(|byte| byte.is_ascii_digit()),
+                _ => *usage == Use::Ignored || text.is_empty(),
+            };
+            ensure!(
+                is_unwanted,
+                "line {line} has {} in field {}, which has no name: name it in the header",
+                excerpt(text),
+                position + 1
+            );
+        }
+        Ok(true)
+    }
+}
+
+impl Rows<'_> {
+    /// False at the end of the file.
+    pub fn advance(&mut self) -> Result<bool> {
+        while self.records.read(&mut self.record)? {
+            if self.layout.takes(&self.record)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    pub fn line(&self) -> u64 {
+        self.record.line
+    }
+
+    /// Those that are loaded. None is NULL.
+    pub fn values(&self) -> impl Iterator<Item = Option<&str>> {
+        let loaded = self.record.fields().zip(&self.layout.uses).filter(|(_, usage)| **usage == Use::Loaded);
+        loaded.map(|((text, is_quoted), _)| (is_quoted || text != self.layout.options.null).then_some(text))
+    }
+}
+
+fn has_header(sample: &Sample, options: &Options, columns: &[String]) -> Result<bool> {
+    let Some(first) = sample.records.first() else { return Ok(false) };
+    let fields =
+        Vec::from_iter(first.texts().filter(|field| !field.trim().is_empty() && !options.ignores(field)));
+    let (line, named) = (first.line, fields.iter().find_map(|field| column_named(field, columns)));
+    if let Some(name) = named {
+        // The empty fields of a row are values, and those of a header are few.
+        ensure!(
+            2 * sample.named(0) > fields.len() && 2 * fields.len() >= first.width(),
+            "line {line} names the column {name}, but most of its fields name none: correct it, or give --ignore, or \
+             --header=false if it is a row"
+        );
+        return Ok(true);
+    }
+    if let Some(header) = (1..sample.records.len()).find(|&record| sample.is_named_throughout(record)) {
+        let line = sample.records[header].line;
+        bail!("line {line} names the columns: give --skip {}, or --header=false if it is a row", line - 1);
+    }
+    let words = |name: &str| {
+        let words = name.split(|it: char| !it.is_alphabetic()).filter(|word| word.len() > 1);
+        Vec::from_iter(words.map(str::to_lowercase))
+    };
+    let known = Vec::from_iter(columns.iter().flat_map(|column| words(column)));
+    let akin = fields.iter().filter(|field| words(field).iter().any(|word| known.contains(word))).count();
+    ensure!(
+        !sample.stands_out(0) && 2 * akin <= fields.len(),
+        "line {line} looks like a header, but names no column: give --header to load the lines below it by position, or \
+         --header=false if it is a row"
+    );
+    Ok(false)
+}
+
+fn check_header_of_new_table(sample: &Sample, options: &Options) -> Result<()> {
+    let is_enclosed = |text: &str| text.len() > 1 && text.starts_with('\'') && text.ends_with('\'');
+    match &sample.records[..] {
+        [header, ..] if options.quote.is_none() && header.texts().all(is_enclosed) => {
+            bail!("the fields of line {} are in single quotes: give --quote \"'\"", header.line)
+        }
+        [first, second, _, _, ..] if second.width() > 1 && sample.stands_out(1) => bail!(
+            "line {} looks like the header: give --skip {}, or --header if line {} is",
+            second.line,
+            second.line - 1,
+            first.line
+        ),
+        _ => Ok(()),
+    }
+}

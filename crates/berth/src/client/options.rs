@@ -1,0 +1,77 @@
+//! What `berth load` can be told about its files, where they do not say it themselves.
+
+use anyhow::{Context, Result, bail};
+use encoding_rs::Encoding;
+
+use super::spelling::{DateOrder, DecimalMark};
+
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "Reading files")]
+pub struct Options {
+    /// Columns of the files that are not to be loaded
+    #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
+    pub ignore: Vec<String>,
+    /// Of CSV and JSON, such as windows-1252 [default: UTF-8, or what a byte order mark says]
+    #[arg(long, value_parser = encoding)]
+    pub encoding: Option<&'static Encoding>,
+    /// The order in dates such as 03/04/2024 [default: the one that the column's other dates show]
+    #[arg(long, value_name = "ORDER")]
+    pub dates: Option<DateOrder>,
+    /// Whether the first line names the columns [default: if most of its fields are columns of the table]
+    #[arg(long, help_heading = "CSV", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    pub header: Option<bool>,
+    /// Lines to pass over at the start of each file [default: titles above the header]
+    #[arg(long, help_heading = "CSV", value_name = "LINES")]
+    pub skip: Option<u64>,
+    /// [default: whichever of , ; \t and | divides the first lines evenly]
+    #[arg(long, help_heading = "CSV", value_parser = character)]
+    pub delimiter: Option<u8>,
+    /// What encloses a field, or none [default: "]
+    #[arg(long, help_heading = "CSV", value_parser = quote)]
+    pub quote: Option<Quote>,
+    /// What stands before a quote inside quotes, such as Spark's \ [default: another quote]
+    #[arg(long, help_heading = "CSV", value_parser = character)]
+    pub escape: Option<u8>,
+    /// The unquoted text that stands for NULL [default: nothing]
+    #[arg(long, help_heading = "CSV", default_value = "", hide_default_value = true)]
+    pub null: String,
+    /// In numbers such as 1,234 [default: the one that the column's other numbers show]
+    #[arg(long, help_heading = "CSV", value_name = "MARK")]
+    pub decimal_mark: Option<DecimalMark>,
+    /// What to do with a row whose fields are all empty [default: fail]
+    #[arg(long, help_heading = "CSV", value_name = "ACTION")]
+    pub empty_rows: Option<EmptyRows>,
+}
+
+/// None if no field is enclosed.
+#[derive(Clone, Copy)]
+pub struct Quote(pub Option<u8>);
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum EmptyRows {
+    Skip,
+    Keep,
+}
+
+impl Options {
+    pub fn ignores(&self, name: &str) -> bool {
+        self.ignore.iter().any(|ignored| ignored.trim() == name.trim())
+    }
+}
+
+fn encoding(label: &str) -> Result<&'static Encoding> {
+    Encoding::for_label_no_replacement(label.as_bytes())
+        .context("it is unknown: try windows-1252, utf-16le, shift_jis or another name that browsers know")
+}
+
+fn character(text: &str) -> Result<u8> {
+    match text.as_bytes() {
+        br"\t" | b"tab" => Ok(b'\t'),
+        [byte] if !b"\r\n".contains(byte) => Ok(*byte),
+        _ => bail!(r"it must be one ASCII character, or \t"),
+    }
+}
+
+fn quote(text: &str) -> Result<Quote> {
+    if ["", "none"].contains(&text) { Ok(Quote(None)) } else { Ok(Quote(Some(character(text)?))) }
+}

@@ -1,0 +1,128 @@
+//! Loading Parquet files, a row group at a time.
+
+mod calendar;
+mod conversion;
+mod footer;
+mod nested;
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use ::arrow::array::RecordBatch;
+use ::arrow::datatypes::{DataType, Schema, SchemaRef};
+use anyhow::{Context, Result, ensure};
+use indicatif::ProgressBar;
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReaderBuilder};
+use tokio_postgres::types::Type;
+
+use self::conversion::Conversion;
+use self::footer::Footer;
+use super::arrow::{self, Emit};
+use super::options::Options;
+use super::{Destination, Session};
+
+const BATCH_ROWS: usize = 32_768;
+/// Bounds the footers that are in memory at once.
+pub const FILES_AT_ONCE: usize = 256;
+
+#[derive(Clone)]
+struct Source {
+    /// As the user knows it, where `path` may be that of a copy.
+    name: String,
+    path: PathBuf,
+    footer: ArrowReaderMetadata,
+    conversions: Arc<[Conversion]>,
+    /// Of what is sent.
+    schema: SchemaRef,
+}
+
+/// Those of a table that is made from the file.
+pub fn columns(path: &Path, options: &Options) -> Result<Vec<(String, DataType)>> {
+    let conversions = Conversion::all(&Footer::of(path)?, None, options)?;
+    conversions.iter().map(|it| Ok((it.field.name().clone(), it.column_type()?))).collect()
+}
+
+/// Neighbouring files with one schema share a stream, so that small files are read side by side too.
+pub async fn copy(
+    session: &Session,
+    destination: Destination<'_>,
+    files: &[(&str, PathBuf)],
+    columns: &[(String, Type)],
+    options: &Options,
+    progress: &ProgressBar,
+) -> Result<u64> {
+    let open = |(name, path): &(&str, PathBuf)| {
+        let footer =
+            Footer::of(path).with_context(|| format!("{name} is truncated, or is no Parquet file"))?;
+        Source::new(name, path, footer, columns, options).with_context(|| format!("cannot load {name}"))
+    };
+    let sources = files.iter().map(open).collect::<Result<Vec<_>>>()?;
+    let mut rows = 0;
+    for alike in sources.chunk_by(|one, other| one.schema == other.schema) {
+        let groups_of = |source: &Source| 0..source.footer.metadata().num_row_groups();
+        let parts: Vec<_> =
+            alike.iter().flat_map(|source| groups_of(source).map(|group| (source.clone(), group))).collect();
+        let (count, progress) = (parts.len(), progress.clone());
+        let read = move |part: usize, emit: Emit| {
+            let (source, group) = &parts[part];
+            source.read(*group, emit, &progress)
+        };
+        let others =
+            if alike.len() > 1 { format!(" and {} more like it", alike.len() - 1) } else { String::new() };
+        rows += arrow::copy(session, destination, alike[0].schema.clone(), count, read)
+            .await
+            .with_context(|| format!("cannot load {}{others}", alike[0].name))?;
+    }
+    Ok(rows)
+}
+
+impl Source {
+    fn new(
+        name: &str,
+        path: &Path,
+        footer: Footer,
+        columns: &[(String, Type)],
+        options: &Options,
+    ) -> Result<Source> {
+        let conversions: Arc<[_]> = Conversion::all(&footer, Some(columns), options)?.into();
+        ensure!(!conversions.is_empty(), "it has no column to load");
+        let schema = Arc::new(Schema::new(Vec::from_iter(conversions.iter().map(|it| it.field.clone()))));
+        Ok(Source { name: name.into(), path: path.into(), footer: footer.reader, conversions, schema })
+    }
+
+    fn read(&self, group: usize, emit: Emit, progress: &ProgressBar) -> Result<()> {
+        let damaged = || format!("{} is damaged", self.name);
+        let wanted = ProjectionMask::roots(
+            self.footer.parquet_schema(),
+            self.conversions.iter().map(|it| it.position),
+        );
+        let batches =
+            ParquetRecordBatchReaderBuilder::new_with_metadata(File::open(&self.path)?, self.footer.clone())
+                .with_row_groups(vec![group])
+                .with_projection(wanted)
+                .with_batch_size(BATCH_ROWS)
+                .build()
+                .with_context(damaged)?;
+        let (promised, mut rows) = (self.footer.metadata().row_group(group), 0);
+        for batch in batches {
+            let batch = batch.with_context(damaged)?;
+            rows += batch.num_rows() as i64;
+            let columns = self.conversions.iter().zip(batch.columns()).map(|(conversion, values)| {
+                conversion
+                    .apply(values)
+                    .with_context(|| format!("{}, column {}", self.name, conversion.field.name()))
+            });
+            emit(RecordBatch::try_new(self.schema.clone(), columns.collect::<Result<_>>()?)?)?;
+        }
+        ensure!(
+            rows == promised.num_rows(),
+            "{}: a row group has {rows} of its {} rows",
+            damaged(),
+            promised.num_rows()
+        );
+        progress.inc(promised.compressed_size().try_into()?);
+        Ok(())
+    }
+}

@@ -1,0 +1,67 @@
+//! Structs, maps, and lists of those, as JSON.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use arrow::array::{Array, ArrayRef, LargeStringBuilder};
+use arrow::datatypes::{DataType, Field, FieldRef};
+use arrow::error::ArrowError;
+use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
+use arrow::util::display::{ArrayFormatter, FormatOptions};
+
+pub fn as_json(values: &ArrayRef) -> Result<ArrayRef> {
+    let field = Arc::new(Field::new("", values.data_type().clone(), true));
+    let options =
+        EncoderOptions::default().with_explicit_nulls(true).with_encoder_factory(Arc::new(Lossless));
+    let mut encoder = make_encoder(&field, values, &options)?;
+    let (mut texts, mut json) = (LargeStringBuilder::new(), Vec::new());
+    for row in 0..values.len() {
+        json.clear();
+        if !encoder.is_null(row) {
+            encoder.encode(row, &mut json);
+        }
+        texts.append_option(Some(str::from_utf8(&json)?).filter(|json| !json.is_empty()));
+    }
+    Ok(Arc::new(texts.finish()))
+}
+
+/// For the types of which the library would write some values as `null`, or as the text of an error.
+#[derive(Debug)]
+struct Lossless;
+
+/// The JSON of each value.
+struct Printed(Vec<String>);
+
+impl EncoderFactory for Lossless {
+    fn make_default_encoder<'a>(
+        &self,
+        _: &'a FieldRef,
+        values: &'a dyn Array,
+        _: &'a EncoderOptions,
+    ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
+        let kind = values.data_type();
+        if matches!(kind, DataType::Interval(_)) {
+            return Err(ArrowError::NotYetImplemented("an interval inside another value".into()));
+        }
+        if !kind.is_floating() && !kind.is_temporal() {
+            return Ok(None);
+        }
+        let formatter = ArrayFormatter::try_new(values, &FormatOptions::new())?;
+        // As PostgreSQL's `to_jsonb` writes them.
+        let json = |row| {
+            formatter.value(row).try_to_string().map(|text| match text.as_str() {
+                "inf" | "-inf" => format!("\"{}\"", text.replace("inf", "Infinity")),
+                _ if kind.is_floating() && text != "NaN" => text,
+                _ => format!("\"{text}\""),
+            })
+        };
+        let printed = Printed((0..values.len()).map(json).collect::<Result<_, _>>()?);
+        Ok(Some(NullableEncoder::new(Box::new(printed), values.nulls().cloned())))
+    }
+}
+
+impl Encoder for Printed {
+    fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
+        out.extend_from_slice(self.0[row].as_bytes());
+    }
+}

@@ -1,0 +1,270 @@
+//! Dates and numbers as people write them, respelt as SQL reads them.
+//!
+//! `03/04/2024` and `1,234` each have two readings. A column keeps to one convention, which is settled by an option, or
+//! by a value that has only one reading, such as `25/04/2024`. Nothing is ever settled by a default.
+
+use std::borrow::Cow;
+
+use berth_sql::literals::excerpt;
+use tokio_postgres::types::Type;
+
+/// What programs write for a missing number or date.
+const NULL_WORDS: [&str; 7] = ["NA", "N/A", "#N/A", "NULL", "None", "NaT", r"\N"];
+/// Between thousands, whatever the decimal mark.
+const SEPARATORS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '’'];
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum DateOrder {
+    Dmy,
+    Mdy,
+    Ymd,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum DecimalMark {
+    #[value(alias = ".")]
+    Point,
+    #[value(alias = ",")]
+    Comma,
+}
+
+pub const DATE_ORDERS: [DateOrder; 3] = [DateOrder::Dmy, DateOrder::Mdy, DateOrder::Ymd];
+pub const DECIMAL_MARKS: [DecimalMark; 2] = [DecimalMark::Point, DecimalMark::Comma];
+
+/// Of a column's type.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Class {
+    /// Every character counts.
+    Text,
+    Boolean,
+    Whole,
+    Fraction,
+    Dated,
+    Other,
+}
+
+/// For the values of one column.
+#[derive(Clone)]
+pub struct Speller {
+    pub class: Class,
+    pub order: Option<DateOrder>,
+    pub mark: Option<DecimalMark>,
+    /// The file is likely to be from where `1.234` is over a thousand.
+    pub doubts_points: bool,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Doubt {
+    message: String,
+    /// Another value of the column may yet settle it.
+    pub is_open: bool,
+}
+
+impl std::fmt::Display for Doubt {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.write_str(&self.message)
+    }
+}
+
+impl std::error::Error for Doubt {}
+
+impl Class {
+    pub fn of(kind: &Type) -> Class {
+        match *kind {
+            Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::BYTEA => Class::Text,
+            Type::BOOL => Class::Boolean,
+            Type::INT2 | Type::INT4 | Type::INT8 => Class::Whole,
+            Type::FLOAT4 | Type::FLOAT8 | Type::NUMERIC => Class::Fraction,
+            Type::DATE | Type::TIMESTAMP | Type::TIMESTAMPTZ => Class::Dated,
+            _ => Class::Other,
+        }
+    }
+}
+
+pub fn is_null_word(text: &str) -> bool {
+    text.len() <= 4 && NULL_WORDS.iter().any(|word| word.eq_ignore_ascii_case(text))
+}
+
+impl Speller {
+    pub fn of_dates(order: Option<DateOrder>) -> Speller {
+        Speller { class: Class::Dated, order, mark: None, doubts_points: false }
+    }
+
+    pub fn is_settled(&self) -> bool {
+        if self.class == Class::Dated { self.order.is_some() } else { self.mark.is_some() }
+    }
+
+    /// None is NULL. What has no reading at all is left for the coordinator to judge.
+    pub fn respell<'a>(&mut self, text: &'a str) -> Result<Option<Cow<'a, str>>, Doubt> {
+        if self.class == Class::Text {
+            return Ok(Some(text.into()));
+        }
+        let text = text.trim();
+        match self.class {
+            _ if text.is_empty() => Ok(None),
+            Class::Text | Class::Other => Ok(Some(text.into())),
+            _ if is_null_word(text) => {
+                let message =
+                    format!("{text} is no value of the column's type: if it is NULL, give --null '{text}'");
+                Err(Doubt { message, is_open: false })
+            }
+            Class::Boolean => Ok(Some(text.into())),
+            Class::Whole | Class::Fraction => self.number(text).map(Some),
+            Class::Dated => self.date(text).map(Some),
+        }
+    }
+
+    pub fn date<'a>(&mut self, text: &'a str) -> Result<Cow<'a, str>, Doubt> {
+        let Some(date) = NumericDate::of(text.trim()) else { return Ok(text.into()) };
+        let read = |order| date.in_order(order).map(Cow::from);
+        choose(&mut self.order, &DATE_ORDERS, read, text, "--dates dmy, mdy or ymd")
+    }
+
+    fn number<'a>(&mut self, text: &'a str) -> Result<Cow<'a, str>, Doubt> {
+        if text.bytes().all(|byte| byte.is_ascii_digit() || byte == b'-') {
+            return Ok(text.into());
+        }
+        let is_plain = self.mark.is_none()
+            && self.class == Class::Fraction
+            && !self.doubts_points
+            && text.contains('.')
+            && text.parse::<f64>().is_ok();
+        let marks = if is_plain { &DECIMAL_MARKS[..1] } else { &DECIMAL_MARKS };
+        let read = |mark| number(text, mark);
+        let number = choose(&mut self.mark, marks, read, text, "--decimal-mark point or comma")?;
+        // As pandas writes whole numbers in a column with gaps.
+        Ok(match number.split_once('.') {
+            Some((whole, places))
+                if self.class == Class::Whole && places.bytes().all(|digit| digit == b'0') =>
+            {
+                whole.to_owned().into()
+            }
+            _ => number,
+        })
+    }
+}
+
+/// The reading of `text` by the `settled` convention. It settles that if only one of `all` can read it.
+fn choose<'a, C: Copy>(
+    settled: &mut Option<C>,
+    all: &[C],
+    read: impl Fn(C) -> Option<Cow<'a, str>>,
+    text: &'a str,
+    option: &str,
+) -> Result<Cow<'a, str>, Doubt> {
+    if let Some(value) = settled.and_then(&read) {
+        return Ok(value);
+    }
+    let doubt = |why: String, is_open| Doubt { message: format!("{} {why}", excerpt(text)), is_open };
+    let mut readings = all.iter().filter_map(|&convention| Some((convention, read(convention)?))).peekable();
+    let Some((convention, value)) = readings.next() else { return Ok(text.into()) };
+    if settled.is_some() {
+        let why = format!("is not written as the column's other values are, or as {option} says: correct it");
+        return Err(doubt(why, false));
+    }
+    *settled = readings.peek().is_none().then_some(convention);
+    match readings.find(|(_, other)| *other != value) {
+        Some((_, other)) => {
+            Err(doubt(format!("may be {} or {}: give {option}", excerpt(&value), excerpt(&other)), true))
+        }
+        None => Ok(value),
+    }
+}
+
+/// Three numbers that do not begin with a whole year, and what follows them.
+pub struct NumericDate<'a> {
+    parts: [&'a str; 3],
+    time: &'a str,
+}
+
+impl<'a> NumericDate<'a> {
+    pub fn of(text: &'a str) -> Option<NumericDate<'a>> {
+        let digits = |text: &'a str| text.split_at(text.bytes().take_while(u8::is_ascii_digit).count());
+        let separators = ['/', '.', '-', ' '];
+        let next = |rest: &'a str| Some(digits(rest.strip_prefix(separators)?.trim_start()));
+        let (first, rest) = Some(digits(text)).filter(|(first, _)| matches!(first.len(), 1 | 2))?;
+        let (second, rest) = next(rest)?;
+        let (third, time) = next(rest)?;
+        (matches!(second.len(), 1 | 2) && matches!(third.len(), 1 | 2 | 4))
+            .then(|| NumericDate { parts: [first, second, third], time: time.trim_start_matches(',') })
+    }
+
+    pub fn has_whole_year(&self) -> bool {
+        self.parts[2].len() == 4
+    }
+
+    /// In ISO's spelling. A year of two digits is from 1970 to 2069, as in PostgreSQL.
+    pub fn in_order(&self, order: DateOrder) -> Option<String> {
+        let [year, month, day] = match (order, self.parts) {
+            (DateOrder::Dmy, [day, month, year])
+            | (DateOrder::Mdy, [month, day, year])
+            | (DateOrder::Ymd, [year, month, day]) => [year, month, day],
+        };
+        let within =
+            |text: &str, most| text.parse::<u8>().ok().filter(|n| text.len() <= 2 && (1..=most).contains(n));
+        let (month, day) = (within(month, 12)?, within(day, 31)?);
+        let year = match (year.len(), year.parse::<u16>().ok()?) {
+            (4, year) => year,
+            (_, year) => year + if year < 70 { 2000 } else { 1900 },
+        };
+        Some(format!("{year:04}-{month:02}-{day:02}{}", self.time))
+    }
+}
+
+/// With a point, and nothing between its thousands. None if it is no number with that mark.
+pub fn number(text: &str, mark: DecimalMark) -> Option<Cow<'_, str>> {
+    let (own, other) = if mark == DecimalMark::Point { ('.', ',') } else { (',', '.') };
+    let is_digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());
+    let (sign, unsigned) = text.split_at(usize::from(text.starts_with(['-', '+'])));
+    let (whole, fraction) =
+        unsigned.split_once(own).map_or((unsigned, None), |(whole, it)| (whole, Some(it)));
+    let places = fraction.map_or("", |it| it.split(['e', 'E']).next().unwrap_or(it));
+    if !is_digits(places) || whole.is_empty() && places.is_empty() {
+        return None;
+    }
+    if is_digits(whole) {
+        return Some(if own == '.' { text.into() } else { text.replace(own, ".").into() });
+    }
+    let separator =
+        whole.chars().find(|it| !it.is_ascii_digit()).filter(|it| *it == other || SEPARATORS.contains(it))?;
+    let (first, rest) = whole.split_once(separator)?;
+    let is_grouped = matches!(first.as_bytes(), [b'1'..=b'9', ..])
+        && first.len() <= 3
+        && rest.split(separator).all(|group| group.len() == 3 && is_digits(group));
+    let fraction = fraction.map_or(String::new(), |it| format!(".{it}"));
+    is_grouped.then(|| format!("{sign}{}{fraction}", whole.replace(separator, "")).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `?` is a doubt that is open, and `!` one that is not.
+    fn respelt(class: Class, values: &str) -> String {
+        let mut speller = Speller { class, ..Speller::of_dates(None) };
+        let each = values.split('|').map(|text| match speller.respell(text) {
+            Ok(value) => value.map_or("NULL".into(), Cow::into_owned),
+            Err(doubt) => if doubt.is_open { "?" } else { "!" }.into(),
+        });
+        Vec::from_iter(each).join("|")
+    }
+
+    #[test]
+    fn only_a_value_with_one_reading_settles_a_column() {
+        for (class, values, expected) in [
+            (
+                Class::Dated,
+                "4/4/2024|03/04/2024|25.4.2024 10:00|03/04/2024",
+                "2024-04-04|?|2024-04-25 10:00|2024-04-03",
+            ),
+            (Class::Dated, "04/25/2024|03-04-2024|25/04/2024", "2024-04-25|2024-03-04|!"),
+            (Class::Dated, "25/12/23|2024-03-04|31/12/99|1/2/03", "?|2024-03-04|1999-12-31|2003-02-01"),
+            (Class::Fraction, "1,234|1 234|2,5|1.234|1.5", "?|1234|2.5|1234|!"),
+            (Class::Fraction, "1.234|-1,234.5e3|1,23|NaN", "1.234|-1234.5e3|!|NaN"),
+            (Class::Whole, "1.000| 12 | |2.0|1.000|2.5|NA", "?|12|NULL|2|1|2.5|!"),
+            (Class::Text, " 1,5 ||NA", " 1,5 ||NA"),
+        ] {
+            assert_eq!(respelt(class, values), expected);
+        }
+    }
+}

@@ -1,0 +1,37 @@
+# Who reads a file, and what is done in doubt
+
+## The problem
+
+`berth load` passed CSV to `COPY`, so that a file meant the same under both. That looked like a virtue. But PostgreSQL opens a quotation at any `"`, so
+`5" hose` and a later `8" hose` glued the lines between them into one value: four rows loaded as two, with no error. A small table saved in 71 ways gave the
+expected rows for 34, and with `--create` for 27. The worst were those that succeeded: semicolons as one column, a header as a row, `03/04/2024` as March.
+The folder of a Delta table of 900 rows loaded 2,900.
+
+## Who parses
+
+- Options of `COPY` for a second dialect. The coordinator sees a stream, so it could not look ahead for a delimiter or a date that settles the order.
+- The `csv` crate, or Arrow's reader on top of it. Neither tells `""` from an empty field, which is NULL, and both accept a quote that is never closed.
+- `csv-core`, the same parser a field at a time. Chosen. It shows the bytes that it took, so each quoted field is checked against what was written. That check is
+  what catches Spark's `\"`, which Python reads wrongly without a word. The rows go on in `COPY`'s text format, as JSON lines do, so values are still read by one set of
+  literals, and a refusal's line is mapped back to the file's.
+
+Bytes become text by one call of `encoding_rs_io`, which obeys a byte order mark. Nothing guesses an encoding: any bytes are valid Windows-1252, so a fallback would never fail.
+
+## In doubt
+
+A default that is right for one country is a silent error in another, and always asking would refuse files that have only one reading. So a convention is settled by an option or by
+evidence, and never by a default. One value that has a single reading, `25/04/2024` or `2,5`, settles its column, and a later value that contradicts it is an error.
+The file is searched for such a value only when an ambiguous one comes first, so a file of ISO dates is read once.
+
+Two exceptions are deliberate. `1.234` between commas is a fraction, or no ordinary file of prices would load. And a first line of text that shares no word with the columns' names,
+above more text, is a row: nothing tells it from one.
+
+`--create` guesses generously, and leaves the doubts to the load. A column of numbers with `NA` is guessed as numbers, and the load then asks for `--null NA`. Guessing `TEXT` was
+safe for the bytes, but `paid = 'true'` and `ORDER BY qty` then gave wrong answers.
+
+## Parquet
+
+All that needs the footer is done in the client, since `COPY` gets only Arrow. The Parquet library reads an `INTERVAL` without its months, so we hide the annotation from it and read
+the 12 bytes. Arrow's JSON writer turns NaN into `null`, so floats have an encoder of their own. Spark's old timestamps depend on Java's table of zones, so they are converted only for UTC.
+
+Reading Delta's and Iceberg's logs is the real cure, and a large one. Until then they are refused by name, also when the address is a folder or a file inside them, as the shell's `*` gives.
