@@ -145,6 +145,7 @@ fn may_share(request: &Request) -> bool {
         edits,
         version,
         is_alone: _,
+        write: _,
     } = request;
     *mode == Mode::Run && edits.is_empty() && version.is_none() && settings.let_queries_share()
 }

@@ -252,5 +252,6 @@ pub fn answer(lines: Vec<String>, version: Version, quota: &Quota) -> Result<Ans
         view: None,
         tables: Vec::new(),
         version,
+        record: None,
     })
 }

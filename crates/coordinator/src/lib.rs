@@ -45,6 +45,7 @@ pub use coordinator::{Config, Coordinator, Limits};
 pub use execution::lost_the_rest;
 pub use overview::Overview;
 pub use planners::{Introspector, serve as serve_as_planner};
+pub use records::{FinishedWrite, Sender, WriteRecord};
 pub use request::{Answer, Caller, Mode, Request, Source, Viewer};
 pub use sessions::{Registration, STATEMENT_BYTES_SHOWN, Sessions};
 pub use settings::{Settings, parse_duration};

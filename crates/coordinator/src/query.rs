@@ -28,7 +28,7 @@ use crate::coalescing::{Flight, Role};
 use crate::execution::QueryExecution;
 use crate::planners::{Job, described};
 use crate::plans::Planned;
-use crate::records::Live;
+use crate::records::{Live, Sender, WriteRecord};
 use crate::results::Shared;
 use crate::workers::Workers;
 use crate::{Answer, Charge, Coordinator, Mode, Request, Settings, Source, explain};
@@ -114,7 +114,12 @@ impl Coordinator {
         };
         // A child token, so that cancelling the query by its id leaves its session alone.
         let bounds = Bounds { cancel: request.cancel.child_token(), timeout, deadline: began + timeout };
-        let live = Arc::new(self.records.begin(request, bounds.cancel.clone()));
+        let live = Arc::new(self.records.begin(
+            request.sender(),
+            request.text(),
+            bounds.cancel.clone(),
+            request.write.is_some(),
+        ));
         let answering = async {
             if !pause.is_zero() {
                 sleep(pause).await;
@@ -166,21 +171,28 @@ impl Coordinator {
             let (schema, change) = (planned.schema.clone(), planned.change.clone());
             let (reading, charge, version) = (Arc::default(), Some(charge), snapshot.version);
             let tables = planned.read_tables();
-            let answer = Answer { schema, batches, reading, charge, change, view, tables, version };
+            let answer =
+                Answer { schema, batches, reading, charge, change, view, tables, version, record: None };
             Ok((answer, (!admitted.execution.outbox.is_finished()).then_some(admitted)))
         };
+        let record = request.write.is_some().then(|| WriteRecord(live.clone()));
         match bounds.enforce(answering).await {
             Ok((mut answer, Some(admitted))) => {
                 let first_charge = answer.charge.take();
                 let first = answer.batches.inspect(move |_| _ = &first_charge);
                 let batches = first.chain(pass_on(admitted, bounds, answer.reading.clone())).boxed();
-                Ok(Answer { batches, ..answer })
+                Ok(Answer { batches, record, ..answer })
             }
             whole => {
                 live.end(&whole);
-                whole.map(|(answer, _)| answer)
+                whole.map(|(answer, _)| Answer { record, ..answer })
             }
         }
+    }
+
+    /// Lists a write that runs no query.
+    pub fn begin_write(&self, sender: Sender, text: &str) -> WriteRecord {
+        self.records.begin_write(sender, text)
     }
 
     pub async fn describe(
@@ -367,6 +379,7 @@ impl Coordinator {
             view: None,
             tables: Vec::new(),
             version,
+            record: None,
         })
     }
 

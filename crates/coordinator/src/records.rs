@@ -2,18 +2,17 @@
 //! that users see, so a query that is not shown holds nothing for long.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use berth_protocol::coordinators::{
     Cancel, Detail, FindQueries, ListQueries, QueryKind, QueryRecord, QueryState, Totals,
 };
 use berth_protocol::query::Renew;
-use berth_types::{Code, Incarnation, QueryId, Result};
+use berth_types::{Code, Error, Incarnation, QueryId, Result};
 use parking_lot::{Mutex, MutexGuard};
 use tokio_util::sync::CancellationToken;
 
-use crate::Request;
 use crate::history::{Tally, since_epoch};
 use crate::metrics::Metrics;
 use crate::recent::{Recent, Shelf};
@@ -50,7 +49,22 @@ pub struct Live {
     pub id: QueryId,
     records: Arc<Records>,
     entry: Arc<Entry>,
+    /// Its rows are yet to be stored when they have all been read, so only its [`WriteRecord`] can finish it.
+    is_write: bool,
 }
+
+/// Who has sent a statement.
+pub struct Sender<'a> {
+    pub user: &'a str,
+    pub role: Option<u32>,
+    pub application: &'a str,
+}
+
+/// The record of a statement that writes rows. It is listed as running until it is ended, and as cancelled if it is dropped.
+pub struct WriteRecord(pub(crate) Arc<Live>);
+
+/// That of a write which has finished, in a transaction that may yet fail.
+pub struct FinishedWrite(Weak<Entry>);
 
 impl Records {
     pub fn new(name: String, incarnation: Incarnation, metrics: Metrics) -> Arc<Records> {
@@ -65,19 +79,33 @@ impl Records {
         })
     }
 
-    pub fn begin(self: &Arc<Self>, request: &Request, cancel: CancellationToken) -> Live {
-        let (since_epoch, text) = (since_epoch(), request.source.text());
+    /// For a write that runs no query.
+    pub fn begin_write(self: &Arc<Self>, sender: Sender, text: &str) -> WriteRecord {
+        let live = self.begin(sender, ["", text], CancellationToken::new(), true);
+        live.record().state = QueryState::Running;
+        WriteRecord(Arc::new(live))
+    }
+
+    /// The statement's text is in two parts.
+    pub fn begin(
+        self: &Arc<Self>,
+        sender: Sender,
+        text: [&str; 2],
+        cancel: CancellationToken,
+        is_write: bool,
+    ) -> Live {
+        let (since_epoch, text) = (since_epoch(), text.map(as_kept).concat());
         let mut state = self.state.lock();
         let id = QueryId { coordinator: self.incarnation, sequence: state.next_sequence };
         state.next_sequence += 1;
         let record = QueryRecord {
             id,
             coordinator: self.name.clone(),
-            user: request.user.clone(),
-            role: request.role(),
-            application: request.application.clone(),
+            user: sender.user.to_owned(),
+            role: sender.role,
+            application: sender.application.to_owned(),
             shape: 0,
-            text: text[..text.floor_char_boundary(TEXT_BYTES_MAX)].into(),
+            text,
             state: QueryState::Planning,
             started_unix_us: since_epoch.as_micros() as i64,
             elapsed_us: 0,
@@ -90,7 +118,7 @@ impl Records {
         };
         let entry = Arc::new(Entry { began: Instant::now(), cancel, record: Mutex::new(record) });
         state.live.insert(id.sequence, entry.clone());
-        Live { id, records: self.clone(), entry }
+        Live { id, records: self.clone(), entry, is_write }
     }
 
     pub fn renewal(&self) -> Renew {
@@ -191,10 +219,45 @@ impl Live {
     }
 
     pub fn end<T>(&self, outcome: &Result<T>) {
-        self.record().state = match outcome {
+        let state = match outcome {
+            Ok(_) if self.is_write => return,
             Ok(_) => QueryState::Finished,
             Err(error) => QueryState::Failed(error.clone()),
         };
+        self.record().state = state;
+    }
+}
+
+impl WriteRecord {
+    pub fn set_rows(&self, rows: u64) {
+        self.0.record().totals.rows = rows;
+    }
+
+    pub fn is_cancelled(&self) -> bool {
+        self.0.entry.cancel.is_cancelled()
+    }
+
+    pub fn finish(self) -> FinishedWrite {
+        self.0.record().state = QueryState::Finished;
+        FinishedWrite(Arc::downgrade(&self.0.entry))
+    }
+
+    pub fn fail(self, error: &Error) {
+        self.0.record().state = QueryState::Failed(error.clone());
+    }
+}
+
+impl FinishedWrite {
+    pub fn is_listed(&self) -> bool {
+        self.0.strong_count() > 0
+    }
+
+    /// It has stored no row after all, perhaps because of an `error`.
+    pub fn void(&self, error: Option<&Error>) {
+        let Some(entry) = self.0.upgrade() else { return };
+        let mut record = entry.record.lock();
+        record.totals.rows = 0;
+        record.state = error.cloned().map_or(QueryState::Finished, QueryState::Failed);
     }
 }
 
@@ -205,6 +268,9 @@ impl Drop for Live {
             if !has_ended(&record) {
                 record.state =
                     QueryState::Failed(Code::Cancelled.error("the client cancelled it, or went away"));
+            }
+            if self.is_write && record.state != QueryState::Finished {
+                record.totals.rows = 0;
             }
             record.elapsed_us = self.elapsed_us();
             self.records.metrics.count(&record);
@@ -219,6 +285,10 @@ impl Drop for Live {
         state.tally.count(elapsed_us, has_failed);
         state.recent.push(shelf, self.entry.clone(), bytes);
     }
+}
+
+fn as_kept(text: &str) -> &str {
+    &text[..text.floor_char_boundary(TEXT_BYTES_MAX)]
 }
 
 fn is_of_kind(record: &QueryRecord, kind: QueryKind) -> bool {

@@ -12,6 +12,7 @@ use datafusion::common::ScalarValue;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
+use crate::records::{Sender, WriteRecord};
 use crate::{Charge, Settings};
 
 pub struct Request {
@@ -30,9 +31,24 @@ pub struct Request {
     pub version: Option<Arc<Pinned>>,
     /// Whether it is the only statement of its transaction.
     pub is_alone: bool,
+    /// If its rows are to be written: the words of the statement that come before `source`, if any.
+    pub write: Option<String>,
 }
 
 impl Request {
+    pub(crate) fn sender(&self) -> Sender<'_> {
+        Sender { user: &self.user, role: self.role(), application: &self.application }
+    }
+
+    /// The words that the statement has before its source, and that.
+    pub(crate) fn text(&self) -> [&str; 2] {
+        let lead = match self.mode {
+            Mode::Explain | Mode::Export => "EXPLAIN ",
+            Mode::Run | Mode::Analyze => self.write.as_deref().unwrap_or_default(),
+        };
+        [lead, self.source.text()]
+    }
+
     pub(crate) fn role(&self) -> Option<u32> {
         self.caller.as_ref().map(|caller| caller.principal.id)
     }
@@ -109,4 +125,6 @@ pub struct Answer {
     /// Those that it read, at `version`.
     pub tables: Vec<Arc<berth_types::Table>>,
     pub version: Version,
+    /// For the caller to end, if the request was a write.
+    pub record: Option<WriteRecord>,
 }

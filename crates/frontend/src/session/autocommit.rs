@@ -92,7 +92,8 @@ impl Session {
                     // A commit's timeout is counted from its own start.
                     let interrupt = self.interrupt().with_cancel_of(interrupt);
                     let writes = self.take_writes(true);
-                    self.commit_writes(writes, &interrupt).await.map(|()| outcome)
+                    let listed = std::mem::take(&mut self.transaction.listed_writes);
+                    self.commit_writes(writes, listed, &interrupt).await.map(|()| outcome)
                 }
                 failed => failed,
             };

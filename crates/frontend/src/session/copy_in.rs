@@ -95,6 +95,17 @@ impl Session {
 
 impl CopyIn {
     pub async fn push(&mut self, session: &mut Session, bytes: &[u8]) -> Result<()> {
+        self.gather(session, bytes).await.inspect_err(|error| session.note_written(Err(error)))
+    }
+
+    /// Returns how many rows it has inserted, upserted or deleted.
+    pub async fn finish(self, session: &mut Session) -> Result<u64> {
+        let outcome = self.write_the_rest(session).await;
+        session.note_written(outcome.as_ref().map(|rows| Some(*rows)));
+        outcome
+    }
+
+    async fn gather(&mut self, session: &mut Session, bytes: &[u8]) -> Result<()> {
         self.undecoded_bytes += bytes.len();
         // As bytes, and again as the batch that they become.
         self.peak.raise_to(2 * self.undecoded_bytes)?;
@@ -102,8 +113,7 @@ impl CopyIn {
         if self.gathered.len() >= GATHER_BYTES { self.drain(session).await } else { Ok(()) }
     }
 
-    /// Returns how many rows it has inserted, upserted or deleted.
-    pub async fn finish(mut self, session: &mut Session) -> Result<u64> {
+    async fn write_the_rest(mut self, session: &mut Session) -> Result<u64> {
         self.ended = true;
         self.drain(session).await?;
         session.charge_kept(0)?;
@@ -149,6 +159,7 @@ impl CopyIn {
 
     async fn drain(&mut self, session: &mut Session) -> Result<()> {
         loop {
+            session.check_write_cancelled()?;
             let mut decoder = self.decoder.take().ok_or_else(|| Error::internal("a failed COPY went on"))?;
             let (bytes, ended) = (std::mem::take(&mut self.gathered), self.ended);
             let decoding = tokio::task::spawn_blocking(move || {

@@ -14,6 +14,7 @@ mod cursors;
 mod defaults;
 mod execute;
 mod indexes;
+mod outcomes;
 mod plain_insert;
 mod premises;
 mod prepared;
@@ -136,12 +137,14 @@ impl Session {
     ) -> Result<Outcome> {
         self.transaction.times =
             Some(self.transaction.times.map_or_else(Times::now, Times::of_next_statement));
+        self.expect_write(statement);
         let running = Box::pin(self.run_if_allowed(statement, parameters, interrupt));
         let outcome = match statement {
             // An error says that nothing was committed, which a change that is dropped midway could not promise.
             Statement::Control(_) | Statement::DrainWorker(_) | Statement::FinishUpgrade => running.await,
             _ => interrupt.guard(running).await,
         };
+        self.note_outcome(&outcome);
         audit::changes(&self.login.name, statement.operation().as_slice(), &outcome);
         self.audited(outcome)
     }
@@ -249,6 +252,7 @@ impl Session {
             Statement::Prepare { name, types, sql } => self.prepare(name, types, sql)?,
             Statement::Execute { name, arguments } => {
                 let (statement, _charge) = self.to_execute(name, arguments).await?;
+                self.expect_write(&statement);
                 Box::pin(self.dispatch(&statement, &[], interrupt)).await?
             }
             Statement::Deallocate(name) => done(if name.is_some() { "DEALLOCATE" } else { "DEALLOCATE ALL" }),
@@ -434,6 +438,10 @@ impl Session {
         let (cancel, edits) = (cancel.clone(), self.edits().to_vec());
         let (caller, is_alone) = (self.caller(), self.transaction.is_one_statement);
         let application = self.settings.application_name().to_owned();
+        // The queries that compute a write's defaults are listed by themselves.
+        let write =
+            self.transaction.listed_writes.lead.clone().filter(|_| query.reads != Reads::StoredDefaults);
+        let is_write = write.is_some();
         let request = Request {
             source,
             mode: query.mode,
@@ -445,8 +453,15 @@ impl Session {
             edits,
             version,
             is_alone,
+            write,
         };
+        if is_write {
+            self.transaction.listed_writes.listed(None);
+        }
         let mut answer = self.frontend.coordinator.query(request, self.transaction.writes.as_mut()).await?;
+        if is_write {
+            self.transaction.listed_writes.listed(answer.record.take());
+        }
         for table in answer.tables.drain(..) {
             self.transaction.reads.entry(table.id).or_insert((table, answer.version));
         }

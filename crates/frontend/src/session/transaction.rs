@@ -19,7 +19,7 @@ use berth_sql::times::Times;
 use berth_types::{Code, Error, Name, Result, Table, TableId, Version};
 use tokio::sync::Mutex;
 
-use super::{Outcome, Session, done};
+use super::{Outcome, Session, done, outcomes};
 use crate::audit;
 use crate::interrupt::Interrupt;
 use crate::rows::Rows;
@@ -70,6 +70,7 @@ pub struct Transaction {
     /// Under REPEATABLE READ, what it reads and since when.
     version: Option<(Arc<Pinned>, Instant)>,
     pub writes: Option<berth_writer::Transaction>,
+    pub listed_writes: outcomes::Writes,
     /// For the edits among those.
     pub edits_charge: Option<Charge>,
     /// For its first rows and its savepoints.
@@ -160,6 +161,7 @@ impl Session {
         let Transaction { writes, version, has_read, .. } = &mut self.transaction;
         (*writes, *version, *has_read) = (None, None, false);
         (self.transaction.batch_table, self.transaction.edits_charge) = (None, None);
+        self.transaction.listed_writes.undo(0, None);
     }
 
     /// Charges what the transaction keeps between statements, and as much as is `coming`.
@@ -231,7 +233,10 @@ impl Session {
         self.transaction.batch_table = None;
         if std::mem::take(&mut self.transaction.has_unchecked_keys) && !commits {
             let version = self.pin().await?;
-            self.writes().view(version).await?;
+            if let Err(error) = self.writes().view(version).await {
+                self.note_written(Err(&error));
+                return Err(error);
+            }
         }
         Ok(())
     }
@@ -257,6 +262,7 @@ impl Session {
             settings_before,
             settings_after,
             mut cursors,
+            listed_writes,
             edits_charge: _edits_charge,
             kept_charge: _kept_charge,
             ..
@@ -265,7 +271,7 @@ impl Session {
             self.settings = settings;
         }
         cursors.retain(|_, cursor| cursor.is_held);
-        let outcome = self.commit_writes(writes, interrupt).await;
+        let outcome = self.commit_writes(writes, listed_writes, interrupt).await;
         if outcome.is_ok() {
             self.held_cursors.extend(cursors);
             if let Some(tables) = expected {
@@ -281,9 +287,14 @@ impl Session {
     pub(super) async fn commit_writes(
         &self,
         writes: Option<berth_writer::Transaction>,
+        mut listed: outcomes::Writes,
         interrupt: &Interrupt,
     ) -> Result<()> {
-        let (Some(writes), interrupt) = (writes, interrupt.clone()) else { return Ok(()) };
+        let (Some(writes), interrupt) = (writes, interrupt.clone()) else {
+            listed.end_with_commit(Ok(false));
+            return Ok(());
+        };
+        let unlisted = listed.unlisted.take();
         // In a task of its own, so that it ends properly even if the client has gone.
         let user = self.login.name.clone();
         let changes = audit::describe(writes.edits(), &self.frontend.coordinator.catalog().cached());
@@ -293,9 +304,12 @@ impl Session {
             if !outcome.as_ref().is_ok_and(|committed| committed.is_repeat) {
                 audit::changes(&user, &changes, &outcome);
             }
+            listed.end_with_commit(outcome.as_ref().map(|committed| committed.is_repeat));
             outcome.map(drop)
         });
-        committing.await.map_err(|error| Code::OutcomeUnknown.error(Error::internal(error).message))?
+        let outcome =
+            committing.await.map_err(|error| Code::OutcomeUnknown.error(Error::internal(error).message))?;
+        outcome.inspect_err(|error| self.list_failure(unlisted, error))
     }
 
     fn roll_back(&mut self) {
@@ -401,6 +415,7 @@ impl Transaction {
     fn roll_back_to(&mut self, name: &str) -> Result<Settings> {
         let position = self.savepoint(name)?;
         self.undo_writes(self.savepoints[position].writes)?;
+        self.listed_writes.undo(self.savepoints[position].number + 1, None);
         self.savepoints.truncate(position + 1);
         let Savepoint { cursors, read_only, settings, settings_after, .. } = &self.savepoints[position];
         self.cursors.retain(|_, it| cursors.iter().any(|older| older.as_ptr() == Arc::as_ptr(&it.rows)));
