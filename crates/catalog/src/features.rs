@@ -49,6 +49,9 @@ fn needed_by_edit(edit: &Edit) -> u32 {
         Edit::Publish(_) | Edit::Drop(_) | Edit::Recycle { .. } | Edit::Purge(_) => FEATURE_VERSION_MIN,
         Edit::Replace { .. } | Edit::Unchanged { .. } | Edit::Expire { .. } => FEATURE_VERSION_MIN,
         Edit::Undrop(_) | Edit::Alter { .. } => FEATURE_VERSION_MIN,
+        Edit::Labels(labels) if labels.iter().any(|label| label.3.is_some()) => {
+            crate::labelled::TABLES_SINCE_FEATURE_VERSION
+        }
         Edit::Access(_) | Edit::Schema { .. } | Edit::Labels(_) => FEATURE_VERSION_MIN,
     }
 }

@@ -3,14 +3,32 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use berth_types::Version;
+use berth_types::{Code, Result, Version};
 
+use crate::labels::digest_of_tables;
 use crate::{LABELS_MAX, Label, Snapshot};
+
+pub(crate) const TABLES_SINCE_FEATURE_VERSION: u32 = 6;
 
 impl Snapshot {
     /// The version of the commit that had this label, unless too many labelled ones have followed it.
     pub fn committed_as(&self, label: Label) -> Option<Version> {
-        self.labels.find(label).or_else(|| self.weak_labels.find(label))
+        self.labels.find(label).map(|(version, _)| version).or_else(|| self.weak_labels.find(label))
+    }
+
+    /// The label of a commit that loads the tables of these names, as far as every coordinator can read it.
+    pub fn label_for(&self, Label(high, low, strong, _): Label, tables: &[String]) -> Label {
+        let is_recorded = strong.is_some() && self.feature_version >= TABLES_SINCE_FEATURE_VERSION;
+        Label(high, low, strong, is_recorded.then(|| digest_of_tables(tables)))
+    }
+
+    /// Fails if the commit that had this label is known to have loaded other tables, so that this is no repeat of it.
+    pub fn check_repeat(&self, label: Label) -> Result<()> {
+        match self.labels.find(label).and_then(|(_, tables)| tables).zip(label.3) {
+            Some((first, own)) if first != own => Err(Code::DuplicateObject
+                .error("a load of other tables has been committed with this label, so this one is not: give it a label of its own")),
+            _ => Ok(()),
+        }
     }
 
     /// For a backup. Oldest first.
@@ -31,7 +49,7 @@ impl Snapshot {
 
     fn push_label(&mut self, label: Label, most: usize) {
         match label.2 {
-            Some(strong) => Arc::make_mut(&mut self.labels).push(strong, self.version, most),
+            Some(strong) => Arc::make_mut(&mut self.labels).push(strong, label.3, self.version, most),
             None => self.weak_labels.push(label, self.version, most),
         }
     }
@@ -47,8 +65,8 @@ mod tests {
         Label::new(Some(role), &format!("load {number}"))
     }
 
-    fn weak(Label(high, low, _): Label) -> Label {
-        Label(high, low, None)
+    fn weak(Label(high, low, ..): Label) -> Label {
+        Label(high, low, None, None)
     }
 
     fn add(snapshot: &mut Snapshot, role: &str, count: usize) {
@@ -95,8 +113,8 @@ mod tests {
 
     #[test]
     fn a_label_with_the_weak_digest_of_another_does_not_pass_for_it() {
-        let (mut snapshot, Label(high, low, _)) = (Snapshot::default(), label("etl", 0));
-        snapshot.add_label(Label(high, low, label("ann", 7).2));
+        let (mut snapshot, Label(high, low, ..)) = (Snapshot::default(), label("etl", 0));
+        snapshot.add_label(Label(high, low, label("ann", 7).2, None));
         assert!(!has(&snapshot, "etl", 0));
     }
 
@@ -105,7 +123,7 @@ mod tests {
         let mut snapshot = Snapshot::default();
         let stored = rmp_serde::to_vec_named(&weak(label("etl", 0))).unwrap();
         let (high, low): Digest = rmp_serde::from_slice(&stored).unwrap();
-        assert_eq!(rmp_serde::from_slice::<Label>(&stored).unwrap(), Label(high, low, None));
+        assert_eq!(rmp_serde::from_slice::<Label>(&stored).unwrap(), Label(high, low, None, None));
         snapshot.add_label(weak(label("etl", 0)));
         add(&mut snapshot, "ann", 1);
         let mut restored = Snapshot::default();
@@ -113,5 +131,23 @@ mod tests {
         for it in [decode(&encode(&snapshot)).unwrap(), restored] {
             assert!(has(&it, "etl", 0) && has(&it, "ann", 0) && !has(&it, "bob", 0));
         }
+    }
+
+    #[test]
+    fn a_label_is_repeated_only_for_its_own_tables() {
+        let (mut snapshot, tables) =
+            (Snapshot::default(), |names: &str| Vec::from_iter(names.split(' ').map(str::to_owned)));
+        snapshot.feature_version = TABLES_SINCE_FEATURE_VERSION - 1;
+        assert_eq!(snapshot.label_for(label("etl", 0), &tables("a")), label("etl", 0));
+        snapshot.add_label(label("etl", 0));
+        snapshot.feature_version += 1;
+        snapshot.add_label(snapshot.label_for(label("etl", 1), &tables("a b")));
+        let mut restored = Snapshot::default();
+        restored.restore_labels(&snapshot.labels());
+        let is_repeat = |(number, names)| {
+            restored.check_repeat(snapshot.label_for(label("etl", number), &tables(names))).is_ok()
+        };
+        let tries = [(0, "c"), (1, "b a b"), (1, "a"), (1, "a b c")];
+        assert_eq!(tries.map(is_repeat), [true, true, false, false]);
     }
 }

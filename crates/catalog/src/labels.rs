@@ -6,7 +6,7 @@
 //! Up to feature version 2 all roles' labels lay in one queue, by a *weak* digest that can be forged. That queue is
 //! still searched, but only a restore adds to it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use berth_types::Version;
@@ -18,12 +18,14 @@ pub const LABELS_MAX: usize = 10_000;
 /// Each is in every checkpoint.
 pub(crate) const OF_ALL_ROLES_MAX: usize = 10 * LABELS_MAX;
 
-/// A client's name for a commit: its weak digest, and then its role and its strong one.
+/// A client's name for a commit: its weak digest, and then its role and its strong one. Last, since feature version 6,
+/// a digest of the tables that were loaded under it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Label(
     pub(crate) u64,
     pub(crate) u64,
     #[serde(default, skip_serializing_if = "Option::is_none")] pub(crate) Option<(RoleDigest, Digest)>,
+    #[serde(default, skip_serializing_if = "Option::is_none")] pub(crate) Option<u64>,
 );
 
 pub(crate) type Digest = (u64, u64);
@@ -43,21 +45,16 @@ pub(crate) struct Labels {
     ever: usize,
 }
 
-/// With its commit, and how many labels there had been before it.
+/// With its commit, how many labels there had been before it, and its tables.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct Entry(Digest, Version, usize);
+struct Entry(Digest, Version, usize, #[serde(default, skip_serializing_if = "Option::is_none")] Option<u64>);
 
 impl Label {
     /// Without a role, it is that of a user of the file.
     pub fn new(role: Option<&str>, name: &str) -> Label {
         let spelt = role.map_or(name.to_owned(), |role| format!("{role}\0{name}"));
         let weak = |seed| spelt.bytes().fold(mix(seed), |digest, byte| mix(digest ^ u64::from(byte)));
-        let strong = |text: &str| {
-            let hash = blake3::hash(text.as_bytes());
-            let (words, _) = hash.as_bytes().as_chunks();
-            (u64::from_le_bytes(words[0]), u64::from_le_bytes(words[1]))
-        };
-        Label(weak(1 << 8), weak(2 << 8), Some((role.map_or(0, |role| strong(role).0), strong(name))))
+        Label(weak(1 << 8), weak(2 << 8), Some((role.map_or(0, |role| strong(role).0), strong(name))), None)
     }
 
     /// Whether the two stand for one name, though either may have only one of its digests.
@@ -66,16 +63,27 @@ impl Label {
     }
 }
 
+fn strong(text: &str) -> Digest {
+    let hash = blake3::hash(text.as_bytes());
+    let (words, _) = hash.as_bytes().as_chunks();
+    (u64::from_le_bytes(words[0]), u64::from_le_bytes(words[1]))
+}
+
+/// Of a set of names, whatever their order and however often each comes.
+pub(crate) fn digest_of_tables(names: &[String]) -> u64 {
+    BTreeSet::from_iter(names).into_iter().fold(0, |digest, name| mix(digest ^ strong(name).0))
+}
+
 impl WeakLabels {
-    pub fn find(&self, Label(high, low, _): Label) -> Option<Version> {
+    pub fn find(&self, Label(high, low, ..): Label) -> Option<Version> {
         self.0.iter().rfind(|entry| entry.0 == (high, low)).map(|entry| entry.1)
     }
 
     pub fn all(&self) -> impl Iterator<Item = Label> {
-        self.0.iter().map(|&((high, low), _)| Label(high, low, None))
+        self.0.iter().map(|&((high, low), _)| Label(high, low, None, None))
     }
 
-    pub fn push(&mut self, Label(high, low, _): Label, version: Version, most: usize) {
+    pub fn push(&mut self, Label(high, low, ..): Label, version: Version, most: usize) {
         let queue = Arc::make_mut(&mut self.0);
         if queue.len() >= most {
             queue.pop_front();
@@ -85,9 +93,10 @@ impl WeakLabels {
 }
 
 impl Labels {
-    pub fn find(&self, label: Label) -> Option<Version> {
+    /// With the digest of its tables, if that was recorded.
+    pub fn find(&self, label: Label) -> Option<(Version, Option<u64>)> {
         let (role, digest) = label.2?;
-        self.by_role.get(&role)?.iter().rfind(|entry| entry.0 == digest).map(|entry| entry.1)
+        self.by_role.get(&role)?.iter().rfind(|entry| entry.0 == digest).map(|entry| (entry.1, entry.3))
     }
 
     /// Oldest first, and without their weak digests.
@@ -95,12 +104,18 @@ impl Labels {
         let by_role = self.by_role.iter();
         let mut all = Vec::from_iter(by_role.flat_map(|(&role, own)| own.iter().map(move |it| (role, it))));
         all.sort_unstable_by_key(|(_, entry)| entry.2);
-        all.into_iter().map(|(role, entry)| Label(0, 0, Some((role, entry.0))))
+        all.into_iter().map(|(role, entry)| Label(0, 0, Some((role, entry.0)), entry.3))
     }
 
-    pub fn push(&mut self, (role, digest): (RoleDigest, Digest), version: Version, most: usize) {
+    pub fn push(
+        &mut self,
+        (role, digest): (RoleDigest, Digest),
+        tables: Option<u64>,
+        version: Version,
+        most: usize,
+    ) {
         let queue = Arc::make_mut(self.by_role.entry(role).or_default());
-        queue.push_back(Entry(digest, version, self.ever));
+        queue.push_back(Entry(digest, version, self.ever, tables));
         let is_full = queue.len() > most;
         (self.count, self.ever) = (self.count + 1, self.ever + 1);
         if is_full {

@@ -30,6 +30,8 @@ pub struct Transaction {
     edits: Vec<Edit>,
     conditions: Conditions,
     label: Option<Label>,
+    /// The names of the tables that were loaded under it.
+    labelled: Vec<String>,
     /// The commit that had its label.
     repeats: Option<Version>,
     /// Counts its views: the deletes that are computed from one come before all rows that are added after it.
@@ -64,6 +66,7 @@ pub struct Savepoint {
     appends: usize,
     premises: usize,
     label: Option<Label>,
+    labelled: usize,
 }
 
 impl Transaction {
@@ -73,6 +76,7 @@ impl Transaction {
             edits: Vec::new(),
             conditions: Conditions::default(),
             label: None,
+            labelled: Vec::new(),
             repeats: None,
             statement: 0,
             owner: None,
@@ -290,7 +294,8 @@ impl Transaction {
     }
 
     /// If a recent commit had this label, this one succeeds without changing anything. Says whether that is known already.
-    pub fn set_label(&mut self, label: Label) -> Result<bool> {
+    /// But it fails if that commit loaded other tables under it.
+    pub fn set_label(&mut self, label: Label, table: &Table) -> Result<bool> {
         if *self.label.get_or_insert(label) != label {
             return Err(Code::InvalidSetting.error("a transaction can have only one label"));
         }
@@ -300,6 +305,11 @@ impl Transaction {
             return Err(
                 Code::InvalidSetting.error("this transaction has restored the label: commit that first")
             );
+        }
+        // Each session has its temporary tables in another schema.
+        let name = if table.is_temporary() { table.local_name() } else { &table.name };
+        if !self.labelled.iter().any(|known| known == name) {
+            self.labelled.push(name.to_owned());
         }
         self.repeats = self.repeats.or(self.writer.context.catalog.cached().committed_as(label));
         Ok(self.repeats.is_some())
@@ -466,7 +476,13 @@ impl Transaction {
 
     pub fn savepoint(&self) -> Savepoint {
         let premises = self.conditions.premises.len();
-        Savepoint { edits: self.edits.len(), appends: self.appends, premises, label: self.label }
+        Savepoint {
+            edits: self.edits.len(),
+            appends: self.appends,
+            premises,
+            label: self.label,
+            labelled: self.labelled.len(),
+        }
     }
 
     /// An error leaves the transaction as it was.
@@ -497,6 +513,7 @@ impl Transaction {
         self.appends = savepoint.appends;
         self.edits.truncate(savepoint.edits);
         self.conditions.premises.truncate(savepoint.premises);
+        self.labelled.truncate(savepoint.labelled);
         (self.label, self.repeats) = (savepoint.label, savepoint.label.and(self.repeats));
         Ok(())
     }
@@ -525,6 +542,11 @@ impl Transaction {
     /// Fails with the error of `interrupt` if that comes before the commit has reached the catalog. After any error
     /// but [`Code::OutcomeUnknown`], nothing was committed. If the future is dropped, the commit may go on.
     pub async fn commit(mut self, interrupt: impl Future<Output = Error>) -> Result<Committed> {
+        if let Some(label) = &mut self.label {
+            let snapshot = self.writer.context.catalog.cached();
+            *label = snapshot.label_for(*label, &self.labelled);
+            snapshot.check_repeat(*label)?;
+        }
         if let Some(version) = self.repeats {
             let version = witnesses::tell(&self.writer.context, version).await?;
             return Ok(Committed { version, is_repeat: true });

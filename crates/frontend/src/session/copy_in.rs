@@ -68,7 +68,7 @@ impl Session {
         if let Some(label) = label {
             let role = self.login.principal.as_ref().map(|principal| &*principal.name);
             let own = Label::new(role, label);
-            is_repeat = self.writes().set_label(own)?;
+            is_repeat = self.writes().set_label(own, &table)?;
             let notice =
                 || format!("a load with the label \"{label}\" has been committed: this one changes nothing");
             self.notices.extend(is_repeat.then(notice));

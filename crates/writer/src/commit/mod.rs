@@ -230,6 +230,7 @@ impl CommitMachine {
             return Err(too_slow(self.duration_max));
         }
         if let Some(version) = self.commit.label.and_then(|label| self.snapshot.committed_as(label)) {
+            self.commit.label.into_iter().try_for_each(|label| self.snapshot.check_repeat(label))?;
             self.is_repeat = true;
             return Ok(vec![Action::Finish(Ok(version))]);
         }
