@@ -14,6 +14,7 @@ mod cursors;
 mod defaults;
 mod execute;
 mod indexes;
+mod listed_writes;
 mod outcomes;
 mod plain_insert;
 mod premises;

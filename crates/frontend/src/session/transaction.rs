@@ -19,7 +19,8 @@ use berth_sql::times::Times;
 use berth_types::{Code, Error, Name, Result, Table, TableId, Version};
 use tokio::sync::Mutex;
 
-use super::{Outcome, Session, done, outcomes};
+use super::listed_writes::Writes;
+use super::{Outcome, Session, done};
 use crate::audit;
 use crate::interrupt::Interrupt;
 use crate::rows::Rows;
@@ -70,7 +71,7 @@ pub struct Transaction {
     /// Under REPEATABLE READ, what it reads and since when.
     version: Option<(Arc<Pinned>, Instant)>,
     pub writes: Option<berth_writer::Transaction>,
-    pub listed_writes: outcomes::Writes,
+    pub listed_writes: Writes,
     /// For the edits among those.
     pub edits_charge: Option<Charge>,
     /// For its first rows and its savepoints.
@@ -287,7 +288,7 @@ impl Session {
     pub(super) async fn commit_writes(
         &self,
         writes: Option<berth_writer::Transaction>,
-        mut listed: outcomes::Writes,
+        mut listed: Writes,
         interrupt: &Interrupt,
     ) -> Result<()> {
         let (Some(writes), interrupt) = (writes, interrupt.clone()) else {
