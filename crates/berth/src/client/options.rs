@@ -40,7 +40,10 @@ pub struct Options {
     pub decimal_mark: Option<DecimalMark>,
     /// What to do with a row whose fields are all empty [default: fail]
     #[arg(long, help_heading = "CSV", value_name = "ACTION")]
-    pub empty_rows: Option<EmptyRows>,
+    pub empty_rows: Option<RowAction>,
+    /// What to do with a row that begins with Total or Sum, and is the last or has an empty field [default: fail]
+    #[arg(long, help_heading = "CSV", value_name = "ACTION")]
+    pub total_rows: Option<RowAction>,
 }
 
 /// None if no field is enclosed.
@@ -48,7 +51,7 @@ pub struct Options {
 pub struct Quote(pub Option<u8>);
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
-pub enum EmptyRows {
+pub enum RowAction {
     Skip,
     Keep,
 }

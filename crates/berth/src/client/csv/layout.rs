@@ -8,7 +8,10 @@ use indicatif::ProgressBar;
 
 use super::records::{Dialect, Record, Records};
 use super::sample::{Sample, column_named};
-use crate::client::options::{EmptyRows, Options};
+use crate::client::options::{Options, RowAction};
+
+/// What a spreadsheet has in the first field of its row of sums.
+const TOTAL_WORDS: [&str; 5] = ["total", "totals", "subtotal", "grand total", "sum"];
 
 pub struct Layout {
     pub dialect: Dialect,
@@ -94,16 +97,29 @@ impl Layout {
     }
 
     /// Whether it is a row to load.
-    fn takes(&self, record: &Record) -> Result<bool> {
+    fn takes(&self, record: &Record, is_last: bool) -> Result<bool> {
         let (line, width, expected) = (record.line, record.width(), self.uses.len());
         if record.is_empty() {
             match self.options.empty_rows {
                 _ if width == 1 && expected > 1 => return Ok(false),
-                Some(EmptyRows::Skip) => return Ok(false),
-                Some(EmptyRows::Keep) => {}
+                Some(RowAction::Skip) => return Ok(false),
+                Some(RowAction::Keep) => {}
                 None => bail!(
                     "line {line} is an empty row: give --empty-rows skip, or keep if it is a row of NULLs"
                 ),
+            }
+        }
+        let first = record.get(0).unwrap_or_default().trim().trim_end_matches(':');
+        if expected > 1
+            && TOTAL_WORDS.iter().any(|word| word.eq_ignore_ascii_case(first))
+            && (is_last || record.texts().any(str::is_empty))
+        {
+            match self.options.total_rows {
+                Some(RowAction::Skip) => return Ok(false),
+                Some(RowAction::Keep) => {}
+                None => {
+                    bail!("line {line} looks like the sum of other rows: give --total-rows skip, or keep")
+                }
             }
         }
         ensure!(
@@ -137,7 +153,7 @@ impl Rows<'_> {
     /// False at the end of the file.
     pub fn advance(&mut self) -> Result<bool> {
         while self.records.read(&mut self.record)? {
-            if self.layout.takes(&self.record)? {
+            if self.layout.takes(&self.record, self.records.is_at_end()?)? {
                 return Ok(true);
             }
         }
@@ -194,7 +210,8 @@ fn check_header_of_new_table(sample: &Sample, options: &Options) -> Result<()> {
             bail!("the fields of line {} are in single quotes: give --quote \"'\"", header.line)
         }
         [first, second, _, _, ..] if second.width() > 1 && sample.stands_out(1) => bail!(
-            "line {} looks like the header: give --skip {}, or --header if line {} is",
+            "line {} looks like a header too: give --skip {} if it is the header, remove it if it has units, or give \
+             --header if it is a row below line {}",
             second.line,
             second.line - 1,
             first.line

@@ -107,6 +107,10 @@ impl Records {
         Ok(true)
     }
 
+    pub fn is_at_end(&mut self) -> Result<bool> {
+        Ok(self.peek()?.is_none())
+    }
+
     fn parse(&mut self, first: u8, record: &mut Record) -> Result<()> {
         if is_line_end(first) {
             self.input.consume(1);
