@@ -35,3 +35,15 @@ All that needs the footer is done in the client, since `COPY` gets only Arrow. T
 the 12 bytes. Arrow's JSON writer turns NaN into `null`, so floats have an encoder of their own. Spark's old timestamps depend on Java's table of zones, so they are converted only for UTC.
 
 Reading Delta's and Iceberg's logs is the real cure, and a large one. Until then they are refused by name, also when the address is a folder or a file inside them, as the shell's `*` gives.
+
+## What it costs
+
+On a busy host, into three workers of the same build, three runs each and alternately. The new client was built with little optimisation, so these are upper bounds.
+
+| | Through `COPY` | Read by the client |
+|---|---|---|
+| 100 rows | 0.12, 0.13, 0.19 s | 0.12, 0.19, 0.22 s |
+| 2 million rows, 105 MB | 5.2, 5.4, 4.8 s | 12.8, 5.4, 5.5 s |
+| The client's CPU for those | 0.15 s | 2.2 s |
+
+The client parses while the coordinator converts, so the wall time moves little. The run of 12.8 s took no more CPU in the client than the others, and was not explained.
