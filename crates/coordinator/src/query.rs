@@ -12,7 +12,6 @@ use berth_protocol::coordinators::QueryState;
 use berth_scheduler::admission::Estimate;
 use berth_scheduler::tuning::FIXED_COST_US;
 use berth_sql::change::Kind;
-use berth_sql::functions::needs_more_digits;
 use berth_types::{Code, Error, Result, batch_bytes};
 use berth_writer::Transaction;
 use bytes::Bytes;
@@ -76,17 +75,12 @@ impl Coordinator {
     /// The query sees the `writes` of its transaction. A statement that changes rows must be given them.
     pub async fn query(
         self: &Arc<Self>,
-        mut request: Request,
+        request: Request,
         mut writes: Option<&mut Transaction>,
     ) -> Result<Answer> {
         let (began, mut crowded_since, mut pause) = (Instant::now(), None, Duration::ZERO);
         loop {
-            let may_widen = !request.settings.planner.wide_numbers;
             match self.attempt(&request, writes.as_deref_mut(), began, std::mem::take(&mut pause)).await {
-                // Few queries need more digits, and all would be slower with them.
-                Err(error) if may_widen && needs_more_digits(&error) => {
-                    request.settings.planner.wide_numbers = true;
-                }
                 // It holds nothing while it waits, so those that wait never keep each other out.
                 Err(error) if is_crowded_out(&error) => {
                     let waited = crowded_since.get_or_insert_with(Instant::now).elapsed();

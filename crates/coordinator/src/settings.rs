@@ -216,12 +216,6 @@ impl Settings {
         self
     }
 
-    /// Whether decimals are computed as plain numerics from the start.
-    pub fn with_wide_numbers(mut self, is_wide: bool) -> Settings {
-        self.planner.wide_numbers = is_wide;
-        self
-    }
-
     /// See [`Options::parameters`].
     pub fn with_parameters(mut self, declared: &[Option<berth_planner::Type>]) -> Settings {
         self.planner.parameters = declared.to_vec();

@@ -26,8 +26,6 @@ pub struct Options {
     pub for_export: bool,
     /// Whether materialized views may answer a query that does not name them.
     pub view_rewrite: bool,
-    /// Do arithmetic on decimals with 76 digits, since 38 have been found too few.
-    pub wide_numbers: bool,
     /// The text is from the catalog, and may be what only an earlier build would take from a client.
     pub stored_text: bool,
     /// A query's limit on each worker, if its session has set one.
@@ -51,7 +49,6 @@ impl Default for Options {
             join_filters: None,
             for_export: false,
             view_rewrite: true,
-            wide_numbers: false,
             stored_text: false,
             memory_bytes: None,
             time_zone: Zone::default(),

@@ -21,6 +21,7 @@ mod ids;
 mod layout;
 mod load;
 mod memory;
+mod readable;
 mod readout;
 mod rewrite;
 mod rows;

@@ -311,6 +311,7 @@ impl Transaction {
     /// the transaction can only be dropped or rolled back to a savepoint.
     pub async fn append(&mut self, table: &Arc<Table>, rows: RecordBatch) -> Result<()> {
         self.prepare_for(table, Some(&rows))?;
+        crate::readable::check(table, &rows, &self.writer.context.catalog).await?;
         self.write(table, Rows::appended(table, self.statement, &rows)?).await
     }
 
@@ -325,6 +326,7 @@ impl Transaction {
     /// Upserts `rows` in order, except that those marked in `deletes` delete their keys.
     pub async fn feed(&mut self, table: &Arc<Table>, rows: RecordBatch, deletes: BooleanArray) -> Result<()> {
         self.prepare_for(table, Some(&rows))?;
+        crate::readable::check(table, &rows, &self.writer.context.catalog).await?;
         self.write(table, Rows::fed(table, self.statement, &rows, deletes)?).await
     }
 

@@ -1,5 +1,5 @@
-//! Quicker ways to compute some of DataFusion's expressions, with the same values and the same errors. Two differ:
-//! Arrow knows nothing of intervals with over 292 years of hours, and a decimal that is about to be rounded may be zero.
+//! Quicker ways to compute some of DataFusion's expressions, with the same values and the same errors. One differs:
+//! Arrow knows nothing of intervals with over 292 years of hours.
 
 use std::fmt;
 use std::sync::Arc;
@@ -10,7 +10,8 @@ use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Decimal128Type, FieldRef, Float64Type, Int16Type, Int32Type, Int64Type,
     IntervalUnit, Schema,
 };
-use berth_sql::functions::{add_intervals, add_small, is_long, or_zero, with_blocks_as_days};
+use berth_sql::functions::number::casts::TO_NUMERIC;
+use berth_sql::functions::{add_intervals, add_small, is_long, with_blocks_as_days};
 use datafusion::common::cast::as_boolean_array;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::error::{DataFusionError, Result};
@@ -55,7 +56,7 @@ pub(super) fn with_fast_paths(expr: Expr, schema: &Schema) -> Result<Expr> {
     });
     let rewritten = rewritten?.data.transform_up(|expr| {
         Ok(match () {
-            _ if let Some(rounded) = rounding_to_zero(&expr, schema) => Transformed::yes(rounded),
+            _ if let Some(direct) = with_fixed_operands(&expr, schema) => Transformed::yes(direct),
             _ if can_pick(&expr) => Transformed::yes(fast_path(expr, Method::Pick)),
             _ if can_widen(&expr, schema) => Transformed::yes(fast_path(expr, Method::Widen)),
             _ if adds_decimals(&expr, schema) => Transformed::yes(fast_path(expr, Method::AddSmall)),
@@ -74,39 +75,28 @@ pub(super) fn original(expr: &Expr) -> &Expr {
     expr.downcast_ref::<FastPath>().map_or(expr, |FastPath([original], _)| original)
 }
 
-/// `round(a / b, 2)` without the error for a quotient under the last place, which could come too late for a second run.
-fn rounding_to_zero(expr: &Expr, schema: &Schema) -> Option<Expr> {
-    let round =
-        expr.downcast_ref::<ScalarFunctionExpr>().filter(|call| ["round", "trunc"].contains(&call.name()))?;
-    let mut arguments = round.args().to_vec();
-    let places = arguments.get(1).map_or(Some(0.0), constant)?;
-    arguments[0] = product_or_zero(&arguments[0], places, schema)?;
-    expr.clone().with_new_children(arguments).ok()
-}
-
-/// Of a product or a quotient of which only so many `places` matter. Beside a constant, so do only some of its operand's.
-fn product_or_zero(expr: &Expr, places: f64, schema: &Schema) -> Option<Expr> {
-    let call = expr.downcast_ref::<ScalarFunctionExpr>()?;
-    let (function, DataType::Decimal128(_, scale)) = (or_zero(call.name())?, call.return_type()) else {
-        return None;
-    };
-    let is_decimal = |operand: &Expr| matches!(operand.data_type(schema), Ok(DataType::Decimal128(..)));
-    (places <= (*scale).into() && call.args().iter().all(is_decimal)).then_some(())?;
-    let (mut operands, divides) = (call.args().to_vec(), call.name() == "/");
-    for at in 0..if divides { 1 } else { 2 } {
-        let Some(digits) = constant(&operands[1 - at]).map(|other| other.abs().log10()) else { continue };
-        if let Some(inner) =
-            product_or_zero(&operands[at], places + if divides { -digits } else { digits }, schema)
-        {
-            operands[at] = inner;
-        }
+/// The operands of arithmetic in a numeric's variable form need not be given that form first.
+fn with_fixed_operands(expr: &Expr, schema: &Schema) -> Option<Expr> {
+    fn fixed(operand: &Expr) -> Option<&Expr> {
+        operand
+            .downcast_ref::<ScalarFunctionExpr>()
+            .filter(|call| call.name() == TO_NUMERIC.name)?
+            .args()
+            .first()
     }
+    let call = expr
+        .downcast_ref::<ScalarFunctionExpr>()
+        .filter(|call| ["+", "-", "*", "/"].contains(&call.name()))?;
+    call.args().iter().find_map(fixed)?;
+    let operands = call.args().iter().map(|operand| fixed(operand).unwrap_or(operand).clone()).collect();
     let (field, options) = (call.return_field(schema).ok()?, Arc::new(call.config_options().clone()));
-    Some(Arc::new(ScalarFunctionExpr::new(call.name(), function, operands, field, options)))
-}
-
-fn constant(expr: &Expr) -> Option<f64> {
-    expr.downcast_ref::<Literal>()?.value().cast_to(&DataType::Float64).ok()?.try_into().ok()
+    Some(Arc::new(ScalarFunctionExpr::new(
+        call.name(),
+        Arc::new(call.fun().clone()),
+        operands,
+        field,
+        options,
+    )))
 }
 
 fn can_pick(expr: &Expr) -> bool {
@@ -119,7 +109,7 @@ fn can_pick(expr: &Expr) -> bool {
 /// Whether it costs a few nanoseconds a row, and seldom fails.
 fn is_cheap(expr: &Expr) -> bool {
     let is_costly = match (expr.downcast_ref::<ScalarFunctionExpr>(), expr.downcast_ref::<BinaryExpr>()) {
-        (Some(call), _) => !["+", "-", "*", "negate"].contains(&call.name()),
+        (Some(call), _) => !["+", "-", "*", "negate", TO_NUMERIC.name].contains(&call.name()),
         (_, Some(binary)) => matches!(binary.op(), Operator::Divide | Operator::Modulo),
         _ => expr.is::<CaseExpr>() || expr.is::<LikeExpr>(),
     };

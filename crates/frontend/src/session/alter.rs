@@ -161,12 +161,7 @@ impl Session {
                 format!("SELECT {value}{stored} FROM {table} WHERE {value}{cast} <> {cut}{cast} LIMIT 1");
             self.writes().lock_table(before.id, snapshot.version);
             let mut changed = self
-                .rows(
-                    &Query { text, reads: Reads::Tables, mode: Mode::Run },
-                    &Default::default(),
-                    false,
-                    cancel,
-                )
+                .rows(&Query { text, reads: Reads::Tables, mode: Mode::Run }, &Default::default(), cancel)
                 .await?;
             while let Some(rows) = changed.next(u64::MAX).await? {
                 if rows.num_rows() > 0 {

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch};
 use berth_coordinator::lost_the_rest;
 use berth_sql::change::{Kind, Parts};
-use berth_sql::functions::needs_more_digits;
 use berth_sql::values::pg_type;
 use berth_types::{Column, Error, Result, Table, batch_bytes};
 use datafusion::scalar::ScalarValue;
@@ -23,9 +22,8 @@ const CONTENDED_ROWS_MAX: u64 = 100;
 const RERUNS_AFTER_LOSS_MAX: u32 = 3;
 
 impl Session {
-    /// Runs a change or a CREATE TABLE AS. Once the coordinator has given us rows, it cannot try more digits, nor
-    /// always make up for a lost worker. The client has seen none of those rows, so the statement can still be undone
-    /// and run again.
+    /// Runs a change or a CREATE TABLE AS. Once the coordinator has given us rows, it cannot always make up for a
+    /// lost worker. The client has seen none of those rows, so the statement can still be undone and run again.
     pub(super) async fn write_rows(
         &mut self,
         statement: &Statement,
@@ -34,18 +32,16 @@ impl Session {
     ) -> Result<Outcome> {
         let before = self.transaction.writes.as_ref().map(berth_writer::Transaction::savepoint);
         let temporary = self.settings.query.search_path().temporary.clone();
-        let (notices, mut is_wide, mut losses) = (self.notices.len(), false, 0);
+        let (notices, mut losses) = (self.notices.len(), 0);
         loop {
             let outcome = match statement {
-                Statement::Change(change) => self.change(change, parameters, is_wide, cancel).await,
+                Statement::Change(change) => self.change(change, parameters, cancel).await,
                 Statement::CreateTable { spec, if_not_exists, rows_from: Some(query) } => {
-                    self.create_table_as(*spec.clone(), *if_not_exists, query, parameters, is_wide, cancel)
-                        .await
+                    self.create_table_as(*spec.clone(), *if_not_exists, query, parameters, cancel).await
                 }
                 _ => unreachable!("the statement writes no query's rows"),
             };
             match &outcome {
-                Err(error) if !is_wide && needs_more_digits(error) => is_wide = true,
                 Err(error) if losses < RERUNS_AFTER_LOSS_MAX && lost_the_rest(error) => losses += 1,
                 _ => return outcome,
             }
@@ -64,11 +60,10 @@ impl Session {
         &mut self,
         statement: &Change,
         parameters: &Parameters,
-        is_wide: bool,
         cancel: &CancellationToken,
     ) -> Result<Outcome> {
         self.writes();
-        let mut answer = self.answer(&statement.query, parameters, is_wide, cancel).await?;
+        let mut answer = self.answer(&statement.query, parameters, cancel).await?;
         let change =
             answer.change.take().ok_or_else(|| Error::internal("a change was planned as a query"))?;
         let (table, view, schema) = (&change.table, answer.view.take(), change.returned(&answer.schema));

@@ -89,7 +89,7 @@ impl Session {
         if count != 1 {
             text += &format!(" FROM generate_series(1, {count})");
         }
-        self.rows(&Query { text, reads, mode: Mode::Run }, &Default::default(), false, cancel).await
+        self.rows(&Query { text, reads, mode: Mode::Run }, &Default::default(), cancel).await
     }
 
     /// ADD COLUMN touches no row, so all that there are get one value.

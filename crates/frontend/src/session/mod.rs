@@ -195,7 +195,7 @@ impl Session {
         let cancel = &interrupt.cancel;
         Ok(match statement {
             Statement::Query(query) | Statement::CopyTo { query, .. } => {
-                Outcome::Rows(self.rows(query, parameters, false, cancel).await?)
+                Outcome::Rows(self.rows(query, parameters, cancel).await?)
             }
             Statement::CreateTable { spec, if_not_exists, rows_from: None } => {
                 self.create_declared(*spec.clone(), *if_not_exists, cancel).await?
@@ -238,7 +238,7 @@ impl Session {
             Statement::Show(name) => Outcome::Rows(Rows::of(self.show(name)?)),
             Statement::Declare { cursor, query, is_held } => {
                 self.check_declare(cursor, *is_held)?;
-                let rows = self.rows(query, parameters, false, cancel).await?;
+                let rows = self.rows(query, parameters, cancel).await?;
                 self.declare(cursor, rows, *is_held)
             }
             Statement::Fetch { cursor, rows } => Outcome::Rows(self.fetch(cursor, *rows)?),
@@ -391,7 +391,6 @@ impl Session {
         &mut self,
         query: &Query,
         parameters: &Parameters,
-        is_wide: bool,
         cancel: &CancellationToken,
     ) -> Result<Rows> {
         if query.reads == Reads::SystemTables {
@@ -416,7 +415,7 @@ impl Session {
             }
             return Ok(rows);
         }
-        let answer = self.answer(query, parameters, is_wide, cancel).await?;
+        let answer = self.answer(query, parameters, cancel).await?;
         if answer.change.is_some() {
             return Err(Code::Unsupported.error(
                 "INSERT, UPDATE, DELETE, MERGE or FOR UPDATE inside another statement is not supported",
@@ -429,7 +428,6 @@ impl Session {
         &mut self,
         query: &Query,
         parameters: &Parameters,
-        is_wide: bool,
         cancel: &CancellationToken,
     ) -> Result<Answer> {
         let version = self.repeatable_version().await?;
@@ -441,8 +439,7 @@ impl Session {
             self.login.name.to_string(),
             self.settings_for(&query.text, query.reads).await?.with_parameters(&parameters.declared),
         );
-        let settings =
-            settings.with_wide_numbers(is_wide).for_stored_text(query.reads == Reads::StoredDefaults);
+        let settings = settings.for_stored_text(query.reads == Reads::StoredDefaults);
         let (cancel, edits) = (cancel.clone(), self.edits().to_vec());
         let (caller, is_alone) = (self.caller(), self.transaction.is_one_statement);
         let application = self.settings.application_name().to_owned();

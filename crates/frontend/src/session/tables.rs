@@ -235,10 +235,9 @@ impl Session {
         if_not_exists: bool,
         query: &Query,
         parameters: &Parameters,
-        is_wide: bool,
         cancel: &CancellationToken,
     ) -> Result<Outcome> {
-        let rows = self.rows(query, parameters, is_wide, cancel).await;
+        let rows = self.rows(query, parameters, cancel).await;
         // In PostgreSQL no row is computed for a role that may not create the table.
         if rows.as_ref().is_err_and(|error| error.code.sqlstate().starts_with("22")) {
             let snapshot = self.newest().await?;

@@ -143,7 +143,7 @@ pub fn is_strict(expr: &Expr) -> bool {
         "/",
         "%",
         "negate",
-        "numeric_product_or_zero",
+        "to_numeric",
         "date_trunc",
         "date_part",
         "exact_date_part",

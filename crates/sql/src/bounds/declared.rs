@@ -11,9 +11,9 @@ use super::bound::CostBound;
 const SCALARS: &[(CostBound, &str)] = &[
     (
         CostBound::Fixed,
-        "+ - * / % negate abs ceil floor round round_as_numeric round_to_even float_to_numeric trunc signum div gcd lcm
+        "+ - * / % negate abs ceil floor round round_to_even float_to_numeric trunc signum gcd lcm
          factorial power sqrt cbrt exp ln log log2 log10 pi random degrees radians isnan iszero nanvl
-         numeric_ln numeric_log numeric_power numeric_sqrt numeric_square short_numeric numeric_abs numeric_sign
+         numeric_ln numeric_log numeric_power numeric_sqrt numeric_abs numeric_sign
          numeric_exp numeric_trim_scale numeric_scale numeric_div numeric_gcd numeric_lcm numeric_round numeric_trunc
          numeric_floor numeric_ceil numeric_factorial to_numeric
          sin cos tan cot asin acos atan atan2 sinh cosh tanh asinh acosh atanh
@@ -26,16 +26,15 @@ const SCALARS: &[(CostBound, &str)] = &[
         CostBound::Linear,
         "coalesce nullif nvl nvl2 only_row arrow_typeof version uuid struct named_struct get_field
          || concat ascii chr bit_length octet_length character_length left right substr overlay reverse ends_with
-         lower upper initcap to_hex encode decode digest md5 sha224 sha256 sha384 sha512 like_escape wide_number add_in_zone
+         lower upper initcap to_hex encode decode digest md5 sha224 sha256 sha384 sha512 like_escape add_in_zone
          make_date make_time interval_trunc date_bin date_part date_trunc from_unixtime timezone to_local_time width_bucket
          make_array array_append array_prepend array_concat array_element subscript subscript_in_chain array_slice array_pop_back
          array_pop_front array_any_value array_compact array_reverse flatten cardinality array_length array_ndims
          empty array_min array_max array_sum array_avg array_product array_add array_subtract array_scale
          array_normalize array_distance cosine_distance inner_product map_keys map_values map_entries
          array_elements canonical nullif_by_key shift_left shift_right exclusive_or bytea_length text_to_bytea
-         fit_varchar fit_char fit_scale pad_chars cut_varchar cut_char round_timestamps items_at_zone
-         numeric_fit numeric_limit_zeros numeric_series exact_date_part cast_number try_cast_number as_numeric try_as_numeric as_numerics
-         to_plain_numeric read_plain_numeric",
+         fit_varchar fit_char pad_chars cut_varchar cut_char round_timestamps items_at_zone
+         numeric_fit numeric_limit_zeros numeric_series exact_date_part cast_number try_cast_number",
     ),
     (CostBound::Expands, "ask_catalog tell_catalog as_text items_as_text to_char parse_timestamp similar_to_escape string_to_array quote_ident
          quote_literal quote_nullable format_literal
@@ -49,7 +48,7 @@ const SCALARS: &[(CostBound, &str)] = &[
     (
         CostBound::EachArgument,
         "concat_ws greatest least to_date to_time to_timestamp to_timestamp_seconds to_timestamp_millis
-         to_timestamp_micros to_timestamp_nanos to_unixtime numeric_product_or_zero",
+         to_timestamp_micros to_timestamp_nanos to_unixtime",
     ),
     (CostBound::Searches, "strpos contains starts_with split_part substr_index find_in_set btrim ltrim rtrim"),
     (CostBound::ReadsStored, "stored_as"),
@@ -80,7 +79,7 @@ const OVER_ROWS: &str = "count sum avg min max any_value first_value last_value 
     bit_and bit_or bit_xor array_agg string_agg median percentile_cont var var_pop stddev stddev_pop covar_samp
     covar_pop corr regr_slope regr_intercept regr_count regr_r2 regr_avgx regr_avgy regr_sxx regr_syy regr_sxy
     approx_distinct approx_median approx_percentile_cont approx_percentile_cont_with_weight
-    sum_of_distinct avg_of_distinct var_of_distinct var_pop_of_distinct stddev_of_distinct stddev_pop_of_distinct
+    sum_in_order sum_of_distinct avg_of_distinct var_of_distinct var_pop_of_distinct stddev_of_distinct stddev_pop_of_distinct
     row_number rank dense_rank percent_rank cume_dist ntile lag lead";
 
 pub(super) fn bound(scalar_function: &str) -> Option<CostBound> {

@@ -20,7 +20,6 @@ pub mod labelled;
 pub mod modifiers;
 pub mod number;
 mod only_row;
-pub mod plain_numeric;
 pub mod scalar;
 pub mod subscripts;
 pub mod text;
@@ -36,7 +35,7 @@ use datafusion::logical_expr::{AggregateUDF, Expr, ScalarUDF, WindowUDF, cast};
 use crate::bounds;
 use aggregate::distributions;
 use datetime::{extract, interval_order, intervals, time, truncate, zone};
-use number::{arithmetic, bits, casts, digits, quotient};
+use number::{arithmetic, bits, casts, digits};
 use text::{bytea, concatenation, patterns, print, quoting, reading, regex, templates};
 
 pub use datetime::extract::period_of_part;
@@ -44,7 +43,7 @@ pub use datetime::long_times::{add_intervals, is_long, with_blocks_as_days};
 pub use datetime::time::period_around;
 pub use keys::canonical;
 pub use modifiers::fitted_text;
-pub use number::arithmetic::decimal::{QUOTIENT_SCALE, add_small, needs_more_digits, or_zero};
+pub use number::arithmetic::decimal::{QUOTIENT_SCALE, add_small};
 pub use number::floats::with_one_nan;
 pub use only_row::only_row;
 
@@ -53,22 +52,16 @@ pub use only_row::only_row;
 const LEFT_OUT: [&str; 6] =
     ["arrow_cast", "arrow_try_cast", "array_dims", "array_remove", "array_replace", "to_char"];
 const OWN_SCALARS: &[scalar::Scalar] = &[
-    arithmetic::wide::PRODUCT_OR_ZERO,
     arrays::CONTAINS,
     arrays::DIMENSIONS,
     arrays::ELEMENTS,
     arrays::OVERLAPS,
     arrays::REMOVE,
     arrays::REPLACE,
-    casts::AS_NUMERIC,
-    casts::AS_NUMERIC_OR_NULL,
-    casts::AS_NUMERICS,
     casts::CAST,
     casts::CAST_OR_NULL,
     casts::TO_NUMERIC,
     datetime::long_times::BLOCKS_AS_DAYS,
-    digits::ROUND_AS_NUMERIC,
-    digits::SHORT,
     digits::TO_DECIMAL,
     distributions::INTERPOLATE,
     distributions::MODE,
@@ -91,15 +84,11 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     keys::ORDER_KEY,
     keys::SORTED_SET,
     patterns::LIKE_ESCAPE,
-    plain_numeric::READ_PLAIN,
-    plain_numeric::TO_PLAIN,
     print::AS_TEXT,
     print::ITEMS_AS_TEXT,
-    quotient::DIV,
     reading::READ,
     reading::STORED,
     reading::READ_OR_NULL,
-    reading::WIDE_NUMBER,
     subscripts::IN_CHAIN,
     subscripts::SUBSCRIPT,
     templates::PARSE,
@@ -170,7 +159,7 @@ pub fn local_time(instant: Expr, session: &crate::literals::Zone) -> Expr {
 pub fn aggregate_functions() -> Vec<Arc<AggregateUDF>> {
     let checked = SessionStateDefaults::default_aggregate_functions().into_iter().map(aggregate::checked);
     checked
-        .chain([aggregate::zoned_frame::function()])
+        .chain([aggregate::zoned_frame::function(), aggregate::in_order::function()])
         .chain(aggregate::distinct_numerics::functions())
         .collect()
 }

@@ -15,7 +15,7 @@ use super::arrays::dimensions;
 use super::datetime::time::ROUND;
 use super::items::{Items, lists};
 use super::number::column::rows;
-use super::number::numerics::{self, is_numeric};
+use super::number::numerics;
 use super::scalar::{Scalar, is_untyped};
 use crate::bounds::meter;
 use crate::error::wrap;
@@ -26,8 +26,7 @@ use crate::numeric::{Number, Rounding};
 pub const LENGTH_MAX: u64 = 10 << 20;
 
 /// Each takes a value and the modifier's number. A cast cuts what is too long, where a column refuses it.
-pub const FUNCTIONS: [Scalar; 7] =
-    [FIT_VARCHAR, FIT_CHAR, CUT_VARCHAR, CUT_CHAR, FIT_PLACES, FIT_SCALE, PAD_ITEMS];
+pub const FUNCTIONS: [Scalar; 6] = [FIT_VARCHAR, FIT_CHAR, CUT_VARCHAR, CUT_CHAR, FIT_PLACES, PAD_ITEMS];
 
 pub const FIT_VARCHAR: Scalar = Scalar {
     name: "fit_varchar",
@@ -76,15 +75,6 @@ const FIT_PLACES: Scalar = Scalar {
         Some(vec![DataType::new_list(item, true), places])
     },
     compute: |arguments| by_number(arguments, Modifier::Places, false),
-    ..FIT_VARCHAR
-};
-const FIT_SCALE: Scalar = Scalar {
-    name: "fit_scale",
-    takes: |kinds| match kinds {
-        [number, _] if is_numeric(dimensions(number).1) => Some(vec![number.clone(), DataType::Int64]),
-        _ => None,
-    },
-    compute: |arguments| by_number(arguments, Modifier::Unrounded, false),
     ..FIT_VARCHAR
 };
 

@@ -15,17 +15,13 @@ mod keyword;
 mod number;
 pub mod printed;
 mod unit;
-pub mod units;
 mod zone;
 
 use berth_types::{Code, Error};
 
 pub use datetime::{date, is_date, is_timestamp, time, timestamp, timestamptz};
 pub use interval::{Interval, Qualifier, interval};
-pub use number::{
-    Decimal, PLAIN_NUMERIC, boolean, decimal, exact, exact_decimal, exact_numeric, float, integer, number,
-    numeric, rounded_decimal, rounded_numeric, type_with,
-};
+pub use number::{PLAIN_NUMERIC, boolean, decimal, exact, float, integer, number, rounded_decimal};
 pub use unit::Unit;
 pub use zone::Zone;
 

@@ -3,17 +3,15 @@
 use std::num::{IntErrorKind, ParseIntError};
 use std::str::FromStr;
 
-use arrow::datatypes::{DataType, i256};
-use berth_types::{Code, ColumnType, Error, NUMERIC, Result};
+use berth_types::{Code, ColumnType, Error, Result};
 use datafusion::scalar::ScalarValue;
 
-use super::units::{PLACES, widened};
 use super::{excerpt, invalid};
 use crate::numeric::{Number, Numeric, Small};
 
 const DIGITS_MAX: u8 = 38;
 
-/// What stands in for a [`NUMERIC`] column where that cannot be had, as in builds of feature version 4. It refuses
+/// What stands in for a plain `NUMERIC` column where that cannot be had, as for a `version_by`. It refuses
 /// the digits that it has no place for, and is known by a precision that is hardly ever declared or computed.
 pub const PLAIN_NUMERIC: ColumnType = ColumnType::Decimal { precision: DIGITS_MAX - 1, scale: 18 };
 /// Drivers write a double with up to these many digits, of which the last two are noise.
@@ -76,8 +74,9 @@ fn written(text: &str) -> Result<Written<'_>> {
             Ok(Written { negative: signed.starts_with('-'), whole, fraction, scale })
         }
         _ if ["nan", "inf", "infinity"].iter().any(|word| word.eq_ignore_ascii_case(number)) => {
-            Err(Code::Unsupported
-                .error(format!("not supported: {signed} as a numeric; use double precision")))
+            Err(Code::Unsupported.error(format!(
+                "not supported: {signed} as a numeric of up to 38 digits; use a plain NUMERIC"
+            )))
         }
         _ => Err(invalid("numeric", text)),
     }
@@ -126,79 +125,6 @@ fn too_many_places(text: &str, most: i8) -> Error {
         .error(format!("value \"{text}\" has more than the {most} places of a plain numeric: round it"))
 }
 
-/// In units of a [`NUMERIC`]. It drops no digit but a double's last few.
-pub fn numeric(text: &str) -> Result<i256> {
-    to_numeric(text, |units, digits| {
-        digits <= DOUBLE_DIGITS_MAX && units.wrapping_abs() >= i256::from_i128(DOUBLE_UNITS_MIN)
-    })
-}
-
-/// For the digits of a float, which are rounded, though never to zero.
-pub fn rounded_numeric(text: &str) -> Result<i256> {
-    to_numeric(text, |units, _| units != i256::ZERO)
-}
-
-/// `None` unless it holds all the digits.
-pub fn exact_numeric(text: &str) -> Option<i256> {
-    to_numeric(text, |_, _| false).ok()
-}
-
-fn to_numeric(text: &str, may_round: fn(i256, usize) -> bool) -> Result<i256> {
-    let Written { negative, whole, fraction, scale } = written(text)?;
-    // Every stored value is read, and most are short.
-    if scale == fraction.len() as i64 && whole.len() + fraction.len() <= u64::MAX.ilog10() as usize {
-        let units = i128::from(
-            whole.bytes().chain(fraction.bytes()).fold(0, |sum, digit| sum * 10 + u64::from(digit - b'0')),
-        );
-        return Ok(widened(if negative { -units } else { units }, scale as i8));
-    }
-    let (mut before, mut after, mut rounds_up, mut drops) = (0i128, 0i128, false, false);
-    // The first place after the point is 1.
-    let first_place = scale + 1 - (whole.len() + fraction.len()) as i64;
-    let places = i64::from(PLACES);
-    for (digit, place) in whole.bytes().chain(fraction.bytes()).zip(first_place..) {
-        match i128::from(digit - b'0') {
-            0 => {}
-            _ if place <= -places => return Err(out_of_range("numeric", text)),
-            digit if place <= 0 => before += digit * 10i128.pow(-place as u32),
-            digit if place <= places => after += digit * 10i128.pow((places - place) as u32),
-            digit => (rounds_up, drops) = (rounds_up || place == places + 1 && digit >= 5, true),
-        }
-    }
-    let units = widened(before, 0) + i256::from_i128(after + i128::from(rounds_up));
-    if drops && !may_round(units, [whole, fraction].concat().trim_matches('0').len()) {
-        return Err(too_many_places(text, PLACES));
-    }
-    Ok(if negative { -units } else { units })
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Decimal {
-    pub unscaled: i128,
-    pub precision: u8,
-    pub scale: i8,
-}
-
-/// The smallest decimal that holds the number as it is written. Only zeros at its end may be left out.
-pub fn exact_decimal(text: &str) -> Result<Decimal> {
-    let Written { whole, fraction, scale, .. } = written(text)?;
-    let digits = || whole.bytes().chain(fraction.bytes());
-    let significant = digits().skip_while(|digit| *digit == b'0').count() as i64;
-    let (before_point, needed_places) = match digits().rev().position(|digit| digit != b'0') {
-        Some(zeros) => ((significant - scale).max(0), (scale - zeros as i64).max(0)),
-        None => (0, 0),
-    };
-    let room = i64::from(DIGITS_MAX) - before_point;
-    if needed_places > room {
-        let message =
-            format!("not supported: a numeric of over {DIGITS_MAX} digits, as {} is", excerpt(text));
-        return Err(Code::Unsupported.error(message));
-    }
-    let scale = scale.clamp(0, room) as i8;
-    let precision = (before_point as u8 + scale as u8).max(1);
-    Ok(Decimal { unscaled: decimal(text, precision, scale)?, precision, scale })
-}
-
 /// With the scale that it is written in.
 pub fn number(text: &str) -> Result<Number> {
     Number::read(text).unwrap_or_else(|| Err(invalid("numeric", text)))
@@ -211,14 +137,6 @@ pub fn exact(text: &str) -> Result<ScalarValue> {
         None => number(text)?.into(),
     };
     Ok(value.smallest_constant())
-}
-
-/// One that has so many digits before its point and after it.
-pub fn type_with(whole: u8, places: i8) -> DataType {
-    match whole + places as u8 {
-        digits @ ..=DIGITS_MAX => DataType::Decimal128(digits, places),
-        _ => NUMERIC,
-    }
 }
 
 #[cfg(test)]

@@ -116,11 +116,6 @@ fn is_number(kind: &DataType) -> bool {
     kind.is_numeric() || *kind == NUMERIC
 }
 
-/// The operand, if `value` is a cast to a plain `numeric`.
-pub fn under_plain_cast(_: &Expr) -> Option<&Expr> {
-    None
-}
-
 /// A cast would round too, but DataFusion takes it out of a comparison with a constant.
 fn rounded(decimal: Expr, places: i8) -> Expr {
     round(vec![decimal, lit(i32::from(places))])

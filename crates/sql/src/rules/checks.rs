@@ -30,7 +30,7 @@ use datafusion::scalar::ScalarValue;
 use super::comparisons::compares;
 use super::keys::{self, for_equality, for_order, regroup};
 use super::{casts, large_constants, short_circuit};
-use crate::functions::aggregate::{SQL_SUM, SUM, distinct_numerics};
+use crate::functions::aggregate::{distinct_numerics, in_order};
 use crate::functions::datetime::interval_order::{LONGEST, SHORTEST, has_fields};
 use crate::functions::datetime::intervals::{AS_DIFFERENCE, INTERVAL, SPAN, difference};
 use crate::functions::keys::{
@@ -43,7 +43,8 @@ use crate::functions::text::regex;
 use crate::functions::windows;
 use crate::search::rewrite_node;
 
-const ORDERED_AGGREGATES: [&str; 5] = ["array_agg", "first_value", "last_value", "nth_value", "string_agg"];
+const ORDERED_AGGREGATES: [&str; 6] =
+    ["array_agg", "first_value", "last_value", "nth_value", "string_agg", "sum_in_order"];
 
 /// DataFusion's functions that compare their arguments, or the items of those.
 const COMPARING: &str =
@@ -181,9 +182,13 @@ fn without_case_items(mut test: InList) -> Expr {
 }
 
 fn aggregate(mut call: AggregateFunction, schema: &DFSchema) -> Result<Expr> {
-    if call.func == *SQL_SUM {
-        call.func = SUM.clone();
-        widen(&mut call.params.args[0], schema)?;
+    let AggregateFunctionParams { args, distinct, order_by, .. } = &call.params;
+    if call.func.name() == "sum"
+        && !distinct
+        && !order_by.is_empty()
+        && args[0].get_type(schema)? == DataType::Float64
+    {
+        call.func = in_order::function();
     }
     // DataFusion would pass the keys as further arguments, which the rest do not expect.
     if !ORDERED_AGGREGATES.contains(&call.func.name()) && !call.func.supports_within_group_clause() {
@@ -232,10 +237,6 @@ fn of_distinct_numerics(
 }
 
 fn window(mut call: WindowFunction, schema: &DFSchema) -> Result<Expr> {
-    if call.fun == WindowFunctionDefinition::AggregateUDF(SQL_SUM.clone()) {
-        call.fun = WindowFunctionDefinition::AggregateUDF(SUM.clone());
-        widen(&mut call.params.args[0], schema)?;
-    }
     if let Some(of_distinct) =
         of_distinct_numerics(call.fun.name(), &call.params.args, call.params.distinct, schema)?
     {
@@ -313,13 +314,6 @@ fn guard_arguments(call: &mut AggregateFunctionParams, schema: &DFSchema) -> Res
         if argument.exists(has_domain)? {
             *argument = when(filter.clone(), std::mem::take(argument)).end()?;
         }
-    }
-    Ok(())
-}
-
-fn widen(summand: &mut Expr, schema: &DFSchema) -> Result<()> {
-    if summand.get_type(schema)?.is_integer() {
-        *summand = cast(std::mem::take(summand), DataType::Int64);
     }
     Ok(())
 }

@@ -3,7 +3,7 @@
 //! The *analyser* runs once and settles what a plan means. Its rules here run after type coercion, and never change a
 //! type: `session_zone`, then `checks` (with `casts`, `large_constants`, `short_circuit` and `keys`), then
 //! `bounding` and `zoned_frames`. The *optimiser* must keep that meaning, and `optimiser`, `comparisons` and `dependencies` stop its rules
-//! where they would not. `underflow` has the last word.
+//! where they would not.
 
 pub mod bounding;
 pub mod casts;
@@ -17,7 +17,6 @@ mod numerics;
 pub mod optimiser;
 pub mod session_zone;
 mod short_circuit;
-pub mod underflow;
 mod volatile;
 pub mod zoned_frames;
 

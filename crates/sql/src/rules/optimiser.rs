@@ -19,7 +19,7 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 
 use super::dependencies::{DropDependencies, RULES_USING_DEPENDENCIES};
-use super::{comparisons, numerics, short_circuit, underflow, volatile};
+use super::{comparisons, numerics, short_circuit, volatile};
 use crate::functions::datetime::intervals::INTERVAL;
 use crate::functions::datetime::long_times::{BLOCKS_AS_DAYS, is_long};
 use crate::functions::datetime::time::CompareAsDates;
@@ -47,12 +47,12 @@ pub fn rules() -> Vec<Rule> {
             "extract_equijoin_predicate" => keep_null_safe_keys_out,
             "eliminate_cross_join" => keep_wide_keys,
             "single_distinct_aggregation_to_group_by" => keep_types,
-            "common_sub_expression_eliminate" => |plan, rewrite| match underflow::has_long_product(&plan)?
-                || any_operator(&plan, |node| Ok(has_equal_windows(node)))?
-            {
-                true => Ok(Transformed::no(plan)),
-                false => keep_zones_apart(plan, rewrite),
-            },
+            "common_sub_expression_eliminate" => {
+                |plan, rewrite| match any_operator(&plan, |node| Ok(has_equal_windows(node)))? {
+                    true => Ok(Transformed::no(plan)),
+                    false => keep_zones_apart(plan, rewrite),
+                }
+            }
             "eliminate_group_by_constant" => keep_keys_of_floats,
             // Under a DISTINCT it makes a semi join, and a draw for each pair becomes one for each row.
             "eliminate_join" => |plan, rewrite| match is_volatile(&plan)? {

@@ -94,9 +94,10 @@ const fn of_pairs(name: &'static str) -> Function {
 }
 
 const fn statistics(argument: Slots, result: Slot) -> [Function; 7] {
-    let variance = aggregate("var_samp", argument, result, |call| call.aggregate("var"));
-    let deviation = aggregate("stddev_samp", argument, result, |call| call.aggregate("stddev"));
-    let (of_all, root_of_all) = (own("var_pop", argument, result), own("stddev_pop", argument, result));
+    let variance = aggregate("var_samp", argument, result, |call| statistic(call, "var"));
+    let deviation = aggregate("stddev_samp", argument, result, |call| statistic(call, "stddev"));
+    let of_all = aggregate("var_pop", argument, result, |call| statistic(call, "var_pop"));
+    let root_of_all = aggregate("stddev_pop", argument, result, |call| statistic(call, "stddev_pop"));
     [
         variance,
         variance.or("variance"),
@@ -106,6 +107,13 @@ const fn statistics(argument: Slots, result: Slot) -> [Function; 7] {
         deviation.or("stddev"),
         root_of_all,
     ]
+}
+
+fn statistic(mut call: Call, kernel: &str) -> Result<Value> {
+    if call.result == Type::NUMERIC {
+        call.arguments = vec![in_form(exactly(call.arguments.remove(0)), &berth_types::NUMERIC)?];
+    }
+    call.aggregate(kernel)
 }
 
 /// Of integers or numerics.

@@ -65,12 +65,17 @@ impl Printer<'_> {
                 (operator @ ("+" | "-" | "*" | "/" | "%" | "||"), [left, right]) => {
                     format!("({} {operator} {})", self.sql(left)?, self.sql(right)?)
                 }
-                ("numeric_product_or_zero", [Expr::Literal(steps, _), first, operands @ ..]) => {
-                    let mut text = self.sql(first)?;
-                    for (step, operand) in steps.to_string().chars().zip(operands) {
-                        text = format!("({text} {step} {})", self.sql(operand)?);
-                    }
-                    text
+                // Whoever reads it chooses a numeric's form again.
+                ("to_numeric", [fixed]) => self.sql(fixed)?,
+                ("cast_number", [value, Expr::Literal(null, _)]) => {
+                    cast_sql(&self.sql(value)?, &null.data_type())?
+                }
+                ("negate", [value]) => format!("(- {})", self.sql(value)?),
+                ("numeric_floor" | "numeric_ceil", [value, _]) => {
+                    format!("{}({})", &call.name()["numeric_".len()..], self.sql(value)?)
+                }
+                (name, arguments) if let Some(name) = name.strip_prefix("numeric_") => {
+                    format!("{name}({})", self.list(arguments)?)
                 }
                 // As a `char` it would be padded a second time. This makes plain text of it, also in an array.
                 (name @ ("cut_char" | "fit_char"), all) => {
@@ -149,6 +154,7 @@ pub fn cast_sql(value: &str, kind: &DataType) -> Result<String> {
     match (kind, expr_to_sql(&cast(col("value"), kind.clone()))) {
         (DataType::Null, _) => Ok(value.into()),
         (DataType::Float32, _) => Ok(format!("CAST({value} AS REAL)")),
+        (&berth_types::NUMERIC, _) => Ok(format!("CAST({value} AS NUMERIC)")),
         (_, Ok(ast::Expr::Cast { data_type, .. })) => Ok(format!("CAST({value} AS {data_type})")),
         _ => Err(unsupported(&format!("a value of type {kind}"))),
     }
@@ -166,6 +172,9 @@ fn literal(value: &ScalarValue) -> Result<String> {
     }
     if berth_sql::functions::is_long(value) {
         return Err(unsupported("a constant of over 292 years of hours"));
+    }
+    if let Some(numeric) = berth_sql::numeric::Numeric::of(value).filter(|_| kind == berth_types::NUMERIC) {
+        return Ok(format!("NUMERIC '{}'", numeric.number()));
     }
     let text = value.cast_to(&DataType::Utf8).map_err(error)?.to_string();
     let string = format!("'{}'", text.replace('\'', "''"));

@@ -13,7 +13,7 @@ use arrow::compute::{SortOptions, cast, concat, partition, sort_to_indices, take
 use arrow::datatypes::{
     ArrowNativeTypeOp, DataType, DurationMicrosecondType, Float64Type, Int32Type, IntervalMonthDayNanoType,
 };
-use berth_types::{Code, NUMERIC};
+use berth_types::Code;
 use datafusion::common::not_impl_err;
 use datafusion::error::Result;
 
@@ -21,6 +21,7 @@ use crate::error::wrap;
 use crate::functions::datetime::intervals::{DURATION, IN_DAYS, INTERVAL, SPAN, is_interval, parts, scaled};
 use crate::functions::keys::{Key, sortable};
 use crate::functions::number::column::Numerics;
+use crate::functions::number::numerics::is_numeric;
 use crate::functions::scalar::Scalar;
 use crate::numeric::Number;
 
@@ -72,11 +73,10 @@ pub const WIDTH_BUCKET: Scalar = Scalar {
     name: "width_bucket",
     takes: |kinds| {
         let [bounds @ .., count] = kinds else { return None };
-        let kind = if bounds.iter().any(DataType::is_floating) { DataType::Float64 } else { NUMERIC };
-        (bounds.len() == 3
-            && bounds.iter().all(|kind| kind.is_numeric() || kind.is_null() || *kind == NUMERIC)
-            && (count.is_integer() || count.is_null()))
-        .then(|| vec![kind.clone(), kind.clone(), kind, DataType::Int32])
+        let are_exact = bounds.iter().all(is_numeric);
+        let taken = bounds.iter().map(|kind| if are_exact { kind.clone() } else { DataType::Float64 });
+        (bounds.len() == 3 && (count.is_integer() || count.is_null()))
+            .then(|| taken.chain([DataType::Int32]).collect())
     },
     gives: |_| DataType::Int32,
     compute: |arguments| {

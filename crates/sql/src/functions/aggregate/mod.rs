@@ -6,6 +6,7 @@ pub mod distinct_numerics;
 pub mod distributions;
 mod finishing;
 mod frames;
+pub mod in_order;
 mod interval_totals;
 mod numerics;
 mod statistics;
@@ -43,8 +44,6 @@ use sum::{DistinctSum, FloatSum, GroupSums, Sum};
 
 /// The sum of bigints is a bigint, so that optimisers may put one sum on top of another.
 pub static SUM: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Aggregate::of(Kind::Sum, sum_udaf()));
-/// The sum of bigints is a numeric, as in PostgreSQL. Once its argument is cast, [`SUM`] takes its place.
-pub static SQL_SUM: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Aggregate::of(Kind::SqlSum, sum_udaf()));
 pub static MIN: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Aggregate::of(Kind::Min, min_udaf()));
 pub static MAX: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Aggregate::of(Kind::Max, max_udaf()));
 
@@ -76,7 +75,6 @@ struct Aggregate {
 #[derive(Debug, PartialEq, Eq, Hash)]
 enum Kind {
     Sum,
-    SqlSum,
     Avg,
     Min,
     Max,
@@ -90,7 +88,7 @@ macro_rules! return_if_checked {
     ($self:ident, $call:ident, $accumulator:ident($($extra:expr)?)) => {
         let kind = $call.return_field.data_type().clone();
         match kind {
-            _ if !matches!($self.kind, Kind::Sum | Kind::SqlSum) => {}
+            _ if !matches!($self.kind, Kind::Sum) => {}
             DataType::Int64 => return Ok(Box::new($accumulator::<Int64Type>::new(kind, $($extra)?))),
             DataType::UInt64 => return Ok(Box::new($accumulator::<UInt64Type>::new(kind, $($extra)?))),
             DataType::Decimal128(DECIMAL128_MAX_PRECISION, _) => {
@@ -118,12 +116,12 @@ impl Aggregate {
     }
 
     fn adds_intervals(&self, result: &FieldRef) -> bool {
-        matches!(self.kind, Kind::Sum | Kind::SqlSum | Kind::Avg) && *result.data_type() == INTERVAL
+        matches!(self.kind, Kind::Sum | Kind::Avg) && *result.data_type() == INTERVAL
     }
 
     fn of_numerics(&self, result: &FieldRef) -> Option<Formula> {
         let formula = match self.kind {
-            Kind::Sum | Kind::SqlSum => Formula::Sum,
+            Kind::Sum => Formula::Sum,
             Kind::Avg => Formula::Avg,
             Kind::Min => Formula::Min,
             Kind::Max => Formula::Max,
@@ -133,7 +131,7 @@ impl Aggregate {
     }
 
     fn adds_floats(&self, call: &AccumulatorArgs) -> bool {
-        matches!(self.kind, Kind::Sum | Kind::SqlSum) && *call.return_field.data_type() == DataType::Float64
+        matches!(self.kind, Kind::Sum) && *call.return_field.data_type() == DataType::Float64
     }
 
     fn compares_intervals(&self, call: &AccumulatorArgs) -> bool {
@@ -151,11 +149,7 @@ impl AggregateUDFImpl for Aggregate {
     }
 
     fn signature(&self) -> &Signature {
-        if matches!(self.kind, Kind::Sum | Kind::SqlSum | Kind::Avg) {
-            &OWN_COERCION
-        } else {
-            self.builtin.signature()
-        }
+        if matches!(self.kind, Kind::Sum | Kind::Avg) { &OWN_COERCION } else { self.builtin.signature() }
     }
 
     fn coerce_types(&self, kinds: &[DataType]) -> Result<Vec<DataType>> {
@@ -175,26 +169,14 @@ impl AggregateUDFImpl for Aggregate {
                 [kind] if kind.is_floating() || kind.is_null() => DataType::Float64,
                 [kind] if kind.is_integer() => holding(kind).expect("a decimal holds any integer"),
                 [DataType::Interval(_)] => INTERVAL,
-                [DataType::Decimal256(..)] => NUMERIC,
-                [kind] if kind.is_decimal() || matches!(kind, DataType::Duration(_)) => kind.clone(),
+                [kind @ (DataType::Decimal128(..) | DataType::Duration(_))] => kind.clone(),
                 _ => {
                     let kinds: Vec<String> = kinds.iter().map(DataType::to_string).collect();
                     return plan_err!("No function matches avg({})", kinds.join(", "));
                 }
             }]);
         }
-        if self.kind != Kind::SqlSum {
-            return self.builtin.coerce_types(kinds);
-        }
-        Ok(vec![match kinds {
-            [DataType::Int64 | DataType::UInt64] => DataType::Decimal128(20, 0),
-            [DataType::Null] => DataType::Int32,
-            [kind] if kind.is_floating() => DataType::Float64,
-            [kind @ (DataType::Duration(_) | DataType::Interval(_))] => kind.clone(),
-            // Not to a bigint, which the next round of coercion would take for a numeric.
-            [kind] if kind.is_integer() || kind.is_decimal() => kind.clone(),
-            _ => return plan_err!("sum takes one number or interval"),
-        }])
+        self.builtin.coerce_types(kinds)
     }
 
     fn return_type(&self, kinds: &[DataType]) -> Result<DataType> {
@@ -203,7 +185,6 @@ impl AggregateUDFImpl for Aggregate {
                 Ok(DataType::Decimal128(DECIMAL128_MAX_PRECISION, QUOTIENT_SCALE.max(*scale)))
             }
             (Kind::Avg, [kind @ INTERVAL]) | (_, [kind @ NUMERIC]) => Ok(kind.clone()),
-            (Kind::SqlSum, [kind]) if kind.is_integer() => Ok(DataType::Int64),
             _ => self.builtin.return_type(kinds),
         }
     }
@@ -294,11 +275,8 @@ impl AggregateUDFImpl for Aggregate {
         }
         return_if_checked!(self, call, GroupSums());
         if let Some(kind) = self.to_finish(&call) {
-            let add = |sum: &mut f64, value: f64| *sum += value;
             let sums: Box<dyn GroupsAccumulator> = match self.adds_floats(&call) {
-                true => Box::new(
-                    PrimitiveGroupsAccumulator::<Float64Type, _>::new(&kind, add).with_starting_value(-0.0),
-                ),
+                true => Box::new(GroupSums::<Float64Type>::new(kind.clone())),
                 false => self.builtin.create_groups_accumulator(call)?,
             };
             return Ok(Box::new(Finished { sums, kind }));

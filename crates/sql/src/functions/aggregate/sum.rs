@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, PrimitiveArray};
 use arrow::compute::sum_checked;
 use arrow::datatypes::{
-    ArrowNativeTypeOp, ArrowNumericType, DataType, Decimal128Type, Decimal256Type, Float64Type,
+    ArrowNativeTypeOp, ArrowNumericType, DataType, Decimal128Type, Decimal256Type, Float64Type, i256,
 };
 use arrow::error::ArrowError;
 use datafusion::error::Result;
@@ -41,12 +41,40 @@ pub struct DistinctSum<T> {
 #[derive(Debug, Default)]
 pub struct FloatSum(Option<f64>);
 
+pub fn add_floats(a: f64, b: f64) -> Result<f64, ArrowError> {
+    if a.overflows(b, a + b) { Err(ArrowError::ArithmeticOverflow("overflow".into())) } else { Ok(a + b) }
+}
+
+pub trait Summand: ArrowNativeTypeOp {
+    #[inline]
+    fn overflows(self, other: Self, wrapped_sum: Self) -> bool {
+        wrapped_sum.is_lt(self) != other.is_lt(Self::ZERO)
+    }
+}
+
+impl Summand for i64 {}
+impl Summand for u64 {}
+impl Summand for i128 {}
+impl Summand for i256 {}
+
+impl Summand for f64 {
+    #[inline]
+    fn overflows(self, other: f64, sum: f64) -> bool {
+        sum.is_infinite() && self.is_finite() && other.is_finite()
+    }
+}
+
 impl Accumulator for FloatSum {
     fn update_batch(&mut self, columns: &[ArrayRef]) -> Result<()> {
         let values = columns[0].as_primitive::<Float64Type>();
         if let Some(sum) = arrow::compute::sum(values) {
             let is_negative_zero = sum == 0.0 && values.iter().flatten().all(f64::is_sign_negative);
-            *self.0.get_or_insert(-0.0) += if is_negative_zero { -0.0 } else { sum };
+            // Only a sum that is not finite may have overflowed.
+            let before = self.0.unwrap_or(-0.0);
+            self.0 = Some(match sum.is_finite() {
+                true => add_floats(before, if is_negative_zero { -0.0 } else { sum })?,
+                false => values.iter().flatten().try_fold(before, add_floats)?,
+            });
         }
         Ok(())
     }
@@ -120,7 +148,7 @@ impl<T: ArrowNumericType> GroupSums<T> {
     }
 }
 
-impl<T: ArrowNumericType + Send> GroupsAccumulator for GroupSums<T> {
+impl<T: ArrowNumericType<Native: Summand> + Send> GroupsAccumulator for GroupSums<T> {
     fn update_batch(
         &mut self,
         columns: &[ArrayRef],
@@ -128,11 +156,12 @@ impl<T: ArrowNumericType + Send> GroupsAccumulator for GroupSums<T> {
         filter: Option<&BooleanArray>,
         group_count: usize,
     ) -> Result<()> {
-        self.sums.resize(group_count, T::Native::ZERO);
+        // Only -0 leaves every float as it is.
+        self.sums.resize(group_count, T::Native::ZERO.neg_wrapping());
         let (sums, mut overflowed) = (&mut self.sums[..], false);
         self.nulls.accumulate(groups, columns[0].as_primitive::<T>(), filter, group_count, |group, value| {
             let (before, after) = (sums[group], sums[group].add_wrapping(value));
-            if after.is_lt(before) != value.is_lt(T::Native::ZERO) {
+            if before.overflows(value, after) {
                 overflowed = true;
             }
             sums[group] = after;

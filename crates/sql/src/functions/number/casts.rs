@@ -74,44 +74,6 @@ pub fn under_to_numeric(value: &Expr) -> Option<&Expr> {
     }
 }
 
-/// A cast to a plain `numeric`, whose scale depends on its operand. The analyser makes it a cast once that is known.
-pub const AS_NUMERIC: Scalar = Scalar {
-    name: "as_numeric",
-    takes: |kinds| (kinds.len() == 1).then(|| kinds.to_vec()),
-    gives: |kinds| plain_numeric(&kinds[0]),
-    compute: |arguments| convert(&arguments[0], &plain_numeric(arguments[0].data_type())),
-};
-
-/// The same for `TRY_CAST`.
-pub const AS_NUMERIC_OR_NULL: Scalar = Scalar {
-    name: "try_as_numeric",
-    compute: |arguments| convert_or_null(&arguments[0], &plain_numeric(arguments[0].data_type())),
-    ..AS_NUMERIC
-};
-
-/// The same for `numeric[]`.
-pub const AS_NUMERICS: Scalar = Scalar {
-    name: "as_numerics",
-    gives: |kinds| match &kinds[0] {
-        DataType::List(item) => DataType::new_list(plain_numeric(item.data_type()), true),
-        other => DataType::new_list(plain_numeric(other), true),
-    },
-    compute: |arguments| convert(&arguments[0], &(AS_NUMERICS.gives)(&[arguments[0].data_type().clone()])),
-    ..AS_NUMERIC
-};
-
-/// A plain `numeric` has at least these places, as room for the later rows of a recursive query or a new table.
-pub const PLAIN_SCALE_MIN: i8 = 10;
-
-fn plain_numeric(from: &DataType) -> DataType {
-    let scale = match from {
-        DataType::Decimal128(_, scale) => PLAIN_SCALE_MIN.max(*scale),
-        _ if from.is_integer() || from.is_null() => PLAIN_SCALE_MIN,
-        _ => return NUMERIC,
-    };
-    DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale)
-}
-
 pub fn is_needed(from: &DataType, to: &DataType) -> bool {
     use DataType::*;
     match (from, to) {

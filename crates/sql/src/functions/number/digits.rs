@@ -6,9 +6,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{AsArray, Float64Array};
-use arrow::compute::{binary, cast};
-use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int32Type};
+use arrow::array::AsArray;
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
 use arrow::error::ArrowError;
 
 use crate::functions::scalar::Scalar;
@@ -36,47 +36,6 @@ pub const TO_DECIMAL: Scalar = Scalar {
         let doubles = cast(&arguments[0], &DataType::Float64)?;
         let decimals = doubles.as_primitive::<Float64Type>().try_unary::<_, Decimal128Type, _>(convert)?;
         Ok(Arc::new(decimals.with_precision_and_scale(precision, scale)?))
-    },
-};
-
-/// `round(value, places)` of a float that stands for a numeric, as `exp` of one does.
-pub const ROUND_AS_NUMERIC: Scalar = Scalar {
-    name: "round_as_numeric",
-    takes: |kinds| (kinds.len() == 2).then(|| vec![DataType::Float64, DataType::Int32]),
-    gives: |_| DataType::Float64,
-    compute: |arguments| {
-        let round = |value: f64, places: i32| {
-            let places = places.clamp(-PLACES_MAX, PLACES_MAX);
-            let has_more_digits = shifted(value.abs(), places) < shifted(1.0, f64::DIGITS as i32);
-            let units = scaled(value, f64::DIGITS, places).filter(|_| has_more_digits);
-            units.map_or(value, |units| shifted(units as f64, -places))
-        };
-        let (values, places) =
-            (arguments[0].as_primitive::<Float64Type>(), arguments[1].as_primitive::<Int32Type>());
-        let rounded: Float64Array = binary(values, places, round)?;
-        Ok(Arc::new(rounded))
-    },
-};
-
-/// The sum of one or two floats that stand for numerics. If only a float's error parts it from a decimal of 12 digits,
-/// it is the float nearest to that, so that 0.285 * 100 is 28.5. The digits count from the first of the larger term.
-pub const SHORT: Scalar = Scalar {
-    name: "short_numeric",
-    takes: |kinds| matches!(kinds.len(), 1 | 2).then(|| vec![DataType::Float64; kinds.len()]),
-    gives: |_| DataType::Float64,
-    compute: |arguments| {
-        let short = |a: f64, b: f64| {
-            let (sum, size) = (a + b, a.abs().max(b.abs()));
-            let places = (11.0 - size.log10().floor()).clamp(-22.0, 22.0) as i32;
-            let short = shifted(shifted(sum, places).round(), -places) + 0.0;
-            if (short - sum).abs() <= size * 2.0 * f64::EPSILON { short } else { sum }
-        };
-        let first = arguments[0].as_primitive::<Float64Type>();
-        let sums: Float64Array = match arguments.get(1) {
-            Some(second) => binary(first, second.as_primitive::<Float64Type>(), short)?,
-            None => first.unary(|value| short(value, 0.0)),
-        };
-        Ok(Arc::new(sums))
     },
 };
 

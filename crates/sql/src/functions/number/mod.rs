@@ -5,8 +5,5 @@ pub mod bits;
 pub mod casts;
 pub mod column;
 pub mod digits;
-pub mod double_double;
 pub mod floats;
 pub mod numerics;
-pub mod powers;
-pub mod quotient;

@@ -178,19 +178,19 @@ pub fn integer(value: impl itoa::Integer, out: &mut Vec<u8>) {
 }
 
 pub fn real(value: f32, out: &mut Vec<u8>) {
-    float(value, 1e6, out);
+    float(value, f64::from(1e-4f32)..1e6, out);
 }
 
 pub fn double(value: f64, out: &mut Vec<u8>) {
-    float(value, 1e15, out);
+    float(value, 1e-4..1e15, out);
 }
 
 /// The shortest digits that read back the same, with an exponent where PostgreSQL uses one.
-fn float<T: Display + LowerExp + Copy + Into<f64>>(value: T, exponent_from: f64, out: &mut Vec<u8>) {
+fn float<T: Display + LowerExp + Copy + Into<f64>>(value: T, plain: std::ops::Range<f64>, out: &mut Vec<u8>) {
     let size = value.into().abs();
     if size.is_infinite() {
         out.extend(if value.into() < 0.0 { "-Infinity" } else { "Infinity" }.as_bytes());
-    } else if size >= exponent_from || (size > 0.0 && size < 1e-4) {
+    } else if size > 0.0 && !plain.contains(&size) {
         let text = format!("{value:e}");
         let (digits, exponent) = text.split_once('e').expect("it was written with an exponent");
         let (sign, exponent) = exponent.strip_prefix('-').map_or(('+', exponent), |exponent| ('-', exponent));

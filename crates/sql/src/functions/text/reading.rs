@@ -102,18 +102,6 @@ fn stored(texts: &ArrayRef, kind: &DataType) -> Result<ArrayRef> {
     }
 }
 
-/// Stands for a number that no decimal holds. It has a value only where it is cast to a float.
-pub const WIDE_NUMBER: Scalar = Scalar {
-    name: "wide_number",
-    takes: |kinds| matches!(kinds, [DataType::Utf8]).then(|| kinds.to_vec()),
-    gives: |_| DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0),
-    compute: |arguments| {
-        let texts = arguments[0].as_string::<i32>();
-        texts.iter().flatten().try_for_each(|text| literals::exact_decimal(text).map(drop)).map_err(wrap)?;
-        Ok(arrow::array::new_null_array(&(WIDE_NUMBER.gives)(&[]), arguments[0].len()))
-    },
-};
-
 /// What [`READ`] takes and gives on the way between two types, if it is on that way.
 fn types(from: &DataType, to: &DataType) -> Option<(DataType, DataType)> {
     use DataType::*;
@@ -161,14 +149,6 @@ fn arguments(text: Expr, kind: DataType, session: Option<&Zone>) -> Result<Vec<E
     let zone = (session.is_some() || zone::is_instant(&kind))
         .then(|| zone::argument(session.unwrap_or(&Zone::default())));
     Ok([text, lit(ScalarValue::try_from(kind)?)].into_iter().chain(zone).collect())
-}
-
-/// Whether it is a [`WIDE_NUMBER`] so far beyond all decimals that it compares with them rightly as a float.
-pub fn is_huge(number: &Expr) -> bool {
-    let Expr::ScalarFunction(call) = number else { return false };
-    let text = call.args.first().and_then(Expr::as_literal).and_then(ScalarValue::try_as_str).flatten();
-    let value = text.filter(|_| call.name() == WIDE_NUMBER.name).and_then(|text| text.parse::<f64>().ok());
-    value.is_some_and(|value| (1e39..=f64::MAX).contains(&value.abs()))
 }
 
 /// `'now'`, `'today'` and their kin, in terms of `now()`.

@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, StringViewArray};
 use arrow::datatypes::DataType;
+use berth_types::Code;
+use datafusion::error::Result;
 
+use crate::error::wrap;
 use crate::functions::scalar::{Scalar, is_untyped};
 
 /// Takes a text and a template that [`template`] has checked, and gives the number's plain text.
@@ -14,7 +17,10 @@ pub const DIGITS: Scalar = Scalar {
     gives: |_| DataType::Utf8View,
     compute: |arguments| {
         let rows = arguments[0].as_string_view().iter().zip(arguments[1].as_string_view());
-        Ok(Arc::new(rows.map(|(text, template)| Some(digits(text?, template?))).collect::<StringViewArray>()))
+        let each = |(text, template): (Option<&str>, Option<&str>)| {
+            text.zip(template).map(checked_digits).transpose()
+        };
+        Ok(Arc::new(rows.map(each).collect::<Result<StringViewArray>>()?))
     },
 };
 
@@ -24,6 +30,19 @@ pub fn template(written: &str) -> Option<String> {
     let is_known =
         template.chars().all(|letter| "9.,L$".contains(letter)) && template.matches('.').count() < 2;
     (is_known && template.contains('9')).then_some(template)
+}
+
+fn checked_digits((text, template): (&str, &str)) -> Result<String> {
+    let number = digits(text, template);
+    let [whole, room] = [number.trim_start_matches(['-', '+', '0']), template]
+        .map(|text| text.bytes().take_while(|byte| *byte != b'.').filter(u8::is_ascii_digit).count());
+    if whole > room {
+        return Err(wrap(
+            Code::OutOfRange
+                .error(format!("numeric field overflow: the template has {room} digits before its point")),
+        ));
+    }
+    Ok(number)
 }
 
 fn digits(text: &str, template: &str) -> String {

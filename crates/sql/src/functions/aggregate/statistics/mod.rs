@@ -1,5 +1,5 @@
-//! Variances, covariances and regressions. They are exact where PostgreSQL's are, for the variance of integers and
-//! decimals, and follow its formulas for the rest.
+//! Variances, covariances and regressions. They are exact where PostgreSQL's are, for the variance of numerics,
+//! and follow its formulas for the rest.
 //!
 //! Upstream difference: the running mean is a float, so the variance of values that are large and close, such as
 //! timestamps, is wrong from the fifth digit or from the first.
@@ -103,7 +103,7 @@ impl AggregateUDFImpl for Statistic {
             return plan_err!("No function matches: {} takes {} numbers", self.name, self.arity);
         }
         Ok(match kinds {
-            [kind] if kind.is_integer() || kind.is_decimal() || *kind == NUMERIC => vec![NUMERIC],
+            [NUMERIC] => vec![NUMERIC],
             _ => vec![DataType::Float64; self.arity],
         })
     }

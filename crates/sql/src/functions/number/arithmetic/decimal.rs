@@ -1,5 +1,5 @@
 //! Decimal arithmetic in 38 digits. A result is exact, or rounded far behind the point, or an error.
-//! A quotient or a product is never rounded to zero.
+//! A quotient or a product is never rounded to zero. SQL comes here only for what is exact, and Substrait for all.
 //!
 //! Upstream difference: a quotient is cut off, four digits after its dividend's.
 
@@ -9,19 +9,13 @@ use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray, Datum, Decimal1
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION as DIGITS_MAX, DataType, Decimal128Type, i256};
 use arrow::error::ArrowError;
-use berth_types::{Code, Error};
-use datafusion::logical_expr::ScalarUDF;
 
 use super::Arithmetic;
-use crate::functions::scalar::Scalar;
 
 /// Digits after the point in a quotient or an average. DataFusion's own keep four more than their input.
 pub const QUOTIENT_SCALE: i8 = 16;
 /// A product that might not fit is rounded to this, so that quotients can be multiplied.
 const PRODUCT_SCALE: i8 = 20;
-
-pub const TOO_SMALL: &str = "is too small for a plain numeric";
-const MORE_DIGITS: &str = "a decimal needs more than 38 digits";
 
 /// The decimal type that holds every value of `kind`, if there is one.
 pub fn holding(kind: &DataType) -> Option<DataType> {
@@ -57,43 +51,6 @@ pub fn compute(
     right: &dyn Datum,
     kind: &DataType,
 ) -> Result<ArrayRef, ArrowError> {
-    compute_by(divide_keeping, operation, left, right, kind)
-}
-
-/// What to call for a product or a quotient of decimals that is about to be rounded to fewer places, and so may be zero.
-pub fn or_zero(name: &str) -> Option<Arc<ScalarUDF>> {
-    fn kind(operation: Arithmetic, kinds: &[DataType]) -> DataType {
-        let [DataType::Decimal128(p1, s1), DataType::Decimal128(p2, s2)] = *kinds else {
-            unreachable!("{kinds:?} are not two decimals")
-        };
-        result_type(operation, (p1, s1), (p2, s2))
-    }
-    fn rounded(operation: Arithmetic, operands: &[ArrayRef]) -> datafusion::error::Result<ArrayRef> {
-        let kind = kind(operation, &[0, 1].map(|at| operands[at].data_type().clone()));
-        Ok(compute_by(divide_rounding, operation, &operands[0], &operands[1], &kind)?)
-    }
-    const PRODUCT: Scalar = Scalar {
-        name: "*",
-        takes: |kinds| Some(kinds.to_vec()),
-        gives: |kinds| kind(Arithmetic::Multiply, kinds),
-        compute: |operands| rounded(Arithmetic::Multiply, operands),
-    };
-    const QUOTIENT: Scalar = Scalar {
-        name: "/",
-        gives: |kinds| kind(Arithmetic::Divide, kinds),
-        compute: |operands| rounded(Arithmetic::Divide, operands),
-        ..PRODUCT
-    };
-    [PRODUCT, QUOTIENT].into_iter().find(|function| function.name == name).map(Scalar::function)
-}
-
-fn compute_by(
-    divide: impl Fn(i256, i256) -> Result<i128, ArrowError>,
-    operation: Arithmetic,
-    left: &dyn Datum,
-    right: &dyn Datum,
-    kind: &DataType,
-) -> Result<ArrayRef, ArrowError> {
     let scale_of = |datum: &dyn Datum| datum.get().0.as_primitive::<Decimal128Type>().scale();
     let DataType::Decimal128(precision, scale) = *kind else { unreachable!("{kind} is no decimal") };
     let (s1, s2) = (scale_of(left), scale_of(right));
@@ -105,13 +62,13 @@ fn compute_by(
             let shift = power_of_ten(scale - s1 + s2)?;
             pairwise::<Decimal128Type>(left, right, |a, b| {
                 let dividend = i256::from_i128(a).checked_mul(shift).ok_or_else(too_large)?;
-                divide(dividend, i256::from_i128(b))
+                divide_keeping(dividend, i256::from_i128(b))
             })?
         }
         Arithmetic::Multiply if scale < s1 + s2 => {
             let shift = power_of_ten(s1 + s2 - scale)?;
             pairwise::<Decimal128Type>(left, right, |a, b| {
-                divide(i256::from_i128(a).wrapping_mul(i256::from_i128(b)), shift)
+                divide_keeping(i256::from_i128(a).wrapping_mul(i256::from_i128(b)), shift)
             })?
         }
         _ => match operation.kernel(left, right) {
@@ -234,29 +191,7 @@ pub fn power_of_ten(exponent: i8) -> Result<i256, ArrowError> {
 }
 
 pub fn too_large() -> ArrowError {
-    ArrowError::ArithmeticOverflow(format!("{MORE_DIGITS}; cast it to double precision"))
-}
-
-/// Whether a statement that has failed so may succeed if it computes with plain numerics.
-pub fn needs_more_digits(error: &Error) -> bool {
-    // The others are of casts that coercion has added, and of sums. Those in Arrow's words are of 30 digits or more.
-    let openings = [
-        MORE_DIGITS,
-        TOO_SMALL,
-        "Cannot cast to Decimal128(3",
-        "is too large to store in a Decimal128 of precision 3",
-        "is too small to store in a Decimal128 of precision 3",
-    ];
-    // A message may quote the user's text, though never at its start.
-    let message = error.message.strip_prefix("value out of range: ").unwrap_or(&error.message);
-    let message =
-        message.trim_start_matches(|letter: char| letter.is_ascii_digit() || "-.e ".contains(letter));
-    // An integer that is cast to many places is multiplied by a power of ten that no bigint holds.
-    let factors = message.strip_prefix("Overflow happened on: ").and_then(|rest| rest.split_once(" * 1"));
-    let is_scaled =
-        factors.is_some_and(|(_, zeros)| zeros.len() > 19 && zeros.bytes().all(|digit| digit == b'0'));
-    error.code == Code::OutOfRange
-        && (is_scaled || openings.iter().any(|opening| message.starts_with(opening)))
+    ArrowError::ArithmeticOverflow("a decimal needs more than 38 digits; cast it to double precision".into())
 }
 
 #[cfg(test)]

@@ -5,7 +5,6 @@
 pub mod chain;
 pub mod decimal;
 mod variable;
-pub mod wide;
 
 use std::sync::{Arc, LazyLock};
 

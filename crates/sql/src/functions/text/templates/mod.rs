@@ -28,7 +28,7 @@ pub const TO_CHAR: Scalar = Scalar {
         let value = match kinds {
             [DataType::Timestamp(_, None) | DataType::Null, _] => ColumnType::Timestamp.arrow(),
             [DataType::Timestamp(..) | DataType::Date32, _] => ColumnType::TimestampTz.arrow(),
-            [kind, _] if kind.is_floating() => DataType::Float64,
+            [kind @ (DataType::Float32 | DataType::Float64), _] => kind.clone(),
             [DataType::Decimal256(..) | NUMERIC, _] => NUMERIC,
             [kind, _] => decimal::holding(kind)?,
             _ => return None,
@@ -100,10 +100,14 @@ fn to_char(arguments: &[ArrayRef]) -> Result<ArrayRef> {
             )
         }
         _ => {
-            let numbers = values.as_primitive::<Float64Type>().iter();
-            format(numbers, templates, number::Template::new, |value, template, out| {
-                template.format(&format!("{value:.*}", template.places()), out)
-            })
+            let sure = if *values.data_type() == DataType::Float32 { f32::DIGITS } else { f64::DIGITS };
+            let doubles = arrow::compute::cast(values, &DataType::Float64)?;
+            format(
+                doubles.as_primitive::<Float64Type>().iter(),
+                templates,
+                number::Template::new,
+                |value, template, out| template.format_float(value, sure as usize, out),
+            )
         }
     }
 }
