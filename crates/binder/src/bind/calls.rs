@@ -139,7 +139,7 @@ impl Binder<'_> {
         for key in &call.within_group {
             arguments.push(self.expr(&key.expr)?);
         }
-        let (function, arguments, of) = self.overload(name, arguments)?;
+        let (function, arguments, of) = self.overload(self.earlier_aggregate(name, &arguments), arguments)?;
         match function.lowering {
             Lowering::OrderedSet(_) if !is_ordered_set => {
                 return Err(wrong_kind(format!("WITHIN GROUP is required for ordered-set aggregate {name}")));

@@ -131,13 +131,13 @@ impl Binder<'_> {
     ) -> Result<Query> {
         self.open_views.push(OpenView { sources });
         let outer = (take(&mut self.scopes), take(&mut self.with_queries), self.stored.replace(form));
-        let mut query = self.query(as_query(statement)?)?;
+        let mut query = as_query(statement).and_then(|query| self.query(query));
         if form == StoredSql::Written {
-            query = self.as_listed(query, columns)?;
+            query = query.and_then(|query| self.as_listed(query, columns));
         }
         (self.scopes, self.with_queries, self.stored) = outer;
         self.open_views.pop();
-        Ok(query)
+        query
     }
 
     /// Casts the outputs whose types are not those of the columns that the catalog lists.

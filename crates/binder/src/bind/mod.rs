@@ -136,8 +136,7 @@ struct Binder<'a> {
     open_views: Vec<OpenView>,
     /// `None` in a statement's own text, unless that is to be stored.
     stored: Option<StoredSql>,
-    /// The ids of those that tables have, in text that an earlier build has stored.
-    table_columns: Vec<std::ops::Range<u32>>,
+    earlier: expr::Earlier,
     columns_made: u32,
     with_queries_made: u32,
     views_opened: usize,
@@ -269,7 +268,7 @@ impl<'a> Binder<'a> {
             with_queries: Vec::new(),
             open_views: Vec::new(),
             stored: environment.has_stored_text.then_some(StoredSql::Written),
-            table_columns: Vec::new(),
+            earlier: expr::Earlier::default(),
             columns_made: 0,
             with_queries_made: 0,
             views_opened: 0,
@@ -310,7 +309,14 @@ impl<'a> Binder<'a> {
     }
 
     fn copies(&mut self, columns: &[Column]) -> Vec<Column> {
-        columns.iter().map(|column| self.new_column(&column.name, column.of)).collect()
+        columns.iter().map(|column| self.column_for(&column.name, &column.value())).collect()
+    }
+
+    /// A new one, which is to have this value.
+    fn column_for(&mut self, name: &str, value: &Expr) -> Column {
+        let column = self.new_column(name, value.of);
+        self.note_column(&column, Some(value));
+        column
     }
 
     /// Runs `work` with `scope` as the innermost.

@@ -124,12 +124,10 @@ impl Binder<'_> {
                 (Source::View(Same(state), Box::new(query)), columns)
             }
             None => {
-                if self.is_earlier() {
-                    self.table_columns
-                        .push(self.columns_made..self.columns_made + table.columns.len() as u32);
-                }
                 let columns = table.columns.iter().map(|it| self.new_column(&it.name, Type::of_column(it)));
-                (Source::Table(Same(state)), Vec::from_iter(columns))
+                let columns = Vec::from_iter(columns);
+                columns.iter().for_each(|column| self.note_column(column, None));
+                (Source::Table(Same(state)), columns)
             }
         };
         let seen =

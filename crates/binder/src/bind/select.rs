@@ -48,8 +48,7 @@ impl Binder<'_> {
         bound.having = condition(self, &select.having, HAVING)?;
         bound.qualify = condition(self, &select.qualify, QUALIFY)?;
 
-        let columns =
-            Vec::from_iter(list.outputs.iter().map(|(name, value)| self.new_column(name, value.of)));
+        let columns = Vec::from_iter(list.outputs.iter().map(|(name, value)| self.column_for(name, value)));
         let mut keys = Vec::new();
         for key in order {
             let value = self.output_or_input(&key.expr, &mut list, &columns, "ORDER BY")?;

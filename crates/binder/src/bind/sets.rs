@@ -21,6 +21,9 @@ impl Binder<'_> {
         while let Some(((operator, keeps_duplicates), right)) = steps.pop() {
             let recursion = recursion.filter(|_| steps.is_empty() && operator == SetOperator::Union);
             if let Some(place) = recursion {
+                if self.is_earlier() {
+                    left = self.with_room_to_grow(left)?;
+                }
                 // Its outputs that have no type are text, if the query does turn out to read itself.
                 self.define(place, &left.query.columns)?;
             }
@@ -75,7 +78,10 @@ impl Binder<'_> {
         keeps_duplicates: bool,
     ) -> Result<Query> {
         let first = Draft::of(self.finished(first)?);
-        let types = self.common_types(&first, &rest, SetOperator::Union, keeps_duplicates)?;
+        let mut types = self.common_types(&first, &rest, SetOperator::Union, keeps_duplicates)?;
+        if self.is_earlier() {
+            types = first.query.columns.iter().map(|column| column.of).collect();
+        }
         for ((column, overall), number) in first.query.columns.iter().zip(&types).zip(1..) {
             if column.of != *overall {
                 return Err(Code::DatatypeMismatch.error(format!(
@@ -90,6 +96,15 @@ impl Binder<'_> {
         let columns = self.typed_as(&first.query.columns, &types);
         let inputs = vec![first.query, self.cast_to(rest, &types)?];
         Ok(Query::of(Body::SetOperation { operator: SetOperator::Union, keeps_duplicates, inputs }, columns))
+    }
+
+    /// Earlier builds cast each round to the types of the first term, whose numbers had more digits.
+    fn with_room_to_grow(&mut self, first: Draft) -> Result<Draft> {
+        let first = self.finished(first)?;
+        let wider =
+            |column: &Column| if column.of.is_integer() { Type::INT8 } else { column.of.unmodified() };
+        let types = Vec::from_iter(first.columns.iter().map(wider));
+        self.cast_to(Draft::of(first), &types).map(Draft::of)
     }
 
     fn common_types(

@@ -18,7 +18,7 @@ impl Binder<'_> {
     pub(in crate::bind) fn function(&mut self, call: &ast::Function) -> Result<Expr> {
         if let Some(value) = self.call_over_rows(call)? {
             self.terms.columns += 1;
-            return Ok(value);
+            return self.earlier_result(value);
         }
         let name = match &words(&call.name)[..] {
             [name] => name.clone(),

@@ -6,10 +6,10 @@
 //! 1024 * 1024 * 4096     1024::bigint * 1024 * 4096
 //! tags || 'x'            tags || 'x'::text
 //! ```
-//!
-//! Nothing else in the binder knows of those meanings.
 
 use crate::parse::with_expression;
+use std::collections::HashSet;
+
 use berth_sql::literals::{Zone, timestamptz};
 use berth_sql::reference::is_operator;
 use berth_types::Result;
@@ -17,8 +17,15 @@ use berth_types::Result;
 use super::{Bound, Unknown};
 use crate::bind::{Binder, Place, Scope};
 use crate::functions::{Function, Lowering, Slot, overloads};
-use crate::tree::{Expr, Kind};
+use crate::tree::{CastKind, Column, ColumnId, Expr, Kind};
 use crate::types::{Base, Category, Context, Type};
+
+/// What is known of the columns that have been bound in such text.
+#[derive(Default)]
+pub struct Earlier {
+    table_columns: HashSet<ColumnId>,
+    widened_columns: HashSet<ColumnId>,
+}
 
 impl Binder<'_> {
     /// With the casts that an earlier build made of them, which let a line of the table take them.
@@ -38,6 +45,7 @@ impl Binder<'_> {
                 given.iter().map(|of| of.or(Some(array.of.item().unmodified()))).collect()
             }
             ("sum", [Bound::Typed(Expr { of: Type::FLOAT4, .. })]) => vec![Some(Type::FLOAT8)],
+            ("round", [Bound::Typed(value)]) if value.of.is_integer() => vec![Some(Type::NUMERIC)],
             _ if self.choose(name, &given).is_ok() => return Ok(arguments),
             _ => self.fitting_types(name, &given).unwrap_or(given),
         };
@@ -52,13 +60,59 @@ impl Binder<'_> {
     fn was_narrow(&self, operands: &[&Expr]) -> bool {
         let is_plain = |operand: &&Expr| match &operand.kind {
             Kind::Constant(_) => true,
-            Kind::Column(id) => self.table_columns.iter().any(|range| range.contains(&id.0)),
+            Kind::Column(id) => self.earlier.table_columns.contains(id),
             // It would be a bigint by now, if it had been one.
             Kind::Call(function, _) => is_operator(function.name),
             _ => operand.of == Type::INT8,
         };
         operands.iter().all(is_plain)
             && operands.iter().any(|operand| !matches!(operand.kind, Kind::Constant(_)))
+    }
+
+    /// Whether it is a bigint only for the sake of its range. In all else it behaved as an integer.
+    fn is_widened(&self, value: &Expr) -> bool {
+        value.of == Type::INT8
+            && match &value.kind {
+                Kind::Column(id) => self.earlier.widened_columns.contains(id),
+                Kind::Cast(inner, how) => *how == CastKind::Implicit && inner.of.is_integer(),
+                Kind::Aggregate(call) if matches!(call.function.name, "sum" | "count") => false,
+                _ => {
+                    let bigints =
+                        Vec::from_iter(value.children().into_iter().filter(|part| part.of == Type::INT8));
+                    !bigints.is_empty() && bigints.into_iter().all(|part| self.is_widened(part))
+                }
+            }
+    }
+
+    /// Notes that the column is a table's, or else that it has this `value`.
+    pub(in crate::bind) fn note_column(&mut self, column: &Column, value: Option<&Expr>) {
+        match value {
+            _ if !self.is_earlier() => {}
+            None => _ = self.earlier.table_columns.insert(column.id),
+            Some(value) => self.earlier.widened_columns.extend(self.is_widened(value).then_some(column.id)),
+        }
+    }
+
+    /// The aggregate that `name` meant for these arguments.
+    pub(in crate::bind) fn earlier_aggregate<'n>(&self, name: &'n str, arguments: &[Bound]) -> &'n str {
+        match (name, arguments) {
+            ("min", [value]) if self.is_earlier() && value.of() == Some(Type::BOOL) => "bool_and",
+            ("max", [value]) if self.is_earlier() && value.of() == Some(Type::BOOL) => "bool_or",
+            _ => name,
+        }
+    }
+
+    /// A sum of integers is a bigint, which divides otherwise than the numeric sum of bigints.
+    pub(super) fn earlier_result(&mut self, value: Expr) -> Result<Expr> {
+        let call = match &value.kind {
+            Kind::Aggregate(call) => &**call,
+            Kind::Window(window) => &window.call,
+            _ => return Ok(value),
+        };
+        match self.is_earlier() && call.function.name == "sum" && self.is_widened(&call.arguments[0]) {
+            true => self.coerce(value.into(), Type::INT8, Context::Explicit),
+            false => Ok(value),
+        }
     }
 
     /// For arguments that no line takes as they are. An operator's meet in one type, if they can. Otherwise they go to

@@ -21,6 +21,8 @@ use super::{Binder, unsupported};
 use crate::tree::{Expr, Kind, Quantifier, Query, SubqueryKind, Test};
 use crate::types::{Context, Type};
 
+pub use earlier::Earlier;
+
 /// Forms such as BETWEEN write a value more than once, which nesting would multiply.
 const COPIED_TERMS_MAX: usize = 1 << 20;
 const STACK_BYTES_MIN: usize = 128 << 10;
