@@ -5,6 +5,7 @@ use datafusion::sql::sqlparser::ast;
 
 use super::expr::Bound;
 use super::{Binder, Place, unsupported, words};
+use crate::functions::internal::{FIRST, LAST};
 use crate::functions::{Lowering, overloads};
 use crate::tree::{Aggregate, Expr, Kind, SortKey};
 use crate::types::Type;
@@ -33,7 +34,7 @@ impl Binder<'_> {
             [schema, name] if schema == "pg_catalog" => name.clone(),
             _ => return Ok(None),
         };
-        let inside = inside(call)?;
+        let (name, inside) = (self.earlier_name(name), inside(call)?);
         if name == "grouping" {
             return self.grouping(&inside).map(Some);
         }
@@ -56,6 +57,9 @@ impl Binder<'_> {
                     Err(wrong_kind(format!("{clause} specified, but {name} is not an aggregate function")))
                 }
             };
+        }
+        if let Some(call) = self.earlier_ordered_set(&name, call) {
+            return self.call_over_rows(&call);
         }
         let Some(over) = &call.over else {
             let (aggregate, of) = self.at(IN_AGGREGATE, |binder| binder.aggregate(&name, call, &inside))?;
@@ -136,10 +140,25 @@ impl Binder<'_> {
         if is_ordered_set && takes(|kind| matches!(kind, Lowering::Window(_))) {
             return Err(unsupported(format!("{name}(...) WITHIN GROUP")));
         }
-        for key in &call.within_group {
+        let mut within_group = &call.within_group[..];
+        // DataFusion's own, which is a plain aggregate of the value and then the fraction.
+        if let [key @ ast::OrderByExpr { options: ast::OrderByOptions { asc: None | Some(true), .. }, .. }] =
+            within_group
+            && name.starts_with("approx_percentile_cont")
+        {
+            arguments.insert(0, self.expr(&key.expr)?);
+            within_group = &[];
+        }
+        for key in within_group {
             arguments.push(self.expr(&key.expr)?);
         }
-        let (function, arguments, of) = self.overload(self.earlier_aggregate(name, &arguments), arguments)?;
+        let is_ordered_set = !within_group.is_empty();
+        let (mut function, arguments, of) =
+            self.overload(self.earlier_aggregate(name, &arguments), arguments)?;
+        // So are these, without OVER.
+        if call.over.is_none() && (!inside.order.is_empty() || self.may_call_kernels()) {
+            function = [&FIRST, &LAST].into_iter().find(|line| line.name == name).unwrap_or(function);
+        }
         match function.lowering {
             Lowering::OrderedSet(_) if !is_ordered_set => {
                 return Err(wrong_kind(format!("WITHIN GROUP is required for ordered-set aggregate {name}")));
@@ -159,7 +178,7 @@ impl Binder<'_> {
             _ => return Err(unsupported(format!("{name} with these arguments"))),
         }
         let mut order = self.sort_keys(inside.order)?;
-        for (key, value) in call.within_group.iter().rev().zip(arguments.iter().rev()) {
+        for (key, value) in within_group.iter().rev().zip(arguments.iter().rev()) {
             order.insert(0, self.sort_key(value.clone(), key)?);
         }
         if inside.is_distinct {

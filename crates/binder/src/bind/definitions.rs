@@ -131,11 +131,21 @@ impl Binder<'_> {
     ) -> Result<Query> {
         self.open_views.push(OpenView { sources });
         let outer = (take(&mut self.scopes), take(&mut self.with_queries), self.stored.replace(form));
+        let had_local_dates = take(&mut self.earlier.has_local_dates);
         let mut query = as_query(statement).and_then(|query| self.query(query));
         if form == StoredSql::Written {
+            // Only the listed type shows which builds' meaning it has.
+            let was_local = |(output, column): (&crate::tree::Column, &Column)| {
+                output.of.is(Type::TIMESTAMPTZ) && Type::of_column(column).is(Type::TIMESTAMP)
+            };
+            if query.as_ref().is_ok_and(|query| query.columns.iter().zip(columns).any(was_local)) {
+                self.earlier.has_local_dates = true;
+                query = as_query(statement).and_then(|query| self.query(query));
+            }
             query = query.and_then(|query| self.as_listed(query, columns));
         }
         (self.scopes, self.with_queries, self.stored) = outer;
+        self.earlier.has_local_dates = had_local_dates;
         self.open_views.pop();
         query
     }

@@ -180,6 +180,10 @@ impl Binder<'_> {
             {
                 (*own, list.args) = (name.clone(), arguments.to_vec());
             }
+            // DataFusion's own gives rows here, and elsewhere an array.
+            if own_name == "range" {
+                written = crate::ast::call("unnest", [written]);
+            }
             let call = self.in_level(|binder| binder.at(FUNCTIONS, |binder| binder.typed(&written)))?;
             if call.children().iter().any(|argument| argument.any(&is_set_call)) {
                 return Err(

@@ -98,6 +98,11 @@ impl Binder<'_> {
                     outputs.push((folded(alias), self.expr(expr)?));
                     continue;
                 }
+                Item::UnnamedExpr(ast::Expr::Nested(inner))
+                    if let ast::Expr::QualifiedWildcard(name, _) = &**inner =>
+                {
+                    self.all_of(name)?
+                }
                 Item::UnnamedExpr(expr) => {
                     outputs.push((default_name(expr), self.expr(expr)?));
                     continue;
@@ -112,6 +117,14 @@ impl Binder<'_> {
                     if is_plain(options) =>
                 {
                     self.all_of(name)?
+                }
+                Item::QualifiedWildcard(ast::SelectItemQualifiedWildcardKind::Expr(row), options)
+                    if is_plain(options) =>
+                {
+                    match self.typed(row)?.kind {
+                        Kind::Row(fields) => fields,
+                        _ => return Err(unsupported("the fields of a row that is not written out")),
+                    }
                 }
                 other => return Err(unsupported(other)),
             };

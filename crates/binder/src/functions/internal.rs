@@ -16,6 +16,8 @@ pub static STORED_TEXT: Function = scalar("stored_text", &[ANY], TEXT, |mut call
 pub static FIRST: Function =
     aggregate("first_value", &[ELEMENT], ELEMENT, |call| call.aggregate("first_value"));
 
+pub static LAST: Function = aggregate("last_value", &[ELEMENT], ELEMENT, |call| call.aggregate("last_value"));
+
 /// Takes a subquery's number of rows, and its value. It fails if there are several.
 pub static ONLY_ROW: Function = same("only_row", &[INT8, ELEMENT], ELEMENT);
 

@@ -13,18 +13,22 @@ use std::collections::HashSet;
 use berth_sql::literals::{Zone, timestamptz};
 use berth_sql::reference::is_operator;
 use berth_types::Result;
+use datafusion::sql::sqlparser::ast;
 
 use super::{Bound, Unknown};
+use crate::ast::plain_arguments;
 use crate::bind::{Binder, Place, Scope};
 use crate::functions::{Function, Lowering, Slot, overloads};
 use crate::tree::{CastKind, Column, ColumnId, Expr, Kind};
 use crate::types::{Base, Category, Context, Type};
 
-/// What is known of the columns that have been bound in such text.
+/// What is known of such text, and of the columns that have been bound in it.
 #[derive(Default)]
 pub struct Earlier {
     table_columns: HashSet<ColumnId>,
     widened_columns: HashSet<ColumnId>,
+    /// Whether a date that a function takes is a local time, and no instant, as it was before time zones.
+    pub(in crate::bind) has_local_dates: bool,
 }
 
 impl Binder<'_> {
@@ -46,6 +50,19 @@ impl Binder<'_> {
             }
             ("sum", [Bound::Typed(Expr { of: Type::FLOAT4, .. })]) => vec![Some(Type::FLOAT8)],
             ("round", [Bound::Typed(value)]) if value.of.is_integer() => vec![Some(Type::NUMERIC)],
+            ("date_trunc" | "date_bin" | "generate_series", _)
+                if self.earlier.has_local_dates && given.contains(&Some(Type::DATE)) =>
+            {
+                given
+                    .iter()
+                    .map(|of| of.map(|of| if of == Type::DATE { Type::TIMESTAMP } else { of }))
+                    .collect()
+            }
+            // It goes to the kernel, which reads text too.
+            (_, [Bound::Unknown(Unknown::Quoted(..)), ..]) if name.starts_with("to_timestamp_") => {
+                vec![Some(Type::TEXT); given.len()]
+            }
+            _ if name.starts_with("to_timestamp_") => return Ok(arguments),
             _ if self.choose(name, &given).is_ok() => return Ok(arguments),
             _ => self.fitting_types(name, &given).unwrap_or(given),
         };
@@ -91,6 +108,35 @@ impl Binder<'_> {
             None => _ = self.earlier.table_columns.insert(column.id),
             Some(value) => self.earlier.widened_columns.extend(self.is_widened(value).then_some(column.id)),
         }
+    }
+
+    /// DataFusion has more names for some aggregates.
+    pub(in crate::bind) fn earlier_name(&self, name: String) -> String {
+        let meant = match &*name {
+            _ if !self.is_earlier() => return name,
+            "covar" => "covar_samp",
+            "mean" => "avg",
+            "quantile_cont" => "percentile_cont",
+            "var_population" => "var_pop",
+            "var_sample" => "var_samp",
+            _ => return name,
+        };
+        meant.to_owned()
+    }
+
+    /// `percentile_cont(x, 0.5)`, with its WITHIN GROUP.
+    pub(in crate::bind) fn earlier_ordered_set(
+        &self,
+        name: &str,
+        call: &ast::Function,
+    ) -> Option<ast::Function> {
+        let mut call = (self.is_earlier() && name == "percentile_cont" && call.within_group.is_empty())
+            .then(|| call.clone())?;
+        let ast::FunctionArguments::List(list) = &mut call.args else { return None };
+        let [expr, _] = <[_; 2]>::try_from(plain_arguments(&list.args)?).ok()?;
+        list.args.remove(0);
+        call.within_group.push(ast::OrderByExpr { expr, options: Default::default(), with_fill: None });
+        Some(call)
     }
 
     /// The aggregate that `name` meant for these arguments.
