@@ -70,7 +70,7 @@ const TEXTS_LINES: &[Function] = &[
     same("substr", &[TEXT, INT4, INT4], TEXT),
     kernel("substring", &[TEXT, INT4], TEXT, "substr"),
     kernel("substring", &[TEXT, INT4, INT4], TEXT, "substr"),
-    same("to_hex", &[INT4], TEXT),
+    scalar("to_hex", &[INT4], TEXT, |call| call.with(0, unsigned)?.kernel("to_hex")),
     same("to_hex", &[INT8], TEXT),
     same("translate", &[TEXT, TEXT, TEXT], TEXT),
     same("upper", &[TEXT], TEXT),
@@ -118,6 +118,11 @@ fn as_shown(mut call: Call) -> Result<Call> {
     call.arguments =
         call.arguments.into_iter().map(|value| shown(value, call.zone)).collect::<Result<_>>()?;
     Ok(call)
+}
+
+/// The 32 bits of an integer.
+fn unsigned(integer: Value) -> Result<Value> {
+    Ok(Value::new(integer.typed(Type::INT8).expr & lit(i64::from(u32::MAX)), Type::INT8))
 }
 
 /// It is that of their hexadecimal digits, two to a byte.

@@ -16,6 +16,7 @@ use berth_types::{JSONB, NUMERIC};
 use datafusion::common::exec_err;
 use datafusion::error::Result;
 
+use super::arrays::ELEMENTS;
 use super::datetime::interval_order::justified;
 use super::datetime::intervals::INTERVAL;
 use super::items::{Items, lists};
@@ -37,10 +38,10 @@ pub const CANONICAL: Scalar = Scalar {
     compute: |arguments| canonical(&arguments[0]),
 };
 
-/// A text that is in the order of the array or the row that it stands for, beside those of the same type.
+/// A text that is in the order of the array, the row or the `jsonb` that it stands for, beside those of the same type.
 pub const ORDER_KEY: Scalar = Scalar {
     name: "order_key",
-    takes: |kinds| matches!(kinds, [kind] if has_parts(kind)).then(|| kinds.to_vec()),
+    takes: |kinds| matches!(kinds, [kind] if has_order_key(kind)).then(|| kinds.to_vec()),
     gives: |_| DataType::Utf8View,
     compute: |arguments| order_key(&arguments[0]),
 };
@@ -83,6 +84,11 @@ pub const NULLIF: Scalar = Scalar {
 
 pub fn has_parts(kind: &DataType) -> bool {
     matches!(kind, DataType::List(_) | DataType::Struct(_))
+}
+
+/// Whether even its canonical values are not in order as they are written.
+pub fn has_order_key(kind: &DataType) -> bool {
+    has_parts(kind) || *kind == JSONB
 }
 
 /// Whether it is of such a type, or has a part that is.
@@ -130,12 +136,19 @@ pub fn canonical(values: &ArrayRef) -> Result<ArrayRef> {
             let documents = values.as_binary::<i64>().iter();
             Arc::new(documents.map(|text| text.map(without_final_zeros)).collect::<LargeBinaryArray>())
         }
+        _ => with_parts(values, canonical)?,
+    })
+}
+
+/// Arrays or rows, with the key of each part in its place. A key has the type of its value.
+fn with_parts(values: &ArrayRef, key: Key) -> Result<ArrayRef> {
+    Ok(match values.data_type() {
         DataType::List(item) => {
             let Items { values: items, offsets } = Items::of(values);
-            Arc::new(ListArray::try_new(item.clone(), offsets, canonical(&items)?, values.nulls().cloned())?)
+            Arc::new(ListArray::try_new(item.clone(), offsets, key(&items)?, values.nulls().cloned())?)
         }
         DataType::Struct(fields) => {
-            let columns = values.as_struct().columns().iter().map(canonical).collect::<Result<_>>()?;
+            let columns = values.as_struct().columns().iter().map(key).collect::<Result<_>>()?;
             Arc::new(StructArray::try_new(fields.clone(), columns, values.nulls().cloned())?)
         }
         _ => values.clone(),
@@ -149,8 +162,10 @@ pub fn sortable(values: &ArrayRef) -> Result<ArrayRef> {
 
 /// Values that Arrow sorts as SQL sorts these, given [`ASCENDING`].
 fn in_order(values: &ArrayRef) -> Result<ArrayRef> {
-    if *values.data_type() != JSONB {
-        return canonical(values);
+    match values.data_type() {
+        kind if !holds(kind, |kind| *kind == JSONB) => return canonical(values),
+        &JSONB => {}
+        _ => return with_parts(values, in_order),
     }
     let key = |text: &[u8]| sort_key(&String::from_utf8_lossy(text)).map_err(wrap);
     let keys = values.as_binary::<i64>().iter().map(|text| text.map(key).transpose());
@@ -158,10 +173,15 @@ fn in_order(values: &ArrayRef) -> Result<ArrayRef> {
 }
 
 /// Arrow's row format of each part, end to end, as hexadecimal digits. No such row is the start of another.
+/// Arrays of several dimensions go by their elements, and only then by their shapes.
 fn order_key(values: &ArrayRef) -> Result<ArrayRef> {
-    let (parts, ends) = match values.as_list_opt::<i32>().map(|_| Items::of(values)) {
-        Some(items) => (items.values, items.offsets),
-        None => (values.clone(), OffsetBuffer::from_repeated_length(1, values.len())),
+    let (parts, ends) = match values.data_type() {
+        DataType::List(_) => {
+            let Items { values: elements, offsets } =
+                Items::of(&(ELEMENTS.compute)(std::slice::from_ref(values))?);
+            (elements, offsets)
+        }
+        _ => (values.clone(), OffsetBuffer::from_repeated_length(1, values.len())),
     };
     let converter =
         RowConverter::new(vec![SortField::new_with_options(parts.data_type().clone(), ASCENDING)])?;
@@ -169,7 +189,8 @@ fn order_key(values: &ArrayRef) -> Result<ArrayRef> {
     let (mut keys, mut key) = (StringViewBuilder::with_capacity(values.len()), String::new());
     for (row, ends) in ends.windows(2).enumerate() {
         key.clear();
-        for byte in (ends[0]..ends[1]).flat_map(|at| parts.row(at as usize).data()) {
+        let elements = (ends[0]..ends[1]).flat_map(|at| parts.row(at as usize).data()).copied();
+        for byte in elements.chain(shape(values, row)) {
             key.extend(
                 [byte >> 4, byte & 15].map(|digit| char::from(b"0123456789abcdef"[usize::from(digit)])),
             );
@@ -177,6 +198,17 @@ fn order_key(values: &ArrayRef) -> Result<ArrayRef> {
         keys.append_option(values.is_valid(row).then_some(&key));
     }
     Ok(Arc::new(keys.finish()))
+}
+
+/// The length of each dimension but the last, after a byte that is less than any element's first.
+fn shape(arrays: &ArrayRef, row: usize) -> impl Iterator<Item = u8> {
+    let inner = |lists: &ArrayRef, row: usize| {
+        let lists =
+            lists.as_list_opt::<i32>().filter(|lists| lists.value_type().is_list() && row < lists.len());
+        lists.map(|lists| lists.value(row))
+    };
+    let dimensions = std::iter::successors(inner(arrays, row), move |rows| inner(rows, 0));
+    dimensions.flat_map(|rows| [0].into_iter().chain((rows.len() as u32).to_be_bytes()))
 }
 
 pub(super) fn sorted_set(arguments: &[ArrayRef], key: Key) -> Result<ArrayRef> {

@@ -34,7 +34,7 @@ use crate::functions::aggregate::{distinct_numerics, in_order};
 use crate::functions::datetime::interval_order::{LONGEST, SHORTEST, has_fields};
 use crate::functions::datetime::intervals::{AS_DIFFERENCE, INTERVAL, SPAN, difference};
 use crate::functions::keys::{
-    GREATEST, LEAST, NULLIF, has_parts, has_spellings, is_told_apart, shows_spellings,
+    GREATEST, LEAST, NULLIF, has_order_key, has_parts, has_spellings, is_told_apart, shows_spellings,
 };
 use crate::functions::number::arithmetic::{Arithmetic, chain, decimal};
 use crate::functions::text::concatenation::CONCATENATE;
@@ -90,7 +90,7 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::BinaryExpr(mut test) if compares(test.op) => {
             let (kind, sides) = (test.left.get_type(schema)?, [test.left.as_mut(), test.right.as_mut()]);
             let is_order = matches!(test.op, Operator::Lt | Operator::LtEq | Operator::Gt | Operator::GtEq);
-            if is_order && has_parts(&kind) {
+            if is_order && has_order_key(&kind) {
                 for_order(sides, schema)?;
             } else if is_told_apart(&kind) {
                 for_equality(sides, schema)?;
@@ -163,7 +163,7 @@ fn scalar(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
 }
 
 fn has_key(kind: &DataType) -> bool {
-    has_parts(kind) || *kind == NUMERIC
+    has_order_key(kind) || *kind == NUMERIC
 }
 
 /// Moves a CASE out of an IN list. DataFusion evaluates each item on an empty batch, and takes the item for a constant

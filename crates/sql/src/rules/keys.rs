@@ -19,7 +19,7 @@ use datafusion::scalar::ScalarValue;
 
 use crate::functions::aggregate::{MAX, MIN};
 use crate::functions::keys::{
-    CANONICAL, ORDER_KEY, has_parts, has_spellings, is_told_apart, shows_spellings,
+    CANONICAL, ORDER_KEY, has_order_key, has_parts, has_spellings, is_told_apart, shows_spellings,
 };
 use crate::functions::number::arithmetic::Arithmetic;
 use crate::functions::text::print::AS_TEXT;
@@ -43,7 +43,7 @@ pub(super) fn for_equality<'a>(
 
 pub(super) fn for_order<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
     for value in values {
-        match has_parts(&value.get_type(schema)?) {
+        match has_order_key(&value.get_type(schema)?) {
             true => *value = ORDER_KEY.call(vec![take(value)]),
             false => for_equality([value], schema)?,
         }
