@@ -10,7 +10,7 @@ WITH known AS (
   SELECT proname, proargtypes::oid[], provariadic, prorettype, provolatile FROM pg_proc
   WHERE pronamespace = 'pg_catalog'::regnamespace
     AND coalesce(obj_description(oid, 'pg_proc'), '') !~ '^(implementation of|aggregate (transition|final|combine))'
-    AND proname !~ '^(pg_|binary_upgrade|has_|hash|bt|in_range|lo_)|(send|_cmp|_hash|_extended)$'
+    AND proname !~ '^(pg_|binary_upgrade|has_|hash|in_range|lo_)|(send|cmp|_hash|_extended)$'
   UNION ALL
   SELECT oprname, array_remove(ARRAY[oprleft, oprright], 0::oid), 0, oprresult, provolatile
   FROM pg_operator JOIN pg_proc ON pg_proc.oid = oprcode

@@ -16,7 +16,7 @@ const POSTGRES: &str = include_str!("signatures.txt");
 /// PostgreSQL's grammar has them, or they are the functions behind its operators, which that list leaves out.
 const UNLISTED: &str =
     "current_date current_time current_timestamp localtime localtimestamp jsonb_concat jsonb_contains
-    jsonb_delete jsonb_exists jsonb_exists_all jsonb_exists_any";
+    jsonb_delete jsonb_exists jsonb_exists_all jsonb_exists_any array_cat starts_with";
 
 /// The system's functions are left out, since the frontend gives their values.
 fn lines() -> impl Iterator<Item = &'static Function> {

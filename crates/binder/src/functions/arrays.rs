@@ -50,6 +50,7 @@ pub const LINES: &[&[Function]] = &[&[
         Ok(vec![Value::kernel("generate_series", ends, Type::INT4.array())?])
     }),
     missing("generate_subscripts", &[ARRAY, INT4, BOOL], INT4),
+    missing("width_bucket", &[COMPATIBLE, COMPATIBLE_ARRAY], INT4),
     set("unnest", &[ARRAY], ELEMENT, |mut call| Ok(vec![elements(call.arguments.remove(0))?])),
 ]];
 
