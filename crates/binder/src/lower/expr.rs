@@ -63,7 +63,10 @@ impl<'a> Lowerer<'a> {
             Kind::Row(fields) => {
                 let mut arguments = Vec::new();
                 for (name, field) in fields {
-                    arguments.extend([Value::constant(name.as_str(), Type::TEXT), self.expr(field)?]);
+                    arguments.extend([
+                        Value::constant(name.as_str(), Type::TEXT),
+                        functions::padded(self.expr(field)?)?,
+                    ]);
                 }
                 Value::kernel("named_struct", arguments, of)
             }
