@@ -90,7 +90,8 @@ impl Binder<'_> {
         Ok(Some(Expr { kind: Kind::Window(Box::new(window)), of }))
     }
 
-    fn plain_aggregate(&mut self, call: Aggregate, of: Type, inside: &Inside) -> Result<Expr> {
+    fn plain_aggregate(&mut self, mut call: Aggregate, of: Type, inside: &Inside) -> Result<Expr> {
+        call.function = crate::functions::internal::without_window(call.function).unwrap_or(call.function);
         let name = call.function.name;
         if matches!(call.function.lowering, Lowering::Window(_)) {
             return Err(wrong_kind(format!("window function {name} requires an OVER clause")));

@@ -30,8 +30,19 @@ pub fn cast(value: Value, to: Type, kind: CastKind, zone: &Zone) -> Result<Value
     let texts = Type { dimensions: to.dimensions, ..Type::TEXT };
     let converted = match (from.base, to.base) {
         (own, other) if own == other && own != Numeric && from.dimensions == to.dimensions => value,
-        // An array's text shows its items as they are shown alone.
-        (Bpchar, _) if from.is_array() && !to.is_array() => plain(padded(value)?, to, kind),
+        // These are made of its text as it is shown.
+        (Bpchar, other) if from.is_array() && !to.is_array() || matches!(other, Bytea | Json | Jsonb) => {
+            plain(padded(value)?, to, kind)
+        }
+        (Jsonb, other) if to.is_array() && (other == Bool || is_number(other)) => {
+            return not_impl_err!("a cast of jsonb[] to {to}");
+        }
+        (Bool, Name) if !to.is_array() => shown(value, zone)?,
+        (Int2 | Int4, Oid)
+            if !to.is_array() && !matches!(value.expr, Expr::Literal(ScalarValue::Int32(Some(0..)), _)) =>
+        {
+            unsigned(value)
+        }
         (Bpchar, _) if from.modifier.is_none() => {
             let text = Value { of: Type { base: Text, ..from }, ..trimmed(value)? };
             return cast(text, to, kind, zone);
@@ -128,6 +139,11 @@ pub fn shown(value: Value, zone: &Zone) -> Result<Value> {
         Type::BOOL => Value::kernel("left", vec![value.typed(Type::TEXT), Value::integer(1)], Type::TEXT),
         _ => cast(value, Type::TEXT, CastKind::Explicit, zone),
     }
+}
+
+/// The 32 bits of an integer, as a `bigint`.
+pub fn unsigned(integer: Value) -> Value {
+    Value::new(integer.typed(Type::INT8).expr & lit(i64::from(u32::MAX)), Type::INT8)
 }
 
 fn midnight() -> Value {

@@ -1,9 +1,10 @@
-//! The calls that the binder writes by itself, mostly for a statement that changes rows. No statement can name them.
+//! The calls that a statement which changes rows is written with, and others that no name alone can mean.
 
 use berth_sql::functions::text::reading::STORED;
 use datafusion::logical_expr::Expr;
 
 use super::Function;
+use super::aggregates::by_name;
 use super::line::*;
 
 /// Of a table's column that is stored as text.
@@ -12,9 +13,15 @@ pub static STORED_TEXT: Function = scalar("stored_text", &[ANY], TEXT, |mut call
     [other] => datafusion::common::internal_err!("{other} is not stored as text"),
 });
 
-/// Of any row, even if it is NULL there.
-pub static FIRST: Function =
-    aggregate("first_value", &[ELEMENT], ELEMENT, |call| call.aggregate("first_value"));
+/// Of the first row in the aggregate's order, even if it is NULL there.
+pub static FIRST: Function = aggregate("first_value", &[ELEMENT], ELEMENT, by_name).extension();
+static LAST: Function = FIRST.or("last_value");
+static NTH: Function = aggregate("nth_value", &[ELEMENT, INT4], ELEMENT, by_name).extension();
+
+/// What a window function is without OVER, if DataFusion has such an aggregate.
+pub fn without_window(function: &Function) -> Option<&'static Function> {
+    [&FIRST, &LAST, &NTH].into_iter().find(|own| *own == function)
+}
 
 pub static LAST: Function = aggregate("last_value", &[ELEMENT], ELEMENT, |call| call.aggregate("last_value"));
 

@@ -5,7 +5,7 @@ use berth_types::Code;
 use datafusion::common::{Result, not_impl_err};
 use datafusion::logical_expr::lit;
 
-use super::casts::shown;
+use super::casts::{shown, unsigned};
 use super::line::*;
 use super::{Call, CastKind, Function, Value, cast, key, padded};
 use crate::types::Type;
@@ -70,7 +70,7 @@ const TEXTS_LINES: &[Function] = &[
     same("substr", &[TEXT, INT4, INT4], TEXT),
     kernel("substring", &[TEXT, INT4], TEXT, "substr"),
     kernel("substring", &[TEXT, INT4, INT4], TEXT, "substr"),
-    scalar("to_hex", &[INT4], TEXT, |call| call.with(0, unsigned)?.kernel("to_hex")),
+    scalar("to_hex", &[INT4], TEXT, |call| call.with(0, |it| Ok(unsigned(it)))?.kernel("to_hex")),
     same("to_hex", &[INT8], TEXT),
     same("translate", &[TEXT, TEXT, TEXT], TEXT),
     same("upper", &[TEXT], TEXT),
@@ -118,11 +118,6 @@ fn as_shown(mut call: Call) -> Result<Call> {
     call.arguments =
         call.arguments.into_iter().map(|value| shown(value, call.zone)).collect::<Result<_>>()?;
     Ok(call)
-}
-
-/// The 32 bits of an integer.
-fn unsigned(integer: Value) -> Result<Value> {
-    Ok(Value::new(integer.typed(Type::INT8).expr & lit(i64::from(u32::MAX)), Type::INT8))
 }
 
 /// It is that of their hexadecimal digits, two to a byte.

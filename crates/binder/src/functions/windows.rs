@@ -1,5 +1,7 @@
 //! The functions that only a window can call.
 
+use berth_sql::error::wrap;
+use berth_types::Code;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, when};
@@ -23,13 +25,21 @@ pub const LINES: &[&[Function]] = &[&[
     window("lead", &[COMPATIBLE, INT4, COMPATIBLE], COMPATIBLE, shifted),
     window("first_value", &[ELEMENT], ELEMENT, by_name),
     window("last_value", &[ELEMENT], ELEMENT, by_name),
-    window("nth_value", &[ELEMENT, INT4], ELEMENT, by_name),
+    window("nth_value", &[ELEMENT, INT4], ELEMENT, nth_value),
 ]];
 
 /// The kernel has the function's name.
 fn by_name(call: Call) -> Result<Value> {
     let name = call.function.name;
     call.window(name)
+}
+
+/// DataFusion would count from the frame's end.
+fn nth_value(call: Call) -> Result<Value> {
+    if let Expr::Literal(ScalarValue::Int32(Some(..=0)), _) = call.arguments[1].expr {
+        return Err(wrap(Code::InvalidSetting.error("argument of nth_value must be greater than zero")));
+    }
+    by_name(call)
 }
 
 fn shifted(mut call: Call) -> Result<Value> {

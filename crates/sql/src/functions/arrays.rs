@@ -69,12 +69,7 @@ pub const ELEMENTS: Scalar = Scalar {
         if arguments[0].data_type().is_null() {
             return Ok(arguments[0].clone());
         }
-        let Items { mut values, mut offsets } = Items::of(&arguments[0]);
-        while matches!(values.data_type(), DataType::List(_)) {
-            let inner = Items::of(&values);
-            offsets = OffsetBuffer::new(offsets.iter().map(|end| inner.offsets[*end as usize]).collect());
-            values = inner.values;
-        }
+        let Items { values, offsets } = Items::elements(&arguments[0]);
         Ok(lists(offsets, values, &arguments[0]))
     },
 };

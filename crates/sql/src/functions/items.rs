@@ -18,6 +18,17 @@ impl Items {
         let values = lists.values().slice(ends[0] as usize, (ends[lists.len()] - ends[0]) as usize);
         Items { values, offsets: OffsetBuffer::from_lengths(ends.lengths()) }
     }
+
+    /// The innermost, where the items are arrays.
+    pub fn elements(column: &ArrayRef) -> Items {
+        let Items { mut values, mut offsets } = Items::of(column);
+        while values.as_list_opt::<i32>().is_some() {
+            let inner = Items::of(&values);
+            offsets = OffsetBuffer::new(offsets.iter().map(|end| inner.offsets[*end as usize]).collect());
+            values = inner.values;
+        }
+        Items { values, offsets }
+    }
 }
 
 /// They are NULL where `original` is.

@@ -16,7 +16,6 @@ use berth_types::{JSONB, NUMERIC};
 use datafusion::common::exec_err;
 use datafusion::error::Result;
 
-use super::arrays::ELEMENTS;
 use super::datetime::interval_order::justified;
 use super::datetime::intervals::INTERVAL;
 use super::items::{Items, lists};
@@ -175,13 +174,9 @@ fn in_order(values: &ArrayRef) -> Result<ArrayRef> {
 /// Arrow's row format of each part, end to end, as hexadecimal digits. No such row is the start of another.
 /// Arrays of several dimensions go by their elements, and only then by their shapes.
 fn order_key(values: &ArrayRef) -> Result<ArrayRef> {
-    let (parts, ends) = match values.data_type() {
-        DataType::List(_) => {
-            let Items { values: elements, offsets } =
-                Items::of(&(ELEMENTS.compute)(std::slice::from_ref(values))?);
-            (elements, offsets)
-        }
-        _ => (values.clone(), OffsetBuffer::from_repeated_length(1, values.len())),
+    let Items { values: parts, offsets: ends } = match values.data_type() {
+        DataType::List(_) => Items::elements(values),
+        _ => Items { values: values.clone(), offsets: OffsetBuffer::from_repeated_length(1, values.len()) },
     };
     let converter =
         RowConverter::new(vec![SortField::new_with_options(parts.data_type().clone(), ASCENDING)])?;

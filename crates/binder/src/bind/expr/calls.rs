@@ -114,7 +114,8 @@ impl Binder<'_> {
     ) -> Result<(&'static Function, Vec<Expr>, Type)> {
         let arguments = if self.is_earlier() { self.earlier_arguments(name, arguments)? } else { arguments };
         let choice = match self.choose(name, &Vec::from_iter(arguments.iter().map(Bound::of))) {
-            Err(refusal) if self.may_call_kernels() => {
+            // No line can say the types that these two give.
+            Err(refusal) if self.may_call_kernels() || ["flatten", "named_struct"].contains(&name) => {
                 return self.kernel(name, arguments)?.ok_or(refusal);
             }
             other => other?,

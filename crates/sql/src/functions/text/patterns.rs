@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, StringViewArray};
 use arrow::datatypes::DataType;
+use berth_types::Code;
 
+use crate::error::wrap;
 use crate::functions::scalar::{Scalar, is_untyped};
 
 /// Takes a pattern and its escape, and gives it with the backslash, the only escape that DataFusion knows.
@@ -16,6 +18,9 @@ pub const LIKE_ESCAPE: Scalar = Scalar {
     gives: |_| DataType::Utf8View,
     compute: |arguments| {
         let rows = arguments[0].as_string_view().iter().zip(arguments[1].as_string_view());
+        if arguments[1].as_string_view().iter().flatten().any(|escape| escape.chars().nth(1).is_some()) {
+            return Err(wrap(Code::InvalidData.error("the escape must be empty or one character")));
+        }
         let patterns = rows.map(|(pattern, escape)| Some(with_backslashes(pattern?, escape?.chars().next())));
         Ok(Arc::new(patterns.collect::<StringViewArray>()))
     },
