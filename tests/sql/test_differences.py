@@ -37,7 +37,6 @@ def test_padding_of_mixed_lengths(compare):
     compare(["CREATE TABLE port (code CHAR(5)); INSERT INTO port VALUES ('OSL')"], {least: [("OSL  ",)]})
 
 
-@known_bug("a table that is made from CHARs of mixed lengths has them without their padding")
 def test_padding_of_mixed_lengths_in_a_table(compare):
     port = "CREATE TABLE port (code CHAR(5)); INSERT INTO port VALUES ('OSL')"
     made = "CREATE TABLE codes AS SELECT coalesce(code, 'none') FROM port"

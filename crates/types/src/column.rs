@@ -108,7 +108,8 @@ impl Column {
     /// Whether equal values are stored alike, as those of a key must be.
     pub fn has_one_spelling(&self) -> bool {
         let has_one_scale = self.textual == Some(Textual::ScaledNumeric) && self.modifier.is_some();
-        has_one_scale || self.textual.is_none_or(Textual::has_one_spelling)
+        has_one_scale
+            || self.textual.is_none_or(Textual::has_one_spelling) && self.modifier != Some(Modifier::Bpchar)
     }
 
     pub fn not_null(self) -> Column {

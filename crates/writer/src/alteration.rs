@@ -152,7 +152,13 @@ fn widen(table: &mut Table, position: usize, to: &Column) -> Result<()> {
         Some(Modifier::Digits { scale, .. }) => Some(scale),
         _ => None,
     };
-    if !kind.widens_to(wider) || *textual != to.textual || places(&table.columns[position]) != places(to) {
+    let keeps_spaces = |column: &Column| column.modifier == Some(Modifier::Bpchar);
+    let is_respaced = keeps_spaces(&table.columns[position]) != keeps_spaces(to);
+    if !kind.widens_to(wider)
+        || *textual != to.textual
+        || is_respaced
+        || places(&table.columns[position]) != places(to)
+    {
         return Err(Code::Unsupported.error(format!(
             "this change to the type of \"{name}\" is not supported, as it would rewrite the table: an integer can \
              be widened, a REAL made DOUBLE PRECISION, and a DECIMAL given more digits at the same scale"

@@ -279,7 +279,7 @@ impl TableSpec {
         }
         let has_spellings = |column: &&Column| !column.has_one_spelling();
         if let Some(column) = key.iter().chain(&version_by).map(|&at| &self.columns[at]).find(has_spellings) {
-            return Err(Code::Unsupported.error(format!("an interval, an array or JSON, as \"{}\" is, is not supported in a primary key or as version_by", column.name)));
+            return Err(Code::Unsupported.error(format!("an interval, an array, JSON or a CHAR of no length, as \"{}\" is, is not supported in a primary key or as version_by", column.name)));
         }
         let mut placing =
             bucket_key.iter().copied().chain(partitioning.map(|partitioning| partitioning.column));

@@ -63,6 +63,7 @@ impl Type {
             (Numeric, Some(TypeModifier::Digits { precision, scale })) if kind.is_none() => {
                 Some(Modifier::Digits { precision, scale })
             }
+            (Bpchar, None) => Some(Modifier::Bpchar),
             (Bpchar, Some(TypeModifier::Length(length))) => Some(Modifier::Char(length)),
             (Timestamp | Timestamptz, Some(TypeModifier::Places(places @ ..6))) => {
                 Some(Modifier::Places(places.into()))

@@ -62,6 +62,7 @@ impl Type {
         match column.modifier {
             Some(Modifier::ANY_VARCHAR) => Type { base: Base::Varchar, ..plain },
             Some(Modifier::Varchar(length)) => text(Base::Varchar, length),
+            Some(Modifier::Bpchar) => Type { base: Base::Bpchar, ..plain },
             Some(Modifier::Char(length)) => text(Base::Bpchar, length),
             Some(Modifier::Places(places)) => plain.modified(TypeModifier::Places(places as u8)),
             Some(Modifier::Digits { precision, scale }) => {

@@ -47,7 +47,7 @@ impl Session {
         for mut alteration in alterations.iter().cloned() {
             match &mut alteration {
                 Alteration::AddColumn { column, .. } => {
-                    super::tables::keep_scale(column, &snapshot)?;
+                    super::tables::keep_to_features(column, &snapshot)?;
                     self.resolve_default(column).await?;
                     column.missing = self.default_of_old_rows(column, cancel).await?;
                 }
@@ -56,7 +56,7 @@ impl Session {
                     if after.position(&column.name).is_some_and(|at| !after.columns[at].is_plain_numeric()) {
                         super::tables::narrow_numeric(column);
                     }
-                    super::tables::keep_scale(column, &snapshot)?
+                    super::tables::keep_to_features(column, &snapshot)?
                 }
                 Alteration::SetDefault { name, default } if let Some(position) = after.position(name) => {
                     let mut column = Column { default: default.clone(), ..after.columns[position].clone() };

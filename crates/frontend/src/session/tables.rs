@@ -53,8 +53,11 @@ fn column_names<'a>(
     Ok(given.cloned().chain(rest.iter().map(|field| field.name().clone())).collect())
 }
 
-/// Makes a numeric keep its scale, if every build can read that. One that declares its scale must.
-pub(super) fn keep_scale(column: &mut Column, snapshot: &Snapshot) -> Result<()> {
+/// Makes a numeric keep its scale, if every build can read that. One that declares its scale must. A `bpchar` of no
+/// length is otherwise text.
+pub(super) fn keep_to_features(column: &mut Column, snapshot: &Snapshot) -> Result<()> {
+    let is_too_new = snapshot.check_feature_version(Modifier::BPCHAR_SINCE_FEATURE_VERSION).is_err();
+    column.modifier.take_if(|modifier| is_too_new && *modifier == Modifier::Bpchar);
     match snapshot.check_feature_version(Textual::SCALES_SINCE_FEATURE_VERSION) {
         Ok(()) => column.textual = column.textual.map(Textual::scaled),
         Err(refusal) if matches!(column.modifier, Some(Modifier::Digits { .. })) => return Err(refusal),
@@ -201,7 +204,7 @@ impl Session {
             if column.modifier.is_some()
                 || !(bucket_key.contains(&at) || spec.primary_key.contains(&column.name))
             {
-                keep_scale(column, &snapshot)?;
+                keep_to_features(column, &snapshot)?;
             }
         }
         let spec = &spec;
@@ -255,10 +258,10 @@ impl Session {
         let Some(table) = self.create_table(&spec, if_not_exists).await? else {
             return Ok(done("CREATE TABLE AS"));
         };
-        // A `char` comes with its padding, which it must lose even if its column keeps no modifier.
+        // A `char` comes with its padding, which it must lose if its column is text.
         let (mut count, mut fitting) = (0, Table::clone(&table));
         for (column, output) in fitting.columns.iter_mut().zip(&outputs) {
-            if Type::of_field(output).base == Base::Bpchar {
+            if Type::of_field(output).base == Base::Bpchar && column.modifier.is_none() {
                 column.modifier = Some(Modifier::Char(LENGTH_MAX as u32));
             }
         }

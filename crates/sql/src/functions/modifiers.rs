@@ -177,7 +177,7 @@ pub fn fitted_text(text: &str, modifier: Modifier, cuts: bool) -> berth_types::R
     let (length, name) = match modifier {
         Modifier::Varchar(length) => (length, "character varying"),
         Modifier::Char(length) => (length, "character"),
-        Modifier::Places(_) | Modifier::Digits { .. } => return Ok(text),
+        Modifier::Places(_) | Modifier::Digits { .. } | Modifier::Bpchar => return Ok(text),
         Modifier::Unrounded(places) => return check_places(&number(text)?, places).map(|()| text),
     };
     let (kept, rest) =

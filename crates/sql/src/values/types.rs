@@ -200,6 +200,7 @@ pub fn declared_type(column: &Column) -> (Type, i32) {
     match column.modifier {
         Some(Modifier::Varchar(length)) => (either(Type::VARCHAR, Type::VARCHAR_ARRAY), length as i32 + 4),
         Some(Modifier::Char(length)) => (either(Type::BPCHAR, Type::BPCHAR_ARRAY), length as i32 + 4),
+        Some(Modifier::Bpchar) => (either(Type::BPCHAR, Type::BPCHAR_ARRAY), -1),
         Some(Modifier::Places(places)) => (pg_type(&column.data_type()), places as i32),
         Some(Modifier::Digits { precision, scale }) => {
             (pg_type(&column.data_type()), (i32::from(precision) << 16 | i32::from(scale) & 0x7ff) + 4)

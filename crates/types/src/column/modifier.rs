@@ -17,16 +17,20 @@ pub enum Modifier {
     Unrounded(u32),
     /// Those of a `NUMERIC(p,s)` that no decimal of 38 digits can stand for, and that is stored as text.
     Digits { precision: u16, scale: i16 },
+    /// A `bpchar` of no length. Spaces at the end are stored, and mean nothing.
+    Bpchar,
 }
 
 impl Modifier {
+    pub const BPCHAR_SINCE_FEATURE_VERSION: u32 = 6;
+
     /// A `varchar` without a length, which unlike `text` loses its last spaces beside a `char`. No text is so long, and
     /// PostgreSQL's `typmod`, which is four more, comes to its -1 for none. So earlier builds read it rightly.
     pub const ANY_VARCHAR: Modifier = Modifier::Varchar((-5i32).cast_unsigned());
 
     /// Whether there is a value that it refuses or changes.
     pub fn limits(&self) -> bool {
-        *self != Modifier::ANY_VARCHAR
+        ![Modifier::ANY_VARCHAR, Modifier::Bpchar].contains(self)
     }
 
     /// Whether some value that fits `earlier` would be refused or changed by `later`.
