@@ -5,7 +5,7 @@ use datafusion::sql::sqlparser::ast;
 
 use super::expr::Bound;
 use super::{Binder, Place, unsupported, words};
-use crate::functions::internal::{FIRST, LAST};
+use crate::functions::internal::{FIRST, LAST, NTH};
 use crate::functions::{Lowering, overloads};
 use crate::tree::{Aggregate, Expr, Kind, SortKey};
 use crate::types::Type;
@@ -90,8 +90,7 @@ impl Binder<'_> {
         Ok(Some(Expr { kind: Kind::Window(Box::new(window)), of }))
     }
 
-    fn plain_aggregate(&mut self, mut call: Aggregate, of: Type, inside: &Inside) -> Result<Expr> {
-        call.function = crate::functions::internal::without_window(call.function).unwrap_or(call.function);
+    fn plain_aggregate(&mut self, call: Aggregate, of: Type, inside: &Inside) -> Result<Expr> {
         let name = call.function.name;
         if matches!(call.function.lowering, Lowering::Window(_)) {
             return Err(wrong_kind(format!("window function {name} requires an OVER clause")));
@@ -158,7 +157,7 @@ impl Binder<'_> {
             self.overload(self.earlier_aggregate(name, &arguments), arguments)?;
         // So are these, without OVER.
         if call.over.is_none() && (!inside.order.is_empty() || self.may_call_kernels()) {
-            function = [&FIRST, &LAST].into_iter().find(|line| line.name == name).unwrap_or(function);
+            function = [&FIRST, &LAST, &NTH].into_iter().find(|line| line.name == name).unwrap_or(function);
         }
         match function.lowering {
             Lowering::OrderedSet(_) if !is_ordered_set => {

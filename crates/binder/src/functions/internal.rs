@@ -15,15 +15,8 @@ pub static STORED_TEXT: Function = scalar("stored_text", &[ANY], TEXT, |mut call
 
 /// Of the first row in the aggregate's order, even if it is NULL there.
 pub static FIRST: Function = aggregate("first_value", &[ELEMENT], ELEMENT, by_name).extension();
-static LAST: Function = FIRST.or("last_value");
-static NTH: Function = aggregate("nth_value", &[ELEMENT, INT4], ELEMENT, by_name).extension();
-
-/// What a window function is without OVER, if DataFusion has such an aggregate.
-pub fn without_window(function: &Function) -> Option<&'static Function> {
-    [&FIRST, &LAST, &NTH].into_iter().find(|own| *own == function)
-}
-
-pub static LAST: Function = aggregate("last_value", &[ELEMENT], ELEMENT, |call| call.aggregate("last_value"));
+pub static LAST: Function = FIRST.or("last_value");
+pub static NTH: Function = aggregate("nth_value", &[ELEMENT, INT4], ELEMENT, by_name).extension();
 
 /// Takes a subquery's number of rows, and its value. It fails if there are several.
 pub static ONLY_ROW: Function = same("only_row", &[INT8, ELEMENT], ELEMENT);
