@@ -34,14 +34,6 @@ pub fn each_expression<B>(tree: &impl Visit, each: impl FnMut(&Expr) -> ControlF
     tree.walk(&mut Expressions(each))
 }
 
-/// Calls `each` with every expression, after its parts.
-pub fn each_expression_mut<B>(
-    tree: &mut impl VisitMut,
-    each: impl FnMut(&mut Expr) -> ControlFlow<B>,
-) -> ControlFlow<B> {
-    tree.walk_mut(&mut Expressions(each))
-}
-
 struct Expressions<F>(F);
 
 impl<B, F: FnMut(&Expr) -> ControlFlow<B>> Visitor for Expressions<F> {

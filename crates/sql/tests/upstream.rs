@@ -105,14 +105,18 @@ async fn stock_datafusion_still_needs_every_workaround() {
 fn every_workaround_has_a_case_and_every_case_a_workaround() {
     let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
     let mut marked = BTreeSet::new();
-    let mut paths = vec![source.clone()];
+    let binder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../binder/src");
+    let mut paths = vec![source.clone(), binder.clone()];
     while let Some(path) = paths.pop() {
         if path.is_dir() {
             paths.extend(path.read_dir().unwrap().map(|entry| entry.unwrap().path()));
             continue;
         }
         let text = std::fs::read_to_string(&path).unwrap();
-        let module = path.strip_prefix(&source).unwrap().display();
+        let module = match path.strip_prefix(&binder) {
+            Ok(own) => format!("binder/{}", own.display()),
+            Err(_) => path.strip_prefix(&source).unwrap().display().to_string(),
+        };
         let kinds = KINDS.iter().filter(|kind| text.contains(&format!("//! Upstream {kind}:")));
         marked.extend(kinds.map(|kind| format!("{module} {kind}")));
     }

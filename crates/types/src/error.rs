@@ -99,6 +99,10 @@ pub enum Code {
     AmbiguousFunction,
     UndefinedParameter,
     IndeterminateDatatype,
+    InvalidLimit,
+    InvalidOffset,
+    InvalidFrameOffset,
+    NullValue,
 }
 
 impl Code {
@@ -167,6 +171,10 @@ impl Code {
             Code::AmbiguousFunction => "42725",
             Code::UndefinedParameter => "42P02",
             Code::IndeterminateDatatype => "42P18",
+            Code::InvalidLimit => "2201W",
+            Code::InvalidOffset => "2201X",
+            Code::InvalidFrameOffset => "22013",
+            Code::NullValue => "22004",
         }
     }
 

@@ -105,14 +105,15 @@ impl<'a> Lowerer<'a> {
         {
             return Ok(truth(test));
         }
-        let list =
-            self.innermost().seen_from_inside(berth_sql::once::moved_in(array.expr), one_row().schema())?;
+        let list = self
+            .innermost()
+            .seen_from_inside(berth_sql::once::moved_in(array.expr.clone()), one_row().schema())?;
         let items = self.apart(self.level + 1, |this| {
             let items = this.unnested(one_row(), vec![("item", list)])?;
             this.aliased(items, "items")
         })?;
         let test = self.call(operator, vec![value, output(&items, 0, of)], Type::BOOL)?.expr;
-        self.over_rows(quantifier, test, items, None).map(truth)
+        when(array.expr.is_not_null(), self.over_rows(quantifier, test, items, None)?).end().map(truth)
     }
 }
 

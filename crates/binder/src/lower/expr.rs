@@ -163,8 +163,11 @@ impl<'a> Lowerer<'a> {
 
     /// Its value may have come as text, or in a narrower type.
     fn parameter(&mut self, at: usize, of: Type) -> Result<Value> {
-        let missing =
-            || berth_sql::error::wrap(Code::Syntax.error(format!("there is no parameter ${}", at + 1)));
+        let missing = || {
+            berth_sql::error::wrap(
+                Code::UndefinedParameter.error(format!("there is no parameter ${}", at + 1)),
+            )
+        };
         let given = self.parameters.get(at).ok_or_else(missing)?.clone();
         if given.is_null() {
             return Ok(Value::new(null(&of.form())?, of));

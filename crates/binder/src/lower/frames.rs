@@ -8,12 +8,12 @@ use berth_sql::error::wrap;
 use berth_sql::functions::datetime::interval_order::length_ns;
 use berth_sql::functions::datetime::intervals::SPAN;
 use berth_sql::functions::is_long;
-use berth_types::Code;
+use berth_types::{Code, NUMERIC};
 use datafusion::common::{Result, ScalarValue, not_impl_err};
 use datafusion::logical_expr::{WindowFrame, WindowFrameBound, WindowFrameUnits, cast};
 
 use super::Lowerer;
-use crate::functions::{self, Value};
+use crate::functions::Value;
 use crate::tree::{Frame, FrameBound, FrameUnits};
 use crate::types::{Base, Type};
 
@@ -30,7 +30,7 @@ impl<'a> Lowerer<'a> {
             (_, None) => return Ok(WindowFrame::new(None)),
             (FrameUnits::Groups, _) => WindowFrameUnits::Groups,
             (FrameUnits::Range, Some(key)) if offsets.iter().any(Option::is_some) => {
-                self.measure(key, &mut offsets)?;
+                Self::measure(key, &mut offsets)?;
                 WindowFrameUnits::Range
             }
             (FrameUnits::Range, Some(key)) if has_range(&key.form) => WindowFrameUnits::Range,
@@ -57,12 +57,13 @@ impl<'a> Lowerer<'a> {
             return Ok(None);
         };
         let offset = self.expr(offset)?;
-        let Some(offset) = self.constant(&offset.expr)? else {
+        let offset = if offset.form == NUMERIC { cast(offset.expr, WIDE) } else { offset.expr };
+        let Some(offset) = self.constant(&offset)? else {
             return not_impl_err!("a subquery or an outer query's column as the offset of a window frame");
         };
         let is_negative = match &offset {
             _ if offset.is_null() => {
-                return Err(wrap(Code::InvalidSetting.error("frame offset must not be null")));
+                return Err(wrap(Code::NullValue.error("frame offset must not be null")));
             }
             _ if is_long(&offset) => return not_impl_err!("a frame's offset of over 292 years of hours"),
             ScalarValue::IntervalMonthDayNano(Some(length)) if length_ns(length) < 0 => true,
@@ -72,21 +73,18 @@ impl<'a> Lowerer<'a> {
                 return not_impl_err!("a frame's offset with a negative part");
             }
             ScalarValue::IntervalMonthDayNano(_) => false,
-            _ if !offset.data_type().is_numeric() => {
-                return not_impl_err!("a frame's offset of over 38 digits");
-            }
             number => !matches!(number.cast_to(&DataType::Float64)?, ScalarValue::Float64(Some(0.0..))),
         };
         if is_negative {
             return Err(wrap(
-                Code::InvalidSetting.error("invalid preceding or following size in window function"),
+                Code::InvalidFrameOffset.error("invalid preceding or following size in window function"),
             ));
         }
         Ok(Some(offset))
     }
 
     /// Gives the key of a RANGE and its offsets forms in which DataFusion adds them exactly.
-    fn measure(&mut self, key: &mut Value, offsets: &mut [Option<ScalarValue>]) -> Result<()> {
+    fn measure(key: &mut Value, offsets: &mut [Option<ScalarValue>]) -> Result<()> {
         let value = std::mem::take(&mut key.expr);
         match key.of.base {
             Base::Time | Base::Interval => {
@@ -100,23 +98,31 @@ impl<'a> Lowerer<'a> {
                 let us = if is_time { value } else { SPAN.call(vec![value]) };
                 *key = Value::new(cast(us, DataType::Int64), Type::INT8);
             }
-            Base::Numeric => {
-                let own = Value { expr: value, ..key.clone() };
-                let offsets = offsets.iter().flatten().map(|offset| Value::constant(offset.clone(), key.of));
-                let places = |value: &Value| match value.form {
-                    DataType::Decimal128(_, places) => Some(places),
-                    _ => None,
-                };
-                let most = offsets.filter_map(|offset| places(&offset)).max();
-                *key = match places(&own) {
-                    Some(places) if Some(places) >= most => own,
-                    Some(_) => functions::in_form(own, &DataType::Decimal128(38, most.unwrap_or(0)))?,
-                    None => Value { expr: cast(own.expr, WIDE), form: WIDE, ..own },
-                };
+            Base::Date | Base::Timestamp | Base::Timestamptz => key.expr = value,
+            _ => {
+                let forms = offsets.iter().flatten().map(ScalarValue::data_type).chain([key.form.clone()]);
+                let form = exact_form(&Vec::from_iter(forms));
+                for offset in offsets.iter_mut().flatten() {
+                    *offset = offset.cast_to(&form)?;
+                }
+                *key = Value { expr: Value { expr: value, ..key.clone() }.cast_to(&form), of: key.of, form };
             }
-            _ => key.expr = value,
         }
         Ok(())
+    }
+}
+
+/// One that holds these numbers and their sums. DataFusion takes a sum that it cannot make for the partition's end.
+fn exact_form(forms: &[DataType]) -> DataType {
+    let digits = forms.iter().map(|form| match *form {
+        DataType::Decimal128(precision, scale) => Some((precision as i8 - scale, scale)),
+        _ => None,
+    });
+    match digits.reduce(|all, own| all.zip(own).map(|(all, own)| (all.0.max(own.0), all.1.max(own.1)))) {
+        _ if forms.iter().all(DataType::is_integer) => DataType::Int64,
+        _ if forms.iter().any(DataType::is_floating) => DataType::Float64,
+        Some(Some((whole, places))) if whole + places < 38 => DataType::Decimal128(38, places),
+        _ => WIDE,
     }
 }
 

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use berth_sql::error::wrap;
+use berth_sql::functions::row_counts::{LIMIT_COUNT, OFFSET_COUNT};
+use berth_sql::functions::scalar::Scalar;
 use berth_sql::session::SESSION;
-use berth_types::Code;
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::Result;
 use datafusion::logical_expr::{
     self as logical, ExprFunctionExt, LogicalPlan, Projection, SortExpr, cast, ident, lit,
 };
@@ -156,8 +156,8 @@ impl<'a> Lowerer<'a> {
         order: Vec<SortExpr>,
         query: &'a Query,
     ) -> Result<LogicalPlan> {
-        let skip = self.count(&query.offset, Code::InvalidSetting, "OFFSET")?;
-        let fetch = self.count(&query.limit, Code::InvalidSetting, "LIMIT")?;
+        let skip = self.count(&query.offset, OFFSET_COUNT)?;
+        let fetch = self.count(&query.limit, LIMIT_COUNT)?;
         let is_plain =
             !query.with_ties && skip.iter().chain(&fetch).all(|count| count.as_literal().is_some());
         if !is_plain {
@@ -174,16 +174,12 @@ impl<'a> Lowerer<'a> {
     }
 
     /// A literal, if it is constant. NULL is no count.
-    fn count(&mut self, count: &'a Option<Expr>, code: Code, clause: &str) -> Result<Option<logical::Expr>> {
+    fn count(&mut self, count: &'a Option<Expr>, check: Scalar) -> Result<Option<logical::Expr>> {
         let Some(count) = count else { return Ok(None) };
         let count = self.expr(count)?.expr;
-        match self.constant(&count)? {
-            Some(ScalarValue::Int64(Some(..0))) => {
-                Err(wrap(code.error(format!("{clause} must not be negative"))))
-            }
-            Some(constant) => Ok((!constant.is_null()).then(|| lit(constant))),
-            None => Ok(Some(count)),
-        }
+        let Some(constant) = self.constant(&count)? else { return Ok(Some(check.call(vec![count]))) };
+        (check.compute)(&[constant.to_array()?])?;
+        Ok((!constant.is_null()).then(|| lit(constant)))
     }
 
     /// For WITH TIES, and for counts that are known only when the query runs.

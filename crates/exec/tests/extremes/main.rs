@@ -2,6 +2,8 @@
 //!
 //! `EXTREME_CALLS=1000` tries that many calls of each function, and `EXTREME_CANCEL_MS=1000` lets each run for that long.
 
+#[path = "../common/mod.rs"]
+mod common;
 mod heap;
 mod trial;
 mod values;
@@ -15,6 +17,7 @@ use berth_exec::session;
 use berth_types::Code;
 use datafusion::logical_expr::type_coercion::functions::{UDFCoercionExt, fields_with_udf};
 
+use self::common::BOUND;
 use self::trial::{run_all, was_run};
 use self::values::{CONSTANTS, ONLY_CONSTANTS, TABLE, column};
 
@@ -132,7 +135,7 @@ fn every_scalar_function_keeps_to_its_bound() {
         ("fit_scale", "fit_scale('1e37'::text::numeric, 2)"),
         ("round_timestamps", "ARRAY[TIMESTAMP '200000-12-31 23:59:59.9', NULL]::timestamp(0)[]"),
     ] {
-        statements.insert(name.to_owned(), vec![format!("SELECT {value} FROM x")]);
+        statements.insert(name.to_owned(), vec![format!("{BOUND}SELECT {value} FROM x")]);
     }
     check_functions(statements, &[]);
 }
@@ -178,7 +181,7 @@ fn every_table_function_operator_and_cast_keeps_to_its_bound() {
         let statement = |round: usize| {
             let [left, right] = pairs[round % pairs.len()].map(|kind| dice.argument(kind));
             format!(
-                "SELECT {} FROM x",
+                "{BOUND}SELECT {} FROM x",
                 template.replace('$', &format!("({left})")).replace('#', &format!("({right})"))
             )
         };

@@ -8,16 +8,15 @@ use berth_exec::{FragmentPlan, Memory, Plan, Request, RunContext, session};
 use berth_sql::error;
 use berth_types::{Code, Result};
 use datafusion::catalog::MemTable;
-use datafusion::config::Dialect;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionContext;
-use datafusion::sql::parser::Statement;
 use futures::executor::block_on;
 use futures::{StreamExt, stream};
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::common::BOUND;
 use crate::heap;
-use crate::values::TABLE;
+use crate::values::{TABLE, with_types};
 
 const LIMIT_BYTES: usize = 64 << 20;
 /// What a thread holds without a reservation, and a buffer that has just doubled but is not yet written to.
@@ -97,19 +96,13 @@ fn run(sql: &str, memory: &Memory) -> Result<()> {
 /// With the columns of `x` that each input reads.
 async fn plan(sql: &str) -> Result<(FragmentPlan, Vec<Vec<usize>>)> {
     let session = session();
-    let mut statement = session.sql_to_statement(sql, &Dialect::PostgreSQL).map_err(error)?;
-    if let Statement::Statement(statement) = &mut statement {
-        berth_sql::desugar::desugar(statement);
-        berth_sql::desugar::check_available(statement, &session)?;
-    }
-    let plan = session
-        .statement_to_plan(statement)
-        .await
-        .and_then(berth_sql::typing::follow_numbers)
-        .map_err(error)?;
+    let plan = match sql.starts_with(BOUND) {
+        true => crate::common::lowered(sql, "x", TABLE.schema())?,
+        false => with_types().create_logical_plan(sql).await.map_err(error)?,
+    };
     let mut inputs = Vec::new();
     let plan = Plan::of_logical(&session.optimize(&plan).map_err(error)?, &mut |leaf| match leaf {
-        LogicalPlan::TableScan(scan) if scan.table_name.table() == "x" => {
+        LogicalPlan::TableScan(scan) if scan.source.schema() == TABLE.schema() => {
             inputs.push(scan.projection.clone().unwrap_or((0..TABLE.num_columns()).collect()));
             Some(Plan::input(inputs.len() - 1, leaf.schema().inner()))
         }

@@ -11,18 +11,19 @@ use arrow::datatypes::{DataType, Int64Type};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use berth_exec::{Batches, FragmentPlan, Memory, Plan, Profile, Request, RunContext, session};
 use berth_sql::error;
-use berth_types::{Code, Result, RuntimeFilter, Test, fingerprint, text_hashes};
+use berth_sql::functions::text::print::printed;
+use berth_types::{Code, NUMERIC, Result, RuntimeFilter, Test, fingerprint, text_hashes};
 use datafusion::catalog::MemTable;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
-use datafusion::config::Dialect;
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{LogicalPlan, TableScan};
 use datafusion::physical_plan::collect;
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use datafusion::prelude::SessionContext;
-use datafusion::sql::parser::Statement;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio_util::sync::CancellationToken;
+
+use crate::common::{BOUND, lowered};
 
 /// Ends a query whose windows may give their rows in any order.
 pub const UNORDERED: &str = "-- unordered";
@@ -57,19 +58,13 @@ impl Query {
             SessionContext::new_with_state(session()).register_table("t", Arc::new(provider)).unwrap();
         });
         let session = session();
-        let mut statement = session.sql_to_statement(sql, &Dialect::PostgreSQL).map_err(error)?;
-        if let Statement::Statement(statement) = &mut statement {
-            berth_sql::desugar::desugar(statement);
-            berth_sql::desugar::check_available(statement, &session)?;
-        }
-        let plan = session
-            .statement_to_plan(statement)
-            .await
-            .and_then(berth_sql::typing::follow_numbers)
-            .map_err(error)?;
+        let plan = match sql.starts_with(BOUND) {
+            true => lowered(sql, "t", table().schema())?,
+            false => session.create_logical_plan(sql).await.map_err(error)?,
+        };
         let mut inputs = Vec::new();
         let plan = session.optimize(&plan).map_err(error)?.transform_up_with_subqueries(|node| match node {
-            LogicalPlan::TableScan(scan) if scan.table_name.table() == "t" => {
+            LogicalPlan::TableScan(scan) if scan.source.schema() == table().schema() => {
                 inputs.push(over(scan, table()));
                 Ok(Transformed::yes(LogicalPlan::TableScan(inputs[inputs.len() - 1].clone())))
             }
@@ -199,7 +194,12 @@ fn spelled(batches: Vec<RecordBatch>) -> Vec<String> {
     let options = FormatOptions::new().with_null("NULL");
     let mut rows = Vec::new();
     for batch in batches {
-        let columns = batch.columns().iter().map(|column| ArrayFormatter::try_new(column, &options).unwrap());
+        let readable = |column: &ArrayRef| match column.data_type() {
+            &NUMERIC => printed(std::slice::from_ref(column)).unwrap(),
+            _ => column.clone(),
+        };
+        let columns = Vec::from_iter(batch.columns().iter().map(readable));
+        let columns = columns.iter().map(|column| ArrayFormatter::try_new(column, &options).unwrap());
         let columns: Vec<_> = columns.collect();
         for row in 0..batch.num_rows() {
             let values: Vec<_> = columns.iter().map(|column| column.value(row).to_string()).collect();
@@ -227,17 +227,17 @@ pub async fn answer(sql: &str) -> Result<String> {
 }
 
 pub async fn check(cases: &[(&str, &str)]) {
-    check_all(cases.iter().map(|(sql, rows)| (*sql, Ok(*rows)))).await
+    check_all(cases.iter().map(|(sql, rows)| (sql.to_string(), Ok(*rows)))).await
 }
 
 pub async fn check_fails(code: Code, cases: &[&str]) {
-    check_all(cases.iter().map(|sql| (*sql, Err(code)))).await
+    check_all(cases.iter().map(|sql| (sql.to_string(), Err(code)))).await
 }
 
-async fn check_all(cases: impl Iterator<Item = (&str, Result<&str, Code>)>) {
+pub async fn check_all(cases: impl Iterator<Item = (String, Result<&str, Code>)>) {
     let mut wrong = Vec::new();
     for (sql, expected) in cases {
-        let actual = answer(sql).await;
+        let actual = answer(&sql).await;
         if actual.as_deref().map_err(|cause| cause.code) != expected {
             wrong.push(format!("{sql}\n  expected {expected:?}\n  but got  {actual:?}"));
         }

@@ -1,5 +1,7 @@
 //! SQL through the whole engine: planned, encoded, decoded and run.
 
+#[path = "../common/mod.rs"]
+mod common;
 mod harness;
 mod limits;
 mod meaning;

@@ -2,7 +2,16 @@
 
 use berth_types::Code;
 
-use crate::harness::{Query, check, check_fails};
+use crate::common::BOUND;
+use crate::harness::{Query, check_all};
+
+async fn check(cases: &[(&str, &str)]) {
+    check_all(cases.iter().map(|(sql, rows)| (format!("{BOUND}{sql}"), Ok(*rows)))).await
+}
+
+async fn check_fails(code: Code, cases: &[&str]) {
+    check_all(cases.iter().map(|sql| (format!("{BOUND}{sql}"), Err(code)))).await
+}
 
 #[tokio::test]
 async fn integers_never_wrap() {
@@ -51,21 +60,33 @@ async fn sums_never_wrap() {
     ])
     .await;
     // Two of the first fit an i128 but not 38 digits; four of the second wrap it back into range.
-    for each in ["60000000000000000000000000000000000000", "85000000000000000000000000000000000000"] {
+    for (each, total, twice) in [
+        (
+            "60000000000000000000000000000000000000",
+            "240000000000000000000000000000000000070",
+            "120000000000000000000000000000000000020",
+        ),
+        (
+            "85000000000000000000000000000000000000",
+            "340000000000000000000000000000000000070",
+            "170000000000000000000000000000000000020",
+        ),
+    ] {
         let wide = format!("(SELECT k, {each} + coalesce(v, 0) AS n FROM t) w");
-        check_fails(
-            Code::OutOfRange,
-            &[
-                &format!("SELECT sum(n) FROM {wide}"),
-                &format!("SELECT sum(n) FROM {wide} GROUP BY k"),
-                &format!("SELECT sum(n) FROM {wide} GROUP BY k > 9 IS TRUE"),
-                &format!("SELECT sum(DISTINCT n), count(*) FROM {wide}"),
-                &format!("SELECT sum(n) OVER (ORDER BY n ROWS 1 PRECEDING) FROM {wide}"),
-                &format!("SELECT n + n FROM {wide}"),
-                &format!("SELECT n * 2 FROM {wide}"),
-                &format!("SELECT avg(n) FROM {wide}"),
-            ],
-        )
+        check(&[
+            (&format!("SELECT sum(n) FROM {wide}"), total),
+            (&format!("SELECT sum(n) FROM {wide} WHERE k = 2 GROUP BY k"), twice),
+            (&format!("SELECT sum(n) FROM {wide} GROUP BY k > 9 IS TRUE"), total),
+            (&format!("SELECT sum(DISTINCT n), count(*) FROM {wide}"), &format!("{total},4")),
+            (
+                &format!(
+                    "SELECT sum(n) OVER (ORDER BY n ROWS 1 PRECEDING) FROM {wide} WHERE k = 2 ORDER BY 1"
+                ),
+                &format!("{each}; {twice}"),
+            ),
+            (&format!("SELECT n + n, n * 2 FROM {wide} WHERE k = 1"), &format!("{twice},{twice}")),
+            (&format!("SELECT avg(n) - {each} FROM {wide}"), "18"),
+        ])
         .await;
     }
 }
@@ -86,8 +107,8 @@ async fn division_by_zero_fails() {
 async fn decimals_are_exact_and_keep_their_digits() {
     check(&[
         ("SELECT 0.1 + 0.2 = 0.3, 1e3, 1.5e-3, 25e-1, 0e0, 1e300 > 1", "true,1000,0.0015,2.5,0,true"),
-        ("SELECT 2 / 3.0, -2.0 / 3, 1 / -8.0", "0.6666666666666667,-0.6666666666666667,-0.1250000000000000"),
-        ("SELECT (v / 4.0) * (v / 8.0) * (v / 0.001) FROM t WHERE k = 1", "31250.00000000000000000000"),
+        ("SELECT 2 / 3.0, -2.0 / 3, 1 / -8.0", "0.66666666666666666667,-0.66666666666666666667,-0.12500000000000000000"),
+        ("SELECT (v / 4.0) * (v / 8.0) * (v / 0.001) FROM t WHERE k = 1", "31250.000000000000000000000000000000000000000000000000"),
         ("SELECT avg(k::numeric(4, 2)) FROM t", "1.6666666666666667"),
         ("SELECT avg(v::numeric(30, 2)) FROM t GROUP BY k > 0 ORDER BY 1", "15.0000000000000000; 40.0000000000000000"),
         ("SELECT 2.5::int a, (-2.5)::int b, 2.5::float8::int c, 3.5::real::int d, (v / 4.0)::int FROM t WHERE k = 1", "3,-3,2,4,3"),
@@ -95,7 +116,11 @@ async fn decimals_are_exact_and_keep_their_digits() {
         ("SELECT v / 4.0 AS q FROM t GROUP BY v / 4.0 HAVING v / 4.0 < 3 ORDER BY v / 4.0", "2.5000000000000000"),
     ])
     .await;
-    check_fails(Code::OutOfRange, &["SELECT (v * 100)::numeric(4, 1) FROM t", "SELECT 1e37 / 0.001"]).await;
+    check_fails(
+        Code::OutOfRange,
+        &["SELECT (v * 100)::numeric(4, 1) FROM t", "SELECT (1e37 / 0.001)::numeric(38)"],
+    )
+    .await;
 }
 
 #[tokio::test]
@@ -199,7 +224,7 @@ async fn grouping_sets() {
         ),
     ])
     .await;
-    check_fails(Code::Unsupported, &["SELECT count(*) FROM t GROUP BY GROUPING SETS ((), ())"]).await;
+    check(&[("SELECT count(*) FROM t GROUP BY GROUPING SETS ((), ())", "4; 4")]).await;
 }
 
 #[tokio::test]
@@ -226,6 +251,6 @@ async fn sql_cannot_reach_files() {
         "COPY (SELECT 1) TO 'out.csv'",
         "CREATE EXTERNAL TABLE x STORED AS CSV LOCATION '/etc/passwd'",
     ] {
-        assert!(Query::plan(sql).await.is_err(), "{sql}");
+        assert!(Query::plan(&format!("{BOUND}{sql}")).await.is_err(), "{sql}");
     }
 }

@@ -11,7 +11,7 @@
 //! ```
 //!
 //! With more than nine relations, the cheapest pairs are first joined greedily until nine trees are left. Cross
-//! joins, other than with a single row, are tried only if nothing else connects the relations.
+//! joins, other than with a single row or within one side of an equality, are tried only if nothing else connects the relations.
 //!
 //! Only one tree is kept for each set, whatever its distribution. So it can miss a dearer subtree that would have
 //! saved an exchange above.
@@ -19,7 +19,7 @@
 use std::rc::Rc;
 
 use datafusion::common::JoinType;
-use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::{Expr, Operator};
 
 use super::cost::Volume;
 use super::{Distributor, Placed};
@@ -36,8 +36,15 @@ type Set = u32;
 pub struct Problem<'a> {
     relations: &'a [Placed],
     classes: Vec<Vec<Member>>,
-    /// The relations that each condition needs, and its selectivity.
-    conditions: Vec<(Set, f64)>,
+    conditions: Vec<Condition>,
+}
+
+struct Condition {
+    /// The relations that it needs.
+    set: Set,
+    selectivity: f64,
+    /// Those of each side, if it is an equality such as `b.day = a.day - c.n`. It is a key of a join that parts them.
+    sides: Option<[Set; 2]>,
 }
 
 /// One of a class of columns that must all be equal.
@@ -78,9 +85,17 @@ impl<'a> Problem<'a> {
             }
         };
         let all = Estimate::beside(relations.iter().map(|relation| &relation.tree.estimate));
+        let set =
+            |expr: &Expr| Col::used_by([expr]).into_iter().fold(0, |set, column| set | 1 << home(column));
         let condition = |condition: &Expr| {
-            let set = Col::used_by([condition]).into_iter().fold(0, |set, column| set | 1 << home(column));
-            (set, selectivity(condition, &all))
+            let sides = match condition {
+                Expr::BinaryExpr(test) if test.op == Operator::Eq => {
+                    Some([set(&test.left), set(&test.right)])
+                }
+                _ => None,
+            };
+            let sides = sides.filter(|[left, right]| *left != 0 && *right != 0 && left & right == 0);
+            Condition { set: set(condition), selectivity: selectivity(condition, &all), sides }
         };
         Problem {
             relations,
@@ -96,15 +111,21 @@ impl<'a> Problem<'a> {
 
     fn conditions_between(&self, a: Set, b: Set) -> impl Iterator<Item = usize> {
         let is_new = move |set: Set| set & !(a | b) == 0 && set & a != 0 && set & b != 0;
-        (0..self.conditions.len()).filter(move |index| is_new(self.conditions[*index].0))
+        (0..self.conditions.len()).filter(move |index| is_new(self.conditions[*index].set))
     }
 
-    /// A single row, as from a scalar subquery, may be joined to anything.
+    /// A single row, as from a scalar subquery, may be joined to anything. So may the relations of one side of a key.
     fn is_linked(&self, a: &Order, b: &Order) -> bool {
         let is_scalar =
             |side: &Order| side.rows <= 1.0 && self.classes_between(side.set, !side.set).next().is_none();
         self.classes_between(a.set, b.set).next().is_some()
             || self.conditions_between(a.set, b.set).next().is_some()
+            || self
+                .conditions
+                .iter()
+                .flat_map(|it| it.sides)
+                .flatten()
+                .any(|side| (a.set | b.set) & !side == 0)
             || is_scalar(a)
             || is_scalar(b)
     }
@@ -190,8 +211,15 @@ impl Distributor<'_> {
             .map(|(left, right)| ((left.0, right.0), (left.1, right.1)))
             .unzip();
         let conditions: Vec<usize> = problem.conditions_between(a.set, b.set).collect();
-        let candidates = a.rows * b.rows * matches(&values);
-        let passing: f64 = conditions.iter().map(|index| problem.conditions[*index].1).product();
+        let is_key = |condition: &&Condition| {
+            let is_parted = |left: Set, right: Set| left & !a.set == 0 && right & !b.set == 0;
+            condition.sides.is_some_and(|[left, right]| is_parted(left, right) || is_parted(right, left))
+        };
+        let (wide_keys, others): (Vec<_>, Vec<_>) =
+            conditions.iter().map(|index| &problem.conditions[*index]).partition(is_key);
+        let [matching, passing] =
+            [wide_keys, others].map(|all| all.iter().map(|it| it.selectivity).product::<f64>());
+        let candidates = a.rows * b.rows * matches(&values) * matching;
         let rows = rows.unwrap_or((candidates * passing).clamp(1.0, 1e30));
         let volumes = [a.volume(), b.volume()];
         let exchanges = self

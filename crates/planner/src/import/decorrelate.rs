@@ -22,6 +22,7 @@
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
+use berth_sql::search::has_domain;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{JoinType, Result, ScalarValue, not_impl_err};
 use datafusion::functions_window::expr_fn::row_number;
@@ -95,7 +96,7 @@ pub fn pull_up(tree: &Tree, correlated: &mut Correlated) -> Option<Decorrelated>
             Op::Join(join) => {
                 Op::Join(Join::new(join.kind, None, keep_own(join.all_conditions()), &inputs[0], &inputs[1]))
             }
-            Op::Compute(_) if uses(&tree.op).is_subset(&own) => tree.op.clone(),
+            Op::Compute(values) if uses(&tree.op).is_subset(&own) && !may_refuse(values) => tree.op.clone(),
             _ => return None,
         };
         Some(Node::new(op, inputs))
@@ -140,7 +141,7 @@ pub fn group_by_keys(
         keys.push((key, inner.as_ref().clone()));
         equalities.push(outer.as_ref().clone().eq(key.expr()));
     }
-    if keys.is_empty() || !input.has(&uses(&tree.op)) {
+    if keys.is_empty() || !input.has(&uses(&tree.op)) || may_refuse(&aggregate.calls) {
         return Ok(None);
     }
     let (calls, defaults) = with_defaults(&aggregate.calls, columns)?;
@@ -368,6 +369,11 @@ fn with_defaults(calls: &[(Col, Expr)], columns: &mut Columns) -> Result<(Values
         }
     }
     Ok((renamed, defaults))
+}
+
+/// If so, the values must be computed only for the rows that an outer row asks for.
+fn may_refuse(values: &Values) -> bool {
+    values.iter().any(|(_, value)| value.exists(|part| Ok(has_domain(part))).unwrap_or(true))
 }
 
 fn uses_outer_column(node: &Node) -> bool {

@@ -10,12 +10,22 @@ mod tables;
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
+use berth_binder::bind::{self, Environment};
+use berth_binder::lower::{Lowered, lower};
+use berth_binder::parse::with_statement;
 use berth_exec::{Memory, RunContext};
 use berth_planner::{JoinStrategy, Options};
+use berth_sql::functions::text::print::printed;
+use berth_sql::optimise::Optimiser;
+use berth_sql::session::SESSION;
 use datafusion::catalog::MemoryCatalogProviderList;
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::SessionStateBuilder;
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::optimizer::AnalyzerRule;
+use datafusion::optimizer::analyzer::type_coercion::TypeCoercion;
 use datafusion::prelude::SessionContext;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -56,6 +66,7 @@ async fn check(file: &str) {
                     Ok(lines(&batches.unwrap_or_else(|cause| panic!("{cause}\n{model}")), is_ordered))
                 }
             };
+            check_coercion(&sql, &data);
             if let Err(failure) = check_query(&sql, &expected, is_ordered, &data, &context).await {
                 failures.push(failure);
                 break;
@@ -63,6 +74,29 @@ async fn check(file: &str) {
         }
     }
     assert!(failures.is_empty(), "{}", failures.join("\n\n"));
+}
+
+/// The binder writes every cast, so DataFusion's coercion must leave the type of each operator's columns as it is.
+fn check_coercion(sql: &str, data: &Data) {
+    let tables = data.catalog(&mut StdRng::seed_from_u64(0));
+    let environment = Environment::new(&tables);
+    let lowered = with_statement(sql, |statement| {
+        let query = bind::statement(&statement, &environment)?.query;
+        lower(&query, &[], 0, &Optimiser::new(&environment.zone, environment.times)).map_err(berth_sql::error)
+    });
+    // `check_query` says whether it should have been refused.
+    let Ok(Lowered { plan, .. }) = lowered else { return };
+    let forms = |plan: &LogicalPlan| {
+        let mut all = Vec::new();
+        let note = |operator: &LogicalPlan| {
+            all.extend(operator.schema().fields().iter().map(|field| field.data_type().clone()));
+            Ok(TreeNodeRecursion::Continue)
+        };
+        plan.apply_with_subqueries(note).unwrap();
+        all
+    };
+    let coerced = TypeCoercion::new().analyze(plan.clone(), SESSION.config_options()).unwrap();
+    assert_eq!(forms(&coerced), forms(&plan), "{sql}");
 }
 
 async fn check_query(
@@ -138,8 +172,13 @@ fn lines(batches: &[RecordBatch], is_ordered: bool) -> Vec<String> {
     let options = FormatOptions::new().with_null("NULL");
     let mut lines = Vec::new();
     for batch in batches {
+        let readable = |column: &ArrayRef| match column.data_type() {
+            &berth_types::NUMERIC => printed(std::slice::from_ref(column)).unwrap(),
+            _ => column.clone(),
+        };
+        let columns = Vec::from_iter(batch.columns().iter().map(readable));
         let columns: Vec<_> =
-            batch.columns().iter().map(|column| ArrayFormatter::try_new(column, &options).unwrap()).collect();
+            columns.iter().map(|column| ArrayFormatter::try_new(column, &options).unwrap()).collect();
         let line =
             |row| columns.iter().map(|column| column.value(row).to_string()).collect::<Vec<_>>().join(" ");
         lines.extend((0..batch.num_rows()).map(line));

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, FieldRef};
+use berth_binder::types::Type;
 use berth_planner::{Options, Plan, views};
 use berth_types::{BucketSet, Code, Modifier, Partitioning, Result};
 use datafusion::common::ScalarValue;
@@ -29,7 +30,7 @@ async fn a_description_has_the_names_and_types_of_the_answer() {
     let sql = "SELECT status, status, count(*), sum(containers) + 1, (SELECT max(amount) FROM claims WHERE reason = $2)
                FROM shipments WHERE booked_on > $1 GROUP BY status";
     let description = berth_planner::describe(sql, &tables(), &Default::default()).await.unwrap();
-    assert_eq!(description.parameters, [Some(DataType::Date32), Some(DataType::Utf8View)]);
+    assert_eq!(description.parameters, [Some(Type::DATE), Some(Type::TEXT)]);
     let names: Vec<_> = description.schema.fields().iter().map(|field| field.name().as_str()).collect();
     assert_eq!(names, ["status", "status", "count", "?column?", "max"]);
     let planned = plan(sql, &[ScalarValue::Date32(Some(0)), "loss".into()]).await.unwrap();
@@ -136,10 +137,10 @@ async fn deep_statements_are_planned_or_refused() {
 #[test]
 fn a_view_follows_a_column_that_an_earlier_build_retyped_under_it() {
     let (sql, mut tables) = ("SELECT sum(octet_length(region)) FROM ports", tables());
-    let (view, of_text) = views::define(sql, &tables, &Options::default()).unwrap();
+    let (view, of_text) = views::define(sql, &tables, &Options::default(), true).unwrap();
     let ports = Arc::make_mut(&mut Arc::make_mut(tables.get_mut("ports").unwrap()).table);
     ports.columns[2].modifier = Some(Modifier::Char(20));
-    let (_, of_char) = views::define(sql, &tables, &Options::default()).unwrap();
+    let (_, of_char) = views::define(sql, &tables, &Options::default(), true).unwrap();
     assert_ne!(of_text.outline.id, of_char.outline.id);
     assert_eq!(views::compile(&view, &tables).unwrap().outline.id, of_char.outline.id);
 }

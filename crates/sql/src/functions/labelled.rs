@@ -9,9 +9,6 @@ use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 
-/// On an item of an IN list that was written as an array.
-pub const ARRAY_ITEM: &str = "array item";
-
 pub static LABELLED: LazyLock<Arc<ScalarUDF>> =
     LazyLock::new(|| Arc::new(Labelled(Signature::any(2, Volatility::Immutable)).into()));
 

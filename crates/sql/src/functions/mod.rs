@@ -20,6 +20,7 @@ pub mod labelled;
 pub mod modifiers;
 pub mod number;
 mod only_row;
+pub mod row_counts;
 pub mod scalar;
 pub mod subscripts;
 pub mod text;
@@ -89,7 +90,8 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     reading::READ,
     reading::STORED,
     reading::READ_OR_NULL,
-    subscripts::IN_CHAIN,
+    row_counts::LIMIT_COUNT,
+    row_counts::OFFSET_COUNT,
     subscripts::SUBSCRIPT,
     templates::PARSE,
     templates::TO_CHAR,

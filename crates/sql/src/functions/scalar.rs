@@ -57,6 +57,11 @@ impl ScalarUDFImpl for Scalar {
         &OWN
     }
 
+    /// Only of those that stand between a column and its comparison, which must still make an outer join an inner one.
+    fn is_strict(&self) -> bool {
+        matches!(self.name, "canonical" | "interval_span" | "order_key" | "to_numeric")
+    }
+
     fn coerce_types(&self, kinds: &[DataType]) -> Result<Vec<DataType>> {
         (self.takes)(kinds).ok_or_else(|| {
             let kinds: Vec<String> = kinds.iter().map(DataType::to_string).collect();

@@ -1,6 +1,7 @@
 //! A subquery that is hidden from DataFusion's optimiser, as a call of a function.
 
 use arrow::datatypes::DataType;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Result, not_impl_err};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, LogicalPlan, ScalarFunctionArgs, ScalarUDFImpl, Signature, Volatility,
@@ -30,6 +31,15 @@ impl SubqueryCall {
     pub fn may_differ(&self) -> bool {
         self.signature.volatility == Volatility::Volatile
     }
+}
+
+/// Whether it holds a subquery, hidden or not.
+pub fn has_call(expr: &Expr) -> bool {
+    let is_one = |part: &Expr| {
+        matches!(part, Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::InSubquery(_))
+            || SubqueryCall::of(part).is_some()
+    };
+    expr.exists(|part| Ok(is_one(part))).unwrap_or(true)
 }
 
 impl ScalarUDFImpl for SubqueryCall {

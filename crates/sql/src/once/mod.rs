@@ -36,7 +36,7 @@ use datafusion::logical_expr::{
 use crate::functions::labelled::LABELLED;
 use crate::search::{any_expression, any_operator, ignores_order};
 
-pub use call::SubqueryCall;
+pub use call::{SubqueryCall, has_call};
 pub use with::CorrelatedWith;
 
 /// A call that gives the value of its argument. Its name is its identity.

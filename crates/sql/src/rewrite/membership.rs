@@ -25,8 +25,8 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::rewrite_set_comparison::RewriteSetComparison;
 use datafusion::optimizer::{OptimizerContext, OptimizerRule};
 
-use super::subquery::{has_call, nesting};
-use crate::once::{Draw, may_differ};
+use super::subquery::nesting;
+use crate::once::{Draw, has_call, may_differ};
 use crate::search::{any_expression, any_operator};
 use crate::session::SESSION;
 

@@ -21,17 +21,18 @@ pub mod set_operations;
 pub mod shared;
 pub mod shared_views;
 pub mod subquery;
+mod unreached;
 
 use datafusion::common::Result;
 use datafusion::logical_expr::LogicalPlan;
 
 use crate::once;
 
-pub use crate::once::{CorrelatedWith, Draw, SubqueryCall};
+pub use crate::once::{CorrelatedWith, Draw, SubqueryCall, has_call};
 pub use fence::Fence;
 pub use lateral::Lateral;
 pub use shared::SharedRef;
-pub use subquery::{has_call, is_correlated};
+pub use subquery::is_correlated;
 
 /// Rewrites what DataFusion would get wrong.
 pub fn prepare(plan: LogicalPlan, draws: &once::Draws) -> Result<LogicalPlan> {

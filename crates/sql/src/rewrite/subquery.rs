@@ -14,6 +14,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field};
+use berth_types::NUMERIC;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, JoinType, Result, not_impl_err, plan_err};
 use datafusion::logical_expr::expr::{Exists, InSubquery, Placeholder};
@@ -25,11 +26,12 @@ use datafusion::logical_expr::{
 };
 
 use super::lateral::Lateral;
-use super::outer_zeros;
+use super::{outer_zeros, unreached};
+use crate::functions::arrays::dimensions;
 use crate::functions::keys::{has_parts, is_told_apart};
 use crate::once::SubqueryCall;
-use crate::once::{Draw, is_volatile, may_differ};
-use crate::search::{any_expression, outer_columns};
+use crate::once::{Draw, has_call, is_volatile, may_differ};
+use crate::search::{any_expression, has_domain, outer_columns};
 
 /// DataFusion's checks of a plan take time that doubles with each subquery inside another.
 const SHOWN_NESTING_MAX: usize = 3;
@@ -87,7 +89,8 @@ impl<'a> Hider<'a> {
                 }
                 _ => self.call(part, &place, &schema),
             })?;
-            Ok(hidden.update_data(|expr| name.restore(expr)))
+            let guarded = unreached::guarded(hidden.data, matches!(place, LogicalPlan::Filter(_)))?;
+            Ok(Transformed::yes(name.restore(guarded)))
         })?;
         Ok(Transformed::yes(hidden.data))
     }
@@ -120,7 +123,17 @@ impl<'a> Hider<'a> {
                     && (subquery.subquery.schema().qualified_field(0).0.is_some()
                         || split_conjunction(&filter.predicate).contains(&&expr))
             }
-            (true, LogicalPlan::Filter(_)) => is_simple_test(&subquery.subquery, schema)?,
+            (true, LogicalPlan::Filter(filter)) => {
+                let refuses_outer = |operator: &LogicalPlan| {
+                    any_expression(operator, |part| {
+                        may_fail(part, operator.schema()) && part.contains_outer()
+                    })
+                };
+                // Under an OR it may need a guard.
+                is_simple_test(&subquery.subquery, schema)?
+                    && (split_conjunction(&filter.predicate).contains(&&expr)
+                        || !subquery.subquery.exists(refuses_outer)?)
+            }
             (false, LogicalPlan::Filter(_)) => is_simple_aggregate(&subquery.subquery, schema)?,
             _ => false,
         };
@@ -288,10 +301,10 @@ fn is_simple_test(plan: &LogicalPlan, outer: &DFSchema) -> Result<bool> {
 }
 
 /// Whether it is `SELECT f(aggregates) FROM ... WHERE column = outer column AND ...`, and is NULL over no rows.
+/// DataFusion computes it for all groups, also those that no outer row has, so nothing in it may fail.
 fn is_simple_aggregate(plan: &LogicalPlan, outer: &DFSchema) -> Result<bool> {
     let LogicalPlan::Projection(projection) = plan else { return Ok(false) };
     let LogicalPlan::Aggregate(aggregate) = projection.input.as_ref() else { return Ok(false) };
-    let is_null_if_empty = |call: &Expr| matches!(call, Expr::AggregateFunction(call) if matches!(call.func.name(), "min" | "max" | "sum" | "avg"));
     let is_key = |condition: &Expr| {
         let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = condition else { return false };
         let sides = [(left.as_ref(), right.as_ref()), (right, left)];
@@ -299,12 +312,68 @@ fn is_simple_aggregate(plan: &LogicalPlan, outer: &DFSchema) -> Result<bool> {
             && refers_only_to(condition, outer)
     };
     Ok(aggregate.group_expr.is_empty()
-        && aggregate.aggr_expr.iter().all(is_null_if_empty)
+        && aggregate.aggr_expr.iter().all(|call| is_total(call, aggregate.input.schema()))
+        && is_null_if_empty(&projection.expr[0], aggregate)
         && !plan.contains_outer_reference()
         && !projection.input.contains_outer_reference()
         && !projection.expr.iter().any(has_call)
         && is_correlated(&aggregate.input)?
         && is_simple_filter(&aggregate.input, is_key)?)
+}
+
+/// Whether it is a plain aggregate, of values that every row has.
+fn is_total(call: &Expr, input: &DFSchema) -> bool {
+    matches!(call, Expr::AggregateFunction(own) if matches!(own.func.name(), "min" | "max" | "sum" | "avg" | "count"))
+        && call.exists(|part| Ok(may_fail(part, input))).is_ok_and(|found| !found)
+}
+
+/// [`has_domain`], before the analyser has made calls of casts.
+fn may_fail(part: &Expr, schema: &DFSchema) -> bool {
+    let is_text = |form: DataType| dimensions(&form).1.is_string();
+    has_domain(part) || matches!(part, Expr::Cast(to) if to.expr.get_type(schema).is_ok_and(is_text))
+}
+
+/// Whether `value`, which is over the `groups`, is NULL for no rows and cannot fail. An average is a sum by a count.
+fn is_null_if_empty(value: &Expr, groups: &Aggregate) -> bool {
+    let is_count = |value: &Expr| {
+        let Expr::Column(column) = widened(value) else { return false };
+        let call = groups.schema.maybe_index_of_column(column).and_then(|at| groups.aggr_expr.get(at));
+        matches!(call, Some(Expr::AggregateFunction(call)) if call.func.name() == "count")
+    };
+    let (operator, left, right) = match widened(value) {
+        Expr::Alias(alias) => return is_null_if_empty(&alias.expr, groups),
+        Expr::Column(_) => return !is_count(value),
+        Expr::BinaryExpr(pair) => (pair.op.to_string(), pair.left.as_ref(), pair.right.as_ref()),
+        Expr::ScalarFunction(call) if let [left, right] = &call.args[..] => {
+            (call.name().to_owned(), left, right)
+        }
+        _ => return false,
+    };
+    let is_constant = |side: &Expr| widened(side).as_literal().is_some();
+    let may_overflow = value.get_type(&groups.schema).is_ok_and(|form| form.is_integer());
+    match &*operator {
+        "/" => is_null_if_empty(left, groups) && (is_count(right) || is_constant(right)),
+        "+" | "-" | "*" if !may_overflow => [(left, right), (right, left)]
+            .into_iter()
+            .any(|(one, other)| is_constant(one) && is_null_if_empty(other, groups)),
+        _ => false,
+    }
+}
+
+/// Without the casts around it that hold any number.
+fn widened(value: &Expr) -> &Expr {
+    match value {
+        Expr::Cast(to)
+            if matches!(
+                to.field.data_type(),
+                &NUMERIC | DataType::Float64 | DataType::Decimal128(19.., 0)
+            ) =>
+        {
+            widened(&to.expr)
+        }
+        Expr::ScalarFunction(call) if call.name() == "to_numeric" => widened(&call.args[0]),
+        other => other,
+    }
 }
 
 fn is_simple_filter(plan: &LogicalPlan, is_simple: impl Fn(&Expr) -> bool) -> Result<bool> {
@@ -327,15 +396,6 @@ fn refers_only_to(condition: &Expr, outer: &DFSchema) -> bool {
 /// DataFusion would go on using the type that the reference was bound with.
 fn has_as_bound(outer: &DFSchema, name: &Column, bound: &Field) -> bool {
     outer.qualified_field_from_column(name).is_ok_and(|(_, field)| field.data_type() == bound.data_type())
-}
-
-/// Whether it holds a subquery, hidden or not.
-pub fn has_call(expr: &Expr) -> bool {
-    let is_one = |part: &Expr| {
-        matches!(part, Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::InSubquery(_))
-            || SubqueryCall::of(part).is_some()
-    };
-    expr.exists(|part| Ok(is_one(part))).unwrap_or(true)
 }
 
 pub fn is_correlated(plan: &LogicalPlan) -> Result<bool> {

@@ -6,12 +6,10 @@
 //! Upstream bug: a key of a grouped subquery is taken to determine all the columns of any later aggregate, whatever
 //! was joined in between, and to stay unique under an outer join. Keys of sorts and groups are then dropped or added.
 
-use std::sync::Arc;
-
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchemaRef, FunctionalDependencies};
 use datafusion::error::Result;
-use datafusion::logical_expr::{Distinct, LogicalPlan, Projection};
+use datafusion::logical_expr::{Distinct, LogicalPlan};
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 
 use crate::search::any_operator;
@@ -22,15 +20,6 @@ pub const RULES_USING_DEPENDENCIES: [&str; 4] =
 
 #[derive(Debug)]
 pub struct DropDependencies;
-
-/// For an item of FROM that has just been bound.
-pub fn without_dependencies(mut plan: LogicalPlan) -> Result<LogicalPlan> {
-    if has_dependencies(&plan) && own_schema(&mut plan).is_none() {
-        let schema = plan.schema().clone();
-        plan = LogicalPlan::Projection(Projection::new_from_schema(Arc::new(plan), schema));
-    }
-    Ok(drop_dependencies(plan)?.data)
-}
 
 impl OptimizerRule for DropDependencies {
     fn name(&self) -> &str {

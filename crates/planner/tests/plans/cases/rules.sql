@@ -97,3 +97,9 @@ SELECT count(*) FROM shipments WHERE extract(year FROM booked_on) = 2026 AND ext
 
 -- Two periods are a list of days.
 SELECT count(*) FROM shipments WHERE booked_on BETWEEN '2025-03-01' AND '2025-03-03' OR booked_on BETWEEN '2026-03-01' AND '2026-03-03'
+
+-- Two tables are crossed first, so that a key that is made of both can be hashed.
+SELECT count(*) FROM claims a, claims b, generate_series(1, 7) back(n) WHERE b.claim_id = a.claim_id - back.n
+
+-- An average in a correlated subquery is computed once for each group, and its join is an inner one.
+SELECT count(*) FROM claims a WHERE amount > (SELECT 1.2 * avg(amount) FROM claims b WHERE b.filed_on = a.filed_on)

@@ -245,10 +245,6 @@ pub fn has_fraction(part: &ScalarValue) -> bool {
     Part::of(part).is_ok_and(Part::has_fraction)
 }
 
-pub fn is_epoch(part: &ScalarValue) -> bool {
-    matches!(Part::of(part), Ok(Part::Epoch))
-}
-
 impl ScalarUDFImpl for DatePart {
     fn name(&self) -> &str {
         if self.is_exact { EXACT } else { self.builtin.name() }

@@ -8,14 +8,12 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray};
 use arrow::datatypes::{DataType, IntervalMonthDayNano, IntervalMonthDayNanoType};
 use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
-use berth_types::Textual;
-use datafusion::common::{DFSchema, not_impl_err, plan_err};
+use datafusion::common::DFSchema;
 use datafusion::error::Result;
-use datafusion::logical_expr::expr::WindowFunctionParams;
-use datafusion::logical_expr::{Accumulator, Expr, ExprSchemable, WindowFrameBound, WindowFrameUnits, cast};
+use datafusion::logical_expr::{Accumulator, Expr, ExprSchemable};
 use datafusion::scalar::ScalarValue;
 
-use super::intervals::{DAYS_IN_MONTH, INTERVAL, SPAN, is_interval, out_of_range};
+use super::intervals::{DAYS_IN_MONTH, INTERVAL, is_interval};
 use super::long_times::microseconds;
 use crate::functions::scalar::{Scalar, is_untyped};
 
@@ -66,43 +64,6 @@ pub fn justified(interval: IntervalMonthDayNano) -> IntervalMonthDayNano {
 /// Whether it is an interval of the kind that Arrow compares field by field.
 pub fn has_fields(value: &Expr, schema: &DFSchema) -> bool {
     matches!(value.get_type(schema), Ok(DataType::Interval(_)))
-}
-
-/// DataFusion has no `RANGE` over intervals, times of day, bytes or rows, though that is a window's default. A frame
-/// of whole peers becomes one of `GROUPS`, and one with an offset goes by microseconds. Says whether it was such a one.
-pub fn measure_range(call: &mut WindowFunctionParams, schema: &DFSchema) -> Result<bool> {
-    let (frame, Some(key)) = (&mut call.window_frame, call.order_by.first_mut()) else { return Ok(false) };
-    let kind = key.expr.get_type(schema)?;
-    let is_time = matches!(kind, DataType::Time32(_) | DataType::Time64(_));
-    let has_length = is_time || is_interval(&kind);
-    if frame.units != WindowFrameUnits::Range
-        || !has_length && !matches!(kind, DataType::Binary | DataType::BinaryView | DataType::Struct(_))
-    {
-        return Ok(false);
-    }
-    frame.units = WindowFrameUnits::Groups;
-    for bound in [&mut frame.start_bound, &mut frame.end_bound] {
-        let (WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset)) = bound else {
-            continue;
-        };
-        let ns = match offset {
-            _ if offset.is_null() => continue,
-            ScalarValue::IntervalMonthDayNano(Some(length)) if is_time => length.nanoseconds.into(),
-            ScalarValue::IntervalMonthDayNano(Some(length)) if has_length => length_ns(length),
-            _ => return not_impl_err!("RANGE with this offset over values of this type"),
-        };
-        if ns < 0 {
-            return plan_err!("invalid preceding or following size in window function");
-        }
-        *offset = ScalarValue::Int64(Some(i64::try_from(ns / 1000).map_err(|_| out_of_range())?));
-        frame.units = WindowFrameUnits::Range;
-    }
-    if frame.units == WindowFrameUnits::Range {
-        let value = std::mem::take(&mut key.expr);
-        let us = if is_time { cast(value, Textual::Time.arrow()) } else { SPAN.call(vec![value]) };
-        key.expr = cast(us, DataType::Int64);
-    }
-    Ok(true)
 }
 
 /// `min` or `max`.

@@ -10,10 +10,6 @@ use arrow::datatypes::DataType;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use berth_types::{Code, Error, Result};
-use datafusion::common::{DFSchema, not_impl_err};
-use datafusion::logical_expr::expr::ScalarFunction;
-use datafusion::logical_expr::type_coercion::functions::fields_with_udf;
-use datafusion::logical_expr::{Expr, ExprSchemable, cast};
 
 use crate::error::wrap;
 use crate::functions::scalar::{Scalar, is_untyped};
@@ -63,36 +59,6 @@ const LENGTH: Scalar = Scalar {
     gives: |_| DataType::Int32,
     compute: |arguments| Ok(length(&arguments[0])?),
 };
-
-/// Runs before coercion, which would pass bytes to a function of text, and text to a function of bytes as it
-/// stands. Returns whether the call has changed.
-pub fn type_arguments(call: &mut ScalarFunction, schema: &DFSchema) -> datafusion::error::Result<bool> {
-    let has_type =
-        |value: &Expr, test: fn(&DataType) -> bool| value.get_type(schema).is_ok_and(|kind| test(&kind));
-    let is_bytes = |value: &Expr| has_type(value, |kind| *kind == DataType::Binary);
-    match call.func.name() {
-        "sha224" | "sha256" | "sha384" | "sha512" if has_type(&call.args[0], DataType::is_string) => {
-            call.args[0] = cast(std::mem::take(&mut call.args[0]), DataType::Binary);
-        }
-        _ if !call.args.iter().any(is_bytes) => return Ok(false),
-        "character_length" => call.func = LENGTH.function(),
-        "concat" | "concat_ws" => {
-            for bytes in call.args.iter_mut().filter(|value| is_bytes(value)) {
-                *bytes = cast(std::mem::take(bytes), DataType::Utf8View);
-            }
-        }
-        name => {
-            let given = call.args.iter().map(|value| Ok(value.to_field(schema)?.1));
-            let given = given.collect::<datafusion::error::Result<Vec<_>>>()?;
-            let mut pairs = given.iter().zip(fields_with_udf(&given, call.func.as_ref())?);
-            if pairs.any(|(given, taken)| given.data_type().is_binary() && taken.data_type().is_string()) {
-                return not_impl_err!("{name} of a bytea");
-            }
-            return Ok(false);
-        }
-    }
-    Ok(true)
-}
 
 pub fn as_text(column: &ArrayRef) -> ArrayRef {
     let texts = column.as_binary::<i32>().iter().map(|bytes| Some(format!("\\x{}", to_hex(bytes?))));

@@ -126,6 +126,10 @@ impl ScalarUDFImpl for Arithmetic {
         &SIGNATURE
     }
 
+    fn is_strict(&self) -> bool {
+        true
+    }
+
     fn coerce_types(&self, kinds: &[DataType]) -> Result<Vec<DataType>> {
         if kinds.len() == self.arity() && kinds.contains(&NUMERIC) {
             return Ok(kinds
