@@ -457,6 +457,9 @@ impl Importer<'_> {
             inputs.push(tree);
             Ok(Transformed::new(leaf, true, TreeNodeRecursion::Jump))
         })?;
+        if !cut.data.get_parameter_names()?.is_empty() {
+            return not_impl_err!("a recursive term that refers to an outer query");
+        }
         let columns = self.number(plan.schema());
         let op = Op::Opaque { plan: self.without_draws(cut.data)?, columns: columns.clone() };
         Ok(Relation { tree: Node::new(op, inputs), columns })

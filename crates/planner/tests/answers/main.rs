@@ -11,6 +11,8 @@ mod tables;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
+use arrow::compute::cast;
+use arrow::datatypes::DataType;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use berth_binder::bind::{self, Environment};
 use berth_binder::lower::{Lowered, lower};
@@ -172,8 +174,11 @@ fn lines(batches: &[RecordBatch], is_ordered: bool) -> Vec<String> {
     let options = FormatOptions::new().with_null("NULL");
     let mut lines = Vec::new();
     for batch in batches {
+        // The reference's averages have 16 places, where PostgreSQL's scale depends on the value.
         let readable = |column: &ArrayRef| match column.data_type() {
-            &berth_types::NUMERIC => printed(std::slice::from_ref(column)).unwrap(),
+            &berth_types::NUMERIC => {
+                cast(&printed(std::slice::from_ref(column)).unwrap(), &DataType::Decimal128(38, 16)).unwrap()
+            }
             _ => column.clone(),
         };
         let columns = Vec::from_iter(batch.columns().iter().map(readable));

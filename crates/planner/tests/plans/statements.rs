@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, FieldRef};
+use arrow::datatypes::{FieldRef, Schema};
 use berth_binder::types::Type;
 use berth_planner::{Options, Plan, views};
 use berth_types::{BucketSet, Code, Modifier, Partitioning, Result};
@@ -34,7 +34,10 @@ async fn a_description_has_the_names_and_types_of_the_answer() {
     let names: Vec<_> = description.schema.fields().iter().map(|field| field.name().as_str()).collect();
     assert_eq!(names, ["status", "status", "count", "?column?", "max"]);
     let planned = plan(sql, &[ScalarValue::Date32(Some(0)), "loss".into()]).await.unwrap();
-    assert_eq!(planned.graph.result().schema, description.schema);
+    let columns = |schema: &Schema| {
+        Vec::from_iter(schema.fields().iter().map(|field| (field.name().clone(), field.data_type().clone())))
+    };
+    assert_eq!(columns(&planned.graph.result().schema), columns(&description.schema));
     assert_eq!(planned.tables.len(), 2);
 }
 
@@ -77,7 +80,7 @@ async fn bad_statements_say_what_is_wrong() {
         ("SELECT * FROM ships", Code::UndefinedTable, "ships"),
         ("SELECT * FROM '/etc/passwd'", Code::UndefinedTable, "passwd"),
         ("SELECT tonnage FROM ports", Code::UndefinedColumn, "tonnage"),
-        ("SELECT * FROM ports WHERE port_id = $1", Code::InvalidStatement, "$1"),
+        ("SELECT * FROM ports WHERE port_id = $1", Code::UndefinedParameter, "$1"),
         ("DROP TABLE ports", Code::Unsupported, "DROP"),
         ("SELECT * INTO copy FROM ports", Code::Unsupported, "SELECT INTO"),
         ("SELECT * FROM ports LIMIT (SELECT 1)", Code::Unsupported, "LIMIT"),

@@ -104,22 +104,7 @@ fn protects_an_arm(expr: &Expr) -> bool {
         }
         _ => return false,
     };
-    later.iter().any(|part| may_fail(part)) && !later.iter().any(|part| has_join(part))
-}
-
-/// Whether it has a subquery that takes values of the row. That is joined to all the rows that a CASE is given, while
-/// the conditions of an AND can filter them first.
-fn has_join(expr: &Expr) -> bool {
-    let is_joined = |part: &Expr| {
-        Ok(match part {
-            Expr::InSubquery(_) => true,
-            Expr::Exists(test) => !test.subquery.outer_ref_columns.is_empty(),
-            Expr::ScalarSubquery(subquery) => !subquery.outer_ref_columns.is_empty(),
-            Expr::ScalarFunction(call) => is_subquery(call) && !call.args.is_empty(),
-            _ => false,
-        })
-    };
-    expr.exists(is_joined).unwrap_or(true)
+    later.iter().any(|part| may_fail(part))
 }
 
 fn is_subquery(call: &ScalarFunction) -> bool {

@@ -32,10 +32,17 @@ SELECT t.k, r FROM (SELECT k, s, rank() OVER (PARTITION BY s ORDER BY k) AS r FR
 
 SELECT k, lag(k) OVER (ORDER BY k), rank() OVER (ORDER BY k) FROM (SELECT DISTINCT k FROM orders) t
 
--- Percentiles, as the dialect writes them.
-SELECT {array_percentile_cont|array_percentile_disc}(array_agg({k|k * 1.5::float8}), {true|false}, {0|0.25|0.5|0.9|1}::float8), count(*)
+-- Percentiles, and the kernels that they are lowered to.
+SELECT {percentile_cont|percentile_disc}({0|0.25|0.5|0.9|1}) WITHIN GROUP (ORDER BY {k|k * 1.5::float8} {DESC|ASC}), count(*)
 FROM orders {|GROUP BY s|WHERE k < 0}
+-- same as
+SELECT array_{1}(array_agg({3}), '{4}' = 'DESC', {2}::float8), count(*)
+FROM orders {5}
 
+SELECT v, percentile_cont(0.3) WITHIN GROUP (ORDER BY k), percentile_disc(0.3) WITHIN GROUP (ORDER BY k DESC),
+percentile_cont(0.7) WITHIN GROUP (ORDER BY k), percentile_disc(0.5) WITHIN GROUP (ORDER BY s) FILTER (WHERE k > 15)
+FROM orders GROUP BY v
+-- same as
 SELECT v, array_percentile_cont(array_agg(k), false, 0.3::float8), array_percentile_disc(array_agg(k), true, 0.3::float8),
 array_percentile_cont(array_agg(k), false, 0.7::float8), array_percentile_disc(array_agg(s) FILTER (WHERE k > 15), false, 0.5::float8)
 FROM {orders|prices|lone|everywhere} GROUP BY v
