@@ -41,8 +41,8 @@ FROM orders {5}
 
 SELECT v, percentile_cont(0.3) WITHIN GROUP (ORDER BY k), percentile_disc(0.3) WITHIN GROUP (ORDER BY k DESC),
 percentile_cont(0.7) WITHIN GROUP (ORDER BY k), percentile_disc(0.5) WITHIN GROUP (ORDER BY s) FILTER (WHERE k > 15)
-FROM orders GROUP BY v
+FROM {orders|prices|lone|everywhere} GROUP BY v
 -- same as
 SELECT v, array_percentile_cont(array_agg(k), false, 0.3::float8), array_percentile_disc(array_agg(k), true, 0.3::float8),
 array_percentile_cont(array_agg(k), false, 0.7::float8), array_percentile_disc(array_agg(s) FILTER (WHERE k > 15), false, 0.5::float8)
-FROM {orders|prices|lone|everywhere} GROUP BY v
+FROM {} GROUP BY v
