@@ -89,7 +89,11 @@ def test_explain_says_why_a_view_was_not_used(db, sales, sql, reason):
 def test_a_view_is_listed(db, sales):
     assert db.execute("SELECT relkind FROM pg_class WHERE relname = 'daily'").fetchall() == [("m",)]
     listed = "SELECT definition, pg_get_viewdef('daily'::regclass) FROM pg_matviews WHERE matviewname = 'daily'"
-    assert db.execute(listed).fetchall() == [(DAILY.format("sales"), DAILY.format("sales") + ";")]
+    printed = (
+        "SELECT sales.at::date AS day, sales.kind, count(*) AS sales, sum(sales.price) AS takings\n"
+        "FROM public.sales\nGROUP BY 1, sales.kind"
+    )
+    assert db.execute(listed).fetchall() == [(printed, printed + ";")]
     sizes = "SELECT table_name, source_rows, rows, bytes, error FROM system.views WHERE name = 'daily'"
     table, source_rows, rows, size, error = db.execute(sizes).fetchone()
     assert (table, source_rows, error) == ("sales", 3 * ROWS, None) and 0 < rows < source_rows / 10 and size > 0

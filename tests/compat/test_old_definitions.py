@@ -7,7 +7,6 @@ import pytest
 
 from cluster import ask
 from definitions import BACKUP, VIEWS
-from known_bugs import expect, known_bug
 
 
 @pytest.fixture
@@ -71,18 +70,15 @@ def test_an_old_default_still_appends_its_item(old):
         assert ask(db, "CREATE TABLE new (tags TEXT[] DEFAULT array['a'] || 'x')") == "22P02"
 
 
-@known_bug("only a statement with a plan of its own reads the constant of an old default as an item")
 def test_an_old_default_appends_its_item_in_a_copy(old):
     done = subprocess.run(["psql", old.url, "-c", "COPY rare.parcels (id) FROM STDIN"], input=b"1\n")
-    expect(done.returncode == 0)
+    assert done.returncode == 0
 
 
-@known_bug("a dump has the text of an old definition, whose constant is now an array")
 def test_an_old_default_that_appends_an_item_is_restored_from_a_dump(old):
-    expect(restore(old, dump(old, "--clean", "--table=rare.parcels")) is None)
+    assert restore(old, dump(old, "--clean", "--table=rare.parcels")) is None
 
 
-@known_bug("fcc8f3c passed over FOR UPDATE in a view, and no view can lock rows")
 def test_an_old_view_that_asks_for_locks_is_read(old):
     with old.connect() as db:
-        expect(ask(db, "SELECT count(*) FROM rare.locked") == [(2,)])
+        assert ask(db, "SELECT count(*) FROM rare.locked") == [(2,)]

@@ -9,6 +9,9 @@ from archives import HERE
 from cluster import Cluster, ask
 from kinds import CONSTANT, answers
 
+#: 5c98419e told clients that a `char`, a `varchar` and their arrays were `text` and `text[]`.
+AS_TEXT = {1042: 25, 1043: 25, 1014: 1009, 1015: 1009}
+
 
 def archives(folder):
     found = sorted(HERE.glob(f"{folder}/*-kinds*.tar.xz"))
@@ -20,8 +23,13 @@ def unpack(archive, folder):
     return json.loads((folder / "answers.json").read_text())
 
 
+def with_one_text_type(found):
+    columns = {query: [[name, AS_TEXT.get(oid, oid)] for name, oid in rows[0]] for query, rows in found.items()}
+    return {query: [columns[query], *rows[1:]] for query, rows in found.items()}
+
+
 def check(cluster, recorded):
-    found = answers(cluster)
+    found, recorded = with_one_text_type(answers(cluster)), with_one_text_type(recorded)
     assert {query: rows for query, rows in found.items() if rows != recorded[query]} == {
         query: rows for query, rows in recorded.items() if rows != found[query]
     }

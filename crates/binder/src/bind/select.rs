@@ -118,14 +118,6 @@ impl Binder<'_> {
                 {
                     self.all_of(name)?
                 }
-                Item::QualifiedWildcard(ast::SelectItemQualifiedWildcardKind::Expr(row), options)
-                    if is_plain(options) =>
-                {
-                    match self.typed(row)?.kind {
-                        Kind::Row(fields) => fields,
-                        _ => return Err(unsupported("the fields of a row that is not written out")),
-                    }
-                }
                 other => return Err(unsupported(other)),
             };
             outputs.extend(columns.into_iter().map(|(name, value)| (name, value.into())));

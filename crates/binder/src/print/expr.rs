@@ -3,6 +3,7 @@
 use berth_sql::functions::text::quoting::identifier;
 use berth_sql::reference::is_operator;
 use berth_types::{Error, Result};
+use datafusion::common::ScalarValue;
 
 use super::constants::constant;
 use super::{Printer, leading};
@@ -90,6 +91,14 @@ impl Printer {
                 atom(format!("({})", self.terms(&both[..], " IS DISTINCT FROM ", Hold::Cast)?))
             }
             Kind::NullIf(_, both) => atom(format!("NULLIF({})", self.list(&both[..], Self::expr)?)),
+            // Only the row of an outer join has a NULL without a form, and its name brings the CASE back.
+            Kind::Case { arms, otherwise, .. }
+                if otherwise.kind == Kind::Constant(ScalarValue::Null)
+                    && let Kind::Row(fields) = &arms[0].1.kind
+                    && let Some(relation) = self.relation_with(fields) =>
+            {
+                atom(relation)
+            }
             Kind::Case { operand, arms, otherwise } => {
                 atom(self.case(operand.as_deref(), arms, otherwise)?)
             }
@@ -202,22 +211,25 @@ impl Printer {
         if fields.iter().zip(1..).all(|((name, _), number)| *name == format!("f{number}")) {
             return Ok(format!("ROW({})", self.list(fields, |printer, (_, value)| printer.expr(value))?));
         }
-        let as_column = |(name, value): &(String, Expr)| match value.kind {
-            Kind::Column(id) if self.columns.get(&id).is_some_and(|(_, own)| own == name) => Some(id),
-            _ => None,
-        };
-        if let Some(ids) = fields.iter().map(as_column).collect::<Option<Vec<_>>>()
-            && let (relation, _) = &self.columns[&ids[0]]
-            && self.relations.get(relation) == Some(&ids)
-            && !self.column_names.contains(relation)
-        {
-            return Ok(leading(relation));
+        if let Some(relation) = self.relation_with(fields) {
+            return Ok(relation);
         }
         let field = |printer: &mut Self, (name, value): &(String, Expr)| {
             Ok(format!("{} AS {}", printer.expr(value)?, identifier(name)))
         };
         let (fields, alias) = (self.list(fields, field)?, "\"whole row\"");
         Ok(format!("(SELECT {alias} FROM (SELECT {fields}) AS {alias})"))
+    }
+
+    /// The name of the relation whose whole row has these fields, unless that would be taken for a column's.
+    fn relation_with(&self, fields: &[(String, Expr)]) -> Option<String> {
+        let as_column = |(name, value): &(String, Expr)| match value.kind {
+            Kind::Column(id) if self.columns.get(&id).is_some_and(|(_, own)| own == name) => Some(id),
+            _ => None,
+        };
+        let ids = fields.iter().map(as_column).collect::<Option<Vec<_>>>()?;
+        let (relation, _) = &self.columns[ids.first()?];
+        (self.relations.get(relation) == Some(&ids) && !self.column_names.contains(relation)).then(|| leading(relation))
     }
 
     /// The test has compared each of the subquery's columns with a value. Its last comparison has the operator.

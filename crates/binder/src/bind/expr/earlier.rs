@@ -79,7 +79,7 @@ impl Binder<'_> {
             Kind::Constant(_) => true,
             Kind::Column(id) => self.earlier.table_columns.contains(id),
             // It would be a bigint by now, if it had been one.
-            Kind::Call(function, _) => is_operator(function.name),
+            Kind::Call(function, parts) => is_operator(function.name) && parts[0].of.is_integer(),
             _ => operand.of == Type::INT8,
         };
         operands.iter().all(is_plain)
