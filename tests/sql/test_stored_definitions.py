@@ -63,13 +63,19 @@ def test_a_query_gives_the_same_as_a_view_and_as_the_text_of_that(db, own_schema
 def test_a_view_holds_exactly_the_columns_that_it_reads(db, own_schema):
     db.execute("CREATE TABLE a (k INT, n INT, note TEXT); CREATE TABLE b (k INT, n INT); INSERT INTO a VALUES (1, 2)")
     db.execute("CREATE VIEW v AS SELECT a.n FROM a LEFT JOIN b USING (k)")
-    assert [ask(db, f"ALTER TABLE {column}") for column in ["b DROP n", "a DROP note", "a DROP n"]] == [None, None, "2BP01"]
+    assert [ask(db, f"ALTER TABLE {column}") for column in ["b DROP n", "a DROP note", "a DROP n"]] == [
+        None,
+        None,
+        "2BP01",
+    ]
     assert ask(db, "TABLE v") == [(2,)]
 
 
 def test_a_view_is_shown_with_the_names_that_things_have_now(db, own_schema):
     db.execute("CREATE TABLE a (k INT, n INT); CREATE VIEW v AS SELECT * FROM a WHERE n > '1'")
-    db.execute("ALTER TABLE a RENAME n TO m; ALTER TABLE a RENAME TO b; ALTER TABLE b ADD n TEXT; ALTER TABLE v RENAME k TO j")
+    db.execute(
+        "ALTER TABLE a RENAME n TO m; ALTER TABLE a RENAME TO b; ALTER TABLE b ADD n TEXT; ALTER TABLE v RENAME k TO j"
+    )
     shown = f"SELECT a.k AS j, a.m AS n\nFROM {own_schema}.b AS a\nWHERE a.m > 1;"
     assert ask(db, "SELECT pg_get_viewdef('v'::regclass)") == [(shown,)]
 

@@ -205,7 +205,8 @@ impl Binder<'_> {
         let mut table = Table::clone(&state.table);
         // Whatever is wrong with the view is reported when it is planned.
         for (column, output) in table.columns.iter_mut().zip(outputs.unwrap_or_default()) {
-            let is_as_listed = output.of.base == Base::Numeric && Type::of_column(column).base == Base::Numeric;
+            let is_as_listed =
+                output.of.base == Base::Numeric && Type::of_column(column).base == Base::Numeric;
             if let Some(now) = output.of.column(&column.name).filter(|_| !is_as_listed) {
                 *column = now;
             }

@@ -229,9 +229,10 @@ impl Binder<'_> {
         if (0..values.len()).all(is_kept) {
             return query;
         }
-        // A cast can make values equal, or change their order.
-        if !matches!(&query.body, Body::Select(select) if select.distinct.is_none() && query.order.is_empty())
-        {
+        // A cast can make values equal or change their order, and of a constant it is no key of a grouping set.
+        let is_open =
+            |select: &Select| select.distinct.is_none() && select.grouping.iter().all(|it| it.sets.is_none());
+        if !matches!(&query.body, Body::Select(select) if is_open(select) && query.order.is_empty()) {
             let inner = query.columns.clone();
             query = self.nested(query);
             let outer = Vec::from_iter(query.columns.iter().map(|column| column.value()));

@@ -229,7 +229,8 @@ impl Printer {
         };
         let ids = fields.iter().map(as_column).collect::<Option<Vec<_>>>()?;
         let (relation, _) = &self.columns[ids.first()?];
-        (self.relations.get(relation) == Some(&ids) && !self.column_names.contains(relation)).then(|| leading(relation))
+        (self.relations.get(relation) == Some(&ids) && !self.column_names.contains(relation))
+            .then(|| leading(relation))
     }
 
     /// The test has compared each of the subquery's columns with a value. Its last comparison has the operator.
