@@ -43,7 +43,7 @@ store the result. Until then, and for a definition that fails to convert, the sa
 
 To find those meanings we made views with 5c98419e, recorded their rows, restored a backup of them into the new build, and compared. Numbers counted as equal to 13 digits.
 
-| Views of | How many | Errors or other values, with the first rules | Cause of most |
+| Views of | How many | Errors or other values, at the first run | Cause of most |
 |---|---|---|---|
 | one operator or function over 15 types | 2,205 | 10 | `min` of a boolean; statistics, which were then unfinished for all queries |
 | the queries of `tests/slt` | 1,598 | 38 | recursion whose rounds had other types than its first term |
@@ -52,7 +52,7 @@ To find those meanings we made views with 5c98419e, recorded their rows, restore
 `tests/compat/meanings.py` keeps one of each kind.
 
 **Integers were the trap.** 5c98419e computed a literal, a `coalesce(n, 0)` or a difference of dates as a bigint, but still divided their `sum` as a whole number.
-Our first rule simply widened such arithmetic. That made the `sum` a numeric, and so turned `sum(a * b) / 7` from 3 into 3.43 with no error.
+Our first rule simply widened such arithmetic. That made the `sum` a numeric, which would have given `sum(a * b) / 7` a fraction, with no error.
 Widening nothing would instead have made `coalesce(n, 0) * 86400000` overflow. So the binder notes which values are bigints only for their range, also through subqueries, and casts their sums back.
 Arithmetic on a table's own columns and constants is left alone, so that an old materialized view still answers new queries.
 

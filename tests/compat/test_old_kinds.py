@@ -52,7 +52,10 @@ def test_a_folder_means_the_same_before_and_after_the_upgrade_is_finished(archiv
     recorded = unpack(archive, tmp_path)
     with Cluster(tmp_path, workers=3) as cluster:
         check(cluster, recorded)
+        stored = "SELECT sql LIKE '%sales.port%' FROM system.views WHERE name LIKE '%by_port'"
+        assert cluster.sql(stored) == [(False,)]
         cluster.sql("FINISH UPGRADE")
+        assert cluster.sql(stored) == [(True,)]
         check(cluster, recorded)
         cluster.sql("VACUUM")
         cluster.down()
