@@ -9,6 +9,7 @@ import pytest
 
 from archives import HERE, rows_of
 from cluster import Cluster, wait_until
+from known_bugs import expect, known_bug
 
 
 def check(cluster, recorded):
@@ -75,3 +76,13 @@ def test_old_data_is_carried_over_by_seals_though_workers_crash(tmp_path):
         cluster.up()
         check(cluster, recorded)
     assert not cluster.panics()
+
+
+@known_bug("a VARCHAR without a length that an earlier build made is a TEXT beside a CHAR")
+def test_an_old_varchar_equals_a_char(tmp_path):
+    with tarfile.open(HERE / "5970c6f-embedded.tar.xz") as files:
+        files.extractall(tmp_path)
+    with Cluster(tmp_path, workers=3) as cluster:
+        cluster.sql("INSERT INTO wide (id, code) VALUES (-1, 'OSL ')")
+        found = cluster.sql("SELECT code = 'OSL'::char(5) FROM wide WHERE id = -1")
+    expect(found == [(True,)], found)

@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+from datetime import datetime
 
 import pytest
 
@@ -86,3 +87,33 @@ def test_an_old_default_that_appends_an_item_is_restored_from_a_dump(old):
 def test_an_old_view_that_asks_for_locks_is_read(old):
     with old.connect() as db:
         expect(ask(db, "SELECT count(*) FROM rare.locked") == [(2,)])
+
+
+def restore_edited(cluster, folder, before, after, new_hash):
+    """For what fcc8f3c could define, and its backup happens to lack. The hash is the start of the manifest's BLAKE3."""
+    shutil.unpack_archive(BACKUP, folder)
+    [manifest] = folder.rglob("manifest.json")
+    manifest.write_text(manifest.read_text().replace(before, after, 1))
+    manifest.with_name("finished").write_text(new_hash)
+    cluster.sql(f"RESTORE FROM '{folder}'")
+
+
+def test_an_old_index_with_the_name_of_a_table_is_restored_under_another(start_cluster, tmp_path):
+    cluster, twin = start_cluster(workers=1), '"indexes":[{"name":"calls","columns":[0]}]'
+    restore_edited(cluster, tmp_path / "old", '"indexes":[]', twin, "a2ef90254f1fe1000e5d17ad71eb")
+    [(table, index)] = cluster.sql("SELECT tablename, indexname FROM pg_indexes")
+    assert table == "accounts" and index != "calls"
+    assert cluster.sql("SELECT count(*) FROM accounts, calls") == [(6,)]
+
+
+@known_bug("date_bin of a date in a view of fcc8f3c now bins instants, and so shifts with daylight saving")
+def test_an_old_view_bins_dates_as_it_did(start_cluster, tmp_path):
+    cluster, weeks = start_cluster(workers=1), "date_bin('7 days', day, '2024-01-01') AS month"
+    restore_edited(
+        cluster, tmp_path / "old", "date_trunc('month', day) AS month", weeks, "47f6c469f3be4ad0cb2344cc8344"
+    )
+    with cluster.connect() as db:
+        query, expected = "SELECT month FROM monthly WHERE id = 2", [(datetime(2024, 4, 8),)]
+        assert ask(db, query) == expected
+        db.execute("SET TIME ZONE 'Europe/Oslo'")
+        expect((found := ask(db, query)) == expected, found)
