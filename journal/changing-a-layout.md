@@ -46,6 +46,19 @@ On a busy host with three workers, 4 million keyed rows of about 50 bytes took 2
 Changing a whole group in one statement would touch tables that the role may not own, and hide a very large copy behind one table's name. Leaving the group silently would turn
 its joins into shuffles. So a mismatch is an error, as in `CREATE TABLE`, and `colocate_with` can be set: a transaction moves a group table by table.
 
+## What a new id hid
+
+A review ran 326 changes of layout on a table, among random writes, feeds, DDL and savepoints, beside a twin that kept its layout. The two never differed.
+The three faults that it found were all in code that knows a table by its id:
+
+- **`DELETE` and `VACUUM` left a row on a disk.** A purge swept the packs with garbage of the table's present id. The copy that an earlier change had left, or one that was rolled back, has another.
+  A first test passed, because both copies lay in one pack; it failed once a worker held only the copy that went. Now a purge sweeps the garbage of all dropped tables too.
+  Having the old id owe a purge, as after `TRUNCATE`, was the other way. It misses the drafts of changes that failed, which are common beside writers.
+- A writer that the change overtook went on reading the table without its own rows, until its commit failed. Now the read fails.
+- A migration that had read the table could drop it, and so lose a later commit, if the table had meanwhile got both a new name and a new id. Reads now follow a table to its successor.
+
+The last two were also true of `TRUNCATE`.
+
 ## What making it online needs
 
 The swap and the fencing of old writers stay. `rewrite.rs` would copy at a pinned version without the lock, replay the commits since, and take the lock only for the last of them.

@@ -6,6 +6,7 @@ import subprocess
 import pytest
 
 from cluster import ask, wait_until
+from known_bugs import expect, known_bug
 
 SCHEMAS = itertools.count()
 CHANGES = [
@@ -227,6 +228,38 @@ def test_of_a_writer_and_the_change_the_later_to_commit_fails(db, connect, write
     written = ask(writer, summary)
     assert ask(db, "COMMIT") == "40001"
     assert options(db)["buckets"] == "8" and ask(db, summary) == written != [(100, 5050)]
+
+
+@pytest.mark.parametrize("write", WRITES, ids=["insert", "delete", "staged"])
+def test_a_writer_that_it_overtakes_reads_nothing_without_its_own_changes(db, connect, write):
+    numbers(db)
+    writer = connect()
+    writer.execute(f"BEGIN; {write}")
+    db.execute("ALTER TABLE t SET (buckets = 8)")
+    assert ask(writer, "SELECT count(*) FROM t") == "40001"
+
+
+def test_it_hides_no_commit_from_a_migration_that_read_the_table_by_another_name(db, connect):
+    numbers(db)
+    other = connect()
+    db.execute("BEGIN; CREATE TABLE u AS TABLE t")
+    for statement in "INSERT INTO t VALUES (101, 1)", "ALTER TABLE t RENAME TO w", "ALTER TABLE w SET (buckets = 8)":
+        other.execute(statement)
+    assert ask(db, "DROP TABLE w; ALTER TABLE u RENAME TO t; COMMIT") == "40001"
+    assert len(rows(other, "TABLE w")) == 101
+
+
+@known_bug("a transaction that repeats a label reads none of its own rows, and so none of a table that it has copied")
+def test_a_transaction_that_repeats_a_label_still_reads_the_table(db):
+    numbers(db)
+    load = "t FROM STDIN (FORMAT csv, LABEL 'twice')"
+    copy(db, load, "101,1\n")
+    db.execute("BEGIN; ALTER TABLE t SET (buckets = 8)")
+    assert copy(db, load, "101,1\n") == 0
+    found = ask(db, "SELECT count(*) FROM t")
+    db.execute("COMMIT")
+    assert len(rows(db)) == 101
+    expect(found == [(101,)], found)
 
 
 def test_it_does_not_copy_an_old_version(db, connect):

@@ -255,6 +255,21 @@ def test_deleted_rows_leave_though_their_table_is_truncated_before_its_purge(sta
     assert cluster.sql("SELECT count(*) FROM other") == [(20000,)]
 
 
+@pytest.mark.parametrize("change", ["ALTER TABLE t SET ({})", "BEGIN; ALTER TABLE t SET ({}); TABLE t; ROLLBACK"])
+def test_deleted_rows_leave_the_copy_that_a_change_of_layout_left(start_cluster, change):
+    cluster = start_cluster(workers=4)
+    time.sleep(15)  # A worker that has just started sweeps the dropped tables once.
+    cluster.sql("CREATE TABLE other WITH (buckets = 8) AS SELECT n, md5(n::text) FROM generate_series(1, 20000) s(n)")
+    keep_secret(cluster)
+    # Some worker has only the copy that goes.
+    with cluster.connect() as db:
+        db.execute(change.format("replicas = 4" if "ROLLBACK" in change else "replicas = 1"))
+    for statement in ["DELETE FROM t", "VACUUM t"]:
+        cluster.sql(statement)
+    wait_until(lambda: not files_with(cluster, SECRET), "the row to be gone")
+    assert cluster.sql("SELECT count(*) FROM other") == [(20000,)]
+
+
 @pytest.mark.parametrize("absence", ["killed", "paused"])
 def test_vacuumed_rows_leave_a_worker_that_was_away_until_their_table_was_dropped(start_cluster, absence):
     cluster = start_cluster(workers=3)

@@ -214,12 +214,17 @@ impl Snapshot {
         self.tables.get(&table.name).is_some_and(|now| *now.table == *table)
     }
 
+    /// What the table has become, if it lives on under another id.
+    pub fn successor_of(&self, id: TableId) -> Option<&Arc<Table>> {
+        let (&successor, _) =
+            self.retained.range(id..).find(|(_, it)| it.dropped.is_none() && it.replaces.contains(&id))?;
+        Some(&self.table(successor)?.table)
+    }
+
     /// Fails if the table lives on under another id, so that a statement that named it may be run again.
     pub fn check_not_truncated(&self, id: TableId) -> Result<()> {
-        match self.retained.values().find(|table| table.dropped.is_none() && table.replaces.contains(&id)) {
-            Some(Retained { name, .. }) => {
-                Err(overtaken(format_args!("truncated table \"{name}\", or changed its layout")))
-            }
+        match self.successor_of(id).map(|table| &table.name) {
+            Some(name) => Err(overtaken(format_args!("truncated table \"{name}\", or changed its layout"))),
             None => Ok(()),
         }
     }

@@ -113,8 +113,10 @@ impl Premise {
                 format_args!("altered table \"{}\"", table.name),
             ),
             Premise::Rows { table, filled } => {
-                // The commit itself finds a table that is gone.
-                let Some(state) = now.visible_table(table.id) else { return Ok(()) };
+                // The commit itself finds a table that is gone. One that lives on would be read without these rows.
+                let Some(state) = now.visible_table(table.id) else {
+                    return now.check_not_truncated(table.id);
+                };
                 let keeps_name = now.tables.get(&table.name).is_none_or(|it| it.table.id == table.id);
                 require(keeps_name, format_args!("given the name \"{}\" to another table", table.name))?;
                 let is_kept = |(at, column): (usize, &Column)| match state.table.position(&column.name) {

@@ -130,6 +130,8 @@ impl Purge {
             store.drop_read_replicas(table, current);
         }
         store.sweep(table);
+        // A change of layout, done or rolled back, has left a copy of the same rows under another id.
+        store.sweep_dropped(current);
         self.not_before = current.confirmed_at + PAUSE;
         is_unchanged
     }

@@ -84,7 +84,12 @@ impl Session {
         if is_alone {
             writes.follow_other_writers();
         }
+        // Another may since have given a table that it read both a new id and a new name.
+        let now = self.frontend.coordinator.catalog().cached();
+        let as_now =
+            |(&id, (_, version)): (_, &(_, _))| Some((id, (now.successor_of(id)?.clone(), *version)));
         writes.rely_on_reads(&self.transaction.reads);
+        writes.rely_on_reads(&self.transaction.reads.iter().filter_map(as_now).collect());
         let exists = |principal| Premise::Author { principal, is_admin: false, groups: Vec::new() };
         writes.rely_on(self.login.principal.clone().map(exists));
         Some(writes)
