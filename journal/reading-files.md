@@ -47,3 +47,9 @@ On a busy host, into three workers of the same build, three runs each and altern
 | The client's CPU for those | 0.15 s | 2.2 s |
 
 The client parses while the coordinator converts, so the wall time moves little. The run of 12.8 s took no more CPU in the client than the others, and was not explained.
+
+## What a second reader found
+
+Of 54 more files, four kinds loaded with other values than they meant. German Excel's tabbed text had `1.234` in one column and `2,50` only in another, so a decimal comma
+anywhere in the sample now puts a point in doubt. In two files joined by `cat`, the second header began with a byte order mark, and so passed for a row. The time of
+`25/04/2024 - 10:30` was read as a zone's offset. And pandas writes an index of 1, 2, 3 only into its metadata, so `--create` made the table without that column.

@@ -74,6 +74,11 @@ UNSETTLED = {
     "a total": (CLEAN + "Total,,1234.5,,\n", "line 4 looks like the sum of other rows: give --total-rows"),
     "a title with a comma": ("Calls, May\n" + CLEAN, "--skip"),
     "the header again": (CLEAN + CLEAN, "line 4 repeats the header"),
+    "files that were joined": (("\ufeff" + CLEAN) * 2, "line 4 begins with a byte order mark"),
+    "a decimal comma in another column": (
+        CLEAN.replace(",", "\t").replace("1234.5", "1.234").replace("Oslo", "2,50"),
+        "--decimal-mark",
+    ),
     "a value with no name": (CLEAN.replace("\n", ",\n").replace("false,", "false,x"), "field 6, which has no name"),
     "a workbook": (b"PK\x03\x04\x14\x00", "a workbook"),
 }
@@ -98,6 +103,7 @@ SPARK = {"org.apache.spark.version": "3.5.1", "org.apache.spark.legacyDateTime":
 JULIAN_YEAR_1 = -719164
 OLD_TIME = pa.array([JULIAN_YEAR_1 * 86400000 + 1000], pa.timestamp("ms"))
 MONTHS = pandas.DataFrame({"a": pandas.period_range("2024-02", periods=1, freq="M")})
+NUMBERED = pandas.DataFrame({"price": [1.5, 2.5]}, index=pandas.RangeIndex(1, 3, name="id"))
 
 VALUES = {
     "inch marks": ("a TEXT, b INT", b'5" hose,1\nrope,2\n8" hose,3\n', ['5" hose', '8" hose', "rope"]),
@@ -106,6 +112,8 @@ VALUES = {
     "a line like COPY's end": ("a TEXT", b"\\.\nx\\N\n", ["\\.", "x\\N"]),
     "whole numbers with a point": ("a INT", b"a\n2.0\n", ["2"]),
     "JSON with a mark and days first": ("a DATE", '{"a": "3.4.2024"}'.encode("utf-16"), ["2024-04-03"], "--dates=dmy"),
+    "a dash before the time": (None, b"a\n25/04/2024 - 10:30\n2024-04-25 - 10:30\n", ["2024-04-25 10:30:00"] * 2),
+    "pandas' named index": (None, NUMBERED.rename_axis("a").to_parquet(index=True), ["1", "2"]),
     "text as dates": ("a DATE", parquet(a=["03/04/2024"]), ["2024-04-03"], "--dates=dmy"),
     "a struct": (None, parquet(a=[{"x": float("nan"), "y": None}, None]), ['{"x": "NaN", "y": null}', None]),
     "a map": ("a JSONB", parquet(a=pa.array([[("k", 1)]], pa.map_(pa.string(), pa.int8()))), ['{"k": 1}']),
@@ -138,8 +146,9 @@ def test_values_are_those_that_were_meant(load, db, name):
         ("a TEXT, b TEXT", b"1;2,5\n3;4,5\n", "--delimiter"),
         ("a INT, b TEXT", b'a,b\n\n1,"x\ny"\nz,z\n', "line 5, column a"),
         (None, with_metadata(SPARK, a=OLD_TIME), "legacy calendar"),
+        (None, NUMBERED.to_parquet(), "index=True, or give --ignore id"),
     ],
-    ids=["header", "delimiter", "line", "calendar"],
+    ids=["header", "delimiter", "line", "calendar", "range"],
 )
 def test_other_refusals_name_their_cause(load, columns, data, words):
     assert words in load(columns, {"1": data}).stderr

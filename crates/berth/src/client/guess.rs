@@ -101,6 +101,7 @@ impl Kind {
 
     /// Only those that begin with the year count.
     fn of_time(text: &str) -> Kind {
+        let text = &*spelling::without_dash(text.into());
         let is_plain = |part: &str, signs: &[u8]| {
             part.bytes().all(|byte| byte.is_ascii_digit() || signs.contains(&byte))
         };

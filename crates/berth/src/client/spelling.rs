@@ -115,9 +115,9 @@ impl Speller {
     }
 
     pub fn date<'a>(&mut self, text: &'a str) -> Result<Cow<'a, str>, Doubt> {
-        let Some(date) = NumericDate::of(text.trim()) else { return Ok(text.into()) };
+        let Some(date) = NumericDate::of(text.trim()) else { return Ok(without_dash(text.into())) };
         let read = |order| date.in_order(order).map(Cow::from);
-        choose(&mut self.order, &DATE_ORDERS, read, text, "--dates dmy, mdy or ymd")
+        choose(&mut self.order, &DATE_ORDERS, read, text, "--dates dmy, mdy or ymd").map(without_dash)
     }
 
     fn number<'a>(&mut self, text: &'a str) -> Result<Cow<'a, str>, Doubt> {
@@ -168,6 +168,14 @@ fn choose<'a, C: Copy>(
             Err(doubt(format!("may be {} or {}: give {option}", excerpt(&value), excerpt(&other)), true))
         }
         None => Ok(value),
+    }
+}
+
+/// SQL would take the time in `2024-04-25 - 10:30` for the offset of a zone.
+pub fn without_dash(text: Cow<'_, str>) -> Cow<'_, str> {
+    match text.split_once(" - ") {
+        Some((day, time)) if !day.contains(':') && time.contains(':') => format!("{day} {time}").into(),
+        _ => text,
     }
 }
 

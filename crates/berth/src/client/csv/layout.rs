@@ -20,6 +20,8 @@ pub struct Layout {
     pub names: Option<Vec<String>>,
     /// What is left out without the user's having said so.
     pub notices: Vec<String>,
+    /// The file is likely to be from where `1.234` is over a thousand.
+    pub doubts_points: bool,
     uses: Vec<Use>,
     options: Options,
 }
@@ -85,7 +87,16 @@ impl Layout {
             "the first field has no name, so it is taken for row numbers, and is not loaded".to_owned()
         });
         let notices = title.into_iter().chain(numbers).collect();
-        Ok(Layout { dialect: sample.dialect, header, names, notices, uses, options: options.clone() })
+        let doubts_points = sample.dialect.delimiter == b';' || sample.has_decimal_comma();
+        Ok(Layout {
+            dialect: sample.dialect,
+            header,
+            names,
+            notices,
+            doubts_points,
+            uses,
+            options: options.clone(),
+        })
     }
 
     pub fn rows(&self, path: &Path, progress: &ProgressBar) -> Result<Rows<'_>> {
@@ -122,6 +133,10 @@ impl Layout {
                 }
             }
         }
+        ensure!(
+            !record.fields().take(1).any(|(text, is_quoted)| !is_quoted && text.starts_with('\u{feff}')),
+            "line {line} begins with a byte order mark, as where files were joined: load each as a file of its own"
+        );
         ensure!(
             width == expected,
             "line {line} has {width} fields, and the first has {expected}: correct it, or give --delimiter or --quote, \

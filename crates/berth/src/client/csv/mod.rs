@@ -77,7 +77,7 @@ pub async fn copy(
     options: &Options,
     progress: &ProgressBar,
 ) -> Result<u64> {
-    let doubts_points = layout.dialect.delimiter == b';';
+    let doubts_points = layout.doubts_points;
     let speller = |&(_, class): &(_, Class)| Speller {
         class,
         order: options.dates,

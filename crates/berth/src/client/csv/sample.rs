@@ -8,6 +8,7 @@ use indicatif::ProgressBar;
 use super::records::{Dialect, Record, Records};
 use crate::client::guess::{Guesser, Kind};
 use crate::client::options::Options;
+use crate::client::spelling::{DecimalMark, number};
 
 /// In the order of preference.
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -135,6 +136,16 @@ impl<'a> Sample<'a> {
         };
         kinds.iter().flatten().all(|kind| *kind == Kind::Text)
             && kinds.iter().enumerate().any(is_above_values)
+    }
+
+    /// Whether some field is a number only with that mark, as `2,50` is.
+    pub fn has_decimal_comma(&self) -> bool {
+        let mut texts = self.records.iter().flat_map(Record::texts).map(str::trim);
+        texts.any(|text| {
+            text.contains(',')
+                && number(text, DecimalMark::Comma).is_some()
+                && number(text, DecimalMark::Point).is_none()
+        })
     }
 
     fn width(&self) -> usize {

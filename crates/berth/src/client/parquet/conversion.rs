@@ -46,6 +46,14 @@ impl Conversion {
         table: Option<&[(String, Type)]>,
         options: &Options,
     ) -> Result<Vec<Conversion>> {
+        let is_wanted = |name: &String| {
+            !options.ignores(name) && table.is_none_or(|table| table.iter().any(|(column, _)| column == name))
+        };
+        if let Some(name) = range_index(footer).filter(is_wanted) {
+            bail!(
+                "pandas has kept its index {name} as a range, and not as a column: write the file with index=True, or give --ignore {name}"
+            );
+        }
         let mut all = Vec::new();
         for (position, field) in footer.reader.schema().fields().iter().enumerate() {
             let name = field.name();
@@ -150,6 +158,13 @@ impl Conversion {
             }
         })
     }
+}
+
+/// The name of an index whose values count up evenly. pandas then writes only where they start and stop.
+fn range_index(footer: &Footer) -> Option<String> {
+    let metadata: serde_json::Value = serde_json::from_str(footer.value("pandas")?).ok()?;
+    let name = metadata["index_columns"][0]["name"].as_str()?;
+    footer.reader.schema().column_with_name(name).is_none().then(|| name.to_owned())
 }
 
 /// Its frequency, if pandas wrote the column as periods.
