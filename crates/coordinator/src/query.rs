@@ -424,7 +424,7 @@ impl Coordinator {
                 planned = self.planned(request, snapshot.clone()).await?;
             }
             self.check_grants(request, &planned, &snapshot).await?;
-            pinned = Some(match writes.filter(|writes| needs_view(&planned, writes, request)) {
+            pinned = Some(match writes.filter(|writes| needs_view(&planned, writes, request, &base)) {
                 Some(writes) => {
                     // Drivers send upserts by the thousand, one for each row.
                     let is_upsert = planned.change.as_ref().is_some_and(|change| change.kind == Kind::Upsert);
@@ -473,7 +473,7 @@ impl Coordinator {
 }
 
 /// A view costs the workers a write, so a transaction that only adds rows never takes one.
-fn needs_view(planned: &Planned, writes: &Transaction, request: &Request) -> bool {
+fn needs_view(planned: &Planned, writes: &Transaction, request: &Request, base: &Snapshot) -> bool {
     let is_checked = match planned.change.as_ref().map(|change| change.kind) {
         None | Some(Kind::Insert) => false,
         // It may be blind only if it is as good at its commit as when it ran: nothing comes between the two, and its
@@ -483,7 +483,9 @@ fn needs_view(planned: &Planned, writes: &Transaction, request: &Request) -> boo
         }
         Some(Kind::Delete | Kind::Replace) => true,
     };
-    is_checked || writes.written().any(|table| planned.scans(table.id))
+    // A table that another has replaced lacks this transaction's rows, so its view fails.
+    let scans_successor = |id| base.successor_of(id).is_some_and(|table| planned.scans(table.id));
+    is_checked || writes.written().any(|table| planned.scans(table.id) || scans_successor(table.id))
 }
 
 /// A task of its own runs the rest of the query, so that the bounds hold even if the client stops reading.
