@@ -7,6 +7,7 @@ mod client;
 mod coordinator;
 mod data;
 mod fleet;
+pub mod keeping;
 mod network;
 mod queries;
 mod rows;

@@ -1,0 +1,349 @@
+//! Begins a new ballot: after the store has gone back, a keeper has started again, or to change the keepers.
+//!
+//! 1. A *survey* asks every worker what it holds, and notes each one's start. Nothing is disturbed if too few answer.
+//! 2. The store records the ballot. The keepers promise it, and then confirm that they still do. Their answers and the
+//!    store's show the best chain.
+//! 3. They take that chain under the ballot. If the keepers change, both lists take a step, and then the new one.
+//! 4. The store takes the term, and the chain if it lacks it.
+//!
+//! It may stop at any point, and run beside another.
+
+use std::net::SocketAddr;
+
+use berth_types::{Code, Error, Version};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use crate::reading::spread;
+use crate::verdict::{Answers, Claim, Evidence};
+use crate::{Ballot, Chain, Obstacle, Request, Rule, Seat, Site, Status, Stored, Term};
+
+/// Keepers that were given up may have later ballots than any that is known, and must not win when they come back.
+const ROUNDS_SKIPPED_BY_A_LOSS: u64 = 1 << 32;
+const WRITE_TRIES: usize = 3;
+
+pub struct Plan<C> {
+    /// The last that this coordinator has used. It never uses one twice.
+    pub ballot: Ballot,
+    /// What it has last published.
+    pub published: Option<(Option<Term>, C)>,
+    /// It has published a version, and is the only one that can append.
+    pub is_sole_writer: bool,
+    /// The keepers to end with, each with a start that was seen before the repair began. None keeps them as they are.
+    pub wanted: Option<Vec<Seat>>,
+    /// The highest version that a worker has said it has seen.
+    pub seen: Version,
+    /// An operator has given up all that follows this version, if it is the best that can be found.
+    pub accepted: Option<Version>,
+    /// Whether a catalog without keepers is to get them.
+    pub may_found: fn(&C) -> bool,
+}
+
+#[derive(Debug)]
+pub enum Failure {
+    /// With the best version that can be found, and the highest that is known to have been published.
+    Blocked { obstacle: Obstacle, found: Option<Version>, seen: Version },
+    /// Another coordinator has taken the keepers from a sole writer.
+    Deposed,
+    /// Trying again may work.
+    Failed(Error),
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Failure {
+        Failure::Failed(error)
+    }
+}
+
+/// The new term, unless the catalog is to have no keepers yet, and a version that is chosen.
+pub async fn repair<S: Site>(
+    site: &S,
+    plan: &mut Plan<S::Catalog>,
+) -> Result<(Option<Term>, S::Catalog), Failure> {
+    let mut repair =
+        Repair { site, plan, stored: None, is_own_whole: false, is_loss: false, has_heard_most: false };
+    repair.read_store().await?;
+    let surveyed = repair.survey().await;
+    repair.has_heard_most = site.are_most(&|name| surveyed.contains_key(name));
+    // Appends go on meanwhile, and workers may have seen them.
+    repair.read_store().await?;
+    let best = match repair.judge(&surveyed) {
+        Err(Failure::Blocked { found: Some(found), .. }) if repair.plan.accepted == Some(found) => {
+            repair.is_loss = true;
+            repair.judge(&surveyed)?
+        }
+        // The keepers' promise then stops every coordinator, and their memory of what was seen every later repair.
+        Err(failure @ Failure::Blocked { obstacle: Obstacle::Lost, .. }) => {
+            repair.evidence(&surveyed, |it| it.weigh(site)).0.filter(|it| it.term.is_some()).ok_or(failure)?
+        }
+        judged => judged?,
+    };
+    repair.plan.seen = repair.evidence(&surveyed, |it| it.highest_seen());
+    match &best.term {
+        Some(term) => repair.begin_ballot(term, &surveyed).await,
+        None => repair.go_on_without_keepers(&best, &surveyed).await,
+    }
+}
+
+struct Repair<'a, S: Site> {
+    site: &'a S,
+    plan: &'a mut Plan<S::Catalog>,
+    stored: Option<Stored<S::Catalog>>,
+    /// The store, or this coordinator, had all that was published when the store was read.
+    is_own_whole: bool,
+    /// It goes on with those that answer, as an operator has said.
+    is_loss: bool,
+    /// In its survey, of all workers.
+    has_heard_most: bool,
+}
+
+impl<S: Site> Repair<'_, S> {
+    async fn read_store(&mut self) -> Result<(), Failure> {
+        self.stored = self.site.read().await?;
+        let is_unbroken = self.site.is_store_unbroken() || !self.site.follows(Rule::DistrustBrokenStore);
+        self.is_own_whole = is_unbroken || self.plan.is_sole_writer;
+        Ok(())
+    }
+
+    /// A later repair may go by an unbroken store, though the keepers that promised this one have forgotten it.
+    async fn check_claim(&self) -> Result<(), Failure> {
+        if self.site.claimed().await? == self.plan.ballot { Ok(()) } else { Err(interrupted()) }
+    }
+
+    /// The chains that need no fetching.
+    fn at_hand(&self) -> impl Iterator<Item = (Claim, &S::Catalog)> {
+        let stored = self.stored.iter().map(|stored| (&stored.term, &stored.tip));
+        let all = stored.chain(self.plan.published.iter().map(|(term, catalog)| (term, catalog)));
+        all.map(|(term, catalog)| (Claim { term: term.clone(), tip: S::position(catalog) }, catalog))
+    }
+
+    fn evidence<T>(&self, answers: &Answers, weigh: impl FnOnce(&Evidence) -> T) -> T {
+        let own = Vec::from_iter(self.at_hand().map(|(claim, _)| claim));
+        let Repair { is_own_whole, has_heard_most, .. } = *self;
+        weigh(&Evidence { answers, own: &own, seen: self.plan.seen, is_own_whole, has_heard_most })
+    }
+
+    fn judge(&self, answers: &Answers) -> Result<Claim, Failure> {
+        let ((best, obstacle), seen) = self.evidence(answers, |it| (it.weigh(self.site), it.highest_seen()));
+        let ballot = best.as_ref().map(|best| best.rank().0).unwrap_or_default();
+        if self.plan.is_sole_writer && ballot != Ballot::default() && ballot.owner != self.plan.ballot.owner {
+            return Err(Failure::Deposed);
+        }
+        let found = best.as_ref().map(|best| best.tip.version);
+        match (best, obstacle) {
+            (Some(best), None) => Ok(best),
+            (Some(best), Some(_)) if self.is_loss && found == self.plan.accepted => Ok(best),
+            (_, obstacle) => {
+                Err(Failure::Blocked { obstacle: obstacle.unwrap_or(Obstacle::Lost), found, seen })
+            }
+        }
+    }
+
+    async fn survey(&self) -> Answers {
+        let seats = |claim: Claim| claim.term.into_iter().flat_map(|term| term.lists).flatten();
+        let mut unasked = self.site.workers();
+        unasked.extend(self.at_hand().flat_map(|(claim, _)| seats(claim)).map(|it| (it.name, it.address)));
+        let (mut asked, mut replies) = (std::collections::BTreeSet::new(), FuturesUnordered::new());
+        let mut answers = Answers::new();
+        loop {
+            for (name, address) in unasked.drain(..).filter(|worker| asked.insert(worker.clone())) {
+                replies.push(self.ask(name, address, &Request::Tell));
+            }
+            let Some(reply) = replies.next().await else { return answers };
+            let Some((name, address, status)) = reply else { continue };
+            unasked.extend(Claim::of(&status).into_iter().flat_map(seats).map(|it| (it.name, it.address)));
+            // Of two workers with one name, the one that knows more.
+            let rank = |status: &Status| Claim::of(status).map(|claim| claim.rank());
+            if answers.get(&name).is_none_or(|(_, other)| rank(other) < rank(&status)) {
+                answers.insert(name, (address, status));
+            }
+            if self.judge(&answers).is_ok() {
+                return answers;
+            }
+        }
+    }
+
+    fn ask(
+        &self,
+        name: String,
+        address: SocketAddr,
+        request: &Request,
+    ) -> impl Future<Output = Option<(String, SocketAddr, Status)>> + use<S> {
+        let reply = self.site.ask(&name, address, request);
+        async move { Some((name, address, reply.await?.status)) }
+    }
+
+    async fn go_on_without_keepers(
+        &self,
+        best: &Claim,
+        surveyed: &Answers,
+    ) -> Result<(Option<Term>, S::Catalog), Failure> {
+        let catalog = self.load(best, surveyed).await?;
+        let tip = self.stored.as_ref().map(|stored| &stored.tip);
+        if tip.map(S::position) != Some(S::position(&catalog)) {
+            return match self.site.write(tip, None, Some(&catalog)).await? && !(self.plan.may_found)(&catalog)
+            {
+                true => Ok((None, catalog)),
+                false => Err(interrupted()),
+            };
+        }
+        if !(self.plan.may_found)(&catalog) {
+            return Ok((None, catalog));
+        }
+        // Through the store, so that two coordinators cannot begin with two lists.
+        let first = self.choose(&catalog, surveyed)?;
+        self.site.found(&Term { lists: vec![first], ..Term::default() }).await?;
+        Err(interrupted())
+    }
+
+    fn choose(&self, catalog: &S::Catalog, surveyed: &Answers) -> Result<Vec<Seat>, Failure> {
+        let list =
+            self.site.choose(catalog, surveyed.keys().filter_map(|it| seat_of(surveyed, it)).collect());
+        if list.is_empty() { Err(Code::Unavailable.error("no worker is running").into()) } else { Ok(list) }
+    }
+
+    async fn begin_ballot(
+        mut self,
+        term: &Term,
+        surveyed: &Answers,
+    ) -> Result<(Option<Term>, S::Catalog), Failure> {
+        let rounds = surveyed.values().map(|(_, status)| status.promised.round).chain([term.ballot.round]);
+        let skipped = if self.is_loss { ROUNDS_SKIPPED_BY_A_LOSS } else { 1 };
+        self.plan.ballot.round = rounds.fold(self.plan.ballot.round, u64::max).saturating_add(skipped);
+        self.plan.ballot = self.site.claim(self.plan.ballot).await?;
+        // Only starts from before the first promise, so that the answers make up for all that those runs have forgotten.
+        let wanted = self.plan.wanted.clone();
+        let refreshed = |seat: &Seat| {
+            let probed = || wanted.iter().flatten().find(|it| it.name == seat.name).cloned();
+            seat_of(surveyed, &seat.name).or_else(probed).unwrap_or_else(|| seat.clone())
+        };
+        let refreshed = |list: &Vec<Seat>| Vec::from_iter(list.iter().map(refreshed));
+        let mut asked = refreshed(&term.seats().cloned().collect());
+        let mut promised = self.gather_promises(&asked).await;
+        if self.site.follows(Rule::ConfirmPromises) {
+            asked.retain(|seat| promised.contains_key(&seat.name));
+            promised = self.gather_promises(&asked).await;
+        }
+        self.read_store().await?;
+        self.check_claim().await?;
+        let best = self.judge(&promised).map_err(|failure| match failure {
+            Failure::Blocked { obstacle: Obstacle::Silent(_) | Obstacle::FewWorkers, .. } => interrupted(),
+            failure => failure,
+        })?;
+        let Some(found) = best.term.as_ref().filter(|term| term.ballot < self.plan.ballot) else {
+            return Err(interrupted());
+        };
+        let catalog = self.load(&best, &promised).await?;
+        let lists = match self.is_loss {
+            true => vec![self.choose(&catalog, surveyed)?],
+            false => found.lists.iter().map(refreshed).collect(),
+        };
+        let wanted = wanted.as_ref().filter(|_| !self.is_loss).map(refreshed);
+        let term = self.install(lists, wanted, &catalog).await?;
+        self.write(&term, &catalog).await?;
+        self.check_claim().await?;
+        Ok((Some(term), catalog))
+    }
+
+    async fn gather_promises(&self, seats: &[Seat]) -> Answers {
+        let request = Request::Promise { ballot: self.plan.ballot, seen: self.plan.seen };
+        let mut replies = FuturesUnordered::new();
+        for seat in seats {
+            replies.push(self.ask(seat.name.clone(), seat.address, &request));
+        }
+        let mut answers = Answers::new();
+        while let Some(reply) = replies.next().await {
+            let Some((name, address, status)) = reply else { continue };
+            if status.promised == self.plan.ballot && seats.iter().any(|seat| seat.start == status.start) {
+                answers.insert(name, (address, status));
+            }
+            if !self.is_loss && self.judge(&answers).is_ok() {
+                break;
+            }
+        }
+        answers
+    }
+
+    /// The catalog at the end of that chain, or the era that follows it. A keeper proves its ballot by the chain's seal.
+    async fn load(&self, best: &Claim, answers: &Answers) -> Result<S::Catalog, Failure> {
+        let at_hand =
+            self.at_hand().find(|(claim, _)| claim.tip == best.tip && claim.rank().0 == best.rank().0);
+        let catalog = match at_hand.map(|(_, catalog)| catalog.clone()) {
+            Some(catalog) => catalog,
+            None => self.fetch(best, answers).await?,
+        };
+        Ok(if self.is_loss { self.site.begin_era(&catalog, self.plan.seen)? } else { catalog })
+    }
+
+    async fn fetch(&self, best: &Claim, answers: &Answers) -> Result<S::Catalog, Failure> {
+        let mut failure = interrupted();
+        for (name, (address, status)) in answers {
+            let Some(held) = status.held_under(best.rank().0).filter(|held| held.tip == best.tip) else {
+                continue;
+            };
+            let Some(reply) = self.site.ask(name, *address, &Request::Fetch).await else { continue };
+            match self.site.restore(&held.term, reply.chain).await {
+                Ok(catalog) if S::position(&catalog) == best.tip => return Ok(catalog),
+                Ok(_) => {}
+                Err(error) => failure = error.into(),
+            }
+        }
+        Err(failure)
+    }
+
+    /// Each step is held by a quorum before the next is sent.
+    async fn install(
+        &self,
+        lists: Vec<Vec<Seat>>,
+        wanted: Option<Vec<Seat>>,
+        catalog: &S::Catalog,
+    ) -> Result<Term, Failure> {
+        let last = lists.last().expect("a term has a list").clone();
+        let mut steps = vec![lists, vec![last.clone()]];
+        if let Some(wanted) = wanted.filter(|wanted| *wanted != last) {
+            steps.extend(self.site.follows(Rule::JointLists).then(|| vec![last, wanted.clone()]));
+            steps.push(vec![wanted]);
+        }
+        steps.dedup();
+        let mut term = Term { ballot: self.plan.ballot, ..Term::default() };
+        let checkpoint = self.site.checkpoint(&term, catalog).await?;
+        for (step, lists) in (0..).zip(steps) {
+            let has_newcomer = lists.iter().flatten().any(|seat| !term.seats_start(seat.start));
+            term = Term { step, lists, ..term };
+            let chain = Chain { checkpoint: has_newcomer.then(|| checkpoint.clone()), entries: Vec::new() };
+            if !spread(self.site, &term, chain, catalog, catalog).await {
+                return Err(interrupted());
+            }
+        }
+        Ok(term)
+    }
+
+    async fn write(&mut self, term: &Term, catalog: &S::Catalog) -> Result<(), Failure> {
+        for _ in 0..WRITE_TRIES {
+            let stored = self.stored.as_ref();
+            if stored.and_then(|it| it.term.as_ref()).is_some_and(|other| other.ballot >= term.ballot) {
+                return Ok(());
+            }
+            // An entry that was appended meanwhile stays, to be kept under the new ballot.
+            let has_it = stored
+                .is_some_and(|it| [&it.chosen, &it.tip].map(S::position).contains(&S::position(catalog)));
+            if self.site.write(stored.map(|it| &it.tip), Some(term), (!has_it).then_some(catalog)).await? {
+                return Ok(());
+            }
+            self.stored = self.site.read().await?;
+        }
+        Err(interrupted())
+    }
+}
+
+fn seat_of(answers: &Answers, name: &str) -> Option<Seat> {
+    answers.get(name).map(|(address, status)| Seat {
+        name: name.into(),
+        address: *address,
+        start: status.start,
+    })
+}
+
+fn interrupted() -> Failure {
+    Code::Unavailable.error("the catalog's keepers are being brought up to date; try again").into()
+}

@@ -1,0 +1,115 @@
+//! Whether a repair has heard enough to know every chosen version, and which chain has them all.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use berth_types::Version;
+use itertools::Itertools;
+
+use crate::messages::is_majority;
+use crate::{Ballot, Position, Rule, Seat, Site, Status, Term};
+
+/// By the workers' names.
+pub(crate) type Answers = BTreeMap<String, (SocketAddr, Status)>;
+
+/// The end of a chain that somebody has.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct Claim {
+    /// None for a store without one.
+    pub term: Option<Term>,
+    pub tip: Position,
+}
+
+/// Why the newest version cannot be known.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Obstacle {
+    /// These keepers do not answer, and the others are too few, or have started again.
+    Silent(Vec<String>),
+    /// No majority of keepers has a log, and most workers, which could know of later keepers, do not answer.
+    FewWorkers,
+    /// Two changes took one version, and either may have been confirmed.
+    Tie,
+    /// A worker has seen a later version than any that is left.
+    Lost,
+}
+
+pub(crate) struct Evidence<'a> {
+    pub answers: &'a Answers,
+    /// The store's, and what this coordinator has published.
+    pub own: &'a [Claim],
+    pub seen: Version,
+    /// One of `own` has all that is published, which makes up for whatever keepers have forgotten.
+    pub is_own_whole: bool,
+    /// Most workers have answered already, and none knew of later keepers.
+    pub has_heard_most: bool,
+}
+
+impl Claim {
+    pub fn of(status: &Status) -> Option<Claim> {
+        status.held.as_ref().map(|held| Claim { term: Some(held.term.clone()), tip: held.tip })
+    }
+
+    pub fn rank(&self) -> (Ballot, Version, Option<u32>) {
+        let term = self.term.as_ref();
+        (term.map_or(Ballot::default(), |term| term.ballot), self.tip.version, term.map(|term| term.step))
+    }
+}
+
+impl Evidence<'_> {
+    pub fn highest_seen(&self) -> Version {
+        self.answers.values().map(|(_, status)| status.seen).fold(self.seen, Version::max)
+    }
+
+    /// The chain to go on from, which is only the likeliest if there is an obstacle.
+    pub fn weigh(&self, site: &impl Site) -> (Option<Claim>, Option<Obstacle>) {
+        let claims = self.answers.values().filter_map(|(_, status)| Claim::of(status));
+        let mut best = claims.chain(self.own.iter().cloned()).max_set_by_key(Claim::rank);
+        let Some(first) = best.first().cloned() else { return (None, Some(Obstacle::FewWorkers)) };
+        let lists = first.term.as_ref().map_or(&[][..], |term| &term.lists);
+        let mut obstacle = match lists.is_empty() {
+            true => self.check_workers(site),
+            false => lists.iter().find_map(|list| self.check_quorum(site, list)),
+        };
+        if site.follows(Rule::WeighTies) && !best.iter().map(|claim| claim.tip).all_equal() {
+            best.retain(|claim| lists.iter().all(|list| self.may_be_chosen(claim, list)));
+            obstacle =
+                obstacle.or((!best.iter().map(|claim| claim.tip).all_equal()).then_some(Obstacle::Tie));
+        }
+        let is_lost = self.highest_seen() > first.tip.version;
+        (Some(best.pop().unwrap_or(first)), obstacle.or(is_lost.then_some(Obstacle::Lost)))
+    }
+
+    fn status(&self, seat: &Seat) -> Option<&Status> {
+        self.answers.get(&seat.name).map(|(_, status)| status)
+    }
+
+    fn check_workers(&self, site: &impl Site) -> Option<Obstacle> {
+        let are_most = self.has_heard_most || site.are_most(&|name| self.answers.contains_key(name));
+        (!are_most).then_some(Obstacle::FewWorkers)
+    }
+
+    fn check_quorum(&self, site: &impl Site, list: &[Seat]) -> Option<Obstacle> {
+        let heard = Vec::from_iter(list.iter().filter_map(|seat| self.status(seat)));
+        let are_most =
+            |is: &dyn Fn(&Status) -> bool| is_majority(heard.iter().filter(|it| is(it)).count(), list);
+        let trusts_all = self.is_own_whole || !site.follows(Rule::DistrustRestarts);
+        if are_most(&|status| trusts_all || status.counts()) {
+            return None;
+        }
+        let is_enough = !site.follows(Rule::AllAfterPowerCut) && are_most(&|status| status.held.is_some());
+        if heard.len() < list.len() && !is_enough {
+            let silent = list.iter().filter(|seat| self.status(seat).is_none());
+            return Some(Obstacle::Silent(silent.map(|seat| seat.name.clone()).collect()));
+        }
+        // Former keepers may lose their disks one by one, and nothing gives them the log again.
+        if are_most(&|status| status.held.is_some()) { None } else { self.check_workers(site) }
+    }
+
+    /// Whether a majority can have held it, if fewer than half of the disks have gone back.
+    fn may_be_chosen(&self, claim: &Claim, list: &[Seat]) -> bool {
+        let lacking = list.iter().filter_map(|seat| self.status(seat));
+        let lacking = lacking.filter(|status| Claim::of(status).as_ref() != Some(claim));
+        let (surely, perhaps): (Vec<_>, Vec<_>) = lacking.partition(|status| status.counts());
+        is_majority(list.len() - surely.len() - perhaps.len().saturating_sub((list.len() - 1) / 2), list)
+    }
+}

@@ -1,0 +1,306 @@
+//! What a coordinator does around the protocol, and the checks on all that it publishes.
+
+use std::cell::{Cell, RefCell};
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+use berth_keepers::{
+    Ballot, Chain, Checkpoint, Entry, Failure, Look, Obstacle, Plan, Position, Reading, Reply, Request, Rule,
+    Seat, Site, Stored, Tending, Term, Worker, keep, read, repair,
+};
+use berth_types::{Code, Result, Version, Zone};
+use futures::channel::oneshot;
+use rand::RngExt;
+use rand::seq::SliceRandom;
+
+use super::world::{ADDRESS, Catalog, Shared, Store, World, position};
+
+/// So few that keepers often need a checkpoint.
+const ENTRIES_AT_HAND: u64 = 3;
+
+pub(super) struct Coordinator {
+    world: Shared,
+    id: u64,
+    own_claim: Cell<Option<Ballot>>,
+    borne_out: Cell<Option<u64>>,
+    published: RefCell<Option<(Term, Catalog)>>,
+    /// None while a repair has it.
+    ballot: Cell<Option<Ballot>>,
+}
+
+impl Coordinator {
+    pub fn new(world: Shared) -> Coordinator {
+        let ballot = Ballot { round: 0, owner: world.borrow_mut().dice.random() };
+        Coordinator {
+            world,
+            id: ballot.owner,
+            own_claim: None.into(),
+            borne_out: None.into(),
+            published: RefCell::default(),
+            ballot: Some(ballot).into(),
+        }
+    }
+
+    pub async fn keep_serving(self: Rc<Self>) {
+        loop {
+            let commits = self.world.borrow_mut().dice.random_ratio(2, 3);
+            if let Some(base) = self.sync(commits).await.filter(|_| commits) {
+                self.rest(30).await;
+                self.append(base).await;
+            }
+            self.rest(30).await;
+        }
+    }
+
+    pub async fn keep_tending(self: Rc<Self>) {
+        let worker = |(index, (name, address))| Worker { name, address, zone: Zone(index as u16 % 3) };
+        let workers = Vec::from_iter(self.workers().into_iter().enumerate().map(worker));
+        let mut tending = Tending::default();
+        loop {
+            self.rest(1000).await;
+            let Some((term, catalog)) = self.published.borrow().clone() else { continue };
+            // Now and then most are drained.
+            let mut workers = workers.clone();
+            if self.world.borrow_mut().dice.random_ratio(1, 3) {
+                workers.shuffle(&mut self.world.borrow_mut().dice);
+                workers.truncate(3);
+            }
+            let (now, patience) = (self.world.borrow().now, Duration::from_secs(2));
+            let look =
+                Look { term: &term, workers: &workers, now, may_replace: true, patience, entries_max: 5 };
+            let due = tending.note(&look, tending.probe(&*self, &look, &catalog).await);
+            self.check_watermark(&term, tending.oldest_tip(&*self, &term));
+            if let Some((wanted, _)) = due
+                && self.repair(Some(wanted.clone())).await.is_some()
+                && wanted.iter().any(|new| term.seats().all(|old| old.name != new.name))
+            {
+                self.world.borrow_mut().count("keepers replaced");
+            }
+        }
+    }
+
+    fn check_watermark(&self, term: &Term, watermark: Version) {
+        let mut world = self.world.borrow_mut();
+        for seat in term.seats() {
+            let worker = &world.workers[seat.name.parse::<usize>().expect("it is a number")];
+            let held = worker.keeper.reply(&Request::Tell).status.held.filter(|_| !worker.is_bad);
+            // A later ballot may do without a last entry that was never chosen, and that no watermark reaches.
+            let is_readable = held.is_none_or(|held| held.tip.version.0 + 1 >= watermark.0);
+            world.require(is_readable, "the watermark has passed a keeper");
+        }
+    }
+
+    async fn rest(&self, up_to_ms: u64) {
+        let time = Duration::from_millis(self.world.borrow_mut().dice.random_range(0..up_to_ms));
+        self.sleep(time).await
+    }
+
+    async fn sync(&self, to_tip: bool) -> Option<Catalog> {
+        let (floor, known) = (self.world.borrow().newest.len(), self.published.borrow().clone());
+        let known = known.as_ref().map(|(term, catalog)| (term, position(catalog)));
+        let continuity = self.world.borrow().continuity;
+        let catalog = match read(self, known, to_tip).await.ok()? {
+            Reading::Fresh(term, catalog) => {
+                self.borne_out.set(Some(continuity));
+                self.publish(term, catalog)
+            }
+            Reading::Unkept(_) | Reading::NeedsRepair(_) => {
+                self.rest(1000).await;
+                self.repair(None).await?
+            }
+        };
+        let mut world = self.world.borrow_mut();
+        world.require(catalog.len() >= floor, "a stale read");
+        world.count("reads");
+        Some(catalog)
+    }
+
+    async fn append(&self, base: Catalog) {
+        let nonce = self.world.borrow_mut().dice.random();
+        let tip = Rc::new([&base[..], &[nonce]].concat());
+        let (before, after) = (base.clone(), tip.clone());
+        let swap = self.at_store(move |world| {
+            let (term, _) = world.store.clone().filter(|(_, own)| *own == before)?;
+            world.set_store(term.clone(), after);
+            term
+        });
+        let Ok(Some(term)) = swap.await else { return };
+        let stored = Stored { term: Some(term.clone()), chosen: base, tip };
+        if keep(self, &term, &stored).await {
+            self.publish(term, stored.tip);
+            self.world.borrow_mut().count("commits");
+        }
+    }
+
+    async fn repair(&self, wanted: Option<Vec<Seat>>) -> Option<Catalog> {
+        let mut plan = Plan {
+            ballot: self.ballot.take()?,
+            published: self.published.borrow().clone().map(|(term, catalog)| (Some(term), catalog)),
+            is_sole_writer: false,
+            wanted,
+            seen: Version(0),
+            accepted: None,
+            may_found: |_| true,
+        };
+        let outcome = repair(self, &mut plan).await;
+        self.ballot.set(Some(plan.ballot));
+        self.world.borrow_mut().count(match outcome {
+            Ok(_) => "repairs",
+            Err(Failure::Blocked { obstacle: Obstacle::Tie, .. }) => "refusals for a tie",
+            Err(Failure::Blocked { .. }) => "refusals",
+            Err(_) => "repairs that were interrupted",
+        });
+        let (term, catalog) = outcome.ok()?;
+        Some(self.publish(term.expect("it may have keepers"), catalog))
+    }
+
+    /// Returns the newest that it has published.
+    fn publish(&self, term: Term, catalog: Catalog) -> Catalog {
+        let mut world = self.world.borrow_mut();
+        let is_one_history = world.newest.starts_with(&catalog) || catalog.starts_with(&world.newest);
+        world.require(is_one_history, "two histories");
+        if catalog.len() > world.newest.len() {
+            world.newest = catalog.clone();
+        }
+        let (last_term, last) = self.published.take().unwrap_or((term.clone(), catalog.clone()));
+        let term = std::cmp::max_by_key(last_term, term, |term| term.ballot);
+        let catalog = std::cmp::max_by_key(last, catalog, |catalog| catalog.len());
+        self.published.replace(Some((term, catalog.clone())));
+        catalog
+    }
+
+    async fn at_store<T: 'static>(&self, act: impl FnOnce(&mut World) -> T + 'static) -> Result<T> {
+        let reply = self.world.borrow_mut().call((self.id, None), false, |world| Some(act(world)));
+        reply.await.ok_or_else(|| Code::Unavailable.error("no reply"))
+    }
+}
+
+impl Site for Coordinator {
+    type Catalog = Catalog;
+
+    fn position(catalog: &Catalog) -> Position {
+        position(catalog)
+    }
+
+    fn ask(
+        &self,
+        name: &str,
+        _: SocketAddr,
+        request: &Request,
+    ) -> impl Future<Output = Option<Reply>> + use<> {
+        let (index, request) = (name.parse().expect("it is a number"), request.clone());
+        let is_of_repair = match &request {
+            Request::Keep { chain, .. } => chain.entries.is_empty(),
+            other => matches!(other, Request::Promise { .. }),
+        };
+        self.world
+            .borrow_mut()
+            .call((self.id, Some(index)), is_of_repair, move |world| world.serve(index, &request))
+    }
+
+    fn workers(&self) -> Vec<(String, SocketAddr)> {
+        (0..self.world.borrow().workers.len()).map(|index| (index.to_string(), ADDRESS)).collect()
+    }
+
+    /// All, since a store without a term says nothing of which workers are keepers.
+    fn are_most(&self, has_answered: &dyn Fn(&str) -> bool) -> bool {
+        self.workers().iter().all(|(name, _)| has_answered(name))
+    }
+
+    fn choose(&self, _: &Catalog, present: Vec<Seat>) -> Vec<Seat> {
+        present.into_iter().take(3).collect()
+    }
+
+    async fn sleep(&self, time: Duration) {
+        let (wake, woken) = oneshot::channel::<()>();
+        self.world.borrow_mut().after(time, |_| drop(wake));
+        let _ = woken.await;
+    }
+
+    async fn read(&self) -> Result<Option<Stored<Catalog>>> {
+        let store: Store = self.at_store(|world| world.store.clone()).await?;
+        let chosen = |tip: &Catalog| Rc::new(tip[..tip.len().max(2) - 1].to_vec());
+        Ok(store.map(|(term, tip)| Stored { term, chosen: chosen(&tip), tip }))
+    }
+
+    fn is_store_unbroken(&self) -> bool {
+        let world = self.world.borrow();
+        self.borne_out.get() == Some(world.continuity) && !world.is_hard_on_repairs
+    }
+
+    async fn claim(&self, ballot: Ballot) -> Result<Ballot> {
+        if self.world.borrow().is_hard_on_repairs {
+            self.own_claim.set(Some(ballot));
+            return Ok(ballot);
+        }
+        self.at_store(move |world| {
+            world.claimed = Ballot { round: ballot.round.max(world.claimed.round + 1), ..ballot };
+            world.claimed
+        })
+        .await
+    }
+
+    async fn claimed(&self) -> Result<Ballot> {
+        self.at_store(|world| world.claimed).await.map(|claimed| self.own_claim.get().unwrap_or(claimed))
+    }
+
+    async fn found(&self, term: &Term) -> Result<()> {
+        let term = Some(term.clone());
+        self.at_store(|world| {
+            if let Some((None, catalog)) = world.store.clone() {
+                world.set_store(term, catalog);
+            }
+        })
+        .await
+    }
+
+    async fn write(
+        &self,
+        tip: Option<&Catalog>,
+        term: Option<&Term>,
+        catalog: Option<&Catalog>,
+    ) -> Result<bool> {
+        let (tip, term, catalog) = (tip.cloned(), term.cloned(), catalog.or(tip).cloned());
+        self.at_store(move |world| {
+            let wins = world.store.as_ref().map(|(_, own)| own) == tip.as_ref();
+            if wins {
+                world.set_store(term, catalog.expect("an empty store is given a log"));
+            }
+            wins
+        })
+        .await
+    }
+
+    async fn checkpoint(&self, _: &Term, catalog: &Catalog) -> Result<Checkpoint> {
+        let sealed = catalog.iter().flat_map(|nonce| nonce.to_le_bytes()).collect();
+        Ok(Checkpoint { position: position(catalog), sealed })
+    }
+
+    fn entries(&self, _: &Term, after: Version, catalog: &Catalog) -> Option<Vec<Entry>> {
+        let at = |version: u64| Position { version: Version(version), nonce: catalog[version as usize] };
+        let entry =
+            |version| Entry { follows: at(version), position: at(version + 1), sealed: Default::default() };
+        let last = position(catalog).version.0;
+        (after.0 + ENTRIES_AT_HAND >= last).then(|| (after.0..last).map(entry).collect())
+    }
+
+    async fn restore(&self, _: &Term, chain: Chain) -> Result<Catalog> {
+        let sealed = chain.checkpoint.ok_or_else(|| Code::Unavailable.error("it is empty now"))?.sealed;
+        let mut nonces = Vec::from_iter(sealed.as_chunks().0.iter().copied().map(u64::from_le_bytes));
+        for entry in chain.entries {
+            let follows = entry.follows == position(&Rc::new(nonces.clone()));
+            self.world.borrow_mut().require(follows, "a keeper's chain is broken");
+            nonces.push(entry.position.nonce);
+        }
+        Ok(Rc::new(nonces))
+    }
+
+    fn begin_era(&self, _: &Catalog, _: Version) -> Result<Catalog> {
+        unreachable!("no operator accepts a loss here")
+    }
+
+    fn follows(&self, rule: Rule) -> bool {
+        self.world.borrow().without != Some(rule)
+    }
+}

@@ -1,0 +1,73 @@
+//! The catalog's keepers, by seed. The protocol is the production one, and a catalog is the list of its changes' nonces.
+//!
+//! The store goes back to any earlier state at any time, or to nothing. Workers go down, hang and restart, also all at once,
+//! and fewer than half of any list of keepers have an old or an empty disk. Coordinators die in the middle of anything.
+//! Messages are late or lost. Keepers are replaced, and the watermark rises. Once the faults end, commits must go on.
+
+mod coordinator;
+mod world;
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::task::{Context, Waker};
+
+use berth_keepers::Rule;
+use futures::future::LocalBoxFuture;
+use rand::RngExt;
+
+use self::coordinator::Coordinator;
+use self::world::World;
+
+const STEPS_WITH_FAULTS: usize = 6_000;
+const STEPS_TO_RECOVER: usize = 40_000;
+const COORDINATORS: usize = 3;
+
+/// How often each thing happened.
+pub type Tally = BTreeMap<&'static str, u64>;
+
+/// The promise that was broken, if any.
+pub fn run(seed: u64, without: Option<Rule>) -> Result<Tally, String> {
+    let world = World::new(seed, without);
+    let mut coordinators = Vec::from_iter((0..COORDINATORS).map(|_| Running::start(&world)));
+    for _ in 0..STEPS_WITH_FAULTS {
+        world.borrow_mut().maybe_inflict_fault();
+        if world.borrow_mut().dice.random_ratio(1, 800) {
+            let victim = world.borrow_mut().dice.random_range(0..COORDINATORS);
+            coordinators[victim] = Running::start(&world);
+        }
+        step(&world, &mut coordinators)?;
+    }
+    world.borrow_mut().heal();
+    let count = |what| world.borrow().tally.get(what).copied().unwrap_or(0);
+    let (commits, ties) = (count("commits"), count("refusals for a tie"));
+    for _ in 0..STEPS_TO_RECOVER {
+        step(&world, &mut coordinators)?;
+        if count("commits") > commits + 3 {
+            return Ok(world.borrow().tally.clone());
+        }
+    }
+    world.borrow_mut().count("runs that wait for an operator");
+    match count("refusals for a tie") > ties {
+        true => Ok(world.borrow().tally.clone()),
+        false => Err("commits did not go on".into()),
+    }
+}
+
+/// A coordinator with its clients and its upkeep.
+struct Running(Vec<LocalBoxFuture<'static, ()>>);
+
+impl Running {
+    fn start(world: &world::Shared) -> Running {
+        let coordinator = Rc::new(Coordinator::new(world.clone()));
+        Running(vec![Box::pin(coordinator.clone().keep_serving()), Box::pin(coordinator.keep_tending())])
+    }
+}
+
+fn step(world: &world::Shared, coordinators: &mut [Running]) -> Result<(), String> {
+    for task in coordinators.iter_mut().flat_map(|running| &mut running.0) {
+        let _ = task.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+    }
+    let mut world = world.borrow_mut();
+    world.deliver_one();
+    world.breach.take().map_or(Ok(()), Err)
+}

@@ -1,0 +1,258 @@
+//! The store, the workers, the messages between them, and the faults.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+use berth_keepers::{Ballot, Keeper, Position, Record, Reply, Request, Rule, Term};
+use berth_types::{Incarnation, Version};
+use futures::channel::oneshot;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use super::Tally;
+
+pub(super) const ADDRESS: SocketAddr =
+    SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
+
+pub(super) type Shared = Rc<RefCell<World>>;
+/// The nonce of each version.
+pub(super) type Catalog = Rc<Vec<u64>>;
+pub(super) type Store = Option<(Option<Term>, Catalog)>;
+type Event = Box<dyn FnOnce(&mut World)>;
+
+pub(super) struct World {
+    pub dice: StdRng,
+    pub without: Option<Rule>,
+    pub now: Duration,
+    pub store: Store,
+    pub claimed: Ballot,
+    /// Rises whenever the store goes back.
+    pub continuity: u64,
+    /// As if the store went back and forth, to show each repair its own claim. Repairs are slow, and promises forgotten.
+    pub is_hard_on_repairs: bool,
+    pub workers: Vec<Worker>,
+    /// The longest catalog that was published.
+    pub newest: Catalog,
+    pub tally: Tally,
+    pub breach: Option<String>,
+    past_stores: Vec<(Store, Ballot)>,
+    /// Every list of keepers that any worker has been sent.
+    lists: Vec<Vec<usize>>,
+    events: BTreeMap<(Duration, u64), Event>,
+    has_faults: bool,
+    /// In a million steps. Each run has its own mixture.
+    rollbacks: u32,
+    restarts: u32,
+    /// Of a thousand messages.
+    late: u32,
+    /// Of a hundred writes, after which the worker restarts at once.
+    crashes: u32,
+    /// Until when nothing gets from a coordinator to a worker, or to the store.
+    stalls: BTreeMap<Link, Duration>,
+}
+
+/// A coordinator, and a worker unless it is the store.
+pub(super) type Link = (u64, Option<usize>);
+
+pub(super) struct Worker {
+    pub keeper: Keeper,
+    /// After each write.
+    disks: Vec<Record>,
+    down_until: Duration,
+    /// Its disk has gone back, and it has not been given the chain since.
+    pub is_bad: bool,
+}
+
+pub(super) fn position(catalog: &Catalog) -> Position {
+    Position { version: Version(catalog.len() as u64 - 1), nonce: catalog[catalog.len() - 1] }
+}
+
+impl World {
+    pub fn new(seed: u64, without: Option<Rule>) -> Shared {
+        let mut dice = StdRng::seed_from_u64(seed);
+        let count = *[3, 3, 4, 5, 7, 9].choose(&mut dice).expect("there are some");
+        let worker = |start| Worker {
+            keeper: Keeper::new(Incarnation(start)),
+            disks: vec![Record::default()],
+            down_until: Duration::ZERO,
+            is_bad: false,
+        };
+        let is_hard_on_repairs = seed % 4 == 3;
+        let mut one_of = |rates: [u32; 3]| rates[dice.random_range(0..3)];
+        Rc::new(RefCell::new(World {
+            rollbacks: one_of([500, 3_000, 12_000]),
+            restarts: one_of([1_000, 4_000, 12_000]),
+            late: one_of([0, 10, 100]),
+            crashes: one_of([0, 2, 10]),
+            stalls: BTreeMap::new(),
+            dice,
+            without,
+            now: Duration::ZERO,
+            store: Some((None, Rc::new(vec![0]))),
+            claimed: Ballot::default(),
+            continuity: 0,
+            is_hard_on_repairs,
+            workers: (1..=count).map(worker).collect(),
+            newest: Rc::new(vec![0]),
+            tally: Tally::new(),
+            breach: None,
+            past_stores: Vec::new(),
+            lists: Vec::new(),
+            events: BTreeMap::new(),
+            has_faults: true,
+        }))
+    }
+
+    pub fn count(&mut self, what: &'static str) {
+        *self.tally.entry(what).or_default() += 1;
+    }
+
+    pub fn require(&mut self, holds: bool, otherwise: &str) {
+        self.breach = self.breach.take().or((!holds).then(|| otherwise.into()));
+    }
+
+    pub fn after(&mut self, time: Duration, event: impl FnOnce(&mut World) + 'static) {
+        self.events.insert((self.now + time, self.dice.random()), Box::new(event));
+    }
+
+    pub fn deliver_one(&mut self) {
+        if let Some(((at, _), event)) = self.events.pop_first() {
+            self.now = at;
+            event(self);
+        }
+    }
+
+    fn send(&mut self, held_for: Duration, event: impl FnOnce(&mut World) + 'static) {
+        let is_late = self.has_faults && self.dice.random_ratio(self.late, 1000);
+        let time = Duration::from_millis(self.dice.random_range(1..if is_late { 3000 } else { 20 }));
+        match self.has_faults && self.dice.random_ratio(1, 50) {
+            true => self.count("messages lost"),
+            false => self.after(held_for + time, event),
+        }
+    }
+
+    /// None if the request or its reply is lost. The request may take effect after that, too.
+    pub fn call<T: 'static, F: FnOnce(&mut World) -> Option<T> + 'static>(
+        &mut self,
+        link: Link,
+        is_of_repair: bool,
+        act: F,
+    ) -> impl Future<Output = Option<T>> + use<T, F> {
+        let (reply, outcome) = oneshot::channel();
+        let reply = Rc::new(RefCell::new(Some(reply)));
+        if self.has_faults && self.dice.random_ratio(1, 50) {
+            let reply = reply.clone();
+            self.after(Duration::from_millis(5), move |_| drop(reply.take()));
+        }
+        if self.has_faults && self.dice.random_ratio(1, 25) && link.1.is_some() {
+            self.stalls.insert(link, self.now + Duration::from_millis(self.dice.random_range(0..2000)));
+        }
+        let mut held_for =
+            self.stalls.get(&link).map_or(Duration::ZERO, |until| until.saturating_sub(self.now));
+        // Those of the coordinators whose ballots win a tie.
+        let is_slow = self.is_hard_on_repairs && is_of_repair && link.0 > u64::MAX / 2;
+        if self.has_faults && is_slow && self.dice.random_ratio(2, 3) {
+            held_for += Duration::from_millis(self.dice.random_range(1000..5000));
+        }
+        self.send(held_for, move |world| {
+            if let Some(value) = act(world) {
+                world.send(Duration::ZERO, move |_| drop(reply.take().map(|reply| reply.send(value))));
+            }
+        });
+        async { outcome.await.ok() }
+    }
+
+    pub fn set_store(&mut self, term: Option<Term>, catalog: Catalog) {
+        self.store = Some((term, catalog));
+        self.past_stores.push((self.store.clone(), self.claimed));
+    }
+
+    pub fn serve(&mut self, index: usize, request: &Request) -> Option<Reply> {
+        if let Request::Keep { term, .. } = request {
+            for list in &term.lists {
+                let list = Vec::from_iter(list.iter().map(|seat| seat.name.parse().expect("it is a number")));
+                self.lists.extend((!self.lists.contains(&list)).then_some(list));
+            }
+        }
+        let worker = Some(&mut self.workers[index]).filter(|worker| worker.down_until <= self.now)?;
+        let disk = worker.disks.last().expect("it has one").clone();
+        let record = worker.keeper.decide(request);
+        if let Some(record) = &record {
+            worker.keeper.apply(record);
+            worker.is_bad &= !record.is_whole;
+            worker.disks.push(disk.clone().then(record.clone()));
+        }
+        let chain = if matches!(request, Request::Fetch) { disk.chain } else { Default::default() };
+        let reply = Reply { chain, ..worker.keeper.reply(request) };
+        let is_promise = matches!(request, Request::Promise { .. });
+        let crashes = if self.is_hard_on_repairs { 30 * u32::from(is_promise) } else { self.crashes };
+        if record.is_some()
+            && self.has_faults
+            && self.newest.len() > 1
+            && self.dice.random_ratio(crashes, 100)
+        {
+            self.restart(index);
+        }
+        Some(reply)
+    }
+
+    pub fn maybe_inflict_fault(&mut self) {
+        // Until the first commit there are no keepers to rely on.
+        if self.newest.len() == 1 {
+            return;
+        }
+        if self.dice.random_ratio(self.rollbacks, 1_000_000) {
+            let recent = self.past_stores.len().saturating_sub(4);
+            let from = if self.dice.random_ratio(1, 5) { 0 } else { recent };
+            let past = self.past_stores[from..].choose(&mut self.dice).expect("it was written").clone();
+            (self.store, self.claimed) =
+                if self.dice.random_ratio(1, 20) { Default::default() } else { past };
+            self.continuity += 1;
+            self.count("rollbacks of the store");
+        }
+        if !self.dice.random_ratio(self.restarts, 1_000_000) {
+            return;
+        }
+        let victim = self.dice.random_range(0..self.workers.len());
+        match self.dice.random_range(0..10) {
+            0 => {
+                (0..self.workers.len()).for_each(|index| self.restart(index));
+                self.count("power cuts");
+            }
+            1..4 => self.take_down(victim),
+            _ => self.restart(victim),
+        }
+    }
+
+    fn take_down(&mut self, index: usize) {
+        let time_ms = *[0, 0, 0, 300, 1_000, 5_000, 20_000].choose(&mut self.dice).expect("there are some");
+        self.workers[index].down_until = self.now + Duration::from_millis(time_ms);
+    }
+
+    fn restart(&mut self, index: usize) {
+        let bears_it = |list: &Vec<usize>| {
+            let others = list.iter().filter(|&&other| other != index && self.workers[other].is_bad).count();
+            !list.contains(&index) || 2 * (others + 1) < list.len()
+        };
+        if self.lists.iter().all(bears_it) && self.dice.random_ratio(2, 3) {
+            let worker = &mut self.workers[index];
+            let lost = if self.dice.random_ratio(1, 4) { usize::MAX } else { self.dice.random_range(1..5) };
+            worker.disks.truncate(worker.disks.len().saturating_sub(lost).max(1));
+            worker.is_bad = true;
+            self.count("bad disks of workers");
+        }
+        let worker = &mut self.workers[index];
+        worker.keeper = Keeper::new(Incarnation(self.dice.random()));
+        worker.keeper.apply(worker.disks.last().expect("it has one"));
+        self.take_down(index);
+    }
+
+    pub fn heal(&mut self) {
+        self.has_faults = false;
+        self.workers.iter_mut().for_each(|worker| worker.down_until = Duration::ZERO);
+    }
+}

@@ -1,0 +1,47 @@
+//! A slice of the keepers' seeds, and proof that each of their rules is needed. `KEEPERS_SEEDS` asks for more.
+
+use berth_keepers::Rule;
+use berth_simulation::keeping::{Tally, run};
+use rayon::prelude::*;
+
+#[test]
+fn no_confirmed_version_is_lost_and_no_read_is_stale() {
+    let seeds = std::env::var("KEEPERS_SEEDS").map_or(1000, |seeds| seeds.parse().unwrap());
+    let mut total = Tally::new();
+    for (seed, outcome) in (0..seeds).into_par_iter().map(|seed| (seed, run(seed, None))).collect::<Vec<_>>()
+    {
+        for (what, count) in outcome.unwrap_or_else(|breach| panic!("seed {seed}: {breach}")) {
+            *total.entry(what).or_default() += count;
+        }
+    }
+    println!("{total:#?}");
+    for what in
+        ["commits", "rollbacks of the store", "bad disks of workers", "power cuts", "keepers replaced"]
+    {
+        assert!(total[what] >= seeds / 2, "too few {what}");
+    }
+    assert!(total.get("runs that wait for an operator").is_none_or(|runs| *runs <= seeds / 100));
+}
+
+#[test]
+fn leaving_out_any_rule_is_caught() {
+    use Rule::*;
+    for rule in [
+        WaitForKeepers,
+        CheckEachRead,
+        DistrustRestarts,
+        AllAfterPowerCut,
+        DistrustBrokenStore,
+        WeighTies,
+        JointLists,
+        HoldWatermark,
+    ] {
+        let breach = |seed| Some((seed, run(u64::from(seed), Some(rule)).err()?));
+        let (seed, breach) = (0..5_000u32)
+            .into_par_iter()
+            .by_exponential_blocks()
+            .find_map_first(breach)
+            .unwrap_or_else(|| panic!("{rule:?}"));
+        println!("without {rule:?}: {breach}, in seed {seed}");
+    }
+}
