@@ -8,6 +8,7 @@ import pytest
 
 from batches import Batches
 from cluster import wait_until
+from keepers import first_rows
 
 # Loads flush every few megabytes.
 SMALL_BUFFERS = ["--coordinator-set", "load-memory=12MiB"]
@@ -198,8 +199,8 @@ def test_without_a_quorum_statements_fail_and_nothing_old_is_read(start_cluster)
     assert {sqlstate for sqlstate, _ in batches.errors} <= {"58000", "40003"}
 
 
-@pytest.mark.parametrize("disk, words", [("old", "behind its workers"), ("empty", "catalog is empty")])
-def test_an_embedded_catalog_that_went_back_refuses_to_serve(start_cluster, tmp_path, disk, words):
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_an_embedded_catalog_that_went_back_gets_every_commit_again(start_cluster, tmp_path, disk):
     cluster = start_cluster()
     batches, coordinator = Batches(cluster), cluster.coordinators[0]
     coordinator.kill()
@@ -210,23 +211,19 @@ def test_an_embedded_catalog_that_went_back_refuses_to_serve(start_cluster, tmp_
         for worker in cluster.workers:
             worker.restart()
     coordinator.kill()
-    newest = coordinator.copy_disk(tmp_path / "newest")
 
     coordinator.restore_disk(old) if disk == "old" else coordinator.wipe()
     coordinator.start(wait=False)
-    wait_until(lambda: words in coordinator.log.read_text(), "the coordinator to say what is wrong")
-    assert not coordinator.is_healthy()
-    for statement in ["SELECT * FROM days", "CREATE TABLE more (id BIGINT)"]:
-        with pytest.raises(psycopg.Error, match=words):
-            cluster.sql(statement)
-
-    coordinator.kill()
-    coordinator.restore_disk(newest)
-    coordinator.start()
+    first_rows(cluster, "SELECT count(*) FROM days")
     batches.check_everywhere()
 
 
-LAST_CHANGES = ["INSERT INTO notes VALUES (2)", "CREATE TABLE more (id BIGINT)", "DROP TABLE notes"]
+# Each with a count that is 1 only afterwards.
+LAST_CHANGES = {
+    "INSERT INTO notes VALUES (2)": "SELECT count(*) FROM notes WHERE id = 2",
+    "CREATE TABLE more (id BIGINT)": "SELECT count(*) FROM pg_tables WHERE tablename = 'more'",
+    "DROP TABLE notes": "SELECT count(*) FROM system.dropped_tables",
+}
 
 
 def lose_the_last_change(cluster, statement, copy, meanwhile=lambda: None):
@@ -245,15 +242,12 @@ def lose_the_last_change(cluster, statement, copy, meanwhile=lambda: None):
 
 
 @pytest.mark.parametrize("statement", LAST_CHANGES)
-def test_an_embedded_catalog_that_lacks_only_its_last_change_refuses_to_serve(start_cluster, tmp_path, statement):
+def test_an_embedded_catalog_that_lacks_only_its_last_change_gets_it_back(start_cluster, tmp_path, statement):
     cluster = start_cluster()
     lose_the_last_change(cluster, statement, tmp_path / "old")
     for node in cluster.nodes:
         node.start(wait=False)
-    coordinator = cluster.coordinators[0]
-    wait_until(lambda: "behind its workers" in coordinator.log.read_text() or coordinator.is_healthy(), "a verdict")
-    with pytest.raises(psycopg.Error, match="behind its workers"):
-        cluster.sql("SELECT * FROM notes")
+    assert first_rows(cluster, LAST_CHANGES[statement]) == [(1,)]
 
 
 def test_rows_that_were_never_committed_do_not_pass_for_those_of_a_later_commit(start_cluster, tmp_path):
@@ -324,9 +318,11 @@ def test_a_worker_that_was_emptied_with_the_catalog_does_not_make_it_a_new_clust
         with pytest.raises(psycopg.errors.SystemError, match="catalog is empty"):
             cluster.sql(statement)
     whole.start(wait=False)
-    wait_until(lambda: "another cluster" in whole.log.read_text(), "the worker to be turned away")
-    with pytest.raises(psycopg.Error, match="catalog is empty"):
+    wait_until(lambda: "too few workers" in coordinator.log.read_text(), "the coordinator to say what it waits for")
+    with pytest.raises(psycopg.errors.SystemError, match="too few workers"):
         cluster.sql("CREATE TABLE IF NOT EXISTS notes (id BIGINT)")
+    cluster.up()
+    assert cluster.sql("SELECT count(*) FROM notes") == [(0,)]
 
 
 def test_an_embedded_catalog_commits_and_restarts_without_its_largest_zone(start_cluster):
@@ -352,7 +348,7 @@ def test_an_embedded_catalog_commits_and_restarts_without_two_workers_of_differe
 def test_a_worker_that_missed_the_last_commit_cannot_vouch_for_a_catalog_alone(start_cluster, tmp_path):
     cluster = start_cluster(workers=3)
     coordinator, absent = cluster.coordinators[0], cluster.workers[0]
-    lose_the_last_change(cluster, LAST_CHANGES[0], tmp_path / "old", meanwhile=absent.kill)
+    lose_the_last_change(cluster, "INSERT INTO notes VALUES (2)", tmp_path / "old", meanwhile=absent.kill)
     served = coordinator.log.read_text().count("serving")
     for node in (coordinator, absent):
         node.start(wait=False)

@@ -3,7 +3,6 @@
 import concurrent.futures
 import contextlib
 import dataclasses
-import functools
 import re
 import shutil
 import time
@@ -15,19 +14,12 @@ import pytest
 
 from cluster import ask, berth, by_hand, comes_true, free_port, wait_until
 from faults.machines import dropping
+from keepers import SCHEMA, accept_loss, answer, first_rows, spoil_kept_log, start, way_on
 from known_bugs import expect, known_bug
 
 
 def node_address(node):
     return f"{node.host}:{tomllib.loads(Path(node.argv[-1]).read_text())['node-port']}"
-
-
-def answer(cluster, sql, coordinator=0):
-    try:
-        with cluster.connect(coordinator) as db:
-            return ask(db, sql)
-    except psycopg.OperationalError:
-        return "lost"
 
 
 def notices_of(cluster, sql):
@@ -92,7 +84,7 @@ def test_no_commit_is_confirmed_by_one_zone_alone(start_cluster):
     assert cluster.sql("SELECT count(*) FROM t WHERE x > 0") == [(200,)]
 
 
-def test_an_old_embedded_catalog_is_noticed_however_many_versions_it_has_made_since(start_cluster, tmp_path):
+def test_an_old_embedded_catalog_makes_no_version_until_the_worker_that_knows_better_is_back(start_cluster, tmp_path):
     cluster = start_cluster(workers=3)
     coordinator, (*others, witness) = cluster.coordinators[0], cluster.workers
     machine = [coordinator, *others]
@@ -104,21 +96,17 @@ def test_an_old_embedded_catalog_is_noticed_however_many_versions_it_has_made_si
         for node in machine:
             action(node, tmp_path / node.name)
             node.start(wait=False)
-        for node in machine:
-            node.wait_healthy()
 
     while_stopped(lambda node, copy: node.copy_disk(copy))
+    for node in machine:
+        node.wait_healthy()
     others[0].kill()
     cluster.sql("INSERT INTO t VALUES (1)")
     witness.kill()
-    lost = coordinator.metric("berth_version")
     while_stopped(lambda node, copy: node.restore_disk(copy))
-    while coordinator.metric("berth_version") <= lost:
-        cluster.sql("INSERT INTO other VALUES (1)")
+    assert not comes_true(lambda: answer(cluster, "INSERT INTO other VALUES (1)") not in ["58000", "lost"], 10)
     witness.start(wait=False)
-    wait_until(lambda: witness.is_healthy() or not coordinator.is_healthy(), "a verdict")
-    with pytest.raises(psycopg.Error, match="behind its workers"):
-        cluster.sql("SELECT * FROM t")
+    assert first_rows(cluster, "SELECT count(*) FROM t") == [(1,)]
 
 
 def test_of_two_coordinators_on_copies_of_one_catalog_only_one_confirms_commits(start_cluster, tmp_path):
@@ -151,6 +139,12 @@ def test_of_two_coordinators_on_copies_of_one_catalog_only_one_confirms_commits(
         first.resume()
 
 
+def give_up_what_is_lost(cluster):
+    coordinator = cluster.coordinators[0]
+    version, _ = wait_until(lambda: "behind" in (found := way_on(coordinator))[1] and found, "the workers")
+    accept_loss(coordinator, version)
+
+
 def test_a_cluster_serves_again_once_an_operator_gives_up_what_etcd_has_lost(start_cluster):
     cluster = start_cluster(workers=3, coordinators=2)
     *lost, left = cluster.catalogs
@@ -179,8 +173,10 @@ def test_a_cluster_serves_again_once_an_operator_gives_up_what_etcd_has_lost(sta
         node.wipe()
     for worker in cluster.workers:
         worker.kill()
-        (worker.data_dir / "spare-catalog").unlink(missing_ok=True)
+        spoil_kept_log(worker)
     berth(*lost[0].argv[1:], "--vouch", "present")
+    start(cluster.nodes)
+    give_up_what_is_lost(cluster)
     cluster.up()
     for coordinator in range(2):
         wait_until(lambda: answer(cluster, "SELECT sum(x) FROM kept", coordinator) == [(3,)], "an answer")
@@ -212,18 +208,15 @@ def lose_a_merged_commit(cluster, coordinators):
         node.kill()
     for node in lost + (cluster.coordinators if coordinators.startswith("lose") else []):
         node.wipe()
-    if coordinators in ("run on", "restart", "start just after one without a spare", "lose every spare"):
+    if coordinators in ("run on", "lose their disks, and the worker its log"):
         worker.kill()
-        (worker.data_dir / "spare-catalog").write_bytes(b"damaged")
+        spoil_kept_log(worker)
         worker.start(wait=False)
     if coordinators.endswith("the worker moves"):
         worker.kill()
         worker.argv = [*worker.argv, "--node-port", str(free_port())]
-    if coordinators == "run on":
-        for coordinator in cluster.coordinators:
-            (coordinator.data_dir / "spare-catalog").write_bytes(b"damaged")
     berth(*lost[0].argv[1:], "--vouch", "present")
-    if coordinators.endswith("one without a spare"):
+    if coordinators.endswith("an empty one"):
         cluster.coordinators[0].wipe()
         for member in cluster.catalogs:
             member.start(wait=False)
@@ -240,13 +233,16 @@ def lose_a_merged_commit(cluster, coordinators):
         # Long enough for the coordinators to find no worker.
         time.sleep(3)
         worker.start()
+    elif coordinators.endswith("its log"):
+        start(cluster.catalogs + cluster.coordinators)
+        give_up_what_is_lost(cluster)
     else:
         cluster.up()
     wait_until(lambda: answer(cluster, "CREATE TABLE IF NOT EXISTS other (x INT)") is None, "a commit")
 
 
-@pytest.mark.parametrize("coordinators", ["run on", "restart", "start just after one without a spare"])
-def test_coordinators_bring_back_the_commits_that_etcd_has_lost(start_cluster, coordinators):
+@pytest.mark.parametrize("coordinators", ["run on", "restart", "start just after an empty one"])
+def test_the_commits_that_etcd_has_lost_are_brought_back(start_cluster, coordinators):
     cluster = start_cluster(workers=1, coordinators=2)
     lose_a_merged_commit(cluster, coordinators)
     cluster.sql("INSERT INTO t VALUES (3)")
@@ -256,7 +252,7 @@ def test_coordinators_bring_back_the_commits_that_etcd_has_lost(start_cluster, c
 
 
 @pytest.mark.parametrize(
-    "coordinators", ["lose their disks", "follow one without a spare", "lose their disks, and the worker moves"]
+    "coordinators", ["lose their disks", "follow an empty one", "lose their disks, and the worker moves"]
 )
 def test_workers_bring_back_the_commits_that_no_coordinator_has(start_cluster, coordinators):
     cluster = start_cluster(workers=1, coordinators=2)
@@ -265,17 +261,19 @@ def test_workers_bring_back_the_commits_that_no_coordinator_has(start_cluster, c
     wait_until(lambda: answer(cluster, rows) == [(1,), (2,), (2,)], "every row", 30)
 
 
-@known_bug("after `--vouch present` with every spare lost, a table whose lost commits were merged never reads")
+@known_bug(
+    "after `--accept-loss-after` with every keeper's log lost, a table whose lost commits were merged never reads"
+)
 def test_a_table_keeps_its_earlier_rows_when_an_operator_gives_up_its_later_commits(start_cluster):
     cluster = start_cluster(workers=1, coordinators=2)
-    lose_a_merged_commit(cluster, "lose every spare")
+    lose_a_merged_commit(cluster, "lose their disks, and the worker its log")
     with cluster.connect(options="-c statement_timeout=5s") as db:
         found = ask(db, "SELECT x FROM t")
     assert found in ([(1,)], "58000", "57014")
     expect(found == [(1,)], found)
 
 
-def test_a_coordinator_that_was_away_reads_nothing_before_the_era_of_an_override(start_cluster):
+def test_a_coordinator_that_was_away_reads_nothing_old_after_an_override(start_cluster):
     cluster = start_cluster(workers=1, coordinators=2)
     (*lost, left), away = cluster.catalogs, cluster.coordinators[0]
     cluster.sql("CREATE TABLE t (x INT) WITH (buckets = 1)")
@@ -299,7 +297,7 @@ def test_a_coordinator_that_was_away_reads_nothing_before_the_era_of_an_override
 
 @pytest.mark.root
 @pytest.mark.parametrize("was", ["paused", "down"])
-def test_no_coordinator_reads_what_etcd_has_left_however_late_the_era_begins(start_cluster, was):
+def test_no_coordinator_reads_what_etcd_has_left_after_an_override(start_cluster, was):
     cluster = start_cluster(workers=1, coordinators=2)
     (vouched, empty, left), away = cluster.catalogs, cluster.coordinators[0]
     away.pause() if was == "paused" else away.kill()
@@ -318,7 +316,7 @@ def test_no_coordinator_reads_what_etcd_has_left_however_late_the_era_begins(sta
     found = "SELECT count(*) FROM pg_namespace WHERE nspname = 's'"
     hosts = "{" + ", ".join(member.host for member in cluster.catalogs) + "}"
     port = tomllib.loads(Path(left.argv[-1]).read_text())["port"]
-    # Coordinators can use etcd, and its members, which would begin the era, cannot.
+    # Coordinators can use etcd, and its members cannot.
     with dropping([f"ip saddr {hosts} ip daddr {hosts} tcp dport {port}"]):
         for member in cluster.catalogs:
             member.log.write_text("")
@@ -334,26 +332,6 @@ def test_no_coordinator_reads_what_etcd_has_left_however_late_the_era_begins(sta
     assert wait_until(lambda: isinstance(rows := answer(cluster, found), list) and rows, "an answer") == [(1,)]
 
 
-SCHEMA = "SELECT count(*) FROM pg_namespace WHERE nspname = 's'"
-
-
-def first_rows(cluster, sql, coordinator=0):
-    return wait_until(lambda: isinstance(rows := answer(cluster, sql, coordinator), list) and rows, "an answer")
-
-
-def wait_for_spares(cluster, nodes):
-    """Until each has saved one with every commit so far. The first two may have been on their way."""
-    files = [node.data_dir / "spare-catalog" for node in nodes]
-
-    def changed(since):
-        answer(cluster, "CREATE SCHEMA IF NOT EXISTS passing")
-        answer(cluster, "DROP SCHEMA passing")
-        return all(file.exists() and file.stat().st_mtime > since for file in files)
-
-    for _ in range(3):
-        wait_until(functools.partial(changed, time.time()), "the spares")
-
-
 def put_back_two_members(cluster, folder):
     """Stops all nodes. No member has the schema `s` then, and the first has nothing."""
     empty, old, left = cluster.catalogs
@@ -362,14 +340,13 @@ def put_back_two_members(cluster, folder):
     old.start()
     left.kill()
     wait_until(lambda: answer(cluster, "CREATE SCHEMA IF NOT EXISTS s") is None, "a commit")
-    wait_for_spares(cluster, cluster.coordinators)
     for node in cluster.nodes:
         node.kill()
     empty.wipe()
     old.restore_disk(folder / "old")
 
 
-def test_no_quorum_forms_while_a_member_that_is_vouched_for_waits(start_cluster, tmp_path):
+def test_an_override_alone_serves_nothing(start_cluster, tmp_path):
     cluster = start_cluster(workers=1, coordinators=2)
     put_back_two_members(cluster, tmp_path)
     # It knows no better than etcd.
@@ -377,41 +354,36 @@ def test_no_quorum_forms_while_a_member_that_is_vouched_for_waits(start_cluster,
     berth(*cluster.catalogs[0].argv[1:], "--vouch", "present")
     for node in cluster.catalogs + cluster.coordinators:
         node.start(wait=False)
-    vouch = cluster.catalogs[0].data_dir / "vouched"
-    assert not comes_true(lambda: cluster.catalogs[2].is_healthy() and vouch.exists(), 5)
+    cluster.catalogs[2].wait_healthy()
+    assert not comes_true(lambda: isinstance(answer(cluster, SCHEMA), list), 5)
     cluster.workers[0].start(wait=False)
     assert first_rows(cluster, SCHEMA) == [(1,)]
 
 
-def test_a_coordinator_does_not_serve_a_catalog_that_is_behind_its_spare(start_cluster, tmp_path):
+def test_a_coordinator_does_not_serve_a_catalog_that_is_behind_what_it_has_read(start_cluster, tmp_path):
     cluster = start_cluster(workers=1, coordinators=2)
     put_back_two_members(cluster, tmp_path)
-    coordinator, member = cluster.coordinators[0], cluster.catalogs[0]
+    coordinator = cluster.coordinators[0]
     for node in cluster.catalogs + cluster.coordinators:
         node.start(wait=False)
-    wait_until(lambda: "behind this" in coordinator.log.read_text() or coordinator.is_healthy(), "a verdict")
+    wait_until(lambda: "too few workers" in coordinator.log.read_text() or coordinator.is_healthy(), "a verdict")
     assert answer(cluster, SCHEMA) in ["58000", "lost"]
-    member.wait_healthy()
-    member.kill()
-    berth(*member.argv[1:], "--vouch", "present")
-    member.start(wait=False)
     cluster.workers[0].start(wait=False)
     # Also on the one that gets no heartbeat.
     assert [first_rows(cluster, SCHEMA, coordinator) for coordinator in range(2)] == [[(1,)]] * 2
 
 
-def test_a_coordinator_without_a_spare_does_not_serve_a_catalog_that_went_back(start_cluster, tmp_path):
-    """The other coordinator's spare and the worker know better, and are not up yet."""
+def test_an_empty_coordinator_does_not_serve_a_catalog_that_went_back(start_cluster, tmp_path):
+    """The worker knows better, and is not up yet."""
     cluster = start_cluster(workers=1, coordinators=2)
     put_back_two_members(cluster, tmp_path)
     cluster.coordinators[0].wipe()
     for node in *cluster.catalogs, cluster.coordinators[0]:
         node.start(wait=False)
     assert not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 15), "the schema is gone"
-    assert not (cluster.coordinators[0].data_dir / "spare-catalog").exists(), "a restart would trust it"
 
 
-def test_a_coordinator_without_a_spare_does_not_commit_over_lost_commits(start_cluster, tmp_path):
+def test_an_empty_coordinator_does_not_commit_over_lost_commits(start_cluster, tmp_path):
     cluster = start_cluster(workers=1, coordinators=2)
     put_back_two_members(cluster, tmp_path)
     first, second = cluster.coordinators
@@ -428,10 +400,9 @@ def test_a_coordinator_without_a_spare_does_not_commit_over_lost_commits(start_c
     assert answer(cluster, SCHEMA, coordinator=1) != [(0,)], "the schema is gone"
 
 
-def test_a_coordinator_with_an_old_spare_does_not_serve_a_catalog_that_went_back(start_cluster, tmp_path):
+def test_a_coordinator_with_an_old_disk_does_not_serve_a_catalog_that_went_back(start_cluster, tmp_path):
     cluster = start_cluster(workers=1, coordinators=2)
     first = cluster.coordinators[0]
-    wait_until((first.data_dir / "spare-catalog").exists, "a spare")
     first.kill()
     first.copy_disk(tmp_path / "first")
     first.start()
@@ -442,21 +413,22 @@ def test_a_coordinator_with_an_old_spare_does_not_serve_a_catalog_that_went_back
     assert not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 15), "the schema is gone"
 
 
-def test_a_wiped_coordinator_serves_on_the_word_of_another_or_of_the_workers(start_cluster):
+def test_a_wiped_coordinator_serves_on_the_word_of_the_workers(start_cluster):
     cluster = start_cluster(workers=1, coordinators=2)
     (first, second), worker = cluster.coordinators, cluster.workers[0]
     cluster.sql("CREATE SCHEMA s")
-    for gone, back in (worker, []), (second, [worker]):
-        for node in first, gone:
-            node.kill()
-        first.wipe()
-        for node in first, *back:
-            node.start(wait=False)
-        assert first_rows(cluster, SCHEMA) == [(1,)]
+    for node in first, worker:
+        node.kill()
+    first.wipe()
+    first.start(wait=False)
+    assert not comes_true(lambda: isinstance(answer(cluster, SCHEMA), list), 5), "another coordinator's word counts"
+    second.kill()
+    worker.start(wait=False)
+    assert first_rows(cluster, SCHEMA) == [(1,)]
 
 
 @pytest.mark.parametrize("coordinators", ["run on", "lose their disks"])
-def test_spares_count_though_the_member_that_is_left_has_missed_an_override(start_cluster, coordinators):
+def test_nothing_is_lost_though_the_member_that_is_left_has_missed_an_override(start_cluster, coordinators):
     cluster = start_cluster(workers=1, coordinators=2)
     vouched, other, left = cluster.catalogs
     left.wait_healthy()
@@ -465,7 +437,6 @@ def test_spares_count_though_the_member_that_is_left_has_missed_an_override(star
     berth(*vouched.argv[1:], "--vouch", "present")
     vouched.start()
     wait_until(lambda: answer(cluster, "CREATE TABLE IF NOT EXISTS t AS SELECT 1 AS x") is None, "a commit")
-    wait_for_spares(cluster, cluster.workers)
     lost = [vouched, other, *(cluster.coordinators if coordinators != "run on" else [])]
     for node in lost:
         node.kill()
@@ -476,10 +447,13 @@ def test_spares_count_though_the_member_that_is_left_has_missed_an_override(star
     assert first_rows(cluster, "SELECT x FROM t") == [(1,)]
 
 
-def test_workers_get_spares_right_after_a_stall_of_etcd(start_cluster):
+def test_keepers_get_commits_right_after_a_stall_of_etcd(start_cluster):
     cluster = start_cluster(workers=1, coordinators=2)
-    wait_for_spares(cluster, cluster.workers)
-    spare, stalled = cluster.workers[0].data_dir / "spare-catalog", cluster.catalogs[:2]
+    stalled = cluster.catalogs[:2]
+
+    def kept():
+        return [file.read_bytes() for file in sorted(cluster.workers[0].data_dir.glob("kept-log-*"))]
+
     for number in range(2):
         cluster.sql(f"CREATE SCHEMA s{number}")
         for member in stalled:
@@ -491,9 +465,9 @@ def test_workers_get_spares_right_after_a_stall_of_etcd(start_cluster):
                 member.resume()
         wait_until(lambda: answer(cluster, "SELECT count(*) FROM pg_namespace") != "58000", "a quorum")
         time.sleep(1)
-        before = spare.read_bytes()
+        before = kept()
         wait_until(lambda: answer(cluster, f"CREATE SCHEMA IF NOT EXISTS later{number}") is None, "a commit")
-        wait_until(lambda: spare.read_bytes() != before, "a spare", 8)
+        assert kept() != before
 
 
 @pytest.mark.parametrize("leader", ["runs on", "restarts"])

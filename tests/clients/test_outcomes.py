@@ -73,8 +73,8 @@ def test_a_session_that_ends_during_its_commit_is_not_told_that_it_failed(start_
     [(holder,)] = cluster.sql("SELECT worker FROM system.replicas")
     witnesses = [worker for worker in cluster.workers if worker.name != holder]
 
-    def version():
-        return cluster.coordinators[0].metric("berth_version")
+    def kept():
+        return [file.read_bytes() for file in sorted(cluster.node(holder).data_dir.glob("kept-log-*"))]
 
     def terminate(wire):
         cluster.sql(f"SELECT pg_terminate_backend({wire.db.info.backend_pid})")
@@ -91,11 +91,11 @@ def test_a_session_that_ends_during_its_commit_is_not_told_that_it_failed(start_
             wire.db.execute(f"BEGIN; {last}")
             last = "COMMIT"
         wait_until(lambda: cluster.sql("SELECT count(*) FROM system.workers WHERE state = 'up'") == [(3,)], "workers")
-        before = version()
+        before = kept()
         for worker in witnesses:
             worker.pause()
         wire.socket.sendall(bind(last) + execute() + sync)
-        wait_until(lambda before=before: version() > before, "the commit to reach the catalog")
+        wait_until(lambda before=before: kept() != before, "the commit to reach the catalog")
         end(wire)
         for worker in witnesses:
             worker.resume()

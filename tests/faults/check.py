@@ -67,6 +67,7 @@ class Record:
         if any(self.faults_of(request["coordinator"], each["began"], each["at"]) for each in rounds):
             return "its own coordinator"
         names = {"worker": "one worker", "coordinator": "another coordinator", "catalog": "one etcd member"}
+        names["catalogs"] = "most etcd members"
         return names[roles.pop()] if roles else "no fault"
 
     def successes(self):

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 
 import machines
-from cluster import wait_until
+from cluster import berth, wait_until
 from history import now
 
 REPLACE_AFTER_S = 10
@@ -151,6 +151,38 @@ class Nemesis:
             time.sleep(fault.for_s)
         with self._stopped(node):
             machines.copy(copy, node.data_dir)
+
+    def _spoil_members(self, members, fault, vouch=None):
+        """Their disks go back to one moment, or are emptied and vouched for. Any other member misses the last commits."""
+        old, laggards = self.cluster.dir / "old", [it for it in self.cluster.catalogs if it not in members]
+        with contextlib.ExitStack() as stopped:
+            with contextlib.ExitStack() as paused:
+                for member in members:
+                    paused.enter_context(self._paused(member))
+                time.sleep(0.05)
+                for member in members:
+                    machines.copy(member.data_dir, old / member.name)
+            for member in laggards:
+                stopped.enter_context(self._stopped(member))
+            time.sleep(fault.for_s + 1)
+            for member in members:
+                stopped.enter_context(self._stopped(member))
+            for member in members:
+                machines.empty(member.data_dir) if vouch else machines.copy(old / member.name, member.data_dir)
+            for member in {"new": members, "present": members[:1], None: []}[vouch]:
+                berth(*member.argv[1:], "--vouch", vouch)
+
+    def two_empty_disks(self, node, fault):
+        self._spoil_members(self._but(node, self.cluster.catalogs), fault, "present")
+
+    def two_old_disks(self, node, fault):
+        self._spoil_members(self._but(node, self.cluster.catalogs), fault)
+
+    def three_empty_disks(self, _, fault):
+        self._spoil_members(self.cluster.catalogs, fault, "new")
+
+    def three_old_disks(self, _, fault):
+        self._spoil_members(self.cluster.catalogs, fault)
 
     def flip_bytes(self, node, fault):
         """Under the running worker, or across a restart, which leaves it no cache to hide the damage."""

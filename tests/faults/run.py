@@ -42,7 +42,7 @@ class Options:
     # The faults end when there have been this many, or after so many seconds.
     faults: int = 500
     seconds: float = 3600
-    pattern: str = "worker,storm,worker,coordinator,storm,worker,catalog,storm"
+    pattern: str = "worker,storm,worker,coordinator,storm,worker,catalog,storm,catalogs"
     storm_size: int = 6
     # So that every bucket that is written to is always being sealed.
     seal_after: str = "2s"

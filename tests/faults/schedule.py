@@ -2,7 +2,8 @@
 
 Faults come in rounds, and the cluster recovers between them. No schedule destroys more than Berth promises to
 survive: in a round, the disks of one zone's workers and of one etcd member. Flipped bytes may lie unnoticed
-for many rounds, so they all go to one zone.
+for many rounds, so they all go to one zone. The role `catalogs` is all of etcd's members, two or three of whose disks
+go bad at once.
 """
 
 import random
@@ -23,6 +24,7 @@ KINDS = {
     ],
     "coordinator": [*STOPS, *LOSSES, "full_disk", "cut_from_workers", "cut_from_catalog"],
     "catalog": [*STOPS, *LOSSES, "flip_bytes", "full_disk", "cut_from_catalog"],
+    "catalogs": ["two_empty_disks", "two_old_disks", "three_empty_disks", "three_old_disks"],
 }
 DESTRUCTIVE = {*LOSSES, "flip_bytes"}
 # These choose their victim, or change who the members are, so a round has one at most.
@@ -92,7 +94,7 @@ class Schedule:
     def _candidates(self, role, kind, zone, taken):
         if role == "coordinator":
             return [f"c{index}" for index in range(self._coordinators)]
-        if role == "catalog":
+        if role in ("catalog", "catalogs"):
             return ["follower"] if "leader" in taken else ["leader", "leader", "follower"]
         if kind == "add":
             return [f"w{self._next_worker}"]

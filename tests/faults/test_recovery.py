@@ -321,7 +321,6 @@ def test_a_stalled_leader_that_is_elected_again_is_replaced(start_cluster):
 
 
 @pytest.mark.root
-@known_bug("a member of etcd that starts waits for a stalled leader, which only its vote could replace", race=True)
 def test_a_member_that_restarts_helps_to_replace_a_stalled_leader(start_cluster):
     cluster = start_cluster(workers=1, coordinators=2)
     restarted, others = leader_and_followers(cluster)
@@ -332,7 +331,7 @@ def test_a_member_that_restarts_helps_to_replace_a_stalled_leader(start_cluster)
             restarted.start(wait=False)
             made = pool.submit(ask, db, WIDE_TABLE)
             is_made = comes_true(made.done, 15) and made.result() is None
-    expect(is_made, "nothing was committed")
+    assert is_made, "nothing was committed"
 
 
 @pytest.mark.root

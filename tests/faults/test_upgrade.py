@@ -120,7 +120,7 @@ def half_upgraded(earlier):
         yield cluster, old, new
 
 
-def test_workers_bring_back_their_spares_though_etcd_has_lost_the_end_of_the_upgrade(earlier):
+def test_keepers_bring_back_the_catalog_though_etcd_has_lost_the_end_of_the_upgrade(earlier):
     cluster, _ = earlier
     *lost, left = cluster.catalogs
     for node in cluster.catalogs + cluster.workers + cluster.coordinators:
@@ -136,12 +136,6 @@ def test_workers_bring_back_their_spares_though_etcd_has_lost_the_end_of_the_upg
     left.kill()
     wait_until(lambda: answer("CREATE TABLE IF NOT EXISTS u AS SELECT 2 AS x") == "done", "a commit")
     wait_until(lambda: answer("FINISH UPGRADE") == "done", "the upgrade")
-    # The workers have had spares all along. The first to come now may have been made earlier, but not the second.
-    spares = [worker.data_dir / "spare-catalog" for worker in cluster.workers]
-    for role in "first", "second":
-        since = time.time()
-        cluster.sql(f"CREATE ROLE {role}")
-        wait_until(lambda: all(it.exists() and it.stat().st_mtime > since for it in spares), "the spares")
     for node in lost + cluster.coordinators:
         node.kill()
         node.wipe()

@@ -12,7 +12,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         return Err("usage: pins CALLERS SECONDS ENDPOINT...".into());
     };
     let catalog =
-        Catalog::etcd(EtcdConfig { endpoints: endpoints.to_vec(), ..EtcdConfig::default() }).await?;
+        Catalog::etcd(EtcdConfig { endpoints: endpoints.to_vec(), ..EtcdConfig::default() }, None).await?;
     let end = Instant::now() + Duration::from_secs(seconds.parse()?);
     let caller = async |_| {
         let mut waits = Vec::new();

@@ -6,11 +6,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use berth_keepers::Position;
 use berth_types::Version;
 use etcd_client::Client;
 
 use crate::format::decode;
-use crate::log::{CHECKPOINT, ENTRIES, Payload, Position, Record, TIP, chunk_key, entry_key};
+use crate::log::{CHECKPOINT, ENTRIES, Payload, Record, TIP, chunk_key, entry_key};
 use crate::store::for_each_pair;
 
 /// The newest version of the catalog as this one member holds it, or None if its copy is not whole.

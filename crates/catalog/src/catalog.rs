@@ -6,33 +6,27 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arc_swap::{ArcSwap, ArcSwapOption};
-use berth_types::{Code, Epochs, Error, Result, Version};
-use tokio::sync::{Mutex, mpsc, oneshot, watch};
-use tokio::task::{JoinSet, spawn_blocking};
+use arc_swap::ArcSwap;
+use berth_types::{ClusterId, Code, Error, Result, Version};
+use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::eras::is_of_later_era;
 use crate::format::{self, decode, encode};
-use crate::log::{CasOutcome, Log, outcome_unknown};
+use crate::log::Log;
 use crate::pins::Pins;
+use crate::publisher::Publisher;
 use crate::sessions::{self, ObservedSession, RENEW_EVERY, Session};
-use crate::spare::Spare;
-use crate::spare_key::SpareKey;
 use crate::store::{self, Embedded, Etcd, Reply, Store, Transaction, Write};
 use crate::{
-    Change, Doubt, EtcdConfig, Override, Presence, Reach, SessionId, SessionList, Snapshot, VersionGuard,
+    CasOutcome, Change, EtcdConfig, KeepersConfig, Presence, Reach, SessionId, SessionList, Snapshot,
+    VersionGuard,
 };
 
 const READERS_MAX: usize = 4096;
 const READ_WAIT_MAX: Duration = Duration::from_secs(5);
 /// A further wait, if the store has failed no request meanwhile: then it is only slow, or this process is.
 const SLOW_READ_WAIT_MAX: Duration = Duration::from_secs(15);
-const CONFIRMATION_WAIT_MAX: Duration = Duration::from_secs(12);
-/// Well over the time in which the session of a coordinator that stays away expires.
-const ERA_WAIT_MAX: Duration = Duration::from_secs(40);
-/// A coordinator stops vouching with the first reply that shows it a doubt. One that goes on is of an earlier build.
-const VOUCHES_TO_CLEAR_A_DOUBT: u32 = 4;
 const RECENT_FOR: Duration = Duration::from_secs(1);
 const CHANGE_TRIES: u32 = 100;
 /// A coordinator that starts replays this many at most, and the store keeps twice as many.
@@ -47,29 +41,20 @@ pub struct Catalog {
 }
 
 struct Shared {
-    log: Log,
-    epochs: Epochs,
+    log: Arc<Log>,
+    publisher: Publisher,
     id: SessionId,
     /// Locked for the whole of a lease renewal.
     session: Mutex<Session>,
     /// For the next renewal.
     reach: parking_lot::Mutex<Reach>,
-    /// When the last successful renewal began.
-    last_renewal_began: parking_lot::Mutex<Instant>,
+    /// When the last successful read began.
+    last_read_began: parking_lot::Mutex<Option<Instant>>,
     /// When a read or a renewal last failed.
     last_failed: parking_lot::Mutex<Instant>,
     sessions: ArcSwap<SessionList>,
     pins: Pins,
     loads: Pins,
-    /// Apart from any doubt of the store.
-    trust: watch::Sender<Trust>,
-    /// Renewals in a row that have found another coordinator vouching in spite of one.
-    vouches_in_doubt: parking_lot::Mutex<u32>,
-    /// The last era for which the workers' spares have been offered. None if it uses no spares.
-    may_settle: parking_lot::Mutex<Option<Version>>,
-    spare_ahead: Option<(Version, Version)>,
-    /// With a version of the era in which it was read.
-    spare_key: ArcSwapOption<(Version, SpareKey)>,
 }
 
 /// A version that stays readable on the workers until this is dropped.
@@ -78,31 +63,17 @@ pub struct Pinned {
     guard: Arc<VersionGuard>,
 }
 
-/// Whether the log is known to be no older than what the workers remember of it.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Trust {
-    Confirmed,
-    /// Reads and changes wait for a while.
-    Unconfirmed,
-    /// Reads and changes fail.
-    Refused(Error),
-}
-
 impl Catalog {
-    pub async fn embedded(dir: &Path) -> Result<Catalog> {
-        Catalog::open(Box::new(Embedded::new(dir)), None).await
+    /// Without `keepers`, it takes the store's word for everything.
+    pub async fn embedded(dir: &Path, keepers: Option<KeepersConfig>) -> Result<Catalog> {
+        Catalog::open(Box::new(Embedded::new(dir)), keepers).await
     }
 
-    pub async fn etcd(config: EtcdConfig) -> Result<Catalog> {
-        Catalog::open(Box::new(Etcd::new(&config).await?), None).await
+    pub async fn etcd(config: EtcdConfig, keepers: Option<KeepersConfig>) -> Result<Catalog> {
+        Catalog::open(Box::new(Etcd::new(&config).await?), keepers).await
     }
 
-    /// Keeps a [spare](crate::spare) in `file`, and settles no era before [`Catalog::allow_settling`].
-    pub async fn etcd_with_spare(config: EtcdConfig, file: &Path) -> Result<Catalog> {
-        Catalog::open(Box::new(Etcd::new(&config).await?), Some(Spare(file.into()))).await
-    }
-
-    async fn open(store: Box<dyn Store>, spare: Option<Spare>) -> Result<Catalog> {
+    async fn open(store: Box<dyn Store>, keepers: Option<KeepersConfig>) -> Result<Catalog> {
         let id = SessionId(rand::random());
         let session = Session {
             id,
@@ -115,34 +86,22 @@ impl Catalog {
         };
         // Nothing is written until all has been found to be in a known format.
         read_sessions(&*store).await?;
-        let may_settle = spare.as_ref().map(|_| Version(0));
-        let log = Log::open(store, spare).await?;
-        if may_settle.is_some() {
-            SpareKey::of(&*log.store).await?;
-        }
-        let mut epochs = Epochs::default();
+        let log = Arc::new(Log::open(store).await?);
         if log.store.is_exclusive() {
             // Whoever had the file open before is gone.
             log.store.transact(Transaction::writing(vec![Write::Delete(sessions::read_all().keys)])).await?;
-            epochs = log.begin_epoch().await?;
         }
-        let trust = if log.is_in_doubt().await { Trust::Unconfirmed } else { Trust::Confirmed };
         let shared = Arc::new(Shared {
-            spare_ahead: log.spare_ahead().await,
-            spare_key: ArcSwapOption::empty(),
+            publisher: Publisher::new(log.clone(), keepers),
             log,
-            epochs,
             id,
             session: Mutex::new(session),
             reach: Reach::Unknown.into(),
-            last_renewal_began: Instant::now().into(),
+            last_read_began: None.into(),
             last_failed: Instant::now().into(),
             sessions: ArcSwap::default(),
             pins: Pins::default(),
             loads: Pins::default(),
-            trust: watch::Sender::new(trust),
-            vouches_in_doubt: 0.into(),
-            may_settle: may_settle.into(),
         });
         // Before the first pin, so that any watermark that overlooks this session is below its pins.
         shared.renew_lease().await?;
@@ -150,12 +109,7 @@ impl Catalog {
         let mut tasks = JoinSet::new();
         tasks.spawn(shared.clone().serve_readers(queue));
         tasks.spawn(shared.clone().keep_renewing());
-        let saver = shared.clone();
-        tasks.spawn(async move {
-            // Or a restart would take the spare for proof.
-            let _ = saver.trust.subscribe().wait_for(|it| *it == Trust::Confirmed).await;
-            saver.log.keep_saving_spare().await
-        });
+        tasks.spawn(shared.clone().keep_reading());
         Ok(Catalog { shared, readers, _tasks: Arc::new(tasks) })
     }
 
@@ -177,23 +131,15 @@ impl Catalog {
         }
     }
 
-    /// A version with every change that was appended before the call. Concurrent callers share one read.
+    /// A version with every change that was published before the call. Concurrent callers share one read.
     pub async fn sync(&self) -> Result<Arc<Snapshot>> {
-        loop {
-            self.confirmed().await?;
-            if !self.is_embedded() {
-                self.read().await?;
-            }
-            // That very read may have met a new era, or a doubt.
-            let snapshot = self.cached();
-            if snapshot.is_era_settled() && self.doubt().is_none() {
-                return Ok(snapshot);
-            }
+        if !self.shared.publisher.is_current() {
+            self.read().await?;
         }
+        Ok(self.cached())
     }
 
-    /// Brings the cached version up to date, whether or not it is trusted.
-    pub async fn read(&self) -> Result<()> {
+    async fn read(&self) -> Result<()> {
         let (reader, outcome) = oneshot::channel();
         let mut read = std::pin::pin!(async {
             self.readers.send(reader).await.map_err(Error::internal)?;
@@ -205,26 +151,21 @@ impl Catalog {
             ended = timeout(SLOW_READ_WAIT_MAX, read).await;
         }
         let late = "the catalog is out of reach; a majority of etcd's members must be running";
-        ended.map_err(|_| Code::Unavailable.error(late))?
+        let late = || self.shared.publisher.obstacle().unwrap_or_else(|| Code::Unavailable.error(late));
+        ended.map_err(|_| late())?
     }
 
     /// The cached version if it was read from the store a moment ago, and otherwise [`Catalog::sync`].
     pub async fn recent(&self) -> Result<Arc<Snapshot>> {
-        let is_recent = self.shared.last_renewal_began.lock().elapsed() < RECENT_FOR;
-        let cached = self.cached();
-        let is_sound = cached.is_era_settled() && self.doubt().is_none();
-        if is_recent && is_sound { Ok(cached) } else { self.sync().await }
+        let is_recent = self.shared.last_read_began.lock().is_some_and(|began| began.elapsed() < RECENT_FOR);
+        if is_recent && self.check().is_ok() { Ok(self.cached()) } else { self.sync().await }
     }
 
     /// Like [`Catalog::sync`], and the watermark stays at or below it for as long as it is held.
     pub async fn pin(&self) -> Result<Pinned> {
-        loop {
-            self.sync().await?;
-            let (snapshot, guard) = self.shared.pins.take(&self.shared.log);
-            if snapshot.is_era_settled() {
-                return Ok(Pinned { snapshot, guard: Arc::new(guard) });
-            }
-        }
+        self.sync().await?;
+        let (snapshot, guard) = self.shared.pins.take(&self.shared.log);
+        Ok(Pinned { snapshot, guard: Arc::new(guard) })
     }
 
     /// The same version, with the drafts that were made since. A transaction that reads an old version still sees the
@@ -243,15 +184,10 @@ impl Catalog {
     /// Appends `change` if `version` is still the newest. After [`CasOutcome::Lost`] the cached snapshot is a
     /// later one. After any error but [`Code::OutcomeUnknown`] it was not appended, and never will be.
     pub async fn append(&self, version: Version, change: &Change) -> Result<CasOutcome> {
-        self.confirmed().await?;
         let (shared, change) = (self.shared.clone(), change.clone());
         // It runs to its end even if the caller leaves, or the cached snapshot could miss what was written.
-        let append = tokio::spawn(async move { shared.log.append(version, &change).await });
-        let outcome = append.await.map_err(|error| Code::OutcomeUnknown.error(error.to_string()))??;
-        if outcome != CasOutcome::Lost && self.doubt().is_some() {
-            self.confirmed().await.map_err(|error| outcome_unknown(error.message))?;
-        }
-        Ok(outcome)
+        let append = tokio::spawn(async move { shared.publisher.append(version, &change).await });
+        append.await.map_err(|error| Code::OutcomeUnknown.error(error.to_string()))?
     }
 
     /// Appends what `decide` makes of the newest snapshot, asking again whenever another change comes first.
@@ -313,125 +249,61 @@ impl Catalog {
         self.shared.log.store.is_exclusive()
     }
 
-    pub fn epochs(&self) -> &Epochs {
-        &self.shared.epochs
+    /// An error unless the cached snapshot has been found to be no older than what the workers know.
+    pub fn check(&self) -> Result<()> {
+        self.shared.publisher.check()
     }
 
-    pub fn trust(&self) -> Trust {
-        self.shared.trust()
-    }
-
-    /// While there is one, the catalog is not [`Trust::Confirmed`].
-    pub fn doubt(&self) -> Option<Doubt> {
-        self.shared.log.store.doubt()
-    }
-
-    /// Tells every coordinator that, since `doubt` was raised, enough workers have known nothing later than `version`.
-    pub async fn clear_doubt(&self, doubt: Doubt, version: Version) -> Result<()> {
-        self.shared.log.clear_doubt(doubt, version).await
-    }
-
-    /// Takes back a refusal, for a catalog that has begun a new era since.
-    pub fn trust_again(&self) {
-        self.shared.trust.send_replace(Trust::Confirmed);
-    }
-
-    /// It does not take back a refusal.
-    pub fn set_trust(&self, trust: Trust) {
-        self.shared.trust.send_modify(|current| {
-            if !matches!(current, Trust::Refused(_)) {
-                *current = trust;
+    /// Takes note of a worker's heartbeat, with what its disk remembers. An error if it must not be answered.
+    pub async fn hear(
+        &self,
+        name: &str,
+        address: SocketAddr,
+        seen: Option<(ClusterId, Version)>,
+    ) -> Result<()> {
+        let publisher = &self.shared.publisher;
+        if publisher.note_caller(name, address, seen) {
+            self.sync().await?;
+            if publisher.judge_caller(name, seen)? {
+                self.sync().await?;
             }
-        });
-    }
-
-    /// The versions of the log and of this coordinator's spare when it was opened, if the spare's was later.
-    pub fn spare_ahead(&self) -> Option<(Version, Version)> {
-        self.shared.spare_ahead
-    }
-
-    /// None if the catalog is embedded, or `snapshot` may still give way to a spare.
-    pub async fn spare_for_workers(&self, snapshot: Arc<Snapshot>) -> Result<Option<Vec<u8>>> {
-        if self.is_embedded() || !snapshot.is_era_settled() {
-            return Ok(None);
         }
-        // Once in an era, so that the last commits reach the workers while etcd is down too.
-        let key = match self.shared.spare_key.load_full() {
-            Some(key) if !is_of_later_era(snapshot.version, key.0) => key,
-            _ => Arc::new((snapshot.version, SpareKey::of(&*self.shared.log.store).await?)),
-        };
-        self.shared.spare_key.store(Some(key.clone()));
-        spawn_blocking(move || key.1.encrypt(&snapshot).map(Some)).await.map_err(Error::internal)?
+        Ok(())
     }
 
-    /// The cached version, if it begins an era that a spare may still improve on.
-    pub fn unsettled_era(&self) -> Option<Arc<Snapshot>> {
-        Some(self.cached()).filter(|it| it.begins_era())
+    /// Looks after the keepers, now and then. Only the leader replaces them, and has the watermark wait for them.
+    pub async fn tend_keepers(&self, is_leader: bool) {
+        self.shared.publisher.tend(is_leader).await
     }
 
-    /// Goes on from a worker's spare, if that is sound and has what an unsettled era lacks.
-    pub async fn offer_spare(&self, spare: impl AsRef<[u8]> + Send + 'static) -> Result<()> {
-        let key = SpareKey::of(&*self.shared.log.store).await?;
-        match spawn_blocking(move || key.decrypt(spare.as_ref())).await.map_err(Error::internal)? {
-            Some(kept) => self.shared.log.bring_back(&kept).await,
-            None => Ok(()),
-        }
+    /// Gives the log to workers that have just joined, if they are keepers or should be.
+    pub async fn seat_keepers(&self) {
+        self.shared.publisher.seat().await
     }
 
-    /// Says that the workers' spares have been offered to the era that begins at `version`.
-    pub fn allow_settling(&self, version: Version) {
-        *self.shared.may_settle.lock() = Some(version);
+    /// The names of the workers that keep the log.
+    pub fn keepers(&self) -> Vec<String> {
+        self.shared.publisher.keepers()
+    }
+
+    /// Gives up all versions after `kept`, if the catalog is held up and that is the newest that can be found.
+    pub async fn accept_loss(&self, kept: Version) -> Result<()> {
+        self.shared.publisher.accept_loss(kept).await
     }
 
     /// Keeps the log short. One coordinator calls it now and then.
     pub async fn checkpoint(&self) -> Result<()> {
-        self.confirmed().await?;
+        self.check()?;
         self.shared.log.checkpoint(ENTRIES_BETWEEN_CHECKPOINTS).await
-    }
-
-    async fn confirmed(&self) -> Result<()> {
-        let began = Instant::now();
-        while !self.cached().is_era_settled() {
-            if began.elapsed() >= ERA_WAIT_MAX {
-                return Err(Code::Unavailable.error(
-                    "etcd has given up its last changes, and another coordinator or a worker may still have them; start those, or try again in a moment",
-                ));
-            }
-            sleep(RENEW_EVERY / 5).await;
-        }
-        let began = Instant::now();
-        while self.trust() == Trust::Unconfirmed && began.elapsed() < CONFIRMATION_WAIT_MAX {
-            sleep(RENEW_EVERY / 10).await;
-        }
-        self.trust().check()
-    }
-}
-
-impl Trust {
-    pub fn check(self) -> Result<()> {
-        match self {
-            Trust::Confirmed => Ok(()),
-            Trust::Unconfirmed => Err(Code::Unavailable.error(
-                "too few workers have confirmed that this coordinator's catalog is up to date; start half of them",
-            )),
-            Trust::Refused(error) => Err(error),
-        }
     }
 }
 
 impl Shared {
-    fn trust(&self) -> Trust {
-        match self.trust.borrow().clone() {
-            Trust::Confirmed if self.log.store.doubt().is_some() => Trust::Unconfirmed,
-            trust => trust,
-        }
-    }
-
     /// Each read answers those who asked before it began.
     async fn serve_readers(self: Arc<Self>, mut queue: mpsc::Receiver<oneshot::Sender<Result<()>>>) {
         let mut readers = Vec::new();
         while queue.recv_many(&mut readers, READERS_MAX).await > 0 {
-            let outcome = self.noted(self.log.sync().await);
+            let outcome = self.noted(self.publisher.sync().await);
             for reader in readers.drain(..) {
                 let _ = reader.send(outcome.clone());
             }
@@ -445,9 +317,18 @@ impl Shared {
         if !format::is_unknown(&error) {
             return Err(error);
         }
-        let refusal = Code::Unavailable.error(error.message);
-        self.trust.send_replace(Trust::Refused(refusal.clone()));
-        Err(refusal)
+        Err(self.publisher.refuse(error.message))
+    }
+
+    /// Keeps the cached snapshot fresh, and finishes an append whose coordinator has left it half done.
+    async fn keep_reading(self: Arc<Self>) {
+        loop {
+            let began = Instant::now();
+            if self.noted(self.publisher.follow_store().await).is_ok() {
+                *self.last_read_began.lock() = Some(began);
+            }
+            sleep(RENEW_EVERY).await;
+        }
     }
 
     async fn keep_renewing(self: Arc<Self>) {
@@ -455,80 +336,42 @@ impl Shared {
         loop {
             sleep(RENEW_EVERY).await;
             let outcome = self.renew_lease().await;
-            let is_superseded = outcome.as_ref().is_err_and(format::is_unknown);
+            if let Some(refusal) = self.publisher.refusal() {
+                // Its session expires, so that it holds back neither the watermark nor the controller's work.
+                return tracing::error!("{refusal}");
+            }
             let outcome = self.noted(outcome);
             match &outcome {
-                // Its session expires, so that it holds back neither the watermark nor the controller's work.
-                Err(error) if is_superseded => return tracing::error!("{error}"),
                 Err(error) if was_well => tracing::warn!(%error, "lost the catalog"),
                 Ok(()) if !was_well => tracing::info!("the catalog is back"),
                 _ => {}
             }
             was_well = outcome.is_ok();
-            if let Err(failure) = &outcome {
-                // The next renewal fails too if this does.
-                let _ = self.log.follow_new_era(failure).await;
-            } else if let Err(error) = self.settle_era().await {
-                tracing::warn!(%error, "cannot settle the new era yet");
-            }
         }
-    }
-
-    async fn settle_era(&self) -> Result<()> {
-        let tip = self.log.cached();
-        let is_allowed = self.may_settle.lock().is_none_or(|era| era == tip.version);
-        if is_allowed && tip.may_settle_era(&self.sessions.load()) {
-            self.log.append(tip.version, &Change::RetireWriters(Vec::new())).await?;
-        }
-        Ok(())
     }
 
     async fn renew_lease(&self) -> Result<()> {
         let mut session = self.session.lock().await;
-        let began = Instant::now();
+        // A session that opens after this renewal finds this version published.
+        let version = self.log.cached().version;
+        let oldest_kept = self.publisher.oldest_kept().unwrap_or(Version(u64::MAX));
         session.renewal += 1;
         session.reach = self.reach();
-        session.oldest_pin = self.pins.oldest(&self.log);
+        session.oldest_pin = self.pins.oldest(&self.log).min(oldest_kept);
         session.unpinned = self.pins.gaps(&self.log);
+        session.unpinned.iter_mut().for_each(|gap| gap.end = gap.end.min(oldest_kept));
+        session.unpinned.retain(|gap| !gap.is_empty());
         session.oldest_load = self.loads.oldest(&self.log);
         let writes = vec![Write::Put(self.id.key(), encode(&*session))];
         let renewal = Transaction { guard: None, writes, reads: vec![sessions::read_all()] };
-        let (version, reply) = self.log.sync_with(renewal).await?;
+        let reply = self.log.store.transact(renewal).await?;
         let sessions = Arc::new(self.sessions.load().next(version, sessions_in(reply)?));
         self.sessions.store(sessions.clone());
-        *self.last_renewal_began.lock() = began;
-        // Workers keep to a coordinator that answers, so this one may never hear them. An era asks them by itself.
-        if !self.log.store.is_exclusive() && (sessions.vouches() || self.log.cached().begins_era()) {
-            self.trust.send_if_modified(|trust| {
-                let is_due = *trust == Trust::Unconfirmed;
-                if is_due {
-                    *trust = Trust::Confirmed;
-                }
-                is_due
-            });
-        }
-        self.clear_doubt_without_workers(&sessions).await?;
         self.end_sessions(sessions.expired().collect()).await
     }
 
-    /// If there are none, or an era asks them by itself, or they keep to a coordinator that knows nothing of doubts.
-    async fn clear_doubt_without_workers(&self, sessions: &SessionList) -> Result<()> {
-        let (doubt, tip) = (self.log.store.doubt(), self.log.cached());
-        let is_vouched_for = {
-            let mut vouches = self.vouches_in_doubt.lock();
-            *vouches = if doubt.is_some() && sessions.vouches() { *vouches + 1 } else { 0 };
-            *vouches >= VOUCHES_TO_CLEAR_A_DOUBT
-        };
-        match doubt {
-            Some(doubt) if is_vouched_for || tip.begins_era() || tip.active_members().next().is_none() => {
-                self.log.clear_doubt(doubt, tip.version).await
-            }
-            _ => Ok(()),
-        }
-    }
-
     fn reach(&self) -> Reach {
-        if self.trust() != Trust::Confirmed {
+        if self.publisher.check().is_err() {
             return Reach::Unknown;
         }
         match self.reach.lock().clone() {
@@ -566,11 +409,6 @@ impl Deref for Pinned {
     fn deref(&self) -> &Snapshot {
         &self.snapshot
     }
-}
-
-/// Gives up whatever changes etcd has lost: see `eras`. After an error, try again.
-pub async fn begin_era(config: EtcdConfig, cause: Override) -> Result<()> {
-    Log::open(Box::new(Etcd::new(&config).await?.unfenced()), None).await?.begin_era(cause).await
 }
 
 /// Where the coordinators are, for a worker that only knows etcd. Some may have stopped lately.

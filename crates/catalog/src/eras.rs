@@ -1,86 +1,37 @@
-//! How the catalog goes on once an operator has given up changes that etcd lost.
+//! How the catalog goes on once an operator has accepted the loss of its last changes.
 //!
-//! Workers remember those changes: their versions, their tables and their commits. So the log skips to the next *era*,
+//! Workers may remember those changes: their versions, their tables and their commits. So the log skips to the next *era*,
 //! whose versions and ids are all later than any of the one before. To a worker it is as if it had missed many changes,
 //! which dropped the tables and aborted the commits that only it knows.
-//!
-//! The workers may have merged away the version that etcd is left with. So a coordinator that knows a later one, from its
-//! memory or its [spare](crate::spare), begins one more era from that. It may until the era is *settled*, by a change of
-//! its own. Nobody reads it before then. So that the best spare wins, and not the first, that change waits until every
-//! coordinator with a session has met the era, or has lost that session, and until the workers have been asked for theirs.
-//!
-//! What etcd is left with may have missed whole eras, so a new era's number says nothing about what it holds. Of two
-//! snapshots the later is the one that has [reached](Snapshot::reached) the higher version, whatever their eras.
 
 use std::sync::Arc;
 
-use berth_types::Version;
+use berth_types::{Result, Version};
 
-use crate::{Change, SessionList, Snapshot};
+use crate::{Change, Loss, Snapshot};
 
 /// Thirty years at a thousand a second.
 const VERSIONS_PER_ERA: u64 = 1_000_000_000_000;
 const TABLE_IDS_SKIPPED: u32 = 1 << 18;
-
-pub fn is_of_later_era(version: Version, than: Version) -> bool {
-    version.0 / VERSIONS_PER_ERA > than.0 / VERSIONS_PER_ERA
-}
-
-pub(crate) fn is_first_of_era(version: Version) -> bool {
-    version.0 > VERSIONS_PER_ERA && version.0 % VERSIONS_PER_ERA == 1
-}
+/// A worker that claims to have seen more than these is not believed.
+const ERAS_LOST_MAX: u64 = 16;
 
 impl Snapshot {
-    /// The checkpoint and the first change of an era that goes on from this version, and is later than that of `tip`.
-    pub(crate) fn next_era(&self, tip: &Snapshot) -> (Snapshot, Change) {
-        let mut first = Snapshot { era_follows: Some(self.reached()), ..self.clone() };
-        first.version.0 = (self.version.max(tip.version).0 / VERSIONS_PER_ERA + 1) * VERSIONS_PER_ERA;
-        first.next_table.0 = self.next_table.max(tip.next_table).0 + TABLE_IDS_SKIPPED;
-        first.next_writer = self.next_writer.max(tip.next_writer).first_of_next_era();
+    /// Goes on from this version, in a later era than that of `seen`.
+    pub(crate) fn next_era(&self, seen: Version, unix_s: u64) -> Result<Snapshot> {
+        let mut first = self.clone();
+        for _ in 0..=(seen.0 / VERSIONS_PER_ERA)
+            .saturating_sub(self.version.0 / VERSIONS_PER_ERA)
+            .min(ERAS_LOST_MAX)
+        {
+            first.version.0 = (first.version.0 / VERSIONS_PER_ERA + 1) * VERSIONS_PER_ERA;
+            first.next_table.0 += TABLE_IDS_SKIPPED;
+            first.next_writer = first.next_writer.first_of_next_era();
+        }
+        first.losses.push(Loss { unix_s, kept: self.version, seen: seen.max(self.version) });
         // The lost changes may have let workers delete what they had acknowledged.
         Arc::make_mut(&mut first.workers).iter_mut().for_each(|member| member.start = None);
-        (first, Change::RetireWriters(self.writers.keys().copied().collect()))
-    }
-
-    /// The fence keeps replies from coordinators, and not their writes from etcd. So the last change may be one that nobody
-    /// was told of, in the place of one that was confirmed, and whoever knows a change of that version has the better one.
-    /// An era that is not settled has no change of its own to doubt.
-    pub(crate) fn era_after_override(&self) -> (Snapshot, Change) {
-        let (first, change) = self.next_era(self);
-        let kept = Version(self.reached().0.saturating_sub(self.is_era_settled().into()));
-        (Snapshot { era_follows: Some(kept), ..first }, change)
-    }
-
-    /// Whether nothing has followed the first change of its era.
-    pub(crate) fn begins_era(&self) -> bool {
-        self.era_follows.is_some() && is_first_of_era(self.version)
-    }
-
-    /// False while some coordinator may yet bring back changes that this era has given up.
-    pub(crate) fn is_era_settled(&self) -> bool {
-        self.era_follows.is_none() || !self.has_only_skipped()
-    }
-
-    /// Whether it begins an era on which every coordinator has had its say.
-    pub(crate) fn may_settle_era(&self, sessions: &SessionList) -> bool {
-        // One that is further on has read a log that etcd has lost.
-        self.begins_era()
-            && sessions.version == self.version
-            && sessions.all().all(|it| it.session.newest() == self.version)
-    }
-
-    /// Whether this has changes that the era of `tip` has given up, provided that it is not of that era itself.
-    pub(crate) fn is_lost_to(&self, tip: &Snapshot) -> bool {
-        self.cluster == tip.cluster && tip.era_follows.is_some_and(|kept| kept < self.reached())
-    }
-
-    /// Its version, unless that has only skipped ahead.
-    pub(crate) fn reached(&self) -> Version {
-        self.era_follows.filter(|_| self.has_only_skipped()).unwrap_or(self.version)
-    }
-
-    fn has_only_skipped(&self) -> bool {
-        self.version.0 % VERSIONS_PER_ERA <= 1
+        first.into_next(&Change::RetireWriters(self.writers.keys().copied().collect()))
     }
 }
 
@@ -89,13 +40,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn overrides_in_a_row_doubt_only_one_change() {
-        let spare = |version| Snapshot { version: Version(version), ..Snapshot::default() };
-        let mut tip = spare(11);
-        for _ in 0..3 {
-            tip = tip.era_after_override().0;
-            tip.version.0 += 1;
-            assert_eq!([10, 11, 12].map(|version| spare(version).is_lost_to(&tip)), [false, true, true]);
-        }
+    fn an_era_is_later_than_those_that_were_lost() {
+        let kept = Snapshot { version: Version(7), ..Snapshot::default() };
+        let lost = kept.next_era(Version(9), 0).unwrap();
+        let next = kept.next_era(lost.version, 0).unwrap();
+        assert!(next.version > lost.version && next.next_table > lost.next_table);
+        assert!(next.next_writer.era() > lost.next_writer.era());
+        assert_eq!(next.losses, [Loss { unix_s: 0, kept: Version(7), seen: lost.version }]);
     }
 }

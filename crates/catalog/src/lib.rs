@@ -3,7 +3,7 @@
 //!
 //! A *version* is a position in the log, and a [`Snapshot`] is the state at one version. A change is validated against
 //! the snapshot at version N, and appended by a compare-and-swap (CAS) that succeeds only while N is still the newest.
-//! That orders all changes, so safety needs no leader, epoch or lock.
+//! That orders all changes, so safety needs no leader or lock. A version is published once most keepers hold it too.
 //!
 //! | Module | Idea |
 //! |---|---|
@@ -15,7 +15,8 @@
 //! | `names` | the names that tables and indexes share |
 //! | `recycle_bin` | dropped tables that can be brought back |
 //! | `zones` | what a quorum is, and which buckets cannot do without a zone |
-//! | `eras`, `spare`, `spare_key` | going on after etcd has lost the end of the log |
+//! | `publisher`, `site`, `cipher` | the [keepers](berth_keepers): what is published, and how a store that went back is repaired |
+//! | `eras` | going on after an operator has accepted a loss |
 //! | `room` | how much of the catalog a definition, a role and the cluster may fill |
 //! | `seals` | how far each bucket is sealed |
 //! | `pins`, `sessions`, `history` | MVCC: which versions are in use, and the GC watermark below them |
@@ -26,6 +27,7 @@ mod apply;
 mod audit;
 mod catalog;
 mod change;
+mod cipher;
 mod ddl;
 mod eras;
 mod features;
@@ -39,6 +41,7 @@ mod log;
 mod names;
 mod pins;
 mod premises;
+mod publisher;
 mod purges;
 mod recycle_bin;
 mod rights;
@@ -46,9 +49,8 @@ mod room;
 mod schemas;
 mod seals;
 mod sessions;
+mod site;
 mod snapshot;
-mod spare;
-mod spare_key;
 mod store;
 mod summary;
 mod views;
@@ -58,23 +60,22 @@ pub use access::{
     Access, AccessEdit, Acl, EVERYONE, Object, Principal, Privileges, READ_ALL_DATA, Role, RoleChange,
 };
 pub use audit::whole_version;
-pub use catalog::{Catalog, Pinned, Trust, begin_era, coordinators_in};
+pub use catalog::{Catalog, Pinned, coordinators_in};
 pub use change::{
     BucketDelta, Change, Commit, Edit, Joiner, LockRequest, NewGroup, PendingMove, SchemaEdit, TableDelta,
     WaiterId,
 };
-pub use eras::is_of_later_era;
 pub use features::FEATURE_VERSION_MIN;
 pub use labels::{LABELS_MAX, Label};
 pub use lock_queue::LockWaiter;
-pub use log::CasOutcome;
 pub use names::free_name;
 pub use pins::VersionGuard;
 pub use premises::{Fate, Premise};
+pub use publisher::CasOutcome;
 pub use rights::Rights;
 pub use room::{check_definition_size, check_name_size, check_name_sizes, memory_for_edits};
 pub use sessions::{Presence, Reach, SessionId, SessionList};
-pub use snapshot::{Group, Member, MemberState, Registration, Schema, SealState, Snapshot, Start};
-pub use spare::{KEEPERS, SparePace};
-pub use store::{Doubt, EtcdConfig, Override, override_without_era};
+pub use site::KeepersConfig;
+pub use snapshot::{Group, Loss, Member, MemberState, Registration, Schema, SealState, Snapshot, Start};
+pub use store::EtcdConfig;
 pub use summary::ColumnSummary;

@@ -43,7 +43,7 @@ pub struct Presence {
 pub enum Reach {
     /// Its build does not say, and leads whenever its name sorts first.
     Unsaid,
-    /// Its catalog is not trusted.
+    /// Its catalog is not known to be up to date.
     Unknown,
     /// Ascending. All of them if it has only just started.
     AllBut(Vec<WorkerId>),
@@ -69,8 +69,6 @@ pub(crate) struct ObservedSession {
     /// As stored, in whatever format, for a guard to compare.
     pub record: Vec<u8>,
     missed_renewals: u32,
-    /// Between the last two reads. A store that has gone back also has sessions of long ago.
-    was_renewed: bool,
 }
 
 /// The sessions at one version of the log. One that opens later only ever uses later versions.
@@ -86,13 +84,6 @@ impl SessionId {
     }
 }
 
-impl Session {
-    /// Its coordinator has read this version, or a later one.
-    pub fn newest(&self) -> Version {
-        self.unpinned.iter().map(|gap| gap.end).fold(self.oldest_pin, Version::max)
-    }
-}
-
 pub(crate) fn read_all() -> Read {
     Read { keys: "session/".into().."session0".into(), limit: SESSIONS_MAX }
 }
@@ -101,10 +92,9 @@ impl SessionList {
     pub(crate) fn next(&self, version: Version, records: Vec<(Session, Vec<u8>)>) -> SessionList {
         let observe = |(session, record): (Session, Vec<u8>)| {
             let last = self.sessions.get(&session.id);
-            let was_renewed = last.is_some_and(|last| last.session.renewal < session.renewal);
             let unchanged = last.filter(|last| last.session.renewal == session.renewal);
             let missed_renewals = unchanged.map_or(0, |last| last.missed_renewals + 1);
-            (session.id, ObservedSession { session, record, missed_renewals, was_renewed })
+            (session.id, ObservedSession { session, record, missed_renewals })
         };
         SessionList { version, sessions: records.into_iter().map(observe).collect() }
     }
@@ -155,13 +145,6 @@ impl SessionList {
             lately.filter_map(|it| Some((it.session.presence.as_ref()?, &it.session.reach))).collect();
         all.sort_by_key(|(presence, _)| &presence.name);
         all
-    }
-
-    /// Whether a coordinator that runs trusts this log, and knows no later version.
-    pub(crate) fn vouches(&self) -> bool {
-        self.all().any(|ObservedSession { session, was_renewed, .. }| {
-            *was_renewed && session.reach != Reach::Unknown && session.newest() <= self.version
-        })
     }
 
     pub(crate) fn expired(&self) -> impl Iterator<Item = &ObservedSession> {

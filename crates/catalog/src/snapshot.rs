@@ -51,9 +51,19 @@ pub struct Snapshot {
     pub schemas: Arc<BTreeMap<String, Schema>>,
     #[serde(default)]
     pub(crate) next_schema: u32,
-    /// The version that its [era](crate::eras) goes on from.
+    /// Oldest first. Each began an [era](crate::eras).
     #[serde(default)]
-    pub(crate) era_follows: Option<Version>,
+    pub losses: Vec<Loss>,
+}
+
+/// Versions that an operator gave up.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    pub unix_s: u64,
+    /// The last that stayed.
+    pub kept: Version,
+    /// The last that was known to have been published.
+    pub seen: Version,
 }
 
 /// A table that a transaction has created and not committed.
@@ -260,16 +270,7 @@ impl Snapshot {
     /// least half of the workers, it must hold for a majority in a majority of the zones instead, so that any one zone
     /// may be down.
     pub fn most_workers(&self, counts: impl Fn(&Member) -> bool) -> bool {
-        self.enough_workers(counts, |some, all| 2 * some > all)
-    }
-
-    /// Like [`Snapshot::most_workers`], but half is enough. Any set that passes this intersects any set that passes
-    /// that.
-    pub fn half_of_the_workers(&self, counts: impl Fn(&Member) -> bool) -> bool {
-        self.enough_workers(counts, |some, all| 2 * some >= all)
-    }
-
-    fn enough_workers(&self, counts: impl Fn(&Member) -> bool, is_enough: fn(usize, usize) -> bool) -> bool {
+        let is_enough = |some: usize, all: usize| 2 * some > all;
         let mut zones: BTreeMap<Zone, (usize, usize)> = BTreeMap::new();
         for (_, member) in self.active_members() {
             let (some, all) = zones.entry(member.zone).or_default();

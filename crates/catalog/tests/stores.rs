@@ -58,7 +58,7 @@ impl Members {
     }
 
     async fn open(&self) -> Catalog {
-        eventually(async || Catalog::etcd(self.config()).await.ok()).await
+        eventually(async || Catalog::etcd(self.config(), None).await.ok()).await
     }
 
     fn signal(&self, member: usize, signal: &str) {
@@ -132,13 +132,13 @@ fn presence(name: &str, port: u16) -> Presence {
 #[tokio::test]
 async fn the_embedded_catalog_has_one_owner_and_outlives_it() {
     let dir = TempDir::new().unwrap();
-    let catalog = Catalog::embedded(dir.path()).await.unwrap();
+    let catalog = Catalog::embedded(dir.path(), None).await.unwrap();
     append(&catalog, set_up(8).into_iter().chain([commit(0, 8)])).await;
     let before = catalog.cached();
     assert_eq!(catalog.append(Version(1), &commit(1, 8)).await, Ok(CasOutcome::Lost));
-    assert!(Catalog::embedded(dir.path()).await.err().unwrap().message.contains("need etcd"));
+    assert!(Catalog::embedded(dir.path(), None).await.err().unwrap().message.contains("need etcd"));
     drop(catalog);
-    let reopened = eventually(async || Catalog::embedded(dir.path()).await.ok()).await;
+    let reopened = eventually(async || Catalog::embedded(dir.path(), None).await.ok()).await;
     assert_eq!(*reopened.pin().await.unwrap(), *before);
 }
 
@@ -263,7 +263,7 @@ async fn a_catalog_that_was_wiped_is_not_mistaken_for_the_old_one() {
 #[tokio::test]
 async fn only_versions_between_pins_are_unpinned() {
     let dir = TempDir::new().unwrap();
-    let catalog = Catalog::embedded(dir.path()).await.unwrap();
+    let catalog = Catalog::embedded(dir.path(), None).await.unwrap();
     append(&catalog, set_up(2)).await;
     let mut pins = Vec::new();
     for id in 1..=6 {
@@ -308,7 +308,7 @@ async fn a_format_that_is_not_known_is_refused_and_left_as_it_is() {
     make_unknown(&mut etcd, "/berth/tip").await;
     let unknown_tip = stored(&mut etcd, "/berth/tip").await;
     assert!(running.append(running.cached().version, &commit(0, 1)).await.is_err());
-    let refusal = eventually(async || running.trust().check().err()).await;
+    let refusal = eventually(async || running.check().err()).await;
     assert!(refusal.message.contains("format 99"), "{refusal}");
     assert_eq!(stored(&mut etcd, "/berth/tip").await, unknown_tip);
     drop(running);
@@ -320,7 +320,7 @@ async fn a_format_that_is_not_known_is_refused_and_left_as_it_is() {
         }
         make_unknown(&mut etcd, key).await;
         let before = stored(&mut etcd, "/berth/").await;
-        let refusal = Catalog::etcd(members.config()).await.err().unwrap();
+        let refusal = Catalog::etcd(members.config(), None).await.err().unwrap();
         assert!(refusal.message.contains("format 99"), "{key}: {refusal}");
         assert_eq!(stored(&mut etcd, "/berth/").await, before, "{key}");
     }
@@ -339,12 +339,12 @@ async fn an_embedded_file_in_an_unknown_format_is_left_as_it_is() {
     transaction.commit().unwrap();
     drop(writing);
     for _ in 0..2 {
-        assert!(Catalog::embedded(dir.path()).await.err().unwrap().message.contains("format 99"));
+        assert!(Catalog::embedded(dir.path(), None).await.err().unwrap().message.contains("format 99"));
     }
 
     let foreign = b"a file of some later database".repeat(1000);
     std::fs::write(&path, &foreign).unwrap();
-    let refusal = Catalog::embedded(dir.path()).await.err().unwrap();
+    let refusal = Catalog::embedded(dir.path(), None).await.err().unwrap();
     assert!(refusal.message.contains("format"), "{refusal}");
     assert_eq!(std::fs::read(&path).unwrap(), foreign);
 }
@@ -352,7 +352,7 @@ async fn an_embedded_file_in_an_unknown_format_is_left_as_it_is() {
 #[tokio::test]
 async fn an_edit_waits_for_the_feature_version_that_it_needs() {
     let dir = TempDir::new().unwrap();
-    let catalog = Catalog::embedded(dir.path()).await.unwrap();
+    let catalog = Catalog::embedded(dir.path(), None).await.unwrap();
     let append = async |change: Change| catalog.change(|_| Ok(Some(change.clone()))).await;
     for change in set_up(1).into_iter().chain([Change::RaiseFeatureVersion(1)]) {
         append(change).await.unwrap();
@@ -363,20 +363,6 @@ async fn an_edit_waits_for_the_feature_version_that_it_needs() {
     assert!(catalog.cached().then(&create).is_ok(), "a log that has it already is still replayed");
     append(Change::RaiseFeatureVersion(berth_catalog::FEATURE_VERSION_MIN)).await.unwrap();
     append(create).await.unwrap();
-}
-
-#[tokio::test]
-async fn the_read_that_meets_a_new_era_waits_for_the_other_coordinators_too() {
-    let members = Members::start();
-    let (away, catalog) = (members.open().await, members.open().await);
-    append(&away, set_up(1)).await;
-    let session = away.session();
-    drop(away);
-    eventually(async || begin_era(members.config(), Override(1)).await.ok()).await;
-    let wait = Duration::from_secs(2);
-    let is_pinned = matches!(tokio::time::timeout(wait, catalog.pin()).await, Ok(Ok(_)));
-    let is_read = matches!(tokio::time::timeout(wait, catalog.recent()).await, Ok(Ok(_)));
-    assert!(!(is_pinned || is_read) || !catalog.sessions().contains(session));
 }
 
 #[tokio::test]
@@ -393,18 +379,4 @@ async fn no_checkpoint_is_written_of_a_version_that_the_log_has_lost() {
     etcd.put("/berth/tip", tip, None).await.unwrap();
     assert!(catalog.checkpoint().await.is_err());
     assert_eq!(members.open().await.cached(), kept);
-}
-
-#[tokio::test]
-async fn an_override_begins_one_era_however_many_members_see_to_it() {
-    let members = Members::start();
-    let catalog = members.open().await;
-    append(&catalog, set_up(1)).await;
-    let mut versions = Vec::new();
-    for cause in [1, 1, 2] {
-        let begin = || eventually(async || begin_era(members.config(), Override(cause)).await.ok());
-        join_all([begin(), begin(), begin()]).await;
-        versions.push(eventually(async || catalog.sync().await.ok()).await.version.0 / 1_000_000_000_000);
-    }
-    assert_eq!(versions, [1, 1, 2]);
 }

@@ -1,6 +1,5 @@
 //! Answers workers' heartbeats, and admits all who are waiting to join with one change.
 
-use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use berth_catalog::{Catalog, Change, FEATURE_VERSION_MIN, Joiner, Member, MemberState, Snapshot};
@@ -14,13 +13,11 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::desired_state::DesiredStates;
 use crate::failure_detector::passes_probe;
-use crate::witnesses::Witnesses;
 
 const JOINERS_MAX: usize = 2048;
 const NAME_BYTES_MAX: usize = 255;
 const REPORT_LIFE: Duration = Duration::from_secs(10);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
-const LOOK_FOR_DOUBT_EVERY: Duration = Duration::from_millis(200);
 const NAME_KEPT_FOR: Duration = Duration::from_secs(30);
 
 type JoinRequest = (Joiner, oneshot::Sender<Result<()>>);
@@ -28,7 +25,6 @@ type JoinRequest = (Joiner, oneshot::Sender<Result<()>>);
 pub(crate) struct Membership {
     catalog: Catalog,
     network: Network,
-    witnesses: Witnesses,
     desired_states: DesiredStates,
     join_requests: mpsc::Sender<JoinRequest>,
     queue: tokio::sync::Mutex<mpsc::Receiver<JoinRequest>>,
@@ -36,15 +32,12 @@ pub(crate) struct Membership {
     reports: Mutex<FxHashMap<WorkerId, (Instant, Vec<ReplicaKey>)>>,
     /// The process that wants each name back, and when its successor last answered.
     replaced: Mutex<FxHashMap<WorkerId, (Option<Incarnation>, Instant)>>,
-    /// Where members have called from while an era was unsettled, so that they could not put it on record.
-    waiting_for_era: Mutex<FxHashMap<String, SocketAddr>>,
 }
 
 impl Membership {
-    pub fn new(catalog: Catalog, network: Network, is_established: bool) -> Membership {
+    pub fn new(catalog: Catalog, network: Network) -> Membership {
         let (join_requests, queue) = mpsc::channel(JOINERS_MAX);
         Membership {
-            witnesses: Witnesses::new(catalog.clone(), is_established),
             catalog,
             network,
             desired_states: DesiredStates::default(),
@@ -52,36 +45,17 @@ impl Membership {
             queue: queue.into(),
             reports: Mutex::default(),
             replaced: Mutex::default(),
-            waiting_for_era: Mutex::default(),
         }
     }
 
-    /// It fails if a doubt is raised meanwhile, or it would wait for the heartbeats that it holds up.
     pub async fn heartbeat(&self, call: Heartbeat) -> Result<HeartbeatReply> {
-        let known = self.catalog.doubt();
-        let new_doubt = async {
-            while self.catalog.doubt().is_none_or(|doubt| Some(doubt) == known) {
-                tokio::time::sleep(LOOK_FOR_DOUBT_EVERY).await;
-            }
-        };
-        tokio::select! {
-            reply = self.answer(call) => reply,
-            () = new_doubt => Err(Code::Unavailable.error("etcd may have lost changes: send another heartbeat")),
-        }
-    }
-
-    async fn answer(&self, call: Heartbeat) -> Result<HeartbeatReply> {
-        if self.catalog.unsettled_era().is_some_and(|era| era.member_named(&call.name).is_some()) {
-            self.waiting_for_era.lock().insert(call.name.clone(), call.address);
-        }
-        self.witnesses.hear(&call).await?;
+        self.catalog.hear(&call.name, call.address, call.seen).await?;
         let Heartbeat {
             name,
             zone,
             address,
             cores,
             seen,
-            seen_epoch: _,
             incarnation,
             applied_stamp,
             definitions,
@@ -129,7 +103,6 @@ impl Membership {
             cluster: snapshot.cluster,
             worker,
             desired_state,
-            epochs: self.catalog.epochs().recent(),
             unpinned: Some(self.catalog.sessions().unpinned()),
         })
     }
@@ -201,18 +174,12 @@ impl Membership {
                 Ok(is_due.then_some(Change::RaiseFeatureVersion(FEATURE_VERSION)))
             };
             let outcome = join.and_then(|_| self.catalog.change(raise)).await.map(drop);
+            // So that a worker which is healthy counts, and another may stop.
+            self.catalog.seat_keepers().await;
             for (_, admitted) in waiting.drain(..) {
                 let _ = admitted.send(outcome.clone());
             }
         }
-    }
-
-    pub fn follow_era(&self) {
-        self.witnesses.follow_era();
-    }
-
-    pub fn waiting_for_era(&self) -> Vec<(String, SocketAddr)> {
-        self.waiting_for_era.lock().clone().into_iter().collect()
     }
 
     pub fn lagging(&self) -> Vec<(WorkerId, ReplicaKey)> {
@@ -228,7 +195,6 @@ fn is_on_record(snapshot: &Snapshot, joiner: &Joiner) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use berth_catalog::Trust;
     use berth_types::{ClusterId, Version};
     use futures::future::join_all;
 
@@ -243,7 +209,6 @@ mod tests {
             address,
             cores,
             seen,
-            seen_epoch: None,
             incarnation,
             definitions: None,
             applied_stamp: None,
@@ -256,11 +221,11 @@ mod tests {
 
     /// As after a restart of the coordinator.
     async fn desk_with(workers: u16, dir: &tempfile::TempDir) -> (Membership, Option<(ClusterId, Version)>) {
-        let catalog = Catalog::embedded(dir.path()).await.unwrap();
+        let catalog = Catalog::embedded(dir.path(), None).await.unwrap();
         catalog.change(|_| Ok(Some(Change::Join((0..workers).map(joiner).collect())))).await.unwrap();
         let snapshot = catalog.cached();
         let network = Network::new([127, 0, 0, 1].into(), berth_rpc::Security::plain("b"));
-        (Membership::new(catalog, network, false), Some((snapshot.cluster, snapshot.version)))
+        (Membership::new(catalog, network), Some((snapshot.cluster, snapshot.version)))
     }
 
     #[tokio::test]
@@ -279,12 +244,9 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn an_embedded_catalog_serves_once_most_workers_vouch_for_it() {
+    async fn a_worker_of_another_cluster_is_turned_away() {
         let dir = tempfile::tempdir().unwrap();
-        let (membership, seen) = desk_with(3, &dir).await;
-        assert!(membership.heartbeat(heartbeat(0, seen)).await.is_err());
-        assert!(membership.heartbeat(heartbeat(1, None)).await.is_err(), "an empty disk vouches for nothing");
-        assert!(membership.heartbeat(heartbeat(2, seen)).await.is_ok());
+        let (membership, _) = desk_with(3, &dir).await;
         membership.catalog.change(|snapshot| Ok(Some(create_table(snapshot)))).await.unwrap();
         assert!(membership.heartbeat(heartbeat(9, Some((ClusterId(0), Version(99))))).await.is_err());
         assert!(
@@ -307,7 +269,6 @@ mod tests {
     async fn a_crowd_that_restarts_is_on_record_before_its_replies_with_a_few_changes() {
         let dir = tempfile::tempdir().unwrap();
         let (membership, seen) = desk_with(600, &dir).await;
-        membership.catalog.set_trust(Trust::Confirmed);
         let incarnation = Some(Incarnation(u64::MAX));
         let restart = async |index| {
             membership.heartbeat(Heartbeat { incarnation, ..heartbeat(index, seen) }).await.unwrap();
@@ -325,7 +286,6 @@ mod tests {
     async fn heartbeats_alone_do_not_bring_back_a_worker_that_was_given_up() {
         let dir = tempfile::tempdir().unwrap();
         let (membership, seen) = desk_with(3, &dir).await;
-        membership.catalog.set_trust(Trust::Confirmed);
         let give_up = Change::Drain { workers: vec![WorkerId(1)], dismissed: false };
         membership.catalog.change(|_| Ok(Some(give_up.clone()))).await.unwrap();
         tokio::select! {
@@ -333,15 +293,6 @@ mod tests {
             () = membership.admit_joiners() => unreachable!(),
         };
         assert_eq!(membership.catalog.cached().workers[1].state, MemberState::Draining);
-    }
-
-    #[tokio::test]
-    async fn with_most_disks_lost_it_serves_once_every_worker_has_come() {
-        let dir = tempfile::tempdir().unwrap();
-        let (membership, seen) = desk_with(3, &dir).await;
-        assert!(membership.heartbeat(heartbeat(0, None)).await.is_err());
-        assert!(membership.heartbeat(heartbeat(1, seen)).await.is_err());
-        assert!(membership.heartbeat(heartbeat(2, None)).await.is_ok());
     }
 
     #[tokio::test]
@@ -354,7 +305,7 @@ mod tests {
         for index in 1..3 {
             assert!(membership.heartbeat(heartbeat(index, seen)).await.is_err());
         }
-        assert!(matches!(membership.catalog.trust(), Trust::Refused(_)));
+        assert!(membership.catalog.check().is_err());
         assert!(membership.catalog.pin().await.err().unwrap().message.contains("behind its workers"));
     }
 }

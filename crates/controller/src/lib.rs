@@ -11,7 +11,6 @@ mod fixture;
 mod gc;
 mod handover;
 mod heartbeat;
-mod keepers;
 mod leader;
 mod moves;
 mod promotion;
@@ -21,12 +20,11 @@ mod sealing;
 mod setbacks;
 #[cfg(test)]
 mod simulation;
-mod witnesses;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use berth_catalog::{Catalog, Change, MemberState, Snapshot, Trust};
+use berth_catalog::{Catalog, Change, MemberState, Snapshot};
 use berth_protocol::members::{Heartbeat, Locate};
 use berth_rpc::{Network, Router};
 use berth_types::{Code, Incarnation, ReplicaKey, Result, WorkerId};
@@ -34,6 +32,8 @@ use berth_writer::Clock;
 use parking_lot::Mutex;
 
 pub use self::sealing::SealBacklog;
+
+const TEND_KEEPERS_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Clone)]
 pub struct Config {
@@ -51,8 +51,6 @@ pub struct Config {
     pub purge_after: Duration,
     /// How long a dropped table can be brought back.
     pub keep_dropped: Duration,
-    /// The cluster has had workers, so a catalog without any has lost its disk.
-    pub is_established: bool,
 }
 
 impl Default for Config {
@@ -65,7 +63,6 @@ impl Default for Config {
             seal_after: Duration::from_secs(3600),
             purge_after: Duration::from_secs(7 * 24 * 3600),
             keep_dropped: Duration::from_secs(24 * 3600),
-            is_established: false,
         }
     }
 }
@@ -82,14 +79,13 @@ pub struct Controller {
 }
 
 impl Controller {
-    /// From here on, an embedded catalog serves nothing until its workers have confirmed that it is up to date.
     pub fn new(
         catalog: Catalog,
         network: Network,
         incarnation: Incarnation,
         config: Config,
     ) -> Arc<Controller> {
-        let membership = heartbeat::Membership::new(catalog.clone(), network.clone(), config.is_established);
+        let membership = heartbeat::Membership::new(catalog.clone(), network.clone());
         let clock = Clock::new(catalog.clone(), network.clone());
         Arc::new(Controller {
             membership,
@@ -121,7 +117,7 @@ impl Controller {
             self.membership.admit_joiners(),
             self.clock.clone().keep_setting(),
             self.collect_garbage(),
-            self.keep_spares_on_workers(),
+            self.tend_keepers(),
             self.watch_workers(),
             self.move_buckets(),
             self.seal_buckets()
@@ -130,15 +126,18 @@ impl Controller {
 
     /// An error if this coordinator must not serve, because its catalog is or may be behind its workers.
     pub fn check(&self) -> Result<()> {
-        self.catalog.trust().check()
+        self.catalog.check()
     }
 
-    /// Not while the catalog may be a stray copy. But only heartbeats clear a doubt, and workers may know no other address.
+    /// Not while the catalog may be a stray copy.
     pub fn invites_heartbeats(&self) -> bool {
-        match self.catalog.trust() {
-            Trust::Confirmed => true,
-            Trust::Unconfirmed => self.catalog.doubt().is_some(),
-            Trust::Refused(_) => false,
+        self.check().is_ok()
+    }
+
+    async fn tend_keepers(&self) {
+        loop {
+            tokio::time::sleep(TEND_KEEPERS_EVERY).await;
+            self.catalog.tend_keepers(self.is_leader()).await;
         }
     }
 

@@ -7,7 +7,7 @@ use arrow::array::{
     ArrayRef, BooleanArray, Float64Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray,
 };
 use arrow::datatypes::SchemaRef;
-use berth_catalog::{Member, Object, Role, Snapshot};
+use berth_catalog::{Loss, Member, Object, Role, Snapshot};
 use berth_controller::SealBacklog;
 use berth_protocol::coordinators::{AttemptRecord, Dashboard, Detail, QueryRecord, QueryState};
 use berth_types::{BucketState, Code, RelationKind, ReplicaKey, Result, Table, TableState, UTC, WorkerId};
@@ -27,6 +27,8 @@ pub fn system_schema(name: &str) -> Option<SchemaRef> {
         "dropped_tables" => dropped_tables(&[]),
         "dashboards" => dashboards(&[]),
         "advice" => advice(&Advice { dashboards: Vec::new(), proposals: Vec::new() }),
+        "keepers" => keepers(&[]),
+        "losses" => losses(&[]),
         "grants" => grants(&Snapshot::default()),
         "roles" => roles(&Snapshot::default()),
         _ => return None,
@@ -67,6 +69,8 @@ impl Coordinator {
                 let rows = tables.map(|state| (&**state, self.controller.seal_backlog(&snapshot, state)));
                 Ok(storage(&Vec::from_iter(rows)))
             }
+            "keepers" => Ok(keepers(&self.catalog.keepers())),
+            "losses" => Ok(losses(&self.catalog.latest().await?.losses)),
             "grants" => Ok(grants(&*self.catalog.latest().await?)),
             "roles" => Ok(roles(&*self.catalog.latest().await?)),
             "dropped_tables" => Ok(dropped_tables(&self.catalog.latest().await?.recycled_tables())),
@@ -273,6 +277,19 @@ fn dropped_tables(rows: &[(&Arc<TableState>, u64)]) -> RecordBatch {
         ("dropped_at", Arc::new(TimestampMicrosecondArray::from_iter_values(dropped).with_timezone(UTC))),
         ("rows", counts(rows, |(state, _)| Some(state.rows))),
         ("bytes", counts(rows, |(state, _)| Some(state.bytes))),
+    ])
+}
+
+fn keepers(names: &[String]) -> RecordBatch {
+    table([("worker", texts(names, Some))])
+}
+
+fn losses(rows: &[Loss]) -> RecordBatch {
+    let accepted = rows.iter().map(|loss| loss.unix_s as i64 * 1_000_000);
+    table([
+        ("accepted_at", Arc::new(TimestampMicrosecondArray::from_iter_values(accepted).with_timezone(UTC))),
+        ("last_version_kept", counts(rows, |loss| Some(loss.kept.0))),
+        ("last_version_seen", counts(rows, |loss| Some(loss.seen.0))),
     ])
 }
 

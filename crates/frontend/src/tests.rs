@@ -36,7 +36,7 @@ async fn coordinator() -> (Arc<Coordinator>, TempDir) {
         controller: berth_controller::Config::default(),
         writer: berth_writer::Config { memory_bytes: 1 << 20, threads: 1 },
     };
-    let catalog = Catalog::embedded(&folder.path().join("catalog")).await.unwrap();
+    let catalog = Catalog::embedded(&folder.path().join("catalog"), None).await.unwrap();
     let network = Network::new(HERE, Security::plain("test"));
     (Coordinator::start(config, catalog, server, network).await.unwrap(), folder)
 }

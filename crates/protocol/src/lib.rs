@@ -8,6 +8,7 @@
 pub mod backups;
 pub mod coordinators;
 pub mod data;
+pub mod keepers;
 pub mod members;
 pub mod proxied;
 pub mod query;

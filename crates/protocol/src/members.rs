@@ -5,14 +5,11 @@ use std::ops::Range;
 use std::time::SystemTime;
 
 use berth_types::{
-    Bucket, ClusterId, Epochs, Head, Incarnation, ReplicaKey, Result, Seals, Table, Version, WorkerId,
-    WriterId,
+    Bucket, ClusterId, Head, Incarnation, ReplicaKey, Result, Seals, Table, Version, WorkerId, WriterId,
 };
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::call;
-use crate::data::Addressee;
 
 /// Sent at start-up and every few seconds after. The first one makes the worker a member.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -24,9 +21,6 @@ pub struct Heartbeat {
     pub cores: u32,
     /// The cluster and the highest version that its disk remembers.
     pub seen: Option<(ClusterId, Version)>,
-    /// The epoch that made that version.
-    #[serde(default)]
-    pub seen_epoch: Option<Incarnation>,
     /// Drawn at each start, after which the disk may be any other. The catalog has it before there is a reply.
     #[serde(default)]
     pub incarnation: Option<Incarnation>,
@@ -51,8 +45,6 @@ pub struct HeartbeatReply {
     pub worker: WorkerId,
     /// Left out if nothing has changed since the one that it has applied.
     pub desired_state: Option<DesiredState>,
-    #[serde(default)]
-    pub epochs: Epochs,
     /// Versions that no query reads, and none will. They become more without a new version. Only a coordinator that is
     /// too old to run beside this build leaves them out.
     #[serde(default)]
@@ -116,30 +108,7 @@ pub struct Fences {
     pub open: Vec<(WriterId, u64)>,
 }
 
-/// Tells of a version that the catalog has reached. The reply means that it is synced, and that
-/// every later [`Heartbeat`] will report it. A worker that follows another copy of the catalog refuses, with
-/// [`Forbidden`](berth_types::Code::Forbidden).
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Remember {
-    pub to: Addressee,
-    pub version: Version,
-    #[serde(default)]
-    pub epochs: Epochs,
-}
-call!(32, Control, Remember => Result<()>);
-
-/// Gives a worker an encrypted snapshot of the catalog, in the place of any earlier one. The reply means that it is synced.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct KeepSpare {
-    pub to: Addressee,
-    pub version: Version,
-    pub spare: Bytes,
-}
-call!(33, Bulk, KeepSpare => Result<()>);
-
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct FetchSpare;
-call!(34, Bulk, FetchSpare => Result<Option<Bytes>>);
+// Calls 32 to 34 are retired.
 
 /// Asks a worker for the time, before a coordinator lets rows expire.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

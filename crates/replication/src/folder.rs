@@ -3,11 +3,11 @@
 //! ```text
 //! worker-format-2    the latest version of the format of any file here; a folder without it is of version 1
 //! worker-name-w0     the worker whose replicas these are
-//! cluster-ID         its cluster, and inside, the highest version of the catalog that it has seen, with its epoch
+//! cluster-ID         its cluster, and inside, the highest version of the catalog that it has seen
 //! worker.lock
 //! packs/N.v2.pack    links and segments; it names its worker and cluster too, in case those files are lost
 //! rollups/           of materialized views: derived from the rest, and built again if lost
-//! spare-catalog      on three workers: a recent snapshot of the catalog, encrypted
+//! kept-log-1.a, .b   on a keeper: the catalog's log, encrypted, in format 1
 //! spill/             emptied at every start
 //! ```
 //!
@@ -22,7 +22,7 @@ use berth_types::ClusterId;
 
 pub(crate) const PACKS: &str = "packs";
 pub(crate) const ROLLUPS: &str = "rollups";
-pub(crate) const SPARE: &str = "spare-catalog";
+pub(crate) const KEPT_LOGS: [&str; 2] = ["kept-log-1.a", "kept-log-1.b"];
 pub(crate) const CLUSTER_PREFIX: &str = "cluster-";
 const FORMAT_PREFIX: &str = "worker-format-";
 const NAME_PREFIX: &str = "worker-name-";

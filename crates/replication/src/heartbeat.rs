@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use berth_protocol::coordinators::{RelayCancel, RelayedCancel};
-use berth_protocol::members::{Heartbeat, HeartbeatReply, ReadClock, Remember};
+use berth_protocol::members::{Heartbeat, HeartbeatReply, ReadClock};
 use berth_rpc::Router;
 use berth_storage::Owner;
-use berth_types::{ClusterId, Code, Error, FEATURE_VERSION, Mark, Result};
+use berth_types::{ClusterId, Code, Error, FEATURE_VERSION, Result};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -73,18 +73,8 @@ impl Replicas {
         });
     }
 
-    pub(crate) fn route_versions(self: &Arc<Self>, router: &mut Router) {
+    pub(crate) fn route_clock(&self, router: &mut Router) {
         router.on(|ReadClock| std::future::ready(SystemTime::now()));
-        let this = self.clone();
-        router.on(move |Remember { to, version, epochs }| {
-            let this = this.clone();
-            async move {
-                this.check_addressee(to)?;
-                this.identity.follow(version, &epochs)?;
-                let remember = move || this.identity.remember_durably();
-                tokio::task::spawn_blocking(remember).await.map_err(Error::internal)?
-            }
-        });
     }
 
     pub(crate) async fn keep_sending_heartbeats(self: &Arc<Self>) {
@@ -123,14 +113,13 @@ impl Replicas {
 
     async fn heartbeat(self: &Arc<Self>, coordinator: SocketAddr) -> Result<()> {
         let held = self.current.borrow().clone();
-        let Mark { version: seen, epoch: seen_epoch } = self.identity.seen();
+        let seen = self.identity.seen();
         let heartbeat = Heartbeat {
             name: self.config.name.clone(),
             zone: self.config.zone.clone(),
             address: self.config.address,
             cores: self.config.cores,
             seen: self.identity.cluster().map(|cluster| (cluster, seen)),
-            seen_epoch,
             incarnation: Some(self.identity.incarnation),
             applied_stamp: held.as_ref().map(|held| held.desired_state.stamp),
             definitions: held.as_ref().and_then(|held| held.desired_state.definitions),
@@ -140,7 +129,7 @@ impl Replicas {
             feature_version: FEATURE_VERSION,
         };
         let sent_at = Instant::now();
-        let HeartbeatReply { cluster, worker, desired_state, epochs, unpinned } =
+        let HeartbeatReply { cluster, worker, desired_state, unpinned } =
             self.call_within(coordinator, &heartbeat, TIMEOUT, DEADLINE).await?;
         let unpinned = unpinned.ok_or_else(|| Error::too_old(format!("the coordinator at {coordinator}")))?;
 
@@ -149,9 +138,8 @@ impl Replicas {
             let this = self.clone();
             let record = move || {
                 this.identity.join(cluster, worker)?;
-                this.identity.follow(version.unwrap_or(seen), &epochs)?;
                 // A worker whose disk is full must still get its desired state, which lets it make room.
-                Ok::<_, Error>(this.identity.remember().ok())
+                Ok::<_, Error>(this.identity.remember(version.unwrap_or(seen)).ok())
             };
             tokio::task::spawn_blocking(record).await.map_err(Error::internal)??;
         }

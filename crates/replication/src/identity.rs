@@ -8,7 +8,7 @@ use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use berth_types::hash::mix;
-use berth_types::{ClusterId, Code, Epochs, Error, Incarnation, Mark, Result, Version, WorkerId};
+use berth_types::{ClusterId, Code, Error, Incarnation, Result, Version, WorkerId};
 use parking_lot::Mutex;
 
 use crate::folder::{self, CLUSTER_PREFIX};
@@ -21,7 +21,7 @@ pub(crate) struct Identity {
     cluster: OnceLock<(ClusterId, File)>,
     worker: OnceLock<WorkerId>,
     pub incarnation: Incarnation,
-    seen: Mutex<Mark>,
+    seen: Mutex<Version>,
     /// So that an older version never overwrites a newer one.
     writing: Mutex<()>,
 }
@@ -45,11 +45,11 @@ impl Identity {
                 directory.display()
             )),
         })?;
-        let (cluster, mut seen) = (OnceLock::new(), Mark::default());
+        let (cluster, mut seen) = (OnceLock::new(), Version(0));
         for digits in folder::named(directory, CLUSTER_PREFIX).map_err(unusable)? {
             let Ok(id) = u64::from_str_radix(&digits, 16) else { continue };
             let file = open_file(&directory.join(format!("{CLUSTER_PREFIX}{digits}"))).map_err(unusable)?;
-            seen = read_mark(&file).unwrap_or_default();
+            seen = read_seen(&file).unwrap_or_default();
             if cluster.set((ClusterId(id), file)).is_err() {
                 return Err(unusable(io::Error::other("it holds the files of two clusters")));
             }
@@ -79,7 +79,7 @@ impl Identity {
         self.cluster().zip(self.worker.get().copied())
     }
 
-    pub fn seen(&self) -> Mark {
+    pub fn seen(&self) -> Version {
         *self.seen.lock()
     }
 
@@ -103,34 +103,14 @@ impl Identity {
         Ok(())
     }
 
-    /// Notes a version of the catalog, unless it is of another copy's history than those before.
-    pub fn follow(&self, version: Version, epochs: &Epochs) -> Result<()> {
-        let mut seen = self.seen.lock();
-        if epochs.exclude(*seen) {
-            return Err(Code::Forbidden
-                .error(format!("it has seen version {} of another copy of this catalog", seen.version)));
-        }
-        if version > seen.version {
-            *seen = epochs.mark(version);
-        }
-        Ok(())
-    }
-
-    /// Blocks. It guards against a catalog that was restored from an old copy.
-    pub fn remember(&self) -> Result<()> {
+    /// Blocks. It shows a loss even if the catalog's store and all of its keepers have gone back.
+    pub fn remember(&self, version: Version) -> Result<()> {
         let (_, file) = self.cluster.get().expect("only a member is told of versions");
         let _permit = self.writing.lock();
-        let Mark { version: Version(version), epoch } = self.seen();
-        let epoch = epoch.map_or([0; 2], |Incarnation(epoch)| [epoch, mix(mix(version) ^ epoch)]);
-        let words = [version, mix(version), epoch[0], epoch[1]].map(u64::to_le_bytes);
+        let version = version.max(self.seen());
+        *self.seen.lock() = version;
+        let words = [version.0, mix(version.0)].map(u64::to_le_bytes);
         file.write_all_at(words.as_flattened(), 0).map_err(|error| unusable(&self.directory, error))
-    }
-
-    /// Blocks.
-    pub fn remember_durably(&self) -> Result<()> {
-        self.remember()?;
-        let (_, file) = self.cluster.get().expect("it was just written");
-        file.sync_data().map_err(|error| unusable(&self.directory, error))
     }
 }
 
@@ -145,16 +125,11 @@ fn claim(directory: &Path, cluster: ClusterId) -> io::Result<File> {
     Ok(file)
 }
 
-/// Builds up to fcc8f3c write only the first two words, so the epoch's check covers the version too.
-fn read_mark(file: &File) -> Option<Mark> {
-    let checked = |offset, salt: u64| {
-        let mut words = [[0; 8]; 2];
-        file.read_exact_at(words.as_flattened_mut(), offset).ok()?;
-        let [word, check] = words.map(u64::from_le_bytes);
-        (mix(salt ^ word) == check).then_some(word)
-    };
-    let version = checked(0, 0)?;
-    Some(Mark { version: Version(version), epoch: checked(16, mix(version)).map(Incarnation) })
+fn read_seen(file: &File) -> Option<Version> {
+    let mut words = [[0; 8]; 2];
+    file.read_exact_at(words.as_flattened_mut(), 0).ok()?;
+    let [version, check] = words.map(u64::from_le_bytes);
+    (mix(version) == check).then_some(Version(version))
 }
 
 fn open_file(path: &Path) -> io::Result<File> {

@@ -12,7 +12,7 @@
 //! | `sealing` | builds, copies and installs sealed files |
 //! | `transfer`, `peers` | moves segments and files between workers, through a coordinator if need be |
 //! | `maintenance`, `sweeping`, `disk` | compaction, garbage collection, scrubbing, and the disk's health |
-//! | `spare` | keeps a copy of the catalog for the coordinators |
+//! | `keeping`, `kept_log` | keeps the catalog's log for the coordinators |
 //! | `views` | which rows it keeps materialized views' rollups of |
 //!
 //! Invariant: a read gets exactly the heads that it names, or is refused. So a replica that is behind, or whose disk
@@ -27,6 +27,8 @@ mod folder;
 mod gaps;
 mod heartbeat;
 mod identity;
+mod keeping;
+mod kept_log;
 mod leftovers;
 mod maintenance;
 mod mend;
@@ -36,7 +38,6 @@ mod pull;
 mod readout;
 mod repair;
 mod sealing;
-mod spare;
 mod stalls;
 mod sweeping;
 mod transfer;
@@ -62,6 +63,7 @@ use crate::desired_state::Current;
 use crate::disk::Fault;
 use crate::heartbeat::Contact;
 use crate::identity::Identity;
+use crate::keeping::Keeping;
 use crate::metrics::Counters;
 use crate::peers::Detours;
 use crate::pull::{KEYS_PER_PULL, Pulls};
@@ -97,6 +99,7 @@ pub struct Replicas {
     rollups: Rollups,
     wanted_rollups: Mutex<Option<Arc<WantedRollups>>>,
     identity: Identity,
+    keeping: Keeping,
     log_writer: LogWriter,
     checks: Checks,
     pulls: Pulls,
@@ -135,6 +138,7 @@ impl Replicas {
             checks: Checks::new(config.cores.max(1) as usize),
             rollups: Rollups::new(store.clone(), config.data_dir.join(folder::ROLLUPS), network.build()),
             wanted_rollups: Mutex::default(),
+            keeping: Keeping::open(&config.data_dir),
             config,
             network,
             runtime: tokio::runtime::Handle::current(),
@@ -165,9 +169,9 @@ impl Replicas {
         self.route_transfers(router);
         self.route_seals(router);
         self.route_readouts(router);
-        self.route_versions(router);
+        self.route_clock(router);
         self.route_cancels(router);
-        self.route_spares(router);
+        self.route_keeping(router);
     }
 
     /// Never returns.

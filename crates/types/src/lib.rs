@@ -7,7 +7,6 @@ mod bucket_map;
 mod column;
 mod effect;
 pub mod encoded_schema;
-mod epochs;
 mod error;
 mod graph;
 pub mod hash;
@@ -31,7 +30,6 @@ pub use column::modifier::Modifier;
 pub use column::textual::{JSON, JSONB, NUMERIC, Textual, UUID};
 pub use column::{Column, ColumnType, Constant, UTC};
 pub use effect::{Effect, Key, KeyColumn, Operation, Step, Unseen, Violation};
-pub use epochs::{Epochs, Mark};
 pub use error::{Code, Error, Result};
 pub use graph::{
     Assembly, BucketSet, ColumnRange, Decomposable, Fragment, Graph, HASH_PARTITIONS, Input, Output,

@@ -29,7 +29,6 @@ mod segments;
 mod staging;
 mod transaction;
 mod view;
-mod witnesses;
 
 use std::sync::Arc;
 

@@ -14,12 +14,12 @@ use futures::{FutureExt, StreamExt};
 use rustc_hash::FxHashSet;
 use tokio::time::{Instant, sleep_until};
 
+use crate::Context;
 use crate::additions::Additions;
 use crate::commit::{Action, BucketWrite, CommitMachine, Conditions, Event, Proposal, TIMEOUT};
 use crate::ids::OpenCommit;
 use crate::rows::Rows;
 use crate::segments::Encoded;
-use crate::{Context, witnesses};
 
 /// What a commit is to add.
 #[derive(Default)]
@@ -84,7 +84,7 @@ pub(crate) async fn commit(
         prepared = prepare => prepared?,
     };
     let version = drive(context, &mut machine, interrupt).await?;
-    Ok(Committed { version: witnesses::tell(context, version).await?, is_repeat: machine.is_repeat })
+    Ok(Committed { version, is_repeat: machine.is_repeat })
 }
 
 /// Returns once these private links of commit `id` have their quorums.

@@ -22,7 +22,7 @@ use crate::ids::{OpenCommit, nothing_committed};
 use crate::load::{BulkLoad, SMALL_BYTES_MAX, TendedLoad};
 use crate::rows::Rows;
 use crate::runner::{self, Committed, Contents, Terms};
-use crate::{Context, Imported, TableSpec, View, Writer, group_commit, witnesses};
+use crate::{Context, Imported, TableSpec, View, Writer, group_commit};
 
 /// Dropping it aborts it.
 pub struct Transaction {
@@ -234,11 +234,7 @@ impl Transaction {
             created = Some((Arc::new(table.clone()), notices));
             Ok(Some(Change::Draft { table, group, owner, creator }))
         });
-        let version = draft.await.map_err(nothing_committed)?.expect("a change was decided on");
-        // Before workers store rows under the table's id, which an old copy of the catalog would give out again.
-        witnesses::tell(context, version).await.map_err(|_| {
-            Code::Unavailable.error("too few workers are running to create a table; see system.workers")
-        })?;
+        draft.await.map_err(nothing_committed)?;
         Ok(created.expect("a change was decided on"))
     }
 
@@ -548,7 +544,6 @@ impl Transaction {
             snapshot.check_repeat(*label)?;
         }
         if let Some(version) = self.repeats {
-            let version = witnesses::tell(&self.writer.context, version).await?;
             return Ok(Committed { version, is_repeat: true });
         }
         self.settle_drafts();

@@ -6,24 +6,20 @@
 //! 3. If this member has no usable log or database, or the donor's log does not reach back so far, it copies the
 //!    donor's snapshot, database and log instead.
 //! 4. Either way it records the highest term seen, with a vote for itself, so that it cannot vote twice in that term.
-//!    After an operator's [`Override`] it records a far later one, which keeps coordinators off what etcd has left.
-//!    If the survey shows that some disk has forgotten, another may have too, so the term raises a [`Doubt`].
 
 use std::cmp::Reverse;
 use std::fs::File;
 use std::io::Write;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use berth_catalog::{Doubt, Override};
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 
 use super::disk::{Disk, Vouch};
-use super::members::{Member, Members};
+use super::members::{ABSENT_KEY, Member, Members, in_time};
 use super::raft::{self, Entry, HardState, Identity, SnapshotFile, Summary};
-use super::trial::reach;
 use super::wal::Wal;
-use super::wire::{AWAITS_OVERRIDE, Report, Request, Wire};
+use super::wire::{Report, Request, Wire};
 
 /// The term of the entries that list a new cluster's members. Every leader has a later one.
 const FOUNDING_TERM: u64 = 1;
@@ -37,10 +33,6 @@ pub struct Survey<'a> {
     others: Vec<(&'a Member, Summary)>,
     /// Nobody has any data, and the operator has said that the cluster is new.
     pub is_founding: bool,
-    /// The operator has given up what the members that answer lack.
-    pub is_overridden: bool,
-    /// A disk has lost entries, and nothing proves that the others have them all.
-    is_in_doubt: bool,
 }
 
 /// The databases that a member has had since it started.
@@ -66,44 +58,29 @@ impl Databases {
 impl<'a> Survey<'a> {
     /// Fails with the reason why the member must wait.
     pub async fn take(members: &'a Members, disk: &'a Disk) -> Result<Survey<'a>> {
-        let first = Survey::ask_all(members, disk).await?;
-        if first.is_overridden || first.logs().all(|log| log.last.term <= FOUNDING_TERM) {
-            return Ok(first);
-        }
-        if first.logs().count() <= members.others().len() {
-            return Ok(Survey { is_in_doubt: !have_quorum(members).await, ..first });
-        }
-        let commit = first.logs().map(|log| log.commit).max().unwrap_or(0);
-        if first.most_logs_reach(commit) {
-            return Ok(first);
-        }
-        // A member may have answered just before it got that entry.
-        let second = Survey::ask_all(members, disk).await?;
-        let is_in_doubt = !second.most_logs_reach(commit) || second.logs().count() < first.logs().count();
-        Ok(Survey { is_in_doubt, ..second })
-    }
-
-    /// They do for a committed entry, unless a disk has forgotten it.
-    fn most_logs_reach(&self, index: u64) -> bool {
-        2 * self.logs().filter(|log| log.last.index >= index).count() > self.members.others().len() + 1
-    }
-
-    async fn ask_all(members: &'a Members, disk: &'a Disk) -> Result<Survey<'a>> {
         let vouch = disk.vouched()?;
         let is_overridden = vouch == Some(Vouch::Present);
-        let ask = |member| ask_for_report(members, member, is_overridden);
-        let reports = join_all(members.others().iter().map(ask)).await;
-        let mut others = Vec::new();
+        let reports = join_all(members.others().iter().map(|member| ask_for_report(members, member))).await;
+        let (mut others, mut silent) = (Vec::new(), Vec::new());
         for (member, report) in members.others().iter().zip(reports) {
             match report {
                 Ok(Report { log }) => others.extend(log.map(|log| (member, log))),
-                Err(_) if is_overridden => {}
-                Err(error) => bail!(
-                    "this disk may be old or empty, so the member waits to hear from {} ({error:#}). If that one is \
-                     gone for good, see {OVERRIDE}",
-                    member.name
-                ),
+                Err(error) => silent.push((member, error)),
             }
+        }
+        let mut is_proved = false;
+        if let ([(member, log)], [_]) = (&mut others[..], &silent[..])
+            && members.others().len() == 2
+            && let Ok(whole) = ask_for_whole_log(members, member).await
+        {
+            (*log, is_proved) = (whole, true);
+        }
+        if let Some((member, error)) = silent.first().filter(|_| !is_overridden && !is_proved) {
+            bail!(
+                "this disk may be old or empty, so the member waits to hear from {} ({error:#}). If that one is gone for \
+                 good, see {OVERRIDE}",
+                member.name
+            );
         }
         let own = Wal::read_end(&disk.files().wal())?.map(|wal| wal.summary());
         let logs: Vec<Summary> = others.iter().map(|(_, log)| *log).chain(own).collect();
@@ -115,24 +92,19 @@ impl<'a> Survey<'a> {
         );
         ensure!(
             is_founding || !logs.is_empty(),
-            "no member has any data. Put their disks back, or for a new cluster run `berth catalog --config FILE \
-             --vouch new`"
+            "no member has any data. For a new cluster, or to have the workers bring the catalog back, run `berth catalog \
+             --config FILE --vouch new`"
         );
         ensure!(
-            is_unused || 2 * logs.len() > members.others().len() + 1 || is_overridden,
-            "most members have lost their disks, and with them perhaps some commits. If the disks are gone for good, \
+            is_unused || 2 * logs.len() > members.others().len() + 1 || is_overridden || is_proved,
+            "most members have lost their disks. If the disks are gone for good, \
              see {OVERRIDE}"
         );
-        Ok(Survey { members, disk, own, others, is_founding, is_overridden, is_in_doubt: false })
+        Ok(Survey { members, disk, own, others, is_founding })
     }
 
     /// Afterwards the member's log is as new as any that was seen, and it has used its vote in every term seen.
     pub async fn catch_up(&self, databases: &mut Databases) -> Result<()> {
-        if self.is_in_doubt {
-            tracing::warn!(
-                "a member's disk is empty or old, so coordinators will wait for half of the workers"
-            );
-        }
         let newest = self.others.iter().max_by_key(|(_, log)| log.last);
         if let Some(own) = self.own.filter(|_| !databases.is_unfit) {
             let fetched = match newest.filter(|(_, log)| log.last > own.last) {
@@ -202,11 +174,6 @@ impl<'a> Survey<'a> {
     /// The member may have forgotten a vote in the last term, and a vote for itself keeps it from giving another.
     fn hard_state(&self, own: Identity, log: Summary) -> HardState {
         let term = self.logs().map(|seen| seen.term).fold(log.term, u64::max);
-        let term = match (self.is_overridden, self.is_in_doubt) {
-            (true, _) => Override::term_after(term),
-            (false, true) => Doubt::term_after(term),
-            (false, false) => term,
-        };
         HardState { term, vote: own.member, commit: log.commit }
     }
 
@@ -215,16 +182,18 @@ impl<'a> Survey<'a> {
     }
 }
 
-/// Whether the others commit without this member. The first try may go to a leader that is gone.
-async fn have_quorum(members: &Members) -> bool {
-    let ask = || try_join_all(members.others().iter().map(|member| reach(members, member)));
-    ask().await.is_ok() || ask().await.is_ok()
+/// For when the third member cannot be heard, as a leader that has [stalled](super::stall) cannot. A linearizable read shows that
+/// the two are a quorum in the latest term, and that this one has every committed entry. Of three members, that is every entry
+/// that the asker may have acknowledged.
+async fn ask_for_whole_log(members: &Members, member: &Member) -> Result<Summary> {
+    let mut etcd = members.connect(member).await?;
+    in_time(etcd.get(ABSENT_KEY, None)).await?;
+    let commit = in_time(etcd.status()).await?.raft_index();
+    let log = ask_for_report(members, member).await?.log;
+    log.filter(|log| log.last.index >= commit).context("it has not written all that it has committed")
 }
 
-async fn ask_for_report(members: &Members, member: &Member, is_overridden: bool) -> Result<Report> {
-    let mut report: Result<Report, String> = members.ask(member, &Request::Report).await?.receive().await?;
-    if is_overridden && report.as_ref().is_err_and(|why| why == AWAITS_OVERRIDE) {
-        report = members.ask(member, &Request::ReportForOverride).await?.receive().await?;
-    }
+async fn ask_for_report(members: &Members, member: &Member) -> Result<Report> {
+    let report: Result<Report, String> = members.ask(member, &Request::Report).await?.receive().await?;
     report.map_err(|why| anyhow!(why))
 }

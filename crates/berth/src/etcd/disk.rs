@@ -28,10 +28,10 @@ const VOUCHED_PRESENT: &str = "berth vouch 1: present\n";
 
 #[derive(Debug, Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Vouch {
-    /// The cluster is new. This counts only while no member has any data
+    /// Begin with an empty etcd. This counts only while no member has any data
     New,
-    /// Go on with the members that answer and the disks that are left, within two minutes. Commits that none
-    /// of those has are lost
+    /// Go on with the members that answer and the disks that are left, within two minutes. The workers that
+    /// keep the catalog's log make up for what those lack
     Present,
 }
 

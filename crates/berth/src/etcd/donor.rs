@@ -17,10 +17,10 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
 use super::RETRY;
-use super::disk::{Disk, Vouch};
+use super::disk::Disk;
 use super::members::{Members, in_time, with_quorum};
 use super::wal::Wal;
-use super::wire::{AWAITS_OVERRIDE, Report, Request, Wire};
+use super::wire::{Report, Request, Wire};
 use crate::http;
 
 const CHUNK_BYTES: usize = 1 << 20;
@@ -62,23 +62,13 @@ impl Donor {
         let mut wire = pending.unless_evicted(self.members.accept(tcp)).await.context("evicted")??;
         pending.authenticated();
         match wire.receive().await? {
-            Request::Report if self.awaits_override()? => wire.send(&Err::<Report, _>(AWAITS_OVERRIDE)).await,
-            Request::Report | Request::ReportForOverride => {
-                wire.send(&self.report().await.map_err(|error| format!("{error:#}"))).await
-            }
+            Request::Report => wire.send(&self.report().await.map_err(|error| format!("{error:#}"))).await,
             Request::EntriesAfter(index) => self.send_entries(&mut wire, index).await,
             Request::Everything => self.send_everything(&mut wire).await.inspect_err(|error| {
                 tracing::warn!(error = format!("{error:#}"), "could not give a copy to another member");
             }),
             Request::TrialPort => wire.send(&self.trial_port()).await,
         }
-    }
-
-    /// With its report the others could make a quorum in their old term, which has no fence. The vouch goes only once
-    /// the new term is in the log.
-    fn awaits_override(&self) -> Result<bool> {
-        let surveys = self.waiting.borrow().as_ref().is_some_and(|waiting| waiting.trial_port.is_none());
-        Ok(surveys && self.disk.vouched()? == Some(Vouch::Present))
     }
 
     fn trial_port(&self) -> Option<u16> {

@@ -92,12 +92,6 @@ impl Members {
         self.url(member, self.client_port)
     }
 
-    /// As a coordinator would reach them all.
-    pub fn catalog(&self) -> EtcdConfig {
-        let endpoints = self.others.iter().chain([&self.own]).map(|member| self.client_url(member));
-        EtcdConfig { endpoints: endpoints.collect(), ..self.dialling.clone() }
-    }
-
     fn url(&self, member: &Member, port: u16) -> String {
         format!("{}://{}:{port}", self.scheme(), member.host)
     }
@@ -138,6 +132,11 @@ impl Members {
         let mut wire = Wire::new(timeout(ANSWER_TIMEOUT, open).await.context("no answer in time")??);
         wire.send(request).await?;
         Ok(wire)
+    }
+
+    /// Where its etcd listens for clients, if that is on [trial](super::trial).
+    pub async fn trial_port(&self, member: &Member) -> Result<Option<u16>> {
+        self.ask(member, &Request::TrialPort).await?.receive().await
     }
 
     pub async fn accept(&self, tcp: TcpStream) -> Result<Wire> {

@@ -58,8 +58,6 @@ const ASK_AGAIN_AFTER_MAX: Duration = Duration::from_secs(1);
 /// Members that start together wait for each other this long before they log a warning.
 const FIRST_REMINDER: Duration = Duration::from_secs(2);
 const REMINDER: Duration = Duration::from_secs(10);
-/// etcd gives up on a request after this and two election timeouts.
-const REQUEST_LIFE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -169,17 +167,9 @@ async fn prepare(
 ) -> Result<()> {
     let began = Instant::now();
     let (mut databases, mut reminder) = (Databases::default(), began + FIRST_REMINDER);
-    let mut overridden_at = None;
     loop {
         let needs_trial = async {
             let survey = Survey::take(members, disk).await?;
-            // A request that is in another member's log already would be answered in its old term, past the fence.
-            ensure!(
-                !survey.is_overridden
-                    || overridden_at.get_or_insert_with(Instant::now).elapsed()
-                        > REQUEST_LIFE + 2 * args.election_timeout,
-                "the member lets the requests from before the override expire"
-            );
             if !survey.is_founding {
                 survey.catch_up(&mut databases).await?;
             }

@@ -1,6 +1,6 @@
 //! A small child of an etcd member, which lives exactly as long. It does what the wrapper cannot once that
 //! has become etcd: it is the [`Donor`], keeps [room](space), replaces a leader that has [stalled](stall),
-//! begins the catalog's new era after an override, and serves `/healthz` and `/metrics` as other nodes do.
+//! and serves `/healthz` and `/metrics` as other nodes do.
 
 use std::io::{BufRead, BufReader, PipeReader, PipeWriter, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
@@ -8,22 +8,17 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use axum::http::StatusCode;
 use axum::routing::get;
-use berth_catalog::{begin_era, override_without_era};
 use tokio::sync::watch;
-use tokio::time::sleep;
 
 use super::disk::Disk;
 use super::donor::{Donor, Waiting};
-use super::members::{Members, in_time};
+use super::members::Members;
 use super::{Args, relay, space, stall};
 use crate::http;
-
-const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 /// The wrapper's end.
 pub struct Probe {
@@ -84,42 +79,18 @@ async fn serve(args: &Args, members: Arc<Members>) -> Result<()> {
     tokio::spawn(async move { space::keep_room(&all_members, quota_bytes).await });
     tokio::spawn(space::keep_compacting(members.clone()));
     tokio::spawn(stall::replace_stalled_leaders(members.clone(), etcd_peers));
-    tokio::spawn(keep_beginning_eras(members.clone()));
 
     let unavailable = |error: anyhow::Error| (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}\n"));
     let check = async move || {
         let reason = waiting.borrow().clone().map(|waiting| waiting.reason);
         reason.map_or(Ok(()), |reason| Err(anyhow!(reason)))?;
-        let own = members.in_quorum(members.own()).await.context("not a member of a quorum")?;
-        ensure!(
-            in_time(override_without_era(&own)).await?.is_none(),
-            "the catalog is yet to give up what it may have lost: see the log"
-        );
+        members.in_quorum(members.own()).await.context("not a member of a quorum")?;
         Ok("ok\n")
     };
     let health = async move || check().await.map_err(unavailable);
     let metrics = async move || http::get(etcd_metrics, "/metrics").await.map_err(unavailable);
     let routes = axum::Router::new().route("/healthz", get(health)).route("/metrics", get(metrics));
     Ok(axum::serve(args.node.bind(args.http_port, "--http-port")?, routes).await?)
-}
-
-/// Every member does, since coordinators wait for it, and the one that was overridden may be gone again.
-async fn keep_beginning_eras(members: Arc<Members>) {
-    loop {
-        sleep(LOOK_EVERY).await;
-        let Ok(own) = members.connect(members.own()).await else { continue };
-        while let Ok(owed) = in_time(override_without_era(&own)).await {
-            if let Some(cause) = owed {
-                match begin_era(members.catalog(), cause).await {
-                    Ok(()) => tracing::warn!(
-                        "the catalog has begun a new era, without any commits that it had lost"
-                    ),
-                    Err(error) => tracing::warn!(%error, "the catalog cannot begin a new era yet"),
-                }
-            }
-            sleep(LOOK_EVERY).await;
-        }
-    }
 }
 
 /// The wrapper's last reason for waiting, until it becomes etcd.

@@ -106,14 +106,23 @@ async fn has_stalled(own: &mut Client, view: View) -> Result<bool> {
 
 /// How many followers stand before this one. None unless they are a majority without the leader, whose vote none would get.
 async fn turn(members: &Members, own: View) -> Option<u32> {
-    let mut answers =
-        FuturesUnordered::from_iter(members.others().iter().map(|member| members.status(member)));
+    // None for a member on trial, which has caught up and votes, but does not stand.
+    let ask = async |member| match members.trial_port(member).await? {
+        Some(_) => anyhow::Ok(None),
+        None => Ok(Some(View::of(&members.status(member).await?))),
+    };
+    let mut answers = FuturesUnordered::from_iter(members.others().iter().map(ask));
     let (mut voters, mut turn) = (1, 0);
     while 2 * voters <= 1 + members.others().len() {
-        let Ok(other) = answers.next().await?.map(|status| View::of(&status)) else { continue };
-        if other.follows() && other.leader == own.leader && other.commit <= own.commit {
-            voters += 1;
-            turn += u32::from(other.commit == own.commit && other.member < own.member);
+        match answers.next().await? {
+            Ok(None) => voters += 1,
+            Ok(Some(other))
+                if other.follows() && other.leader == own.leader && other.commit <= own.commit =>
+            {
+                voters += 1;
+                turn += u32::from(other.commit == own.commit && other.member < own.member);
+            }
+            _ => {}
         }
     }
     Some(turn)

@@ -21,7 +21,6 @@ use tokio::time::sleep;
 
 use super::members::{Member, Members, in_time, with_quorum};
 use super::space::is_full;
-use super::wire::Request;
 
 const POLL: Duration = Duration::from_millis(50);
 const ROUND: Duration = Duration::from_secs(5);
@@ -140,8 +139,8 @@ async fn compare(members: &Members, member: &Member, revision: i64, own: &HashKv
 
 /// With whether it is on trial. This ends in time if the member is cut off, which a hash, that may rightly take long,
 /// would not.
-pub async fn reach(members: &Members, member: &Member) -> Result<(Client, bool)> {
-    let trial_port: Option<u16> = members.ask(member, &Request::TrialPort).await?.receive().await?;
+async fn reach(members: &Members, member: &Member) -> Result<(Client, bool)> {
+    let trial_port = members.trial_port(member).await?;
     Ok((with_quorum(members.connect_to_port(member, trial_port).await?).await?, trial_port.is_some()))
 }
 

@@ -19,7 +19,7 @@ const MESSAGE_BYTES_MAX: usize = 16 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// For a `Result<Report, String>`, which is [`AWAITS_OVERRIDE`] while the member is yet to make its leap.
+    /// For a `Result<Report, String>`.
     Report,
     /// For an `Option<Summary>`, which is None if the log does not reach back so far, and then each `Entry`.
     EntriesAfter(u64),
@@ -28,11 +28,7 @@ pub enum Request {
     Everything,
     /// For an `Option<u16>`: where its etcd listens for clients, if that is on [trial](super::trial).
     TrialPort,
-    /// As `Report`, to a member that has answered [`AWAITS_OVERRIDE`], from one that will leap too.
-    ReportForOverride,
 }
-
-pub const AWAITS_OVERRIDE: &str = "it has been vouched for, and goes first";
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Report {

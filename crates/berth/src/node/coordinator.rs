@@ -5,15 +5,16 @@ use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use berth_catalog::Catalog;
+use berth_catalog::{Catalog, KeepersConfig};
 use berth_coordinator::Coordinator;
 use berth_frontend::Frontend;
-use berth_types::Code;
+use berth_rpc::Network;
+use berth_types::{Code, Version};
 
 use super::signals::StopSignals;
-use super::{Node, discovery, limits, listen};
+use super::{Node, discovery, limits, listen, loss};
 use crate::credentials::Holder;
-use crate::{host, settings};
+use crate::{files, host, settings};
 
 const LOAD_MEMORY_DEFAULT_MAX: usize = 3 << 30;
 const MEMORY_OVER_LOADS_DEFAULT: usize = 8;
@@ -56,11 +57,19 @@ pub struct Args {
     /// How long to go on with running queries after SIGTERM
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     drain_timeout: Duration,
+    /// Have the coordinator that runs on this --data-dir give up all later versions of the catalog, and exit. Use it only
+    /// as that coordinator's error says
+    #[arg(long, value_name = "VERSION")]
+    accept_loss_after: Option<u64>,
     #[command(flatten)]
     limits: limits::Args,
 }
 
 pub fn run(args: Args) -> Result<()> {
+    if let Some(kept) = args.accept_loss_after {
+        println!("{}", loss::accept(&args.node.data_dir, Version(kept))?);
+        return Ok(());
+    }
     args.node.begin("coordinator")?;
     let threads = args.threads.map_or_else(host::cores, usize::from);
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -96,7 +105,8 @@ async fn serve(args: Args, threads: usize) -> Result<()> {
     };
     crate::allocator::keep_within(memory_bytes);
     crate::allocator::pool_large_blocks();
-    let catalog = open_catalog(&args).await?;
+    let catalog = open_catalog(&args, network.clone()).await?;
+    tokio::spawn(loss::keep_listening(catalog.clone(), node.data_dir.clone()));
     // Not sooner: the wait for etcd can be long, and a client that is refused tries another coordinator.
     let (postgres, http) = (listen(postgres, "--port")?, listen(http, "--http-port")?);
     let coordinator = Coordinator::start(config, catalog, server, network).await?;
@@ -126,14 +136,18 @@ fn load_bytes(asked_bytes: Option<usize>, memory_bytes: usize) -> usize {
     }
 }
 
-async fn open_catalog(args: &Args) -> Result<Catalog> {
+async fn open_catalog(args: &Args, network: Network) -> Result<Catalog> {
+    let secret =
+        args.node.credentials().map(|it| files::read(&it.key_path())).transpose()?.unwrap_or_default();
+    let keepers =
+        Some(KeepersConfig { network, secret: secret.into(), is_established: args.limits.established });
     let Some(etcd) = args.etcd.config(&args.node)? else {
-        return Ok(Catalog::embedded(&args.node.data_dir.join("catalog")).await?);
+        return Ok(Catalog::embedded(&args.node.data_dir.join("catalog"), keepers).await?);
     };
     let endpoints = etcd.endpoints.join(", ");
     let began = Instant::now();
     loop {
-        match Catalog::etcd_with_spare(etcd.clone(), &args.node.data_dir.join("spare-catalog")).await {
+        match Catalog::etcd(etcd.clone(), keepers.clone()).await {
             Err(error)
                 if error.code == Code::DiskFull
                     || error.code == Code::Unavailable && began.elapsed() < ETCD_WAIT_MAX =>

@@ -69,7 +69,7 @@ pub struct Args {
     // journal/etcd-members.md.
     /// The cluster has had workers, so an empty catalog is a lost one. Set it once the first worker has joined
     #[arg(long)]
-    established: bool,
+    pub established: bool,
     /// How many buckets of co-located tables may be moving at once
     #[arg(long, default_value_t = positive(berth_controller::Config::default().moving_buckets_max))]
     moving_buckets_max: NonZeroUsize,
@@ -105,7 +105,6 @@ impl Args {
             seal_after: Duration::from(self.seal_after),
             purge_after: Duration::from(self.purge_after),
             keep_dropped: Duration::from(self.keep_dropped),
-            is_established: self.established,
         }
     }
 }

@@ -4,6 +4,7 @@ pub mod coordinator;
 mod discovery;
 mod limits;
 mod logging;
+mod loss;
 pub mod signals;
 pub mod worker;
 

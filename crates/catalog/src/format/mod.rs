@@ -26,7 +26,7 @@ use crate::{Change, Snapshot};
 
 const MARKER: [u8; 10] = [0xff; 10];
 const POSITIONAL: u8 = 2;
-const NAMED: u8 = 3;
+pub(crate) const NAMED: u8 = 3;
 
 pub(crate) trait Stored: Serialize + DeserializeOwned {
     const FORMAT: u8 = POSITIONAL;

@@ -57,6 +57,11 @@ impl Store for Embedded {
         })
     }
 
+    /// Its one writer remembers all that it has.
+    fn continuity(&self) -> u64 {
+        0
+    }
+
     fn is_exclusive(&self) -> bool {
         true
     }

@@ -8,7 +8,7 @@
 use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -23,9 +23,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
 
-use super::doubts::{DOUBT, Doubt, Doubts};
-use super::overrides::{OVERRIDE, Override};
-use super::{Read, Reply, Store, Transaction, Write, seal, unseal};
+use super::{Reply, Store, Transaction, Write, seal, unseal};
 
 const PREFIX: &str = "/berth/";
 /// The first key after all that begin with `PREFIX`.
@@ -46,7 +44,7 @@ const SILENCE_MAX: Duration = Duration::from_secs(2);
 const REPLY_BYTES_MAX: usize = 256 << 20;
 const DAMAGED: &str =
     "a value in this etcd member fails its checksum: restart it, so that it copies another's";
-const OVERRIDDEN: &str = "it may have lost changes, and is yet to begin a new era";
+const WENT_BACK: &str = "it went back from revision";
 /// In etcd's refusal while its NOSPACE alarm is raised.
 const NO_SPACE: &str = "database space exceeded";
 const FULL: &str = "the catalog's etcd is full. Members that `berth catalog` runs make room by themselves, so try \
@@ -69,12 +67,25 @@ pub(crate) struct Etcd {
     /// The member that answered last.
     preferred: AtomicUsize,
     highest_revision: AtomicI64,
-    has_gone_back: AtomicBool,
-    /// Whether it refuses the replies between an override and its era.
-    is_fenced: bool,
-    doubts: Doubts,
+    continuity: parking_lot::Mutex<Continuity>,
     /// Whether the last put that etcd answered was refused for lack of space. Every lease renewal is a put.
     is_full: watch::Sender<bool>,
+}
+
+/// Disks are put back only under members that have stopped, and the leader that is then elected has a new term. A term's number can
+/// come again in the new history, but not without a request that failed, or a long time in which none was made.
+struct Continuity {
+    breaks: u64,
+    term: u64,
+    heard_at: Instant,
+}
+
+impl Continuity {
+    /// `term` is None for a request that has failed.
+    fn note(&mut self, term: Option<u64>) {
+        self.breaks += u64::from(term != Some(self.term) || self.heard_at.elapsed() > SILENCE_MAX);
+        (self.term, self.heard_at) = (term.unwrap_or(self.term), Instant::now());
+    }
 }
 
 impl Etcd {
@@ -93,16 +104,9 @@ impl Etcd {
             members,
             clients,
             highest_revision: AtomicI64::new(0),
-            has_gone_back: AtomicBool::new(false),
-            is_fenced: true,
-            doubts: Doubts::default(),
+            continuity: Continuity { breaks: 0, term: 0, heard_at: Instant::now() }.into(),
             is_full: watch::Sender::new(false),
         })
-    }
-
-    /// For whoever begins an era.
-    pub fn unfenced(self) -> Etcd {
-        Etcd { is_fenced: false, ..self }
     }
 
     async fn ask(&self, member: usize, request: Txn) -> (usize, Result<Reply, String>) {
@@ -111,25 +115,20 @@ impl Etcd {
             etcd_client::Error::GRpcStatus(status) => status.message().to_owned(),
             other => other.to_string(),
         });
+        let term = response.as_ref().ok().and_then(|response| Some(response.header()?.raft_term()));
         let checked = response.and_then(|response| {
-            let (revision, term) = response.header().map_or((0, 0), |it| (it.revision(), it.raft_term()));
+            let revision = response.header().map_or(0, |it| it.revision());
             if revision < seen {
-                self.has_gone_back.store(true, Relaxed);
-                return Err(format!("it went back from revision {seen} to {revision}"));
+                return Err(format!("{WENT_BACK} {seen} to {revision}"));
             }
-            let mut reply = unseal(reply(&response)).ok_or_else(|| {
+            let reply = unseal(reply(&response)).ok_or_else(|| {
                 tracing::error!(member = self.members[member], "{DAMAGED}");
                 DAMAGED.to_owned()
             })?;
-            let cleared = reply.pop().unwrap_or_default();
-            let recorded = reply.pop().unwrap_or_default();
-            if self.is_fenced && Override::of_term(term).lacks_era(&recorded) {
-                return Err(OVERRIDDEN.to_owned());
-            }
-            self.doubts.note(term, &cleared);
             self.highest_revision.fetch_max(revision, Relaxed);
             Ok(reply)
         });
+        self.continuity.lock().note(term.filter(|_| checked.is_ok()));
         (member, checked)
     }
 
@@ -198,6 +197,10 @@ impl Store for Etcd {
                             }
                         }
                         failures[member] = failure;
+                        // One member that goes back is damaged. If most have, the keepers make up for it.
+                        if self.is_most(failures.iter().filter(|it| it.starts_with(WENT_BACK)).count()) {
+                            self.highest_revision.store(0, Relaxed);
+                        }
                         unanswered[member] -= 1;
                         repeat_at = repeat_at.min(Instant::now() + REPEAT_AFTER_REFUSAL);
                     }
@@ -228,22 +231,8 @@ impl Store for Etcd {
         room.map(drop).map_err(|_| Code::DiskFull.error(FULL))
     }
 
-    async fn accept_rollback_if(&self, key: &str, is_meant: &(dyn for<'a> Fn(&'a [u8]) -> bool + Sync)) {
-        if !self.has_gone_back.swap(false, Relaxed) {
-            return;
-        }
-        let read = request(Transaction::reading(vec![Read::one(key)]));
-        for mut client in Vec::from_iter(self.clients.get().iter().map(kv)) {
-            if let Ok(Ok(response)) = timeout(SILENCE_MAX, client.txn(read.clone())).await
-                && unseal(reply(&response)).iter().flatten().take(1).flatten().any(|value| is_meant(value))
-            {
-                return self.highest_revision.store(0, Relaxed);
-            }
-        }
-    }
-
-    fn doubt(&self) -> Option<Doubt> {
-        self.doubts.open()
+    fn continuity(&self) -> u64 {
+        self.continuity.lock().breaks
     }
 
     fn is_exclusive(&self) -> bool {
@@ -285,15 +274,6 @@ pub(crate) async fn for_each_pair(
     }
 }
 
-/// As far as this one member has applied its log.
-pub async fn override_without_era(member: &Client) -> Result<Option<Override>, etcd_client::Error> {
-    let local = GetOptions::new().with_serializable();
-    let found = member.kv_client().get(format!("{PREFIX}{OVERRIDE}"), Some(local)).await?;
-    let last = Override::of_term(found.header().map_or(0, |header| header.raft_term()));
-    let recorded = unseal(vec![found.kvs().iter().map(|pair| pair.value().to_vec()).collect()]);
-    Ok(last.lacks_era(&recorded.unwrap_or_default().concat()).then_some(last))
-}
-
 impl EtcdConfig {
     /// A client of one member, which dials when it is first used.
     pub async fn client(&self, endpoint: &str) -> Result<Client, etcd_client::Error> {
@@ -320,7 +300,6 @@ impl EtcdConfig {
     }
 }
 
-/// Its last reads are of [`OVERRIDE`] and [`DOUBT`].
 fn request(Transaction { guard, writes, reads }: Transaction) -> Txn {
     let key = |key: String| format!("{PREFIX}{key}");
     let guard = guard.map(|(guarded, expected)| match expected {
@@ -333,7 +312,7 @@ fn request(Transaction { guard, writes, reads }: Transaction) -> Txn {
             TxnOp::delete(key(keys.start), Some(DeleteOptions::new().with_range(key(keys.end))))
         }
     });
-    let reads = reads.into_iter().chain([Read::one(OVERRIDE), Read::one(DOUBT)]).map(|read| {
+    let reads = reads.into_iter().map(|read| {
         let options = GetOptions::new().with_range(key(read.keys.end)).with_limit(read.limit as i64);
         TxnOp::get(key(read.keys.start), Some(options))
     });

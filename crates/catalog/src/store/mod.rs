@@ -1,26 +1,20 @@
 //! All that the catalog asks of a database: one kind of transaction over ordered keys.
 
-mod doubts;
 mod embedded;
 mod etcd;
-mod overrides;
 
 use std::ops::Range;
 
 use async_trait::async_trait;
 use berth_types::Result;
 
-pub(crate) use doubts::DOUBT;
-pub use doubts::Doubt;
 pub(crate) use embedded::Embedded;
+pub use etcd::EtcdConfig;
 pub(crate) use etcd::{Etcd, for_each_pair};
-pub use etcd::{EtcdConfig, override_without_era};
-pub(crate) use overrides::OVERRIDE;
-pub use overrides::Override;
 
 #[async_trait]
 pub(crate) trait Store: Send + Sync {
-    /// Linearizable, durable and bounded in time. It may take effect more than once, and after an error
+    /// Linearizable, durable and bounded in time, unless its disks go back. It may take effect more than once, and after an error
     /// it may still take effect later.
     async fn transact(&self, transaction: Transaction) -> Result<Reply>;
 
@@ -29,13 +23,8 @@ pub(crate) trait Store: Send + Sync {
         Ok(())
     }
 
-    /// A store that has gone back fails every transaction. This ends that, if `key`'s value shows that it was meant.
-    async fn accept_rollback_if(&self, _key: &str, _is_meant: &(dyn for<'a> Fn(&'a [u8]) -> bool + Sync)) {}
-
-    /// One that a reply has shown, and that nobody is known to have cleared.
-    fn doubt(&self) -> Option<Doubt> {
-        None
-    }
+    /// Stays the same only for as long as the store cannot have gone back.
+    fn continuity(&self) -> u64;
 
     /// Whether this process is the only one that can write.
     fn is_exclusive(&self) -> bool;

@@ -46,6 +46,8 @@ const SYSTEM_TABLES: &[&str] = &[
     "advice",
     "grants",
     "roles",
+    "keepers",
+    "losses",
 ];
 pub const SYSTEM_SCHEMAS: [(i32, &str); 3] =
     [(11, "pg_catalog"), (13_000, "information_schema"), (15_000, "system")];

@@ -117,7 +117,6 @@ impl Catalog {
             worker: WorkerId(worker as u32),
             desired_state,
             unpinned: Some(Vec::new()),
-            epochs: Epochs::default(),
         }
     }
 

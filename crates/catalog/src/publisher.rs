@@ -1,0 +1,520 @@
+//! Publishes a version only once the [keepers](berth_keepers) hold it, and repairs the store whenever it is behind them.
+//!
+//! A cluster gets keepers with feature version 6. Until then the store's word counts, once most workers have answered and
+//! none knows better. An embedded store has one writer, who needs the keepers for its start and its appends, but not to read.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use berth_keepers::{
+    Ballot, Failure, Look, Obstacle, Plan, Reading, Seat, Tending, Term, Worker, keep, read, repair,
+};
+use berth_types::{ClusterId, Code, Error, Result, TableId, Version};
+use itertools::Itertools;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::log::{Applied, Found, Log, rewritten};
+use crate::site::Site;
+use crate::{Change, KeepersConfig};
+
+const KEPT_SINCE_FEATURE_VERSION: u32 = 6;
+const READ_WAIT_MAX: Duration = Duration::from_secs(4);
+const APPEND_WAIT_MAX: Duration = Duration::from_secs(8);
+/// An in-doubt compare-and-swap is sent again.
+const SWAP_TRIES: usize = 3;
+/// For another coordinator's repair, besides twice as long as the last one here took.
+const RIVAL_WAIT_MAX: Duration = Duration::from_secs(1);
+const RETRY_AFTER: Duration = Duration::from_millis(15);
+const RETRY_IF_BLOCKED_AFTER: Duration = Duration::from_millis(150);
+/// Long enough to make and send a large checkpoint.
+const TENDING_PATIENCE: Duration = Duration::from_secs(20);
+/// Workers that join wait for it.
+const SEATING_PATIENCE: Duration = Duration::from_millis(500);
+const KEPT_ENTRIES_MAX: u64 = 1000;
+const CALLERS_MAX: usize = 4096;
+const EMPTY: &str = "the catalog is empty, but this cluster has had workers. Start those that have their disks, which bring it \
+                     back. To start a new cluster, empty every node's data directory, and take `established` back";
+
+/// The outcome of a compare-and-swap that appends to the log.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum CasOutcome {
+    Won(Version),
+    /// Another change took that place in the log.
+    Lost,
+}
+
+pub(crate) struct Publisher {
+    site: Site,
+    state: Mutex<State>,
+    /// Held for a whole repair. It has the last ballot that was used.
+    repairing: tokio::sync::Mutex<Ballot>,
+    tending: Mutex<Tending>,
+    opened_at: Instant,
+}
+
+#[derive(Default)]
+struct State {
+    /// That of the newest version that is published.
+    term: Option<Term>,
+    /// A version has been published since the start.
+    is_confirmed: bool,
+    /// For good.
+    refusal: Option<Error>,
+    /// Why the keepers could not be had, until they next can.
+    obstacle: Option<Error>,
+    /// The highest version that a member has said it has seen, if a read did not find it.
+    seen: Version,
+    /// An empty worker has called an empty catalog, of a cluster that is established.
+    is_missing: bool,
+    /// Another coordinator's ballot, and when it was first met.
+    rival: Option<(Ballot, Instant)>,
+    last_repair_took: Duration,
+    oldest_kept: Option<Version>,
+}
+
+impl Publisher {
+    pub fn new(log: Arc<Log>, config: Option<KeepersConfig>) -> Publisher {
+        let is_confirmed = config.is_none() || log.cached().workers.is_empty();
+        Publisher {
+            site: Site {
+                log,
+                config,
+                callers: Mutex::default(),
+                sought: Mutex::default(),
+                failures: Arc::default(),
+                borne_out: Mutex::default(),
+            },
+            state: State { is_confirmed, ..State::default() }.into(),
+            repairing: Ballot { round: 0, owner: rand::random() }.into(),
+            tending: Mutex::default(),
+            opened_at: Instant::now(),
+        }
+    }
+
+    pub fn check(&self) -> Result<()> {
+        let (cached, state) = (self.site.log.cached(), self.state.lock());
+        if let Some(refusal) = &state.refusal {
+            return Err(refusal.clone());
+        }
+        if cached.workers.is_empty() && (state.is_missing || self.site.sought.lock().is_some()) {
+            return Err(state.obstacle.clone().unwrap_or_else(|| Code::Unavailable.error(EMPTY)));
+        }
+        if state.is_confirmed && state.seen <= cached.version {
+            return Ok(());
+        }
+        let unconfirmed = "too few workers have confirmed that this coordinator's catalog is up to date";
+        Err(state.obstacle.clone().unwrap_or_else(|| Code::Unavailable.error(unconfirmed)))
+    }
+
+    /// Whether the cached snapshot is the newest, with no need to ask.
+    pub fn is_current(&self) -> bool {
+        self.site.log.store.is_exclusive() && self.check().is_ok()
+    }
+
+    pub fn obstacle(&self) -> Option<Error> {
+        self.state.lock().obstacle.clone()
+    }
+
+    pub fn refusal(&self) -> Option<Error> {
+        self.state.lock().refusal.clone()
+    }
+
+    /// Stops serving, for good.
+    pub fn refuse(&self, reason: String) -> Error {
+        self.state.lock().refusal.get_or_insert(Code::Unavailable.error(reason)).clone()
+    }
+
+    pub fn keepers(&self) -> Vec<String> {
+        self.state.lock().term.iter().flat_map(Term::seats).map(|seat| seat.name.clone()).collect()
+    }
+
+    /// While this coordinator leads: the oldest version that a keeper may be left with.
+    pub fn oldest_kept(&self) -> Option<Version> {
+        self.state.lock().oldest_kept
+    }
+
+    /// Afterwards the cached snapshot has every change that was published before the call.
+    pub async fn sync(&self) -> Result<()> {
+        self.settle(false, Instant::now() + READ_WAIT_MAX).await
+    }
+
+    /// The same for every change in the store, with one try.
+    pub async fn follow_store(&self) -> Result<()> {
+        self.settle(true, Instant::now()).await
+    }
+
+    /// Appends `change` if `version` is still the newest. Either way the cached snapshot moves on.
+    pub async fn append(&self, version: Version, change: &Change) -> Result<CasOutcome> {
+        let log = &self.site.log;
+        // So that no outcome is in doubt for a fault that is known already.
+        if self.check().is_err() || self.obstacle().is_some() {
+            self.settle(true, Instant::now() + READ_WAIT_MAX).await?;
+        }
+        let Some(proposal) = log.propose(version, change).await? else { return Ok(CasOutcome::Lost) };
+        let (own, mut failure) = (proposal.position(), rewritten());
+        for _ in 0..SWAP_TRIES {
+            let found = match log.swap(&proposal).await.and_then(|found| self.site.own(found)) {
+                Ok(found) => found,
+                Err(error) => {
+                    failure = error;
+                    continue;
+                }
+            };
+            let deadline = Instant::now() + APPEND_WAIT_MAX;
+            let mut published = match found {
+                Some(found) if self.try_publishing(&found).await => found.tip,
+                _ => log.published(),
+            };
+            if published.position.version < own.version {
+                self.settle(true, deadline).await.map_err(outcome_unknown)?;
+                published = log.published();
+            }
+            match published.position_of(own.version) {
+                Some(winner) if winner == own => return Ok(CasOutcome::Won(own.version)),
+                Some(_) => return Ok(CasOutcome::Lost),
+                None if published.position.version > own.version => {
+                    return Err(outcome_unknown("its place in the log has been trimmed since"));
+                }
+                // A repair has gone on without it, and its place is still free.
+                None => {}
+            }
+        }
+        Err(outcome_unknown(failure))
+    }
+
+    /// Whether the store's tip is published now, though it may not be the newest.
+    async fn try_publishing(&self, found: &Found) -> bool {
+        let is_kept = match &found.term {
+            Some(term) => {
+                self.state.lock().term.as_ref() == Some(term) && keep(&self.site, term, found).await
+            }
+            None => self.may_go_unkept(&found.tip),
+        };
+        if is_kept {
+            self.publish(found.term.clone(), &found.tip);
+        }
+        is_kept
+    }
+
+    fn may_go_unkept(&self, tip: &Arc<Applied>) -> bool {
+        self.state.lock().term.is_none() && !self.may_found()(tip) && self.check().is_ok()
+    }
+
+    fn may_found(&self) -> fn(&Arc<Applied>) -> bool {
+        match self.site.config {
+            Some(_) => |it| it.snapshot.feature_version >= KEPT_SINCE_FEATURE_VERSION,
+            None => |_| false,
+        }
+    }
+
+    fn publish(&self, term: Option<Term>, catalog: &Arc<Applied>) {
+        self.site.log.publish(catalog);
+        let mut state = self.state.lock();
+        if term.as_ref().map(|it| it.ballot) > state.term.as_ref().map(|it| it.ballot) {
+            state.term = term;
+        }
+        state.is_confirmed = true;
+    }
+
+    /// Reads, and repairs if need be, until one of them works or the time is up.
+    async fn settle(&self, to_tip: bool, deadline: Instant) -> Result<()> {
+        loop {
+            self.refusal().map_or(Ok(()), Err)?;
+            let Some(promised) = self.try_reading(to_tip).await? else { break };
+            let failure = match self.repair(promised, None, None).await {
+                Ok(()) => break,
+                Err(failure) => failure,
+            };
+            let rest =
+                if matches!(failure, Failure::Blocked { .. }) { RETRY_IF_BLOCKED_AFTER } else { RETRY_AFTER };
+            let error = self.explain(failure);
+            if Instant::now() >= deadline {
+                return Err(error);
+            }
+            sleep(rest.mul_f32(rand::random_range(0.5..1.5))).await;
+        }
+        if self.state.lock().obstacle.take().is_some() {
+            tracing::info!("the catalog's keepers are back");
+        }
+        self.check()
+    }
+
+    /// If a repair is needed, the highest ballot that a keeper has promised.
+    async fn try_reading(&self, to_tip: bool) -> Result<Option<Ballot>> {
+        let log = &self.site.log;
+        let (term, is_confirmed, seen) = {
+            let state = self.state.lock();
+            (state.term.clone(), state.is_confirmed, state.seen)
+        };
+        let published = log.published();
+        // An embedded store's writer begins a ballot of its own, which shuts out any copy of it.
+        if !is_confirmed && log.store.is_exclusive() || seen > published.position.version {
+            return Ok(Some(Ballot::default()));
+        }
+        let continuity = log.store.continuity();
+        match read(&self.site, term.as_ref().map(|term| (term, published.position)), to_tip).await? {
+            Reading::Fresh(term, catalog) => {
+                self.publish(Some(term), &catalog);
+                *self.site.borne_out.lock() = Some(continuity);
+            }
+            Reading::NeedsRepair(promised) => return Ok(Some(promised)),
+            Reading::Unkept(Found { tip, .. })
+                if tip.snapshot.workers.is_empty() && published.snapshot.workers.is_empty() =>
+            {
+                log.publish(&tip)
+            }
+            Reading::Unkept(Found { tip, .. }) => {
+                let (stored, own) = (tip.position, published.position);
+                if stored.version <= own.version
+                    && stored != own
+                    && tip.snapshot.cluster == published.snapshot.cluster
+                {
+                    self.note_seen(own.version.max(Version(stored.version.0 + 1)));
+                }
+                if !self.may_go_unkept(&tip) || self.state.lock().seen > stored.version {
+                    return Ok(Some(Ballot::default()));
+                }
+                self.publish(None, &tip)
+            }
+        }
+        Ok(None)
+    }
+
+    fn note_seen(&self, version: Version) {
+        let mut state = self.state.lock();
+        state.seen = state.seen.max(version);
+    }
+
+    /// It leaves the work to a repair that is under way, here or, for a while, on another coordinator.
+    async fn repair(
+        &self,
+        promised: Ballot,
+        wanted: Option<Vec<Seat>>,
+        accepted: Option<Version>,
+    ) -> Result<(), Failure> {
+        let busy =
+            || Err(Code::Unavailable.error("the catalog's keepers are being repaired; try again").into());
+        let mut ballot = match self.repairing.try_lock() {
+            Ok(ballot) => ballot,
+            Err(_) if wanted.is_some() || accepted.is_some() => self.repairing.lock().await,
+            Err(_) => {
+                drop(self.repairing.lock().await);
+                return busy();
+            }
+        };
+        let (began, is_exclusive) = (Instant::now(), self.site.log.store.is_exclusive());
+        let mut plan = {
+            let state = &mut *self.state.lock();
+            let known = state.term.as_ref().map(|term| term.ballot).unwrap_or_default();
+            if promised > known && promised.owner != ballot.owner && !is_exclusive {
+                let (_, since) = *state
+                    .rival
+                    .insert(state.rival.filter(|it| it.0 == promised).unwrap_or((promised, began)));
+                if since.elapsed() < RIVAL_WAIT_MAX + 2 * state.last_repair_took {
+                    return busy();
+                }
+            }
+            Plan {
+                ballot: *ballot,
+                published: state.term.clone().map(|term| (Some(term), self.site.log.published())),
+                is_sole_writer: is_exclusive && state.term.is_some(),
+                wanted,
+                seen: state.seen,
+                accepted,
+                may_found: self.may_found(),
+            }
+        };
+        let outcome = repair(&self.site, &mut plan).await;
+        if std::mem::replace(&mut *ballot, plan.ballot) != plan.ballot {
+            self.state.lock().last_repair_took = began.elapsed();
+        }
+        let (term, catalog) = outcome?;
+        self.publish(term, &catalog);
+        tracing::info!(version = %catalog.position.version, keepers = ?self.keepers(), "the catalog is up to date");
+        Ok(())
+    }
+
+    /// For the client and the log.
+    fn explain(&self, failure: Failure) -> Error {
+        let (obstacle, found, seen) = match failure {
+            Failure::Failed(error) => return self.obstacle().unwrap_or(error),
+            Failure::Deposed => {
+                return self.refuse(
+                    "the catalog is behind its workers, which follow another copy of it. Run only one coordinator on an \
+                     embedded catalog"
+                        .into(),
+                );
+            }
+            Failure::Blocked { obstacle, found, seen } => (obstacle, found, seen),
+        };
+        let with_cause = |name: String| match self.site.failures.lock().get(&name) {
+            Some(why) => format!("{name} ({why})"),
+            None => name,
+        };
+        let cause = match obstacle {
+            Obstacle::Silent(names) => format!(
+                "too few workers have confirmed that the catalog is up to date: start {}, or empty workers of those names",
+                names.into_iter().map(with_cause).join(", ")
+            ),
+            Obstacle::FewWorkers if found.is_none() => EMPTY.into(),
+            Obstacle::FewWorkers => {
+                "too few workers have confirmed that the catalog is up to date: start most of them".into()
+            }
+            Obstacle::Tie => {
+                "the catalog's keepers have two changes for its last version: start them all".into()
+            }
+            Obstacle::Lost => "the catalog is behind its workers: put its newest copy back".into(),
+        };
+        let known_lost = |found: Version| match seen > found {
+            true => format!("versions {} to {seen}, and any later ones", found.0 + 1),
+            false => "any later versions that only the missing disks have".into(),
+        };
+        let way_on = found.map(|found| {
+            format!(
+                ". If that cannot be, `berth coordinator --config FILE --accept-loss-after {found}` goes on from version \
+                 {found}, and gives up {}",
+                known_lost(found)
+            )
+        });
+        let error = Code::Unavailable.error(cause + &way_on.unwrap_or_default());
+        if self.state.lock().obstacle.replace(error.clone()).as_ref() != Some(&error) {
+            tracing::warn!("{error}");
+        }
+        error
+    }
+
+    pub async fn accept_loss(&self, kept: Version) -> Result<()> {
+        let Err(mut error) = self.settle(true, Instant::now() + READ_WAIT_MAX).await else {
+            return Err(Code::InvalidStatement.error("the catalog is up to date, so nothing was given up"));
+        };
+        let deadline = Instant::now() + APPEND_WAIT_MAX;
+        while self.refusal().is_none() && Instant::now() < deadline {
+            match self.repair(Ballot::default(), None, Some(kept)).await {
+                Ok(()) => return self.settle(true, deadline).await,
+                Err(failure @ Failure::Blocked { .. }) => return Err(self.explain(failure)),
+                Err(failure) => error = self.explain(failure),
+            }
+            sleep(RETRY_IF_BLOCKED_AFTER).await;
+        }
+        Err(error)
+    }
+
+    pub async fn tend(&self, is_leader: bool) {
+        self.look(is_leader, TENDING_PATIENCE).await;
+        let term = self.state.lock().term.clone().filter(|_| is_leader);
+        let oldest = term.map(|term| self.tending.lock().oldest_tip(&self.site, &term));
+        self.state.lock().oldest_kept = oldest.map(|oldest| oldest.max(self.site.log.cached().watermark));
+    }
+
+    pub async fn seat(&self) {
+        let deadline = Instant::now() + READ_WAIT_MAX;
+        while !self.look(false, SEATING_PATIENCE).await && Instant::now() < deadline {
+            sleep(RETRY_AFTER).await;
+            if self.sync().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// False if a repair is due, and may work at another try.
+    async fn look(&self, is_leader: bool, patience: Duration) -> bool {
+        let Some(term) = self.state.lock().term.clone().filter(|_| self.site.config.is_some()) else {
+            return true;
+        };
+        let published = self.site.log.published();
+        let worker = |(_, it): (_, &crate::Member)| Worker {
+            name: it.name.clone(),
+            address: it.address,
+            zone: it.zone,
+        };
+        let workers = Vec::from_iter(published.snapshot.active_members().map(worker));
+        // The leader trims first, and the others only if it cannot.
+        let entries_max = if is_leader { KEPT_ENTRIES_MAX } else { 10 * KEPT_ENTRIES_MAX };
+        let now = self.opened_at.elapsed();
+        let look =
+            Look { term: &term, workers: &workers, now, may_replace: is_leader, patience, entries_max };
+        let tending = self.tending.lock().clone();
+        let probes = tending.probe(&self.site, &look, &published).await;
+        let Some((wanted, promised)) = self.tending.lock().note(&look, probes) else { return true };
+        // A repair that cannot write its term to the store would stop every read.
+        if self.refusal().is_some() || self.site.log.store.wait_for_room().await.is_err() {
+            return true;
+        }
+        if self.state.lock().term.as_ref() != Some(&term) {
+            return false;
+        }
+        match self.repair(promised, Some(wanted), None).await {
+            Err(Failure::Failed(_)) => return false,
+            Err(Failure::Deposed) => _ = self.explain(Failure::Deposed),
+            _ => {}
+        }
+        true
+    }
+
+    /// Whether the caller may know more than the cached snapshot, and must be judged after a read.
+    pub fn note_caller(
+        &self,
+        name: &str,
+        address: std::net::SocketAddr,
+        seen: Option<(ClusterId, Version)>,
+    ) -> bool {
+        let (cached, mut callers) = (self.site.log.cached(), self.site.callers.lock());
+        if cached.member_named(name).is_some_and(|(_, member)| member.address == address) {
+            callers.remove(name);
+        } else if callers.len() < CALLERS_MAX {
+            callers.insert(name.into(), address);
+        }
+        drop(callers);
+        match seen {
+            Some((cluster, _)) if cached.workers.is_empty() && cluster != cached.cluster => {
+                *self.site.sought.lock() = Some(cluster);
+                true
+            }
+            Some((cluster, version)) => cluster != cached.cluster || version > cached.version,
+            None => cached.workers.is_empty(),
+        }
+    }
+
+    /// Whether the catalog is behind the caller.
+    pub fn judge_caller(&self, name: &str, seen: Option<(ClusterId, Version)>) -> Result<bool> {
+        let cached = self.site.log.cached();
+        let Some((cluster, version)) = seen else {
+            let is_established = self.site.config.as_ref().is_some_and(|config| config.is_established);
+            self.state.lock().is_missing |= is_established && cached.workers.is_empty();
+            return self.check().map(|()| false);
+        };
+        if cluster != cached.cluster {
+            // A stray worker must not stop a cluster that is in use. Having workers is no sign of that, since one that lost
+            // its disk along with the catalog's joins without objecting.
+            if cached.next_table == TableId(0) {
+                self.refuse(format!(
+                    "the catalog is empty, but worker \"{name}\" holds data of an earlier one. To bring that back, empty the \
+                     catalog and the workers that have joined it, set `established`, and restart. To start a new cluster, \
+                     empty that worker's data directory, and restart"
+                ));
+            }
+            return Err(Code::Forbidden.error(format!(
+                "worker \"{name}\" holds data of another cluster than this one, {}; point it at its own coordinators, or \
+                 empty its data directory",
+                cached.cluster
+            )));
+        }
+        if version <= cached.version {
+            return Ok(false);
+        }
+        if cached.member_named(name).is_none() && !cached.workers.is_empty() {
+            return Err(Code::Forbidden.error(format!(
+                "the catalog does not know this worker, which has seen a version {version} that it lacks; empty its data \
+                 directory, if the catalog is the newest"
+            )));
+        }
+        self.note_seen(version);
+        Ok(true)
+    }
+}
+
+fn outcome_unknown(cause: impl std::fmt::Display) -> Error {
+    Code::OutcomeUnknown
+        .error(format!("it is unknown whether this took effect, so check before repeating it: {cause}"))
+}

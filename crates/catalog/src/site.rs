@@ -1,0 +1,245 @@
+//! This coordinator's store, network and cipher, as the [keepers' protocol](berth_keepers) uses them.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use berth_keepers::{
+    Ballot, Candidate, Chain, Checkpoint, Entry, Position, Reply, Request, Seat, Term, choose,
+};
+use berth_protocol::keepers::{AskKeeper, AskKeeperInBulk};
+use berth_rpc::{Network, Symptom};
+use berth_types::{ClusterId, Code, Error, Result, Version};
+use futures::future::Either;
+use parking_lot::Mutex;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use crate::MemberState;
+use crate::cipher::{Key, Place};
+use crate::format::{decode, encode};
+use crate::log::{Applied, Encoded, Found, Log, rewritten};
+
+const SILENCE_MAX: Duration = Duration::from_secs(2);
+/// For a keeper that answers probes while its disk hangs.
+const CALL_TIME_MAX: Duration = Duration::from_secs(8);
+const BULK_CALL_TIME_MAX: Duration = Duration::from_secs(60);
+const CONTROL_BYTES_MAX: usize = 256 << 10;
+
+#[derive(Clone)]
+pub struct KeepersConfig {
+    pub network: Network,
+    /// Known to all coordinators, and to no worker. It opens what keepers hold once the store is lost.
+    pub secret: Vec<u8>,
+    /// The cluster has had workers, so a catalog without any has lost its disk.
+    pub is_established: bool,
+}
+
+pub(crate) struct Site {
+    pub log: Arc<Log>,
+    pub config: Option<KeepersConfig>,
+    /// Workers that have called from another address than the catalog has for them.
+    pub callers: Mutex<BTreeMap<String, SocketAddr>>,
+    /// The cluster of a worker that has called a catalog without any.
+    pub sought: Mutex<Option<ClusterId>>,
+    /// By name, why workers have not answered when they were last asked.
+    pub failures: Arc<Mutex<BTreeMap<String, String>>>,
+    /// The store's continuity before the last read that the keepers bore out.
+    pub borne_out: Mutex<Option<u64>>,
+}
+
+impl Site {
+    pub fn cluster(&self) -> ClusterId {
+        let cached = self.log.cached();
+        self.sought.lock().filter(|_| cached.workers.is_empty()).unwrap_or(cached.cluster)
+    }
+
+    /// None for the cluster that a coordinator has begun on finding the store empty.
+    pub fn own(&self, found: Option<Found>) -> Result<Option<Found>> {
+        let Some(found) = found else { return Ok(None) };
+        let is_open_to_any = self.log.cached().workers.is_empty() && self.sought.lock().is_none();
+        match found.tip.snapshot.cluster == self.cluster() || is_open_to_any {
+            true => Ok(Some(found)),
+            false if found.tip.snapshot.workers.is_empty() => Ok(None),
+            false if self.log.cached().workers.is_empty() => {
+                *self.sought.lock() = None;
+                Ok(Some(found))
+            }
+            false => Err(rewritten()),
+        }
+    }
+
+    fn outer_key(&self) -> Key {
+        Key::outer(self.config.as_ref().map_or(&[], |config| &config.secret))
+    }
+}
+
+impl berth_keepers::Site for Site {
+    type Catalog = Arc<Applied>;
+
+    fn position(catalog: &Arc<Applied>) -> Position {
+        catalog.position
+    }
+
+    fn ask(
+        &self,
+        name: &str,
+        address: SocketAddr,
+        request: &Request,
+    ) -> impl Future<Output = Option<Reply>> + use<> {
+        let call = AskKeeper { cluster: self.cluster(), name: name.into(), request: request.clone() };
+        let sent =
+            self.config.as_ref().map(|config| config.network.peer(address)).map(|peer| {
+                match is_bulky(request) {
+                    true => timeout(
+                        BULK_CALL_TIME_MAX,
+                        Either::Left(peer.call(&AskKeeperInBulk(call), SILENCE_MAX)),
+                    ),
+                    false => timeout(CALL_TIME_MAX, Either::Right(peer.call(&call, SILENCE_MAX))),
+                }
+            });
+        let (cached, failures, name) = (self.log.cached(), self.failures.clone(), name.to_owned());
+        async move {
+            let reply = match sent?.await {
+                // Its build keeps nothing.
+                Ok(Err(error)) if error.symptom == Symptom::Declined => Ok(Reply::default()),
+                Ok(Err(error)) => Err(error.to_string()),
+                Ok(Ok(reply)) => reply.map_err(|error| error.message),
+                Err(_) => Err("no answer in time".into()),
+            };
+            let mut reply = reply.map_err(|why| failures.lock().insert(name.clone(), why)).ok()?;
+            // Any key of a worker can claim a version. The members are witnesses enough.
+            if reply.status.seen > cached.version
+                && !cached.workers.is_empty()
+                && cached.member_named(&name).is_none()
+            {
+                reply.status.seen = Version(0);
+            }
+            Some(reply)
+        }
+    }
+
+    fn workers(&self) -> Vec<(String, SocketAddr)> {
+        let cached = self.log.cached();
+        let members = cached.workers.iter().filter(|member| member.state != MemberState::Removed);
+        members
+            .map(|member| (member.name.clone(), member.address))
+            .chain(self.callers.lock().clone())
+            .collect()
+    }
+
+    fn are_most(&self, has_answered: &dyn Fn(&str) -> bool) -> bool {
+        self.config.is_none() || self.log.cached().most_workers(|member| has_answered(&member.name))
+    }
+
+    fn choose(&self, catalog: &Arc<Applied>, present: Vec<Seat>) -> Vec<Seat> {
+        let candidate = |seat: Seat| {
+            let (_, member) = catalog.snapshot.member_named(&seat.name)?;
+            let is_away = member.state != MemberState::Active;
+            Some((seat, Candidate { zone: member.zone, is_keeper: false, is_away }))
+        };
+        let (seats, candidates): (Vec<_>, Vec<_>) = present.into_iter().filter_map(candidate).unzip();
+        choose(&candidates).into_iter().map(|place| seats[place].clone()).collect()
+    }
+
+    async fn sleep(&self, time: Duration) {
+        tokio::time::sleep(time).await
+    }
+
+    async fn read(&self) -> Result<Option<Found>> {
+        self.own(self.log.read().await?)
+    }
+
+    fn is_store_unbroken(&self) -> bool {
+        *self.borne_out.lock() == Some(self.log.store.continuity())
+    }
+
+    async fn claim(&self, ballot: Ballot) -> Result<Ballot> {
+        self.log.claim(ballot).await
+    }
+
+    async fn claimed(&self) -> Result<Ballot> {
+        Ok(self.log.claimed().await?.unwrap_or_default())
+    }
+
+    async fn found(&self, term: &Term) -> Result<()> {
+        self.log.found(term).await
+    }
+
+    async fn write(
+        &self,
+        tip: Option<&Arc<Applied>>,
+        term: Option<&Term>,
+        catalog: Option<&Arc<Applied>>,
+    ) -> Result<bool> {
+        let tip = match tip {
+            Some(tip) => Some(tip.position),
+            None => self
+                .log
+                .read()
+                .await?
+                .filter(|it| it.tip.snapshot.workers.is_empty())
+                .map(|it| it.tip.position),
+        };
+        self.log.replace(tip, term, catalog.map(|catalog| &**catalog)).await
+    }
+
+    async fn checkpoint(&self, term: &Term, catalog: &Arc<Applied>) -> Result<Checkpoint> {
+        let (key, outer) = (self.log.key()?, self.outer_key());
+        let (place, snapshot) = (Place(term.ballot, catalog.position), catalog.snapshot.clone());
+        let sealed = spawn_blocking(move || key.encrypt_checkpoint(&outer, place, encode(&*snapshot)));
+        Ok(Checkpoint { position: catalog.position, sealed: sealed.await.map_err(Error::internal)?.into() })
+    }
+
+    fn entries(&self, term: &Term, after: Version, catalog: &Arc<Applied>) -> Option<Vec<Entry>> {
+        let (key, _) = self.log.key().ok().zip(catalog.position_of(after))?;
+        let seal = |&Encoded { follows, position, ref bytes }: &Encoded| Entry {
+            follows,
+            position,
+            sealed: key.encrypt(Place(term.ballot, position), bytes.to_vec()).into(),
+        };
+        Some(catalog.at_hand.iter().filter(|it| it.position.version > after).map(seal).collect())
+    }
+
+    async fn restore(&self, term: &Term, chain: Chain) -> Result<Arc<Applied>> {
+        let (own, outer, ballot) = (self.log.key().ok(), self.outer_key(), term.ballot);
+        let restore = move || {
+            let Checkpoint { position, sealed } = chain.checkpoint.ok_or_else(unreadable)?;
+            let (key, snapshot) = Key::decrypt_checkpoint(own, &outer, Place(ballot, position), &sealed)
+                .ok_or_else(unreadable)?;
+            let mut catalog =
+                Applied { position, snapshot: Arc::new(decode(&snapshot)?), at_hand: Vec::new() };
+            for Entry { follows, position, sealed } in chain.entries {
+                let change =
+                    key.decrypt(Place(ballot, position), &sealed).filter(|_| follows == catalog.position);
+                catalog = catalog.then(position.nonce, change.ok_or_else(unreadable)?)?;
+            }
+            Ok::<_, Error>((key, Arc::new(catalog)))
+        };
+        let (key, catalog) = spawn_blocking(restore).await.map_err(Error::internal)??;
+        tracing::warn!(version = %catalog.position.version, "read the catalog from its keepers, as its store lacks some of it");
+        self.log.key.store(Some(key.into()));
+        Ok(catalog)
+    }
+
+    fn begin_era(&self, catalog: &Arc<Applied>, seen: Version) -> Result<Arc<Applied>> {
+        let unix_s = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        let snapshot = Arc::new(catalog.snapshot.next_era(seen, unix_s)?);
+        let position = Position { version: snapshot.version, nonce: rand::random() };
+        Ok(Arc::new(Applied { position, snapshot, at_hand: Vec::new() }))
+    }
+}
+
+fn is_bulky(request: &Request) -> bool {
+    let Request::Keep { chain, .. } = request else { return matches!(request, Request::Fetch) };
+    let boxes = chain.entries.iter().map(|it| &it.sealed).chain(chain.checkpoint.iter().map(|it| &it.sealed));
+    boxes.map(|sealed| sealed.len()).sum::<usize>() > CONTROL_BYTES_MAX
+}
+
+fn unreadable() -> Error {
+    Code::Unavailable.error(
+        "the catalog's store has lost changes, and the keepers' copy is damaged or was written under another node.key: \
+         give this coordinator the credentials that the cluster had",
+    )
+}

@@ -1,0 +1,21 @@
+//! What a coordinator asks of the workers that keep the catalog's log. An earlier build declines, and keeps none.
+
+use berth_keepers::{Reply, Request};
+use berth_types::{ClusterId, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::call;
+
+/// A worker answers it before it has joined too, which it cannot while its keepers are needed and it is one.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AskKeeper {
+    pub cluster: ClusterId,
+    pub name: String,
+    pub request: Request,
+}
+call!(35, Control, AskKeeper => Result<Reply>);
+
+/// The same, if it or its reply may be large.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AskKeeperInBulk(pub AskKeeper);
+call!(36, Bulk, AskKeeperInBulk => Result<Reply>);

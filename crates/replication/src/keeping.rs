@@ -1,0 +1,109 @@
+//! Keeps the catalog's log, if the coordinators make this worker one of its [keepers](berth_keepers).
+
+use std::io::{self, ErrorKind};
+use std::path::Path;
+use std::sync::Arc;
+
+use berth_keepers::{Chain, Keeper, Reply, Request};
+use berth_protocol::keepers::{AskKeeper, AskKeeperInBulk};
+use berth_rpc::Router;
+use berth_types::{ClusterId, Code, Error, Incarnation, Result};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use crate::Replicas;
+use crate::kept_log::KeptLog;
+
+const WAITING_MAX: usize = 256;
+
+pub(crate) struct Keeping {
+    /// Changed only after a sync, so that it can be told at any time. With the cluster whose log it has, if any.
+    synced: Mutex<(Option<ClusterId>, Keeper)>,
+    log: Arc<tokio::sync::Mutex<KeptLog>>,
+    waiting: Semaphore,
+}
+
+impl Keeping {
+    /// Blocks.
+    pub fn open(folder: &Path) -> Keeping {
+        let (log, found) = KeptLog::open(folder);
+        let mut keeper = Keeper::new(Incarnation(rand::random()));
+        found.iter().for_each(|(_, whole)| keeper.apply(whole));
+        Keeping {
+            synced: (found.map(|(cluster, _)| cluster), keeper).into(),
+            log: Arc::new(log.into()),
+            waiting: Semaphore::new(WAITING_MAX),
+        }
+    }
+
+    /// None if it takes the disk, or a turn after the requests that wait for it.
+    fn answer_at_once(&self, cluster: ClusterId, request: &Request) -> Option<Reply> {
+        let (own, keeper) = &*self.synced.lock();
+        let reply = keeper.reply(request);
+        let is_done = matches!(request, Request::Tell) || reply.holds && keeper.decide(request).is_none();
+        (is_done && own.is_none_or(|own| own == cluster)).then_some(reply)
+    }
+
+    /// Blocks.
+    fn answer(&self, log: &mut KeptLog, cluster: ClusterId, request: &Request) -> io::Result<Reply> {
+        if self.synced.lock().0.is_some_and(|own| own != cluster) {
+            self.start_empty(log);
+        }
+        let record = self.synced.lock().1.decide(request);
+        if let Some(record) = record {
+            log.write(cluster, &record)?;
+            let (own, keeper) = &mut *self.synced.lock();
+            *own = Some(cluster);
+            keeper.apply(&record);
+        }
+        let chain = if matches!(request, Request::Fetch) { log.read()?.chain } else { Chain::default() };
+        Ok(Reply { chain, ..self.synced.lock().1.reply(request) })
+    }
+
+    /// As after a restart with an empty disk.
+    fn start_empty(&self, log: &mut KeptLog) {
+        log.forget();
+        *self.synced.lock() = (None, Keeper::new(Incarnation(rand::random())));
+    }
+}
+
+impl Replicas {
+    pub(crate) fn route_keeping(self: &Arc<Self>, router: &mut Router) {
+        let this = self.clone();
+        router.on(move |call: AskKeeper| this.clone().keep(call));
+        let this = self.clone();
+        router.on(move |AskKeeperInBulk(call)| this.clone().keep(call));
+    }
+
+    async fn keep(self: Arc<Self>, AskKeeper { cluster, name, request }: AskKeeper) -> Result<Reply> {
+        self.check_disk()?;
+        let kept_cluster = self.keeping.synced.lock().0;
+        if name != self.config.name
+            || self.identity.cluster().or(kept_cluster).is_some_and(|own| own != cluster)
+        {
+            return Err(Code::Unavailable.error(format!("{} has its address now", self.config.name)));
+        }
+        let mut reply = match self.keeping.answer_at_once(cluster, &request) {
+            Some(reply) => reply,
+            None => self.clone().keep_on_disk(cluster, request).await?,
+        };
+        reply.status.seen = reply.status.seen.max(self.identity.seen());
+        Ok(reply)
+    }
+
+    async fn keep_on_disk(self: Arc<Self>, cluster: ClusterId, request: Request) -> Result<Reply> {
+        let _place =
+            self.keeping.waiting.try_acquire().map_err(|_| Code::Busy.error("its disk is far behind"))?;
+        let (this, mut log) = (self.clone(), self.keeping.log.clone().lock_owned().await);
+        let answer = move || {
+            this.keeping.answer(&mut log, cluster, &request).map_err(|error| {
+                if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::NotFound) {
+                    tracing::warn!(%error, "this worker's copy of the catalog's log is damaged, and will be replaced");
+                    this.keeping.start_empty(&mut log);
+                }
+                Code::Unavailable.error(format!("cannot keep the catalog's log: {error}"))
+            })
+        };
+        self.runtime.spawn_blocking(answer).await.map_err(Error::internal)?
+    }
+}

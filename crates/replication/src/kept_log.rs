@@ -1,0 +1,203 @@
+//! A keeper's [`Record`]s on its disk.
+//!
+//! There are two files, which take turns. One begins with a record that is whole, and later ones are appended. Both are
+//! written in place, and kept a little longer than they need be, so that a full disk still takes the commit that frees it.
+//!
+//! ```text
+//! frame   length (8) │ generation (8) │ salt (8) │ MessagePack │ CRC-32 of all that (4)
+//! ```
+//!
+//! The file with the higher generation counts, up to its first frame that is damaged or has another salt.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use berth_keepers::Record;
+use berth_types::ClusterId;
+
+use crate::folder::KEPT_LOGS;
+
+const HEADER_BYTES: usize = 24;
+const CHECKSUM_BYTES: usize = 4;
+const ROOM_BYTES: u64 = 256 << 10;
+
+pub(crate) struct KeptLog {
+    folder: PathBuf,
+    /// Its parity says which file it is in.
+    generation: u64,
+    salt: u64,
+    /// That of the last frame that was synced.
+    end: u64,
+    /// None until it has been written whole. After a start or a failure, the kernel may show pages that the disk lacks.
+    file: Option<File>,
+}
+
+/// What one file holds.
+struct Contents {
+    generation: u64,
+    salt: u64,
+    end: u64,
+    cluster: ClusterId,
+    whole: Record,
+}
+
+impl KeptLog {
+    /// Blocks, as all else does. What cannot be read is like a disk that has gone back, which every start is taken for.
+    pub fn open(folder: &Path) -> (KeptLog, Option<(ClusterId, Record)>) {
+        let found = KEPT_LOGS.iter().filter_map(|name| parse(&std::fs::read(folder.join(name)).ok()?));
+        let found = found.max_by_key(|contents| contents.generation);
+        let (generation, salt, end) = found.as_ref().map_or((0, 0, 0), |it| (it.generation, it.salt, it.end));
+        let log = KeptLog { folder: folder.into(), generation, salt, end, file: None };
+        (log, found.map(|contents| (contents.cluster, contents.whole)))
+    }
+
+    /// All its records as one. [`ErrorKind::InvalidData`] if some have rotted.
+    pub fn read(&self) -> io::Result<Record> {
+        if self.end == 0 {
+            return Ok(Record::default());
+        }
+        let bytes = std::fs::read(self.path(self.generation))?;
+        let found = bytes.get(..self.end as usize).and_then(parse);
+        let found = found.filter(|contents| (contents.salt, contents.end) == (self.salt, self.end));
+        found.map(|contents| contents.whole).ok_or_else(|| ErrorKind::InvalidData.into())
+    }
+
+    /// The next record will be all that it has.
+    pub fn forget(&mut self) {
+        (self.end, self.file) = (0, None);
+    }
+
+    pub fn write(&mut self, cluster: ClusterId, record: &Record) -> io::Result<()> {
+        let Some(file) = self.file.take().filter(|_| record.chain.checkpoint.is_none()) else {
+            let earlier = if record.is_whole { Record::default() } else { self.read()? };
+            return self.write_whole(cluster, &earlier.then(record.clone()));
+        };
+        let frame = frame(self.generation, self.salt, cluster, record)?;
+        self.write_at(&file, &frame, self.end)?;
+        (self.end, self.file) = (self.end + frame.len() as u64, Some(file));
+        Ok(())
+    }
+
+    fn write_whole(&mut self, cluster: ClusterId, whole: &Record) -> io::Result<()> {
+        let (generation, salt) = (self.generation + 1, rand::random());
+        let (file, frame) = (self.open_file(generation)?, frame(generation, salt, cluster, whole)?);
+        let needed = self.end.max(frame.len() as u64) + 2 * ROOM_BYTES;
+        if file.metadata()?.len() > needed {
+            file.set_len(needed)?;
+        }
+        self.write_at(&file, &frame, 0)?;
+        File::open(&self.folder)?.sync_all()?;
+        (self.generation, self.salt, self.end, self.file) =
+            (generation, salt, frame.len() as u64, Some(file));
+        Ok(())
+    }
+
+    fn write_at(&self, file: &File, frame: &[u8], offset: u64) -> io::Result<()> {
+        file.write_all_at(frame, offset)?;
+        let end = offset + frame.len() as u64;
+        if file.metadata()?.len() < end + ROOM_BYTES {
+            // If there is no room, what there is will do for a while.
+            let _ = [0, 1].map(|generation| lengthen(&self.open_file(generation)?, end + 2 * ROOM_BYTES));
+        }
+        file.sync_data()
+    }
+
+    fn open_file(&self, generation: u64) -> io::Result<File> {
+        File::options().write(true).create(true).truncate(false).open(self.path(generation))
+    }
+
+    fn path(&self, generation: u64) -> PathBuf {
+        self.folder.join(KEPT_LOGS[(generation % 2) as usize])
+    }
+}
+
+/// With zeros, so that a later sync has no metadata to write.
+fn lengthen(file: &File, length: u64) -> io::Result<()> {
+    let present = file.metadata()?.len();
+    file.write_all_at(&vec![0; length.saturating_sub(present) as usize], present)
+}
+
+fn frame(generation: u64, salt: u64, cluster: ClusterId, record: &Record) -> io::Result<Vec<u8>> {
+    let body = rmp_serde::to_vec_named(&(cluster, record)).map_err(io::Error::other)?;
+    let mut frame =
+        [[body.len() as u64, generation, salt].map(u64::to_le_bytes).as_flattened(), &body].concat();
+    frame.extend(crc32fast::hash(&frame).to_le_bytes());
+    Ok(frame)
+}
+
+fn parse(bytes: &[u8]) -> Option<Contents> {
+    let mut all = parse_frame(bytes)?;
+    while let Some(next) = parse_frame(&bytes[all.end as usize..]).filter(|next| next.salt == all.salt) {
+        all = Contents { end: all.end + next.end, whole: all.whole.then(next.whole), ..all };
+    }
+    Some(all)
+}
+
+fn parse_frame(bytes: &[u8]) -> Option<Contents> {
+    let words: [[u8; 8]; 3] = bytes.first_chunk::<HEADER_BYTES>()?.as_chunks().0.try_into().ok()?;
+    let [length, generation, salt] = words.map(u64::from_le_bytes);
+    let (checked, rest) = bytes.split_at_checked(HEADER_BYTES.checked_add(length as usize)?)?;
+    if *rest.first_chunk()? != crc32fast::hash(checked).to_le_bytes() {
+        return None;
+    }
+    let (cluster, whole) = rmp_serde::from_slice(&checked[HEADER_BYTES..]).ok()?;
+    Some(Contents { generation, salt, end: (checked.len() + CHECKSUM_BYTES) as u64, cluster, whole })
+}
+
+#[cfg(test)]
+mod tests {
+    use berth_keepers::{Checkpoint, Entry, Position};
+    use berth_types::Version;
+
+    use super::*;
+
+    const CLUSTER: ClusterId = ClusterId(7);
+
+    fn record(version: u64, is_checkpoint: bool) -> Record {
+        let at = |version| Position { version: Version(version), nonce: version };
+        let (position, sealed, mut record) = (at(version), vec![1; 100].into(), Record::default());
+        match is_checkpoint {
+            true => record.chain.checkpoint = Some(Checkpoint { position, sealed }),
+            false => record.chain.entries.push(Entry { follows: at(version - 1), position, sealed }),
+        }
+        record
+    }
+
+    #[test]
+    fn it_opens_as_it_was_after_every_write_and_never_outgrows_its_room() {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut log, mut whole) = (KeptLog::open(folder.path()).0, Record::default());
+        for version in 1..40 {
+            for record in [record(version, false)]
+                .into_iter()
+                .chain((version % 7 == 0).then(|| record(version - 2, true)))
+            {
+                log.write(CLUSTER, &record).unwrap();
+                whole = whole.then(record);
+                assert_eq!(KeptLog::open(folder.path()).1, Some((CLUSTER, whole.clone())));
+            }
+            if version % 10 == 0 {
+                log = KeptLog::open(folder.path()).0;
+            }
+        }
+        for name in KEPT_LOGS {
+            assert!(
+                (ROOM_BYTES..3 * ROOM_BYTES).contains(&folder.path().join(name).metadata().unwrap().len())
+            );
+        }
+    }
+
+    #[test]
+    fn rot_is_noticed_and_leaves_an_earlier_state() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut log = KeptLog::open(folder.path()).0;
+        log.write(CLUSTER, &record(1, true)).unwrap();
+        let rotten_at = log.end + 60;
+        (2..5).for_each(|version| log.write(CLUSTER, &record(version, false)).unwrap());
+        log.open_file(log.generation).unwrap().write_all_at(b"rot", rotten_at).unwrap();
+        assert_eq!(log.read().unwrap_err().kind(), ErrorKind::InvalidData);
+        assert_eq!(KeptLog::open(folder.path()).1, Some((CLUSTER, record(1, true))));
+    }
+}

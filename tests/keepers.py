@@ -1,0 +1,81 @@
+"""What the tests of the catalog's lost disks share."""
+
+import contextlib
+import re
+
+import psycopg
+
+from cluster import ask, berth, wait_until
+
+SCHEMA = "SELECT count(*) FROM pg_namespace WHERE nspname = 's'"
+
+
+def answer(cluster, sql, coordinator=0):
+    try:
+        with cluster.connect(coordinator) as db:
+            return ask(db, sql)
+    except psycopg.OperationalError:
+        return "lost"
+
+
+def first_rows(cluster, sql, coordinator=0):
+    return wait_until(lambda: isinstance(rows := answer(cluster, sql, coordinator), list) and rows, "an answer")
+
+
+def commit(cluster, schema):
+    wait_until(lambda: answer(cluster, f"CREATE SCHEMA IF NOT EXISTS {schema}") is None, "a commit")
+
+
+def keepers_of(cluster):
+    return [cluster.node(name) for (name,) in first_rows(cluster, "SELECT worker FROM system.keepers ORDER BY 1")]
+
+
+@contextlib.contextmanager
+def paused(nodes):
+    with contextlib.ExitStack() as stack:
+        for node in nodes:
+            node.pause()
+            stack.callback(node.resume)
+        yield
+
+
+def cut_power(nodes):
+    """None of them sees another go."""
+    with contextlib.suppress(ProcessLookupError), paused([node for node in nodes if node.is_running()]):
+        for node in nodes:
+            node.kill()
+
+
+def start(nodes):
+    for node in nodes:
+        node.start(wait=False)
+
+
+def snapshot(nodes, folder):
+    """Copies their disks at one moment. Returns what puts those back, once the nodes have stopped."""
+    with paused(nodes):
+        copies = [node.copy_disk(folder / node.name) for node in nodes]
+    return lambda: [node.restore_disk(copy) for node, copy in zip(nodes, copies)]
+
+
+def spoil_kept_log(worker):
+    for file in worker.data_dir.glob("kept-log-*"):
+        file.write_bytes(b"damaged")
+
+
+def way_on(coordinator):
+    """The version that its /healthz or its errors offer to go on from, once it has settled on one, and its words."""
+
+    def offer():
+        try:
+            with coordinator.connect() as db:
+                db.execute(SCHEMA)
+        except psycopg.Error as error:
+            return re.search(r"(?s).*--accept-loss-after (\d+).*", str(error))
+
+    found = wait_until(offer, "the coordinator to say how to go on")
+    return int(found[1]), found[0]
+
+
+def accept_loss(coordinator, version, check=True):
+    return berth(*coordinator.argv[1:], "--accept-loss-after", version, check=check)
