@@ -30,7 +30,6 @@ mod segments;
 mod staging;
 mod transaction;
 mod view;
-mod witnesses;
 
 use std::sync::Arc;
 
