@@ -33,12 +33,12 @@ def ann(cluster):
 def test_psql_finds_no_variable_in_a_default(ann):
     ann.execute(r"CREATE TABLE ann.t (x TEXT[] DEFAULT (ARRAY['a'])[1:e'1\';'::char(1)::int])")
     shown = ask(ann, "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef")
-    assert shown == [("(ARRAY['a'])[1: E'1'';'::char(1)::int]",)]
+    assert shown == [("(ARRAY['a'::text])[1 : ('1'';'::bpchar::character(1)::integer)]",)]
 
 
 def test_a_name_that_gains_its_schema_is_not_joined_to_its_neighbours(ann):
     ann.execute('SET search_path = ann; CREATE TABLE t (n INT); CREATE VIEW v AS SELECT n FROM"t"x; RESET search_path')
-    assert ask(ann, "SELECT pg_get_viewdef('ann.v')") == [("SELECT n FROM ann.t x;",)]
+    assert ask(ann, "SELECT pg_get_viewdef('ann.v')") == [("SELECT x.n\nFROM ann.t AS x;",)]
 
 
 @pytest.mark.parametrize(
@@ -131,5 +131,7 @@ def test_a_coordinator_that_was_paused_takes_no_former_admin_for_one(cluster, db
 
 
 def test_psql_finds_no_continued_string_in_a_view(ann):
-    ann.execute("CREATE TABLE ann.t (x INT); CREATE VIEW ann.v AS SELECT x FROM ann.t WITH ((SELECT E'a'\r'\\', ';'))")
-    assert ask(ann, "SELECT pg_get_viewdef('ann.v')") == [(r"SELECT x FROM ann.t WITH ((SELECT E'a' '\', ';'));",)]
+    ann.execute("CREATE TABLE ann.t (x INT)")
+    assert ask(ann, "CREATE VIEW ann.v AS SELECT x FROM ann.t WITH ((SELECT E'a'\r'\\', ';'))") == "0A000"
+    ann.execute("CREATE VIEW ann.v AS SELECT E'a'\r'\\', ' AS b")
+    assert ask(ann, "SELECT pg_get_viewdef('ann.v')") == [("SELECT 'a'', '::text AS b;",)]

@@ -123,7 +123,7 @@ def test_a_parameter_takes_the_final_type_of_its_neighbour(db):
 
 
 DESCRIBED = {
-    "SELECT extract(hour FROM ts) / $1, extract(hour FROM ts) = ANY($2), round(l) > $3 FROM m": "numeric _numeric numeric",
+    "SELECT extract(hour FROM ts) / $1, extract(hour FROM ts) = ANY($2), round(l) > $3 FROM m": "numeric _numeric float8",
     "SELECT power(d, $1), power(i, $2), log(2, $3), width_bucket(i, $4, 9, $5) FROM m": "numeric float8 numeric float8 int4",
     "SELECT age(dt, $1), age(ts, $2), $3 AT TIME ZONE 'UTC' FROM m": "timestamptz timestamp timestamptz",
     "SELECT CASE WHEN $1 THEN dt ELSE tz END - $2, lag(i, 1, 0.5) OVER () * $3 FROM m": "bool timestamptz numeric",

@@ -30,6 +30,35 @@ def test_lists_everything_else(cluster):
     assert psql(cluster, r"\di", r"\dv", r"\df", r"\ds") == []
 
 
+def test_every_listing_runs(cluster):
+    kinds = "A a b+ C c config D d dp E es et eu ew F f+ fS g i+ L l m+ n+ O o P p Rp Rs rds T+ TS u+ v+ X x+ y"
+    assert psql(cluster, r"\l+", *(f"\\d{kind}" for kind in kinds.split()))
+
+
+def test_points_at_a_mistake(cluster):
+    for sql, caret in [
+        ("SELECT 'ø';\nSELECT 1,  nope", "LINE 2: SELECT 1,  nope\n                   ^"),
+        ("COPY (SELECT 'x'::int) TO STDOUT", "LINE 1: COPY (SELECT 'x'::int) TO STDOUT\n                     ^"),
+        ("SELECT 1 +* 2 FROM", "LINE 1: SELECT 1 +* 2 FROM\n                  ^"),
+        ("SELECT nope(oid) FROM pg_class", "LINE 1: SELECT nope(oid) FROM pg_class\n               ^"),
+    ]:
+        done = subprocess.run(["psql", "-X", cluster.url, "--command", sql], capture_output=True, text=True)
+        assert caret + "\n" in done.stderr, sql
+
+
+def test_restores_a_dump(cluster, db, tmp_path):
+    """tests/tools has many more."""
+    db.execute("""CREATE SCHEMA kept; CREATE TABLE kept.t (id INT PRIMARY KEY, code CHAR(3) DEFAULT 'a', n NUMERIC[]);
+        CREATE INDEX ON kept.t (code); CREATE VIEW kept.v AS SELECT id + 1 AS next, code, n FROM kept.t;
+        INSERT INTO kept.t (id, n) VALUES (1, '{1.50}'); COMMENT ON COLUMN kept.t.n IS 'Fees'""")
+    state = [r"\d+ kept.t", r"\d+ kept.v", "SELECT * FROM kept.v"]
+    before = psql(cluster, *state)
+    subprocess.run(["pg_dump", cluster.url, "--schema=kept", "--file", tmp_path / "dump.sql"], check=True)
+    psql(cluster, "DROP SCHEMA kept CASCADE", rf"\i {tmp_path / 'dump.sql'}")
+    assert psql(cluster, *state) == before and before[-1] == "2|a  |{1.50}"
+    db.execute("DROP SCHEMA kept CASCADE")
+
+
 def test_copies_a_file_in_and_out(cluster, tmp_path):
     text = 'id,note\n1,"a, ""b""\nc"\n2,""\n3,\n'
     (tmp_path / "in.csv").write_text(text)

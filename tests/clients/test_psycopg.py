@@ -165,7 +165,7 @@ def test_a_plan_for_a_timestamp_is_not_kept_for_the_same_time_with_a_zone(db):
     [
         ("SELECT max(CASE WHEN n = 1 THEN $1 ELSE n END) FROM {}", "10", 10),
         ("SELECT max(n) FROM (SELECT n FROM {} UNION SELECT $1) AS u", "10", 10),
-        ("SELECT max(n * 1.0) / $1 FROM {}", 7, Decimal("0.4285714285714286")),
+        ("SELECT max(n * 1.0) / $1 FROM {}", 7, Decimal("0.42857142857142857143")),
         ("SELECT max(round(n / 7.0, $1)) FROM {}", "2", Decimal("0.43")),
         ("SELECT max(substr('abc', $1)) FROM {}", 2, "bc"),
         ("SELECT count(*) FROM {} WHERE CAST(n AS TEXT) = ANY ($1)", ["1", "3"], 2),

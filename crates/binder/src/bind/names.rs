@@ -46,6 +46,9 @@ fn name_of(expr: &Expr) -> Name {
         Expr::Subquery(query) => first_name(&query.body).map_or_else(none, Name::Own),
         Expr::Array(_) => own("array"),
         Expr::AtTimeZone { .. } => own("timezone"),
+        Expr::BinaryOp { op: datafusion::sql::sqlparser::ast::BinaryOperator::Overlaps, .. } => {
+            own("overlaps")
+        }
         Expr::Ceil { .. } => own("ceil"),
         Expr::Exists { negated: false, .. } => own("exists"),
         Expr::Extract { .. } => own("extract"),

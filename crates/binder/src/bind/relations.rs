@@ -21,6 +21,12 @@ impl Binder<'_> {
         name: &ast::ObjectName,
         alias: Option<&ast::TableAlias>,
     ) -> Result<(Relation, Scope)> {
+        // The parser takes a string wherever it wants a name.
+        let string =
+            name.0.iter().filter_map(|part| part.as_ident()).find(|word| word.quote_style == Some('\''));
+        if let Some(string) = string.filter(|_| !self.is_earlier()) {
+            return Err(berth_types::Code::Syntax.error(format!("syntax error at or near \"{string}\"")));
+        }
         let written = Name::of_parts(words(name))?;
         let is_it = |with: &&mut super::WithQuery| written.schema.is_none() && with.name == written.table;
         if let Some(with) = self.with_queries.iter_mut().rfind(is_it) {
@@ -37,8 +43,14 @@ impl Binder<'_> {
         let given = self.environment.given.filter(|_| self.open_views.is_empty());
         let (table, (relation, mut scope)) = match given.map(|find| find(&written)).transpose()?.flatten() {
             Some(given) => {
-                let columns = given.columns.into_iter().map(|(name, of)| self.new_column(name, of)).collect();
-                (None, self.relation_of(Source::Given(Same(given.source)), &written.table, columns, alias)?)
+                let columns =
+                    Vec::from_iter(given.columns.into_iter().map(|(name, of)| self.new_column(name, of)));
+                let required = given.source.schema().fields().iter().position(|field| !field.is_nullable());
+                let never_null = required.map(|at| columns[at].value());
+                let (relation, mut scope) =
+                    self.relation_of(Source::Given(Same(given.source)), &written.table, columns, alias)?;
+                scope.relations[0].never_null = never_null;
+                (None, (relation, scope))
             }
             None => {
                 let (state, seen) = self.look_up(&written)?;

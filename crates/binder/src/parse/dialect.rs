@@ -4,8 +4,6 @@
 //! refuses `IN ((SELECT 2), 1)`.
 //!
 //! Upstream difference: it reads `-x ^ 2` as `-(x ^ 2)`.
-//!
-//! Upstream gap: DataFusion has no `~x`.
 
 use std::any::TypeId;
 use std::cell::Cell;
@@ -18,7 +16,7 @@ use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::tokens::{QUALIFIED_OPERATOR, is_word};
-use crate::ast::{binary, call, cast, whole};
+use crate::ast::{binary, cast};
 use berth_sql::reference::has_type;
 
 type Parsed = Result<Expr, ParserError>;
@@ -150,10 +148,10 @@ impl Dialect for Postgres {
                         .map(|expr| Expr::UnaryOp { op: UnaryOperator::Minus, expr }),
                 )
             }
-            Token::AtSign => Some(prefixed(parser).map(|value| call("abs", [value]))),
-            Token::PGSquareRoot => Some(prefixed(parser).map(|value| call("sqrt", [value]))),
-            Token::PGCubeRoot => Some(prefixed(parser).map(|value| call("cbrt", [value]))),
-            Token::Tilde => Some(prefixed(parser).map(complement)),
+            Token::AtSign => Some(prefixed(parser, UnaryOperator::PGAbs)),
+            Token::PGSquareRoot => Some(prefixed(parser, UnaryOperator::PGSquareRoot)),
+            Token::PGCubeRoot => Some(prefixed(parser, UnaryOperator::PGCubeRoot)),
+            Token::Tilde => Some(prefixed(parser, UnaryOperator::BitwiseNot)),
             // It takes the precision of `interval(2) '1.234'` for the value, and the value for an alias.
             word if is_word(word, "interval")
                 && parser.peek_nth_token_ref(1).token == Token::LParen
@@ -254,15 +252,9 @@ fn operand(parser: &mut Parser, tighter_than: Precedence) -> Result<Box<Expr>, P
     parser.parse_subexpr(PostgreSqlDialect {}.prec_value(tighter_than)).map(Box::new)
 }
 
-fn prefixed(parser: &mut Parser) -> Parsed {
+fn prefixed(parser: &mut Parser, op: UnaryOperator) -> Parsed {
     parser.advance_token();
-    operand(parser, Precedence::PgOther).map(|value| *value)
-}
-
-/// `~x`, which DataFusion lacks, is `-1 - x`.
-fn complement(value: Expr) -> Expr {
-    let minus_one = Expr::UnaryOp { op: UnaryOperator::Minus, expr: whole(1).into() };
-    binary(minus_one, BinaryOperator::Minus, value)
+    operand(parser, Precedence::PgOther).map(|expr| Expr::UnaryOp { op, expr })
 }
 
 fn constant_of_unknown_type(parser: &mut Parser) -> Parsed {

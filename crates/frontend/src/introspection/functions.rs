@@ -33,7 +33,8 @@ const ALWAYS_NULL: &str = "shobj_description pg_get_partkeydef pg_get_serial_seq
     pg_get_partition_constraintdef pg_get_ruledef pg_get_statisticsobjdef pg_get_statisticsobjdef_columns \
     pg_get_statisticsobjdef_expressions pg_get_triggerdef pg_tablespace_location pg_tablespace_size \
     pg_sequence_last_value pg_partition_root pg_partition_ancestors.relid aclexplode.grantor aclexplode.grantee \
-    aclexplode.privilege_type aclexplode.is_grantable";
+    aclexplode.privilege_type aclexplode.is_grantable pg_available_extensions.name \
+    pg_available_extensions.default_version pg_available_extensions.comment";
 /// All that Berth has of these kinds is in `pg_catalog`.
 const ALWAYS_VISIBLE: &str = "pg_type_is_visible pg_function_is_visible pg_collation_is_visible \
     pg_conversion_is_visible pg_opclass_is_visible pg_operator_is_visible pg_opfamily_is_visible \
@@ -90,7 +91,31 @@ const FUNCTIONS: &[(&str, Body)] = &[
         Err(_) if arguments.get(1) == Some(&"true") => Ok(None),
         value => value.map(Some),
     }),
-    ("pg_encoding_to_char", |_, _| some("UTF8")),
+    ("pg_encoding_to_char getdatabaseencoding", |_, _| some("UTF8")),
+    ("pg_char_to_encoding", |_, arguments| {
+        some(if arguments[0].eq_ignore_ascii_case("UTF8") { 6 } else { -1 })
+    }),
+    // Of the tables that the asker may see.
+    ("pg_database_size", |facts, _| some(facts.relations.iter().map(|found| found.bytes).sum::<u64>())),
+    ("pg_describe_object", |facts, arguments| {
+        Ok(match arguments[0].parse().ok().and_then(postgres::table_name) {
+            Some("pg_namespace") => schema(facts, arguments[1]).map(|found| format!("schema {}", found.name)),
+            Some("pg_class") => relation(facts, arguments[1]).map(|found| {
+                format!("{} {}.{}", if found.is_table() { "table" } else { "view" }, found.schema, found.name)
+            }),
+            _ => None,
+        })
+    }),
+    ("pg_has_role", |facts, arguments| {
+        let (asker, role) = (&*facts.login.name, name_of_role(facts, arguments[0]).unwrap_or(arguments[0]));
+        match role == asker || facts.users.iter().any(|user| user.name == asker && user.is_admin) {
+            true => some(true),
+            false if role == "pg_read_all_stats" => some(false),
+            false => {
+                Err(Code::Unsupported.error("not supported: pg_has_role of another role; read system.roles"))
+            }
+        }
+    }),
     ("pg_is_in_recovery", |_, _| some(false)),
     ("pg_get_userbyid", user_name),
     ("has_table_privilege has_any_column_privilege", |facts, arguments| has_on_table(facts, arguments, 2)),
@@ -119,7 +144,7 @@ const FUNCTIONS: &[(&str, Body)] = &[
     (ALWAYS_NULL, |_, _| Ok(None)),
     // The catalog holds a default as SQL already.
     ("pg_get_expr", |facts, arguments| {
-        let stand_in = || format!("CASE WHEN 'this default {NOT_DUMPED}' IS NULL THEN NULL END");
+        let stand_in = || format!("NULL /* this default {NOT_DUMPED} */");
         or_in_a_dump(facts, default_for_dump(arguments[0]), stand_in).map(Some)
     }),
     ("pg_get_constraintdef", |facts, arguments| {
@@ -448,4 +473,21 @@ fn pretty_size(bytes: u64) -> String {
     let units = (0..).step_by(10).zip(["bytes", "kB", "MB", "GB", "TB"]);
     let (shift, unit) = units.into_iter().find(|(shift, _)| bytes >> shift < 10_240).unwrap_or((50, "PB"));
     format!("{:.0} {unit}", bytes as f64 / (1u64 << shift) as f64)
+}
+
+#[cfg(test)]
+mod tests {
+    use berth_binder::functions::catalog::{EXPAND_ARRAY, LINES};
+
+    use super::BODIES;
+
+    #[test]
+    fn every_function_of_the_catalog_has_a_body() {
+        for line in LINES.iter().copied().flatten().filter(|line| line.name != EXPAND_ARRAY) {
+            let columns = line.columns.iter().map(|(column, _)| format!("{}.{column}", line.name));
+            for name in columns.chain(line.columns.is_empty().then(|| line.name.to_owned())) {
+                assert!(BODIES.contains_key(&*name), "{name}");
+            }
+        }
+    }
 }

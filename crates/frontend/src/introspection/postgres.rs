@@ -11,6 +11,9 @@ use arrow::datatypes::Int32Type;
 use berth_binder::types::Type;
 use datafusion_pg_catalog::pg_catalog::PgCatalogStaticTables;
 
+/// The last column of each table, which has that table's id: by it pg_dump tells objects apart.
+pub const TABLE_ID: &str = "tableoid";
+
 static ROWS: LazyLock<PgCatalogStaticTables> =
     LazyLock::new(|| PgCatalogStaticTables::try_new().expect("they are compiled in"));
 
@@ -43,10 +46,10 @@ pub fn table_name(id: u32) -> Option<&'static str> {
     TABLES.iter().find(|(_, (own, _))| *own == id).map(|(name, _)| *name)
 }
 
-/// Its id, and its columns. The last is `tableoid`, which is that id: by it pg_dump tells objects apart.
+/// Its id, and its columns.
 pub fn catalog_table(name: &str) -> Option<(u32, Vec<(String, Type)>)> {
     let (id, columns) = TABLES.get(name)?;
-    let columns = columns.split(' ').filter_map(|column| column.split_once(':')).chain([("tableoid", "oid")]);
+    let columns = columns.split(' ').filter_map(|column| column.split_once(':')).chain([(TABLE_ID, "oid")]);
     // One that Berth lacks, such as `aclitem`, is shown as text.
     let of = |name: &str| match Type::named(name) {
         Some(of) => of,

@@ -19,6 +19,7 @@ use berth_planner::Description;
 use berth_planner::local::{self, Input as Source};
 use berth_protocol::coordinators::Activity;
 use berth_sql::functions::catalog::with_catalog;
+use berth_sql::functions::items::{Items, lists};
 use berth_sql::times::Times;
 use berth_sql::{Tables, planning_error};
 use berth_types::{Code, Error, Name, Result};
@@ -107,7 +108,7 @@ fn describe(runtime: &Runtime, sql: &str, input: Bytes) -> Result<Description> {
         runner.with_statement(sql, declared, |statement, environment| {
             let description = berth_binder::plan::describe(statement, environment)?;
             let fields = description.schema.fields().iter().map(|field| match Type::of_field(field) {
-                of if is_named(of) => Type::TEXT.field(field.name(), Type::TEXT.form()),
+                of if is_named(of) => as_text(of).field(field.name(), as_text(of).form()),
                 _ => field.as_ref().clone(),
             });
             Ok(Description { schema: Schema::new(Vec::from_iter(fields)).into(), ..description })
@@ -244,18 +245,30 @@ fn check_size(bytes: usize) -> Result<()> {
 
 /// A `regclass` or one of its kin is sent as the name that it stands for.
 fn is_named(of: Type) -> bool {
-    matches!(of.base, Base::Reg(_)) && !of.is_array()
+    matches!(of.base, Base::Reg(_))
+}
+
+fn as_text(of: Type) -> Type {
+    Type { base: Base::Text, ..of }
 }
 
 fn with_names(rows: &RecordBatch, columns: &Columns, facts: &Facts) -> Result<RecordBatch> {
     let (mut shown, mut values) = (columns.clone(), rows.columns().to_vec());
     for ((_, of), values) in shown.iter_mut().zip(&mut values).filter(|((_, of), _)| is_named(*of)) {
-        let function = format!("{of}out");
-        let name = |id: i64| functions::call(facts, &function, &[&id.to_string()]);
-        let names = values.as_primitive::<Int64Type>().iter().map(|id| id.map_or(Ok(None), name));
-        (*of, *values) = (Type::TEXT, Arc::new(names.collect::<Result<StringViewArray>>()?));
+        (*of, *values) = (as_text(*of), names(values, &format!("{}out", of.item()), facts)?);
     }
     batch(&shown, values, rows.num_rows())
+}
+
+/// Of ids, or of arrays of them.
+fn names(ids: &ArrayRef, function: &str, facts: &Facts) -> Result<ArrayRef> {
+    if ids.data_type().is_list() {
+        let Items { values, offsets } = Items::of(ids);
+        return Ok(lists(offsets, names(&values, function, facts)?, ids));
+    }
+    let name = |id: i64| functions::call(facts, function, &[&id.to_string()]);
+    let names = ids.as_primitive::<Int64Type>().iter().map(|id| id.map_or(Ok(None), name));
+    Ok(Arc::new(names.collect::<Result<StringViewArray>>()?))
 }
 
 fn batch(columns: &Columns, values: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {

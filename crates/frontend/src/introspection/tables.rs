@@ -16,7 +16,7 @@ use berth_types::{Error, Name, Result};
 use datafusion::common::TableReference;
 
 use super::facts::Facts;
-use super::postgres;
+use super::postgres::{self, TABLE_ID};
 
 pub type Columns = Vec<(String, Type)>;
 
@@ -61,9 +61,7 @@ pub fn table(name: &Name, facts: &Facts, run: impl FnOnce(&str) -> Result<Table>
             let with_id = |rows: RecordBatch| {
                 let ids = Arc::new(arrow::array::Int64Array::from_value(id.into(), rows.num_rows())) as _;
                 let names = rows.schema_ref().fields().iter().map(|field| field.name().as_str());
-                RecordBatch::try_from_iter(
-                    names.zip(rows.columns().iter().cloned()).chain([("tableoid", ids)]),
-                )
+                RecordBatch::try_from_iter(names.zip(rows.columns().iter().cloned()).chain([(TABLE_ID, ids)]))
             };
             let rows =
                 rows.into_iter().map(with_id).collect::<Result<Vec<_>, _>>().map_err(Error::internal)?;
@@ -82,7 +80,9 @@ pub fn table(name: &Name, facts: &Facts, run: impl FnOnce(&str) -> Result<Table>
 }
 
 pub fn schema_of(columns: &Columns) -> Arc<Schema> {
-    Arc::new(Schema::new(Vec::from_iter(columns.iter().map(|(name, of)| Field::new(name, of.form(), true)))))
+    Arc::new(Schema::new(Vec::from_iter(
+        columns.iter().map(|(name, of)| Field::new(name, of.form(), name != TABLE_ID)),
+    )))
 }
 
 impl Table {

@@ -51,7 +51,7 @@ fn root(cause: &DataFusionError) -> &DataFusionError {
 
 /// With the names that the client wrote.
 fn without_suffixes(error: Error) -> Error {
-    error.code.error(as_written(&error.message))
+    Error { position: error.position, ..error.code.error(as_written(&error.message)) }
 }
 
 pub fn wrap(error: Error) -> DataFusionError {

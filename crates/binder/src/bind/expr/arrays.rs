@@ -79,15 +79,12 @@ impl Binder<'_> {
             AccessExpr::Dot(_) => None,
         });
         if value.of == Type::JSONB {
-            return written.into_iter().try_fold(value, |value, subscript| match subscript {
-                ast::Subscript::Index { index } => {
-                    let key = self.expr(index)?;
-                    self.operator("->", value.into(), key)
-                }
-                ast::Subscript::Slice { .. } => {
-                    Err(Code::DatatypeMismatch.error("jsonb subscript does not support slices"))
-                }
-            });
+            let path = written.map(|subscript| self.json_key(subscript)).collect::<Result<_>>()?;
+            return self.operator(
+                "#>",
+                value.into(),
+                Expr { kind: Kind::Array(path), of: Type::TEXT.array() }.into(),
+            );
         }
         let mut subscripts =
             written.map(|subscript| self.subscript(subscript)).collect::<Result<Vec<_>>>()?;
@@ -123,6 +120,18 @@ impl Binder<'_> {
             slice => slice,
         });
         Ok(Expr { kind: Kind::Subscript(value, slices.collect()), of: array })
+    }
+
+    /// A step of a path, whether it is into an object or into an array.
+    fn json_key(&mut self, written: &ast::Subscript) -> Result<Expr> {
+        let ast::Subscript::Index { index } = written else {
+            return Err(Code::DatatypeMismatch.error("jsonb subscript does not support slices"));
+        };
+        let key = self.typed(index)?;
+        if ![Type::INT4, Type::TEXT].into_iter().any(|to| key.of.casts_to(to, Context::Implicit)) {
+            return Err(Code::DatatypeMismatch.error(format!("subscript type {} is not supported", key.of)));
+        }
+        self.coerce(key.into(), Type::TEXT, Context::Explicit)
     }
 
     fn subscript(&mut self, written: &ast::Subscript) -> Result<Subscript> {

@@ -39,7 +39,8 @@ impl Binder<'_> {
             overloads(&name).iter().map(|line| line.defaults).find(|defaults| !defaults.is_empty());
         let arguments = match defaults {
             Some(defaults) => self.arguments_with_defaults(&name, written, defaults)?,
-            None => self.arguments(written)?,
+            // The words in `xmlparse(content '<a/>')` or `normalize(s, NFC)` are no mistake of the client's.
+            None => self.arguments(written).map_err(|error| lacked(&name).unwrap_or(error))?,
         };
         match &*name {
             "coalesce" | "greatest" | "least" | "nullif" => self.choice(&name, arguments),
@@ -146,6 +147,12 @@ fn as_cast(name: &str, arguments: &[Bound]) -> Option<Type> {
     let to = Type::named(name).filter(|to| to.base != Base::Record)?;
     let has_function = resolve(overloads(name), &[value.of()], false).is_ok();
     (!has_function && value.of().is_none_or(|of| of.casts_to(to, Context::Explicit))).then_some(to)
+}
+
+/// The error for a function that only PostgreSQL has.
+fn lacked(name: &str) -> Option<Error> {
+    let is_ours = !overloads(name).is_empty() || Type::named(name).is_some() || name == "pg_typeof";
+    Some(reference::missing_call(name)).filter(|error| !is_ours && error.code == Code::Unsupported)
 }
 
 /// The table has all of PostgreSQL's operators for Berth's types, but not all forms of its functions.

@@ -156,16 +156,8 @@ impl Binder<'_> {
             Side::One(one) => vec![one],
             Side::Row(fields) => fields,
         };
-        if fields.len() != query.columns.len() {
-            let amount = if fields.len() < query.columns.len() { "many" } else { "few" };
-            return Err(Code::Syntax.error(format!("subquery has too {amount} columns")));
-        }
-        let columns = query.columns.iter().map(|column| Measured {
-            value: Expr { kind: Kind::Column(column.id), of: column.of }.into(),
-            terms: 1,
-            has_columns: true,
-        });
-        let test = self.field_by_field(name, fields.into_iter().zip(columns).collect())?;
+        let test =
+            self.against_columns(fields, name, query.columns.iter().map(|column| column.value()).collect())?;
         Ok(boolean(Kind::Subquery(SubqueryKind::Quantified(quantifier, test.into()), query)))
     }
 }

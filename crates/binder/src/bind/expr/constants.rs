@@ -169,6 +169,11 @@ pub(super) fn number(digits: &str) -> Result<Expr> {
     Ok(match (digits.parse::<i32>(), digits.parse::<i64>()) {
         (Ok(small), _) => constant(small, Type::INT4),
         (_, Ok(large)) => constant(large, Type::INT8),
+        _ if digits.contains('_') => {
+            return Err(
+                Code::Syntax.error(format!("trailing junk after numeric literal at or near \"{digits}\""))
+            );
+        }
         _ => constant(literals::exact(digits)?, Type::NUMERIC),
     })
 }

@@ -3,9 +3,10 @@
 use berth_types::{Code, Result};
 use datafusion::sql::sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments};
 
-use super::{Bound, Measured, all, any, bare};
+use super::{Bound, Measured, all, any, bare, boolean};
 use crate::bind::{Binder, unsupported, words};
-use crate::tree::{Expr, Kind};
+use crate::functions::Lowering;
+use crate::tree::{Body, Expr, Kind, SubqueryKind};
 use crate::types::Type;
 
 /// Each field of `<` makes its expression two levels deeper.
@@ -142,19 +143,49 @@ impl Binder<'_> {
 
     /// The two sides of an operator, as written.
     pub(super) fn binary(&mut self, left: &ast::Expr, name: &str, right: &ast::Expr) -> Result<Expr> {
-        let left = self.side(left)?;
-        if let (Side::Row(_), ast::Expr::Subquery(_)) = (&left, bare(right)) {
-            return Err(unsupported("comparing a row with a subquery, but by IN, ANY or ALL"));
+        match (self.side(left)?, bare(right)) {
+            (Side::Row(fields), ast::Expr::Subquery(query)) => self.against_only_row(fields, name, query),
+            (left, _) => {
+                let right = self.side(right)?;
+                self.between_sides(name, left, right)
+            }
         }
-        let right = self.side(right)?;
-        self.between_sides(name, left, right)
     }
 
-    pub(super) fn field_by_field(
+    /// `(a, b) = (SELECT x, y ...)` is `(SELECT (a, b) = (x, y) FROM (SELECT x, y ...))`.
+    fn against_only_row(&mut self, fields: Vec<Measured>, name: &str, query: &ast::Query) -> Result<Expr> {
+        let is_of_rows = |part: &Expr| match &part.kind {
+            Kind::Call(function, _) => matches!(function.lowering, Lowering::Set(_)),
+            kind => matches!(kind, Kind::Aggregate(_) | Kind::Window(_) | Kind::Grouping(_)),
+        };
+        if fields.iter().any(|field| matches!(&field.value, Bound::Typed(value) if value.any(&is_of_rows))) {
+            return Err(unsupported("comparing a row of aggregates, windows or sets with a subquery's row"));
+        }
+        let rows = self.inner_query(query)?;
+        let mut query = self.nested(*rows);
+        let Body::Select(select) = &mut query.body else { unreachable!("a nested query is a SELECT") };
+        select.values = vec![self.against_columns(fields, name, std::mem::take(&mut select.values))?];
+        query.columns = vec![self.new_column("?column?", Type::BOOL)];
+        Ok(boolean(Kind::Subquery(SubqueryKind::Scalar, query.into())))
+    }
+
+    /// Compares a row's fields with a subquery's columns.
+    pub(super) fn against_columns(
         &mut self,
+        fields: Vec<Measured>,
         name: &str,
-        mut pairs: Vec<(Measured, Measured)>,
+        columns: Vec<Expr>,
     ) -> Result<Expr> {
+        if fields.len() != columns.len() {
+            let amount = if fields.len() < columns.len() { "many" } else { "few" };
+            return Err(Code::Syntax.error(format!("subquery has too {amount} columns")));
+        }
+        let columns =
+            columns.into_iter().map(|column| Measured { value: column.into(), terms: 1, has_columns: true });
+        self.field_by_field(name, fields.into_iter().zip(columns).collect())
+    }
+
+    fn field_by_field(&mut self, name: &str, mut pairs: Vec<(Measured, Measured)>) -> Result<Expr> {
         let Some(last) = pairs.pop() else {
             return Err(Code::Unsupported.error("cannot compare rows of zero length"));
         };
