@@ -46,7 +46,7 @@ def test_sql_reaches_no_file(db):
         "SELECT * FROM system.workers, '/etc/passwd'",
         "CREATE EXTERNAL TABLE p STORED AS CSV LOCATION '/etc/passwd'",
     ]:
-        with pytest.raises((errors.FeatureNotSupported, errors.UndefinedTable)):
+        with pytest.raises((errors.FeatureNotSupported, errors.SyntaxError)):
             db.execute(sql)
 
 

@@ -11,7 +11,6 @@ import psycopg
 import pytest
 
 from cluster import Cluster, ask, fetch
-from known_bugs import expect, known_bug
 
 DEFINITIONS = """
 CREATE SCHEMA dumped;
@@ -215,9 +214,6 @@ def test_a_restored_view_has_the_columns_that_it_had(cluster, url, run, tmp_path
     assert read() == before
 
 
-QUALIFIED = known_bug("a dump does not follow a renamed table into a column's name that has its schema")
-
-
 @pytest.mark.parametrize(
     "query, change",
     [
@@ -230,7 +226,7 @@ QUALIFIED = known_bug("a dump does not follow a renamed table into a column's na
         ("SELECT later.t.id, later.u.name FROM later.t, later.u", "t ADD name TEXT"),
         ("SELECT q.x FROM (t JOIN u ON customer = cid) q", "t ADD x INT"),
         ("SELECT price FROM named", "named RENAME price TO net"),
-        pytest.param("SELECT later.t.id FROM later.t", "t RENAME TO t2", marks=QUALIFIED),
+        ("SELECT later.t.id FROM later.t", "t RENAME TO t2"),
     ],
 )
 def test_a_restored_view_reads_no_column_that_came_later(cluster, url, run, tmp_path, query, change):
@@ -245,7 +241,7 @@ def test_a_restored_view_reads_no_column_that_came_later(cluster, url, run, tmp_
         db.execute("DROP SCHEMA later CASCADE")
         run("psql", url, "--file", tmp_path / "dump.sql")
         after = ask(db, "SELECT * FROM later.v")
-    expect(sorted(after) == before, after)
+    assert sorted(after) == before
 
 
 def test_a_dump_has_the_replicas_that_a_table_wants(start_cluster, run):

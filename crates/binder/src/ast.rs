@@ -2,11 +2,9 @@
 
 use std::ops::ControlFlow;
 
-use berth_types::{Column, ColumnType, Modifier, Textual};
 use datafusion::sql::sqlparser::ast::{
-    ArrayElemTypeDef, BinaryOperator, CastKind, DataType, ExactNumberInfo, Expr, Function, FunctionArg,
-    FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident, ObjectName, Query, TimezoneInfo,
-    TypedString, Value, Visit,
+    BinaryOperator, CastKind, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
+    FunctionArguments, Ident, ObjectName, Query, TypedString, Value, Visit,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -88,57 +86,6 @@ pub fn whole(number: u64) -> Expr {
 
 pub fn cast(value: Expr, data_type: DataType) -> Expr {
     Expr::Cast { kind: CastKind::Cast, expr: Box::new(value), data_type, array: false, format: None }
-}
-
-/// Names [`berth_types::NUMERIC`]. A cast to a plain `numeric` leaves an exact number in a narrower type.
-pub(crate) const WIDE_NUMERIC: DataType = DataType::BigNumeric(ExactNumberInfo::None);
-
-pub fn sql_type(column: &Column) -> DataType {
-    match column.textual {
-        None => stored_type(column.kind),
-        Some(Textual::Time) => DataType::Time(None, TimezoneInfo::None),
-        Some(Textual::Interval) => DataType::Interval { fields: None, precision: None },
-        Some(Textual::Bytea) => DataType::Bytea,
-        Some(Textual::Uuid) => DataType::Uuid,
-        Some(Textual::Json) => DataType::JSON,
-        Some(Textual::Jsonb) => DataType::JSONB,
-        Some(Textual::Numeric | Textual::ScaledNumeric) => WIDE_NUMERIC,
-        Some(Textual::NumericArray | Textual::ScaledNumericArray) => {
-            DataType::Array(ArrayElemTypeDef::SquareBracket(WIDE_NUMERIC.into(), None))
-        }
-        Some(Textual::Array(item)) => {
-            DataType::Array(ArrayElemTypeDef::SquareBracket(stored_type(item).into(), None))
-        }
-    }
-}
-
-/// What a value is cast to on its way into `column`, before it is fitted to the modifier.
-pub fn written_type(column: &Column) -> DataType {
-    match (column.modifier, column.textual) {
-        (Some(Modifier::Unrounded(_)), None) => WIDE_NUMERIC,
-        (Some(Modifier::Unrounded(_)), Some(_)) => {
-            DataType::Array(ArrayElemTypeDef::SquareBracket(WIDE_NUMERIC.into(), None))
-        }
-        _ => sql_type(column),
-    }
-}
-
-fn stored_type(kind: ColumnType) -> DataType {
-    match kind {
-        ColumnType::Boolean => DataType::Boolean,
-        ColumnType::SmallInt => DataType::SmallInt(None),
-        ColumnType::Integer => DataType::Integer(None),
-        ColumnType::BigInt => DataType::BigInt(None),
-        ColumnType::Real => DataType::Real,
-        ColumnType::Double => DataType::DoublePrecision,
-        ColumnType::Decimal { precision, scale } => {
-            DataType::Decimal(ExactNumberInfo::PrecisionAndScale(precision.into(), scale.into()))
-        }
-        ColumnType::Text => DataType::Text,
-        ColumnType::Date => DataType::Date,
-        ColumnType::Timestamp => DataType::Timestamp(None, TimezoneInfo::None),
-        ColumnType::TimestampTz => DataType::Timestamp(None, TimezoneInfo::Tz),
-    }
 }
 
 pub fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {

@@ -129,6 +129,10 @@ impl Visitor for Shape {
     type Break = Error;
 
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Error> {
+        // The parser takes any tokens for the name in `OPERATOR()`. Those of PostgreSQL's own are plain operators by now.
+        if let Expr::BinaryOp { op: op @ BinaryOperator::PGCustomBinaryOperator(_), .. } = expr {
+            return ControlFlow::Break(Code::Unsupported.error(format!("not supported: {op}")));
+        }
         self.expression_depth += levels(expr);
         if self.expression_depth > EXPRESSION_DEPTH_MAX {
             ControlFlow::Break(too_deep())

@@ -1,6 +1,5 @@
 //! The values of columns' defaults, for statements that have no plan of their own to compute them in.
 
-use berth_binder::ast::written_type;
 use berth_coordinator::Mode;
 use berth_planner::Standalone;
 use berth_types::{Code, Column, Constant, Error, Result, StoredSql};
@@ -84,7 +83,8 @@ impl Session {
         reads: Reads,
         cancel: &CancellationToken,
     ) -> Result<Rows> {
-        let value = |column: &&Column| format!("CAST(({}) AS {})", text_of(column), written_type(column));
+        let value =
+            |column: &&Column| format!("CAST(({}) AS {})", text_of(column), written_type(column).sql());
         let mut text = format!("SELECT {}", columns.iter().map(value).collect::<Vec<_>>().join(", "));
         if count != 1 {
             text += &format!(" FROM generate_series(1, {count})");
@@ -107,6 +107,16 @@ impl Session {
                 text_of(column)
             ))),
         }
+    }
+}
+
+/// What a value is cast to on its way into `column`. It is fitted to the modifier later, since a cast would cut a text.
+fn written_type(column: &Column) -> berth_binder::types::Type {
+    let plain = berth_binder::types::Type::of_form(&column.data_type());
+    if matches!(column.modifier, Some(berth_types::Modifier::Unrounded(_))) {
+        plain.unmodified()
+    } else {
+        plain
     }
 }
 
