@@ -37,6 +37,17 @@ def berths(cluster):
         ("SELECT count(*) FROM (SELECT DISTINCT ON (catcode) word FROM pg_get_keywords()) k", [(4,)]),
         ("SELECT count(p.*) FROM pg_class c LEFT JOIN pg_policy p ON polrelid = c.oid", [(0,)]),
         ("SELECT 'a' COLLATE pg_catalog.\"default\"", [("a",)]),
+        (
+            "SELECT pg_size_pretty(123456.0), pg_size_pretty(-10752::int8), pg_size_pretty(1.5)",
+            [("121 kB", "-11 kB", "1.5 bytes")],
+        ),
+        # As asyncpg asks.
+        (
+            """SELECT CASE WHEN typtype = 'd' THEN (WITH RECURSIVE r (id) AS (SELECT t.oid UNION SELECT typbasetype
+                 FROM pg_type, r WHERE oid = id) SELECT min(id::int) FROM r) WHEN typtype = 'b' THEN (SELECT 1) END
+               FROM pg_type t WHERE oid = 23""",
+            [(1,)],
+        ),
         ("SELECT nope FROM pg_policy", "42703"),
     ],
 )

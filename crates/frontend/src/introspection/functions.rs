@@ -140,7 +140,7 @@ const FUNCTIONS: &[(&str, Body)] = &[
     ("pg_get_viewdef", |facts, arguments| {
         relation(facts, arguments[0]).and_then(|found| definition(facts, found)).transpose()
     }),
-    ("pg_size_pretty", |_, arguments| Ok(arguments[0].parse().ok().map(pretty_size))),
+    ("pg_size_pretty", |_, arguments| some(pretty_size(arguments[0]))),
     (ALWAYS_NULL, |_, _| Ok(None)),
     // The catalog holds a default as SQL already.
     ("pg_get_expr", |facts, arguments| {
@@ -469,10 +469,16 @@ fn format_type(arguments: &[&str]) -> Option<String> {
     })
 }
 
-fn pretty_size(bytes: u64) -> String {
-    let units = (0..).step_by(10).zip(["bytes", "kB", "MB", "GB", "TB"]);
-    let (shift, unit) = units.into_iter().find(|(shift, _)| bytes >> shift < 10_240).unwrap_or((50, "PB"));
-    format!("{:.0} {unit}", bytes as f64 / (1u64 << shift) as f64)
+/// Of a `bigint` or a `numeric`.
+fn pretty_size(bytes: &str) -> String {
+    let (number, units) = (bytes.parse::<f64>().unwrap_or(f64::NAN), ["kB", "MB", "GB", "TB", "PB"]);
+    if number.abs() < 10_240.0 {
+        return format!("{bytes} bytes");
+    }
+    let mut sizes = (1..).zip(units).map(|(power, unit)| ((number / 1024f64.powi(power)).round(), unit));
+    let (size, unit) =
+        sizes.find(|(size, unit)| size.abs() < 10_240.0 || *unit == "PB").expect("the last fits");
+    format!("{size} {unit}")
 }
 
 #[cfg(test)]

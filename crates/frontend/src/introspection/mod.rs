@@ -3,6 +3,7 @@
 //! planner process, where a cancel or a budget can stop them.
 
 mod access;
+mod arms;
 mod facts;
 mod functions;
 mod indexes;

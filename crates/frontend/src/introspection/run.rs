@@ -197,17 +197,19 @@ impl Runner<'_> {
     /// The result has at least one batch.
     fn run(&self, sql: &str, parameters: &[ScalarValue], declared: Vec<Option<Type>>) -> Result<Table> {
         self.with_statement(sql, declared, |statement, environment| {
-            let statement = bind_for(statement, parameters, environment)?;
+            let mut statement = bind_for(statement, parameters, environment)?;
             if statement.change.is_some() {
                 return Err(not_a_query());
             }
+            let tables = self.tables.borrow();
+            super::arms::drop_unreached(&mut statement.query, |number| &tables[number].1);
             let columns =
                 Columns::from_iter(statement.query.columns.iter().map(|it| (it.name.clone(), it.of)));
             let bound = plan_bound(statement, parameters, environment, Reader::Client)?;
             let mut outputs: Vec<Vec<RecordBatch>> = Vec::new();
             for stage in local::stages(&bound).map_err(planning_error)? {
                 let inputs = stage.inputs.iter().map(|input| match *input {
-                    Source::Table(number) => self.tables.borrow()[number].1.rows.clone(),
+                    Source::Table(number) => tables[number].1.rows.clone(),
                     Source::Stage(number) => outputs[number].clone(),
                 });
                 let rows = self.runtime.block_on(output(stage.plan, inputs.collect()))?;
