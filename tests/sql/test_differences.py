@@ -221,3 +221,9 @@ def test_a_null_before_a_choice_between_a_date_and_a_timestamp(compare):
     made = "CREATE TABLE calls (day DATE, at TIMESTAMP); INSERT INTO calls VALUES ('2024-01-07', '2024-02-01')"
     rows = "SELECT NULL AS x UNION ALL SELECT nullif(day, at) FROM calls"
     compare([made], {f"SELECT x::text FROM ({rows}) s WHERE x IS NOT NULL": [("2024-01-07",)]})
+
+
+@known_bug("a row that comes from a subquery counts the last spaces of a CHAR that has no length")
+def test_spaces_in_a_row_from_a_subquery(compare):
+    rows = "SELECT (c, 1) AS r FROM (VALUES ('a'::bpchar), ('a ')) v(c)"
+    compare([], {f"SELECT count(DISTINCT r) FROM ({rows}) s": [(1,)]})

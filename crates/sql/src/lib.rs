@@ -35,6 +35,7 @@
 //! `rewrite::fence` and `rules::session_zone` have no case there: no one small query shows them.
 
 pub mod bounds;
+mod case;
 pub mod change;
 pub mod error;
 pub mod functions;

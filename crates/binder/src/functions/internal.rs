@@ -6,6 +6,7 @@ use datafusion::logical_expr::Expr;
 use super::Function;
 use super::aggregates::by_name;
 use super::line::*;
+use crate::types::Type;
 
 /// Of a table's column that is stored as text.
 pub static STORED_TEXT: Function = scalar("stored_text", &[ANY], TEXT, |mut call| match call.exprs()? {
@@ -16,7 +17,10 @@ pub static STORED_TEXT: Function = scalar("stored_text", &[ANY], TEXT, |mut call
 /// Of the first row in the aggregate's order, even if it is NULL there.
 pub static FIRST: Function = aggregate("first_value", &[ELEMENT], ELEMENT, by_name).extension();
 pub static LAST: Function = FIRST.or("last_value");
-pub static NTH: Function = aggregate("nth_value", &[ELEMENT, INT4], ELEMENT, by_name).extension();
+pub static NTH: Function = aggregate("nth_value", &[ELEMENT, INT4], ELEMENT, |call| {
+    by_name(call.with(1, |place| Ok(place.typed(Type::INT8)))?)
+})
+.extension();
 
 /// Takes a subquery's number of rows, and its value. It fails if there are several.
 pub static ONLY_ROW: Function = same("only_row", &[INT8, ELEMENT], ELEMENT);

@@ -5,7 +5,6 @@ use datafusion::logical_expr::{Expr, Like, Operator, binary_expr};
 
 use super::line::*;
 use super::{Call, Function, Value, padded};
-use crate::types::Type;
 
 pub const LINES: &[&[Function]] =
     &[&operators(&[TEXT, TEXT]), &operators(&[BPCHAR, TEXT]), &operators(&[NAME, TEXT]), FUNCTIONS];
@@ -67,19 +66,10 @@ const fn operators(arguments: Slots) -> [Function; 8] {
     ]
 }
 
-/// As in PostgreSQL, ILIKE is the LIKE of both in lower case. Arrow's folds some letters otherwise, such as `İ`.
 fn like(call: Call) -> Result<Value> {
     let (symbol, mut call) = (call.function.name, call.with(0, padded)?);
-    let cased =
-        |text| if symbol.ends_with('*') { Value::kernel("lower", vec![text], Type::TEXT) } else { Ok(text) };
-    let [text, pattern] = call.take()?.map(cased);
-    call.gives(Expr::Like(Like::new(
-        symbol.starts_with('!'),
-        text?.expr.into(),
-        pattern?.expr.into(),
-        None,
-        false,
-    )))
+    let ([text, pattern], is_negated) = (call.exprs()?, symbol.starts_with('!'));
+    call.gives(Expr::Like(Like::new(is_negated, text.into(), pattern.into(), None, symbol.ends_with('*'))))
 }
 
 fn regex(call: Call) -> Result<Value> {

@@ -61,14 +61,8 @@ impl<'a> Lowerer<'a> {
             Kind::Array(items) => self.array(items, of),
             Kind::Subscript(array, subscripts) => self.subscripts(array, subscripts, of),
             Kind::Row(fields) => {
-                let mut arguments = Vec::new();
-                for (name, field) in fields {
-                    arguments.extend([
-                        Value::constant(name.as_str(), Type::TEXT),
-                        functions::padded(self.expr(field)?)?,
-                    ]);
-                }
-                Value::kernel("named_struct", arguments, of)
+                let fields = fields.iter().map(|(name, field)| Ok((name.as_str(), self.expr(field)?)));
+                functions::row(fields.collect::<Result<_>>()?)
             }
             Kind::Subquery(kind, query) => self.subquery(kind, query, of),
             Kind::Aggregate(call) => self.aggregate(call, of),

@@ -3,7 +3,8 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{ArrayRef, Datum};
+use arrow::array::{ArrayRef, AsArray, Datum};
+use arrow::compute::cast;
 use arrow::compute::kernels::comparison::{ilike, like};
 use arrow::datatypes::DataType;
 use berth_types::UUID;
@@ -21,6 +22,7 @@ use datafusion::scalar::ScalarValue;
 use super::call::{refusal, scalar, with_bound};
 use super::declared;
 use super::pattern::{PLAIN_BYTES_MAX, PLAIN_WILDCARDS_MAX};
+use crate::case::recased;
 
 /// Each group gets room for this many before its memory is counted.
 const CENTROIDS_MAX: usize = 1000;
@@ -47,12 +49,14 @@ fn bounded(part: &Expr) -> Option<(Arc<ScalarUDF>, bool)> {
     match part {
         Expr::ScalarFunction(call) => Some((with_bound(&call.func)?, false)),
         Expr::Like(test)
-            if matches!(test.escape_char, None | Some('\\')) && !is_plain_like(&test.pattern) =>
+            if matches!(test.escape_char, None | Some('\\'))
+                && (test.case_insensitive || !is_plain_like(&test.pattern)) =>
         {
             Some((like(test.case_insensitive), test.negated))
         }
         Expr::BinaryExpr(BinaryExpr { op, right, .. }) => match op {
-            LikeMatch | NotLikeMatch | ILikeMatch | NotILikeMatch if !is_plain_like(right) => Some((
+            LikeMatch | NotLikeMatch if is_plain_like(right) => None,
+            LikeMatch | NotLikeMatch | ILikeMatch | NotILikeMatch => Some((
                 like(matches!(op, ILikeMatch | NotILikeMatch)),
                 matches!(op, NotLikeMatch | NotILikeMatch),
             )),
@@ -159,22 +163,32 @@ impl ScalarUDFImpl for LikeFunction {
     /// Once a pattern such as `'%' || $1 || '%'` has been folded, it can be an operator again, which scans can use.
     fn simplify(&self, arguments: Vec<Expr>, _: &SimplifyContext) -> Result<ExprSimplifyResult> {
         Ok(match &arguments[..] {
-            [text, pattern] if is_plain_like(pattern) => {
+            [text, pattern] if !self.ignores_case && is_plain_like(pattern) => {
                 let (text, pattern) = (Box::new(text.clone()), Box::new(pattern.clone()));
-                ExprSimplifyResult::Simplified(Expr::Like(Like::new(
-                    false,
-                    text,
-                    pattern,
-                    None,
-                    self.ignores_case,
-                )))
+                ExprSimplifyResult::Simplified(Expr::Like(Like::new(false, text, pattern, None, false)))
             }
             _ => ExprSimplifyResult::Original(arguments),
         })
     }
 
-    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let test = if self.ignores_case { ilike } else { like };
+    fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let mut test = like as fn(&dyn Datum, &dyn Datum) -> _;
+        // In PostgreSQL, ILIKE is the LIKE of both in lower case. Arrow's is twice as fast, and the same for ASCII.
+        if self.ignores_case {
+            let texts = |value: &ColumnarValue| Ok(cast(&value.to_array(1)?, &DataType::Utf8View)?);
+            let both = call.args.iter().map(texts).collect::<Result<Vec<_>>>()?;
+            if both.iter().all(|texts| texts.as_string_view().is_ascii()) {
+                test = ilike;
+            } else {
+                for (value, texts) in call.args.iter_mut().zip(both) {
+                    let lower: ArrayRef = Arc::new(recased("lower", texts.as_string_view()));
+                    *value = match value {
+                        ColumnarValue::Scalar(_) => ScalarValue::try_from_array(&lower, 0)?.into(),
+                        ColumnarValue::Array(_) => lower.into(),
+                    };
+                }
+            }
+        }
         let test = |text: &dyn Datum, pattern: &dyn Datum| Ok(Arc::new(test(text, pattern)?) as ArrayRef);
         apply(&call.args[0], &call.args[1], test)
     }

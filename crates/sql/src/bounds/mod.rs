@@ -12,7 +12,7 @@
 //! | What grows | Where it asks |
 //! |---|---|
 //! | A scalar function. One that `declared` does not list cannot be called | `call` |
-//! | LIKE, which becomes a function unless its pattern is plain, and aggregates that are sized by an argument | `analyser` |
+//! | LIKE, which becomes a function unless it heeds case and its pattern is plain, and aggregates that are sized by an argument | `analyser` |
 //! | A long constant that is copied to every row, a cast, a CASE, a great many values at once | the executor's `bounds::expression` |
 //! | A select list, which gives fewer rows at a time if they are long | the executor's projection |
 //! | A join or `unnest` that repeats long values | the executor's `bounds::repetition` |

@@ -23,7 +23,7 @@ use super::datetime::intervals::INTERVAL;
 use super::datetime::zone::{is_instant, timestamp_for};
 use super::number::floats;
 use super::scalar::{chosen_uuid, has_text_for_uuids, is_bytes, is_tagged, is_untyped, uuid_peers};
-use super::text::case::recased;
+use crate::case::recased;
 use crate::error::wrap;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]

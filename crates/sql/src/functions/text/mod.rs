@@ -2,7 +2,6 @@
 
 pub mod array_text;
 pub mod bytea;
-pub mod case;
 pub mod concatenation;
 pub mod patterns;
 pub mod print;
