@@ -61,7 +61,7 @@ pub(super) fn with_fast_paths(expr: Expr, schema: &Schema) -> Result<Expr> {
             _ if can_widen(&expr, schema) => Transformed::yes(fast_path(expr, Method::Widen)),
             _ if adds_decimals(&expr, schema) => Transformed::yes(fast_path(expr, Method::AddSmall)),
             _ if adds_interval(&expr, schema) => Transformed::yes(fast_path(expr, Method::AddInterval)),
-            _ if expr.downcast_ref().and_then(Words::of).is_some_and(|words| words.would_need_regex()) => {
+            _ if Words::of(&expr).is_some_and(|(_, words)| words.would_need_regex()) => {
                 Transformed::yes(fast_path(expr, Method::FindWords))
             }
             _ => Transformed::no(expr),
@@ -230,9 +230,10 @@ fn add_interval(sum: &BinaryExpr, rows: &RecordBatch) -> Result<ArrayRef> {
     evaluate(&sum, &operands)
 }
 
-fn find_words(like: &LikeExpr, rows: &RecordBatch) -> Result<Option<ArrayRef>> {
-    let texts = evaluate(like.expr(), rows)?;
-    let (Some(texts), Some(words)) = (texts.as_string_view_opt(), Words::of(like)) else { return Ok(None) };
+fn find_words(like: &Expr, rows: &RecordBatch) -> Result<Option<ArrayRef>> {
+    let Some((text, words)) = Words::of(like) else { return Ok(None) };
+    let texts = evaluate(text, rows)?;
+    let Some(texts) = texts.as_string_view_opt() else { return Ok(None) };
     let mut is_known = true;
     let truths = BooleanArray::from_unary(texts, |text| {
         let truth = words.is_true_of(text.as_bytes());
@@ -252,7 +253,7 @@ impl PhysicalExpr for FastPath {
             Method::Widen => expr.downcast_ref().map(|cast| widen(cast, rows)).transpose()?,
             Method::AddSmall => expr.downcast_ref().map_or(Ok(None), |sum| add(sum, rows))?,
             Method::AddInterval => expr.downcast_ref().map(|sum| add_interval(sum, rows)).transpose()?,
-            Method::FindWords => expr.downcast_ref().map_or(Ok(None), |like| find_words(like, rows))?,
+            Method::FindWords => find_words(expr, rows)?,
         };
         values.map_or_else(|| expr.evaluate(rows), |values| Ok(values.into()))
     }

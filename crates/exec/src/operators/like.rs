@@ -1,8 +1,11 @@
 //! LIKE for patterns that are only words and `%` signs, where Arrow would compile a regex for every batch.
 
 use berth_types::same_bytes;
-use datafusion::physical_expr::expressions::{LikeExpr, Literal};
+use datafusion::physical_expr::ScalarFunctionExpr;
+use datafusion::physical_expr::expressions::{LikeExpr, Literal, NotExpr};
 use memchr::memmem::Finder;
+
+use super::Expr;
 
 pub(super) struct Words {
     first: Vec<u8>,
@@ -13,9 +16,18 @@ pub(super) struct Words {
 }
 
 impl Words {
-    pub fn of(like: &LikeExpr) -> Option<Words> {
-        let pattern = like.pattern().downcast_ref::<Literal>()?.value().try_as_str()??;
-        let ignores_case = like.case_insensitive();
+    /// Also gives the text that `test` matches. ILIKE is a call of `texticlike`.
+    pub fn of(test: &Expr) -> Option<(&Expr, Words)> {
+        let negation = test.downcast_ref::<NotExpr>().map(NotExpr::arg);
+        let call = negation.unwrap_or(test).downcast_ref::<ScalarFunctionExpr>();
+        let (text, pattern, ignores_case, is_negated) = match call.map(|call| (call.name(), call.args())) {
+            Some(("texticlike", [text, pattern])) => (text, pattern, true, negation.is_some()),
+            _ => {
+                let like = test.downcast_ref::<LikeExpr>()?;
+                (like.expr(), like.pattern(), like.case_insensitive(), like.negated())
+            }
+        };
+        let pattern = pattern.downcast_ref::<Literal>()?.value().try_as_str()??;
         if pattern.contains(['_', '\\']) || ignores_case && !pattern.is_ascii() {
             return None;
         }
@@ -23,7 +35,7 @@ impl Words {
         let [first, between @ .., last] = &pattern.split('%').collect::<Vec<_>>()[..] else { return None };
         let between = between.iter().map(|word| Finder::new(word).into_owned()).collect();
         let [first, last] = [first, last].map(|word| word.as_bytes().to_vec());
-        Some(Words { first, between, last, ignores_case, is_negated: like.negated() })
+        Some((text, Words { first, between, last, ignores_case, is_negated }))
     }
 
     /// Whether Arrow has no quick way of its own.

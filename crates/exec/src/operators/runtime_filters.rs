@@ -13,7 +13,7 @@ use arrow::array::StringViewArray;
 use arrow::datatypes::{DataType, Schema};
 use berth_types::{KeySet, RuntimeFilter, Test, TextTest, same_bytes, text_hashes};
 use datafusion::logical_expr::Operator;
-use datafusion::physical_expr::expressions::{BinaryExpr, InListExpr, LikeExpr, Literal};
+use datafusion::physical_expr::expressions::{BinaryExpr, InListExpr, Literal};
 use datafusion::physical_expr::split_conjunction;
 use datafusion::scalar::ScalarValue;
 
@@ -57,9 +57,8 @@ fn listed<'a>(condition: &'a Expr, schema: &Schema) -> Option<(usize, Vec<&'a Sc
 }
 
 fn on_text(condition: &Expr, schema: &Schema) -> Option<RuntimeFilter> {
-    let (subject, test) = if let Some(like) = condition.downcast_ref::<LikeExpr>() {
-        let words = Words::of(like)?;
-        (like.expr(), TextTest::new(move |text| words.is_true_of(text) != Some(false)))
+    let (subject, test) = if let Some((text, words)) = Words::of(condition) {
+        (text, TextTest::new(move |text| words.is_true_of(text) != Some(false)))
     } else {
         let differs = condition.downcast_ref::<BinaryExpr>().filter(|it| *it.op() == Operator::NotEq)?;
         let other = constant(differs.right())?.try_as_str()??.to_owned();

@@ -35,6 +35,7 @@ pub fn selectivity(condition: &Expr, input: &Estimate) -> f64 {
         }
         Expr::Like(like) | Expr::SimilarTo(like) if like.negated => 1.0 - PATTERN,
         Expr::Like(_) | Expr::SimilarTo(_) => PATTERN,
+        Expr::ScalarFunction(call) if call.name() == "texticlike" => PATTERN,
         Expr::ScalarFunction(call) if call.name() == "regexp_like" => PATTERN,
         // Outer joins make NULLs that no statistic counts.
         Expr::IsNull(subject) => input.value(subject).null_fraction.max(0.02),
