@@ -35,8 +35,8 @@ that call off. This works where the row is written, and not once it has passed t
 ## What was wrong at first
 
 - **ILIKE as `lower(text) LIKE lower(pattern)`,** which is what PostgreSQL does, and what makes `İ` match `i`. On 2 million short texts
-  and one worker it took 128 ms against 52 for `'%abc%'`, and 123 against 63 for a prefix (the least of 7 runs, on a busy host). The
-  kernel now lowers only a batch that is not all ASCII.
+  and one worker it took 128 ms against 52 for `'%abc%'`, and 123 against 63 for a prefix (the least of 7 runs, on a busy host). It had
+  lost the executor's search for words. ILIKE is now a function that lowers only a batch that is not all ASCII, and that search knows it.
 - **`to_hex(-1)` gave 16 digits.** The kernel widens an `integer` as a signed number. The same was true of `(-1)::oid`.
 - **`ORDER BY` of a `jsonb` sorted its bytes.** The pass that refused it had been deleted, and nothing else knew. The key that
   PostgreSQL's order needs was there already, for arrays of `jsonb`, so it is now sorted rightly.
