@@ -192,7 +192,8 @@ def test_planning_stops_with_its_statement(cluster, way):
         if way == "timeout":
             db.execute("SET statement_timeout = '2s'")
         if way == "disconnect_in_describe":
-            db.pgconn.prepare(b"s", ENDLESS.encode())
+            # Only for a numeric must Describe go further than the types.
+            db.pgconn.prepare(b"s", ENDLESS.replace(" FROM", "::numeric FROM").encode())
             db.pgconn.send_describe_prepared(b"s")
         else:
             db.pgconn.send_query(ENDLESS.encode())

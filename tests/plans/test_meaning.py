@@ -24,11 +24,12 @@ def test_equal_keys_meet(db):
     def joined(left, right, to_buckets):
         output = {"buckets_of": "b", "by": ["k"]} if to_buckets else {"hash": ["k"]}
         other = "b" if to_buckets else "fragment.r"
+        key = "k::bigint[]" if left == "small" else "k"
         return outcome(
             db,
             fragment("l", f"SELECT {left} AS k FROM a", output),
             *([] if to_buckets else [fragment("r", f"SELECT {right} FROM b", {"hash": [right]})]),
-            fragment("j", f"SELECT count(*) n FROM fragment.l JOIN {other} ON k = {right}", "gather"),
+            fragment("j", f"SELECT count(*) n FROM fragment.l JOIN {other} ON {key} = {right}", "gather"),
             result("SELECT sum(n) FROM fragment.j"),
         )
 

@@ -1,4 +1,4 @@
-"""Queries that still lack PostgreSQL 15's answer, or the order that docs/sql.md promises. Once mended, they go to `tests/slt`."""
+"""Queries on which Berth has differed from PostgreSQL 15, or from the order that docs/sql.md promises."""
 
 import pytest
 
@@ -43,14 +43,12 @@ def test_padding_of_mixed_lengths_in_a_table(compare):
     compare([port, made], {"TABLE codes": [("OSL  ",)]})
 
 
-@known_bug("a materialized view has CHARs of mixed lengths without their padding")
 def test_padding_of_mixed_lengths_in_a_materialized_view(compare):
     port = "CREATE TABLE port (code CHAR(5)); INSERT INTO port VALUES ('OSL')"
     made = "CREATE MATERIALIZED VIEW codes AS SELECT coalesce(code, 'none') AS code, count(*) FROM port GROUP BY 1"
     compare([port, made], {"SELECT code FROM codes": [("OSL  ",)]})
 
 
-@known_bug("a few operators miss the padding of CHARs of mixed lengths, or count their spaces")
 @pytest.mark.parametrize(
     ("sql", "wanted"),
     [
@@ -66,13 +64,11 @@ def test_mixed_lengths_after_rare_operators(db, sql, wanted):
     expect(found == [(wanted,)], found)
 
 
-@known_bug("a VARCHAR is compared as a CHAR with all of a list that has one")
 def test_a_varchar_in_a_list_with_a_char(compare):
     port = "CREATE TABLE port (code CHAR(5), name VARCHAR(5)); INSERT INTO port VALUES ('OSL', 'x')"
     compare([port], {"SELECT name FROM port WHERE name IN (code, 'x ')": []})
 
 
-@known_bug("a key that chooses among CHARs by a subquery has no padding")
 def test_padding_of_a_key_with_a_subquery(compare):
     port = "CREATE TABLE port (n INT, code CHAR(5)); INSERT INTO port VALUES (2, 'OSL')"
     compare([port], {"SELECT CASE WHEN n IN (SELECT 1) THEN code ELSE 'N ' END FROM port GROUP BY 1": [("N ",)]})
@@ -99,22 +95,18 @@ def test_a_group_of_a_char_and_a_padded_constant(compare):
     compare([quay], {"SELECT count(*) FROM quay GROUP BY coalesce(code, 'OSL  ')": [(2,)]})
 
 
-@known_bug("in VALUES, a root of a numeric makes a double of a real if an integer is there too")
 def test_a_real_beside_a_root_and_an_integer(compare):
     compare([], {"SELECT min(x)::text FROM (VALUES (0.1::real), (3), (sqrt(2.0))) v(x)": [("0.1",)]})
 
 
-@known_bug("to_char shows a real's digits past the sixth")
 def test_a_real_by_a_template(compare):
     compare([], {"SELECT to_char(3.3::real, '9.99999999')": [(" 3.30000",)]})
 
 
-@known_bug("nullif of a real and a double is a double")
 def test_nullif_of_a_real_and_a_double(compare):
     compare([], {"SELECT nullif(3.3::real, 1::float8)::text": [("3.3",)]})
 
 
-@known_bug("a UNION's column has no type yet if it starts with a NULL before an interval, or most numbers")
 @pytest.mark.parametrize(
     ("value", "other", "wanted"),
     [
@@ -130,13 +122,15 @@ def test_a_union_that_starts_with_null(cluster, value, other, wanted):
         expect(ask(db, sql, {"more": "{2}"}) == [(wanted,)])
 
 
-@known_bug("three rare forms of a query on the system tables are refused")
 @pytest.mark.parametrize(
     "sql",
     [
         "SELECT DISTINCT ON (word) word FROM pg_get_keywords()",
         "SELECT 'a' COLLATE pg_catalog.\"default\" AS a",
-        "SELECT count(a.*) FROM pg_class c LEFT JOIN pg_attribute a ON a.attrelid = c.oid",
+        pytest.param(
+            "SELECT count(a.*) FROM pg_class c LEFT JOIN pg_attribute a ON a.attrelid = c.oid",
+            marks=known_bug("count(t.*) is refused beside an outer join"),
+        ),
     ],
     ids=["keywords", "collation", "count"],
 )
@@ -145,19 +139,16 @@ def test_a_rare_system_query(cluster, sql):
         expect(isinstance(ask(db, sql), list))
 
 
-@known_bug("a recursive query that starts with a root of a real has reals")
 def test_a_recursive_root_of_a_real(compare):
     rounds = "WITH RECURSIVE t (x) AS (SELECT sqrt(3.3::real) UNION ALL SELECT x FROM t WHERE x < 0)"
     compare([], {f"{rounds} SELECT x::text FROM t": [("1.8165901993339841",)]})
 
 
-@known_bug("a recursive query takes nullif of a real and a decimal for a decimal")
 def test_a_recursive_nullif_of_a_real(compare):
     rounds = "WITH RECURSIVE t (x) AS (SELECT nullif(1.5::real, 0.5) UNION ALL SELECT x FROM t WHERE x < 0)"
     compare([], {f"{rounds} SELECT x FROM t": [(1.5,)]})
 
 
-@known_bug("a column of VALUES gets a decimal that is too narrow beside a root, or a choice among reals")
 @pytest.mark.parametrize(
     ("values", "most"),
     [("(1e30), (sqrt(4.0))", 1e30), ("(nullif(16777217, 0::real)), (16777217), (coalesce(0.1::real, 0.5))", 16777217)],
@@ -167,20 +158,17 @@ def test_a_large_number_beside_a_computed_one(db, values, most):
     expect(found == [(most,)], found)
 
 
-@known_bug("CREATE TABLE AS makes a bigint of a series, and of arithmetic that might pass an integer")
 @pytest.mark.parametrize(("table", "value"), [("series", "n"), ("sums", "coalesce(n::int, 0) + 2")])
 def test_a_wide_integer_in_a_table(cluster, table, value):
     cluster.sql(f"CREATE TABLE wide_{table} AS SELECT {value} AS v FROM generate_series(1, 2) n")
     expect(cluster.sql(f"SELECT sum(v) / 2 * 2 < sum(v) FROM wide_{table}") == [(True,)])
 
 
-@known_bug("a client is sent a bigint for some integers")
 def test_the_type_of_a_computed_integer(cluster):
     with cluster.connect() as db:
         expect(db.execute("SELECT coalesce(1::int, 0)").description[0].type_display == "int4")
 
 
-@known_bug("a constant is a bigint, and so cannot replace a view's integer")
 def test_a_constant_replaces_an_integer_of_a_view(compare):
     made = "CREATE TABLE berths (n INTEGER); CREATE VIEW free AS SELECT n FROM berths"
     compare([made], {"CREATE OR REPLACE VIEW free AS SELECT 0 AS n FROM berths": None})
@@ -190,33 +178,28 @@ def test_the_sign_of_zero(compare):
     compare([], {"SELECT sum(DISTINCT f)::text, count(*) FROM (VALUES ('-0'::float8)) v(f)": [("-0", 1)]})
 
 
-@known_bug("a subquery in an arm of a CASE is run for rows that do not reach that arm")
 def test_a_subquery_in_an_arm(compare):
     shares = "CREATE TABLE shares (x INTEGER); INSERT INTO shares VALUES (0), (1)"
     sql = "SELECT sum(CASE WHEN x > 0 THEN (SELECT max(b.x / a.x) FROM shares b) END) FROM shares a"
     compare([shares], {sql: [(1,)]})
 
 
-@known_bug("a query on system tables takes a number for a date")
 @pytest.mark.parametrize("table", ["pg_namespace", "system.workers"])
 def test_a_number_is_no_date_beside_a_system_table(db, table):
     found = ask(db, f"SELECT count(*) FROM {table} WHERE DATE '2024-01-05' < 20240101")
     expect(found == "42883", found)
 
 
-@known_bug("to_regclass knows no index")
 def test_the_oid_of_an_index(compare):
     made = "CREATE TABLE calls (n INT); CREATE INDEX by_n ON calls (n)"
     compare([made], {"SELECT to_regclass('by_n') IS NOT NULL": [(True,)]})
 
 
-@known_bug("a query with unnest in its list cannot sort by a column that it leaves out")
 def test_an_unnest_is_sorted_by_another_column(compare):
     made = "CREATE TABLE calls (n INT, ports TEXT[]); INSERT INTO calls VALUES (1, '{OSL}'), (2, '{BGO}')"
     compare([made], {"SELECT unnest(ports) FROM calls ORDER BY n": [("OSL",), ("BGO",)]})
 
 
-@known_bug("a UNION's bare NULL takes the type of a timestamp that the other arm only claims")
 def test_a_null_before_a_choice_between_a_date_and_a_timestamp(compare):
     made = "CREATE TABLE calls (day DATE, at TIMESTAMP); INSERT INTO calls VALUES ('2024-01-07', '2024-02-01')"
     rows = "SELECT NULL AS x UNION ALL SELECT nullif(day, at) FROM calls"

@@ -9,9 +9,9 @@ import reference
 ROWS = 1_500_000
 TABLES = {
     # Half of the rows have the key 0, and the last keys have no owner.
-    "facts": f"""SELECT n, CASE WHEN n % 2 = 0 THEN 0 ELSE n / 8 END AS k, n * 7919 % 100003 AS v, n % 3 AS g
+    "facts": f"""SELECT n, CASE WHEN n % 2 = 0 THEN 0 ELSE n / 8 END AS k, n::bigint * 7919 % 100003 AS v, n % 3 AS g
                  FROM generate_series(1, {ROWS}) t(n)""",
-    "visits": f"SELECT n / 8 AS n, n * 7919 % 100003 AS v FROM generate_series(1, {ROWS}) t(n)",
+    "visits": f"SELECT n / 8 AS n, n::bigint * 7919 % 100003 AS v FROM generate_series(1, {ROWS}) t(n)",
     # Every second one has no fact.
     "owners": "SELECT n, n * n % 300007 AS k, n % 7 AS w FROM generate_series(0, 99999) t(n)",
 }

@@ -1,4 +1,4 @@
-//! What the rows of an INSERT, UPDATE, DELETE or MERGE mean. Each is planned as a query (`resolve::change`), which
+//! What the rows of an INSERT, UPDATE, DELETE or MERGE mean. Each is planned as a query (`berth_binder::bind::change`), which
 //! gives one row for each row that the statement affects:
 //!
 //! ```text

@@ -28,3 +28,10 @@ pub static ONLY_ROW: Function = same("only_row", &[INT8, ELEMENT], ELEMENT);
 /// Gives its argument, which is how long after `now()` the statement began. A stored definition must not keep that.
 pub static STATEMENT_DELAY: Function =
     scalar("statement_delay", &[INTERVAL], INTERVAL, |mut call| Ok(call.arguments.swap_remove(0)));
+
+/// Gives its first argument, a volatile field of a row. Its copies, which all have one number, are drawn once.
+pub static DRAWN_ONCE: Function = scalar("drawn_once", &[ELEMENT, TEXT], ELEMENT, |mut call| {
+    let [value, number] = call.take()?;
+    let label = format!("field {}", number.as_text().unwrap_or_default());
+    Ok(super::Value { expr: berth_sql::once::copied(value.expr, label), ..value })
+});

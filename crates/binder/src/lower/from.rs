@@ -78,13 +78,17 @@ impl<'a> Lowerer<'a> {
         let level = self.level + usize::from(relation.is_lateral);
         let mut rows = match &relation.source {
             Source::Table(state) => {
-                let plan = self.scan(relation, Arc::new(berth_sql::source::Source(state.0.clone())))?;
+                let name = self.new_name(&state.0.table.name);
+                let plan = self.scan(relation, name, Arc::new(berth_sql::source::Source(state.0.clone())))?;
                 for (column, stored) in relation.columns.iter().zip(&state.0.table.columns) {
                     self.columns.entry(column.id).and_modify(|held| held.stored = Some(stored));
                 }
                 return Ok(plan);
             }
-            Source::Given(source) => return self.scan(relation, source.0.clone()),
+            Source::Given(source) => {
+                let name = self.unique_name(&relation.alias);
+                return self.scan(relation, name, source.0.clone());
+            }
             // All its uses have the same names, so that one can stand for another.
             Source::View(state, query) => with_alias(
                 self.apart(0, |this| this.query(query))?,
@@ -110,8 +114,14 @@ impl<'a> Lowerer<'a> {
         Ok(plan)
     }
 
-    fn scan(&mut self, relation: &Relation, source: Arc<dyn TableSource>) -> Result<LogicalPlan> {
-        let name = TableReference::bare(self.new_name(&relation.alias));
+    /// DataFusion takes two scans of one name for equal, whatever they read. So the name must say what that is.
+    fn scan(
+        &mut self,
+        relation: &Relation,
+        name: String,
+        source: Arc<dyn TableSource>,
+    ) -> Result<LogicalPlan> {
+        let name = TableReference::bare(name);
         let plan = logical::LogicalPlanBuilder::scan(name, source, None)?.build()?;
         self.hold(&relation.columns, &plan);
         Ok(plan)

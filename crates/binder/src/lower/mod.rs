@@ -178,6 +178,12 @@ impl<'a> Lowerer<'a> {
         format!("{name}{NAME_SUFFIX}{}{:04}", self.names, self.level)
     }
 
+    /// One that nothing else in the statement has.
+    fn unique_name(&mut self, name: &str) -> String {
+        self.labels += 1;
+        format!("{name}{NAME_SUFFIX}0{}", self.labels)
+    }
+
     /// Lowers a query whose names are hidden from all that is around it, and which is of this level.
     fn apart<T>(&mut self, level: usize, work: impl FnOnce(&mut Self) -> T) -> T {
         let outer = (std::mem::replace(&mut self.level, level), std::mem::take(&mut self.names));

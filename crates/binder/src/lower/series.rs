@@ -95,7 +95,7 @@ impl<'a> Lowerer<'a> {
         let constants = constants.collect::<Result<Vec<_>>>()?;
         let rows = SESSION.table_functions()[SERIES]
             .create_table_provider_with_args(TableFunctionArgs::new(&constants, &*SESSION))?;
-        let name = TableReference::bare(self.new_name(SERIES) + "()");
+        let name = TableReference::bare(self.unique_name(SERIES) + "()");
         LogicalPlanBuilder::scan(name, provider_as_source(rows), None)?.build().map(Some)
     }
 }

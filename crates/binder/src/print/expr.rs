@@ -8,7 +8,7 @@ use datafusion::common::ScalarValue;
 use super::constants::constant;
 use super::{Printer, leading};
 use crate::functions::Lowering;
-use crate::functions::internal::STATEMENT_DELAY;
+use crate::functions::internal::{DRAWN_ONCE, STATEMENT_DELAY};
 use crate::tree::{
     Aggregate, CastKind, Expr, Frame, FrameBound, Kind, Quantifier, Query, SortKey, SubqueryKind, Subscript,
     Test, Window,
@@ -62,6 +62,7 @@ impl Printer {
             Kind::Call(_, arguments) if matches!(arguments[..], [_, Expr { kind: Kind::Call(delay, _), .. }] if *delay == STATEMENT_DELAY) => {
                 atom("statement_timestamp()".to_owned())
             }
+            Kind::Call(function, arguments) if **function == DRAWN_ONCE => return self.form(&arguments[0]),
             Kind::Call(function, arguments) if is_operator(function.name) => {
                 self.operator(function.name, arguments)?
             }

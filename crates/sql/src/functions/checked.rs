@@ -138,8 +138,10 @@ impl ScalarUDFImpl for Checked {
                 own_types(&self.0, kinds.iter().map(widened))
             }
             _ if matches!(self.1, Check::Seeks | Check::Extends) => own_types(&self.0, kinds.iter().cloned()),
-            // `typing::tagged` casts them to text.
-            _ if self.1 == Check::Joins && kinds.iter().any(is_tagged) => Ok(kinds.to_vec()),
+            // DataFusion would join their bytes, and leave the other arguments uncast.
+            _ if self.1 == Check::Joins && kinds.iter().any(is_tagged) => {
+                Ok(vec![DataType::Utf8View; kinds.len()])
+            }
             _ if self.1 == Check::Joins => own_types(&self.0, kinds.iter().cloned()),
             _ if self.1 == Check::Powers => {
                 let read =

@@ -54,9 +54,9 @@ pub const COPIED: &str = "copied ";
 /// And one whose value it has moved into a subquery.
 pub const MOVED_IN: &str = "moved in ";
 
-/// `value`, whose copies in one operator are all to be one draw. No other value of the statement has its `number`.
-pub fn copied(value: Expr, number: usize) -> Expr {
-    LABELLED.call(vec![value, lit(format!("{COPIED}{number}"))])
+/// `value`, whose copies in one operator are all to be one draw. No other value of the statement has its `label`.
+pub fn copied(value: Expr, label: impl std::fmt::Display) -> Expr {
+    LABELLED.call(vec![value, lit(format!("{COPIED}{label}"))])
 }
 
 /// `value`, which stands in a subquery, and is to be computed for each row of the query around that.

@@ -4,11 +4,12 @@
 //! Both overflow on good values.
 
 use arrow::datatypes::{DataType, TimeUnit};
-use datafusion::common::tree_node::{Transformed, TransformedResult};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, Result};
 use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, cast};
 use datafusion::optimizer::AnalyzerRule;
+use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingFunction;
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercion;
 
 use super::compares;
@@ -16,6 +17,8 @@ use crate::functions::datetime::intervals::SPAN;
 use crate::search::rewrite_node;
 
 pub(crate) fn with_casts(plan: LogicalPlan, config: &ConfigOptions) -> Result<LogicalPlan> {
+    // While the arguments of `grouping` are still written as its keys are.
+    let plan = ResolveGroupingFunction::new().analyze(plan, config)?;
     let plan = plan.transform_up_with_subqueries(|node| rewrite_node(node, compared)).data()?;
     TypeCoercion::new().analyze(plan, config)
 }
@@ -25,6 +28,13 @@ fn compared(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
         Expr::BinaryExpr(test) if compares(test.op) => vec![&mut test.left, &mut test.right],
         Expr::Between(test) => vec![&mut test.expr, &mut test.low, &mut test.high],
         Expr::InList(test) => test.list.iter_mut().chain([test.expr.as_mut()]).collect(),
+        // Coercion names a whole grouping set after its keys if it changes one, so each gets a fixed name.
+        Expr::GroupingSet(_) => {
+            return expr.map_children(|key| match key {
+                Expr::Column(_) | Expr::Alias(_) => Ok(Transformed::no(key)),
+                _ => Ok(Transformed::yes(key.clone().alias(key.schema_name().to_string()))),
+            });
+        }
         _ => return Ok(Transformed::no(expr)),
     };
     let forms = peers.iter().map(|peer| peer.get_type(schema)).collect::<Result<Vec<_>>>()?;

@@ -1,11 +1,13 @@
 //! Rows, which are compared field by field: `(a, b) <> (1, 2)` is `a <> 1 OR b <> 2`.
 
 use berth_types::{Code, Result};
+use datafusion::logical_expr::Volatility;
 use datafusion::sql::sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments};
 
 use super::{Bound, Measured, all, any, bare, boolean};
 use crate::bind::{Binder, unsupported, words};
 use crate::functions::Lowering;
+use crate::functions::internal::DRAWN_ONCE;
 use crate::tree::{Body, Expr, Kind, SubqueryKind};
 use crate::types::Type;
 
@@ -53,10 +55,27 @@ impl Binder<'_> {
                         has_columns: true,
                     }));
                 }
-                Field::Value(value) => fields.push(self.measured(|binder| binder.expr(value))?),
+                Field::Value(value) => {
+                    let field = self.measured(|binder| binder.expr(value))?;
+                    fields.push(Measured { value: self.drawn_once(field.value), ..field });
+                }
             }
         }
         Ok(fields)
+    }
+
+    /// A comparison of rows writes their fields out more than once.
+    fn drawn_once(&mut self, field: Bound) -> Bound {
+        let is_volatile =
+            |part: &Expr| matches!(part.kind, Kind::Call(call, _) if call.volatility == Volatility::Volatile);
+        match field {
+            Bound::Typed(value) if value.any(&is_volatile) => {
+                let (of, number) = (value.of, self.new_column("", value.of).id.0);
+                Expr { kind: Kind::Call(&DRAWN_ONCE, vec![value, super::text(&number.to_string())]), of }
+                    .into()
+            }
+            other => other,
+        }
     }
 
     pub(super) fn row(&mut self, fields: Vec<Measured>) -> Result<Expr> {

@@ -1,15 +1,15 @@
 //! Expressions as SQL that is read back with the same meaning and types.
 //!
-//! DataFusion's unparser drops an aggregate's ORDER BY and the brackets around NOT, so it only names types.
+//! DataFusion's unparser drops an aggregate's ORDER BY and the brackets around NOT, so it is not used.
 
 use arrow::datatypes::DataType;
+use berth_binder::types::Type;
 use berth_sql::error;
+use berth_sql::functions::text::print::printed;
 use berth_types::Result;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::{NullTreatment, Sort};
-use datafusion::logical_expr::{Expr, Operator, WindowFrame, WindowFrameBound, cast, col};
-use datafusion::sql::sqlparser::ast;
-use datafusion::sql::unparser::expr_to_sql;
+use datafusion::logical_expr::{Expr, Operator, WindowFrame, WindowFrameBound};
 
 use super::unsupported;
 use crate::tree::Col;
@@ -151,12 +151,10 @@ impl Printer<'_> {
 }
 
 pub fn cast_sql(value: &str, kind: &DataType) -> Result<String> {
-    match (kind, expr_to_sql(&cast(col("value"), kind.clone()))) {
-        (DataType::Null, _) => Ok(value.into()),
-        (DataType::Float32, _) => Ok(format!("CAST({value} AS REAL)")),
-        (&berth_types::NUMERIC, _) => Ok(format!("CAST({value} AS NUMERIC)")),
-        (_, Ok(ast::Expr::Cast { data_type, .. })) => Ok(format!("CAST({value} AS {data_type})")),
-        _ => Err(unsupported(&format!("a value of type {kind}"))),
+    match kind {
+        DataType::Null => Ok(value.into()),
+        _ if kind.is_nested() && !kind.is_list() => Err(unsupported(&format!("a value of type {kind}"))),
+        _ => Ok(format!("CAST({value} AS {})", Type::of_form(kind).sql())),
     }
 }
 
@@ -176,14 +174,20 @@ fn literal(value: &ScalarValue) -> Result<String> {
     if let Some(numeric) = berth_sql::numeric::Numeric::of(value).filter(|_| kind == berth_types::NUMERIC) {
         return Ok(format!("NUMERIC '{}'", numeric.number()));
     }
-    let text = value.cast_to(&DataType::Utf8).map_err(error)?.to_string();
+    let text = match kind {
+        berth_types::NUMERIC => {
+            value.to_array().and_then(|number| ScalarValue::try_from_array(&printed(&[number])?, 0))
+        }
+        _ => value.cast_to(&DataType::Utf8),
+    };
+    let text = text.map_err(error)?.to_string();
     let string = format!("'{}'", text.replace('\'', "''"));
     match kind {
         DataType::Boolean => Ok(text),
         DataType::Int32 | DataType::Int64 => {
             Ok(if text.starts_with('-') { format!("({text})") } else { text })
         }
-        kind if kind.is_string() => Ok(string),
+        DataType::Utf8 | DataType::Utf8View => Ok(string),
         kind => cast_sql(&string, &kind),
     }
 }

@@ -1,4 +1,4 @@
-//! Histograms and ranks. Percentiles and `mode` are desugared to these functions of an `array_agg`.
+//! Histograms and ranks. Percentiles and `mode` are lowered to these functions of an `array_agg`.
 //!
 //! Upstream gap: there is only `percentile_cont`, which interpolates to six places.
 

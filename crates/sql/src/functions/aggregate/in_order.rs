@@ -1,13 +1,13 @@
 //! `sum(x ORDER BY y)` of floats, whose rounding depends on their order. It collects them as `array_agg` does.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Field, FieldRef, Float64Type};
 use datafusion::error::Result;
 use datafusion::functions_aggregate::array_agg::ArrayAgg;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
-use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature};
+use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature, Volatility};
 use datafusion::scalar::ScalarValue;
 
 use super::sum::add_floats;
@@ -30,7 +30,9 @@ impl AggregateUDFImpl for SumInOrder {
     }
 
     fn signature(&self) -> &Signature {
-        self.0.signature()
+        static FLOATS: LazyLock<Signature> =
+            LazyLock::new(|| Signature::exact(vec![DataType::Float64], Volatility::Immutable));
+        &FLOATS
     }
 
     fn return_type(&self, _: &[DataType]) -> Result<DataType> {

@@ -1,4 +1,4 @@
-//! The functions behind the operators of `json` and `jsonb`. Those that build JSON are written in SQL, in `desugar::json`.
+//! The functions behind the operators of `json` and `jsonb`. Those that build JSON are made of these, in the binder.
 //!
 //! Upstream gap: there is no JSON.
 
