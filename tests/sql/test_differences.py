@@ -3,7 +3,7 @@
 import pytest
 
 from cluster import ask
-from known_bugs import expect, known_bug
+from known_bugs import expect
 
 
 @pytest.fixture
@@ -127,10 +127,7 @@ def test_a_union_that_starts_with_null(cluster, value, other, wanted):
     [
         "SELECT DISTINCT ON (word) word FROM pg_get_keywords()",
         "SELECT 'a' COLLATE pg_catalog.\"default\" AS a",
-        pytest.param(
-            "SELECT count(a.*) FROM pg_class c LEFT JOIN pg_attribute a ON a.attrelid = c.oid",
-            marks=known_bug("count(t.*) is refused beside an outer join"),
-        ),
+        "SELECT count(a.*) FROM pg_class c LEFT JOIN pg_attribute a ON a.attrelid = c.oid",
     ],
     ids=["keywords", "collation", "count"],
 )

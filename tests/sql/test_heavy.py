@@ -13,7 +13,7 @@ TABLES = {
                  FROM generate_series(1, {ROWS}) t(n)""",
     "visits": f"SELECT n / 8 AS n, n::bigint * 7919 % 100003 AS v FROM generate_series(1, {ROWS}) t(n)",
     # Every second one has no fact.
-    "owners": "SELECT n, n * n % 300007 AS k, n % 7 AS w FROM generate_series(0, 99999) t(n)",
+    "owners": "SELECT n, n::bigint * n % 300007 AS k, n % 7 AS w FROM generate_series(0, 99999) t(n)",
 }
 MEDIAN = "percentile_cont(0.5) WITHIN GROUP (ORDER BY v::float8)"
 BY_RANGES = {

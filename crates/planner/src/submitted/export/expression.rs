@@ -81,6 +81,8 @@ impl Printer<'_> {
                 (name @ ("cut_char" | "fit_char"), all) => {
                     format!("pad_chars({name}({}), 0)", self.list(all)?)
                 }
+                // What `string_agg` gives is text already when it is read again.
+                ("as_text", [value]) => format!("CAST({} AS TEXT)", self.sql(value)?),
                 // A difference is an interval already when it is read again.
                 ("duration_in_days", [duration]) => format!("CAST({} AS INTERVAL)", self.sql(duration)?),
                 (name, arguments) => format!("{name}({})", self.list(arguments)?),
