@@ -162,7 +162,8 @@ def greater_in(*table):
 def test_every_part_of_a_substrait_body_is_honoured_or_refused(db):
     db.execute("""
         CREATE TABLE t (x BIGINT, s TEXT) WITH (replicated = true); INSERT INTO t VALUES (1, 'a'), (1, 'A'), (-7, NULL);
-        CREATE VIEW v AS SELECT x FROM t; CREATE TABLE counted AS SELECT g AS x FROM generate_series(1, 1000) g;
+        CREATE VIEW v AS SELECT x FROM t;
+        CREATE TABLE counted AS SELECT g::bigint x FROM generate_series(1, 1000) g;
         CREATE SCHEMA sales""")
     for name in "tu":
         db.execute(

@@ -3,7 +3,7 @@
 import pytest
 
 from cluster import ask
-from known_bugs import expect
+from known_bugs import expect, known_bug
 
 
 @pytest.fixture
