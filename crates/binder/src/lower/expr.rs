@@ -81,7 +81,9 @@ impl<'a> Lowerer<'a> {
             Kind::And(terms) | Kind::Or(terms) if wanted => {
                 let operator = if matches!(test.kind, Kind::And(_)) { Operator::And } else { Operator::Or };
                 let terms = terms.iter().map(|term| berth_sql::with_room(|| self.condition(term)));
-                Ok(joined(terms.collect::<Result<_>>()?, operator))
+                let terms = terms.collect::<Result<Vec<_>>>()?;
+                let list = if operator == Operator::Or { self.as_list_of_rows(&terms)? } else { None };
+                Ok(list.unwrap_or_else(|| joined(terms, operator)))
             }
             Kind::Subquery(SubqueryKind::Quantified(quantifier, compared), query)
                 if self.key(test)?.is_none() =>

@@ -11,6 +11,7 @@ mod frames;
 mod from;
 mod grouping;
 mod query;
+mod row_lists;
 mod select;
 mod series;
 mod subquery;

@@ -64,9 +64,11 @@ impl Binder<'_> {
             return Ok(constant(!is_negated, Type::BOOL));
         }
         let (from_low, to_high) = if is_negated { ("<", ">") } else { (">=", "<=") };
-        let (value, low, high) = (self.side(value)?, self.side(low)?, self.side(high)?);
+        let (value, low) = (self.side(value)?, self.side(low)?);
         let copy = self.copy_side(&value)?;
-        let tests = vec![self.between_sides(from_low, copy, low)?, self.between_sides(to_high, value, high)?];
+        // The first comparison may give a parameter the type that the second needs: `day BETWEEN $1 AND $1 + 7`.
+        let (first, high) = (self.between_sides(from_low, copy, low)?, self.side(high)?);
+        let tests = vec![first, self.between_sides(to_high, value, high)?];
         Ok(if is_negated { any(tests) } else { all(tests) })
     }
 
