@@ -133,5 +133,5 @@ def test_a_coordinator_that_was_paused_takes_no_former_admin_for_one(cluster, db
 def test_psql_finds_no_continued_string_in_a_view(ann):
     ann.execute("CREATE TABLE ann.t (x INT)")
     assert ask(ann, "CREATE VIEW ann.v AS SELECT x FROM ann.t WITH ((SELECT E'a'\r'\\', ';'))") == "0A000"
-    ann.execute("CREATE VIEW ann.v AS SELECT E'a'\n'\\', ' AS b")
-    assert ask(ann, "SELECT pg_get_viewdef('ann.v')") == [("SELECT 'a'', '::text AS b;",)]
+    ann.execute("CREATE VIEW ann.v AS SELECT E'a'\n'\\047;' AS b")
+    assert ask(ann, "SELECT pg_get_viewdef('ann.v')") == [("SELECT 'a'';'::text AS b;",)]
