@@ -168,8 +168,8 @@ fn in_words(slot: &Slot) -> String {
 fn manual() -> String {
     let mut page = "# Functions and operators\n\n\
         Each means what it does in [PostgreSQL 15](https://www.postgresql.org/docs/15/functions.html), and [SQL](sql.md) has the differences.\n\
-        One of PostgreSQL's that is not here fails with `0A000`. Those with a † are [DataFusion's](https://datafusion.apache.org/user-guide/sql/), and PostgreSQL\n\
-        lacks them. `T` is any type. An argument is cast as in PostgreSQL, so a function of `text` also takes a `varchar`.\n\
+        One of PostgreSQL's that is not here fails with `0A000`. PostgreSQL lacks those with a †, nearly all of which are\n\
+        [DataFusion's](https://datafusion.apache.org/user-guide/sql/). `T` is any type. An argument is cast as in PostgreSQL, so a function of `text` also takes a `varchar`.\n\
         DataFusion's `flatten` and `named_struct` are here too, as are `first_value`, `last_value` and `nth_value` as aggregates with an `ORDER BY`.\n\n\
         <!-- Made from the table in crates/binder/src/functions: UPDATE_FUNCTIONS=1 cargo test --release -p berth-binder --test table -->\n"
         .to_owned();

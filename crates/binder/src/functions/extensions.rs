@@ -1,4 +1,4 @@
-//! DataFusion's functions that PostgreSQL lacks, under the types that it would give them.
+//! The functions that PostgreSQL lacks, nearly all DataFusion's, under the types that it would give them.
 
 use datafusion::common::Result;
 
@@ -16,6 +16,8 @@ const GENERAL: &[Function] = &extensions([
     aggregate("any_value", &[ELEMENT], ELEMENT, by_name),
     aggregate("approx_distinct", &[ANY], INT8, |call| by_name(call.with(0, key)?)),
     scalar("arrow_typeof", &[ANY], TEXT, |call| Ok(Value::text(&call.arguments[0].form.to_string()))),
+    // What `text::bit(n)::bigint` is bound as. The last argument is the integer's number of bits.
+    same("bits_as_integer", &[TEXT, INT4, INT4], INT8),
     same("contains", &[TEXT, TEXT], BOOL),
     same("digest", &[TEXT, TEXT], BYTEA),
     same("digest", &[BYTEA, TEXT], BYTEA),

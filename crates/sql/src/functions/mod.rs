@@ -95,6 +95,7 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     subscripts::SUBSCRIPT,
     templates::PARSE,
     templates::TO_CHAR,
+    text::bit_strings::AS_INTEGER,
     text::to_number::DIGITS,
     time::FROM_EPOCH,
     time::ROUND,

@@ -41,65 +41,6 @@ pub fn parameter(pg: &Type, bytes: Option<&[u8]>, form: Form, zone: &Zone) -> Re
     }
 }
 
-/// What a client declared of a parameter of text, which matters beside a `char`. On its way to the binder, Arrow's
-/// three types of text stand for the first three, and a dictionary for the last.
-#[derive(Clone, Copy, PartialEq)]
-pub enum TextType {
-    Open,
-    Text,
-    Varchar,
-    Char,
-}
-
-impl TextType {
-    /// For a `value` that [`parameter`] gave.
-    pub fn added(value: ScalarValue, declared: Option<&Type>) -> ScalarValue {
-        match (value, declared) {
-            (text @ ScalarValue::Utf8View(_), Some(&Type::BPCHAR)) => {
-                ScalarValue::Dictionary(DataType::Int8.into(), text.into())
-            }
-            (ScalarValue::Utf8View(text @ Some(_)), Some(&Type::VARCHAR)) => ScalarValue::LargeUtf8(text),
-            (ScalarValue::Utf8View(text @ Some(_)), Some(_)) => ScalarValue::Utf8(text),
-            (other, _) => other,
-        }
-    }
-
-    pub fn removed(value: ScalarValue) -> ScalarValue {
-        match value {
-            ScalarValue::Utf8(text) | ScalarValue::LargeUtf8(text) => ScalarValue::Utf8View(text),
-            ScalarValue::Dictionary(_, text) if text.data_type() == DataType::Utf8View => *text,
-            other => other,
-        }
-    }
-
-    /// The same, for a value that is assigned to a column. A `char` loses its padding there.
-    pub fn as_text(value: ScalarValue) -> ScalarValue {
-        match (TextType::of(&value), TextType::removed(value)) {
-            (Some(TextType::Char), ScalarValue::Utf8View(Some(text))) => {
-                ScalarValue::Utf8View(Some(text.trim_end_matches(' ').to_owned()))
-            }
-            (_, other) => other,
-        }
-    }
-
-    /// The type that a value has once this is removed.
-    pub fn bare_type(value: &ScalarValue) -> DataType {
-        TextType::of(value).map_or_else(|| value.data_type(), |_| DataType::Utf8View)
-    }
-
-    pub fn of(value: &ScalarValue) -> Option<TextType> {
-        match value {
-            ScalarValue::Utf8View(Some(_)) => Some(TextType::Open),
-            ScalarValue::Utf8(Some(_)) => Some(TextType::Text),
-            ScalarValue::LargeUtf8(Some(_)) => Some(TextType::Varchar),
-            ScalarValue::Dictionary(_, text) if text.data_type() == DataType::Utf8View => {
-                Some(TextType::Char)
-            }
-            _ => None,
-        }
-    }
-}
-
 /// About the most memory that it takes to read these bytes as a value, and to print that. Charge it first: the items of
 /// an array or of `jsonb` take many times their text.
 pub fn reading_bytes(pg: &Type, bytes: &[u8], form: Form) -> usize {

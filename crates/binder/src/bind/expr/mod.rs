@@ -220,9 +220,26 @@ impl Binder<'_> {
         }
         let value = match bare(value) {
             ast::Expr::Array(array) if to.is_array() => self.array(&array.elem, Some(to.item()))?.into(),
+            ast::Expr::Cast {
+                expr: digits,
+                data_type: ast::DataType::Bit(Some(length)),
+                array: false,
+                ..
+            } if [Type::INT4, Type::INT8].contains(&to) => self.bits_as_integer(digits, *length, to)?.into(),
             _ => self.expr(value)?,
         };
         self.cast_as_written(value, to, name)
+    }
+
+    /// `digits::bit(length)::to`, which is the only use of a bit string here.
+    fn bits_as_integer(&mut self, digits: &ast::Expr, length: u64, to: Type) -> Result<Expr> {
+        let digits = self.expr(digits)?;
+        if digits.of().is_some_and(|of| !of.is_text()) {
+            return Err(unsupported("a bit string that is not made of text"));
+        }
+        let sizes = [i32::try_from(length).unwrap_or(i32::MAX), if to == Type::INT4 { 32 } else { 64 }];
+        let sizes = sizes.map(|bits| constant(bits, Type::INT4).into());
+        self.call("bits_as_integer", [digits].into_iter().chain(sizes).collect())
     }
 
     fn cast_as_written(&mut self, value: Bound, to: Type, name: &ast::DataType) -> Result<Expr> {

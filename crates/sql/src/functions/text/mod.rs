@@ -1,6 +1,7 @@
 //! Functions of text, and values to and from text.
 
 pub mod array_text;
+pub mod bit_strings;
 pub mod bytea;
 pub mod concatenation;
 pub mod patterns;
