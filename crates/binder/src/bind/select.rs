@@ -44,7 +44,14 @@ impl Binder<'_> {
             clause.as_ref().map(|it| binder.at(place, |binder| binder.condition(it, place.name))).transpose()
         };
         bound.filter = condition(self, &select.selection, Place::plain("WHERE"))?;
-        self.level.aliases = list.outputs.clone();
+        if has_keys
+            || select.having.is_some()
+            || select.qualify.is_some()
+            || select.distinct.is_some()
+            || !order.is_empty()
+        {
+            self.level.aliases = list.outputs.clone();
+        }
         bound.having = condition(self, &select.having, HAVING)?;
         bound.qualify = condition(self, &select.qualify, QUALIFY)?;
 
