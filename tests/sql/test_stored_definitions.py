@@ -106,3 +106,10 @@ def test_the_comment_that_marks_resolved_text_cannot_be_forged(db, own_schema):
     db.execute("CREATE TABLE a (n INT)")
     assert ask(db, "CREATE VIEW v AS /* converted */ SELECT array_ndims(n) FROM a") == "42883"
     assert ask(db, "CREATE TABLE b (day DATE DEFAULT /* converted */ 5)") == "42804"
+
+
+def test_a_materialized_view_groups_by_a_primary_key(db, own_schema):
+    db.execute("CREATE TABLE pier (id INT PRIMARY KEY, name TEXT); INSERT INTO pier VALUES (1, 'a')")
+    db.execute("CREATE TABLE call (pier INT, tons INT); INSERT INTO call VALUES (1, 10), (1, 20)")
+    db.execute("CREATE MATERIALIZED VIEW v AS SELECT name, sum(tons) FROM call JOIN pier ON pier = id GROUP BY id")
+    assert ask(db, "TABLE v") == [("a", 30)]

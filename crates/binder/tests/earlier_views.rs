@@ -1,0 +1,67 @@
+//! Views as builds before 5c98419e stored them, with the types that those gave their queries.
+
+use std::sync::Arc;
+
+use berth_binder::bind::{self, Environment};
+use berth_binder::parse::with_statement;
+use berth_binder::stored::reprinted;
+use berth_binder::types::Type;
+use berth_sql::Tables;
+use berth_types::{
+    Binding, Column, ColumnType, Name, PlainSource, PlainView, SeenColumn, Table, TableState, View,
+    ViewSource,
+};
+
+fn table(name: &str, columns: &[(&str, ColumnType)]) -> Table {
+    let columns = columns.iter().map(|(name, kind)| Column::new(*name, *kind)).collect();
+    Table { name: name.into(), columns, ..Table::default() }
+}
+
+fn call() -> Table {
+    table("call", &[("n", ColumnType::Integer), ("day", ColumnType::Date)])
+}
+
+fn beside_call(view: &Table) -> Tables {
+    [call(), view.clone()]
+        .map(|table| (table.name.clone(), Arc::new(TableState::empty(Arc::new(table)))))
+        .into()
+}
+
+#[test]
+fn a_materialized_view_has_the_numerics_that_its_query_has_now() {
+    let view = View {
+        sql: "SELECT extract(year FROM day), avg(n), count(*) FROM call GROUP BY 1".into(),
+        time_zone: "UTC".into(),
+        sources: vec![ViewSource { table: call(), columns: vec![0, 1] }],
+        bindings: Vec::new(),
+    };
+    let listed = [("year", ColumnType::Integer), ("mean", ColumnType::Double), ("calls", ColumnType::BigInt)];
+    let written = Table { view: Some(view.into()), ..table("yearly", &listed) };
+    let converted = reprinted(&written, &beside_call(&written)).unwrap();
+    for yearly in [written, converted] {
+        let tables = beside_call(&yearly);
+        let types = with_statement("SELECT * FROM yearly", |statement| {
+            let columns = bind::statement(&statement, &Environment::new(&tables))?.query.columns;
+            Ok(Vec::from_iter(columns.iter().map(|column| column.of)))
+        });
+        assert_eq!(types.unwrap(), [Type::NUMERIC, Type::NUMERIC, Type::INT8]);
+    }
+}
+
+#[test]
+fn dates_are_binned_as_local_times_in_a_view_that_lists_one() {
+    let converted = |listed| {
+        let source = PlainSource {
+            binding: Binding { written: Name::bare("call"), key: "call".into() },
+            columns: vec![SeenColumn { position: 1, name: "day".into(), read_as: Some(ColumnType::Date) }],
+        };
+        let view = PlainView {
+            sql: "SELECT date_bin('7 days', day, '2024-01-01') FROM call".into(),
+            sources: vec![source],
+        };
+        let weeks = Table { plain_view: Some(view.into()), ..table("weeks", &[("week", listed)]) };
+        reprinted(&weeks, &beside_call(&weeks)).unwrap().plain_view.unwrap().sql
+    };
+    assert!(!converted(ColumnType::Timestamp).contains("with time zone"));
+    assert!(converted(ColumnType::TimestampTz).contains("day::timestamp with time zone"));
+}
