@@ -34,7 +34,8 @@ We first hoped to need no mark at all, by reading all stored text leniently and 
 it was a bigint and is now an error, and both spell it alike.
 
 Until `FINISH UPGRADE`, a new definition is stored as it was written, since 5c98419e lacks some functions that the printer names, such as `like_escape`.
-One with a `timestamptz` constant is printed even then, or each reader would take it in its own zone.
+Only its `timestamptz` constants are replaced, at the places where the binder read them, or each reader would take them in its own zone.
+We first printed such a definition whole, to save those 20 lines. 5c98419e then refused the first one that we tried, which compared a `CHAR`.
 
 ## Earlier text
 
@@ -49,7 +50,7 @@ To find those meanings we made views with 5c98419e, recorded their rows, restore
 | the queries of `tests/slt` | 1,598 | 38 | recursion whose rounds had other types than its first term |
 | the examples in DataFusion's manual | 213 | 16 | `first_value(x ORDER BY y)`, `percentile_cont(x, 0.5)`, `range` in `FROM` |
 
-`tests/compat/meanings.py` keeps one of each kind.
+Five of the 4,016 still differ. Two pad a `CHAR` as PostgreSQL does, one is a `try_cast` that now succeeds, one names Arrow's types, and one lacks an overload. `tests/compat/meanings.py` keeps a view of each kind that we mended.
 
 **Integers were the trap.** 5c98419e computed a literal, a `coalesce(n, 0)` or a difference of dates as a bigint, but still divided their `sum` as a whole number.
 Our first rule simply widened such arithmetic. That made the `sum` a numeric, which would have given `sum(a * b) / 7` a fraction, with no error.
@@ -70,5 +71,5 @@ Two faults showed later. A cast put inside a grouping set's constant output no l
 
 - A constant that a build up to 33dacdf stored without an offset is still read in each reader's zone. [Nothing records its creator's](bugs/earlier_definitions_have_no_zone.md).
 - A converted view that calls one of DataFusion's functions which the table lacks works, but a `pg_dump` of it cannot be restored.
-- In an earlier view `to_hex(-1)` has 8 digits where it had 16, and a quotient has PostgreSQL's digits and no longer 16 places.
+- In an earlier view a quotient has PostgreSQL's digits and no longer 16 places.
 - Every rollup is built again once, since its id digests its plan.

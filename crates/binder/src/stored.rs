@@ -4,16 +4,14 @@
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
-use crate::parse::{for_script, with_statement};
 use berth_sql::Tables;
 use berth_sql::optimise::Optimiser;
 use berth_types::{Binding, Column, PlainSource, PlainView, Result, SeenColumn, StoredSql, Table, View};
-use datafusion::common::ScalarValue;
 
-use crate::bind::{Environment, definitions};
+use crate::bind::{Environment, Uses, definitions};
 use crate::lower::lower;
-use crate::tree::{Expr, Kind, Query, Relation, Source};
-use crate::types::Base;
+use crate::parse::{for_script, with_statement, with_tokens_replaced};
+use crate::tree::{Kind, Query, Relation, Source};
 use crate::{plan, print};
 
 /// The query of a new view of either kind, with its sources. `replaced` is the view whose place it takes.
@@ -25,16 +23,18 @@ pub fn new_view(
 ) -> Result<PlainView> {
     let was_earlier =
         replaced.and_then(Table::view_sql).is_some_and(|sql| StoredSql::of(sql).0 != StoredSql::Resolved);
+    let sql = &if is_upgraded { sql.to_owned() } else { for_script(sql)? };
     with_statement(sql, |statement| {
         let bound = definitions::new_view(&statement, replaced, environment)?;
         // What Berth cannot run is refused now, and not at each reading.
         let optimiser = Optimiser::new(&environment.zone, environment.times);
         lower(&bound.query, &[], usize::MAX, &optimiser).map_err(berth_sql::planning_error)?;
-        let mut has_instants = false;
-        bound.query.each_expr(&mut |part| has_instants |= is_instant(part));
-        if stays_as_written(sql, is_upgraded, has_instants) {
-            let sources = sources(&bound.query, bound.uses.bindings, environment.tables);
-            return Ok(PlainView { sql: for_script(sql)?, sources });
+        if !is_upgraded {
+            let sql = as_written(sql, &bound.uses)?;
+            return Ok(PlainView {
+                sql,
+                sources: sources(&bound.query, bound.uses.bindings, environment.tables),
+            });
         }
         printed(
             &bound.query,
@@ -46,24 +46,19 @@ pub fn new_view(
 
 /// The text to keep for a column's new default.
 pub fn new_default(column: &Column, environment: &Environment, is_upgraded: bool) -> Result<String> {
-    let (value, sql) = (
-        definitions::default(column, StoredSql::Resolved, environment)?,
-        column.default.as_deref().unwrap_or("NULL"),
-    );
-    match stays_as_written(sql, is_upgraded, value.any(&is_instant)) {
-        true => for_script(sql),
-        false => Ok(StoredSql::Resolved.mark(&print::expression(&value)?)),
+    let sql = for_script(column.default.as_deref().unwrap_or("NULL"))?;
+    let column = Column { default: Some(sql.clone()), ..column.clone() };
+    let (value, uses) = definitions::default(&column, StoredSql::Resolved, environment)?;
+    match is_upgraded {
+        true => Ok(StoredSql::Resolved.mark(&print::expression(&value)?)),
+        // An expression is parsed as a query's output, and its places are counted so.
+        false => Ok(as_written(&format!("SELECT {sql}"), &uses)?.split_off("SELECT ".len())),
     }
 }
 
-/// An earlier build may still have to read it. But an instant must not be read again in another zone.
-fn stays_as_written(sql: &str, is_upgraded: bool, has_instants: bool) -> bool {
-    !is_upgraded && !has_instants && StoredSql::of(sql).0 == StoredSql::Written
-}
-
-fn is_instant(part: &Expr) -> bool {
-    part.of.base == Base::Timestamptz
-        && matches!(&part.kind, Kind::Constant(value) if !ScalarValue::is_null(value))
+/// While an earlier build may have to read it. Its instants get offsets, or each reader would take them in its own zone.
+fn as_written(sql: &str, uses: &Uses) -> Result<String> {
+    with_tokens_replaced(sql, |start| uses.instants.get(&start).map(print::quoted))
 }
 
 /// The table with its query and its defaults printed anew, by the names that tables and columns have now.
@@ -92,7 +87,7 @@ pub fn reprinted(table: &Table, tables: &Tables) -> Result<Table> {
     }
     for column in now.columns.iter_mut().filter(|column| column.is_visible()) {
         if let Some((StoredSql::Written, _)) = column.default.as_deref().map(StoredSql::of) {
-            let value = definitions::default(column, StoredSql::Written, &environment)?;
+            let (value, _) = definitions::default(column, StoredSql::Written, &environment)?;
             column.default = Some(StoredSql::Converted.mark(&print::expression(&value)?));
         }
     }

@@ -10,10 +10,11 @@ use berth_types::{
 };
 use datafusion::logical_expr::Volatility;
 use datafusion::sql::sqlparser::ast;
+use datafusion::sql::sqlparser::tokenizer::Span;
 use serde::{Deserialize, Serialize};
 
 use super::expr::{Bound, Unknown};
-use super::{Binder, Draft, Environment, OpenView, Place, Statement};
+use super::{Binder, Draft, Environment, OpenView, Place, Statement, Uses};
 use crate::tree::{Expr, Kind, Query};
 use crate::types::{Base, Context, Type};
 
@@ -96,8 +97,9 @@ pub fn as_created<T>(
 }
 
 /// The value of a column's default, which its type can be given by assignment. `form` is how to read its text.
-pub fn default(column: &Column, form: StoredSql, environment: &Environment) -> Result<Expr> {
-    Binder::new(environment).default_as(column, form)
+pub fn default(column: &Column, form: StoredSql, environment: &Environment) -> Result<(Expr, Uses)> {
+    let mut binder = Binder::new(environment);
+    Ok((binder.default_as(column, form)?, binder.uses))
 }
 
 /// Fails unless `sql` can stand in that place. Says whether it is volatile.
@@ -232,6 +234,16 @@ impl Binder<'_> {
         };
         self.stored = outer;
         Ok(value)
+    }
+
+    /// `span` is that of the quoted constant which `value` was read from.
+    pub(super) fn note_instant(&mut self, value: &Expr, span: Span) {
+        if let (Kind::Constant(instant), Base::Timestamptz) = (&value.kind, value.of.base)
+            && self.stored.is_some()
+            && self.open_views.is_empty()
+        {
+            self.uses.instants.insert(span.start, instant.clone());
+        }
     }
 
     fn standalone(&mut self, sql: &str, place: Standalone) -> Result<Bound> {

@@ -16,6 +16,7 @@ mod sets;
 mod windows;
 mod with;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::SessionValues;
@@ -25,8 +26,10 @@ use berth_sql::change::Change;
 use berth_sql::literals::Zone;
 use berth_sql::times::Times;
 use berth_types::{Binding, Code, Error, Name, Result, SearchPath, StoredSql, Table, TableId};
+use datafusion::common::ScalarValue;
 use datafusion::logical_expr::TableSource;
 use datafusion::sql::sqlparser::ast;
+use datafusion::sql::sqlparser::tokenizer::Location;
 
 use crate::tree::{Column, ColumnId, Expr, Kind, Query, WithId};
 use crate::types::Type;
@@ -78,6 +81,8 @@ pub struct Uses {
     pub passed_over: Vec<String>,
     /// Those that stand in a FROM clause of the statement itself.
     pub read: Vec<TableId>,
+    /// In a new view or default, the quoted constants that were read as instants, by where each begins.
+    pub instants: BTreeMap<Location, ScalarValue>,
 }
 
 impl<'a> Environment<'a> {

@@ -5,7 +5,7 @@
 
 use berth_types::{Code, Result};
 use datafusion::sql::sqlparser::ast::DollarQuotedString;
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
 use super::nesting::{raw_tokens, with_expression};
 use super::{screen, tokens};
@@ -28,6 +28,22 @@ pub fn default_for_dump(sql: &str) -> Result<String> {
     let text = for_script(sql)?;
     with_expression(&text, |_| Ok(()))?;
     Ok(text)
+}
+
+/// `sql`, with other text for each token that `replacement` gives one for, by where it begins.
+pub fn with_tokens_replaced(
+    sql: &str,
+    replacement: impl Fn(Location) -> Option<Result<String>>,
+) -> Result<String> {
+    let tokens = raw_tokens(sql)?;
+    let words = tokens.iter().filter(|each| !matches!(each.token, Token::Whitespace(_)));
+    let (mut out, mut copied) = (String::new(), 0);
+    for (word, place) in words.zip(screen::places(sql, &tokens)) {
+        if let Some(text) = replacement(word.span.start) {
+            out.extend([&sql[std::mem::replace(&mut copied, place.end)..place.start], &text?]);
+        }
+    }
+    Ok(out + &sql[copied..])
 }
 
 fn as_parsed(tokens: Vec<TokenWithSpan>) -> Vec<Token> {

@@ -15,8 +15,7 @@ pub fn constant(value: &ScalarValue, of: Type) -> Result<(String, bool)> {
         let has_name = of.base != Base::Record && of.dimensions < 2;
         return Ok(if has_name { (format!("NULL::{}", of.sql()), true) } else { ("NULL".to_owned(), false) });
     }
-    let texts = value.to_array().and_then(|values| printed(&[values])).map_err(error)?;
-    let text = texts.as_string_view().value(0);
+    let text = text_of(value)?;
     let is_unsigned = text.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.');
     let shows_its_type = match of {
         Type::BOOL => true,
@@ -26,7 +25,17 @@ pub fn constant(value: &ScalarValue, of: Type) -> Result<(String, bool)> {
         _ => false,
     };
     Ok(match shows_its_type {
-        true => (text.to_owned(), false),
-        false => (format!("'{}'::{}", text.replace('\'', "''"), of.sql()), true),
+        true => (text, false),
+        false => (format!("{}::{}", quoted(value)?, of.sql()), true),
     })
+}
+
+/// Without its type.
+pub fn quoted(value: &ScalarValue) -> Result<String> {
+    Ok(format!("'{}'", text_of(value)?.replace('\'', "''")))
+}
+
+fn text_of(value: &ScalarValue) -> Result<String> {
+    let texts = value.to_array().and_then(|values| printed(&[values])).map_err(error)?;
+    Ok(texts.as_string_view().value(0).to_owned())
 }

@@ -20,6 +20,8 @@ use datafusion::sql::sqlparser::keywords::ALL_KEYWORDS;
 
 use crate::tree::{ColumnId, Expr, Query, WithId};
 
+pub use constants::quoted;
+
 pub fn query(query: &Query) -> Result<String> {
     let names = Vec::from_iter(query.columns.iter().map(|column| column.name.clone()));
     let mut printer = Printer::default();

@@ -96,7 +96,9 @@ impl Binder<'_> {
             Bound::Typed(expr) => expr,
             Bound::Unknown(Unknown::Null) => return null(to),
             Bound::Unknown(Unknown::Quoted(text, span)) => {
-                self.read(text, to.unmodified()).map_err(|error| at(error, span))?
+                let value = self.read(text, to.unmodified()).map_err(|error| at(error, span))?;
+                self.note_instant(&value, span);
+                value
             }
             // An earlier place may have given it another type, since it was first seen.
             Bound::Unknown(Unknown::Parameter(number)) => {
