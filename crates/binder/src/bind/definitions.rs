@@ -1,6 +1,6 @@
 //! Views and defaults, from the text that the catalog has. Its names mean what they did when it was stored.
 
-use std::mem::{replace, take};
+use std::mem::take;
 use std::sync::Arc;
 
 use crate::parse::{with_expression, with_statement};
@@ -222,7 +222,7 @@ impl Binder<'_> {
     }
 
     fn default_as(&mut self, column: &Column, form: StoredSql) -> Result<Expr> {
-        let (outer, to) = (replace(&mut self.stored, Some(form)), Type::of_column(column).unmodified());
+        let (outer, to) = (self.stored.replace(form), Type::of_column(column).unmodified());
         let value = match &column.default {
             Some(sql) => self.standalone(sql, Standalone::Default)?,
             None => Bound::Unknown(Unknown::Null),

@@ -39,7 +39,7 @@ use crate::types::Type;
 pub struct Environment<'a> {
     pub tables: &'a Tables,
     /// Is asked for each name before `tables` is.
-    pub given: Option<&'a dyn Fn(&Name) -> Result<Option<Given>>>,
+    pub given: Option<FindGiven<'a>>,
     /// Whether a call that fits no line of the table may be of a kernel, as in an exported plan.
     pub calls_kernels: bool,
     pub search_path: SearchPath,
@@ -51,6 +51,8 @@ pub struct Environment<'a> {
     /// Whether the statement is made of defaults, which an earlier build may have stored.
     pub has_stored_text: bool,
 }
+
+pub type FindGiven<'a> = &'a dyn Fn(&Name) -> Result<Option<Given>>;
 
 /// A system table, or another fragment's output.
 pub struct Given {

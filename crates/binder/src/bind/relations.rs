@@ -15,6 +15,9 @@ use crate::types::Type;
 
 const FUNCTIONS: Place = Place { has_sets: true, ..Place::plain("functions in FROM") };
 
+/// The columns that a view has seen of a table, by position, with their names of that time.
+type Seen = Vec<(usize, String)>;
+
 impl Binder<'_> {
     pub(super) fn named_relation(
         &mut self,
@@ -87,8 +90,8 @@ impl Binder<'_> {
         Ok((relation, scope))
     }
 
-    /// Inside a view it also gives the columns that the view has seen, by their names of that time.
-    fn look_up(&mut self, written: &Name) -> Result<(Arc<TableState>, Option<Vec<(usize, String)>>)> {
+    /// Inside a view it also gives the columns that the view has seen.
+    fn look_up(&mut self, written: &Name) -> Result<(Arc<TableState>, Option<Seen>)> {
         let (tables, path) = (self.environment.tables, &self.environment.search_path);
         let (state, seen) = match self.open_views.last() {
             None => (path.find(written, tables), None),
@@ -122,7 +125,7 @@ impl Binder<'_> {
         &mut self,
         state: Arc<TableState>,
         name: &str,
-        seen: Option<Vec<(usize, String)>>,
+        seen: Option<Seen>,
         alias: Option<&ast::TableAlias>,
     ) -> Result<(Relation, Scope)> {
         let state = self.with_present_types(state);
