@@ -35,6 +35,38 @@ def test_statements_and_parameters(cursor):
         cursor.execute("SELECT absent FROM fees")
 
 
+def test_a_numeric_goes_as_a_decimal_if_the_statement_shows_its_places_and_otherwise_as_text(cursor):
+    cursor.execute("CREATE TABLE tolls (plain NUMERIC, d DECIMAL(15, 2), j JSONB)")
+    cursor.execute("""INSERT INTO tolls VALUES (1e-40, 2, '{"price": 2.50}')""")
+    for value, kind, wanted in [
+        ("plain", pa.string(), f"{Decimal('1e-40'):f}"),
+        ("sum((j->>'price')::numeric)", pa.string(), "2.50"),
+        ("round(plain, 2)", pa.decimal128(38, 2), 0),
+        ("sum(d * (1 - d) * (1 + d))", pa.decimal128(38, 6), -6),
+        ("coalesce(sum(d), 0)", pa.decimal128(38, 2), 2),
+        ("(SELECT avg(d) / 3 FROM tolls)", pa.decimal128(38, 16), Decimal("0.6666666666666667")),
+        ("ARRAY[d, 1]", pa.list_(pa.decimal128(38, 2)), [2, 1]),
+        ("ARRAY[plain * 0]", pa.list_(pa.string()), ["0." + "0" * 40]),
+    ]:
+        cursor.execute(f"WITH found AS (SELECT {value} AS v FROM tolls) SELECT v FROM found")
+        column = cursor.fetch_arrow_table()["v"]
+        assert (column.type, column.to_pylist()) == (kind, [wanted]), value
+    for value in ["d / 1e20", "d * 1e30 / 3"]:
+        with pytest.raises((dbapi.Error, OSError, pa.ArrowException), match="does not fit"):
+            cursor.execute(f"SELECT {value} FROM tolls")
+            cursor.fetch_arrow_table()
+
+
+def test_no_bytes_or_text_from_a_client_is_taken_for_a_numeric_or_for_json(cursor):
+    rows = pa.table({"b": pa.array([b"\0" * 12], pa.binary_view()), "t": pa.array(["{"], pa.large_string())})
+    cursor.adbc_ingest("ingested_views", rows)
+    cursor.execute("SELECT pg_typeof(b)::text, pg_typeof(t)::text, t FROM ingested_views")
+    assert cursor.fetchall() == [("bytea", "text", "{")]
+    cursor.execute("CREATE TABLE ingested_numbers (b NUMERIC, t TEXT)")
+    with pytest.raises(dbapi.Error, match="cannot go into"):
+        cursor.adbc_ingest("ingested_numbers", rows, mode="append")
+
+
 def test_every_kind_of_bytes_is_a_bytea(cursor):
     cursor.execute("CREATE TABLE blobs (b BYTEA)")
     for kind in pa.binary(), pa.large_binary(), pa.binary_view():

@@ -70,3 +70,17 @@ def test_a_backup_means_the_same(archive, start_cluster, tmp_path):
     cluster = start_cluster(workers=1)
     cluster.sql(f"RESTORE FROM '{tmp_path}/old/backup'")
     check(cluster, recorded)
+
+
+@archives("folders")
+def test_an_earlier_numeric_keeps_its_scale_once_its_type_is_given_again(archive, tmp_path):
+    unpack(archive, tmp_path)
+    with Cluster(tmp_path, workers=3) as cluster, cluster.connect() as db:
+        db.execute("FINISH UPGRADE")
+        before = ask(db, "SELECT k::text, amount::text FROM entries ORDER BY entries.k, entries.amount")
+        db.execute("INSERT INTO entries VALUES (1e50, 1.50)")
+        db.execute("ALTER TABLE entries ALTER k TYPE NUMERIC, ALTER amount TYPE NUMERIC")
+        db.execute("INSERT INTO entries VALUES (1e50 + 0.0, 1.50)")
+        assert ask(db, "SELECT amount::text FROM entries WHERE k = 1e50 AND amount = 1.5 ORDER BY 1") == [("1.5",), ("1.50",)]
+        assert db.execute("DELETE FROM entries WHERE k = 1e50").rowcount == 2
+        assert ask(db, "SELECT k::text, amount::text FROM entries ORDER BY entries.k, entries.amount") == before

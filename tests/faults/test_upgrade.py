@@ -191,6 +191,18 @@ def test_the_release_before_reads_and_changes_the_numerics_that_this_build_wrote
     assert ask(new, "SELECT count(*) FROM quotes") == [(0,)]
 
 
+def test_a_numeric_that_the_release_before_cannot_read_is_stored_only_once_the_upgrade_is_finished(half_upgraded):
+    _, old, new = half_upgraded
+    new.execute("CREATE TABLE rates (k INT, x NUMERIC, many NUMERIC[]); INSERT INTO rates VALUES (1, 2.50)")
+    for value in ["1e38", "1e-39", "'NaN'::numeric", "'-Infinity'::numeric"]:
+        for sql in [f"UPDATE rates SET x = {value}", f"INSERT INTO rates (many) SELECT ARRAY[{value}]"]:
+            assert ask(new, sql) == "22003", sql
+    assert ask(new, "CREATE TABLE long (x NUMERIC(50, 2))") == "0A000"
+    new.execute("ALTER TABLE rates ALTER x TYPE NUMERIC, ADD y NUMERIC DEFAULT 1.10; UPDATE rates SET x = x * 1.0")
+    assert ask(new, "ALTER TABLE rates ADD z NUMERIC DEFAULT 1e38") == "22003"
+    assert ask(old, "SELECT x::text, y::text FROM rates WHERE x = 2.5 AND y = 1.1") == [("2.5", "1.1")]
+
+
 def test_a_layout_is_changed_only_once_the_upgrade_is_finished(half_upgraded):
     cluster, _, new = half_upgraded
     assert ask(new, "ALTER TABLE t SET (buckets = 5)") == "0A000"

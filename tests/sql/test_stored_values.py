@@ -1,7 +1,8 @@
 """A value that is stored reads back as itself, and its row can be deleted. Any other is refused."""
 
+import re
 import struct
-from decimal import ROUND_HALF_UP, Context, Decimal
+from decimal import Decimal
 
 import psycopg
 import pyarrow
@@ -80,30 +81,34 @@ def test_the_text_of_nested_arrays_does_not_double_with_each_level(db, form, len
     assert len(db.pgconn.exec_params(nested.encode(), [], result_format=form).get_value(0, 0)) == length
 
 
-def test_a_plain_numeric_drops_no_digit_that_was_written(db):
+@pytest.mark.parametrize(
+    "value", ["1e-40", "-1e-40", "1." + "0" * 38 + "1", "1.234567890123e-28", "1e38", "2.50", "7" * 1000 + ".10", "NaN"]
+)
+def test_a_plain_numeric_drops_no_digit_that_was_written(db, value):
     db.execute("CREATE TEMP TABLE tiny (k INTEGER, v NUMERIC, many NUMERIC[], declared NUMERIC(38, 18))")
-    db.execute("INSERT INTO tiny (k, v) VALUES (0, 1)")
-    for value in ["1e-40", "-1e-40", "1." + "0" * 38 + "1", "1.234567890123e-28", "1e38"]:
-        for sql in [
-            f"INSERT INTO tiny (v) SELECT {value}",
-            f"INSERT INTO tiny (v) VALUES ({value})",
-            f"INSERT INTO tiny (k, v) VALUES (1 + 1, 2), (3, {value})",
-            f"INSERT INTO tiny (v) VALUES ('{value}')",
-            f"INSERT INTO tiny (many) VALUES ('{{{value}}}')",
-            f"UPDATE tiny SET v = {value}",
-            f"ALTER TABLE tiny ADD more NUMERIC DEFAULT {value}",
-        ]:
-            assert ask(db, sql) in ("22003", "0A000"), sql
-        for sql in ["INSERT INTO tiny (v) VALUES (%b)", "UPDATE tiny SET v = %t"]:
-            with pytest.raises((psycopg.errors.NumericValueOutOfRange, psycopg.errors.FeatureNotSupported)):
-                db.execute(sql, [Decimal(value)])
-        for form in ["text", "binary"]:
-            with pytest.raises(psycopg.errors.NumericValueOutOfRange):
-                with db.cursor().copy(f"COPY tiny (v) FROM STDIN (FORMAT {form})") as rows:
-                    rows.set_types(["numeric"])
-                    rows.write_row([Decimal(value)])
+    number = "'NaN'::numeric" if value == "NaN" else value
+    db.execute(f"INSERT INTO tiny (v) VALUES (1), (2); UPDATE tiny SET v = {number} WHERE v = 1")
+    db.execute("UPDATE tiny SET v = %t WHERE v = 2", [Decimal(value)])
+    db.execute(f"INSERT INTO tiny (v) SELECT {number}; INSERT INTO tiny (v) VALUES ({number})")
+    db.execute(f"INSERT INTO tiny (v) VALUES ('{value}'); INSERT INTO tiny (k, v) VALUES (1 + 1, NULL), (3, {number})")
+    db.execute("INSERT INTO tiny (v) VALUES (%b)", [Decimal(value)])
+    for form in ["text", "binary"]:
+        with db.cursor().copy(f"COPY tiny (v) FROM STDIN (FORMAT {form})") as rows:
+            rows.set_types(["numeric"])
+            rows.write_row([Decimal(value)])
+    db.execute(f"INSERT INTO tiny (many) VALUES ('{{{value}}}'); ALTER TABLE tiny ADD more NUMERIC DEFAULT {number}")
+    text = f"{Decimal(value):f}"
+    assert ask(db, "SELECT coalesce(v, many[1])::text, more::text FROM tiny WHERE k IS DISTINCT FROM 2") == [(text, text)] * 10
+    assert db.execute(f"DELETE FROM tiny WHERE v = {number}").rowcount == 9
     db.execute("UPDATE tiny SET v = 1e18, declared = 1e-20")
-    assert ask(db, "SELECT v, declared FROM tiny") == [(Decimal("1e18"), 0)]
+    assert ask(db, "SELECT DISTINCT v, declared FROM tiny") == [(Decimal("1e18"), 0)]
+
+
+def test_a_plain_numeric_refuses_more_digits_than_postgresql_has(db):
+    db.execute("CREATE TEMP TABLE vast (v NUMERIC); INSERT INTO vast VALUES (1e131071), (1e-16383)")
+    assert ask(db, "SELECT length(v::text) FROM vast ORDER BY v") == [(16385,), (131072,)]
+    for sql in ["INSERT INTO vast VALUES ('1e131072')", "INSERT INTO vast VALUES (1e-16384)", "UPDATE vast SET v = v * 10"]:
+        assert ask(db, sql) == "22003", sql
 
 
 def test_a_plain_numeric_takes_the_doubles_that_drivers_write(db):
@@ -112,8 +117,8 @@ def test_a_plain_numeric_takes_the_doubles_that_drivers_write(db):
     db.execute("INSERT INTO rate (v) VALUES " + ", ".join(f"({double!r})" for double in doubles))
     with db.cursor().copy("COPY rate (v) FROM STDIN") as rows:
         rows.write("".join(f"{double!r}\n" for double in doubles))
-    rounded = sorted(Decimal(repr(double)).quantize(Decimal("1e-38"), ROUND_HALF_UP, Context(76)) for double in doubles)
-    assert ask(db, "SELECT v, count(*) FROM rate GROUP BY v ORDER BY v") == [(value, 2) for value in rounded]
+    written = sorted(Decimal(repr(double)) for double in doubles)
+    assert ask(db, "SELECT v, count(*) FROM rate GROUP BY v ORDER BY v") == [(value, 2) for value in written]
     db.execute("INSERT INTO rate (declared, wei) VALUES (1e-20, 1.000000000000000001)")
     db.execute("UPDATE rate SET v = wei")
     assert ask(db, "SELECT v, declared FROM rate WHERE wei > 0") == [(Decimal("1.000000000000000001"), 0)]
@@ -134,10 +139,12 @@ def test_nothing_becomes_zero_as_a_plain_numeric(db):
         "INSERT INTO kept (many) SELECT ARRAY[0, f] FROM small",
         *(f"SELECT {value}::numeric FROM small" for value in ["f", "t", "t::jsonb"]),
     ]:
-        assert ask(db, sql) == "22003", sql
+        found = ask(db, sql + (" RETURNING coalesce(v, many[2])" if sql.startswith("INSERT") else ""))
+        assert found == [(Decimal("1e-40"),)], sql
+    db.execute("DELETE FROM kept")
     db.execute("INSERT INTO kept (v) SELECT f * 0 FROM small UNION ALL SELECT f * 1e28 FROM small")
     db.execute("INSERT INTO kept (v) VALUES (1.5), (1 / 3.0 * 0.01); INSERT INTO kept (v) SELECT exact * 2 FROM small")
-    texts = ["0", "0.00000000000000000002", "0.000000000001", "0.003333333333333333", "1.5"]
+    texts = ["0", "0.00000000000000000002", "0.000000000001", "0.0033333333333333333333", "1.5"]
     assert ask(db, "SELECT v::text FROM kept ORDER BY kept.v") == [(text,) for text in texts]
 
 
@@ -146,7 +153,7 @@ def test_the_decimal_that_was_a_plain_numeric_stays_strict(db):
     for value in ["1e-20", "1.0000000000000000001", "1e19", "1e-20::float8"]:
         assert ask(db, f"INSERT INTO earlier SELECT {value}") == "22003", value
     db.execute("ALTER TABLE earlier ALTER v TYPE NUMERIC; INSERT INTO earlier VALUES (1.5)")
-    assert ask(db, "SELECT v::text FROM earlier") == [("1.5000000000",)]
+    assert ask(db, "SELECT v::text FROM earlier") == [("1.500000000000000000",)]
 
 
 WIDE = ["-" + "9" * 38, "0.00333333333333333333333333333333", "1.00000000000000000001", "18446744073709551615"]
@@ -232,12 +239,11 @@ def test_a_materialized_view_has_a_tiny_quotient(db):
     assert ask(db, "SELECT ratio::float8 FROM share") == [(pytest.approx(1 / 9e18, rel=1e-15, abs=0),)]
 
 
-@known_bug("a statement is not run again with more digits once it has sent rows", race=True)
 def test_a_tiny_quotient_comes_late_in_a_large_result(db):
     ratio = "1.0 / CASE WHEN n < 1000000 THEN 1 ELSE 9000000000000000000 END"
     db.execute("CREATE TEMP TABLE long AS SELECT n FROM generate_series(1, 1000000) n")
-    rows = f"SELECT {ratio}, repeat('x', 100) FROM long"
-    expect((found := ask(db, rows)) != "22003", found)
+    rows = db.execute(f"SELECT {ratio}, repeat('x', 100) FROM long").fetchall()
+    assert (len(rows), min(rows)[0]) == (1000000, Decimal("0.000000000000000000111111111111111111"))
 
 
 @pytest.mark.parametrize("in_block", [False, True])
@@ -260,10 +266,41 @@ def test_a_tiny_quotient_comes_late_in_a_large_change(db, in_block):
     assert ask(db, "SELECT count(*) FROM log") == [(3 * in_block,)]
 
 
-@known_bug("a plain NUMERIC does not keep the zeros at a value's end")
-def test_a_plain_numeric_shows_the_places_that_were_written(db):
+def test_a_plain_numeric_shows_the_places_that_were_written_unless_it_is_a_key(db):
     db.execute("CREATE TEMP TABLE tariff (v NUMERIC); INSERT INTO tariff VALUES (2.50)")
-    expect((found := ask(db, "SELECT v::text FROM tariff")) == [("2.50",)], found)
+    assert ask(db, "SELECT v::text FROM tariff") == [("2.50",)]
+    db.execute("CREATE TEMP TABLE keyed (k NUMERIC PRIMARY KEY, v NUMERIC); INSERT INTO keyed VALUES (2.50, 2.50)")
+    assert ask(db, "INSERT INTO keyed VALUES (2.500, 1)") == "23505"
+    db.execute("ALTER TABLE keyed ALTER k TYPE NUMERIC")
+    assert ask(db, "INSERT INTO keyed VALUES (2.500, 1)") == "23505"
+    assert ask(db, "SELECT k::text, v::text FROM keyed WHERE k = 2.5000 AND v = 2.5") == [("2.5", "2.50")]
+
+
+def test_a_scan_finds_a_plain_numeric_whatever_zeros_it_ends_in(db):
+    db.execute("CREATE TEMP TABLE spelt (v NUMERIC) WITH (buckets = 8); CREATE INDEX ON spelt (v)")
+    db.execute("INSERT INTO spelt SELECT round(v, n) FROM generate_series(1, 60) n, unnest(ARRAY[2, 20, 2.5, 0]) v")
+    for test, count in {"v = 2": 60, "v IN (2.50, 0)": 120, "v <> 20.0": 180, "v NOT IN (2, 3)": 180}.items():
+        assert ask(db, f"SELECT count(*) FROM spelt WHERE {test}") == [(count,)], test
+        assert "canonical" not in str(ask(db, f"EXPLAIN SELECT count(*) FROM spelt WHERE {test}")), test
+    assert ask(db, "SELECT max(scale(v)) FROM spelt WHERE v = 2") == [(40,)]
+
+
+def test_a_declared_decimal_is_compared_with_a_quotient_as_it_is_stored(db):
+    db.execute("CREATE TEMP TABLE thirds (d DECIMAL(5, 2)); INSERT INTO thirds VALUES (0.33), (0.34), (0.5)")
+    for test, count in {"d < 1 / 3.0": 1, "d <= 1 / 3.0": 1, "1 / 3.0 < d": 2, "d >= 1 / 3.0": 2, "d = 1 / 2.0": 1}.items():
+        assert ask(db, f"SELECT count(*) FROM thirds WHERE {test}") == [(count,)], test
+        assert "to_numeric" not in str(ask(db, f"EXPLAIN SELECT count(*) FROM thirds WHERE {test}")), test
+
+
+def test_a_column_declares_up_to_a_thousand_digits(db):
+    db.execute("CREATE TEMP TABLE long (k NUMERIC(50, 2) PRIMARY KEY, v NUMERIC(1000, 500), hundreds NUMERIC(5, -2)[])")
+    db.execute("INSERT INTO long VALUES (1e45 + 0.005, 1, '{1250}')")
+    wanted = [("1" + "0" * 45 + ".01", "1." + "0" * 500, "{1300}")]
+    assert ask(db, "SELECT k::text, v::text, hundreds::text FROM long WHERE v = 1") == wanted
+    assert ask(db, "INSERT INTO long VALUES (1e45 + 0.0100)") == "23505"
+    assert ask(db, "INSERT INTO long VALUES (1e48)") == "22003"
+    assert ask(db, "ALTER TABLE long ALTER k TYPE NUMERIC(60, 3)") == "0A000"
+    assert db.execute("DELETE FROM long WHERE k = 1e45 + 0.01").rowcount == 1
 
 
 def test_a_tiny_product_is_not_zero(db):
@@ -281,15 +318,16 @@ def test_no_product_is_zero(db):
     db.execute("CREATE TEMP TABLE dust (big BIGINT, plain NUMERIC); INSERT INTO dust VALUES (1e11, 1e-20)")
     for product in ["(1.0 / big) * (1.0 / big)", "sum((1.0 / big) * (1.0 / big))"]:
         assert ask(db, f"SELECT {product} FROM dust") == [(Decimal("1e-22"),)], product
-    for value in ["p", "p > 0", "p = 0", "sign(p)", "ceil(p)", "p::text", "p::float8", "1 / p", "p, p + 1", "min(p)"]:
-        assert ask(db, f"SELECT {value} FROM (SELECT plain * plain AS p FROM dust) d") == "22003", value
+    tiny = Decimal("1e-40")
+    values = {"p": tiny, "p > 0": True, "p = 0": False, "sign(p)": 1, "ceil(p)": 1, "p::text": f"{tiny:f}"}
+    for value, wanted in (values | {"p::float8": 1e-40, "1 / p": 10**40, "p + 1 - 1": tiny, "min(p)": tiny}).items():
+        assert ask(db, f"SELECT {value} FROM (SELECT plain * plain AS p FROM dust) d") == [(wanted,)], value
 
 
-@known_bug("a product under 1e-38 cannot be compared with zero")
 def test_a_tiny_product_is_over_zero(db):
     db.execute("CREATE TEMP TABLE dust (big BIGINT, plain NUMERIC); INSERT INTO dust VALUES (1e11, 1e-20)")
     assert ask(db, "SELECT (1.0 / big) * (1.0 / big) > 0 FROM dust") == [(True,)]
-    expect((found := ask(db, "SELECT plain * plain > 0 FROM dust")) == [(True,)], found)
+    assert ask(db, "SELECT plain * plain > 0 FROM dust") == [(True,)]
 
 
 @pytest.mark.parametrize("tiny", ["v * v", "v / 1e20"])
@@ -313,7 +351,8 @@ def test_a_large_factor_makes_up_for_a_tiny_product(db):
         "abs(v * v) * 1e30",
         "p * 1e30",
     ]:
-        assert ask(db, f"SELECT round({value}, 20) FROM (SELECT *, v * v AS p FROM dust) d") == "22003", value
+        found = ask(db, f"SELECT round({value}, 20) FROM (SELECT *, v * v AS p FROM dust) d")
+        assert found == [(Decimal("1e-10"),)], value
     assert ask(db, "SELECT round(v * v * 123456, 38) FROM dust") == [(Decimal("1.235e-35"),)]
     assert ask(db, "SELECT round(v * v / (v - v), 2) FROM dust") == "22012"
     assert ask(db, "SELECT round(sum(v * v * v * v / big), 2), round(sum(v * v * NULL), 2) FROM dust") == [(0, None)]
@@ -339,27 +378,24 @@ def test_a_tiny_product_from_elsewhere_may_be_weighted(db):
 def test_a_small_divisor_makes_up_for_a_tiny_product_from_elsewhere(db, share):
     db.execute("CREATE TEMP TABLE dust (v NUMERIC); INSERT INTO dust VALUES (1e-20), (1e-19)")
     found = ask(db, f"SELECT round({share}, 2) FROM (SELECT *, v * v AS p FROM dust) d")
-    assert found == "22003" or (0,) not in found
+    assert sorted(found) == ([(1,), (1,)] if share == "p / v / v" else [(Decimal("0.01"),), (Decimal("0.99"),)])
 
 
-@known_bug("a subquery's product under 1e-38 is an error if it is divided by a column, however large that is")
 def test_a_tiny_product_from_elsewhere_may_be_divided(db):
     db.execute("CREATE TEMP TABLE dust (v NUMERIC, w NUMERIC); INSERT INTO dust VALUES (1e-20, 5), (1, 1)")
     found = ask(db, "SELECT round(sum(p / w), 4) FROM (SELECT *, v * v AS p FROM dust) d")
-    expect(found == [(1,)], found)
+    assert found == [(1,)]
 
 
-@known_bug("a subquery's product under 1e-38 is 0 beside a column of large numbers")
 def test_a_large_column_makes_up_for_a_tiny_product_from_elsewhere(db):
     db.execute("CREATE TEMP TABLE dust (v NUMERIC, big NUMERIC); INSERT INTO dust VALUES (1e-20, 1e30)")
     found = ask(db, "SELECT round(p * big, 20) FROM (SELECT *, v * v AS p FROM dust) d")
-    expect(found != [(0,)], found)
+    assert found == [(Decimal("1e-10"),)]
 
 
-@known_bug("a term under 1e-38 adds nothing to a sum")
 def test_a_sum_of_nothing_but_tiny_products_is_not_zero(db):
     db.execute("CREATE TEMP TABLE dust (v NUMERIC); INSERT INTO dust VALUES (1e-20)")
-    expect((found := ask(db, "SELECT sum(v * v) > 0 FROM dust")) != [(False,)], found)
+    assert ask(db, "SELECT sum(v * v) > 0 FROM dust") == [(True,)]
 
 
 def test_a_tiny_value_that_is_rounded_needs_no_second_run(db):
@@ -377,7 +413,6 @@ def test_a_tiny_product_beside_a_constant_needs_no_second_run(db):
     assert ask(db, "SELECT round(v * v * 1e15, 10) FROM wei") == [(Decimal("1e-9"),)]
 
 
-@known_bug("a materialized view that sums the square of a quotient's rounding error is not built", race=True)
 def test_a_view_of_squared_quotients_is_built(db):
     db.execute("CREATE TABLE shares (a DECIMAL(10, 2), b DECIMAL(10, 2)) WITH (buckets = 1)")
     db.execute("INSERT INTO shares SELECT 20, 3 FROM generate_series(1, 20000)")
@@ -386,16 +421,15 @@ def test_a_view_of_squared_quotients_is_built(db):
     state = "SELECT error FROM system.views WHERE name = 'squares' AND (error IS NOT NULL OR built = 1 AND rows > 0)"
     found = comes_true(lambda: ask(db, state), 15)
     db.execute("DROP TABLE shares CASCADE")
-    expect(found == [(None,)], found)
+    assert found == [(None,)]
 
 
-@known_bug("a product under 1e-38 cannot be stored")
 def test_a_plain_numeric_decays_for_ever(db):
     db.execute("CREATE TEMP TABLE scores (v NUMERIC); INSERT INTO scores VALUES (1e-38)")
-    expect(ask(db, "UPDATE scores SET v = v * 0.2") != "22003")
+    assert ask(db, "UPDATE scores SET v = v * 0.2 RETURNING v") == [(Decimal("2e-39"),)]
 
 
-def test_a_statement_that_is_run_again_keeps_the_types_that_it_described(db):
+def test_a_statement_with_a_tiny_quotient_keeps_the_types_that_it_described(db):
     db.execute("CREATE TEMP TABLE fares (k INT, big BIGINT, p DECIMAL(8, 2))")
     db.execute("INSERT INTO fares VALUES (1, 9e18, 1.5), (2, 9e18, 2.25), (3, 9e18, 4)")
     outputs = "stddev(p * 2), variance(p + 1), avg(p * 2) * avg(big), ARRAY[variance(p)], sum(k), sum(big)"
@@ -406,11 +440,11 @@ def test_a_statement_that_is_run_again_keeps_the_types_that_it_described(db):
     assert float(rows.get_value(0, 0)) > 0
 
 
-@pytest.mark.parametrize("words", ["is too small for a plain numeric", "Cannot cast to Decimal128(3"])
-def test_a_value_in_an_error_does_not_run_its_statement_again(db, words):
-    sql = f"SELECT '99999999999 {words}'::int"
-    assert ask(db, sql) in ("22003", "22P02")
-    assert ask(db, "SELECT count(*) FROM system.queries WHERE sql = %s", [sql]) == [(1,)]
+def test_an_overflow_does_not_run_its_statement_again(db):
+    db.execute("CREATE TEMP TABLE brim (d DECIMAL(38, 0)); INSERT INTO brim VALUES (9e37), (9e37)")
+    for sql, wanted in {"SELECT sum(d * d) FROM brim": [(162 * 10**74,)], "SELECT d::int FROM brim": "22003"}.items():
+        assert ask(db, sql) == wanted
+        assert ask(db, "SELECT count(*) FROM system.queries WHERE sql = %s", [sql]) == [(1,)]
 
 
 def test_a_plain_numeric_joins_the_group_of_an_earlier_one(db):
@@ -447,7 +481,7 @@ def test_the_right_to_create_comes_before_a_value_of_the_query(cluster):
     cluster.sql("CREATE TABLE grain AS SELECT 1e-30::numeric AS v, 0 AS n")
     cluster.sql("CREATE USER guest PASSWORD 'guest-secret'; GRANT SELECT ON grain TO guest")
     with cluster.connect(user="guest", password="guest-secret") as guest:
-        for value, code in [("v / 1e30", "42501"), ("1 / n", "42501"), ("missing", "42703")]:
+        for value, code in [("(v + 1e30)::int", "42501"), ("1 / n", "42501"), ("missing", "42703")]:
             assert ask(guest, f"CREATE TABLE ground AS SELECT {value} AS v FROM grain") == code
 
 
@@ -465,23 +499,25 @@ def test_an_infinite_date_does_not_come_in(cluster, db, tmp_path, kind, arrow, e
     assert ask(db, f"SELECT count(*) FROM valid_{kind}") == [(1,)]
 
 
-def test_a_text_is_not_rounded_to_the_decimal_that_it_is_compared_with(db):
+def test_a_text_is_not_compared_with_a_decimal(db):
     db.execute("CREATE TEMP TABLE near (m DECIMAL(5, 2), s TEXT)")
     db.execute("INSERT INTO near VALUES (10, '9.999'), (2.5, '2.500')")
     tests = ["m = s", "m <= s", "m IN (s, s || '0')", "m BETWEEN s AND s", "m = ANY(ARRAY['9.999', '2.5']::text[])"]
     for test in [*tests, "m IN (SELECT s FROM near)", "s IN (SELECT m FROM near)"]:
+        assert ask(db, f"SELECT m FROM near WHERE {test}") == "42883", test
+    for test in ["m = s::numeric", "m IN ('9.999', '2.500')", "m = ANY('{9.999,2.5}')"]:
         assert ask(db, f"SELECT m FROM near WHERE {test}") == [(Decimal("2.50"),)], test
-    assert ask(db, "SELECT m FROM near WHERE m = ANY(%s::text[])", [["9.999", "2.5"]]) == [(Decimal("2.50"),)]
 
 
-def test_a_text_is_not_rounded_to_the_decimal_that_it_stands_in_for(db):
+def test_a_quoted_constant_is_not_rounded_to_the_decimal_that_it_stands_in_for(db):
     db.execute("CREATE TEMP TABLE near AS SELECT 10::decimal(5, 2) AS m, '9.999'::text AS s")
     choices = ["coalesce(s, m)", "least(m, s)", "nullif(s, m)", "(ARRAY[s, m])[1]"]
     for choice in [*choices, "coalesce(s, m) * 2 / 2", "CASE m WHEN s THEN 1 ELSE 9.999 END"]:
-        assert ask(db, f"SELECT {choice} FROM near") == [(Decimal("9.999"),)], choice
-    assert ask(db, "SELECT m FROM near WHERE m = coalesce(%s::varchar, m)", ["9.999"]) == []
+        assert ask(db, f"SELECT {choice} FROM near") in ("42804", "42883"), choice
+        quoted = re.sub(r"\bs\b", "'9.999'", choice)
+        assert ask(db, f"SELECT {quoted} FROM near") == [(Decimal("9.999"),)], quoted
+    assert ask(db, "SELECT m FROM near WHERE m = coalesce(%s, m)", ["9.999"]) == []
     assert ask(db, "SELECT coalesce(%s, m), coalesce(m, '0') FROM near", [None]) == [(10, 10)]
-    assert ask(db, "SELECT CASE WHEN m > 0 THEN s ELSE m END FROM near") == "42804"
 
 
 def test_a_cast_to_a_plain_numeric_makes_such_a_column(db):
@@ -494,34 +530,23 @@ def test_a_computed_column_rounds_no_later_write(db):
     outputs = "1 AS k, sum(1.25) AS total, 0.0 AS zero, ARRAY[1.5] AS list, 1::decimal(5, 2) AS declared"
     db.execute(f"CREATE TEMP TABLE totals AS SELECT {outputs} FROM generate_series(1, 2)")
     db.execute("CREATE TEMP TABLE copied AS TABLE totals; ALTER TABLE totals ALTER zero SET DEFAULT 0.5")
-    for sql in [
-        "UPDATE totals SET total = total * 1.001",
-        "UPDATE totals SET zero = 0.04::float8",
-        "UPDATE totals SET list = '{1.25}'",
-        "UPDATE copied SET total = '0.125'",
-        "INSERT INTO totals VALUES (2, 0.125, 0)",
-        "INSERT INTO totals SELECT 2, 1 / 3.0",
-        "MERGE INTO totals USING copied ON true WHEN MATCHED THEN UPDATE SET total = 0.125",
-    ]:
-        assert ask(db, sql) == "22003", sql
-    assert ask(db, "INSERT INTO totals VALUES (2, %s, 0)", [Decimal("0.125")]) == "22003"
-    for row in ["2,0.125,{1}", "2,1,{1.25}"]:
-        with pytest.raises(psycopg.errors.NumericValueOutOfRange):
-            with db.cursor().copy("COPY totals (k, total, list) FROM STDIN (FORMAT csv)") as stream:
-                stream.write(row)
+    db.execute("UPDATE totals SET total = total * 1.001, zero = 0.04::float8, list = '{1.25}', declared = 0.125")
+    db.execute("INSERT INTO totals VALUES (2, 0.125, 0); INSERT INTO totals SELECT 3, 1 / 3.0")
     with db.cursor().copy("COPY totals (k, total, list) FROM STDIN (FORMAT csv)") as stream:
-        stream.write("2,0.5000,{2}")
-    db.execute("UPDATE totals SET total = total * 1.2, zero = %s, declared = 0.125 WHERE k = 1", [5])
-    shown = "SELECT total::text, zero::text, list::text, declared::text FROM totals ORDER BY k"
-    assert ask(db, shown) == [("3.00", "5.0", "{1.5}", "0.13"), ("0.50", "0.5", "{2.0}", None)]
-    db.execute("ALTER TABLE copied ALTER total TYPE DECIMAL(38, 2)")
-    assert ask(db, "UPDATE copied SET total = 0.125 RETURNING total") == [(Decimal("0.13"),)]
+        stream.write("4,0.5000,{2}")
+    assert ask(db, "SELECT total::text, zero::text, list::text, declared::text FROM totals ORDER BY k") == [
+        ("2.50250", "0.04", "{1.25}", "0.13"),
+        ("0.125", "0", None, None),
+        ("0.33333333333333333333", "0.5", None, None),
+        ("0.5000", "0.5", "{2}", None),
+    ]
+    assert ask(db, "UPDATE copied SET total = '0.125' RETURNING total") == [(Decimal("0.125"),)]
 
 
 def test_a_table_takes_the_rows_of_its_own_query(db):
     db.execute("CREATE TEMP TABLE parts (a DECIMAL(20, 2), h DECIMAL(38, 18)); INSERT INTO parts VALUES (1, 1)")
     query = "SELECT a / 3 AS third, h / 7 AS part FROM parts"
-    # The tiny value gives the statement a second run, whose quotients have more places.
+    # The tiny value's quotient has more places.
     db.execute(f"CREATE TEMP TABLE ratios AS {query}; INSERT INTO parts VALUES (1, 1e-18)")
     db.execute(f"INSERT INTO ratios {query}; UPDATE ratios SET third = third * 1.1")
     assert ask(db, "SELECT round(third, 15), count(*) FROM ratios GROUP BY 1") == [(Decimal("0.366666666666667"), 3)]
@@ -536,15 +561,14 @@ def test_a_choice_among_values_of_one_declared_type_keeps_it(db):
         "nullif(d, 0) FROM pairs": [(Decimal("1.23"),)],
         "d FROM pairs FULL JOIN pairs other USING (d)": [(Decimal("1.23"),)],
         "(SELECT d FROM pairs)": [(Decimal("1.23"),)],
-        "coalesce(d, f) FROM pairs": "22003",
-        "coalesce(d, 0) FROM pairs": "22003",
+        "coalesce(d, f) FROM pairs": [(Decimal("1.234"),)],
+        "coalesce(d, 0) FROM pairs": [(Decimal("1.234"),)],
     }.items():
         db.execute(f"CREATE TEMP TABLE chosen AS SELECT {output}")
         assert ask(db, "INSERT INTO chosen VALUES (1.234) RETURNING *") == wanted, output
         db.execute("DROP TABLE chosen")
 
 
-@known_bug("a materialized view's decimal key, and a cast in VALUES, count as computed")
 @pytest.mark.parametrize("rows", ["by_fare", "(VALUES (1::decimal(10, 2))) v(d)"])
 def test_a_table_from_a_view_or_from_values_rounds(db, rows):
     db.execute("CREATE TABLE fares (d DECIMAL(10, 2))")
@@ -554,25 +578,23 @@ def test_a_table_from_a_view_or_from_values_rounds(db, rows):
         found = ask(db, "INSERT INTO known_fares VALUES (1.234) RETURNING d")
     finally:
         db.execute("DROP TABLE fares CASCADE")
-    expect(found == [(Decimal("1.23"),)], found)
+    assert found == [(Decimal("1.23"),)]
 
 
-@known_bug("a table that is made from a query rounds to a quotient's places")
 def test_a_column_of_quotients_rounds_no_later_write(db):
     db.execute("CREATE TEMP TABLE ratios AS SELECT n / 3.0 AS third FROM generate_series(1, 2) n")
-    expect((found := ask(db, "INSERT INTO ratios VALUES (1e-19) RETURNING third")) != [(0,)], found)
+    assert ask(db, "INSERT INTO ratios VALUES (1e-19) RETURNING third") == [(Decimal("1e-19"),)]
 
 
-@known_bug("a table that is made from a query keeps a computed decimal's scale")
 def test_a_computed_column_takes_any_places_later(db):
     db.execute("CREATE TEMP TABLE totals AS SELECT sum(n::bigint) AS total FROM generate_series(1, 2) n")
-    expect((found := ask(db, "UPDATE totals SET total = 0.4 RETURNING total")) == [(Decimal("0.4"),)], found)
+    assert ask(db, "UPDATE totals SET total = 0.4 RETURNING total") == [(Decimal("0.4"),)]
 
 
-def test_a_first_temporary_table_is_made_again_with_more_digits(db):
+def test_a_first_temporary_table_is_made_after_one_that_failed(db):
     ratio = "1.0 / CASE WHEN n < 400000 THEN 1 ELSE 5000000000000000000 END"
     db.execute("CREATE TABLE lots WITH (buckets = 1) AS SELECT n FROM generate_series(1, 400000) n")
-    assert ask(db, "CREATE TEMP TABLE specks AS SELECT 1e-30 / n / 1e30 AS v FROM lots") == "22003"
+    assert ask(db, "CREATE TEMP TABLE specks AS SELECT 1e-30 / (n - 400000) AS v FROM lots") == "22012"
     assert db.execute(f"CREATE TEMP TABLE shares AS SELECT {ratio}, repeat('x', 200) FROM lots").rowcount == 400000
 
 

@@ -2,7 +2,7 @@
 //! build before its own could not read. It is asked before an append and never in a replay, since a log that was
 //! accepted must stay so.
 
-use berth_types::{Code, Result, StoredSql};
+use berth_types::{Code, Result, StoredSql, Textual};
 
 use crate::{Change, Edit, Member, MemberState, Snapshot};
 
@@ -30,6 +30,18 @@ impl Snapshot {
     /// Whether no build can come back that needs views and defaults as they were written.
     pub fn stores_resolved_sql(&self) -> bool {
         self.check_feature_version(StoredSql::SINCE_FEATURE_VERSION).is_ok()
+    }
+
+    /// Refuses the stored text of numerics that the build before this one could not read, while it may come back.
+    pub fn check_numeric(&self, text: &str) -> Result<()> {
+        if self.check_feature_version(Textual::SCALES_SINCE_FEATURE_VERSION).is_ok()
+            || !Textual::is_long_numeric(text)
+        {
+            return Ok(());
+        }
+        Err(Code::OutOfRange.error(
+            "until FINISH UPGRADE has been run, a stored numeric must be finite, with at most 38 digits on each side of its point",
+        ))
     }
 
     pub fn check_feature_version(&self, needed: u32) -> Result<()> {

@@ -9,7 +9,7 @@ use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::take;
 use arrow::datatypes::{DataType, Date32Type, Field, Schema, TimeUnit, TimestampMicrosecondType};
 use berth_sql::bounds::{meter, sizes};
-use berth_types::UTC;
+use berth_types::{NUMERIC, UTC};
 use datafusion::error::Result;
 use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::{CastExpr, Column, LikeExpr, Literal};
@@ -24,6 +24,7 @@ const SLOTS_FOR_EACH_ROW_MAX: usize = 8;
 const MINUTE_US: i64 = 60_000_000;
 /// These take less time than finding the distinct strings would.
 const QUICK_ON_TEXT: [&str; 6] = ["starts_with", "ends_with", "substr", "left", "character_length", "nullif"];
+const QUICK_ON_NUMERICS: [&str; 5] = ["stored_as", "canonical", "+", "-", "*"];
 
 /// What rows must have in common to give the same result. For timestamps, the finest comes first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -126,7 +127,11 @@ fn has_part(expr: &Expr, is_wanted: fn(&Expr) -> bool) -> bool {
 }
 
 fn is_slow_on_text(expr: &Expr) -> bool {
-    expr.downcast_ref::<ScalarFunctionExpr>().is_some_and(|call| !QUICK_ON_TEXT.contains(&call.name()))
+    let is_quick = |call: &ScalarFunctionExpr| {
+        QUICK_ON_TEXT.contains(&call.name())
+            || *call.return_type() == NUMERIC && QUICK_ON_NUMERICS.contains(&call.name())
+    };
+    expr.downcast_ref().is_some_and(|call| !is_quick(call))
         || expr.downcast_ref::<LikeExpr>().is_some_and(LikeExpr::case_insensitive)
 }
 

@@ -10,7 +10,7 @@ use arrow::datatypes::{
 };
 use arrow::error::ArrowError;
 use arrow::util::display::array_value_to_string;
-use berth_sql::functions::number::casts;
+use berth_sql::functions::text::print::printed;
 use berth_sql::literals::{PLAIN_NUMERIC, Zone, excerpt, is_date, is_timestamp, rounded_decimal};
 use berth_sql::values::{check_unrounded, fitted, foreign, pg_type, sql_name, stored_text};
 use berth_types::{Code, Column, ColumnType, Error, NUMERIC};
@@ -91,8 +91,21 @@ fn to_type(values: &ArrayRef, kind: ColumnType, zone: &Zone) -> Result<ArrayRef,
     };
     match (values.data_type(), &to) {
         (Null, _) => strictly(&to),
-        (&NUMERIC, Decimal128(..)) => {
-            casts::convert(values, &to).map_err(|cause| Misfit { row: 0, error: berth_sql::error(cause) })
+        (&NUMERIC, &Decimal128(precision, scale)) => {
+            let texts = printed(std::slice::from_ref(values))
+                .map_err(|cause| Misfit { row: 0, error: berth_sql::error(cause) })?;
+            let each = |(row, text): (usize, Option<&str>)| {
+                text.map(|text| rounded_decimal(text, precision, scale))
+                    .transpose()
+                    .map_err(|error| Misfit { row, error })
+            };
+            let decimals = texts
+                .as_string_view()
+                .iter()
+                .enumerate()
+                .map(each)
+                .collect::<Result<Decimal128Array, _>>()?;
+            Ok(Arc::new(decimals.with_data_type(to)))
         }
         // Views share the dictionary's bytes. Arrow's own cast to them overlooks a NULL among its values.
         (Dictionary(_, plain), _) if plain.is_string() => {

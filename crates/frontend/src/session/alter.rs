@@ -6,7 +6,7 @@ use berth_binder::types::Type;
 use berth_catalog::{Privileges, Snapshot, check_definition_size};
 use berth_coordinator::Mode;
 use berth_sql::values::fitted;
-use berth_types::{Code, Column, Error, Modifier, Name, RelationKind, Result, TEMPORARY, Table};
+use berth_types::{Code, Column, Constant, Error, Modifier, Name, RelationKind, Result, TEMPORARY, Table};
 use berth_writer::{Alteration, LayoutChange};
 use datafusion::sql::sqlparser::ast::Ident;
 use tokio_util::sync::CancellationToken;
@@ -50,6 +50,11 @@ impl Session {
                     super::tables::keep_to_features(column, &snapshot)?;
                     self.resolve_default(column).await?;
                     column.missing = self.default_of_old_rows(column, cancel).await?;
+                    if let Some(Constant::Text(text)) =
+                        column.missing.as_ref().filter(|_| column.is_plain_numeric())
+                    {
+                        snapshot.check_numeric(text)?;
+                    }
                 }
                 Alteration::Widen(column) => {
                     // A decimal's rows are not rewritten, so it stays one.

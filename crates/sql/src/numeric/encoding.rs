@@ -58,10 +58,24 @@ impl Small {
     #[inline]
     pub fn key_view(self) -> Option<u128> {
         let (digits, signum) = (self.digits(), self.units.signum() as i64);
-        let chunk =
-            self.units * ten_to(CHUNK_DIGITS - digits)? + i128::from(signum < 0) * ten_to(CHUNK_DIGITS)?;
+        let complement = if signum < 0 { ten_to(CHUNK_DIGITS)? } else { 0 };
+        let chunk = self.units.wrapping_mul(ten_to(CHUNK_DIGITS - digits)?).wrapping_add(complement);
         let head = ZERO + signum * (BIAS + digits - i64::from(self.scale));
         Some(((head as u128) << 104 | (chunk as u128) << 32).swap_bytes() << 32 | INLINE_BYTES as u128)
+    }
+
+    /// Of one with up to 38 digits.
+    pub fn encode_key(self, out: &mut Vec<u8>) {
+        let (digits, signum) = (self.digits().max(CHUNK_DIGITS), self.units.signum() as i64);
+        let power = |exponent| ten_to(exponent).expect("it has at most 38 digits");
+        let all = self.units * power(digits - self.digits()) + if signum < 0 { power(digits) } else { 0 };
+        let below = power(digits - CHUNK_DIGITS);
+        out.extend(&(ZERO + signum * (BIAS + self.digits() - i64::from(self.scale))).to_be_bytes()[5..]);
+        let rest = Some(all % below * power(2 * CHUNK_DIGITS - digits)).filter(|rest| *rest != 0);
+        [all / below]
+            .into_iter()
+            .chain(rest)
+            .for_each(|chunk| out.extend(&chunk.to_be_bytes()[16 - CHUNK_BYTES..]));
     }
 
     /// `None` for a key, and for a number that is not small.

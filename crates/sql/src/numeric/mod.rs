@@ -20,7 +20,7 @@ use berth_types::{Code, Error, Result};
 use num_bigint::{BigInt, Sign};
 
 pub use arithmetic::Rounding;
-pub use small::{Small, ten_to};
+pub use small::{Small, short_ten_to, ten_to};
 pub use value::Numeric;
 
 /// PostgreSQL's limits, before the point and after it.

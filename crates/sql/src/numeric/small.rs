@@ -26,6 +26,12 @@ pub fn ten_to(exponent: i64) -> Option<i128> {
     POWERS.get(exponent as usize).copied()
 }
 
+/// For up to 18 places, and whether that is so.
+#[inline(always)]
+pub fn short_ten_to(places: u8) -> (i64, bool) {
+    (POWERS[usize::from(places % 32)] as i64, places <= 18)
+}
+
 /// Most factors fit 64 bits, and then need no check.
 #[inline]
 fn times(a: i128, b: i128) -> Option<i128> {
@@ -37,9 +43,12 @@ fn times(a: i128, b: i128) -> Option<i128> {
 
 #[inline]
 fn divided(dividend: i128, divisor: i128, rounding: Rounding) -> Option<i128> {
-    let quotient = dividend.checked_div(divisor)?;
+    let quotient = match (i64::try_from(dividend), i64::try_from(divisor)) {
+        (Ok(dividend), Ok(divisor)) => dividend.checked_div(divisor)?.into(),
+        _ => dividend.checked_div(divisor)?,
+    };
     let (rest, signum) =
-        ((dividend - quotient * divisor).unsigned_abs(), dividend.signum() * divisor.signum());
+        ((dividend - quotient.wrapping_mul(divisor)).unsigned_abs(), dividend.signum() * divisor.signum());
     let is_half = rest >= divisor.unsigned_abs() - rest;
     Some(quotient + if rest != 0 && rounding.goes_out(signum < 0, is_half) { signum } else { 0 })
 }
@@ -55,6 +64,12 @@ impl Small {
     #[inline]
     pub fn whole(units: impl Into<i128>) -> Small {
         Small { units: units.into(), scale: 0 }
+    }
+
+    /// Its units, and whether they fit 64 bits.
+    #[inline(always)]
+    pub fn short(self) -> (i64, bool) {
+        (self.units as i64, i128::from(self.units as i64) == self.units)
     }
 
     /// Of its units. Zero has none.
@@ -99,10 +114,11 @@ impl Small {
         Small::new(times(self.units, other.units)?, i64::from(self.scale) + i64::from(other.scale))
     }
 
+    #[inline]
     pub fn over(self, divisor: Small) -> Option<Small> {
         let (own, others) = (i64::from(self.scale), i64::from(divisor.scale));
         let scale = quotient_scale(self.first_group(), divisor.first_group(), own.max(others));
-        let dividend = self.units.checked_mul(ten_to(scale - own + others)?)?;
+        let dividend = times(self.units, ten_to(scale - own + others)?)?;
         Small::new(divided(dividend, divisor.units, Rounding::Nearest)?, scale)
     }
 
@@ -137,6 +153,7 @@ impl Small {
         Small::new(root + i128::from(square - root * root > root), scale)
     }
 
+    #[inline]
     fn first_group(self) -> (i64, u32) {
         if self.units == 0 {
             return (0, 0);
@@ -144,6 +161,11 @@ impl Small {
         let (size, digits) = (self.units.unsigned_abs(), self.digits());
         let (weight, own) = first_group(digits - i64::from(self.scale));
         let factor = POWERS[digits.abs_diff(own) as usize] as u128;
-        (weight, if digits > own { size / factor } else { size * factor } as u32)
+        let group = match (u64::try_from(size), factor as u64) {
+            (Ok(size), factor) if digits > own => size / factor,
+            (Ok(size), factor) => size * factor,
+            _ => (size / factor) as u64,
+        };
+        (weight, group as u32)
     }
 }

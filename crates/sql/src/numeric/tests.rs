@@ -15,8 +15,24 @@ fn numbers() -> Vec<Number> {
         let digits = String::from_iter(digits);
         format!("{}{digits}e{}", ["", "-"][random.random_range(0..2)], random.random_range(-45..5))
     });
-    let chosen = ["0", "0.00", "1", "1.0", "-1", "-10", "-0.1", "1e-200", "1e200", "NaN", "inf", "-inf"]
-        .map(String::from);
+    let chosen = [
+        "0",
+        "0.00",
+        "1",
+        "1.0",
+        "-1",
+        "-10",
+        "-0.1",
+        "-1234567.890",
+        "123456789012",
+        "0.0000000001",
+        "1e-200",
+        "1e200",
+        "NaN",
+        "inf",
+        "-inf",
+    ]
+    .map(String::from);
     let ends = [i128::MIN, i128::MAX, 1 << 87, -(1 << 87), i64::MIN.into()].map(|end| end.to_string());
     drawn.chain(chosen).chain(ends).map(|text| Number::read(&text).unwrap().unwrap()).collect()
 }
@@ -36,6 +52,14 @@ fn a_number_comes_back_from_its_bytes_its_key_and_its_text() {
         assert_eq!(Number::decode(&key(&number)).to_string(), number.trimmed().to_string());
         if let Some(small) = Small::read(text.as_bytes()) {
             assert_eq!(Number::from(small).to_string(), text);
+        }
+        let (stored, is_read) = Small::of_stored_view(arrow::array::make_view(text.as_bytes(), 0, 0));
+        assert_eq!(is_read, text.len() <= 12 && number.finite().is_some(), "{text}");
+        assert!(!is_read || Number::from(stored).to_string() == text, "{text}");
+        if let Some(small) = number.small().filter(|small| small.digits() <= 38) {
+            let mut own = Vec::new();
+            small.encode_key(&mut own);
+            assert_eq!(own, key(&number), "{text}");
         }
         if let Some(view) = number.small().and_then(Small::key_view) {
             assert_eq!(view.to_le_bytes()[4..], key(&number), "{text}");

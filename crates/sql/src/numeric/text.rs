@@ -6,27 +6,51 @@ use std::str::FromStr;
 use berth_types::{Code, Error, Result};
 use num_bigint::BigInt;
 
-use super::{Finite, Number, SCALE_MAX, Small, WHOLE_DIGITS_MAX, overflow, power_of_ten};
+use super::{Finite, Number, SCALE_MAX, Small, WHOLE_DIGITS_MAX, overflow, power_of_ten, ten_to};
 
 impl Small {
-    /// Reads up to 18 digits, with perhaps a minus and a point. Any other text is for [`Number::read`].
-    #[inline]
+    /// Reads up to 38 digits, with perhaps a minus and a point. Any other text is for [`Number::read`].
     pub fn read(text: &[u8]) -> Option<Small> {
-        let (is_negative, digits) = match text {
-            [b'-', digits @ ..] => (true, digits),
-            _ => (false, text),
-        };
-        let (mut size, mut point) = (0i64, None);
-        for (at, byte) in digits.iter().enumerate() {
-            match byte.wrapping_sub(b'0') {
-                digit @ ..10 => size = size.wrapping_mul(10).wrapping_add(digit.into()),
-                _ if *byte == b'.' && point.is_none() => point = Some(at),
-                _ => return None,
-            }
+        let digits = text.strip_prefix(b"-").unwrap_or(text);
+        let point = digits.iter().position(|byte| *byte == b'.');
+        let (whole, fraction) =
+            point.map_or((digits, &[][..]), |point| (&digits[..point], &digits[point + 1..]));
+        (1..=38).contains(&(whole.len() + fraction.len())).then_some(())?;
+        let mut size = 0i128;
+        for run in whole.chunks(18).chain(fraction.chunks(18)) {
+            let add = |sum: u64, byte: &u8| byte.is_ascii_digit().then(|| sum * 10 + u64::from(byte - b'0'));
+            size = size.wrapping_mul(ten_to(run.len() as i64)?) + i128::from(run.iter().try_fold(0, add)?);
         }
-        let scale = point.map_or(0, |point| digits.len() - point - 1) as u8;
+        Some(Small {
+            units: if digits.len() < text.len() { -size } else { size },
+            scale: fraction.len() as u8,
+        })
+    }
+
+    /// Reads Arrow's view of a text that we printed, with no branch, and tells whether that was short and finite.
+    #[inline(always)]
+    pub fn of_stored_view(view: u128) -> (Small, bool) {
+        const EACH: u128 = u128::MAX / 255;
+        fn eight_digits(bytes: u64) -> u64 {
+            let pairs = (bytes.wrapping_mul(10 << 8 | 1) >> 8) & 0x00ff_00ff_00ff_00ff;
+            let fours = (pairs.wrapping_mul(100 << 16 | 1) >> 16) & 0x0000_ffff_0000_ffff;
+            fours.wrapping_mul(10_000 << 32 | 1) >> 32
+        }
+        let (length, is_negative) = (view as u32, (view >> 32) as u8 == b'-');
+        // Each byte becomes its digit, and the last goes to the top. A minus becomes a zero.
+        let bytes =
+            (view >> 32) ^ (EACH * u128::from(b'0')) ^ if is_negative { u128::from(b'-' ^ b'0') } else { 0 };
+        let bytes = bytes.wrapping_shl(128u32.wrapping_sub(length.wrapping_mul(8)));
+        // No digit has this bit, and the point has. What stands before the point moves up into its place.
+        let point = bytes & (EACH * 0x10);
+        let to_point = if point == 0 { 0 } else { (point << 4).wrapping_sub(1) };
+        let digits = bytes & !to_point | (bytes << 8) & to_point;
+        let size = eight_digits(digits as u64)
+            .wrapping_mul(100_000_000)
+            .wrapping_add(eight_digits((digits >> 64) as u64)) as i64;
         let units = if is_negative { size.wrapping_neg() } else { size }.into();
-        (1..=18).contains(&(digits.len() - usize::from(point.is_some()))).then_some(Small { units, scale })
+        let is_read = (length.wrapping_sub(1) < 12) & (bytes & (EACH * 0x40) == 0);
+        (Small { units, scale: (point.leading_zeros() / 8 % 16) as u8 }, is_read)
     }
 
     pub fn write(self, out: &mut Vec<u8>) {

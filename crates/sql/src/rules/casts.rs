@@ -56,9 +56,6 @@ pub fn prepared(value: Expr, to: &DataType, session: Option<&Zone>, schema: &DFS
     let from = value.get_type(schema)?;
     Ok(match (&from, to) {
         (DataType::Decimal128(_, 1..), _) if to.is_integer() => rounded(value, 0),
-        (DataType::Decimal128(_, places), DataType::Decimal128(_, fewer)) if fewer < places => {
-            rounded(value, *fewer)
-        }
         _ if from.is_floating() && to.is_integer() => {
             Arithmetic::RoundToEven.call(vec![value.cast_to(&DataType::Float64, schema)?])
         }

@@ -285,8 +285,10 @@ fn checked(binary: BinaryExpr, operation: Arithmetic, schema: &DFSchema) -> Resu
     let is_decimal = |kind: &DataType| decimal::holding(kind).as_ref() == Some(kind);
     let unchecked = match kind {
         DataType::Decimal128(DECIMAL128_MAX_PRECISION, _) => operands.iter().all(is_decimal),
-        // The simplifier takes `x % 1` for 0.
-        DataType::Decimal128(..) if operation == Arithmetic::Remainder => operands.iter().all(is_decimal),
+        // The simplifier takes `x % 1` for 0, and Arrow's product is slow.
+        DataType::Decimal128(..) if matches!(operation, Arithmetic::Remainder | Arithmetic::Multiply) => {
+            operands.iter().all(is_decimal)
+        }
         _ => (kind.is_integer() || kind.is_floating()) && operands.iter().all(|operand| *operand == kind),
     };
     if !unchecked {

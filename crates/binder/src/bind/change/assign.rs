@@ -1,6 +1,7 @@
 //! The values that a statement gives to columns: SET lists, column lists and DEFAULT.
 
 use crate::ast::folded;
+use berth_sql::literals::PLAIN_NUMERIC;
 use berth_types::{Code, Column, Modifier, Result};
 use datafusion::sql::sqlparser::ast::{self, Assignment, AssignmentTarget, FunctionArguments, ObjectName};
 
@@ -218,5 +219,7 @@ fn is_default(value: &ast::Expr) -> bool {
 /// That of a column's value in a new row. The writer refuses a number that an unrounded column has too few places for.
 pub(super) fn written_type(column: &Column) -> Type {
     let of = Type::of_column(column);
-    if matches!(column.modifier, Some(Modifier::Unrounded(_))) { of.unmodified() } else { of }
+    let is_unrounded =
+        matches!(column.modifier, Some(Modifier::Unrounded(_))) || column.kind == PLAIN_NUMERIC;
+    if is_unrounded { of.unmodified() } else { of }
 }

@@ -6,17 +6,22 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, new_null_array};
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::SchemaRef;
+use berth_sql::functions::number::casts::TO_NUMERIC;
+use berth_sql::functions::text::reading::STORED;
+use berth_types::NUMERIC;
 use datafusion::error::Result;
 use datafusion::execution::FunctionRegistry;
 use datafusion::logical_expr::{Accumulator, GroupsAccumulator};
-use datafusion::physical_expr::GroupsAccumulatorAdapter;
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
+use datafusion::physical_expr::{GroupsAccumulatorAdapter, ScalarFunctionExpr};
 
 use super::distinct;
 use crate::bounds::accumulators::Limits;
 use crate::encoding::Functions;
 use crate::operators::{Expr, decode, decode_all, evaluate, evaluate_all, sort_expr};
 use crate::steps::AggregateCall;
+
+const READ_ANY_NUMERIC: [&str; 8] = ["sum", "avg", "min", "max", "var", "var_pop", "stddev", "stddev_pop"];
 
 #[derive(Clone)]
 pub(super) struct Call {
@@ -36,6 +41,16 @@ pub(super) enum Form {
     Values,
     /// The keys, and then each call's states.
     States,
+}
+
+/// The aggregates of a numeric's variable form read fixed values and stored texts themselves, which spares a pass.
+fn as_it_was(argument: Expr, function: &AggregateFunctionExpr) -> Expr {
+    let reads_any =
+        *function.field().data_type() == NUMERIC && READ_ANY_NUMERIC.contains(&function.fun().name());
+    let made = argument
+        .downcast_ref::<ScalarFunctionExpr>()
+        .filter(|call| [TO_NUMERIC.name, STORED.name].contains(&call.name()));
+    made.filter(|_| reads_any).map(|call| call.args()[0].clone()).unwrap_or(argument)
 }
 
 impl Call {
@@ -61,6 +76,7 @@ impl Call {
         Ok(Call {
             values: arguments
                 .into_iter()
+                .map(|argument| as_it_was(argument, &function))
                 .chain(function.order_bys().iter().map(|key| key.expr.clone()))
                 .collect(),
             filter: filter.as_ref().map(|filter| decode(filter, raw, functions)).transpose()?,

@@ -1,9 +1,12 @@
 //! Aggregates of numerics in the variable form. Each keeps exact sums, or an extreme, and is finished from those.
+//!
+//! The executor may give one its values as they were before they had that form: fixed, or as a table's text.
 
+use std::cmp::Ordering;
 use std::fmt::Debug;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array};
+use arrow::array::{Array, ArrayRef, BooleanArray, Decimal128Array};
 use arrow::compute::{not, nullif, prep_null_mask_filter};
 use arrow::datatypes::{DataType, Field, FieldRef};
 use berth_types::NUMERIC;
@@ -14,9 +17,8 @@ use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
 use datafusion::scalar::ScalarValue;
 
 use crate::functions::number::arithmetic::Arithmetic;
-use crate::functions::number::column::{Numerics, collect, rows, slowly, variable};
-use crate::numeric::encoding::is_inline;
-use crate::numeric::{Number, Numeric, Small, ten_to};
+use crate::functions::number::column::{Numerics, collect, rows, slowly, variable, with_smalls};
+use crate::numeric::{Number, Numeric, Small, short_ten_to};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Formula {
@@ -73,7 +75,7 @@ impl Formula {
         }];
         if self.width() > 1 {
             let ones = Decimal128Array::new(vec![1; values.len()].into(), terms[0].nulls().cloned());
-            terms.push(variable(&(Arc::new(ones.with_data_type(DataType::Decimal128(1, 0))) as ArrayRef))?);
+            terms.push(Arc::new(ones.with_data_type(DataType::Decimal128(1, 0))));
         }
         if self.width() > 2 {
             terms.push(Arithmetic::Multiply.of_numerics(&terms[0], &terms[0])?);
@@ -110,14 +112,16 @@ trait Fold: Clone + Default + Debug + Send + Sync + 'static {
     /// What it holds on the heap.
     fn bytes(&self) -> usize;
 
-    /// Adds a value that fits a view, if that is quick and takes no memory.
-    #[inline]
-    fn add_quickly(&mut self, _: Small) -> bool {
+    /// Adds a value if that is quick, and takes no memory.
+    fn add_quickly(&mut self, value: Small) -> bool;
+
+    /// Adds all of a column, or nothing.
+    fn add_all_quickly(&mut self, _: &ArrayRef) -> bool {
         false
     }
 }
 
-/// What overflows `small` goes to `rest`.
+/// What overflows its units goes to `rest`.
 #[derive(Debug, Clone, Default)]
 struct Total {
     units: i128,
@@ -127,14 +131,42 @@ struct Total {
 }
 
 impl Fold for Total {
-    #[inline]
+    #[inline(always)]
     fn add_quickly(&mut self, value: Small) -> bool {
-        // The units of a view have room for eleven more digits.
-        let places = self.scale.wrapping_sub(value.scale);
-        let factor = ten_to(places.into()).filter(|_| places <= 11);
-        let sum = factor
-            .and_then(|factor| self.units.checked_add(value.units.wrapping_mul((factor as u64).into())));
-        sum.inspect(|sum| (self.units, self.has_values) = (*sum, true)).is_some()
+        if !self.has_values {
+            (self.units, self.scale, self.has_values) = (value.units, value.scale, true);
+            return true;
+        }
+        let ((factor, is_near), (units, is_short)) =
+            (short_ten_to(self.scale.wrapping_sub(value.scale)), value.short());
+        let aligned = if is_short { i128::from(units).wrapping_mul(factor.into()) } else { value.units };
+        let sum = self.units.checked_add(aligned).filter(|_| is_near & (is_short | (factor == 1)));
+        sum.inspect(|sum| self.units = *sum).is_some()
+    }
+
+    fn add_all_quickly(&mut self, column: &ArrayRef) -> bool {
+        let nulls = column.nulls().filter(|nulls| nulls.null_count() > 0);
+        let sum_at = |scale| {
+            with_smalls!(Numerics::of(column), |values| match nulls {
+                Some(nulls) => short_sum(
+                    values.zip(nulls).map(|(value, is_valid)| if is_valid {
+                        value
+                    } else {
+                        (Small::default(), true)
+                    }),
+                    scale
+                ),
+                None => short_sum(values, scale),
+            })
+        };
+        let (sum, is_right) = match sum_at(self.scale) {
+            (Small { scale, .. }, _) if scale > self.scale => sum_at(scale),
+            first => first,
+        };
+        let all = Small { units: self.units, scale: self.scale }
+            .plus(sum)
+            .filter(|_| is_right && column.null_count() < column.len());
+        all.inspect(|all| (self.units, self.scale, self.has_values) = (all.units, all.scale, true)).is_some()
     }
 
     fn add(&mut self, value: Numeric) -> Result<()> {
@@ -164,11 +196,32 @@ impl Fold for Total {
     }
 }
 
+/// Their sum at `scale`, with no branch, and whether that is right. If one has a greater scale, the sum is given that.
+#[inline(always)]
+fn short_sum(values: impl Iterator<Item = (Small, bool)>, scale: u8) -> (Small, bool) {
+    // Each term then has under 96 bits, and no batch has so many rows that their sum could overflow.
+    const PLACES_MAX: u8 = 9;
+    let (mut sum, mut is_right) = (Small { units: 0, scale }, true);
+    for (value, is_read) in values {
+        let (places, (units, is_short)) = (scale.wrapping_sub(value.scale), value.short());
+        is_right &= is_read & is_short & ((places <= PLACES_MAX) | (units == 0));
+        sum.units = sum.units.wrapping_add(i128::from(units).wrapping_mul(short_ten_to(places).0.into()));
+        sum.scale = sum.scale.max(if is_read { value.scale } else { 0 });
+    }
+    (sum, is_right)
+}
+
 /// Of equal values it keeps the one with the most places, so that the order of the rows does not matter.
 #[derive(Debug, Clone, Default)]
 struct Extreme<const IS_MAX: bool>(Option<Numeric>);
 
 impl<const IS_MAX: bool> Fold for Extreme<IS_MAX> {
+    #[inline(always)]
+    fn add_quickly(&mut self, value: Small) -> bool {
+        let Some(Numeric::Small(kept)) = &self.0 else { return false };
+        value.compare(*kept) == Some(if IS_MAX { Ordering::Less } else { Ordering::Greater })
+    }
+
     fn add(&mut self, value: Numeric) -> Result<()> {
         let is_better = self.0.as_ref().is_none_or(|kept| {
             let order = if IS_MAX { value.compare(kept) } else { kept.compare(&value) };
@@ -203,27 +256,30 @@ impl<F: Fold> Groups<F> {
         Groups { formula, folds: vec![Vec::new(); formula.width()], heap_bytes: 0 }
     }
 
-    fn add(
-        &mut self,
-        states: &[ArrayRef],
-        groups: impl Iterator<Item = usize> + Clone,
-        count: usize,
-    ) -> Result<()> {
+    /// Without `groups` all rows are of the first.
+    fn add(&mut self, states: &[ArrayRef], groups: Option<&[usize]>, count: usize) -> Result<()> {
         for (folds, column) in self.folds.iter_mut().zip(states) {
             folds.resize(count, F::default());
-            let (values, nulls) =
-                (column.as_binary_view(), column.nulls().filter(|nulls| nulls.null_count() > 0));
-            for (row, (view, group)) in values.views().iter().zip(groups.clone()).enumerate() {
-                let fold = &mut folds[group];
-                if nulls.is_some_and(|nulls| nulls.is_null(row))
-                    || is_inline(*view) && fold.add_quickly(Small::of_view(*view))
-                {
-                    continue;
-                }
-                self.heap_bytes -= fold.bytes();
-                Numerics::Variable(values).get(row).map(|value| fold.add(value)).transpose()?;
-                self.heap_bytes += fold.bytes();
+            if groups.is_none() && folds[0].add_all_quickly(column) {
+                continue;
             }
+            let (numerics, nulls) =
+                (Numerics::of(column), column.nulls().filter(|nulls| nulls.null_count() > 0));
+            let mut slowly = |fold: &mut F, row| {
+                self.heap_bytes -= fold.bytes();
+                let added = numerics.get(row).map_or(Ok(()), |value| fold.add(value));
+                self.heap_bytes += fold.bytes();
+                added
+            };
+            with_smalls!(numerics, |values| {
+                for (row, (value, is_read)) in values.enumerate() {
+                    let fold = &mut folds[groups.map_or(0, |groups| groups[row])];
+                    if !(nulls.is_some_and(|nulls| nulls.is_null(row)) || is_read && fold.add_quickly(value))
+                    {
+                        slowly(fold, row)?;
+                    }
+                }
+            })
         }
         Ok(())
     }
@@ -242,11 +298,11 @@ impl<F: Fold> GroupsAccumulator for Groups<F> {
         filter: Option<&BooleanArray>,
         group_count: usize,
     ) -> Result<()> {
-        self.add(&self.formula.terms(&columns[0], filter)?, groups.iter().copied(), group_count)
+        self.add(&self.formula.terms(&columns[0], filter)?, Some(groups), group_count)
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], group_count: usize) -> Result<()> {
-        self.add(states, groups.iter().copied(), group_count)
+        self.add(states, Some(groups), group_count)
     }
 
     fn state(&mut self, emit: EmitTo) -> Result<Vec<ArrayRef>> {
@@ -256,7 +312,7 @@ impl<F: Fold> GroupsAccumulator for Groups<F> {
     }
 
     fn convert_to_state(&self, columns: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
-        self.formula.terms(&columns[0], filter)
+        self.formula.terms(&columns[0], filter)?.iter().map(variable).collect()
     }
 
     fn evaluate(&mut self, emit: EmitTo) -> Result<ArrayRef> {
@@ -274,7 +330,7 @@ impl<F: Fold> Accumulator for Groups<F> {
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
-        self.add(states, std::iter::repeat(0), 1)
+        self.add(states, None, 1)
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {

@@ -84,6 +84,8 @@ pub fn is_needed(from: &DataType, to: &DataType) -> bool {
         (Decimal256(..), _) if to.is_floating() || to.is_integer() => true,
         (&NUMERIC, other) | (other, &NUMERIC) => other.is_numeric(),
         (Float64, Float32) | (Float32 | Float64, Decimal128(..)) => true,
+        // Arrow rounds too, but DataFusion would take its cast out of a comparison with a constant.
+        (Decimal128(_, places @ 0..), Decimal128(_, fewer)) => fewer < places,
         (Float32 | Float64 | Decimal128(_, 1..), _) => to.is_integer(),
         _ => false,
     }
@@ -133,6 +135,17 @@ pub fn convert(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
         (Decimal128(..), Float32) => Ok(nearest::<Decimal128Type, Float32Type>(values, |_| None)),
         (Decimal256(..), Float32) => Ok(nearest::<Decimal256Type, Float32Type>(values, |_| None)),
         (Decimal256(..), Float64) => Ok(nearest::<Decimal256Type, Float64Type>(values, |_| None)),
+        (&Decimal128(_, places), &Decimal128(precision, scale)) => {
+            let each = |units| {
+                Numeric::Small(Small { units, scale: places as u8 })
+                    .fixed(precision, scale, Rounding::Nearest)
+                    .ok_or(())
+            };
+            match values.as_primitive::<Decimal128Type>().try_unary::<_, Decimal128Type, _>(each) {
+                Ok(rounded) => Ok(Arc::new(rounded.with_data_type(to.clone()))),
+                Err(()) => from_numerics(values, to),
+            }
+        }
         (&NUMERIC, _) => from_numerics(values, to),
         (from, &NUMERIC) if from.is_floating() => {
             let sure = if *from == Float64 { f64::DIGITS } else { f32::DIGITS };

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryViewArray, Datum, Decimal128Array, NullBufferBuilder, make_view,
+    Array, ArrayRef, AsArray, BinaryViewArray, Datum, Decimal128Array, NullBufferBuilder, StringViewArray,
+    make_view,
 };
 use arrow::buffer::NullBuffer;
-use arrow::datatypes::Decimal128Type;
+use arrow::datatypes::DataType;
 use berth_types::Code;
 use datafusion::error::Result;
 
@@ -23,13 +24,53 @@ pub enum Numerics<'a> {
     /// Its scale is not negative.
     Fixed(&'a Decimal128Array),
     Variable(&'a BinaryViewArray),
+    /// As a table stores them, which is as we printed them. An aggregate may be given these, and so spare making a column.
+    Stored(&'a StringViewArray),
 }
+
+/// Runs `$body` with `$values` as an iterator that gives every row as a [`Small`], with whether that is its value. It
+/// has no branch, so a loop over it is quick. What it gives for a NULL means nothing.
+macro_rules! with_smalls {
+    ($numerics:expr, |$values:ident| $body:expr) => {
+        match $numerics {
+            Numerics::Fixed(column) => {
+                let scale = column.scale() as u8;
+                let $values = column.values().iter().map(move |units| (Small { units: *units, scale }, true));
+                $body
+            }
+            Numerics::Variable(column) => {
+                let read = |view: &u128| (Small::of_view(*view), $crate::numeric::encoding::is_inline(*view));
+                let $values = column.views().iter().map(read);
+                $body
+            }
+            Numerics::Stored(column) => {
+                let $values = column.views().iter().map(|view| Small::of_stored_view(*view));
+                $body
+            }
+        }
+    };
+}
+pub(crate) use with_smalls;
 
 impl<'a> Numerics<'a> {
     pub fn of(column: &'a dyn Array) -> Numerics<'a> {
-        column
-            .as_primitive_opt::<Decimal128Type>()
-            .map_or_else(|| Numerics::Variable(column.as_binary_view()), Numerics::Fixed)
+        match column.data_type() {
+            DataType::Utf8View => Numerics::Stored(column.as_string_view()),
+            DataType::BinaryView => Numerics::Variable(column.as_binary_view()),
+            _ => Numerics::Fixed(column.as_primitive()),
+        }
+    }
+
+    /// Its value, if that is at hand.
+    #[inline(always)]
+    fn small(self, row: usize) -> Option<Small> {
+        match self {
+            Numerics::Fixed(values) => Some(Small { units: values.value(row), scale: values.scale() as u8 }),
+            Numerics::Variable(values) => {
+                Some(values.views()[row]).filter(|view| is_inline(*view)).map(Small::of_view)
+            }
+            Numerics::Stored(_) => None,
+        }
     }
 
     #[inline]
@@ -41,6 +82,11 @@ impl<'a> Numerics<'a> {
             Numerics::Variable(values) => values.is_valid(row).then(|| match values.views()[row] {
                 view if is_inline(view) => Numeric::Small(Small::of_view(view)),
                 _ => Numeric::decode(values.value(row)),
+            }),
+            Numerics::Stored(texts) => texts.is_valid(row).then(|| {
+                let text = texts.value(row);
+                let long = || Number::read(text).and_then(Result::ok).unwrap_or(Number::NaN).into();
+                Small::read(text.as_bytes()).map_or_else(long, Numeric::Small)
             }),
         }
     }
@@ -95,14 +141,7 @@ impl Builder {
     }
 
     pub fn finish(mut self) -> Result<ArrayRef> {
-        let bytes = self.bytes.capacity();
-        let buffers = Vec::from_iter((bytes > 0).then(|| self.bytes.into()));
-        let values: ArrayRef =
-            Arc::new(BinaryViewArray::try_new(self.views.into(), buffers, self.nulls.finish())?);
-        if bytes > meter::UNRESERVED_BYTES / 16 {
-            meter::hold(Some(&values), bytes, 0)?;
-        }
-        Ok(values)
+        finished(self.views, self.bytes, self.nulls.finish())
     }
 }
 
@@ -115,9 +154,54 @@ pub fn collect(values: impl Iterator<Item = Result<Option<Numeric>>>) -> Result<
     column.finish()
 }
 
-/// Of views that are all inline.
-pub fn of_views(views: Vec<u128>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
-    Ok(Arc::new(BinaryViewArray::try_new(views.into(), Vec::new(), nulls)?))
+/// Makes a column from a view for each row, or from none where `slow` is to write the row. It is not asked for a NULL.
+#[inline(always)]
+pub fn of_views(
+    views: impl Iterator<Item = (u128, bool)>,
+    nulls: Option<NullBuffer>,
+    slow: &dyn Fn(usize, &mut Builder) -> Result<()>,
+) -> Result<ArrayRef> {
+    let mut has_all = true;
+    let views = views.map(|(view, is_right)| {
+        has_all &= is_right;
+        if is_right { view } else { 0 }
+    });
+    let views = views.collect();
+    filled_in(views, has_all, nulls, slow)
+}
+
+fn filled_in(
+    mut views: Vec<u128>,
+    has_all: bool,
+    nulls: Option<NullBuffer>,
+    slow: &dyn Fn(usize, &mut Builder) -> Result<()>,
+) -> Result<ArrayRef> {
+    let mut rest = Builder::new(0);
+    if !has_all {
+        let is_missing = |(row, view): &(usize, &mut u128)| {
+            **view == 0 && nulls.as_ref().is_none_or(|it| it.is_valid(*row))
+        };
+        for (row, view) in views.iter_mut().enumerate().filter(is_missing) {
+            slow(row, &mut rest)?;
+            *view = rest.views.pop().unwrap_or(0);
+        }
+    }
+    finished(views, rest.bytes, nulls)
+}
+
+fn finished(views: Vec<u128>, bytes: Vec<u8>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
+    let held = bytes.capacity();
+    let buffers = Vec::from_iter((held > 0).then(|| bytes.into()));
+    let values: ArrayRef = Arc::new(BinaryViewArray::try_new(views.into(), buffers, nulls)?);
+    if held > meter::UNRESERVED_BYTES / 16 {
+        meter::hold(Some(&values), held, 0)?;
+    }
+    Ok(values)
+}
+
+#[inline(always)]
+fn view_of(value: Option<Small>) -> (u128, bool) {
+    value.map_or((0, false), |value| (value.view(), value.fits_view()))
 }
 
 /// What takes big integers may take long, so the query is asked whether it still runs.
@@ -137,7 +221,11 @@ pub fn map(
         Some(result) => Ok(Numeric::Small(result)),
         None => slowly(|| large(&value.number()).map(Numeric::from)),
     };
-    collect(rows(column).map(|value| value.map(each).transpose()))
+    let values = Numerics::of(column);
+    let views = (0..column.len()).map(|row| view_of(values.small(row).and_then(&small)));
+    of_views(views, column.nulls().cloned(), &|row, out| {
+        out.push(values.get(row).map(each).transpose()?.as_ref())
+    })
 }
 
 /// The same for pairs.
@@ -147,45 +235,81 @@ pub fn zip(
     small: impl Fn(Small, Small) -> Option<Small>,
     large: impl Fn(&Number, &Number) -> berth_types::Result<Number>,
 ) -> Result<ArrayRef> {
-    let each = |(a, b): (Numeric, Numeric)| match a.small().zip(b.small()).and_then(|(a, b)| small(a, b)) {
-        Some(result) => Ok(Numeric::Small(result)),
-        None => slowly(|| large(&a.number(), &b.number()).map(Numeric::from)),
-    };
-    let ((left, left_is_scalar), (right, right_is_scalar)) = (left.get(), right.get());
-    let count = if left_is_scalar { right.len() } else { left.len() };
-    let (left, right) = (Numerics::of(left), Numerics::of(right));
-    collect((0..count).map(|row| {
-        let a = left.get(if left_is_scalar { 0 } else { row });
-        a.zip(right.get(if right_is_scalar { 0 } else { row })).map(each).transpose()
-    }))
+    let pairs = Pairs::of(left, right);
+    let each = |row| small(pairs.left.small(row * pairs.steps[0])?, pairs.right.small(row * pairs.steps[1])?);
+    pairs.finish((0..pairs.count).map(|row| view_of(each(row))), &small, &large)
+}
+
+/// The operands of a call, either of which may be a constant.
+pub struct Pairs<'a> {
+    pub left: Numerics<'a>,
+    pub right: Numerics<'a>,
+    /// 0 for a constant, and otherwise 1.
+    pub steps: [usize; 2],
+    count: usize,
+    nulls: Option<NullBuffer>,
+}
+
+impl<'a> Pairs<'a> {
+    pub fn of(left: &'a dyn Datum, right: &'a dyn Datum) -> Pairs<'a> {
+        let sides = [left.get(), right.get()];
+        let count = sides[usize::from(sides[0].1)].0.len();
+        let [a, b] = sides.map(|(values, is_constant)| match is_constant {
+            true => values.is_null(0).then(|| NullBuffer::new_null(count)),
+            false => values.nulls().cloned(),
+        });
+        let ([left, right], steps) =
+            (sides.map(|side| Numerics::of(side.0)), sides.map(|side| usize::from(!side.1)));
+        Pairs { left, right, steps, count, nulls: NullBuffer::union(a.as_ref(), b.as_ref()) }
+    }
+
+    /// `views` are as [`of_views`] takes them.
+    #[inline(always)]
+    pub fn finish(
+        &self,
+        views: impl Iterator<Item = (u128, bool)>,
+        small: &dyn Fn(Small, Small) -> Option<Small>,
+        large: &dyn Fn(&Number, &Number) -> berth_types::Result<Number>,
+    ) -> Result<ArrayRef> {
+        let each = |(a, b): (Numeric, Numeric)| match a.small().zip(b.small()).and_then(|(a, b)| small(a, b))
+        {
+            Some(result) => Ok(Numeric::Small(result)),
+            None => slowly(|| large(&a.number(), &b.number()).map(Numeric::from)),
+        };
+        of_views(views, self.nulls.clone(), &|row, out| {
+            let pair = self.left.get(row * self.steps[0]).zip(self.right.get(row * self.steps[1]));
+            out.push(pair.map(each).transpose()?.as_ref())
+        })
+    }
 }
 
 /// The same values in the variable form.
 pub fn variable(column: &ArrayRef) -> Result<ArrayRef> {
-    let Numerics::Fixed(values) = Numerics::of(column) else { return Ok(column.clone()) };
-    let (scale, mut all_fit) = (values.scale() as u8, true);
-    let view = |units: &i128| {
-        let value = Small { units: *units, scale };
-        all_fit &= value.fits_view();
-        value.view()
-    };
-    let views = values.values().iter().map(view).collect();
-    if all_fit { of_views(views, values.nulls().cloned()) } else { collect(rows(column).map(Ok)) }
+    let numerics = Numerics::of(column);
+    if let Numerics::Variable(_) = numerics {
+        return Ok(column.clone());
+    }
+    with_smalls!(numerics, |values| {
+        let views = values.map(|(value, is_read)| (value.view(), is_read & value.fits_view()));
+        of_views(views, column.nulls().cloned(), &|row, out| out.push(numerics.get(row).as_ref()))
+    })
 }
 
 /// Their [keys](crate::numeric::encoding).
 pub fn keys(column: &dyn Array) -> Result<ArrayRef> {
-    let mut keys = Builder::new(column.len());
-    for value in rows(column) {
-        match (value.as_ref().and_then(Numeric::small).and_then(Small::key_view), value) {
-            (Some(view), _) => keys.push_view(view),
-            (_, Some(value)) => {
-                meter::check().and_then(|()| keys.push_bytes(|out| value.number().encode_key(out)))?
-            }
-            (_, None) => keys.push(None)?,
+    let numerics = Numerics::of(column);
+    let slow = |row, out: &mut Builder| {
+        let value = numerics.get(row).expect("it is not NULL");
+        match value.small() {
+            Some(small) if small.digits() <= 38 => out.push_bytes(|bytes| small.encode_key(bytes)),
+            _ => meter::check().and_then(|()| out.push_bytes(|bytes| value.number().encode_key(bytes))),
         }
-    }
-    keys.finish()
+    };
+    with_smalls!(numerics, |values| {
+        let views =
+            values.map(|(value, is_read)| value.key_view().map_or((0, false), |view| (view, is_read)));
+        of_views(views, column.nulls().cloned(), &slow)
+    })
 }
 
 /// Reads each text with `read`, unless it is short and plain.

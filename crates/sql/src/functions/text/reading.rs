@@ -77,6 +77,7 @@ fn stored(texts: &ArrayRef, kind: &DataType) -> Result<ArrayRef> {
     let source = Source { texts, kind, errors_are_null: false };
     match kind {
         &JSON | &JSONB => Ok(arrow::compute::cast(texts, kind)?),
+        &NUMERIC => numerics::variable(texts),
         _ if *kind != DataType::Binary
             && types(&DataType::Utf8View, kind).is_none_or(|(_, own)| own != *kind) =>
         {

@@ -1,21 +1,20 @@
 //! Arithmetic whose result is a numeric of the variable form. Its operands may have either form.
+//!
+//! A product of three declared columns may pass 38 digits, and so is computed here, though it hardly ever does. So
+//! operands that fit 64 bits are added and multiplied without a branch.
 
 use arrow::array::{ArrayRef, Datum};
-use arrow::buffer::NullBuffer;
 use datafusion::error::Result;
 
 use super::Arithmetic;
-use crate::functions::number::column::{Numerics, map, of_views, zip};
-use crate::numeric::encoding::is_inline;
-use crate::numeric::{Number, Small};
+use crate::functions::number::column::{Numerics, Pairs, map, with_smalls, zip};
+use crate::numeric::{Number, Small, short_ten_to};
 
 pub(super) fn compute(operation: Arithmetic, left: &dyn Datum, right: &dyn Datum) -> Result<ArrayRef> {
     match operation {
-        Arithmetic::Add => zip(left, right, Small::plus, Number::plus),
-        Arithmetic::Subtract => zip(left, right, |a, b| a.plus(b.negated()?), Number::minus),
-        Arithmetic::Multiply => {
-            short_products(left, right).unwrap_or_else(|| zip(left, right, Small::times, Number::times))
-        }
+        Arithmetic::Add => quickly(left, right, sum::<1>, Small::plus, Number::plus),
+        Arithmetic::Subtract => quickly(left, right, sum::<-1>, |a, b| a.plus(b.negated()?), Number::minus),
+        Arithmetic::Multiply => quickly(left, right, product, Small::times, Number::times),
         Arithmetic::Divide => zip(left, right, Small::over, Number::over),
         Arithmetic::Remainder => zip(left, right, Small::remainder, Number::remainder),
         Arithmetic::Negate | Arithmetic::RoundToEven => {
@@ -24,42 +23,57 @@ pub(super) fn compute(operation: Arithmetic, left: &dyn Datum, right: &dyn Datum
     }
 }
 
-/// Products of two columns without a branch, if all factors fit 64 bits and all products fit their views. A product of
-/// three declared columns may pass 38 digits, and so is computed here, though it hardly ever does.
-fn short_products(left: &dyn Datum, right: &dyn Datum) -> Option<Result<ArrayRef>> {
-    let ((left, false), (right, false)) = (left.get(), right.get()) else { return None };
-    let views = match (Numerics::of(left), Numerics::of(right)) {
-        (Numerics::Fixed(a), Numerics::Fixed(b)) => products(fixed(a), fixed(b)),
-        (Numerics::Fixed(a), Numerics::Variable(b)) | (Numerics::Variable(b), Numerics::Fixed(a)) => {
-            products(fixed(a), variable(b))
+/// Units that fit 64 bits, and their scale.
+type Short = (i64, u8);
+
+#[inline(always)]
+fn sum<const SIGN: i64>(a: Short, b: Short) -> (Small, bool) {
+    let scale = a.1.max(b.1);
+    let ((x, x_fits), (y, y_fits)) = (short_ten_to(scale - a.1), short_ten_to(scale - b.1));
+    (Small { units: times(a.0, x).wrapping_add(times(b.0, y.wrapping_mul(SIGN))), scale }, x_fits & y_fits)
+}
+
+#[inline(always)]
+fn product(a: Short, b: Short) -> (Small, bool) {
+    let scale = a.1.wrapping_add(b.1);
+    (Small { units: times(a.0, b.0), scale }, scale <= Small::SCALE_MAX)
+}
+
+#[inline(always)]
+fn times(a: i64, b: i64) -> i128 {
+    i128::from(a).wrapping_mul(b.into())
+}
+
+/// `short` also tells whether its result is right.
+fn quickly(
+    left: &dyn Datum,
+    right: &dyn Datum,
+    short: impl Fn(Short, Short) -> (Small, bool),
+    small: fn(Small, Small) -> Option<Small>,
+    large: fn(&Number, &Number) -> berth_types::Result<Number>,
+) -> Result<ArrayRef> {
+    let pairs = Pairs::of(left, right);
+    let view = |(a, a_is_read): (Small, bool), (b, b_is_read): (Small, bool)| {
+        let ((x, x_fits), (y, y_fits)) = (a.short(), b.short());
+        let (result, is_right) = short((x, a.scale), (y, b.scale));
+        (result.view(), a_is_read & b_is_read & x_fits & y_fits & is_right & result.fits_view())
+    };
+    let constant = |side: Numerics| with_smalls!(side, |values| { values }.next().unwrap_or_default());
+    match pairs.steps {
+        [0, _] => {
+            let a = constant(pairs.left);
+            with_smalls!(pairs.right, |right| pairs.finish(right.map(|b| view(a, b)), &small, &large))
         }
-        (Numerics::Variable(a), Numerics::Variable(b)) => products(variable(a), variable(b)),
-    };
-    Some(of_views(views?, NullBuffer::union(left.nulls(), right.nulls())))
-}
-
-fn fixed(values: &arrow::array::Decimal128Array) -> impl Iterator<Item = (Small, bool)> {
-    let scale = values.scale() as u8;
-    values.values().iter().map(move |units| (Small { units: *units, scale }, true))
-}
-
-fn variable(values: &arrow::array::BinaryViewArray) -> impl Iterator<Item = (Small, bool)> {
-    values.views().iter().map(|view| (Small::of_view(*view), is_inline(*view)))
-}
-
-/// Each factor comes with whether it was read rightly.
-fn products(
-    left: impl Iterator<Item = (Small, bool)>,
-    right: impl Iterator<Item = (Small, bool)>,
-) -> Option<Vec<u128>> {
-    let mut all_fit = true;
-    let product = |((a, a_is_read), (b, b_is_read)): ((Small, bool), (Small, bool))| {
-        let (x, y) = (i128::from(a.units as i64), i128::from(b.units as i64));
-        let product = Small { units: x.wrapping_mul(y), scale: a.scale.wrapping_add(b.scale) };
-        all_fit &= a_is_read & b_is_read & (x == a.units) & (y == b.units);
-        all_fit &= product.fits_view() & (product.scale <= Small::SCALE_MAX);
-        product.view()
-    };
-    let views = left.zip(right).map(product).collect();
-    all_fit.then_some(views)
+        [_, 0] => {
+            let b = constant(pairs.right);
+            with_smalls!(pairs.left, |left| pairs.finish(left.map(|a| view(a, b)), &small, &large))
+        }
+        _ => with_smalls!(pairs.left, |left| {
+            with_smalls!(pairs.right, |right| pairs.finish(
+                left.zip(right).map(|(a, b)| view(a, b)),
+                &small,
+                &large
+            ))
+        }),
+    }
 }
