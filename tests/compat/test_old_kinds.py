@@ -81,6 +81,9 @@ def test_an_earlier_numeric_keeps_its_scale_once_its_type_is_given_again(archive
         db.execute("INSERT INTO entries VALUES (1e50, 1.50)")
         db.execute("ALTER TABLE entries ALTER k TYPE NUMERIC, ALTER amount TYPE NUMERIC")
         db.execute("INSERT INTO entries VALUES (1e50 + 0.0, 1.50)")
-        assert ask(db, "SELECT amount::text FROM entries WHERE k = 1e50 AND amount = 1.5 ORDER BY 1") == [("1.5",), ("1.50",)]
+        assert ask(db, "SELECT amount::text FROM entries WHERE k = 1e50 AND amount = 1.5 ORDER BY 1") == [
+            ("1.5",),
+            ("1.50",),
+        ]
         assert db.execute("DELETE FROM entries WHERE k = 1e50").rowcount == 2
         assert ask(db, "SELECT k::text, amount::text FROM entries ORDER BY entries.k, entries.amount") == before

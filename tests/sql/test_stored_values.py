@@ -98,7 +98,10 @@ def test_a_plain_numeric_drops_no_digit_that_was_written(db, value):
             rows.write_row([Decimal(value)])
     db.execute(f"INSERT INTO tiny (many) VALUES ('{{{value}}}'); ALTER TABLE tiny ADD more NUMERIC DEFAULT {number}")
     text = f"{Decimal(value):f}"
-    assert ask(db, "SELECT coalesce(v, many[1])::text, more::text FROM tiny WHERE k IS DISTINCT FROM 2") == [(text, text)] * 10
+    assert (
+        ask(db, "SELECT coalesce(v, many[1])::text, more::text FROM tiny WHERE k IS DISTINCT FROM 2")
+        == [(text, text)] * 10
+    )
     assert db.execute(f"DELETE FROM tiny WHERE v = {number}").rowcount == 9
     db.execute("UPDATE tiny SET v = 1e18, declared = 1e-20")
     assert ask(db, "SELECT DISTINCT v, declared FROM tiny") == [(Decimal("1e18"), 0)]
@@ -107,7 +110,11 @@ def test_a_plain_numeric_drops_no_digit_that_was_written(db, value):
 def test_a_plain_numeric_refuses_more_digits_than_postgresql_has(db):
     db.execute("CREATE TEMP TABLE vast (v NUMERIC); INSERT INTO vast VALUES (1e131071), (1e-16383)")
     assert ask(db, "SELECT length(v::text) FROM vast ORDER BY v") == [(16385,), (131072,)]
-    for sql in ["INSERT INTO vast VALUES ('1e131072')", "INSERT INTO vast VALUES (1e-16384)", "UPDATE vast SET v = v * 10"]:
+    for sql in [
+        "INSERT INTO vast VALUES ('1e131072')",
+        "INSERT INTO vast VALUES (1e-16384)",
+        "UPDATE vast SET v = v * 10",
+    ]:
         assert ask(db, sql) == "22003", sql
 
 
@@ -211,6 +218,24 @@ def test_a_materialized_view_adds_up_plain_numerics(db):
         db.execute("VACUUM ledger")
 
 
+def test_a_rollup_keeps_the_scale_of_a_sum(db):
+    db.execute(
+        "CREATE TABLE tolls AS SELECT n % 2 AS k, n AS whole, n::decimal(30, 2) AS d FROM generate_series(1, 20000) n"
+    )
+    db.execute(
+        "CREATE MATERIALIZED VIEW by_k AS SELECT k, sum(whole) AS w, sum(d) AS d FROM tolls GROUP BY k; VACUUM tolls"
+    )
+    for value, wanted in {
+        "d": "200010000.00",
+        "CASE WHEN k = 1 THEN d ELSE 0 END": "100000000.00",
+        "CASE WHEN k = 2 THEN d ELSE 0 END": "0",
+        "CASE WHEN k = 1 THEN whole::numeric(38, 2) END": "100000000.00",
+    }.items():
+        sql = f"SELECT sum({value})::text FROM tolls"
+        assert ask(db, sql) == [(wanted,)], value
+        assert "by_k" in str(ask(db, f"EXPLAIN {sql}")), value
+
+
 def test_versions_that_are_plain_numerics_compare_as_numbers(db):
     db.execute("CREATE TABLE versioned (k INT PRIMARY KEY, at NUMERIC) WITH (version_by = 'at')")
     for at in [9, 10, 2]:
@@ -287,7 +312,13 @@ def test_a_scan_finds_a_plain_numeric_whatever_zeros_it_ends_in(db):
 
 def test_a_declared_decimal_is_compared_with_a_quotient_as_it_is_stored(db):
     db.execute("CREATE TEMP TABLE thirds (d DECIMAL(5, 2)); INSERT INTO thirds VALUES (0.33), (0.34), (0.5)")
-    for test, count in {"d < 1 / 3.0": 1, "d <= 1 / 3.0": 1, "1 / 3.0 < d": 2, "d >= 1 / 3.0": 2, "d = 1 / 2.0": 1}.items():
+    for test, count in {
+        "d < 1 / 3.0": 1,
+        "d <= 1 / 3.0": 1,
+        "1 / 3.0 < d": 2,
+        "d >= 1 / 3.0": 2,
+        "d = 1 / 2.0": 1,
+    }.items():
         assert ask(db, f"SELECT count(*) FROM thirds WHERE {test}") == [(count,)], test
         assert "to_numeric" not in str(ask(db, f"EXPLAIN SELECT count(*) FROM thirds WHERE {test}")), test
 

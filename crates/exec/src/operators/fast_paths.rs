@@ -5,13 +5,16 @@ use std::fmt;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, PrimitiveArray, RecordBatch, UInt32Array};
+use arrow::buffer::BooleanBuffer;
 use arrow::compute::{concat, prep_null_mask_filter, take};
 use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Decimal128Type, FieldRef, Float64Type, Int16Type, Int32Type, Int64Type,
     IntervalUnit, Schema,
 };
 use berth_sql::functions::number::casts::TO_NUMERIC;
+use berth_sql::functions::number::column::or_constant;
 use berth_sql::functions::{add_intervals, add_small, is_long, with_blocks_as_days};
+use berth_sql::numeric::Numeric;
 use datafusion::common::cast::as_boolean_array;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::error::{DataFusionError, Result};
@@ -75,15 +78,13 @@ pub(super) fn original(expr: &Expr) -> &Expr {
     expr.downcast_ref::<FastPath>().map_or(expr, |FastPath([original], _)| original)
 }
 
+/// The operand, if `value` only gives it a numeric's variable form.
+fn fixed(value: &Expr) -> Option<&Expr> {
+    value.downcast_ref::<ScalarFunctionExpr>().filter(|call| call.name() == TO_NUMERIC.name)?.args().first()
+}
+
 /// The operands of arithmetic in a numeric's variable form need not be given that form first.
 fn with_fixed_operands(expr: &Expr, schema: &Schema) -> Option<Expr> {
-    fn fixed(operand: &Expr) -> Option<&Expr> {
-        operand
-            .downcast_ref::<ScalarFunctionExpr>()
-            .filter(|call| call.name() == TO_NUMERIC.name)?
-            .args()
-            .first()
-    }
     let call = expr
         .downcast_ref::<ScalarFunctionExpr>()
         .filter(|call| ["+", "-", "*", "/"].contains(&call.name()))?;
@@ -116,7 +117,30 @@ fn is_cheap(expr: &Expr) -> bool {
     !is_costly && expr.children().into_iter().all(is_cheap)
 }
 
+/// `CASE WHEN c THEN price ELSE 0 END` and its like, whose values have two scales, in one pass.
+fn pick_numeric(case: &CaseExpr, rows: &RecordBatch) -> Result<Option<ArrayRef>> {
+    let ([(when, then)], Some(otherwise)) = (case.when_then_expr(), case.else_expr()) else {
+        return Ok(None);
+    };
+    let constant = |value: &Expr| Numeric::of(value.downcast_ref::<Literal>()?.value())?.small();
+    let mut sides = [(then, otherwise, true), (otherwise, then, false)].into_iter();
+    let found = sides.find_map(|(value, other, is_then)| Some((fixed(value)?, constant(other)?, is_then)));
+    let Some((value, constant, is_then)) = found else { return Ok(None) };
+    let holds = truths(when, rows)?;
+    or_constant(&evaluate(value, rows)?, &if is_then { holds } else { !&holds }, constant).map(Some)
+}
+
+/// NULL is false.
+fn truths(condition: &Expr, rows: &RecordBatch) -> Result<BooleanBuffer> {
+    let holds = evaluate(condition, rows)?;
+    let holds = as_boolean_array(&holds)?;
+    Ok(if holds.null_count() > 0 { prep_null_mask_filter(holds) } else { holds.clone() }.into_parts().0)
+}
+
 fn pick(case: &CaseExpr, rows: &RecordBatch) -> Result<ArrayRef> {
+    if let Some(numerics) = pick_numeric(case, rows)? {
+        return Ok(numerics);
+    }
     let otherwise = match case.else_expr() {
         Some(value) => value.evaluate(rows)?,
         None => ScalarValue::try_from(case.data_type(rows.schema_ref())?)?.into(),
@@ -133,10 +157,8 @@ fn pick(case: &CaseExpr, rows: &RecordBatch) -> Result<ArrayRef> {
     let place = add(otherwise)?;
     places.iter_mut().enumerate().for_each(|(row, each)| *each = place(row));
     for (when, then) in case.when_then_expr().iter().rev() {
-        let (holds, place) = (evaluate(when, rows)?, add(then.evaluate(rows)?)?);
-        let holds = as_boolean_array(&holds)?;
-        let holds = if holds.null_count() > 0 { prep_null_mask_filter(holds) } else { holds.clone() };
-        holds.values().set_indices().for_each(|row| places[row] = place(row));
+        let (holds, place) = (truths(when, rows)?, add(then.evaluate(rows)?)?);
+        holds.set_indices().for_each(|row| places[row] = place(row));
     }
     let values = concat(&branches.iter().map(AsRef::as_ref).collect::<Vec<_>>())?;
     Ok(take(&values, &UInt32Array::from(places), None)?)

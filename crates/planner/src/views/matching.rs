@@ -209,7 +209,16 @@ impl Matcher<'_> {
         let condition = |condition: &Expr| self.over_keys(condition).map(Box::new).map_err(|_| lack());
         let branch = |branch: &Expr| match branch.as_literal().is_some_and(ScalarValue::is_null) {
             true => ScalarValue::try_from(kind).map(|null| Box::new(lit(null))).map_err(|_| lack()),
-            false => Ok(Box::new(self.columns.cast(self.of_rollup_row(function, branch, kind)?, kind))),
+            false => {
+                let part = self.columns.cast(self.of_rollup_row(function, branch, kind)?, kind);
+                // The rollup may have it from before a cast that added places. A zero brings those back.
+                Ok(Box::new(match (self.columns.kind_of(branch), kind) {
+                    (Some(DataType::Decimal128(digits, places)), &berth_types::NUMERIC) => {
+                        arithmetic("+", part, lit(ScalarValue::Decimal128(Some(0), digits, places)))
+                    }
+                    _ => part,
+                }))
+            }
         };
         let branches = choice.when_then_expr.iter().map(|(when, then)| Ok((condition(when)?, branch(then)?)));
         Ok(Expr::Case(Case {

@@ -77,7 +77,7 @@ impl Small {
     pub fn digits(self) -> i64 {
         let size = self.units.unsigned_abs();
         // 1233 / 4096 is just under the logarithm of 2.
-        let guess = ((128 - size.leading_zeros()) * 1233 >> 12) as usize;
+        let guess = (((128 - size.leading_zeros()) * 1233) >> 12) as usize;
         guess as i64 + i64::from(size >= POWERS[guess] as u128)
     }
 

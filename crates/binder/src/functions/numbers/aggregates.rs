@@ -73,12 +73,13 @@ pub const OF_PAIRS: &[Function] = &[
     of_pairs("covar_samp"),
 ];
 
-pub const EXTENSIONS: [Function; 5] = extensions([
+pub const EXTENSIONS: [Function; 6] = extensions([
     own("median", &[FLOAT8], FLOAT8),
     own("approx_median", &[FLOAT8], FLOAT8),
     own("approx_percentile_cont", &[FLOAT8, FLOAT8], FLOAT8),
     own("approx_percentile_cont", &[FLOAT8, FLOAT8, INT8], FLOAT8),
     own("approx_percentile_cont_with_weight", &[FLOAT8, FLOAT8, FLOAT8], FLOAT8),
+    own("approx_percentile_cont_with_weight", &[FLOAT8, FLOAT8, FLOAT8, INT8], FLOAT8),
 ]);
 
 /// The kernel has the same name.

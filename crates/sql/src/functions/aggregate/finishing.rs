@@ -9,9 +9,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, UInt64Array};
 use arrow::compute::cast;
-use arrow::datatypes::{
-    DECIMAL256_MAX_PRECISION, DataType, Decimal128Type, Decimal256Type, UInt64Type, i256,
-};
+use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType, Decimal256Type, UInt64Type, i256};
 use datafusion::common::internal_err;
 use datafusion::error::Result;
 use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
@@ -107,9 +105,14 @@ impl GroupsAccumulator for Finished<Box<dyn GroupsAccumulator>> {
     }
 }
 
+/// The sums of wide decimals have 256 bits already.
 fn widened(decimals: &ArrayRef) -> Result<ArrayRef> {
-    let scale = decimals.as_primitive::<Decimal128Type>().scale();
-    Ok(cast(decimals, &DataType::Decimal256(DECIMAL256_MAX_PRECISION, scale))?)
+    match decimals.data_type() {
+        DataType::Decimal128(_, scale) => {
+            Ok(cast(decimals, &DataType::Decimal256(DECIMAL256_MAX_PRECISION, *scale))?)
+        }
+        _ => Ok(decimals.clone()),
+    }
 }
 
 fn quotients(counts: &UInt64Array, sums: &ArrayRef, kind: &DataType) -> Result<ArrayRef> {

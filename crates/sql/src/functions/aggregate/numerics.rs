@@ -127,42 +127,50 @@ struct Total {
     units: i128,
     scale: u8,
     has_values: bool,
+    /// Whether a column has had values of several scales.
+    is_mixed: bool,
     rest: Option<Box<Number>>,
 }
 
 impl Fold for Total {
     #[inline(always)]
     fn add_quickly(&mut self, value: Small) -> bool {
+        if self.has_values & (self.scale == value.scale) {
+            return self.units.checked_add(value.units).inspect(|sum| self.units = *sum).is_some();
+        }
         if !self.has_values {
             (self.units, self.scale, self.has_values) = (value.units, value.scale, true);
             return true;
         }
         let ((factor, is_near), (units, is_short)) =
             (short_ten_to(self.scale.wrapping_sub(value.scale)), value.short());
-        let aligned = if is_short { i128::from(units).wrapping_mul(factor.into()) } else { value.units };
-        let sum = self.units.checked_add(aligned).filter(|_| is_near & (is_short | (factor == 1)));
+        let sum = self
+            .units
+            .checked_add(i128::from(units).wrapping_mul(factor.into()))
+            .filter(|_| is_near & is_short);
         sum.inspect(|sum| self.units = *sum).is_some()
     }
 
     fn add_all_quickly(&mut self, column: &ArrayRef) -> bool {
         let nulls = column.nulls().filter(|nulls| nulls.null_count() > 0);
-        let sum_at = |scale| {
-            with_smalls!(Numerics::of(column), |values| match nulls {
-                Some(nulls) => short_sum(
-                    values.zip(nulls).map(|(value, is_valid)| if is_valid {
-                        value
-                    } else {
-                        (Small::default(), true)
-                    }),
-                    scale
-                ),
-                None => short_sum(values, scale),
+        let sum_at = |scale, is_mixed| {
+            with_smalls!(Numerics::of(column), |values| {
+                let or_zero = |(value, is_valid)| if is_valid { value } else { (Small::default(), true) };
+                match (nulls, is_mixed) {
+                    (Some(nulls), true) => short_sum(values.zip(nulls).map(or_zero), scale),
+                    (Some(nulls), false) => even_sum(values.zip(nulls).map(or_zero), scale),
+                    (None, true) => short_sum(values, scale),
+                    (None, false) => even_sum(values, scale),
+                }
             })
         };
-        let (sum, is_right) = match sum_at(self.scale) {
-            (Small { scale, .. }, _) if scale > self.scale => sum_at(scale),
-            first => first,
-        };
+        let (mut sum, mut is_right) = sum_at(self.scale, self.is_mixed);
+        if sum.scale > self.scale {
+            (sum, is_right) = sum_at(sum.scale, self.is_mixed);
+        }
+        if !is_right && !std::mem::replace(&mut self.is_mixed, true) {
+            (sum, is_right) = sum_at(sum.scale, true);
+        }
         let all = Small { units: self.units, scale: self.scale }
             .plus(sum)
             .filter(|_| is_right && column.null_count() < column.len());
@@ -209,6 +217,20 @@ fn short_sum(values: impl Iterator<Item = (Small, bool)>, scale: u8) -> (Small, 
         sum.scale = sum.scale.max(if is_read { value.scale } else { 0 });
     }
     (sum, is_right)
+}
+
+/// The same, and quicker, if all that are not zero have that scale.
+#[inline(always)]
+fn even_sum(values: impl Iterator<Item = (Small, bool)>, scale: u8) -> (Small, bool) {
+    // The halves are added apart, and so cannot overflow.
+    let (mut low, mut high, mut most, mut is_right) = (0i128, 0i128, scale, true);
+    for (value, is_read) in values {
+        is_right &= is_read & ((value.scale == scale) | (value.units == 0));
+        (low, high) = (low.wrapping_add((value.units as u64).into()), high.wrapping_add(value.units >> 64));
+        most = most.max(if is_read { value.scale } else { 0 });
+    }
+    let units = high.checked_mul(1 << 64).and_then(|high| high.checked_add(low));
+    (Small { units: units.unwrap_or(0), scale: most }, is_right && units.is_some())
 }
 
 /// Of equal values it keeps the one with the most places, so that the order of the rows does not matter.
@@ -271,15 +293,20 @@ impl<F: Fold> Groups<F> {
                 self.heap_bytes += fold.bytes();
                 added
             };
-            with_smalls!(numerics, |values| {
-                for (row, (value, is_read)) in values.enumerate() {
-                    let fold = &mut folds[groups.map_or(0, |groups| groups[row])];
-                    if !(nulls.is_some_and(|nulls| nulls.is_null(row)) || is_read && fold.add_quickly(value))
-                    {
-                        slowly(fold, row)?;
-                    }
+            let folds = &mut folds[..];
+            with_smalls!(numerics, |values| match (groups, nulls) {
+                (Some(groups), None) =>
+                    add_each(folds, values.zip(groups.iter().copied()).enumerate(), &mut slowly),
+                _ => {
+                    let rows =
+                        values.enumerate().filter(|(row, _)| nulls.is_none_or(|nulls| nulls.is_valid(*row)));
+                    add_each(
+                        folds,
+                        rows.map(|(row, value)| (row, (value, groups.map_or(0, |groups| groups[row])))),
+                        &mut slowly,
+                    )
                 }
-            })
+            })?
         }
         Ok(())
     }
@@ -288,6 +315,22 @@ impl<F: Fold> Groups<F> {
         let column = |folds: &Vec<F>| collect([folds.first().map_or(Ok(None), F::result)].into_iter());
         self.folds.iter().map(column).collect()
     }
+}
+
+/// Each row has its number, its value with whether that was read, and its group.
+#[inline(never)]
+fn add_each<F: Fold>(
+    folds: &mut [F],
+    rows: impl Iterator<Item = (usize, ((Small, bool), usize))>,
+    slowly: &mut dyn FnMut(&mut F, usize) -> Result<()>,
+) -> Result<()> {
+    for (row, ((value, is_read), group)) in rows {
+        let fold = &mut folds[group];
+        if !(is_read && fold.add_quickly(value)) {
+            slowly(fold, row)?;
+        }
+    }
+    Ok(())
 }
 
 impl<F: Fold> GroupsAccumulator for Groups<F> {

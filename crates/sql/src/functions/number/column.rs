@@ -6,7 +6,7 @@ use arrow::array::{
     Array, ArrayRef, AsArray, BinaryViewArray, Datum, Decimal128Array, NullBufferBuilder, StringViewArray,
     make_view,
 };
-use arrow::buffer::NullBuffer;
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::DataType;
 use berth_types::Code;
 use datafusion::error::Result;
@@ -292,6 +292,21 @@ pub fn variable(column: &ArrayRef) -> Result<ArrayRef> {
     with_smalls!(numerics, |values| {
         let views = values.map(|(value, is_read)| (value.view(), is_read & value.fits_view()));
         of_views(views, column.nulls().cloned(), &|row, out| out.push(numerics.get(row).as_ref()))
+    })
+}
+
+/// In the variable form: `column` in the rows that are `chosen`, and a `constant` in the others.
+pub fn or_constant(column: &ArrayRef, chosen: &BooleanBuffer, constant: Small) -> Result<ArrayRef> {
+    let (numerics, other) = (Numerics::of(column), (constant, true));
+    let nulls = column.nulls().map(|nulls| NullBuffer::new(nulls.inner() | &!chosen));
+    let slow = |row, out: &mut Builder| {
+        out.push(if chosen.value(row) { numerics.get(row) } else { Some(Numeric::Small(constant)) }.as_ref())
+    };
+    with_smalls!(numerics, |values| {
+        let values = values
+            .zip(chosen)
+            .map(|(value, is_chosen)| std::hint::select_unpredictable(is_chosen, value, other));
+        of_views(values.map(|(value, is_read)| (value.view(), is_read & value.fits_view())), nulls, &slow)
     })
 }
 
