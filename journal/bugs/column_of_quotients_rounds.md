@@ -6,7 +6,7 @@
 
 **Fix.** None. It is a known issue.
 
-**Test.** `test_a_column_of_quotients_rounds_no_later_write` in `tests/sql/test_stored_values.py` is expected to fail.
+**Test.** `test_a_column_of_quotients_rounds_no_later_write` in `tests/sql/test_numerics.py` is expected to fail.
 
 **Cost.** None.
 

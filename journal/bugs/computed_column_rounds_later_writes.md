@@ -9,7 +9,7 @@
 **Fix.** Such a column, or an array of them, has the modifier `Unrounded`: a value with more places gets `22003`, however it is written. It has at least 11 digits before its point.
 A plain `NUMERIC` would take every write, but would change every read of a table of totals: it shows 2.50 as 2.5, is many times slower, and is a `decimal256` in Arrow.
 
-**Test.** `test_a_computed_column_rounds_no_later_write` in `tests/sql/test_stored_values.py`.
+**Test.** `test_a_computed_column_rounds_no_later_write` in `tests/sql/test_numerics.py`.
 
 **Cost.** `SET total = total * 1.05` now needs a `round`. Values pass through a plain `NUMERIC` on their way into such a column, which is slower. The modifier is new in the catalog and in backups, and needs feature version 5.
 

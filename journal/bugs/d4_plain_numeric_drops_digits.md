@@ -10,7 +10,7 @@ A reader who wrote none of the code found it at fcc8f3c.
 as a new column does. A cast straight to text shows no added zeros. Binary `COPY` of a `NUMERIC[]` no longer rounds to 10 places.
 A decimal still has one scale, so what lies past the 18th place of a float, or of a column's value, is rounded.
 
-**Test.** `tests/slt/number_casts.slt`, and `tests/sql/test_stored_values.py`.
+**Test.** `tests/slt/number_casts.slt`, and `tests/sql/test_numerics.py`.
 
 **Cost.** A new `NUMERIC` column, and a float that is cast to one, have 20 digits before the point in place of 28; more is
 `22003`. Most such values no longer fit 64 bits, and are slower to add. Existing columns keep their type.

@@ -7,6 +7,6 @@ The [wider plain numeric](plain_numeric_is_too_narrow.md) has another type's nam
 
 **Fix.** It gets one.
 
-**Test.** `test_a_double_in_one_row_does_not_round_the_others`, in `tests/sql/test_stored_values.py`.
+**Test.** `test_a_double_in_one_row_does_not_round_the_others`, in `tests/sql/test_numerics.py`.
 
 **Cost.** None.

@@ -6,7 +6,7 @@
 
 **Fix.** It is read as its text would be.
 
-**Test.** `test_a_plain_numeric_goes_through_arrow_into_other_types` in `tests/sql/test_stored_values.py`.
+**Test.** `test_a_plain_numeric_goes_through_arrow_into_other_types` in `tests/sql/test_numerics.py`.
 
 **Cost.** Such a column loads at the speed of text.
 

@@ -9,7 +9,7 @@ DataFusion casts no array of decimals to another.
 **Fix.** Such a tuple becomes `row(...)`. Beside a subquery, the stored text is a group key too, also that of a `UUID`, a `TIME` or a `BYTEA`. A bucket key that joins a group of `DECIMAL(37,18)` gets that type.
 An array and the number that is added to it get a common type.
 
-**Test.** `tests/slt/distributed/numerics_in_any_place.slt`, and `tests/sql/test_stored_values.py`.
+**Test.** `tests/slt/distributed/numerics_in_any_place.slt`, and `tests/sql/test_numerics.py`.
 
 **Cost.** Such a grouping has one more key.
 

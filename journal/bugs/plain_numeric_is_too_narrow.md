@@ -9,7 +9,7 @@ It rounded computed values to 18 places. A float of 1e20 could not be cast to it
 the way. It is stored as its shortest text, as a `UUID` is, so segments, keys and bucket hashes have their old formats. Equality is tested on that text. A float or a text that is cast
 to `NUMERIC` has the type too, and so has a constant or a parameter of over 38 digits. A quotient has PostgreSQL's places, and at least 16. Rollups keep its sums as text.
 
-**Test.** `tests/slt/distributed/plain_numerics.slt`, and `tests/sql/test_stored_values.py`.
+**Test.** `tests/slt/distributed/plain_numerics.slt`, and `tests/sql/test_numerics.py`.
 
 **Cost.** Such a column needs feature version 5. Before `FINISH UPGRADE`, and as `version_by`, it is made as the last build made it. Existing columns keep their types.
 A query reads the text of each value, and a range skips no rows. With the SQL crate unoptimised, on a busy host, a sum of 2 million took 0.87 s for 0.06.

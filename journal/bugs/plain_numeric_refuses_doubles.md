@@ -8,7 +8,7 @@ long constant, and the last place of a `DECIMAL(38,18)`, which plain columns had
 **Fix.** It is `DECIMAL(37,18)`. A number of at most 17 digits may be a double's, and is rounded if 12 of them stay. A selected decimal of under
 38 digits has never been rounded, so it is checked as a written one is.
 
-**Test.** `tests/sql/test_stored_values.py`.
+**Test.** `tests/sql/test_numerics.py`.
 
 **Cost.** A new plain column refuses 1e19 and more, though it holds any bigint. Sums and products of one show all their places again. A longer number,
 such as a quotient that PostgreSQL has exported, is still refused, and so is a written double under 1e-7 with digits past the 18th place.

@@ -10,7 +10,7 @@ a loaded value with more places is `22003`. A computed value is rounded, but nev
 a text to `NUMERIC`. The type prints 10 places, as a plain column first did, and more where the value has them. No format changes,
 and a dump or a copy of a column stays strict.
 
-**Test.** `tests/sql/test_stored_values.py`.
+**Test.** `tests/sql/test_numerics.py`.
 
 **Cost.** A write with over 18 places fails, unless it is a double's. A declared
 `DECIMAL(37,18)` is as strict. Existing columns keep their type, and go on rounding.

@@ -8,6 +8,6 @@
 
 **Fix.** So is a plan whose bodies are SQL, if its result keeps the types that a client may have been told.
 
-**Test.** `test_a_submitted_plan_adds_up_a_tiny_product` in `tests/sql/test_stored_values.py`.
+**Test.** `test_a_submitted_plan_adds_up_a_tiny_product` in `tests/sql/test_numerics.py`.
 
 **Cost.** Such a plan runs twice. So does one with a Substrait body, which states its own types, and so gets the error again.

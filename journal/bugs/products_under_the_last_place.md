@@ -10,7 +10,7 @@
 the plan from its result down, and lets those be zero that are only terms of a sum, are rounded, or are compared with a constant other than zero. For a decimal directly inside `round`, `trunc` or a cast,
 the executor drops the error itself, so that no second run is needed and no plan changes.
 
-**Test.** `test_no_product_is_zero`, the two tests after it, `test_a_tiny_value_that_is_rounded_needs_no_second_run` and `test_a_quotient_below_the_last_place_is_rounded`, in `tests/sql/test_stored_values.py`.
+**Test.** `test_no_product_is_zero`, the two tests after it, `test_a_tiny_value_that_is_rounded_needs_no_second_run` and `test_a_quotient_below_the_last_place_is_rounded`, in `tests/sql/test_numerics.py`.
 
 **Cost.** A value under 1e-38 that a query shows, divides by or compares with zero gets `22003`, where it was 0. That includes the square of a quotient's rounding error. A product of two quotients
 under 1e-20 runs twice, or gets `22003` after the first rows of a large result. Plans with plain numerics may call two new functions, which only this build's workers have.

@@ -8,7 +8,7 @@
 
 **Fix.** The executor follows constant factors and divisors down from the `round`, and counts the places that they make matter.
 
-**Test.** `test_a_tiny_product_beside_a_constant_needs_no_second_run` in `tests/sql/test_stored_values.py`.
+**Test.** `test_a_tiny_product_beside_a_constant_needs_no_second_run` in `tests/sql/test_numerics.py`.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The path is put back too.
 
-**Test.** `test_a_first_temporary_table_is_made_again_with_more_digits` in `tests/sql/test_stored_values.py`.
+**Test.** `test_a_first_temporary_table_is_made_again_with_more_digits` in `tests/sql/test_numerics.py`.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ may be writing them. It looked for its phrases anywhere in the message.
 **Fix.** Outputs are cast to the PostgreSQL types of the first run. A session undoes a change or a `CREATE TABLE AS`, as `ROLLBACK TO` would, and runs it again.
 Choices are widened as comparisons are. A phrase counts only at the start of a message, where no words of the user's stand.
 
-**Test.** `tests/sql/test_stored_values.py`, and `tests/slt/distributed/numerics_in_any_place.slt`.
+**Test.** `tests/sql/test_numerics.py`, and `tests/slt/distributed/numerics_in_any_place.slt`.
 
 **Cost.** A change that overflows even with more digits runs up to three times.
 

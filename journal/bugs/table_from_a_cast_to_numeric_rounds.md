@@ -8,7 +8,7 @@
 
 **Fix.** An output that is such a cast makes a plain `NUMERIC` column.
 
-**Test.** `test_a_cast_to_a_plain_numeric_makes_such_a_column` in `tests/sql/test_stored_values.py`.
+**Test.** `test_a_cast_to_a_plain_numeric_makes_such_a_column` in `tests/sql/test_numerics.py`.
 
 **Cost.** Such a column is slower to read. Before `FINISH UPGRADE` it is made as it was.
 

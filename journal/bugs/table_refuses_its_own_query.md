@@ -8,7 +8,7 @@
 
 **Fix.** A column of 16 places or more rounds. `coalesce`, `CASE`, `greatest`, `least`, `nullif` and a scalar subquery keep a type that all their values declare (`sql/src/typing/declared.rs`).
 
-**Test.** `test_a_table_takes_the_rows_of_its_own_query` and `test_a_choice_among_values_of_one_declared_type_keeps_it` in `tests/sql/test_stored_values.py`.
+**Test.** `test_a_table_takes_the_rows_of_its_own_query` and `test_a_choice_among_values_of_one_declared_type_keeps_it` in `tests/sql/test_numerics.py`.
 
 **What failed.** At first `nullif(d, 0)` still refused, since the binder widens its type for the integer. A try for `VALUES` did nothing, and was taken out: a cast that was written looks like the binder's own there.
 

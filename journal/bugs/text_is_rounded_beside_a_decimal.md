@@ -8,7 +8,7 @@
 
 **Fix.** They are compared as plain numerics.
 
-**Test.** `test_a_text_is_not_rounded_to_the_decimal_that_it_is_compared_with` in `tests/sql/test_stored_values.py`.
+**Test.** `test_a_text_is_not_rounded_to_the_decimal_that_it_is_compared_with` in `tests/sql/test_numerics.py`.
 
 **Cost.** Such a comparison is slower.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Wherever values get a common type, a text and a decimal become plain numerics. The results of a `CASE` are refused with `42804`, as they were.
 
-**Test.** `test_a_text_is_not_rounded_to_the_decimal_that_it_stands_in_for` in `tests/sql/test_stored_values.py`.
+**Test.** `test_a_text_is_not_rounded_to_the_decimal_that_it_stands_in_for` in `tests/sql/test_numerics.py`.
 
 **Cost.** Such a result is a plain `NUMERIC`, which is slower and shows no zeros at its end. A quoted constant, or a parameter whose type is left open, is not affected.

@@ -9,7 +9,7 @@
 **Fix.** A run of products and quotients is one call. If a step becomes zero, the rest is computed as a double. That has every digit of a result under 1e-26, and a larger one gets `22003`.
 A factor from elsewhere could be zero only beside constants of up to 100, [which was undone](weighted_squares_get_22003.md).
 
-**Test.** `test_a_large_factor_makes_up_for_a_tiny_product` in `tests/sql/test_stored_values.py`.
+**Test.** `test_a_large_factor_makes_up_for_a_tiny_product` in `tests/sql/test_numerics.py`.
 
 **What failed.** At first `sum(e * e), sum(e * e * e)` got `22003`, since the optimiser computed `e * e` apart.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A product of decimals is checked too, and the statement is then [run again](decimals_run_out_of_digits.md) with plain numerics.
 
-**Test.** `test_a_tiny_product_is_not_zero` in `tests/sql/test_stored_values.py`.
+**Test.** `test_a_tiny_product_is_not_zero` in `tests/sql/test_numerics.py`.
 
 **Cost.** Such a product gets `22003` if it comes after the first rows of a large result.
 

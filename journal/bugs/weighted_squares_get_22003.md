@@ -8,7 +8,7 @@
 
 **Fix.** That part is undone. Such a factor may be zero unless the constants beside it come to over 1e12. A check of the other factors at run time was not built: it would fail a true zero times a large number.
 
-**Test.** `test_a_tiny_product_from_elsewhere_may_be_weighted` in `tests/sql/test_stored_values.py`.
+**Test.** `test_a_tiny_product_from_elsewhere_may_be_weighted` in `tests/sql/test_numerics.py`.
 
 **Cost.** Such a product is 0 again beside a column of large numbers, which is off by at most 1e-38 times those. `test_a_large_column_makes_up_for_a_tiny_product_from_elsewhere` is expected to fail.
 Its case, and one like it, stood in `test_a_large_factor_makes_up_for_a_tiny_product`, where a constant has taken the column's place.
