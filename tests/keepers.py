@@ -63,17 +63,19 @@ def spoil_kept_log(worker):
         file.write_bytes(b"damaged")
 
 
+def offer_of(coordinator):
+    """Its error, as a match of the version that it offers to go on from."""
+    try:
+        with coordinator.connect() as db:
+            db.execute(SCHEMA)
+    except psycopg.Error as error:
+        return re.search(r"(?s).*--accept-loss-after (\d+).*", str(error))
+    return None
+
+
 def way_on(coordinator):
-    """The version that its /healthz or its errors offer to go on from, once it has settled on one, and its words."""
-
-    def offer():
-        try:
-            with coordinator.connect() as db:
-                db.execute(SCHEMA)
-        except psycopg.Error as error:
-            return re.search(r"(?s).*--accept-loss-after (\d+).*", str(error))
-
-    found = wait_until(offer, "the coordinator to say how to go on")
+    """That version and those words, once there are any."""
+    found = wait_until(lambda: offer_of(coordinator), "the coordinator to say how to go on")
     return int(found[1]), found[0]
 
 

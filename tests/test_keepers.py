@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import itertools
+import random
 
 import pytest
 
@@ -15,6 +16,7 @@ from keepers import (
     cut_power,
     first_rows,
     keepers_of,
+    offer_of,
     paused,
     snapshot,
     spoil_kept_log,
@@ -341,3 +343,51 @@ def test_keepers_cannot_read_what_they_keep(start_cluster):
     assert b"harbourmaster" in (cluster.coordinators[0].data_dir / "catalog/catalog.redb").read_bytes()
     kept = [file.read_bytes() for file in cluster.workers[0].data_dir.glob("kept-log-*")]
     assert kept and not any(b"harbourmaster" in contents for contents in kept)
+
+
+def test_workers_that_joined_later_show_up_a_catalog_that_went_back_with_its_only_keeper(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    restore = snapshot(cluster.nodes, tmp_path)
+    cluster.up("--workers", 3)
+    commit(cluster, "s")
+    cut_power(cluster.nodes)
+    restore()
+    start(cluster.nodes)
+    coordinator = cluster.coordinators[0]
+    wait_until(lambda: "behind its workers" in coordinator.log.read_text(), "a verdict")
+    assert serves_nothing(cluster, 2)
+    assert "delete kept-log-* on w0" in coordinator.log.read_text()
+    cut_power(cluster.nodes)
+    coordinator.wipe()
+    spoil_kept_log(cluster.workers[0])
+    start(cluster.nodes)
+
+    def serves():
+        # The refusal may have reached the later keepers too.
+        if (offer := offer_of(coordinator)) and "behind" in offer[0]:
+            accept_loss(coordinator, offer[1], check=False)
+        return isinstance(rows := answer(cluster, SCHEMA), list) and rows
+
+    assert wait_until(serves, "an answer") == [(1,)]
+
+
+def test_a_worker_that_answers_and_cannot_keep_holds_no_disk_for_good(start_cluster):
+    cluster = start_cluster(workers=3)
+    unable, worker, _ = cluster.workers
+    cluster.sql("CREATE TABLE t WITH (buckets = 1) AS SELECT 1 AS x")
+    unable.kill()
+    for file in unable.data_dir.glob("kept-log-*"):
+        file.unlink()
+        file.mkdir()
+    unable.start()
+    cluster.sql("DROP TABLE t PURGE")
+    wait_until(lambda: not worker.metric("berth_links"), "the rows to go")
+
+
+def test_a_kept_log_of_large_changes_is_trimmed(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.sql("CREATE TABLE t (x INT)")
+    for number in range(100):
+        cluster.sql(f"COMMENT ON TABLE t IS '{random.Random(number).randbytes(1 << 19).hex()}'")
+    # They come to more than 150 MiB.
+    assert max(file.stat().st_size for file in cluster.workers[0].data_dir.glob("kept-log-*")) < 100 << 20

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use berth_types::{ClusterId, Code, Error, Result, Version};
+use berth_types::{ClusterId, Code, Error, Result, Version, WorkerId};
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -264,7 +264,10 @@ impl Catalog {
         let publisher = &self.shared.publisher;
         if publisher.note_caller(name, address, seen) {
             self.sync().await?;
-            if publisher.judge_caller(name, seen)? {
+            let is_ours = seen.is_some_and(|(cluster, _)| cluster == self.cached().cluster);
+            if is_ours && publisher.question_stranger(name, address).await
+                || publisher.judge_caller(name, seen)?
+            {
                 self.sync().await?;
             }
         }
@@ -272,8 +275,8 @@ impl Catalog {
     }
 
     /// Looks after the keepers, now and then. Only the leader replaces them, and has the watermark wait for them.
-    pub async fn tend_keepers(&self, is_leader: bool) {
-        self.shared.publisher.tend(is_leader).await
+    pub async fn tend_keepers(&self, is_leader: bool, missed_by_others: &[Vec<WorkerId>]) {
+        self.shared.publisher.tend(is_leader, missed_by_others).await
     }
 
     /// Gives the log to workers that have just joined, if they are keepers or should be.

@@ -7,15 +7,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use berth_keepers::{
-    Ballot, Failure, Look, Obstacle, Plan, Reading, Seat, Tending, Term, Worker, keep, read, repair,
+    Ballot, Failure, Look, Obstacle, Plan, Reading, Reply, Request, Seat, Site as _, Status, Tending, Term,
+    Worker, keep, read, repair, silent_half,
 };
-use berth_types::{ClusterId, Code, Error, Result, TableId, Version};
-use itertools::Itertools;
+use berth_types::{ClusterId, Code, Error, Result, TableId, Version, WorkerId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::log::{Applied, Found, Log, rewritten};
-use crate::site::Site;
+use crate::site::{EMPTY, Site};
 use crate::{Change, KeepersConfig};
 
 const KEPT_SINCE_FEATURE_VERSION: u32 = 6;
@@ -25,6 +25,8 @@ const APPEND_WAIT_MAX: Duration = Duration::from_secs(8);
 const SWAP_TRIES: usize = 3;
 /// For another coordinator's repair, besides twice as long as the last one here took.
 const RIVAL_WAIT_MAX: Duration = Duration::from_secs(1);
+/// A repair that took longer was paused.
+const REPAIR_TIME_BELIEVED_MAX: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_millis(15);
 const RETRY_IF_BLOCKED_AFTER: Duration = Duration::from_millis(150);
 /// Long enough to make and send a large checkpoint.
@@ -33,8 +35,6 @@ const TENDING_PATIENCE: Duration = Duration::from_secs(20);
 const SEATING_PATIENCE: Duration = Duration::from_millis(500);
 const KEPT_ENTRIES_MAX: u64 = 1000;
 const CALLERS_MAX: usize = 4096;
-const EMPTY: &str = "the catalog is empty, but this cluster has had workers. Start those that have their disks, which bring it \
-                     back. To start a new cluster, empty every node's data directory, and take `established` back";
 
 /// The outcome of a compare-and-swap that appends to the log.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -136,7 +136,14 @@ impl Publisher {
 
     /// Afterwards the cached snapshot has every change that was published before the call.
     pub async fn sync(&self) -> Result<()> {
-        self.settle(false, Instant::now() + READ_WAIT_MAX).await
+        let settled = self.settle(false, Instant::now() + READ_WAIT_MAX).await;
+        if let Err(error) = &settled
+            && self.obstacle().is_none()
+            && self.check().is_ok()
+        {
+            tracing::warn!(%error, "cannot read the catalog");
+        }
+        settled
     }
 
     /// The same for every change in the store, with one try.
@@ -151,6 +158,7 @@ impl Publisher {
         if self.check().is_err() || self.obstacle().is_some() {
             self.settle(true, Instant::now() + READ_WAIT_MAX).await?;
         }
+        self.wait_for_most_keepers().await?;
         let Some(proposal) = log.propose(version, change).await? else { return Ok(CasOutcome::Lost) };
         let (own, mut failure) = (proposal.position(), rewritten());
         for _ in 0..SWAP_TRIES {
@@ -181,6 +189,26 @@ impl Publisher {
             }
         }
         Err(outcome_unknown(failure))
+    }
+
+    /// So that readers can go on with half of them.
+    async fn wait_for_most_keepers(&self) -> Result<()> {
+        let deadline = Instant::now() + READ_WAIT_MAX;
+        while let Some(silent) = self.silent_half().await {
+            // One may have moved, and only a repair finds it.
+            let Err(failure) = self.repair(Ballot::default(), None, None).await else { break };
+            if Instant::now() >= deadline {
+                let found = if let Failure::Blocked { found, .. } = failure { found } else { None };
+                return Err(self.site.describe(Obstacle::Silent(silent), found, Version(0)));
+            }
+            sleep(RETRY_IF_BLOCKED_AFTER).await;
+        }
+        Ok(())
+    }
+
+    async fn silent_half(&self) -> Option<Vec<String>> {
+        let term = self.state.lock().term.clone().filter(|_| !self.site.log.store.is_exclusive())?;
+        silent_half(&self.site, &term).await
     }
 
     /// Whether the store's tip is published now, though it may not be the newest.
@@ -264,7 +292,11 @@ impl Publisher {
             {
                 log.publish(&tip)
             }
-            Reading::Unkept(Found { tip, .. }) => {
+            Reading::Unkept(Found { chosen, tip, .. }) => {
+                // The first keepers are chosen among the members that it has.
+                if published.snapshot.workers.is_empty() && self.may_go_unkept(&chosen) {
+                    log.publish(&chosen);
+                }
                 let (stored, own) = (tip.position, published.position);
                 if stored.version <= own.version
                     && stored != own
@@ -286,11 +318,12 @@ impl Publisher {
         state.seen = state.seen.max(version);
     }
 
-    /// It leaves the work to a repair that is under way, here or, for a while, on another coordinator.
+    /// It leaves the work to a repair that is under way, here or, for a while, on another coordinator. `wanted` counts
+    /// only while the ballot stands under which it was chosen.
     async fn repair(
         &self,
         promised: Ballot,
-        wanted: Option<Vec<Seat>>,
+        wanted: Option<(Ballot, Vec<Seat>)>,
         accepted: Option<Version>,
     ) -> Result<(), Failure> {
         let busy =
@@ -310,7 +343,7 @@ impl Publisher {
             if promised > known && promised.owner != ballot.owner && !is_exclusive {
                 let (_, since) = *state
                     .rival
-                    .insert(state.rival.filter(|it| it.0 == promised).unwrap_or((promised, began)));
+                    .insert(state.rival.filter(|it| it.0 >= promised).unwrap_or((promised, began)));
                 if since.elapsed() < RIVAL_WAIT_MAX + 2 * state.last_repair_took {
                     return busy();
                 }
@@ -319,7 +352,7 @@ impl Publisher {
                 ballot: *ballot,
                 published: state.term.clone().map(|term| (Some(term), self.site.log.published())),
                 is_sole_writer: is_exclusive && state.term.is_some(),
-                wanted,
+                wanted: wanted.filter(|(ballot, _)| *ballot == known).map(|(_, wanted)| wanted),
                 seen: state.seen,
                 accepted,
                 may_found: self.may_found(),
@@ -327,7 +360,7 @@ impl Publisher {
         };
         let outcome = repair(&self.site, &mut plan).await;
         if std::mem::replace(&mut *ballot, plan.ballot) != plan.ballot {
-            self.state.lock().last_repair_took = began.elapsed();
+            self.state.lock().last_repair_took = began.elapsed().min(REPAIR_TIME_BELIEVED_MAX);
         }
         let (term, catalog) = outcome?;
         self.publish(term, &catalog);
@@ -348,36 +381,7 @@ impl Publisher {
             }
             Failure::Blocked { obstacle, found, seen } => (obstacle, found, seen),
         };
-        let with_cause = |name: String| match self.site.failures.lock().get(&name) {
-            Some(why) => format!("{name} ({why})"),
-            None => name,
-        };
-        let cause = match obstacle {
-            Obstacle::Silent(names) => format!(
-                "too few workers have confirmed that the catalog is up to date: start {}, or empty workers of those names",
-                names.into_iter().map(with_cause).join(", ")
-            ),
-            Obstacle::FewWorkers if found.is_none() => EMPTY.into(),
-            Obstacle::FewWorkers => {
-                "too few workers have confirmed that the catalog is up to date: start most of them".into()
-            }
-            Obstacle::Tie => {
-                "the catalog's keepers have two changes for its last version: start them all".into()
-            }
-            Obstacle::Lost => "the catalog is behind its workers: put its newest copy back".into(),
-        };
-        let known_lost = |found: Version| match seen > found {
-            true => format!("versions {} to {seen}, and any later ones", found.0 + 1),
-            false => "any later versions that only the missing disks have".into(),
-        };
-        let way_on = found.map(|found| {
-            format!(
-                ". If that cannot be, `berth coordinator --config FILE --accept-loss-after {found}` goes on from version \
-                 {found}, and gives up {}",
-                known_lost(found)
-            )
-        });
-        let error = Code::Unavailable.error(cause + &way_on.unwrap_or_default());
+        let error = self.site.describe(obstacle, found, seen);
         if self.state.lock().obstacle.replace(error.clone()).as_ref() != Some(&error) {
             tracing::warn!("{error}");
         }
@@ -385,7 +389,8 @@ impl Publisher {
     }
 
     pub async fn accept_loss(&self, kept: Version) -> Result<()> {
-        let Err(mut error) = self.settle(true, Instant::now() + READ_WAIT_MAX).await else {
+        let settled = self.settle(true, Instant::now() + READ_WAIT_MAX).await;
+        let Err(mut error) = settled.and(self.wait_for_most_keepers().await) else {
             return Err(Code::InvalidStatement.error("the catalog is up to date, so nothing was given up"));
         };
         let deadline = Instant::now() + APPEND_WAIT_MAX;
@@ -400,16 +405,16 @@ impl Publisher {
         Err(error)
     }
 
-    pub async fn tend(&self, is_leader: bool) {
-        self.look(is_leader, TENDING_PATIENCE).await;
-        let term = self.state.lock().term.clone().filter(|_| is_leader);
-        let oldest = term.map(|term| self.tending.lock().oldest_tip(&self.site, &term));
+    /// Each of `missed_by_others` is ascending.
+    pub async fn tend(&self, is_leader: bool, missed_by_others: &[Vec<WorkerId>]) {
+        self.look(is_leader, missed_by_others, TENDING_PATIENCE).await;
+        let oldest = self.tending.lock().oldest_tip(&self.site).filter(|_| is_leader);
         self.state.lock().oldest_kept = oldest.map(|oldest| oldest.max(self.site.log.cached().watermark));
     }
 
     pub async fn seat(&self) {
         let deadline = Instant::now() + READ_WAIT_MAX;
-        while !self.look(false, SEATING_PATIENCE).await && Instant::now() < deadline {
+        while !self.look(false, &[], SEATING_PATIENCE).await && Instant::now() < deadline {
             sleep(RETRY_AFTER).await;
             if self.sync().await.is_err() {
                 return;
@@ -418,19 +423,20 @@ impl Publisher {
     }
 
     /// False if a repair is due, and may work at another try.
-    async fn look(&self, is_leader: bool, patience: Duration) -> bool {
+    async fn look(&self, is_leader: bool, missed_by_others: &[Vec<WorkerId>], patience: Duration) -> bool {
         let Some(term) = self.state.lock().term.clone().filter(|_| self.site.config.is_some()) else {
             return true;
         };
         let published = self.site.log.published();
-        let worker = |(_, it): (_, &crate::Member)| Worker {
+        let worker = |(id, it): (WorkerId, &crate::Member)| Worker {
             name: it.name.clone(),
             address: it.address,
             zone: it.zone,
+            is_reached_by_another: missed_by_others.iter().any(|away| away.binary_search(&id).is_err()),
         };
         let workers = Vec::from_iter(published.snapshot.active_members().map(worker));
         // The leader trims first, and the others only if it cannot.
-        let entries_max = if is_leader { KEPT_ENTRIES_MAX } else { 10 * KEPT_ENTRIES_MAX };
+        let entries_max = if is_leader { KEPT_ENTRIES_MAX } else { 4 * KEPT_ENTRIES_MAX };
         let now = self.opened_at.elapsed();
         let look =
             Look { term: &term, workers: &workers, now, may_replace: is_leader, patience, entries_max };
@@ -444,7 +450,7 @@ impl Publisher {
         if self.state.lock().term.as_ref() != Some(&term) {
             return false;
         }
-        match self.repair(promised, Some(wanted), None).await {
+        match self.repair(promised, wanted.map(|wanted| (term.ballot, wanted)), None).await {
             Err(Failure::Failed(_)) => return false,
             Err(Failure::Deposed) => _ = self.explain(Failure::Deposed),
             _ => {}
@@ -471,9 +477,42 @@ impl Publisher {
                 *self.site.sought.lock() = Some(cluster);
                 true
             }
-            Some((cluster, version)) => cluster != cached.cluster || version > cached.version,
+            Some((cluster, version)) => {
+                cluster != cached.cluster || version > cached.version || cached.member_named(name).is_none()
+            }
             None => cached.workers.is_empty(),
         }
+    }
+
+    /// A worker that the catalog does not know may keep a log in which it is a member. The catalog has then gone back, together
+    /// with the keepers that it had before that worker joined, and only an operator can choose between the two.
+    pub async fn question_stranger(&self, name: &str, address: std::net::SocketAddr) -> bool {
+        let cached = self.site.log.cached();
+        if cached.member_named(name).is_some() || self.state.lock().term.is_none() {
+            return false;
+        }
+        let Some(Reply { status: Status { held: Some(held), .. }, chain, .. }) =
+            self.site.ask(name, address, &Request::Fetch).await
+        else {
+            return false;
+        };
+        let Ok(kept) = self.site.restore(&held.term, chain).await else { return false };
+        let (theirs, ours) = (&kept.snapshot, self.site.log.cached());
+        let is_lost = theirs.cluster == ours.cluster
+            && theirs.losses.len() >= ours.losses.len()
+            && theirs.member_named(name).is_some()
+            && self.sync().await.is_ok()
+            && self.site.log.cached().member_named(name).is_none();
+        if is_lost {
+            tracing::error!(
+                "worker \"{name}\" keeps another history of the catalog, up to version {}. To go on from that one, stop all \
+                 nodes, empty the catalog, and delete kept-log-* on {}",
+                theirs.version,
+                self.keepers().join(", ")
+            );
+            self.note_seen(Version(theirs.version.max(self.site.log.cached().version).0 + 1));
+        }
+        is_lost
     }
 
     /// Whether the catalog is behind the caller.

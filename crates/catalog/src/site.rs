@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use berth_keepers::{
-    Ballot, Candidate, Chain, Checkpoint, Entry, Position, Reply, Request, Seat, Term, choose,
+    Ballot, Candidate, Chain, Checkpoint, Entry, Obstacle, Position, Reply, Request, Seat, Term, choose,
 };
 use berth_protocol::keepers::{AskKeeper, AskKeeperInBulk};
 use berth_rpc::{Network, Symptom};
 use berth_types::{ClusterId, Code, Error, Result, Version};
 use futures::future::Either;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -26,6 +27,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(2);
 const CALL_TIME_MAX: Duration = Duration::from_secs(8);
 const BULK_CALL_TIME_MAX: Duration = Duration::from_secs(60);
 const CONTROL_BYTES_MAX: usize = 256 << 10;
+pub(crate) const EMPTY: &str = "the catalog is empty, but this cluster has had workers. Start those that have their disks, which bring it \
+                     back. To start a new cluster, empty every node's data directory, and take `established` back";
 
 #[derive(Clone)]
 pub struct KeepersConfig {
@@ -68,6 +71,40 @@ impl Site {
             }
             false => Err(rewritten()),
         }
+    }
+
+    /// Says what would end it.
+    pub fn describe(&self, obstacle: Obstacle, found: Option<Version>, seen: Version) -> Error {
+        let with_cause = |name: String| match self.failures.lock().get(&name) {
+            Some(why) => format!("{name} ({why})"),
+            None => name,
+        };
+        let cause = match obstacle {
+            Obstacle::Silent(names) => format!(
+                "too few workers have confirmed that the catalog is up to date: start {}, or empty workers of those names",
+                names.into_iter().map(with_cause).join(", ")
+            ),
+            Obstacle::FewWorkers if found.is_none() => EMPTY.into(),
+            Obstacle::FewWorkers => {
+                "too few workers have confirmed that the catalog is up to date: start most of them".into()
+            }
+            Obstacle::Tie => {
+                "the catalog's keepers have two changes for its last version: start them all".into()
+            }
+            Obstacle::Lost => "the catalog is behind its workers: put its newest copy back".into(),
+        };
+        let known_lost = |found: Version| match seen > found {
+            true => format!("versions {} to {seen}, and any later ones", found.0 + 1),
+            false => "any later versions that only the missing disks have".into(),
+        };
+        let way_on = found.map(|found| {
+            format!(
+                ". If that cannot be, `berth coordinator --config FILE --accept-loss-after {found}` goes on from version \
+                 {found}, and gives up {}",
+                known_lost(found)
+            )
+        });
+        Code::Unavailable.error(cause + &way_on.unwrap_or_default())
     }
 
     fn outer_key(&self) -> Key {

@@ -137,7 +137,7 @@ impl Controller {
     async fn tend_keepers(&self) {
         loop {
             tokio::time::sleep(TEND_KEEPERS_EVERY).await;
-            self.catalog.tend_keepers(self.is_leader()).await;
+            self.catalog.tend_keepers(self.is_leader(), &self.missed_by_others()).await;
         }
     }
 

@@ -14,6 +14,9 @@ pub struct Keeper {
     term: Option<Term>,
     /// That of its checkpoint, and then those of its entries.
     positions: Vec<Position>,
+    /// Of each entry.
+    sizes: Vec<u64>,
+    entries_bytes: u64,
 }
 
 /// One write to a keeper's disk. The first on a disk is whole, and so is what [`Record::then`] makes of it.
@@ -45,7 +48,15 @@ impl Record {
 impl Keeper {
     /// With an empty disk. `start` must be new.
     pub fn new(start: Incarnation) -> Keeper {
-        Keeper { start, promised: Ballot::default(), seen: Version(0), term: None, positions: Vec::new() }
+        Keeper {
+            start,
+            promised: Ballot::default(),
+            seen: Version(0),
+            term: None,
+            positions: Vec::new(),
+            sizes: Vec::new(),
+            entries_bytes: 0,
+        }
     }
 
     /// What to sync and [apply](Keeper::apply) before the reply.
@@ -95,7 +106,13 @@ impl Keeper {
         self.term = record.term.clone().or(self.term.take());
         if let Some(checkpoint) = &record.chain.checkpoint {
             self.positions.retain(|it| !record.is_whole && it.version > checkpoint.position.version);
+            self.sizes.drain(..self.sizes.len() - self.positions.len());
+            self.entries_bytes = self.sizes.iter().sum();
             self.positions.insert(0, checkpoint.position);
+        }
+        for entry in &record.chain.entries {
+            self.sizes.push(entry.sealed.len() as u64);
+            self.entries_bytes += entry.sealed.len() as u64;
         }
         self.positions.extend(record.chain.entries.iter().map(|entry| entry.position));
     }
@@ -103,7 +120,12 @@ impl Keeper {
     /// Without the chain that a [`Request::Fetch`] asks for, which is on the disk.
     pub fn reply(&self, request: &Request) -> Reply {
         let held = self.term.clone().zip(self.positions.last());
-        let held = held.map(|(term, &tip)| Held { term, base: self.positions[0].version, tip });
+        let held = held.map(|(term, &tip)| Held {
+            term,
+            base: self.positions[0].version,
+            entries_bytes: self.entries_bytes,
+            tip,
+        });
         let status = Status { start: self.start, promised: self.promised, seen: self.seen, held };
         let holds = match request {
             Request::Keep { term, tip, .. } => {

@@ -28,7 +28,7 @@ mod verdict;
 pub use choice::{Candidate, choose};
 pub use keeper::{Keeper, Record};
 pub use messages::{Ballot, Chain, Checkpoint, Entry, Held, Position, Reply, Request, Seat, Status, Term};
-pub use reading::{Reading, keep, read};
+pub use reading::{Reading, keep, read, silent_half};
 pub use repair::{Failure, Plan, repair};
 pub use site::{Rule, Site, Stored};
 pub use tending::{Look, Probes, Tending, Worker};

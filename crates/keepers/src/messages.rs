@@ -97,6 +97,8 @@ pub struct Held {
     pub term: Term,
     /// That of its checkpoint.
     pub base: Version,
+    #[serde(default)]
+    pub entries_bytes: u64,
     pub tip: Position,
 }
 

@@ -2,16 +2,18 @@
 
 use std::time::Duration;
 
-use berth_types::Result;
+use berth_types::{Result, Version};
 use futures::StreamExt;
 use futures::future::join;
 use futures::stream::FuturesUnordered;
 
 use crate::messages::is_majority;
-use crate::{Ballot, Chain, Position, Reply, Request, Rule, Seat, Site, Status, Stored, Term};
+use crate::{Ballot, Chain, Held, Position, Reply, Request, Rule, Seat, Site, Status, Stored, Term};
 
 /// A checkpoint costs much, and the other keepers usually make it needless by then.
 const CHECKPOINT_AFTER: Duration = Duration::from_millis(50);
+/// A keeper's allowance for each entry. Its whole chain must fit in one message.
+const ENTRY_BYTES: u64 = 32 << 10;
 
 pub enum Reading<C> {
     /// It is chosen, and no version that was chosen before the read began is later.
@@ -43,14 +45,15 @@ pub async fn read<S: Site>(
         Some(answers) => answers,
         None => ask_for_tips(site, &term).await,
     };
-    let tips = match answers {
-        Ok(tips) => tips,
+    let (tips, seen) = match answers {
+        Ok(heard) => heard,
         Err(promised) => return Ok(Reading::NeedsRepair(promised)),
     };
     let is_behind = |stored: &Stored<S::Catalog>| {
         let own = S::position(&stored.tip);
         let mut others = tips.iter().copied().chain(known.map(|(_, published)| published));
-        site.follows(Rule::CheckEachRead) && others.any(|tip| tip.version >= own.version && tip != own)
+        let is_behind = seen > own.version || others.any(|tip| tip.version >= own.version && tip != own);
+        is_behind && site.follows(Rule::CheckEachRead)
     };
     // The keepers may have answered after the store.
     if is_behind(&stored) {
@@ -70,31 +73,54 @@ pub async fn read<S: Site>(
     })
 }
 
-/// The tips under this term of half of its keepers, which meets every majority. Or else the highest promise.
-async fn ask_for_tips<S: Site>(site: &S, term: &Term) -> Result<Vec<Position>, Ballot> {
+/// The tips under this term of half of its keepers, which meets every majority, and the most that those have seen. Or else
+/// the highest promise.
+async fn ask_for_tips<S: Site>(site: &S, term: &Term) -> Result<(Vec<Position>, Version), Ballot> {
     let ask = |seat: &Seat| {
         let (start, reply) = (seat.start, site.ask(&seat.name, seat.address, &Request::Tell));
         async move { reply.await.map(|reply| reply.status).filter(|status| status.start == start) }
     };
     let mut replies = FuturesUnordered::from_iter(term.seats().map(ask));
     let (mut tips, mut heard, mut missing, mut promised) = (Vec::new(), 0, 0, Ballot::default());
+    let mut seen = Version(0);
     while let Some(status) = replies.next().await {
         promised = status.as_ref().map_or(promised, |status| status.promised.max(promised));
         match status.filter(|status| status.promised <= term.ballot) {
             Some(status) => {
-                heard += 1;
+                (heard, seen) = (heard + 1, seen.max(status.seen));
                 tips.extend(status.held_under(term.ballot).map(|held| held.tip));
             }
             None => missing += 1,
         }
         if !is_majority(term.lists[0].len() - heard, &term.lists[0]) {
-            return Ok(tips);
+            return Ok((tips, seen));
         }
         if is_majority(missing, &term.lists[0]) {
             break;
         }
     }
     Err(promised)
+}
+
+/// Half of an even number of keepers are enough to read, but only until an entry is appended that they cannot decide. So a
+/// writer asks first. Returns those that are silent, if they are too many.
+pub async fn silent_half<S: Site>(site: &S, term: &Term) -> Option<Vec<String>> {
+    let mut silent = Vec::from_iter(term.seats().map(|seat| seat.name.clone()));
+    if silent.len() % 2 == 1 {
+        return None;
+    }
+    let mut replies = FuturesUnordered::new();
+    for seat in term.seats() {
+        let reply = site.ask(&seat.name, seat.address, &Request::Tell);
+        replies.push(async move { reply.await.map(|_| seat) });
+    }
+    while let Some(answered) = replies.next().await {
+        silent.retain(|name| answered.is_none_or(|seat| seat.name != *name));
+        if term.has_quorum(|seat| !silent.contains(&seat.name)) {
+            return None;
+        }
+    }
+    Some(silent)
 }
 
 /// Whether the store's tip is chosen afterwards.
@@ -146,7 +172,11 @@ pub(crate) async fn bring_up<S: Site>(
     let tip = S::position(chosen);
     let keep = |chain| site.ask(&seat.name, seat.address, &Request::Keep { term: term.clone(), chain, tip });
     let reply = fill_gap(site, term, seat, keep(Chain::default()).await, chosen, chosen).await?;
-    if reply.holds && reply.status.held.as_ref()?.base.0 + entries_max < tip.version.0 {
+    let is_long = |held: &Held| {
+        held.base.0 + entries_max < tip.version.0
+            || held.base < tip.version && held.entries_bytes > entries_max * ENTRY_BYTES
+    };
+    if reply.holds && reply.status.held.as_ref().is_some_and(is_long) {
         let checkpoint = site.checkpoint(term, chosen).await.ok();
         return Some(keep(Chain { checkpoint, entries: Vec::new() }).await?.status);
     }

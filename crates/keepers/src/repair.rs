@@ -13,7 +13,9 @@ use std::net::SocketAddr;
 use berth_types::{Code, Error, Version};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use itertools::Itertools;
 
+use crate::messages::is_majority;
 use crate::reading::spread;
 use crate::verdict::{Answers, Claim, Evidence};
 use crate::{Ballot, Chain, Obstacle, Request, Rule, Seat, Site, Status, Stored, Term};
@@ -218,11 +220,16 @@ impl<S: Site> Repair<'_, S> {
             seat_of(surveyed, &seat.name).or_else(probed).unwrap_or_else(|| seat.clone())
         };
         let refreshed = |list: &Vec<Seat>| Vec::from_iter(list.iter().map(refreshed));
-        let mut asked = refreshed(&term.seats().cloned().collect());
-        let mut promised = self.gather_promises(&asked).await;
+        let wanted = wanted.as_ref().filter(|_| !self.is_loss).map(refreshed);
+        let keepers = refreshed(&term.seats().cloned().collect());
+        let mut asked =
+            Vec::from_iter(keepers.iter().chain(wanted.iter().flatten()).unique_by(|it| &it.name).cloned());
+        let mut promised = self.gather_promises(&asked, wanted.as_deref()).await;
+        // No later repair could do without a list that has taken a step, so most of it must have shown that they can write.
+        let wanted = wanted.filter(|wanted| have_most(&promised, wanted));
         if self.site.follows(Rule::ConfirmPromises) {
             asked.retain(|seat| promised.contains_key(&seat.name));
-            promised = self.gather_promises(&asked).await;
+            promised = self.gather_promises(&asked, None).await;
         }
         self.read_store().await?;
         self.check_claim().await?;
@@ -238,14 +245,21 @@ impl<S: Site> Repair<'_, S> {
             true => vec![self.choose(&catalog, surveyed)?],
             false => found.lists.iter().map(refreshed).collect(),
         };
-        let wanted = wanted.as_ref().filter(|_| !self.is_loss).map(refreshed);
+        // The store first, so that nothing is given up which another coordinator has confirmed meanwhile.
+        if self.is_loss {
+            let term = Term { ballot: self.plan.ballot, step: 0, lists: lists.clone() };
+            if !self.site.write(self.stored.as_ref().map(|it| &it.tip), Some(&term), Some(&catalog)).await? {
+                return Err(interrupted());
+            }
+            self.stored = self.site.read().await?;
+        }
         let term = self.install(lists, wanted, &catalog).await?;
         self.write(&term, &catalog).await?;
         self.check_claim().await?;
         Ok((Some(term), catalog))
     }
 
-    async fn gather_promises(&self, seats: &[Seat]) -> Answers {
+    async fn gather_promises(&self, seats: &[Seat], wanted: Option<&[Seat]>) -> Answers {
         let request = Request::Promise { ballot: self.plan.ballot, seen: self.plan.seen };
         let mut replies = FuturesUnordered::new();
         for seat in seats {
@@ -257,7 +271,10 @@ impl<S: Site> Repair<'_, S> {
             if status.promised == self.plan.ballot && seats.iter().any(|seat| seat.start == status.start) {
                 answers.insert(name, (address, status));
             }
-            if !self.is_loss && self.judge(&answers).is_ok() {
+            if !self.is_loss
+                && wanted.is_none_or(|it| have_most(&answers, it))
+                && self.judge(&answers).is_ok()
+            {
                 break;
             }
         }
@@ -334,6 +351,10 @@ impl<S: Site> Repair<'_, S> {
         }
         Err(interrupted())
     }
+}
+
+fn have_most(answers: &Answers, list: &[Seat]) -> bool {
+    is_majority(list.iter().filter(|seat| answers.contains_key(&seat.name)).count(), list)
 }
 
 fn seat_of(answers: &Answers, name: &str) -> Option<Seat> {

@@ -26,12 +26,17 @@ pub struct Worker {
     pub name: String,
     pub address: SocketAddr,
     pub zone: Zone,
+    /// Then the keepers do not go on without it, since that coordinator may need it for its majority.
+    pub is_reached_by_another: bool,
 }
 
 #[derive(Debug, Clone, Default)]
 pub struct Tending {
     /// By the keepers' names.
     failing_since: BTreeMap<String, Duration>,
+    /// It outlasts a seat, since a worker that answers and cannot keep is seated again and again.
+    lagging_since: BTreeMap<String, Duration>,
+    /// Of those that the watermark waits for.
     tips: BTreeMap<String, Version>,
     looks: usize,
 }
@@ -44,12 +49,12 @@ pub struct Look<'a> {
     /// Only one coordinator does, or each would replace those that it alone cannot reach.
     pub may_replace: bool,
     pub patience: Duration,
-    /// A keeper with more entries gets a checkpoint.
+    /// A keeper with more entries, or with more bytes than so many usually have, gets a checkpoint.
     pub entries_max: u64,
 }
 
-/// The workers that have answered.
-pub struct Probes(Vec<(Seat, Status)>);
+/// The workers that have answered, and the version that the keepers were to hold.
+pub struct Probes(Vec<(Seat, Status)>, Version);
 
 impl Tending {
     /// Asks the keepers, and a few other workers if the keepers could be better.
@@ -82,21 +87,34 @@ impl Tending {
             };
             status.map(|status| (Seat { name: name.clone(), address, start: status.start }, status))
         });
-        Probes(join_all(probes).await.into_iter().flatten().collect())
+        Probes(join_all(probes).await.into_iter().flatten().collect(), S::position(chosen).version)
     }
 
-    /// The keepers that a repair should end with, if one is due, and the highest ballot that any has promised.
-    pub fn note(&mut self, look: &Look<'_>, Probes(probes): Probes) -> Option<(Vec<Seat>, Ballot)> {
+    /// If a repair is due: the keepers that it should end with if they change, and the highest ballot that any has promised.
+    pub fn note(
+        &mut self,
+        look: &Look<'_>,
+        Probes(probes, version): Probes,
+    ) -> Option<(Option<Vec<Seat>>, Ballot)> {
         let probed = |name: &str| probes.iter().find(|(seat, _)| seat.name == name);
         let seat_of = |name: &str| look.term.seats().find(|seat| seat.name == name);
         self.looks += 1;
         self.failing_since.retain(|name, _| seat_of(name).is_some() && probed(name).is_none());
-        self.tips.retain(|name, _| seat_of(name).is_some());
+        let last_tips = std::mem::take(&mut self.tips);
         for Seat { name, .. } in look.term.seats() {
-            match probed(name).map(|(_, status)| status.held_under(look.term.ballot)) {
-                Some(held) => self.tips.extend(held.map(|held| (name.clone(), held.tip.version))),
-                None => _ = self.failing_since.entry(name.clone()).or_insert(look.now),
+            if probed(name).is_none() {
+                self.failing_since.entry(name.clone()).or_insert(look.now);
             }
+            let tip =
+                probed(name).and_then(|(_, status)| Some(status.held_under(look.term.ballot)?.tip.version));
+            if tip >= Some(version) {
+                self.lagging_since.remove(name);
+            } else if look.now.saturating_sub(*self.lagging_since.entry(name.clone()).or_insert(look.now))
+                >= GONE_AFTER
+            {
+                continue;
+            }
+            self.tips.insert(name.clone(), tip.or(last_tips.get(name).copied()).unwrap_or_default());
         }
         let best = self.best(look, |worker| probed(&worker.name).is_some());
         let seats = best.iter().filter_map(|it| probed(&it.name).map(|it| &it.0).or(seat_of(&it.name)));
@@ -106,16 +124,19 @@ impl Tending {
         let is_new = wanted.len() != look.term.seats().count()
             || wanted.iter().any(|it| seat_of(&it.name) != Some(it));
         let is_fit = 2 * wanted.iter().filter(|seat| probed(&seat.name).is_some()).count() > wanted.len();
-        match is_new && is_fit {
-            true => Some((wanted, promised)),
-            false => (promised > look.term.ballot).then(|| (look.term.seats().cloned().collect(), promised)),
-        }
+        let wanted = (is_new && is_fit).then_some(wanted);
+        (wanted.is_some() || promised > look.term.ballot).then_some((wanted, promised))
     }
 
     /// The oldest version that some keeper may be left with. Workers must be able to read it, in case the others are lost.
-    pub fn oldest_tip(&self, site: &impl Site, term: &Term) -> Version {
-        let tips = term.seats().map(|seat| self.tips.get(&seat.name).copied().unwrap_or_default());
-        if site.follows(Rule::HoldWatermark) { tips.min() } else { tips.max() }.unwrap_or_default()
+    pub fn oldest_tip(&self, site: &impl Site) -> Option<Version> {
+        let tips = self.tips.values().copied();
+        if site.follows(Rule::HoldWatermark) { tips.min() } else { tips.max() }
+    }
+
+    /// False once a keeper has lagged for so long that the disks must be freed without it.
+    pub fn waits_for(&self, name: &str) -> bool {
+        self.tips.contains_key(name)
     }
 
     fn best<'a>(&self, look: &Look<'a>, is_present: impl Fn(&Worker) -> bool) -> Vec<&'a Worker> {
@@ -123,7 +144,11 @@ impl Tending {
             let is_keeper = look.term.seats().any(|seat| seat.name == worker.name);
             let since = self.failing_since.get(&worker.name).filter(|_| look.may_replace && is_keeper);
             let failing_for = since.map_or(Duration::ZERO, |since| look.now.saturating_sub(*since));
-            let is_fit = if is_keeper { failing_for < GONE_AFTER } else { is_present(worker) };
+            let is_fit = if is_keeper {
+                failing_for < GONE_AFTER || worker.is_reached_by_another
+            } else {
+                is_present(worker)
+            };
             is_fit.then_some((
                 worker,
                 Candidate { zone: worker.zone, is_keeper, is_away: failing_for >= AWAY_AFTER },

@@ -75,8 +75,14 @@ impl Evidence<'_> {
             obstacle =
                 obstacle.or((!best.iter().map(|claim| claim.tip).all_equal()).then_some(Obstacle::Tie));
         }
+        let holders = |claim: &Claim| {
+            self.answers.values().filter(|it| Claim::of(&it.1).as_ref() == Some(claim)).count()
+        };
         let is_lost = self.highest_seen() > first.tip.version;
-        (Some(best.pop().unwrap_or(first)), obstacle.or(is_lost.then_some(Obstacle::Lost)))
+        (
+            Some(best.into_iter().max_by_key(holders).unwrap_or(first)),
+            obstacle.or(is_lost.then_some(Obstacle::Lost)),
+        )
     }
 
     fn status(&self, seat: &Seat) -> Option<&Status> {

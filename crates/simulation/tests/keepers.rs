@@ -1,7 +1,7 @@
 //! A slice of the keepers' seeds, and proof that each of their rules is needed. `KEEPERS_SEEDS` asks for more.
 
 use berth_keepers::Rule;
-use berth_simulation::keeping::{Tally, run};
+use berth_simulation::keeping::{Tally, forget_a_promise, run};
 use rayon::prelude::*;
 
 #[test]
@@ -44,4 +44,10 @@ fn leaving_out_any_rule_is_caught() {
             .unwrap_or_else(|| panic!("{rule:?}"));
         println!("without {rule:?}: {breach}, in seed {seed}");
     }
+}
+
+#[test]
+fn a_repair_must_confirm_its_promises() {
+    assert_eq!(forget_a_promise(None), Ok(()));
+    assert_eq!(forget_a_promise(Some(Rule::ConfirmPromises)), Err("a stale read".into()));
 }

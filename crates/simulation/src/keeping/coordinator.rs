@@ -30,8 +30,8 @@ pub(super) struct Coordinator {
 }
 
 impl Coordinator {
-    pub fn new(world: Shared) -> Coordinator {
-        let ballot = Ballot { round: 0, owner: world.borrow_mut().dice.random() };
+    pub fn new(world: Shared, owner: u64) -> Coordinator {
+        let ballot = Ballot { round: 0, owner };
         Coordinator {
             world,
             id: ballot.owner,
@@ -54,7 +54,12 @@ impl Coordinator {
     }
 
     pub async fn keep_tending(self: Rc<Self>) {
-        let worker = |(index, (name, address))| Worker { name, address, zone: Zone(index as u16 % 3) };
+        let worker = |(index, (name, address))| Worker {
+            name,
+            address,
+            zone: Zone(index as u16 % 3),
+            is_reached_by_another: false,
+        };
         let workers = Vec::from_iter(self.workers().into_iter().enumerate().map(worker));
         let mut tending = Tending::default();
         loop {
@@ -70,19 +75,20 @@ impl Coordinator {
             let look =
                 Look { term: &term, workers: &workers, now, may_replace: true, patience, entries_max: 5 };
             let due = tending.note(&look, tending.probe(&*self, &look, &catalog).await);
-            self.check_watermark(&term, tending.oldest_tip(&*self, &term));
+            self.check_watermark(&term, &tending);
             if let Some((wanted, _)) = due
-                && self.repair(Some(wanted.clone())).await.is_some()
-                && wanted.iter().any(|new| term.seats().all(|old| old.name != new.name))
+                && self.repair(wanted.clone()).await.is_some()
+                && wanted.iter().flatten().any(|new| term.seats().all(|old| old.name != new.name))
             {
                 self.world.borrow_mut().count("keepers replaced");
             }
         }
     }
 
-    fn check_watermark(&self, term: &Term, watermark: Version) {
+    fn check_watermark(&self, term: &Term, tending: &Tending) {
+        let watermark = tending.oldest_tip(self).unwrap_or_default();
         let mut world = self.world.borrow_mut();
-        for seat in term.seats() {
+        for seat in term.seats().filter(|seat| tending.waits_for(&seat.name)) {
             let worker = &world.workers[seat.name.parse::<usize>().expect("it is a number")];
             let held = worker.keeper.reply(&Request::Tell).status.held.filter(|_| !worker.is_bad);
             // A later ballot may do without a last entry that was never chosen, and that no watermark reaches.
@@ -96,7 +102,7 @@ impl Coordinator {
         self.sleep(time).await
     }
 
-    async fn sync(&self, to_tip: bool) -> Option<Catalog> {
+    pub async fn sync(&self, to_tip: bool) -> Option<Catalog> {
         let (floor, known) = (self.world.borrow().newest.len(), self.published.borrow().clone());
         let known = known.as_ref().map(|(term, catalog)| (term, position(catalog)));
         let continuity = self.world.borrow().continuity;
@@ -116,7 +122,7 @@ impl Coordinator {
         Some(catalog)
     }
 
-    async fn append(&self, base: Catalog) {
+    pub async fn append(&self, base: Catalog) {
         let nonce = self.world.borrow_mut().dice.random();
         let tip = Rc::new([&base[..], &[nonce]].concat());
         let (before, after) = (base.clone(), tip.clone());
@@ -133,7 +139,7 @@ impl Coordinator {
         }
     }
 
-    async fn repair(&self, wanted: Option<Vec<Seat>>) -> Option<Catalog> {
+    pub async fn repair(&self, wanted: Option<Vec<Seat>>) -> Option<Catalog> {
         let mut plan = Plan {
             ballot: self.ballot.take()?,
             published: self.published.borrow().clone().map(|(term, catalog)| (Some(term), catalog)),
@@ -190,13 +196,10 @@ impl Site for Coordinator {
         request: &Request,
     ) -> impl Future<Output = Option<Reply>> + use<> {
         let (index, request) = (name.parse().expect("it is a number"), request.clone());
-        let is_of_repair = match &request {
-            Request::Keep { chain, .. } => chain.entries.is_empty(),
-            other => matches!(other, Request::Promise { .. }),
-        };
+        let is_parked = (self.world.borrow().parks)((self.id, Some(index)), &request);
         self.world
             .borrow_mut()
-            .call((self.id, Some(index)), is_of_repair, move |world| world.serve(index, &request))
+            .call((self.id, Some(index)), is_parked, move |world| world.serve(index, &request))
     }
 
     fn workers(&self) -> Vec<(String, SocketAddr)> {
@@ -226,11 +229,11 @@ impl Site for Coordinator {
 
     fn is_store_unbroken(&self) -> bool {
         let world = self.world.borrow();
-        self.borne_out.get() == Some(world.continuity) && !world.is_hard_on_repairs
+        self.borne_out.get() == Some(world.continuity) && !world.forgets_claims
     }
 
     async fn claim(&self, ballot: Ballot) -> Result<Ballot> {
-        if self.world.borrow().is_hard_on_repairs {
+        if self.world.borrow().forgets_claims {
             self.own_claim.set(Some(ballot));
             return Ok(ballot);
         }

@@ -5,6 +5,7 @@
 //! Messages are late or lost. Keepers are replaced, and the watermark rises. Once the faults end, commits must go on.
 
 mod coordinator;
+mod forgotten_promise;
 mod world;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use futures::future::LocalBoxFuture;
 use rand::RngExt;
 
 use self::coordinator::Coordinator;
+pub use self::forgotten_promise::forget_a_promise;
 use self::world::World;
 
 const STEPS_WITH_FAULTS: usize = 6_000;
@@ -58,7 +60,8 @@ struct Running(Vec<LocalBoxFuture<'static, ()>>);
 
 impl Running {
     fn start(world: &world::Shared) -> Running {
-        let coordinator = Rc::new(Coordinator::new(world.clone()));
+        let owner = world.borrow_mut().dice.random();
+        let coordinator = Rc::new(Coordinator::new(world.clone(), owner));
         Running(vec![Box::pin(coordinator.clone().keep_serving()), Box::pin(coordinator.keep_tending())])
     }
 }

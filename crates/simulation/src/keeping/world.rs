@@ -32,13 +32,16 @@ pub(super) struct World {
     pub claimed: Ballot,
     /// Rises whenever the store goes back.
     pub continuity: u64,
-    /// As if the store went back and forth, to show each repair its own claim. Repairs are slow, and promises forgotten.
-    pub is_hard_on_repairs: bool,
+    /// As if the store went back and forth, to show each repair its own claim.
+    pub forgets_claims: bool,
     pub workers: Vec<Worker>,
     /// The longest catalog that was published.
     pub newest: Catalog,
     pub tally: Tally,
     pub breach: Option<String>,
+    /// Which requests a script holds back.
+    pub parks: fn(Link, &Request) -> bool,
+    parked: Vec<(Link, Event)>,
     past_stores: Vec<(Store, Ballot)>,
     /// Every list of keepers that any worker has been sent.
     lists: Vec<Vec<usize>>,
@@ -81,7 +84,7 @@ impl World {
             down_until: Duration::ZERO,
             is_bad: false,
         };
-        let is_hard_on_repairs = seed % 4 == 3;
+        let forgets_claims = seed % 4 == 3;
         let mut one_of = |rates: [u32; 3]| rates[dice.random_range(0..3)];
         Rc::new(RefCell::new(World {
             rollbacks: one_of([500, 3_000, 12_000]),
@@ -95,11 +98,13 @@ impl World {
             store: Some((None, Rc::new(vec![0]))),
             claimed: Ballot::default(),
             continuity: 0,
-            is_hard_on_repairs,
+            forgets_claims,
             workers: (1..=count).map(worker).collect(),
             newest: Rc::new(vec![0]),
             tally: Tally::new(),
             breach: None,
+            parks: |_, _| false,
+            parked: Vec::new(),
             past_stores: Vec::new(),
             lists: Vec::new(),
             events: BTreeMap::new(),
@@ -139,7 +144,7 @@ impl World {
     pub fn call<T: 'static, F: FnOnce(&mut World) -> Option<T> + 'static>(
         &mut self,
         link: Link,
-        is_of_repair: bool,
+        is_parked: bool,
         act: F,
     ) -> impl Future<Output = Option<T>> + use<T, F> {
         let (reply, outcome) = oneshot::channel();
@@ -151,19 +156,23 @@ impl World {
         if self.has_faults && self.dice.random_ratio(1, 25) && link.1.is_some() {
             self.stalls.insert(link, self.now + Duration::from_millis(self.dice.random_range(0..2000)));
         }
-        let mut held_for =
-            self.stalls.get(&link).map_or(Duration::ZERO, |until| until.saturating_sub(self.now));
-        // Those of the coordinators whose ballots win a tie.
-        let is_slow = self.is_hard_on_repairs && is_of_repair && link.0 > u64::MAX / 2;
-        if self.has_faults && is_slow && self.dice.random_ratio(2, 3) {
-            held_for += Duration::from_millis(self.dice.random_range(1000..5000));
-        }
-        self.send(held_for, move |world| {
+        let held_for = self.stalls.get(&link).map_or(Duration::ZERO, |until| until.saturating_sub(self.now));
+        let arrive = move |world: &mut World| {
             if let Some(value) = act(world) {
                 world.send(Duration::ZERO, move |_| drop(reply.take().map(|reply| reply.send(value))));
             }
-        });
+        };
+        match is_parked {
+            true => self.parked.push((link, Box::new(arrive))),
+            false => self.send(held_for, arrive),
+        }
         async { outcome.await.ok() }
+    }
+
+    /// Lets the parked messages to this worker arrive.
+    pub fn release(&mut self, worker: usize) {
+        let released = Vec::from_iter(self.parked.extract_if(.., |(link, _)| link.1 == Some(worker)));
+        released.into_iter().for_each(|(_, arrive)| arrive(self));
     }
 
     pub fn set_store(&mut self, term: Option<Term>, catalog: Catalog) {
@@ -188,13 +197,8 @@ impl World {
         }
         let chain = if matches!(request, Request::Fetch) { disk.chain } else { Default::default() };
         let reply = Reply { chain, ..worker.keeper.reply(request) };
-        let is_promise = matches!(request, Request::Promise { .. });
-        let crashes = if self.is_hard_on_repairs { 30 * u32::from(is_promise) } else { self.crashes };
-        if record.is_some()
-            && self.has_faults
-            && self.newest.len() > 1
-            && self.dice.random_ratio(crashes, 100)
-        {
+        let may_crash = record.is_some() && self.has_faults && self.newest.len() > 1;
+        if may_crash && self.dice.random_ratio(self.crashes, 100) {
             self.restart(index);
         }
         Some(reply)
@@ -238,17 +242,22 @@ impl World {
             let others = list.iter().filter(|&&other| other != index && self.workers[other].is_bad).count();
             !list.contains(&index) || 2 * (others + 1) < list.len()
         };
+        let mut lost = 0;
         if self.lists.iter().all(bears_it) && self.dice.random_ratio(2, 3) {
-            let worker = &mut self.workers[index];
-            let lost = if self.dice.random_ratio(1, 4) { usize::MAX } else { self.dice.random_range(1..5) };
-            worker.disks.truncate(worker.disks.len().saturating_sub(lost).max(1));
-            worker.is_bad = true;
+            lost = if self.dice.random_ratio(1, 4) { usize::MAX } else { self.dice.random_range(1..5) };
             self.count("bad disks of workers");
         }
+        self.restart_without(index, lost);
+        self.take_down(index);
+    }
+
+    /// Its disk loses so many writes.
+    pub fn restart_without(&mut self, index: usize, writes: usize) {
         let worker = &mut self.workers[index];
+        worker.disks.truncate(worker.disks.len().saturating_sub(writes).max(1));
+        worker.is_bad |= writes > 0;
         worker.keeper = Keeper::new(Incarnation(self.dice.random()));
         worker.keeper.apply(worker.disks.last().expect("it has one"));
-        self.take_down(index);
     }
 
     pub fn heal(&mut self) {
