@@ -1,0 +1,95 @@
+# Keepers: a catalog that can go back and lose nothing
+
+**The problem.** A commit was confirmed, read and cleaned up after on etcd's word alone, and nothing on a machine can tell that its disk was put back. Five mechanisms had grown
+around that, one for each bug that was found: spares on coordinators, spares on workers, witnesses, doubts and epochs. Each was a late hint, and each had a timeout (1, 10, 15, 30 and 60 s) after which
+silence counted as consent. Six aimed cases showed it, in every run:
+
+| Faults | What happened |
+|---|---|
+| etcd and the coordinators go back to one snapshot, and the workers start 30 s later | 1,100 confirmed rows counted as 100. Every node was healthy, and the workers deleted the rows |
+| The same beside running workers, and the coordinators restart | 59 and 160 stale answers: a refusal was only in memory |
+| Two of etcd's disks are lost, and the documented recovery is run | 38 of 403 to 191 of 1,652 commits were gone, with no word of it |
+| Two bad disks, while the witnesses are away | A confirmed `REVOKE` was undone |
+| All three disks are lost | Nothing brought the cluster back, though every spare was whole |
+| A member restarts beside a leader whose link drops large packets | No commit in 45 s |
+
+Random faults had found none of them, since no schedule gave two members bad disks.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Patch the five: distrust every start, drop the timeouts | Not built. Copies would still come after the confirmation, so a recovery loses the last second |
+| Witnesses that must answer, and hold only a version | Not built. They can refuse, but not give anything back, so every restore would need an operator and a loss |
+| A Raft of our own among the workers, without etcd | Not built. It needs a leader and its failover, and etcd would stay for leases and discovery |
+| **A majority of five workers sync each entry before it is published. etcd only orders them** | One mechanism for etcd and the embedded file. The round trip is the one that commits already paid for their witnesses |
+
+`crates/keepers` has the protocol. It is Paxos, with the store as the proposer between repairs.
+
+## Choices within it
+
+- **The keepers are part of the ballot, and not of the log.** The first plan was a change in the log. As steps of a repair (the old list, both, the new), a change of keepers
+  needs no new kind of entry, and is the same path as a keeper's restart.
+- **A term names each keeper's run.** So "has not been given the log since it started" needs no flag, and a replaced worker that wakes cannot pass for its successor.
+- **Every repair sends a whole checkpoint.** Sending only what is missing would spare a pause at each keeper's restart. But the seal then could not cover the ballot, and a worker could claim any.
+- **Reads ask half of the keepers, beside etcd,** and pass over an entry that none has yet. So a read does not wait for the sync of a commit in flight. An embedded catalog's one writer does not ask.
+- **After a power cut, all keepers must answer.** A majority would do if no disk could go back. With one old disk, one laggard and one that is away, it loses a commit, and the simulation shows that.
+  To soften it, a keeper that is gone for 15 s is dropped even if nobody can replace it.
+- **Members of etcd still wait for each other.** The plan was to let one start alone after 10 s, since keepers make up for it. But it would vote with an old disk, and
+  before `FINISH UPGRADE` nothing makes up for that. Instead, a linearizable read proves that the third member has every committed entry.
+- **Keepers begin at `FINISH UPGRADE`.** A rollback would otherwise take them away under running coordinators. Until then the cluster has less protection than the release before,
+  since that release's mechanisms were deleted and not kept beside these.
+- **The kept log is two files that are written in place,** with room to spare, or full disks could not take the commit that frees them.
+
+## What we got wrong
+
+- **One dead worker and one restart stopped a cluster of three.** The design had accepted that, and an existing test did not. Now a coordinator that has heard etcd without a break, in one term, may seat a
+  restarted keeper on etcd's word. That needed ballots to be claimed in the store too, or a paused repair could come between.
+- **The stalled leader.** We first had it report only its committed entries. That failed: the TLS handshake itself is a large packet, so it could not be heard at all. Then the member
+  caught up, and still nobody stood for election, since a member on trial was not counted as a voter.
+- **A first model asked for each promise once.** A keeper can promise, forget, and join a lower ballot before the others have promised. We found that by reasoning. Several mixtures of faults, of 5,000 to 20,000 seeds each, did not reach it,
+  so it is a script (`forgotten_promise.rs`).
+- **The simulation checks safety, and that commits go on once every node is back.** A review from outside found what that misses. A change to a list of dead keepers could never be undone, so most of a new list must now promise
+  first. A wait for a rival's repair began anew whenever another keeper answered first. A worker that answers and cannot write held the watermark for good. A log was trimmed by its entries and not its bytes.
+  And an old catalog whose only keeper went back with it turned away the later keepers as strangers.
+
+## The simulation
+
+`KEEPERS_SEEDS=5000 cargo test --release -p berth-simulation --test keepers -- --nocapture` runs the production protocol:
+
+82,251 commits, 195,538 reads, 145,508 rollbacks of the store, 81,429 bad disks of workers, 16,671 power cuts and 6,577 changes of keepers, with no breach. Four runs ended in a tie between two
+last entries, which waits for an operator.
+
+| Left out | First caught |
+|---|---|
+| The wait for keepers | A stale read, seed 2 |
+| The check at each read | A stale read, seed 10 |
+| A restarted keeper does not count | A stale read, seed 6 |
+| All keepers after a power cut | A stale read, seed 135 |
+| Only an unbroken store is believed | A stale read, seed 6 |
+| The rule for ties | Two histories, seed 2092 |
+| Both lists in a change of keepers | A stale read, seed 25 |
+| The watermark waits for every keeper | Seed 2 |
+| Promises are confirmed | The script |
+
+Accepting a loss, and the coordinator's retries and waits, are not simulated. `tests/test_keepers.py` covers those.
+
+## What it costs
+
+pgbench against two clusters of six workers on one host of 32 cores, this build and 5c98419e in turn, seven times 2 s each. The host was busy, with a load of 63 to 220, so only a difference of more than about 20% means much.
+Statements a second, as the median and the range:
+
+| Catalog | Statement | Clients | 5c98419e | Keepers | Median of the pairs' ratios |
+|---|---|---|---|---|---|
+| Embedded | A count by key | 1 | 1,284 (1,210 to 1,677) | 1,278 (1,098 to 1,484) | 0.93 |
+| | | 16 | 5,382 (5,191 to 6,099) | 5,403 (4,176 to 6,355) | 1.00 |
+| | One row's `INSERT` | 1 | 248 (177 to 447) | 199 (122 to 292) | 0.74 |
+| | | 16 | 1,168 (773 to 2,002) | 995 (664 to 1,803) | 0.85 |
+| etcd, two coordinators | A count by key | 1 | 156 (129 to 288) | 207 (132 to 301) | 1.15 |
+| | | 16 | 914 (707 to 1,243) | 995 (565 to 1,109) | 1.00 |
+| | One row's `INSERT` | 1 | 39 (35 to 52) | 45 (39 to 51) | 1.20 |
+| | | 16 | 325 (43 to 349) | 269 (225 to 329) | 0.85 |
+
+The aim was 10% at most. Reads meet it. **Commits miss it in three cases of four,** by 15 to 26%. We have not profiled that. The next append now waits for the keepers' sync, which used to overlap with it.
+
+The code did not shrink, as we had guessed it would: about 1,600 lines went and 3,000 came, with their unit tests.
