@@ -44,7 +44,7 @@ pub(crate) struct Site {
     pub config: Option<KeepersConfig>,
     /// Workers that have called from another address than the catalog has for them.
     pub callers: Mutex<BTreeMap<String, SocketAddr>>,
-    /// The cluster of a worker that has called a catalog without any.
+    /// While no worker has joined here: the cluster of one that has called, or of the store.
     pub sought: Mutex<Option<ClusterId>>,
     /// By name, why workers have not answered when they were last asked.
     pub failures: Arc<Mutex<BTreeMap<String, String>>>,
@@ -61,16 +61,20 @@ impl Site {
     /// None for the cluster that a coordinator has begun on finding the store empty.
     pub fn own(&self, found: Option<Found>) -> Result<Option<Found>> {
         let Some(found) = found else { return Ok(None) };
-        let is_open_to_any = self.log.cached().workers.is_empty() && self.sought.lock().is_none();
-        match found.tip.snapshot.cluster == self.cluster() || is_open_to_any {
-            true => Ok(Some(found)),
-            false if found.tip.snapshot.workers.is_empty() => Ok(None),
-            false if self.log.cached().workers.is_empty() => {
-                *self.sought.lock() = None;
-                Ok(Some(found))
-            }
-            false => Err(rewritten()),
+        let (stored, cached) = (&found.tip.snapshot, self.log.cached());
+        if stored.cluster == self.cluster() {
+            return Ok(Some(found));
         }
+        if stored.workers.is_empty() {
+            let is_open_to_any = cached.workers.is_empty() && self.sought.lock().is_none();
+            return Ok(is_open_to_any.then_some(found));
+        }
+        if !cached.workers.is_empty() {
+            return Err(rewritten());
+        }
+        // Another coordinator has brought it back, and its keepers answer only to its own id.
+        *self.sought.lock() = Some(stored.cluster).filter(|cluster| *cluster != cached.cluster);
+        Ok(Some(found))
     }
 
     /// Says what would end it.
@@ -82,7 +86,7 @@ impl Site {
         let cause = match obstacle {
             Obstacle::Silent(names) => format!(
                 "too few workers have confirmed that the catalog is up to date: start {}, or empty workers of those names",
-                names.into_iter().map(with_cause).join(", ")
+                names.into_iter().sorted().map(with_cause).join(", ")
             ),
             Obstacle::FewWorkers if found.is_none() => EMPTY.into(),
             Obstacle::FewWorkers => {
