@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use berth_keepers::{
-    Ballot, Candidate, Chain, Checkpoint, Entry, Position, Reply, Request, Seat, Term, choose,
+    Ballot, Candidate, Chain, Checkpoint, Entry, Obstacle, Position, Reply, Request, Seat, Term, choose,
 };
 use berth_protocol::keepers::{AskKeeper, AskKeeperInBulk};
 use berth_rpc::{Network, Symptom};
 use berth_types::{ClusterId, Code, Error, Result, Version};
 use futures::future::Either;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -26,6 +27,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(2);
 const CALL_TIME_MAX: Duration = Duration::from_secs(8);
 const BULK_CALL_TIME_MAX: Duration = Duration::from_secs(60);
 const CONTROL_BYTES_MAX: usize = 256 << 10;
+pub(crate) const EMPTY: &str = "the catalog is empty, but this cluster has had workers. Start those that have their disks, which bring it \
+                     back. To start a new cluster, empty every node's data directory, and take `established` back";
 
 #[derive(Clone)]
 pub struct KeepersConfig {
@@ -41,7 +44,7 @@ pub(crate) struct Site {
     pub config: Option<KeepersConfig>,
     /// Workers that have called from another address than the catalog has for them.
     pub callers: Mutex<BTreeMap<String, SocketAddr>>,
-    /// The cluster of a worker that has called a catalog without any.
+    /// While no worker has joined here: the cluster of one that has called, or of the store.
     pub sought: Mutex<Option<ClusterId>>,
     /// By name, why workers have not answered when they were last asked.
     pub failures: Arc<Mutex<BTreeMap<String, String>>>,
@@ -58,16 +61,54 @@ impl Site {
     /// None for the cluster that a coordinator has begun on finding the store empty.
     pub fn own(&self, found: Option<Found>) -> Result<Option<Found>> {
         let Some(found) = found else { return Ok(None) };
-        let is_open_to_any = self.log.cached().workers.is_empty() && self.sought.lock().is_none();
-        match found.tip.snapshot.cluster == self.cluster() || is_open_to_any {
-            true => Ok(Some(found)),
-            false if found.tip.snapshot.workers.is_empty() => Ok(None),
-            false if self.log.cached().workers.is_empty() => {
-                *self.sought.lock() = None;
-                Ok(Some(found))
-            }
-            false => Err(rewritten()),
+        let (stored, cached) = (&found.tip.snapshot, self.log.cached());
+        if stored.cluster == self.cluster() {
+            return Ok(Some(found));
         }
+        if stored.workers.is_empty() {
+            let is_open_to_any = cached.workers.is_empty() && self.sought.lock().is_none();
+            return Ok(is_open_to_any.then_some(found));
+        }
+        if !cached.workers.is_empty() {
+            return Err(rewritten());
+        }
+        // Another coordinator has brought it back, and its keepers answer only to its own id.
+        *self.sought.lock() = Some(stored.cluster).filter(|cluster| *cluster != cached.cluster);
+        Ok(Some(found))
+    }
+
+    /// Says what would end it.
+    pub fn describe(&self, obstacle: Obstacle, found: Option<Version>, seen: Version) -> Error {
+        let with_cause = |name: String| match self.failures.lock().get(&name) {
+            Some(why) => format!("{name} ({why})"),
+            None => name,
+        };
+        let cause = match obstacle {
+            Obstacle::Silent(names) => format!(
+                "too few workers have confirmed that the catalog is up to date: start {}, or empty workers of those names",
+                names.into_iter().sorted().map(with_cause).join(", ")
+            ),
+            Obstacle::FewWorkers if found.is_none() => EMPTY.into(),
+            Obstacle::FewWorkers => {
+                "too few workers have confirmed that the catalog is up to date: start most of them".into()
+            }
+            Obstacle::Tie => {
+                "the catalog's keepers have two changes for its last version: start them all".into()
+            }
+            Obstacle::Lost => "the catalog is behind its workers: put its newest copy back".into(),
+        };
+        let known_lost = |found: Version| match seen > found {
+            true => format!("versions {} to {seen}, and any later ones", found.0 + 1),
+            false => "any later versions that only the missing disks have".into(),
+        };
+        let way_on = found.map(|found| {
+            format!(
+                ". If that cannot be, `berth coordinator --config FILE --accept-loss-after {found}` goes on from version \
+                 {found}, and gives up {}",
+                known_lost(found)
+            )
+        });
+        Code::Unavailable.error(cause + &way_on.unwrap_or_default())
     }
 
     fn outer_key(&self) -> Key {
