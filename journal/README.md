@@ -21,6 +21,11 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 
 ## Planning and running
 
+- [The binder](binder.md): why Berth resolves names and types itself, and how the system's tables go through it.
+- [Lowering](lowering.md): from the bound tree to DataFusion's plan, and subqueries that fail on rows nobody asks for.
+- [One table of functions](function-table.md): signatures, lowerings, and how `CHAR` and a result's types are carried.
+- [NUMERIC](numeric.md): a scale for each value, at nearly the speed of a decimal.
+- [Stored definitions](stored-definitions.md): why views and defaults are kept as printed SQL, and how an earlier build's keep their meaning.
 - [Cutting plans](cutting-plans.md): why the planner has a tree of its own beside DataFusion's.
 - [Ranges](ranges.md): sorts, windows, offsets and percentiles that no one core could hold, and the heavy queries beside DuckDB.
 - [Subqueries](subqueries.md): which ones are hidden from DataFusion, and joined by us.
@@ -43,6 +48,9 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 
 ## Data and commits
 
+- [Keepers](keepers.md): one mechanism in the place of five, so that a catalog that goes back loses nothing.
+- [Changing a layout](changing-a-layout.md): new buckets, key, order or replicas for a table that keeps all else.
+- [Reading files](reading-files.md): who reads a file that is loaded, and what is done in doubt.
 - [Replicas on disk](replicas-on-disk.md): a format in which a lost or damaged write makes a version unreadable, and never wrong.
 - [Unreadable data](unreadable-data.md): versions of the format, and when a worker may delete what it cannot read.
 - [Repair](repair.md): fetching sealed files by byte range from all their voters.
@@ -79,6 +87,8 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 
 ## Operations
 
+- [The oldest build](oldest-build.md): how builds before the last release are kept out of a cluster.
+- [True outcomes](true-outcomes.md): three reports of success that were false.
 - [Backups](backups.md): files named by their bytes, written by the workers, and restored as a load; and the recycle bin.
 - [Roles](roles.md): checking a plan at the version that it reads, and DDL by its edits; and why workers have an authority of their own.
 - [Rolling upgrades](rolling-upgrades.md): two encodings of one message, and queries that keep to one build.

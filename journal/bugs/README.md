@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that was fixed after fcc8f3c: how it showed, its cause, the fix, the test and the cost. Those that are still open are the README's
-[known issues](../../README.md#known-issues).
+[known issues](../../docs/known-issues.md).
 
 Random faults had found almost none of them. Most needed no fault at all, or two particular ones in a particular order, and were found by reading the code as an
 adversary. They had a few causes in common: a check that was made when a statement ran and not when it committed; a second reading of a statement's text; a name
