@@ -8,7 +8,6 @@ import pytest
 
 from cluster import ask
 from definitions import BACKUP, VIEWS
-from known_bugs import expect, known_bug
 
 
 @pytest.fixture
@@ -103,7 +102,6 @@ def test_an_old_index_with_the_name_of_a_table_is_restored_under_another(start_c
     assert cluster.sql("SELECT count(*) FROM accounts, calls") == [(6,)]
 
 
-@known_bug("date_bin of a date in a view of fcc8f3c now bins instants, and so shifts with daylight saving")
 def test_an_old_view_bins_dates_as_it_did(start_cluster, tmp_path):
     cluster, weeks = start_cluster(workers=1), "date_bin('7 days', day, '2024-01-01') AS month"
     restore_edited(
@@ -113,4 +111,4 @@ def test_an_old_view_bins_dates_as_it_did(start_cluster, tmp_path):
         query, expected = "SELECT month FROM monthly WHERE id = 2", [(datetime(2024, 4, 8),)]
         assert ask(db, query) == expected
         db.execute("SET TIME ZONE 'Europe/Oslo'")
-        expect((found := ask(db, query)) == expected, found)
+        assert ask(db, query) == expected
