@@ -19,7 +19,7 @@ HISTORY_S, WINDOW_S = 200_000, (1000, 3000)
 HISTORY_ROWS_A_SECOND = 100
 COLUMNS = "device BIGINT, at BIGINT, kind INTEGER, site TEXT, reading DOUBLE PRECISION, cost DECIMAL(12, 2)"
 ROWS = """INSERT INTO events SELECT n * 7919 % 1000003, {at}, n % 12, 'site ' || n % 40, n / 7, n % 10000
-          FROM generate_series({first}, {last}) AS numbers(n)"""
+          FROM generate_series({first}::bigint, {last}) AS numbers(n)"""
 DASHBOARD = "SELECT kind, count(*), max(at), sum(cost), avg(reading) FROM events WHERE at >= {} GROUP BY kind"
 
 

@@ -126,7 +126,7 @@ def notes(tmp_path_factory):
     with Cluster(tmp_path_factory.mktemp("notes"), flags=settings("threads=2", "seal-after=2s")) as cluster:
         cluster.sql("""
             CREATE TABLE s (id BIGINT PRIMARY KEY, customer BIGINT, f FLOAT8, note TEXT) WITH (buckets = 32);
-            INSERT INTO s SELECT i, i * 7919 % 600000, i * 0.25, repeat(md5(i::text), 4) FROM generate_series(1, 1500000) i;
+            INSERT INTO s SELECT i, i * 7919 % 600000, i * 0.25, repeat(md5(i::text), 4) FROM generate_series(1::bigint, 1500000) i;
             CREATE TABLE c (x BIGINT, customer BIGINT, name TEXT) WITH (buckets = 32);
             INSERT INTO c SELECT i + 5, i, repeat(md5(i::text), 2) FROM generate_series(0, 599999) i""")
         yield cluster

@@ -34,7 +34,7 @@ LAST_BODY = (
 
 
 def rows(first, last):
-    return f"{WIDE.format(rows=ROWS)} FROM generate_series({first}, {last}) AS numbers(n)"
+    return f"{WIDE.format(rows=ROWS)} FROM generate_series({first}::bigint, {last}) AS numbers(n)"
 
 
 @pytest.fixture(scope="module")

@@ -181,6 +181,20 @@ def test_views_and_declared_types_of_the_release_before_mean_the_same(half_upgra
     assert ask(new, "SELECT name = 'OSL'::char(5) FROM ports") == [(True,)]
 
 
+def test_the_release_before_reads_the_views_and_defaults_that_this_build_made(half_upgraded):
+    _, old, new = half_upgraded
+    new.execute("SET TIME ZONE 'Asia/Tokyo'")
+    new.execute("CREATE TABLE calls (code CHAR(4) DEFAULT 'OSL', fee NUMERIC(6,2) DEFAULT 1.5, n INT, at TIMESTAMPTZ)")
+    new.execute("ALTER TABLE calls ALTER at SET DEFAULT '2024-01-01 09:00'; INSERT INTO calls (n) VALUES (1)")
+    old.execute("INSERT INTO calls (n) VALUES (2)")
+    totals = "SELECT code, sum(fee * n), count(*) FROM calls WHERE code LIKE 'O%' AND n IN (1, 2) {} GROUP BY 1"
+    new.execute("CREATE VIEW written AS " + totals.format(""))
+    new.execute("CREATE VIEW printed AS " + totals.format("AND code = 'OSL' AND at = '2024-01-01 09:00'"))
+    new.execute("CREATE MATERIALIZED VIEW kept AS " + totals.format("AND at = '2024-01-01 09:00'"))
+    found = [ask(db, f"TABLE {view}") for view in ["written", "printed", "kept"] for db in (old, new)]
+    assert found == [[("OSL ", Decimal("4.5"), 2)]] * 6
+
+
 def test_the_release_before_reads_and_changes_the_numerics_that_this_build_wrote(half_upgraded):
     _, old, new = half_upgraded
     new.execute("CREATE TABLE quotes (x NUMERIC, prices NUMERIC[]); INSERT INTO quotes VALUES (1e22, '{1.5,NULL}')")
