@@ -386,7 +386,8 @@ def test_a_worker_that_answers_and_cannot_keep_holds_no_disk_for_good(start_clus
 
 def test_a_kept_log_of_large_changes_is_trimmed(start_cluster):
     cluster = start_cluster(workers=1)
-    cluster.sql(f"CREATE TABLE t (x TEXT DEFAULT '{random.Random(1).randbytes(1 << 19).hex()}')")
+    columns = (f"c{n} TEXT DEFAULT '{random.Random(n).randbytes(4000).hex()}'" for n in range(128))
+    cluster.sql(f"CREATE TABLE t ({', '.join(columns)}) WITH (buckets = 1)")
     for number in range(100):
         cluster.sql(f"COMMENT ON TABLE t IS '{number}'")
     # They come to more than 150 MiB.
