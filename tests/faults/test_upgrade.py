@@ -223,6 +223,23 @@ def test_a_paused_coordinator_of_the_release_before_commits_nothing_after_the_up
     assert cluster.sql("SELECT count(*) FROM t", coordinator=1) == [(1,)]
 
 
+def test_no_migration_strands_the_open_rows_of_a_paused_coordinator_before_the_upgrade_is_finished(earlier):
+    cluster, upgrade_half = earlier
+    with cluster.connect(0) as old:
+        old.execute("BEGIN; INSERT INTO t VALUES (2, 2)")
+        cluster.coordinators[0].pause()
+        try:
+            # Until its session has expired.
+            time.sleep(20)
+            with mock.patch.object(clusters.Cluster, "coordinators", cluster.coordinators[1:] * 2):
+                upgrade_half()
+            cluster.sql(SWAP, coordinator=1)
+        finally:
+            cluster.coordinators[0].resume()
+        assert ask(old, "COMMIT") == "40001"
+    assert cluster.sql("SELECT count(*) FROM t", coordinator=1) == [(1,)]
+
+
 @pytest.fixture
 def too_old(tmp_path):
     with contextlib.ExitStack() as stack:
