@@ -76,20 +76,21 @@ Accepting a loss, and the coordinator's retries and waits, are not simulated. `t
 
 ## What it costs
 
-pgbench against two clusters of six workers on one host of 32 cores, this build and 5c98419e in turn, seven times 2 s each. The host was busy, with a load of 63 to 220, so only a difference of more than about 20% means much.
-Statements a second, as the median and the range:
+pgbench against two clusters of six workers on one host of 32 cores, this build and 5c98419e in turn, seven times 2 s each. We ran that twice, before the review's fixes. The host's load was 63 to 220 from other work.
+Median statements a second, and the median of the pairs' ratios:
 
-| Catalog | Statement | Clients | 5c98419e | Keepers | Median of the pairs' ratios |
-|---|---|---|---|---|---|
-| Embedded | A count by key | 1 | 1,284 (1,210 to 1,677) | 1,278 (1,098 to 1,484) | 0.93 |
-| | | 16 | 5,382 (5,191 to 6,099) | 5,403 (4,176 to 6,355) | 1.00 |
-| | One row's `INSERT` | 1 | 248 (177 to 447) | 199 (122 to 292) | 0.74 |
-| | | 16 | 1,168 (773 to 2,002) | 995 (664 to 1,803) | 0.85 |
-| etcd, two coordinators | A count by key | 1 | 156 (129 to 288) | 207 (132 to 301) | 1.15 |
-| | | 16 | 914 (707 to 1,243) | 995 (565 to 1,109) | 1.00 |
-| | One row's `INSERT` | 1 | 39 (35 to 52) | 45 (39 to 51) | 1.20 |
-| | | 16 | 325 (43 to 349) | 269 (225 to 329) | 0.85 |
+| Catalog | Statement | Clients | First run: 5c98419e, keepers | Ratio | Second run | Ratio |
+|---|---|---|---|---|---|---|
+| Embedded | A count by key | 1 | 1,284, 1,278 | 0.93 | 716, 633 | 0.95 |
+| | | 16 | 5,382, 5,403 | 1.00 | 3,332, 3,454 | 0.94 |
+| | One row's `INSERT` | 1 | 248, 199 | 0.74 | 145, 135 | 0.93 |
+| | | 16 | 1,168, 995 | 0.85 | 1,172, 1,144 | 0.98 |
+| etcd, two coordinators | A count by key | 1 | 156, 207 | 1.15 | 212, 170 | 0.76 |
+| | | 16 | 914, 995 | 1.00 | 1,148, 1,004 | 0.89 |
+| | One row's `INSERT` | 1 | 39, 45 | 1.20 | 61, 54 | 1.00 |
+| | | 16 | 325, 269 | 0.85 | 422, 299 | 0.72 |
 
-The aim was 10% at most. Reads meet it. **Commits miss it in three cases of four,** by 15 to 26%. We have not profiled that. The next append now waits for the keepers' sync, which used to overlap with it.
+The aim was 10% at most, and **these runs do not show that it is met.** They differ by up to 0.39, and an embedded read, whose path has not changed, gave 0.93. One miss is in both: commits from
+16 clients through two coordinators are 15 to 28% slower. We have not profiled that. The next append now waits for the keepers' sync, which used to overlap with it. It needs measuring on a quiet host.
 
 The code did not shrink, as we had guessed it would: about 1,600 lines went and 3,000 came, with their unit tests.
