@@ -43,6 +43,8 @@ path was written on a branch, where the existing tests were the count, and the o
 - **BETWEEN, IN and comparisons of rows become plain comparisons,** as in PostgreSQL. That copies operands, and nesting doubles
   the copies with each level. The old passes measured each operand by printing it as SQL. The binder counts terms as it goes, and
   refuses a statement that copies over a million.
+- **A long list of rows is a set again in the plan** (`lower/row_lists.rs`). At first we left it as comparisons, and 30,000 pairs over 300,000 rows took
+  8.8 s, where the old passes took 3.0. It now takes 2.6. These are single runs on a busy host.
 - **It is more lenient than PostgreSQL in three places,** where programs that ran before would have broken for nothing: a polymorphic
   function of only unknowns takes text; `$1 IS NULL OR n = $1` takes its type from the second place; and `INTERVAL '2' WEEK`.
 
@@ -68,7 +70,7 @@ subquery, and could dump no table.
 The catalog's tables now have PostgreSQL's columns and types, from a generated list, so an empty one needs no special case.
 All its functions are one kernel, which asks the process for the catalog. An executor finds a function by its name, so a kernel
 made for each query would have needed a registry to be passed through the planner. pg_dump and psql of 15.20, 16, 17 and 18 then worked
-but for a few missing functions.
+but for a few missing functions and a setting. With 600 tables, `pg_dump --schema-only` takes 2.1 s and `\d` 0.5 s, both as before.
 
 What failed:
 

@@ -54,7 +54,8 @@ def test_restores_a_dump(cluster, db, tmp_path):
     state = [r"\d+ kept.t", r"\d+ kept.v", "SELECT * FROM kept.v"]
     before = psql(cluster, *state)
     subprocess.run(["pg_dump", cluster.url, "--schema=kept", "--file", tmp_path / "dump.sql"], check=True)
-    psql(cluster, "DROP SCHEMA kept CASCADE", rf"\i {tmp_path / 'dump.sql'}")
+    # As pg_dump 17 would begin.
+    psql(cluster, "SET transaction_timeout = 0", "DROP SCHEMA kept CASCADE", rf"\i {tmp_path / 'dump.sql'}")
     assert psql(cluster, *state) == before and before[-1] == "2|a  |{1.50}"
     db.execute("DROP SCHEMA kept CASCADE")
 

@@ -272,8 +272,8 @@ def test_a_table_cannot_take_an_indexs_name(db):
 
 
 @pytest.mark.parametrize("server", ["Berth", "PostgreSQL"])
-def test_only_pg_restore_goes_on_after_a_failed_copy(url, run, tmp_path, server):
-    """psql puts the rows of a COPY that failed before the next statement, whatever the server."""
+def test_pg_restore_goes_on_after_a_failed_copy(url, run, tmp_path, server):
+    """Older releases of psql put the rows of a COPY that failed before the next statement, whatever the server."""
     if server == "PostgreSQL":
         url = os.environ.get("PG_URL") or pytest.skip("needs PG_URL")
     with psycopg.connect(url, autocommit=True) as db:
@@ -283,7 +283,9 @@ def test_only_pg_restore_goes_on_after_a_failed_copy(url, run, tmp_path, server)
         run("pg_dump", url, "--schema=chain", "--data-only", "--format=custom", "--file", tmp_path / "dump")
         db.execute("DROP TABLE chain.a; TRUNCATE chain.b")
         done = subprocess.run(["psql", url, "--file", tmp_path / "dump.sql"], capture_output=True, timeout=60)
-        assert done.stderr.count(b"ERROR:") >= 2 and ask(db, "SELECT n FROM chain.b") == []
+        skips_the_rows = done.stderr.count(b"ERROR:") == 1
+        assert b"ERROR:" in done.stderr and ask(db, "SELECT n FROM chain.b") == ([(2,)] if skips_the_rows else [])
+        db.execute("TRUNCATE chain.b")
         done = subprocess.run(["pg_restore", "--dbname", url, tmp_path / "dump"], capture_output=True, timeout=60)
         assert done.returncode == 1 and ask(db, "SELECT n FROM chain.b") == [(2,)]
         db.execute("DROP SCHEMA chain CASCADE")

@@ -97,6 +97,8 @@ const DEFINITIONS: &[Definition] = &[
     reported("TimeZone", "UTC", Accepts::TimeZone),
     setting(TRANSACTION_ISOLATION, "read committed", Accepts::Isolation),
     setting("xmloption", "content", Accepts::Anything),
+    // Dumps of PostgreSQL 17 and later turn it off.
+    setting("transaction_timeout", "0", Accepts::Only(&["0"])),
 ];
 
 #[derive(Clone)]
