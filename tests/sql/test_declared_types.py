@@ -170,7 +170,6 @@ def test_an_open_parameter_becomes_a_char_beside_one(db):
     assert found == [(["x ", "OSL  "], "y|")]
 
 
-@known_bug("a parameter without a type that is compared with a CHAR is no CHAR where it is used again")
 def test_an_open_parameter_has_one_type_in_all_its_uses(db):
     db.execute("CREATE TEMP TABLE pier (code CHAR(5), note TEXT); INSERT INTO pier VALUES ('OSL')")
     db.pgconn.exec_params(b"UPDATE pier SET note = $1 WHERE code = $1", [b"OSL "])
@@ -178,21 +177,18 @@ def test_an_open_parameter_has_one_type_in_all_its_uses(db):
     expect(found == [("OSL",)], found)
 
 
-@known_bug("a VARCHAR keeps its spaces beside an array of bpchar parameters")
 def test_a_varchar_among_char_parameters(db):
     db.execute("CREATE TEMP TABLE pier (name VARCHAR(5)); INSERT INTO pier VALUES ('OSL ')")
     found = db.pgconn.exec_params(b"SELECT 1 FROM pier WHERE name = ANY(ARRAY[$1, $1])", [b"OSL"], [1042])
     expect(found.ntuples == 1, found.error_message)
 
 
-@known_bug("a text parameter loses its spaces beside a bpchar parameter")
 @pytest.mark.parametrize(("sql", "wanted"), [(b"SELECT $1 = $2", b"f"), (b"SELECT nullif($1, $2)", b"OSL ")])
 def test_a_text_parameter_beside_a_char_parameter(db, sql, wanted):
     found = db.pgconn.exec_params(sql, [b"OSL ", b"OSL"], [25, 1042]).get_value(0, 0)
     expect(found == wanted, found)
 
 
-@known_bug("a UNION that begins with a NULL parameter shows no padding")
 def test_padding_beside_a_null_parameter(db):
     found = ask(db, "SELECT %s UNION SELECT 'N'::char(2) ORDER BY 1", [None])
     expect(found == [("N ",), (None,)], found)
@@ -348,7 +344,6 @@ def test_no_value_with_spaces_at_its_end_becomes_a_char(db, earlier, array):
     assert ask(db, f"SELECT k FROM padded WHERE code = {value.format(repr('OSL') + '::CHAR(5)')}") == [(1,)]
 
 
-@known_bug("a primary key that USING has merged does not stand for its table's columns")
 def test_a_merged_primary_key_stands_for_its_columns(db):
     db.execute("CREATE TEMP TABLE pier (id INT PRIMARY KEY, name TEXT); INSERT INTO pier VALUES (1, 'a')")
     found = ask(db, "SELECT name, count(*) FROM pier JOIN (VALUES (1)) v (id) USING (id) GROUP BY id")

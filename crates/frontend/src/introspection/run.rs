@@ -22,7 +22,7 @@ use berth_sql::functions::catalog::with_catalog;
 use berth_sql::functions::items::{Items, lists};
 use berth_sql::times::Times;
 use berth_sql::{Tables, planning_error};
-use berth_types::{Code, Error, Name, Result};
+use berth_types::{Code, Error, Name, Result, batch_bytes};
 use bytes::Bytes;
 use datafusion::scalar::ScalarValue;
 use datafusion::sql::sqlparser::ast;
@@ -230,8 +230,7 @@ async fn output(plan: berth_exec::Plan, inputs: Vec<Vec<RecordBatch>>) -> Result
     let open = move |Request { index, .. }| stream::iter(inputs[index].clone()).map(Ok).boxed();
     let mut stream = FragmentPlan::from(plan).run(open, None, &context)?;
     while let Some(batch) = stream.try_next().await? {
-        bytes +=
-            batch.columns().iter().filter_map(|it| it.to_data().get_slice_memory_size().ok()).sum::<usize>();
+        bytes += batch_bytes(&batch);
         check_size(bytes)?;
         rows.push(batch);
     }

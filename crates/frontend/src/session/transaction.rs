@@ -364,8 +364,9 @@ impl Session {
             Control::Savepoint(name) => {
                 check_name_size(name)?;
                 let settings = [&self.settings].into_iter().chain(&transaction.settings_after);
-                let bytes =
-                    size_of::<Savepoint>() + name.len() + settings.map(Settings::bytes).sum::<usize>();
+                // Its own size has those of both settings, but for their texts.
+                let texts = settings.map(|settings| settings.bytes() - size_of::<Settings>());
+                let bytes = size_of::<Savepoint>() + name.len() + texts.sum::<usize>();
                 self.charge_kept(bytes)?;
                 let transaction = &mut self.transaction;
                 transaction.savepoints.push(Savepoint {

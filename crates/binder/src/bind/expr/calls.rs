@@ -2,7 +2,9 @@
 
 use crate::ast::folded;
 use berth_sql::reference::{self, is_operator};
+use berth_sql::session::SESSION;
 use berth_types::{Code, Error, Result};
+use datafusion::execution::SessionStateDefaults;
 use datafusion::sql::sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments};
 use datafusion::sql::sqlparser::tokenizer::Span;
 
@@ -135,6 +137,9 @@ impl Binder<'_> {
             Ok(choice) => Ok(choice),
             Err(NoChoice::Ambiguous) => Err(Code::AmbiguousFunction
                 .error(format!("{} is not unique: add a cast", described(name, given)))),
+            Err(NoChoice::NoneFits) if lines.is_empty() && is_of_datafusion(name) => {
+                Err(unsupported(format!("the function {name}")))
+            }
             Err(NoChoice::NoneFits) if lines.is_empty() => Err(reference::missing_call(name)),
             Err(NoChoice::NoneFits) => Err(no_overload(name, given)),
         }
@@ -147,6 +152,12 @@ fn as_cast(name: &str, arguments: &[Bound]) -> Option<Type> {
     let to = Type::named(name).filter(|to| to.base != Base::Record)?;
     let has_function = resolve(overloads(name), &[value.of()], false).is_ok();
     (!has_function && value.of().is_none_or(|of| of.casts_to(to, Context::Explicit))).then_some(to)
+}
+
+/// Whether it is one of DataFusion's functions. One that has no line is no mistake of a client that knows those.
+fn is_of_datafusion(name: &str) -> bool {
+    SESSION.scalar_functions().contains_key(name)
+        && SessionStateDefaults::default_scalar_functions().iter().any(|function| function.name() == name)
 }
 
 /// The error for a function that only PostgreSQL has.
