@@ -71,7 +71,7 @@ impl Binder<'_> {
         match field {
             Bound::Typed(value) if value.any(&is_volatile) => {
                 let (of, number) = (value.of, self.new_column("", value.of).id.0);
-                Expr { kind: Kind::Call(&DRAWN_ONCE, vec![value, super::text(&number.to_string())]), of }
+                Expr { kind: Kind::Call(&DRAWN_ONCE, vec![value, super::text(number.to_string())]), of }
                     .into()
             }
             other => other,
