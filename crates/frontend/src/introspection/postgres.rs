@@ -14,6 +14,8 @@ use datafusion_pg_catalog::pg_catalog::PgCatalogStaticTables;
 /// The last column of each table, which has that table's id: by it pg_dump tells objects apart.
 pub const TABLE_ID: &str = "tableoid";
 
+type Names = HashMap<i32, &'static str>;
+
 static ROWS: LazyLock<PgCatalogStaticTables> =
     LazyLock::new(|| PgCatalogStaticTables::try_new().expect("they are compiled in"));
 
@@ -27,8 +29,8 @@ static TABLES: LazyLock<HashMap<&str, (u32, &str)>> = LazyLock::new(|| {
     include_str!("columns.txt").lines().map(|line| table(line).expect("it is a table")).collect()
 });
 
-/// Each one's name by its id, and the id of the first with each name.
-static FUNCTIONS: LazyLock<(HashMap<i32, &str>, HashMap<&str, i32>)> = LazyLock::new(|| {
+/// Each one's name by its id, and the id of one with each name.
+static FUNCTIONS: LazyLock<(Names, HashMap<&str, i32>)> = LazyLock::new(|| {
     let all = || {
         ROWS.pg_proc.data().iter().flat_map(|rows| {
             let names = rows["proname"].as_string::<i32>().iter().flatten();

@@ -356,7 +356,7 @@ mod tests {
             ("COPY t FROM '/etc/passwd'", Code::Unsupported),
             ("FETCH -1 FROM c", Code::Unsupported),
             ("CREATE TABLE t (a INT) WITH (bucket = 4)", Code::InvalidDefinition),
-            ("CREATE TABLE t (a DECIMAL(39, 2))", Code::Unsupported),
+            ("CREATE TABLE t (a DECIMAL(1001, 2))", Code::InvalidSetting),
             ("SELEC 1", Code::Syntax),
             ("DROP TABLE t u", Code::Syntax),
         ] {
