@@ -60,6 +60,8 @@ pub fn prepared(value: Expr, to: &DataType, session: Option<&Zone>, schema: &DFS
             Arithmetic::RoundToEven.call(vec![value.cast_to(&DataType::Float64, schema)?])
         }
         _ if is_needed(&from, to) => casts::call(value, &from, to)?,
+        // `string_agg` gives this form too. A call would reserve many times the text's length.
+        (&JSON, DataType::Utf8View) => value,
         _ if to.is_string()
             && *to != JSON
             && let Some(taken) = (AS_TEXT.takes)(std::slice::from_ref(&from)) =>
