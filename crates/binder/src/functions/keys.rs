@@ -3,7 +3,7 @@
 //! `berth_sql::rules` does the same by forms, for floats, numerics, intervals, `jsonb`, arrays and rows.
 
 use berth_sql::functions::modifiers::{CUT_CHAR, LENGTH_MAX};
-use datafusion::common::Result;
+use datafusion::common::{Result, not_impl_err};
 use datafusion::logical_expr::{Expr, lit};
 
 use super::casts::{as_stored_texts, in_common_form, padded, trimmed};
@@ -69,6 +69,11 @@ pub fn one_of_group(value: Value) -> Result<Value> {
 
 /// What values of one type are compared with each other by. A column stays as it is stored wherever it can.
 pub fn compared(values: Vec<Value>) -> Result<Vec<Value>> {
+    // Arrow's cast would make `{{1}}` of `{1}`.
+    let mut dimensions = values.iter().filter(|value| !value.is_null()).map(|value| value.of.dimensions);
+    if dimensions.next().is_some_and(|first| dimensions.any(|other| other != first)) {
+        return not_impl_err!("comparing arrays with different numbers of dimensions");
+    }
     match values.first() {
         Some(first) if first.of.is(Type::NUMERIC) => numbers::compared(values),
         _ => as_stored_texts(in_common_form(values)?).into_iter().map(key).collect(),
