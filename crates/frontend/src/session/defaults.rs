@@ -113,10 +113,11 @@ impl Session {
 /// What a value is cast to on its way into `column`. It is fitted to the modifier later, since a cast would cut a text.
 fn written_type(column: &Column) -> berth_binder::types::Type {
     let plain = berth_binder::types::Type::of_form(&column.data_type());
-    if matches!(column.modifier, Some(berth_types::Modifier::Unrounded(_))) {
-        plain.unmodified()
-    } else {
-        plain
+    match column.modifier {
+        Some(berth_types::Modifier::Unrounded(_)) => plain.unmodified(),
+        // A cast to text would drop its last spaces.
+        Some(berth_types::Modifier::Bpchar) => berth_binder::types::Type::of_column(column),
+        _ => plain,
     }
 }
 
