@@ -207,3 +207,17 @@ def test_a_null_before_a_choice_between_a_date_and_a_timestamp(compare):
 def test_spaces_in_a_row_from_a_subquery(compare):
     rows = "SELECT (c, 1) AS r FROM (VALUES ('a'::bpchar), ('a ')) v(c)"
     compare([], {f"SELECT count(DISTINCT r) FROM ({rows}) s": [(1,)]})
+
+
+@known_bug("a view's whole row lacks the columns that its table has gained since")
+def test_a_whole_row_in_a_view(compare):
+    made = "CREATE TABLE t (a INT); INSERT INTO t VALUES (1); CREATE VIEW v AS SELECT to_json(t)::text FROM t"
+    compare([made, "ALTER TABLE t ADD b INT DEFAULT 2"], {"TABLE v": [('{"a":1,"b":2}',)]})
+
+
+@known_bug("a CASE that is the operand of a CASE, twelve deep, is too complex")
+def test_cases_as_operands(compare):
+    value = "n"
+    for _ in range(12):
+        value = f"CASE {value} WHEN 1 THEN 2 WHEN 2 THEN 1 END"
+    compare([], {f"SELECT {value} FROM (VALUES (1)) v(n)": [(1,)]})
