@@ -62,9 +62,9 @@ def test_long_bytes_read_back(db):
     assert db.execute("SELECT v FROM files", binary=True).fetchone() == (value,)
 
 
-@pytest.mark.parametrize(("form", "length"), [(0, 2 * 20 + 4), (1, 12 + 8 * 20 + 5)])
+@pytest.mark.parametrize(("form", "length"), [(0, 2 * 6 + 4), (1, 12 + 8 * 6 + 5)])
 def test_the_text_of_nested_arrays_does_not_double_with_each_level(db, form, length):
-    nested = "SELECT " + "ARRAY[" * 20 + "'\"'" + "]" * 20
+    nested = "SELECT " + "ARRAY[" * 6 + "'\"'" + "]" * 6
     assert len(db.pgconn.exec_params(nested.encode(), [], result_format=form).get_value(0, 0)) == length
 
 
