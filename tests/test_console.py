@@ -237,22 +237,27 @@ def test_many_instances_are_a_band_in_which_each_can_be_picked(start_cluster, pa
 
 
 def test_every_coordinator_knows_of_lagging_replicas(start_cluster, page):
-    cluster = start_cluster(workers=3, coordinators=2, flags=["--coordinator-set", "replace-after=1h"])
-    expected, (wiped, *sources) = fill(cluster), cluster.workers
-    for worker in cluster.workers:
-        worker.kill()
+    # Three of five stay up, since the catalog answers only while most of its keepers do.
+    cluster = start_cluster(workers=5, coordinators=2, flags=["--coordinator-set", "replace-after=1h"])
+    cluster.sql("CREATE TABLE numbers (n BIGINT) WITH (buckets = 32, replicas = 2)")
+    cluster.sql("INSERT INTO numbers SELECT * FROM generate_series(0, 999)")
+    [(*names, shared)] = cluster.sql("""
+        SELECT a.worker, b.worker, count(*) FROM system.replicas a JOIN system.replicas b USING (bucket)
+        WHERE a.worker < b.worker GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 1""")
+    wiped, source = map(cluster.node, names)
+    source.kill()
+    wiped.kill()
     wiped.wipe()
     wiped.start(wait=False)
     for node in cluster.coordinators:
         log_in(page, node)
-        expect(figure(page, "Lagging")).to_have_text("32")
+        expect(figure(page, "Lagging")).to_have_text(str(shared))
         with node.connect() as connection:
             lagging = "SELECT worker, count(*) FROM system.replicas WHERE state = 'lagging' GROUP BY 1"
-            assert connection.execute(lagging).fetchall() == [(wiped.name, 32)]
-    for worker in sources:
-        worker.start()
+            assert connection.execute(lagging).fetchall() == [(wiped.name, shared)]
+    source.start()
     expect(page.locator(".heading .pill")).to_have_text(["Healthy"])
-    assert total(cluster) == expected
+    assert total(cluster) == (1000, sum(range(1000)))
 
 
 def test_advice_proposes_a_view_for_a_costly_dashboard(cluster, page):
