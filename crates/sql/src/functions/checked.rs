@@ -21,6 +21,7 @@ use datafusion::scalar::ScalarValue;
 
 use super::datetime::intervals::INTERVAL;
 use super::datetime::zone::{is_instant, timestamp_for};
+use super::distance::distances;
 use super::number::floats;
 use super::scalar::{chosen_uuid, has_text_for_uuids, is_bytes, is_tagged, is_untyped, uuid_peers};
 use crate::case::recased;
@@ -52,6 +53,8 @@ enum Check {
     Joins,
     /// It changes the case of letters, which it does as PostgreSQL does only for ASCII.
     Recases,
+    /// It compares every letter of one text with every letter of another, and would not stop for a cancel.
+    Aligns,
 }
 
 /// Leaves out the function's own simplifications, such as `log(x, 1) = 0`, which ignore its domain.
@@ -75,6 +78,7 @@ pub fn checked(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
         "array_concat" | "greatest" | "least" | "nullif" => Check::Peers,
         "concat" | "concat_ws" => Check::Joins,
         "lower" | "upper" | "initcap" => Check::Recases,
+        "levenshtein" => Check::Aligns,
         _ => return function,
     };
     Arc::new(Checked(function, check).into())
@@ -192,8 +196,15 @@ impl ScalarUDFImpl for Checked {
             ("make_date", [years, ..]) => *years = with_year_zero(&years.to_array(call.number_rows)?)?.into(),
             _ => {}
         }
+        let texts = |at: usize| -> Result<_> {
+            Ok(cast(&call.args[at].to_array(call.number_rows)?, &DataType::Utf8View)?)
+        };
+        if self.1 == Check::Aligns {
+            let distances = distances(texts(0)?.as_string_view(), texts(1)?.as_string_view())?;
+            return Ok(cast(&distances, call.return_type())?.into());
+        }
         if self.1 == Check::Recases {
-            let texts = cast(&call.args[0].to_array(call.number_rows)?, &DataType::Utf8View)?;
+            let texts = texts(0)?;
             if !texts.as_string_view().is_ascii() {
                 return Ok(cast(&recased(self.name(), texts.as_string_view()), call.return_type())?.into());
             }

@@ -13,6 +13,7 @@ mod chars;
 pub mod checked;
 mod coalesce;
 pub mod datetime;
+mod distance;
 pub mod items;
 pub mod json;
 pub mod keys;
