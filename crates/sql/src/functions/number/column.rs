@@ -161,23 +161,22 @@ pub fn of_views(
     nulls: Option<NullBuffer>,
     slow: &dyn Fn(usize, &mut Builder) -> Result<()>,
 ) -> Result<ArrayRef> {
-    let mut has_all = true;
-    let views = views.map(|(view, is_right)| {
-        has_all &= is_right;
-        if is_right { view } else { 0 }
-    });
-    let views = views.collect();
-    filled_in(views, has_all, nulls, slow)
+    filled_in(quick_views(views), nulls, slow)
+}
+
+/// Zero where there is none. A flag that this loop set for those would make it twice as slow.
+#[inline(always)]
+fn quick_views(views: impl Iterator<Item = (u128, bool)>) -> Vec<u128> {
+    views.map(|(view, is_right)| if is_right { view } else { 0 }).collect()
 }
 
 fn filled_in(
     mut views: Vec<u128>,
-    has_all: bool,
     nulls: Option<NullBuffer>,
     slow: &dyn Fn(usize, &mut Builder) -> Result<()>,
 ) -> Result<ArrayRef> {
     let mut rest = Builder::new(0);
-    if !has_all {
+    if views.iter().fold(false, |any, view| any | (*view as u8 == 0)) {
         let is_missing = |(row, view): &(usize, &mut u128)| {
             **view == 0 && nulls.as_ref().is_none_or(|it| it.is_valid(*row))
         };
@@ -289,25 +288,26 @@ pub fn variable(column: &ArrayRef) -> Result<ArrayRef> {
     if let Numerics::Variable(_) = numerics {
         return Ok(column.clone());
     }
-    with_smalls!(numerics, |values| {
-        let views = values.map(|(value, is_read)| (value.view(), is_read & value.fits_view()));
-        of_views(views, column.nulls().cloned(), &|row, out| out.push(numerics.get(row).as_ref()))
-    })
+    filled_in(views_of(numerics), column.nulls().cloned(), &|row, out| out.push(numerics.get(row).as_ref()))
+}
+
+fn views_of(numerics: Numerics) -> Vec<u128> {
+    with_smalls!(numerics, |values| quick_views(
+        values.map(|(value, is_read)| (value.view(), is_read & value.fits_view()))
+    ))
 }
 
 /// In the variable form: `column` in the rows that are `chosen`, and a `constant` in the others.
 pub fn or_constant(column: &ArrayRef, chosen: &BooleanBuffer, constant: Small) -> Result<ArrayRef> {
-    let (numerics, other) = (Numerics::of(column), (constant, true));
+    let numerics = Numerics::of(column);
     let nulls = column.nulls().map(|nulls| NullBuffer::new(nulls.inner() | &!chosen));
     let slow = |row, out: &mut Builder| {
         out.push(if chosen.value(row) { numerics.get(row) } else { Some(Numeric::Small(constant)) }.as_ref())
     };
-    with_smalls!(numerics, |values| {
-        let values = values
-            .zip(chosen)
-            .map(|(value, is_chosen)| std::hint::select_unpredictable(is_chosen, value, other));
-        of_views(values.map(|(value, is_read)| (value.view(), is_read & value.fits_view())), nulls, &slow)
-    })
+    let mut views = views_of(numerics);
+    let other = if constant.fits_view() { constant.view() } else { 0 };
+    (!chosen).set_indices().for_each(|row| views[row] = other);
+    filled_in(views, nulls, &slow)
 }
 
 /// Their [keys](crate::numeric::encoding).

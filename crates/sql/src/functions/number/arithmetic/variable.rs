@@ -48,12 +48,12 @@ fn times(a: i64, b: i64) -> i128 {
 fn quickly(
     left: &dyn Datum,
     right: &dyn Datum,
-    short: impl Fn(Short, Short) -> (Small, bool),
+    short: impl Fn(Short, Short) -> (Small, bool) + Copy,
     small: fn(Small, Small) -> Option<Small>,
     large: fn(&Number, &Number) -> berth_types::Result<Number>,
 ) -> Result<ArrayRef> {
     let pairs = Pairs::of(left, right);
-    let view = |(a, a_is_read): (Small, bool), (b, b_is_read): (Small, bool)| {
+    let view = move |(a, a_is_read): (Small, bool), (b, b_is_read): (Small, bool)| {
         let ((x, x_fits), (y, y_fits)) = (a.short(), b.short());
         let (result, is_right) = short((x, a.scale), (y, b.scale));
         (result.view(), a_is_read & b_is_read & x_fits & y_fits & is_right & result.fits_view())
@@ -62,15 +62,15 @@ fn quickly(
     match pairs.steps {
         [0, _] => {
             let a = constant(pairs.left);
-            with_smalls!(pairs.right, |right| pairs.finish(right.map(|b| view(a, b)), &small, &large))
+            with_smalls!(pairs.right, |right| pairs.finish(right.map(move |b| view(a, b)), &small, &large))
         }
         [_, 0] => {
             let b = constant(pairs.right);
-            with_smalls!(pairs.left, |left| pairs.finish(left.map(|a| view(a, b)), &small, &large))
+            with_smalls!(pairs.left, |left| pairs.finish(left.map(move |a| view(a, b)), &small, &large))
         }
         _ => with_smalls!(pairs.left, |left| {
             with_smalls!(pairs.right, |right| pairs.finish(
-                left.zip(right).map(|(a, b)| view(a, b)),
+                left.zip(right).map(move |(a, b)| view(a, b)),
                 &small,
                 &large
             ))
