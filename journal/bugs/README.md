@@ -250,7 +250,7 @@ Those with an id were found at fcc8f3c, by readers who wrote none of the code. T
 
 ## The dialect
 
-- [A column that is made from a quotient rounds later writes (open)](column_of_quotients_rounds.md)
+- [A column that is made from a quotient rounds later writes](column_of_quotients_rounds.md)
 - [A `VARCHAR` became a `CHAR` with the spaces at its end](varchar_becomes_a_char_with_its_spaces.md)
 - [`EXECUTE` cut its arguments to the lengths in `PREPARE`](execute_cuts_its_arguments.md)
 - d1: [The schema in a column's name was ignored](d1_schema_in_a_column_name_is_ignored.md)

@@ -163,9 +163,7 @@ def test_a_rollup_keeps_the_scale_of_a_sum(db):
     db.execute(
         "CREATE TABLE tolls AS SELECT n % 2 AS k, n AS whole, n::decimal(30, 2) AS d FROM generate_series(1, 20000) n"
     )
-    db.execute(
-        "CREATE MATERIALIZED VIEW by_k AS SELECT k, sum(whole) AS w, sum(d) AS d FROM tolls GROUP BY k"
-    )
+    db.execute("CREATE MATERIALIZED VIEW by_k AS SELECT k, sum(whole) AS w, sum(d) AS d FROM tolls GROUP BY k")
     db.execute("VACUUM tolls")
     for value, wanted in {
         "d": "200010000.00",
