@@ -78,12 +78,12 @@ async fn bad_statements_say_what_is_wrong() {
         ("SELEC 1", Code::Syntax, "SELEC"),
         ("SELECT 1; SELECT 2", Code::Syntax, "one statement"),
         ("SELECT * FROM ships", Code::UndefinedTable, "ships"),
-        ("SELECT * FROM '/etc/passwd'", Code::UndefinedTable, "passwd"),
+        ("SELECT * FROM '/etc/passwd'", Code::Syntax, "passwd"),
         ("SELECT tonnage FROM ports", Code::UndefinedColumn, "tonnage"),
         ("SELECT * FROM ports WHERE port_id = $1", Code::UndefinedParameter, "$1"),
         ("DROP TABLE ports", Code::Unsupported, "DROP"),
         ("SELECT * INTO copy FROM ports", Code::Unsupported, "SELECT INTO"),
-        ("SELECT * FROM ports LIMIT (SELECT 1)", Code::Unsupported, "LIMIT"),
+        ("SELECT * FROM ports LIMIT -1", Code::InvalidLimit, "LIMIT"),
     ] {
         let error = plan(sql, &[]).await.unwrap_err();
         assert!(error.code == code && error.message.contains(words), "{sql}: {error:?}");

@@ -118,15 +118,17 @@ impl<'a> Hider<'a> {
                 false
             }
             // Under an OR, DataFusion's join can take a column without a table's name twice.
-            (true, LogicalPlan::Filter(filter)) if tested.is_some() => {
+            (true, LogicalPlan::Filter(filter)) if let Some(tested) = tested => {
                 !is_correlated(&subquery.subquery)?
                     && (subquery.subquery.schema().qualified_field(0).0.is_some()
+                        && !tested.exists(|part| Ok(may_fail(part, schema)))?
                         || split_conjunction(&filter.predicate).contains(&&expr))
             }
             (true, LogicalPlan::Filter(filter)) => {
                 let refuses_outer = |operator: &LogicalPlan| {
                     any_expression(operator, |part| {
-                        may_fail(part, operator.schema()) && part.contains_outer()
+                        (may_fail(part, operator.schema()) || matches!(part, Expr::ScalarFunction(_)))
+                            && part.contains_outer()
                     })
                 };
                 // Under an OR it may need a guard.

@@ -8,7 +8,7 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator, when};
 
-use crate::once::{SubqueryCall, has_call};
+use crate::once::{Draw, SubqueryCall, has_call};
 use crate::search::{any_expression, any_operator, has_domain};
 
 /// For an expression whose subqueries are calls. The planner tests the conjuncts of a filter one after another.
@@ -26,19 +26,35 @@ pub(super) fn guarded(expr: Expr, is_filter: bool) -> Result<Expr> {
 
 fn needs_guard(part: &Expr) -> Result<bool> {
     match SubqueryCall::of(part) {
-        // The copies of a call that may differ must stay alike.
-        Some((call, [_, ..])) if !call.may_differ() => may_refuse(&call.plan),
+        Some((call, arguments @ [_, ..])) => {
+            Ok(arguments.iter().any(|argument| argument.exists(|part| Ok(has_domain(part))).unwrap_or(true))
+                || may_refuse(&call.plan)?)
+        }
         _ => Ok(false),
     }
 }
 
 fn may_refuse(plan: &LogicalPlan) -> Result<bool> {
-    let refuses = |part: &Expr| has_domain(part) || needs_guard(part).unwrap_or(true);
+    let refuses =
+        |part: &Expr| has_domain(part) || is_call_of_argument(part) || needs_guard(part).unwrap_or(true);
     any_operator(plan, |operator| any_expression(operator, refuses))
+}
+
+/// Any function may refuse an outer value, as `jsonb_array_elements` does one that is no array. Those of keys do not.
+fn is_call_of_argument(part: &Expr) -> bool {
+    const OF_KEYS: [&str; 8] =
+        ["+", "-", "*", "canonical", "interval_span", "rtrim", "stored_as", "to_numeric"];
+    matches!(part, Expr::ScalarFunction(call) if !OF_KEYS.contains(&call.name()))
+        && SubqueryCall::of(part).is_none()
+        && part.exists(|inner| Ok(matches!(inner, Expr::Placeholder(_)))).unwrap_or(true)
 }
 
 /// The rows that come to `expr` pass all the tests of `reached`.
 fn under(mut expr: Expr, reached: &[Expr]) -> Result<Expr> {
+    // Its copies must stay alike.
+    if Draw::of(&expr).is_some() {
+        return Ok(expr);
+    }
     let mut reached = reached.to_vec();
     let is_guarded = needs_guard(&expr)?;
     match &mut expr {
@@ -72,11 +88,11 @@ fn under(mut expr: Expr, reached: &[Expr]) -> Result<Expr> {
             }
         }
         Expr::ScalarFunction(call) if is_guarded => {
-            let all = reached.iter().cloned().reduce(Expr::and);
             for argument in &mut call.args {
                 in_place(argument, &reached)?;
-                if let Some(all) = &all {
-                    *argument = when(all.clone(), std::mem::take(argument)).end()?;
+                // A later test may itself need the earlier ones.
+                for test in reached.iter().rev() {
+                    *argument = when(test.clone(), std::mem::take(argument)).end()?;
                 }
             }
         }
@@ -92,10 +108,11 @@ fn in_place(expr: &mut Expr, reached: &[Expr]) -> Result<()> {
     Ok(())
 }
 
-/// A test is left out unless a copy of it is cheap, gives the same, and cannot fail either.
+/// A test is left out unless a copy of it gives the same. One with a subquery has copies of all before it, and so doubles them.
 fn with(reached: &[Expr], test: Expr) -> Vec<Expr> {
     const TESTS_MAX: usize = 16;
-    let is_harmless =
-        !has_call(&test) && !test.is_volatile() && !test.exists(|part| Ok(has_domain(part))).unwrap_or(true);
-    reached.iter().cloned().chain((is_harmless && reached.len() < TESTS_MAX).then_some(test)).collect()
+    const TESTS_WITH_CALLS_MAX: usize = 3;
+    let has_room = reached.len() < TESTS_MAX
+        && (!has_call(&test) || reached.iter().filter(|test| has_call(test)).count() < TESTS_WITH_CALLS_MAX);
+    reached.iter().cloned().chain((has_room && !test.is_volatile()).then_some(test)).collect()
 }

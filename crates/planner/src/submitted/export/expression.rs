@@ -155,6 +155,8 @@ impl Printer<'_> {
 pub fn cast_sql(value: &str, kind: &DataType) -> Result<String> {
     match kind {
         DataType::Null => Ok(value.into()),
+        // The cast alone may leave a decimal as it is, which is hashed in another way.
+        &berth_types::NUMERIC => Ok(format!("to_numeric(CAST({value} AS NUMERIC))")),
         _ if kind.is_nested() && !kind.is_list() => Err(unsupported(&format!("a value of type {kind}"))),
         _ => Ok(format!("CAST({value} AS {})", Type::of_form(kind).sql())),
     }
