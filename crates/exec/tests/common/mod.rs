@@ -1,8 +1,8 @@
-//! The binder, over one table that is in memory.
+//! Plans of SQL over one table that is in memory, by our binder or by DataFusion's.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Field, FieldRef, SchemaRef};
 use berth_binder::bind::{self, Environment, Given};
 use berth_binder::lower::lower;
 use berth_binder::parse::with_statement;
@@ -12,7 +12,10 @@ use berth_sql::planning_error;
 use berth_types::{Name, Result};
 use datafusion::catalog::MemTable;
 use datafusion::datasource::provider_as_source;
+use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::planner::TypePlanner;
+use datafusion::sql::sqlparser::ast;
 
 /// Begins a statement for the binder. The others go to DataFusion's own, which makes any operator of any kernels and
 /// types, as a Substrait plan can.
@@ -34,4 +37,21 @@ pub fn lowered(sql: &str, table: &str, schema: SchemaRef) -> Result<LogicalPlan>
         let optimiser = Optimiser::new(&environment.zone, environment.times);
         Ok(lower(&query, &[], 0, &optimiser).map_err(planning_error)?.plan)
     })
+}
+
+/// The session, in which DataFusion's binder gives types the forms that ours does.
+pub fn with_types() -> SessionState {
+    #[derive(Debug)]
+    struct Types;
+    impl TypePlanner for Types {
+        fn plan_type_field(&self, name: &ast::DataType) -> datafusion::error::Result<Option<FieldRef>> {
+            Ok(Type::declared(name).ok().map(|of| Arc::new(Field::new("", of.form(), true))))
+        }
+    }
+    static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
+        SessionStateBuilder::new_from_existing(berth_exec::session())
+            .with_type_planner(Arc::new(Types))
+            .build()
+    });
+    SESSION.clone()
 }

@@ -129,10 +129,14 @@ fn every_scalar_function_keeps_to_its_bound() {
     // No constant has the type that these take, so they are reached by what is written as them.
     for (name, value) in [
         ("duration_in_days", "TIMESTAMP '200000-01-01' - TIMESTAMP '0001-01-01'"),
-        ("numeric_product_or_zero", "numeric_product_or_zero('/*', '1e-38'::text::numeric, 7, 0.1)"),
         ("as_difference", "as_difference(INTERVAL '2000000000 days 23:59:59')"),
         ("items_at_zone", "items_at_zone(ARRAY[TIMESTAMP '9999-12-31 23:59:59.9', NULL], 'Europe/Oslo')"),
-        ("fit_scale", "fit_scale('1e37'::text::numeric, 2)"),
+        ("numeric_ceil", "ceil(repeat('9', 999)::numeric + 0.5)"),
+        ("numeric_fit", "(repeat('9', 500)::numeric + 0.5)::numeric(1000, 400)"),
+        ("numeric_floor", "floor(-repeat('9', 999)::numeric - 0.5)"),
+        ("numeric_limit_zeros", "numeric_limit_zeros(repeat('9', 999)::numeric, 9223372036854775807)"),
+        ("numeric_round", "round(repeat('9', 999)::numeric, 2147483647)"),
+        ("numeric_trunc", "trunc(repeat('9', 999)::numeric, -2147483647)"),
         ("round_timestamps", "ARRAY[TIMESTAMP '200000-12-31 23:59:59.9', NULL]::timestamp(0)[]"),
     ] {
         statements.insert(name.to_owned(), vec![format!("{BOUND}SELECT {value} FROM x")]);

@@ -14,9 +14,9 @@ use futures::executor::block_on;
 use futures::{StreamExt, stream};
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::common::BOUND;
+use crate::common::{BOUND, with_types};
 use crate::heap;
-use crate::values::{TABLE, with_types};
+use crate::values::TABLE;
 
 const LIMIT_BYTES: usize = 64 << 20;
 /// What a thread holds without a reservation, and a buffer that has just doubled but is not yet written to.

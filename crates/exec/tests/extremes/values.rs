@@ -3,14 +3,11 @@
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
-use arrow::datatypes::{DataType, Field, FieldRef};
-use berth_types::{JSONB, NUMERIC};
-use datafusion::error::Result;
-use datafusion::execution::{SessionState, SessionStateBuilder};
-use datafusion::logical_expr::planner::TypePlanner;
+use arrow::datatypes::DataType;
 use datafusion::prelude::SessionContext;
 use datafusion::scalar::ScalarValue;
-use datafusion::sql::sqlparser::ast;
+
+use crate::common::with_types;
 
 /// A column of text has one view for all its rows, as after a join, and so is far larger than it looks.
 const ROWS: usize = 2048;
@@ -83,28 +80,6 @@ pub const ONLY_CONSTANTS: &[(usize, &str)] = &[
 
 pub fn column(kind: usize, value: usize) -> String {
     format!("c{kind}_{value}")
-}
-
-/// The session, in which DataFusion's binder knows two more types.
-pub fn with_types() -> SessionState {
-    #[derive(Debug)]
-    struct Types;
-    impl TypePlanner for Types {
-        fn plan_type_field(&self, name: &ast::DataType) -> Result<Option<FieldRef>> {
-            let form = match name {
-                ast::DataType::JSONB => JSONB,
-                ast::DataType::Numeric(ast::ExactNumberInfo::None) => NUMERIC,
-                _ => return Ok(None),
-            };
-            Ok(Some(Arc::new(Field::new("", form, true))))
-        }
-    }
-    static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
-        SessionStateBuilder::new_from_existing(berth_exec::session())
-            .with_type_planner(Arc::new(Types))
-            .build()
-    });
-    SESSION.clone()
 }
 
 pub static TABLE: LazyLock<RecordBatch> = LazyLock::new(|| {

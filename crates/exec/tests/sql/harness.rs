@@ -23,7 +23,7 @@ use datafusion::prelude::SessionContext;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio_util::sync::CancellationToken;
 
-use crate::common::{BOUND, lowered};
+use crate::common::{BOUND, lowered, with_types};
 
 /// Ends a query whose windows may give their rows in any order.
 pub const UNORDERED: &str = "-- unordered";
@@ -60,7 +60,7 @@ impl Query {
         let session = session();
         let plan = match sql.starts_with(BOUND) {
             true => lowered(sql, "t", table().schema())?,
-            false => session.create_logical_plan(sql).await.map_err(error)?,
+            false => with_types().create_logical_plan(sql).await.map_err(error)?,
         };
         let mut inputs = Vec::new();
         let plan = session.optimize(&plan).map_err(error)?.transform_up_with_subqueries(|node| match node {

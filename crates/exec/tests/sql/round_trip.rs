@@ -127,7 +127,10 @@ async fn expressions() {
             "SELECT k IS DISTINCT FROM 1, TRY_CAST(s AS int), k & 3, k << 2 FROM t WHERE v = 20",
             "true,NULL,2,8",
         ),
-        ("SELECT s SIMILAR TO '(a|c)', -k, DATE '2026-01-31' + k FROM t WHERE k = 1", "true,-1,2026-02-01"),
+        (
+            "/* bound */ SELECT s SIMILAR TO '(a|c)', -k, DATE '2026-01-31' + k FROM t WHERE k = 1",
+            "true,-1,2026-02-01",
+        ),
     ])
     .await;
 }
