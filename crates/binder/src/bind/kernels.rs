@@ -9,9 +9,9 @@ use datafusion::logical_expr::col;
 
 use super::Binder;
 use super::expr::Bound;
-use crate::functions::{Function, Slot, Value, line};
+use crate::functions::{Function, Slot, Value, in_form, line};
 use crate::tree::{Expr, Kind};
-use crate::types::Type;
+use crate::types::{Context, Type};
 
 static LINES: LazyLock<HashMap<&str, Function>> = LazyLock::new(|| {
     let kernels = SESSION.scalar_functions().iter().map(|(name, kernel)| {
@@ -21,6 +21,12 @@ static LINES: LazyLock<HashMap<&str, Function>> = LazyLock::new(|| {
     kernels.collect()
 });
 
+/// A numeric in the form that has a scale for each value. Only lowering knows whether it has that form already.
+static TO_NUMERIC: Function = line::scalar("to_numeric", &[line::NUMERIC], line::NUMERIC, |mut call| {
+    let [number] = call.take()?;
+    in_form(number, &berth_types::NUMERIC)
+});
+
 impl Binder<'_> {
     /// As [`Binder::overload`] gives it. `None` unless a kernel of this name takes such arguments.
     pub(super) fn kernel(
@@ -28,6 +34,10 @@ impl Binder<'_> {
         name: &str,
         arguments: Vec<Bound>,
     ) -> Result<Option<(&'static Function, Vec<Expr>, Type)>> {
+        if let (true, [number]) = (name == TO_NUMERIC.name, &arguments[..]) {
+            let number = self.coerce(number.clone(), Type::NUMERIC, Context::Explicit)?;
+            return Ok(Some((&TO_NUMERIC, vec![number], Type::NUMERIC)));
+        }
         let Some(line) = LINES.get(name) else { return Ok(None) };
         let arguments =
             arguments.into_iter().map(|argument| self.settled(argument)).collect::<Result<Vec<_>>>()?;
