@@ -160,7 +160,7 @@ async fn shortcuts_give_the_same_values() {
     let zoned = "SELECT k, v, s, k::numeric(9, 1) AS n, v::numeric(30, 12) AS w, k::date AS day, (k::bigint * 1700000001)::timestamptz AS t FROM t";
     for value in [
         "date_trunc('minute', t), date_trunc('hour', t), date_trunc('week', t), t::date",
-        "extract(dow FROM t) * 100 + extract(hour FROM t), extract(second FROM t), t - date_trunc('day', t)",
+        "date_part('dow', t) * 100 + date_part('hour', t), date_part('second', t), t - date_trunc('day', t)",
         "date_trunc('month', day), coalesce(to_char(day, 'YYYY-MM'), 'none'), upper(s), s ILIKE '%TWELVE_'",
         "s ILIKE '%TWELVE%', s NOT ILIKE 'Just%2', s LIKE '%view%in%', s LIKE 'just t%twelve1', s LIKE '%in%view%'",
         "('ſ' || s)::text ILIKE 's%twelve%', 1.25 - n, n + w, n + n, n - 7",
@@ -249,7 +249,7 @@ async fn joins_on_any_type_and_on_none() {
     for kind in JOINS {
         for on in [
             "a.k::numeric(20, 2) = b.k::numeric(20, 2)",
-            "a.v * 1e20 = b.v * 1e20 AND a.k = b.k",
+            "a.v * 100000000000000000000 = b.v * 100000000000000000000 AND a.k = b.k",
             "-(a.k::float8) = b.k::float8",
             "(a.k > 3) = (b.k > 5) AND ARRAY[a.s] = ARRAY[b.s]",
             "(a.k IS NOT DISTINCT FROM b.k) AND (a.s IS NOT DISTINCT FROM b.s)",
