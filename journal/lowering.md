@@ -82,7 +82,7 @@ the least of five runs for planning and of nine for the workers' CPU. TPC-H and 
 Queries with equal plans differed by up to 1.5 times there, so the second line shows no more than that nothing large was lost.
 Three queries were slower in each of three runs, and their plans say why: TPC-DS 39 (1.6 to 1.8 times; a standard deviation is now
 exact), 75 (1.4 to 1.9; `coalesce(amount, 0.0)` has two scales, so a UNION groups by canonical numerics) and 66 (1.2 to 1.7; the same
-of a CASE). That was before [numerics](numeric.md) were chosen and summed in fewer passes.
+of a CASE). That was before numerics were chosen and summed in fewer passes.
 
 ## Two more that were found on the way
 
