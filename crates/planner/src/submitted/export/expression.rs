@@ -5,7 +5,6 @@
 use arrow::datatypes::DataType;
 use berth_binder::types::Type;
 use berth_sql::error;
-use berth_sql::functions::text::print::printed;
 use berth_types::Result;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::{NullTreatment, Sort};
@@ -65,8 +64,6 @@ impl Printer<'_> {
                 (operator @ ("+" | "-" | "*" | "/" | "%" | "||"), [left, right]) => {
                     format!("({} {operator} {})", self.sql(left)?, self.sql(right)?)
                 }
-                // Whoever reads it chooses a numeric's form again.
-                ("to_numeric", [fixed]) => self.sql(fixed)?,
                 ("cast_number", [value, Expr::Literal(null, _)]) => {
                     cast_sql(&self.sql(value)?, &null.data_type())?
                 }
@@ -178,13 +175,7 @@ fn literal(value: &ScalarValue) -> Result<String> {
     if let Some(numeric) = berth_sql::numeric::Numeric::of(value).filter(|_| kind == berth_types::NUMERIC) {
         return Ok(format!("NUMERIC '{}'", numeric.number()));
     }
-    let text = match kind {
-        berth_types::NUMERIC => {
-            value.to_array().and_then(|number| ScalarValue::try_from_array(&printed(&[number])?, 0))
-        }
-        _ => value.cast_to(&DataType::Utf8),
-    };
-    let text = text.map_err(error)?.to_string();
+    let text = value.cast_to(&DataType::Utf8).map_err(error)?.to_string();
     let string = format!("'{}'", text.replace('\'', "''"));
     match kind {
         DataType::Boolean => Ok(text),
