@@ -221,6 +221,8 @@ def test_cases_as_operands(compare):
     for _ in range(12):
         value = f"CASE {value} WHEN 1 THEN 2 WHEN 2 THEN 1 END"
     compare([], {f"SELECT {value} FROM (VALUES (1)) v(n)": [(1,)]})
+
+
 @known_bug("a subquery that names no outer column is run even if no row reaches its arm of a CASE")
 def test_an_uncorrelated_subquery_in_an_arm(compare):
     arm = "SELECT CASE WHEN n > 9 THEN (SELECT 10 / min(n) FROM parts) END FROM parts"
