@@ -1,5 +1,7 @@
 # PostgreSQL's kinds of numbers, without their cost
 
+The passes that this describes are gone. [Numerics](numeric.md) tells what took their place.
+
 ## The problem
 
 In PostgreSQL the kind of a number decides the answer: integers divide without a fraction, a numeric's half rounds away

@@ -109,7 +109,7 @@ pub fn limit_zeros(values: &ArrayRef, zeros: usize) -> Result<ArrayRef> {
     map(values, small, |value| {
         let Some(own) = value.finite() else { return Ok(value.clone()) };
         let needed = value.trimmed().finite().map_or(0, |trimmed| trimmed.scale);
-        value.rounded(own.scale.min(needed + zeros as i64), Rounding::Nearest)
+        value.rounded(own.scale.min(needed + zeros.min(own.scale as usize) as i64), Rounding::Nearest)
     })
 }
 
