@@ -4,7 +4,7 @@ Berth's own fault tests were written beside the code, and can share its blind sp
 was written from the requirements, the README and `docs/`, without reading the code or its tests. Only the idea of killing
 one etcd member while another returns came from elsewhere. **Under faults it has found no wrong or stale row and no lost commit,** but on `fcc8f3c`, once it had been taught that build's bugs.
 Another recorder [did, after two bad disks of etcd](#the-seventh-repeat).
-[The latest check](#the-eighth-repeat), [the seventh](#the-seventh-repeat), [the sixth](#the-sixth-repeat), [the fifth](#the-fifth-repeat), [the fourth](#the-fourth-repeat), [the third](#the-third-repeat) and [the second](#the-second-repeat) give the verdicts of the [list of promises](../docs/promises.md). They repeat [one](#the-repeat-after-the-fixes) that added other recorders and aimed cases.
+[The latest check](#the-ninth-repeat) was of the keepers. [The eighth](#the-eighth-repeat), [the seventh](#the-seventh-repeat), [the sixth](#the-sixth-repeat), [the fifth](#the-fifth-repeat), [the fourth](#the-fourth-repeat), [the third](#the-third-repeat) and [the second](#the-second-repeat) give the verdicts of the [list of promises](../docs/promises.md). They repeat [one](#the-repeat-after-the-fixes) that added other recorders and aimed cases.
 [The one before those](#keys-seals-views-and-caches) covers rows that change, and left one breach, [since mended](bugs/r10_worker_memory_grows_with_queries.md):
 [five statements at once that make values of tens of megabytes take a worker past its memory's room](#memory-again), by 150 MiB.
 [The two before that](#ddl-disks-and-a-hostile-reader) found three breaches by aimed cases, and the earlier ones [four needless errors](#what-was-found).
@@ -39,6 +39,82 @@ table and makes it again every few seconds, in one of four shapes, while two rea
 Each statement also returns the set of batches that it saw. Batches never join with each other, so the right answer follows
 from the sum of each batch's own, which SQLite gives. The checker objects to all of 34 doctored records, such as a repeated
 row, a torn commit, a lost one, an old answer, a dropped table's rows, a slow worker, a failure during a drain and an answer without its lost bucket.
+
+## The ninth repeat
+
+A reader who wrote none of it tried to lose a commit through the [keepers](keepers.md), first by reading and then on real processes. **No recorded answer was wrong or stale, and no confirmed commit or `REVOKE` was lost.**
+The reading and the runs found three ways to stop a cluster or a coordinator for good, and four lesser faults, which were mended. The host's 32 cores had a load of 35 to 90 when we looked.
+
+### What is promised under faults
+
+The older promises are rows of the [list](../docs/promises.md). Those marked new came with the keepers and with changes of layout.
+
+| Promise | Checked by | Verdict |
+|---|---|---|
+| Exact rows of one version or an error, never older than a confirmed commit or an earlier answer (P1 to P3, P7, P12) | Every run below | Held, from `FINISH UPGRADE` on |
+| No confirmed commit is lost; transactions are whole and in one order; a refused one never appears (P8, P18 to P20) | Every run | Held, from `FINISH UPGRADE` on |
+| One failed worker, member or other coordinator fails no statement; no endless wait; only documented errors (P4, P6, P15, P17, P47, P48) | Commits and reads; the harness | Held in the records |
+| Keys, updates, deletes, labels, versions, seals, expiry, views and backups (P25 to P28, P31 to P37, P49 to P51, P59 to P61) | The harness with tellers; features | Held |
+| A member catches up before it votes (P42). A rolling upgrade and its rollback fail nothing (P62). A `REVOKE` binds (P63) | Aimed cases; the upgrade; churn | Held in the records |
+| Queries that need no lost bucket are answered (P14) | An aimed case | **Narrowed:** with etcd, not without most keepers |
+| An old embedded catalog is noticed (P43) | An aimed case | **Narrowed:** not before `FINISH UPGRADE`, where the last release noticed it |
+| **New:** a catalog that was put back or emptied gives no stale answer and gets every change back, with any number of etcd's disks, and no timeout gives that up | Churn; the harness; aimed cases | Held |
+| **New:** `--vouch present` and `--vouch new` lose nothing | The same | Held. A coordinator could stay stuck, which was mended |
+| **New:** any one zone may be down; keepers are replaced; a restarted one counts only once it has the log | Churn; blackouts | Held |
+| **New:** after a power cut the cluster goes on by itself once every keeper is back | Churn; blackouts | Held. **Less than before,** when one worker could stay down |
+| **New:** only an operator accepts a loss, and is told which versions go | Aimed cases | Held. The cluster could stop again afterwards, which was mended |
+| **New:** a member restarts beside a stalled leader | An aimed case | Held: a commit took 6 s |
+| **New:** a change of layout loses, doubles and revives no row, and keeps the grants | Churn, with a writer beside it | Held for inserts and grants |
+| Freeing within 10 s (P5), overload, two copies of an embedded catalog, indexes and deleted keys through a change of layout | | Left to the suite |
+
+### The runs
+
+*Churn* is a new recorder. Clients insert, read, grant, revoke and change a table's layout through every coordinator. In each round, up to three keepers in turn are killed, paused or cut off.
+Then the catalog's store goes back or is emptied, alone, with the coordinators or with a power cut, and in half of the rounds one zone's disks go too. Every coordinator must answer within 60 s.
+
+| Build | Load and faults | Seed | Faults | Answers | Commits | Breaches |
+|---|---|---|---|---|---|---|
+| Before the fixes | Commits and reads, under mixed faults and power cuts | 9101 | 62 | 6,857 | 2,449 | 0 |
+| | Blackouts, with one zone old, empty or late | 9131 | 12 | 1,820 | 4,635 | 0 |
+| | The harness, with two and three bad disks of etcd | 9201 | 62 | 58,444 | 1,127 | 0 |
+| | Features under a storm, with a restore | 9401 | 35 | 15,691 | 3,412 | 0 |
+| | The upgrade from the last release, back, and there again | | 27 | 98,982 | 1,986 | 0 |
+| | Churn: 3 workers, embedded | 9302 | 36 | 1,699 | 2,037 | 0 |
+| | Churn: 9 workers, and 5 | 9301, 9303 | 74 | 12,596 | 11,470 | **2 stuck coordinators** |
+| After them | Churn: 9 workers | 9304 | 41 | 7,814 | 7,260 | 0 |
+| | The harness | 9202 | 50 | 43,173 | 886 | 0 |
+| | Commits and reads | 9102 | 28 | 3,621 | 1,234 | 0 |
+| | Blackouts, with one zone old | 9132 | 8 | 1,236 | 3,697 | 0 |
+| | The upgrade | | 27 | 277,179 | 2,289 | 0 |
+
+```sh
+options="--workers 9 --buckets 48 --clients 8 --writers 3 --tellers 2 --abandon="
+scripts/faults run --dir DIR $options --seed 9201 --faults 60 --seconds 300 --pattern catalogs,worker,catalogs,storm
+scripts/faults run --dir DIR $options --seed 9202 --faults 50 --seconds 180 --pattern worker,catalogs,storm,coordinator,catalogs
+scripts/faults upgrade --dir DIR --from OLD_BERTH --workers 6
+```
+
+The six aimed cases that had shown the catalog failing open all held, before the fixes and after. One of them finds keepers by their spares, so it now proves nothing, and `test_keepers.py` has its successor.
+The blackouts do not count it as a breach, but with a whole zone late after a power cut no answer came in 70 s. An override used to give one in 23 to 29 s.
+
+### What was found
+
+| Find | How | Test, in `test_keepers.py` or `test_keepers_at_the_edges.py` |
+|---|---|---|
+| Just after an accepted loss, a repair that had been waiting changed back to the dead keepers, and no later one could do without them | By chance, in one of five runs of a case that aimed at something else | `..._that_were_given_up_...`, which is a race and passed twice without the fix |
+| An old etcd was never repaired if its keepers had made different promises | The same case, and then one of its own | `..._have_made_different_promises` |
+| After three empty disks, a coordinator that no worker called gave `58000` for good, and said that it was healthy | Seeds 9301 and 9303 | `..._that_no_worker_calls_...` |
+| One worker with a full disk held the watermark for good, so no disk was freed | Reading | `..._cannot_keep_holds_no_disk_for_good` |
+| 280 changes to a definition of 1 MB made a log of 548 MB, which could not be fetched | Reading | `..._of_large_changes_is_trimmed` |
+| A cluster that had grown from one worker served old data once that worker and the catalog went back, and told the later keepers to empty their disks | Reading | `..._that_joined_later_...` |
+| Of two workers, one was lost, and one failed commit then ended all queries | Reading | `test_two_workers_answer_without_one` |
+
+The rules themselves held: every find was in what surrounds them, which is who should be a keeper, when to repair, and which cluster to ask for.
+We also expected keepers that had been given up to bear out an old store. That never showed in five runs, and reads now heed what the keepers have seen anyway.
+
+**The replaced fault tests** are as strict, but for three. Two cases of `test_the_commits_that_etcd_has_lost_are_brought_back` no longer spoil the only keeper, since coordinators have no spare.
+The test of a power cut no longer leaves a worker down, and that of a wiped coordinator no longer lets another vouch for it. The old ones were right for their build: these are costs of the design.
+The wait that had stepped round a real loss in the upgrade's test is gone.
 
 ## The eighth repeat
 
