@@ -17,7 +17,6 @@ import cluster as clusters
 import run
 import upgrade
 from cluster import BERTH, ask, build_of, fill, total, wait_until
-from known_bugs import expect, known_bug
 
 
 @pytest.fixture(scope="module")
@@ -309,7 +308,6 @@ def test_a_coordinator_that_is_too_old_and_was_only_paused_commits_nothing(too_o
     assert too_old.sql("SELECT count(*) FROM t", coordinator=1) == [(1,)]
 
 
-@known_bug("a view of the release before cannot take the least bytea, or cast a single value to an array")
 def test_earlier_views_with_sql_that_postgresql_refuses(earlier):
     cluster, upgrade_half = earlier
     cluster.sql("CREATE VIEW lowest AS SELECT min(k::text::bytea) AS b FROM t")
@@ -317,4 +315,4 @@ def test_earlier_views_with_sql_that_postgresql_refuses(earlier):
     upgrade_half()
     with cluster.connect(1) as new:
         got = [ask(new, f"TABLE {view}") for view in ("lowest", "wrapped")]
-    expect(got == [[(b"1",)], [(["1"],)]], got)
+    assert got == [[(b"1",)], [(["1"],)]]

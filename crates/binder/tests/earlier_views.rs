@@ -65,3 +65,24 @@ fn dates_are_binned_as_local_times_in_a_view_that_lists_one() {
     assert!(!converted(ColumnType::Timestamp).contains("with time zone"));
     assert!(converted(ColumnType::TimestampTz).contains("day::timestamp with time zone"));
 }
+
+#[test]
+fn what_only_earlier_builds_took_is_converted() {
+    let converted = |value: &str| {
+        let source = PlainSource {
+            binding: Binding { written: Name::bare("call"), key: "call".into() },
+            columns: vec![SeenColumn { position: 0, name: "n".into(), read_as: Some(ColumnType::Integer) }],
+        };
+        let view = PlainView { sql: format!("SELECT {value} FROM call"), sources: vec![source] };
+        let earlier = Table { plain_view: Some(view.into()), ..table("earlier", &[]) };
+        reprinted(&earlier, &beside_call(&earlier)).unwrap().plain_view.unwrap().sql
+    };
+    for (written, meant) in [
+        ("n::text[]", r#"ARRAY["call".n::text]"#),
+        ("n::float8::bigint[]", r#"ARRAY[trunc("call".n::double precision)::bigint]"#),
+        ("TRY_CAST(n AS smallint[])", r#"ARRAY[TRY_CAST("call".n AS smallint)]"#),
+        ("min(n::text::bytea)", r#"min("call".n::text::bytea)"#),
+    ] {
+        assert!(converted(written).contains(meant), "{}", converted(written));
+    }
+}

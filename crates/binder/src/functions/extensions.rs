@@ -24,6 +24,8 @@ const GENERAL: &[Function] = &extensions([
     same("ends_with", &[TEXT, TEXT], BOOL),
     same("find_in_set", &[TEXT, TEXT], INT4),
     same("levenshtein", &[TEXT, TEXT], INT4),
+    aggregate("max", &[BYTEA], BYTEA, by_name),
+    aggregate("min", &[BYTEA], BYTEA, by_name),
     kernel("nvl", &[COMPATIBLE, COMPATIBLE], COMPATIBLE, "coalesce"),
     scalar("nvl2", &[ANY, COMPATIBLE, COMPATIBLE], COMPATIBLE, nvl2),
     same("struct", &[ANY], RECORD).variadic(),

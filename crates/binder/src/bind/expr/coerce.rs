@@ -79,6 +79,10 @@ impl Binder<'_> {
         let value = if value == Bound::Unknown(Unknown::Null) { null(to)? } else { self.settled(value)? };
         match value.of.casts_to(to, Context::Explicit) {
             true => cast(self.before_cast(value, to, false)?, to, CastKind::OrNull),
+            false if self.was_wrapped(value.of, to) => {
+                let item = self.earlier_item(value.into(), to)?;
+                self.try_cast(item, to.item()).map(earlier::array_of)
+            }
             false => Err(no_cast(value.of, to)),
         }
     }

@@ -4,6 +4,7 @@
 //! ```text
 //! day > 5                day > '1970-01-01'::date + 5
 //! 1024 * 1024 * 4096     1024::bigint * 1024 * 4096
+//! n::text[]              ARRAY[n::text]
 //! tags || 'x'            tags || 'x'::text
 //! ```
 
@@ -216,6 +217,11 @@ impl Binder<'_> {
             Bound::Unknown(Unknown::Quoted(text, _)) if to.is(Type::TIMESTAMPTZ) && depends_on_zone(text) => {
                 return Ok((self.coerce(value, Type::TIMESTAMP, context)?.into(), context));
             }
+            Bound::Typed(Expr { of, .. }) if self.was_wrapped(*of, to) => {
+                let item = self.earlier_item(value, to)?;
+                let item = self.coerce(item, to.item(), Context::Explicit)?;
+                return Ok((array_of(item).into(), Context::Explicit));
+            }
             Bound::Typed(Expr { of, .. }) => match (of.base, to.base) {
                 (_, Base::Date) if is_number(*of) && is_moment(to) => "'1970-01-01'::date + x::integer",
                 (_, Base::Timestamp) if is_number(*of) && is_moment(to) => {
@@ -236,6 +242,20 @@ impl Binder<'_> {
         Ok((self.in_terms_of(meaning, value)?.into(), Context::Explicit))
     }
 
+    /// Whether the cast made an array of a single value.
+    pub(super) fn was_wrapped(&self, from: Type, to: Type) -> bool {
+        self.is_earlier() && to.is_array() && !from.is_array() && !from.casts_to(to, Context::Explicit)
+    }
+
+    /// On its way into an array of integers, a number lost its fraction.
+    pub(super) fn earlier_item(&mut self, value: Bound, array: Type) -> Result<Bound> {
+        let has_fraction = value.of().is_some_and(|of| of.category() == Category::Number && !of.is_integer());
+        match has_fraction && array.item().is_integer() {
+            true => self.in_terms_of("trunc(x)", value).map(Bound::from),
+            false => Ok(value),
+        }
+    }
+
     /// `sql` has one name, `x`.
     fn in_terms_of(&mut self, sql: &str, x: Bound) -> Result<Expr> {
         let mut scope = Scope { relations: Vec::new(), columns: vec![("x".to_owned(), self.settled(x)?)] };
@@ -248,6 +268,10 @@ impl Binder<'_> {
         self.stored = outer;
         value
     }
+}
+
+pub(super) fn array_of(item: Expr) -> Expr {
+    Expr { of: item.of.array(), kind: Kind::Array(vec![item]) }
 }
 
 /// The type in which values of several categories met.
