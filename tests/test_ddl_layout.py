@@ -6,7 +6,6 @@ import subprocess
 import pytest
 
 from cluster import ask, wait_until
-from known_bugs import expect, known_bug
 
 SCHEMAS = itertools.count()
 CHANGES = [
@@ -249,17 +248,18 @@ def test_it_hides_no_commit_from_a_migration_that_read_the_table_by_another_name
     assert len(rows(other, "TABLE w")) == 101
 
 
-@known_bug("a transaction that repeats a label reads none of its own rows, and so none of a table that it has copied")
-def test_a_transaction_that_repeats_a_label_still_reads_the_table(db):
+@pytest.mark.parametrize("alters_first", [True, False])
+def test_a_transaction_that_repeats_a_label_does_not_read_the_table_as_empty(db, alters_first):
     numbers(db)
-    load = "t FROM STDIN (FORMAT csv, LABEL 'twice')"
+    load, alter = f"t FROM STDIN (FORMAT csv, LABEL 'twice {alters_first}')", "ALTER TABLE t SET (buckets = 8)"
     copy(db, load, "101,1\n")
-    db.execute("BEGIN; ALTER TABLE t SET (buckets = 8)")
-    assert copy(db, load, "101,1\n") == 0
-    found = ask(db, "SELECT count(*) FROM t")
-    db.execute("COMMIT")
-    assert len(rows(db)) == 101
-    expect(found == [(101,)], found)
+    for last, outcome in ("SELECT count(*) FROM t", "0A000"), ("DELETE FROM t WHERE id = 1; COMMIT", None):
+        db.execute(f"BEGIN; {alter}" if alters_first else "BEGIN")
+        assert copy(db, load, "101,1\n") == 0
+        db.execute(alter)
+        assert (ask(db, last) or None) == outcome
+        db.execute("ROLLBACK")
+        assert len(rows(db)) == 101
 
 
 def test_it_does_not_copy_an_old_version(db, connect):

@@ -323,7 +323,7 @@ impl Coordinator {
     async fn admit(
         self: &Arc<Self>,
         request: &Request,
-        writes: Option<&mut Transaction>,
+        mut writes: Option<&mut Transaction>,
         live: &Arc<Live>,
         (mut planned, mut snapshot): (Arc<Planned>, Arc<Snapshot>),
         flight: Option<&Flight<'_>>,
@@ -360,19 +360,26 @@ impl Coordinator {
                 planned = self.planned(request, snapshot.clone()).await?;
             }
             self.check_grants(request, &planned, &snapshot).await?;
-            pinned = Some(match writes.filter(|writes| needs_view(&planned, writes, request, &base)) {
-                Some(writes) => {
-                    // Drivers send upserts by the thousand, one for each row.
-                    let is_upsert = planned.change.as_ref().is_some_and(|change| change.kind == Kind::Upsert);
-                    let view = match is_upsert && planned.scanned().next().is_none() {
-                        true => writes.view_without_own_rows(base)?,
-                        false => writes.view(base).await?,
-                    };
-                    snapshot = view.snapshot().clone();
-                    Pin::View(view)
-                }
-                None => Pin::Committed { _version: base },
-            });
+            pinned = Some(
+                match writes.as_deref_mut().filter(|writes| needs_view(&planned, writes, request, &base)) {
+                    Some(writes) => {
+                        // Drivers send upserts by the thousand, one for each row.
+                        let is_upsert =
+                            planned.change.as_ref().is_some_and(|change| change.kind == Kind::Upsert);
+                        let view = match is_upsert && planned.scanned().next().is_none() {
+                            true => writes.view_without_own_rows(base)?,
+                            false => writes.view(base).await?,
+                        };
+                        snapshot = view.snapshot().clone();
+                        Pin::View(view)
+                    }
+                    None => Pin::Committed { _version: base },
+                },
+            );
+            // A change goes on, so that a load can be repeated until it succeeds.
+            if let Some(writes) = writes.filter(|_| planned.change.is_none()) {
+                writes.check_readable(planned.scanned())?;
+            }
         }
         flight.inspect(|flight| flight.runs_at(&planned, &snapshot));
         {

@@ -49,6 +49,7 @@ impl Transaction {
         let mut copies = 1;
         loop {
             let (new, notices) = self.replace(old.clone(), |view| change.define(&old, view)).await?;
+            self.copies.insert(new.id);
             let lock = Premise::Unwritten { table: old.id, since: base.version };
             match self.copy(&source, &new, &lock, &suspects).await {
                 Ok(()) => return Ok(notices),

@@ -48,6 +48,8 @@ pub struct Transaction {
     written: BTreeMap<TableId, (Arc<Table>, usize)>,
     /// Drafts that were rolled back, whose rows the load is yet to leave out.
     undone: Vec<TableId>,
+    /// The drafts that it has filled with a table's rows, for another layout.
+    pub(crate) copies: BTreeSet<TableId>,
 }
 
 enum State {
@@ -86,6 +88,7 @@ impl Transaction {
             appends: 0,
             written: BTreeMap::new(),
             undone: Vec::new(),
+            copies: BTreeSet::new(),
         }
     }
 
@@ -154,6 +157,17 @@ impl Transaction {
 
     pub fn has_label(&self) -> bool {
         self.label.is_some()
+    }
+
+    /// A repeat reads none of its own rows, so a table that it has copied would seem to be empty.
+    pub fn check_readable(&self, mut tables: impl Iterator<Item = TableId>) -> Result<()> {
+        if self.repeats.is_some() && tables.any(|table| self.copies.contains(&table)) {
+            return Err(Code::Unsupported.error(
+                "reading a table whose layout this transaction has changed is not supported after it has repeated a \
+                 committed label: the transaction would change nothing, so ROLLBACK first",
+            ));
+        }
+        Ok(())
     }
 
     /// Returns notices for the client too. An error, or dropping the future, leaves the transaction as it was.
