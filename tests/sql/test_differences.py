@@ -209,10 +209,25 @@ def test_spaces_in_a_row_from_a_subquery(compare):
     compare([], {f"SELECT count(DISTINCT r) FROM ({rows}) s": [(1,)]})
 
 
-@known_bug("a view's whole row lacks the columns that its table has gained since")
 def test_a_whole_row_in_a_view(compare):
     made = "CREATE TABLE t (a INT); INSERT INTO t VALUES (1); CREATE VIEW v AS SELECT to_json(t)::text FROM t"
     compare([made, "ALTER TABLE t ADD b INT DEFAULT 2"], {"TABLE v": [('{"a":1,"b":2}',)]})
+
+
+def test_a_whole_row_in_a_view_follows_its_table(compare):
+    made = [
+        "CREATE TABLE t (a INT NOT NULL); INSERT INTO t VALUES (1)",
+        "CREATE VIEW v AS SELECT to_json(x)::text AS whole, (x).a, to_json(ROW(x.*))::text AS listed FROM t x",
+        "CREATE VIEW w AS SELECT to_json(t)::text FROM generate_series(1, 2) n LEFT JOIN t ON a = n ORDER BY n",
+    ]
+    cases = {
+        "TABLE v": [('{"a":1}', 1, '{"f1":1}')],
+        "ALTER TABLE t ADD b INT DEFAULT 2; TABLE v": [('{"a":1,"b":2}', 1, '{"f1":1}')],
+        "ALTER TABLE t RENAME a TO c; TABLE v": [('{"c":1,"b":2}', 1, '{"f1":1}')],
+        "TABLE w": [('{"c":1,"b":2}',), (None,)],
+        "ALTER TABLE t DROP b; TABLE v": [('{"c":1}', 1, '{"f1":1}')],
+    }
+    compare(made, cases)
 
 
 @known_bug("a CASE that is the operand of a CASE, twelve deep, is too complex")

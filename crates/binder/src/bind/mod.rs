@@ -200,6 +200,8 @@ struct Scope {
 struct Named {
     name: String,
     columns: Vec<(String, Expr)>,
+    /// The fields of its whole row, where they are not `columns`: a view's table may have gained or renamed some.
+    fields: Option<Vec<(String, Expr)>>,
     /// A function's, whose name also stands for its one column.
     is_scalar: bool,
     /// For a table or a view without an alias, whose columns may be named with its schema.

@@ -102,7 +102,8 @@ impl Binder<'_> {
 impl Named {
     /// It is NULL, and no row of NULLs, where an outer join has found none.
     fn row(&self) -> Result<Expr> {
-        let row = Expr { kind: Kind::Row(self.columns.clone()), of: Type::RECORD };
+        let fields = self.fields.as_ref().unwrap_or(&self.columns);
+        let row = Expr { kind: Kind::Row(fields.clone()), of: Type::RECORD };
         if !self.is_optional {
             return Ok(row);
         }
@@ -135,6 +136,7 @@ impl Scope {
             relations: vec![Named {
                 name,
                 columns: columns.clone(),
+                fields: None,
                 is_scalar: false,
                 origin: None,
                 is_optional: false,
