@@ -6,6 +6,7 @@ import subprocess
 import pytest
 
 from cluster import ask, wait_until
+from known_bugs import expect, known_bug
 
 SCHEMAS = itertools.count()
 CHANGES = [
@@ -260,6 +261,18 @@ def test_a_transaction_that_repeats_a_label_does_not_read_the_table_as_empty(db,
         assert (ask(db, last) or None) == outcome
         db.execute("ROLLBACK")
         assert len(rows(db)) == 101
+
+
+@known_bug("a transaction that repeats a label reads none of its own rows")
+def test_a_transaction_that_repeats_a_label_reads_a_table_that_it_has_filled(db):
+    numbers(db)
+    load = "t FROM STDIN (FORMAT csv, LABEL 'beside a new table')"
+    copy(db, load, "101,1\n")
+    db.execute("BEGIN; CREATE TABLE own AS SELECT 1 AS n")
+    assert copy(db, load, "101,1\n") == 0
+    found = ask(db, "SELECT count(*) FROM own")
+    db.execute("ROLLBACK")
+    expect(found in ([(1,)], "0A000"), found)
 
 
 def test_it_does_not_copy_an_old_version(db, connect):

@@ -214,6 +214,12 @@ def test_a_whole_row_in_a_view(compare):
     compare([made, "ALTER TABLE t ADD b INT DEFAULT 2"], {"TABLE v": [('{"a":1,"b":2}',)]})
 
 
+@known_bug("a view's whole row gains no columns if one of them has the table's name")
+def test_a_whole_row_beside_a_column_of_its_name(compare):
+    made = "CREATE TABLE t (t INT); INSERT INTO t VALUES (1); CREATE VIEW v AS SELECT to_json(t.*)::text FROM t"
+    compare([made, "ALTER TABLE t ADD b INT DEFAULT 2"], {"TABLE v": [('{"t":1,"b":2}',)]})
+
+
 def test_a_whole_row_in_a_view_follows_its_table(compare):
     made = [
         "CREATE TABLE t (a INT NOT NULL); INSERT INTO t VALUES (1)",
