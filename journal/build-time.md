@@ -23,3 +23,49 @@ After a small edit, `cargo test -p` had built the crate's tests in 2 s for `sche
 took 13 s for `scheduler`, but over 100 s for `storage` and over 75 s for `planner`, which miss the aim of 30 s. A crate's first run also builds its dependencies again, with its own features.
 
 Benchmarks and `scripts/test` still use `release`: the tests of real clusters load millions of rows, and the promises have time limits.
+
+## A release build, and CI
+
+**Problem.** At 5c98419e a release build took 14.5 minutes on 32 cores, and CI 59. `cargo build --timings`, on a host with other work, showed why (15 min 45 s, 158 minutes of CPU):
+
+| Crate | Starts at, s | Takes, s | Of which one thread checks types |
+|---|---|---|---|
+| `datafusion-catalog` | 161 | 92 | 74 |
+| `datafusion-catalog-listing` | 235 | 50 | 34 |
+| `datafusion` | 269 | 160 | 121 |
+| `berth-sql` | 390 | 496 | 45 |
+| `berth` | 887 | 58 | |
+
+**One walker.** Each of 26 visitors had its own copy of sqlparser's walk. All now go through one `dyn` visitor (`binder/src/walk.rs`), and the binder has since removed most of them.
+With the dependencies built, all of Berth's own crates take 182 s on a quiet host. The two changes were not timed apart.
+
+**What bounds a cold build** is the three crates of DataFusion above, which check their types one after another before any of ours that use them can start. The time goes to proving `Send` and `Sync` for
+each `async_trait` method. DataFusion's pull requests 24325, 24329 and 24330 remove most of it, and 55 does not have them. Ways round it that were looked at:
+
+| Option | |
+|---|---|
+| DataFusion 56 | The way to go, and not tried: `datafusion-pg-catalog` 0.19 needs 55, so its tables must be ours first |
+| DataFusion without its `sql` feature, so that an expression holds no syntax tree | `datafusion-substrait` turns it on |
+| Our crates on DataFusion's parts, and not on the crate that joins them | Substrait still needs that crate, so the link waits nearly as long |
+
+**After a change,** `scripts/build` compiles incrementally, in the release profile, so that it shares its dependencies with the tests. A profile of its own would build them twice.
+`opt-level = 1` for our crates was tried, and still took 31 minutes of CPU from cold, so it was not kept.
+
+**CI.** pytest ran eight files at a time. It now runs 20 *units* on 32 cores, longest first: a test, or the tests of a file that share a fixture (`tests/scheduling.py`).
+
+| Run | Tests | pytest | All of `.ci/run` |
+|---|---|---|---|
+| 5c98419e's binary, 16 at a time, beside other builds (load up to 108) | 1,899 | 580 s | |
+| 20 at a time, beside other builds and tests (load up to 210) | 2,125 | 834 s | 1,598 s |
+| 20 at a time, on a nearly quiet host, with the dependencies built | 2,169 | 450 s | 727 s |
+
+We expected to need a narrow lane for tests that want quiet cores or much memory, and built none. The host used at most 39 GiB. Two tests failed for load alone, and each showed a real fault:
+[a death that a quick restart hid](bugs/a_quick_restart_hides_a_death.md), and probably a `levenshtein` that did not look for a cancel within a row, though that run's logs were lost.
+One reason may be that Linux shares the cores among sessions, and each node is a session of its own. A compiler's many threads count as one.
+
+The Rust tests run beside pytest and end at about the same time (474 s), so nextest would gain nothing yet. Clippy has a build folder of its own, since cargo locks one.
+Both folders are outside the checkout. Cargo judges our crates by their files' times, so a folder that two checkouts share could give one the other's code: CI cleans those crates first.
+
+**Installing.** `cargo install --git` does not read the checkout's `.cargo/config.toml`, and `etcd-client` has no feature that brings a `protoc`. So the README's line names Debian's.
+
+**etcd's versions.** `tests/test_etcd.py` and `test_etcd_damage.py`, 38 tests, passed with each of 3.5.37, 3.6.18 and 3.7.5 first on the PATH. That was before the [keepers](keepers.md). CI has Debian's 3.4.

@@ -909,3 +909,18 @@ Short of a breach, on earlier builds:
   SIGTERM for all of `drain-timeout`.
 - Writers queue with readers: with a full queue, 226 of 232 transactions were refused with `53000`. That is as documented,
   but a cluster that must keep loading when busy should give its writers a resource group. That was not tried.
+
+## The ninth repeat again, with the binder
+
+The same checks with new seeds, all at once, on the build that first had both the keepers and the binder (5a8e7f4c). No run was repeated.
+
+| Check | Seed | Faults | Answers | Commits | Breaches |
+|---|---|---|---|---|---|
+| The record of clients | 14201 | 21 | 3,221 | 1,181 | 0 |
+| Zones and blackouts | 14202 | 3 | 566 | 1,854 | 0 |
+| Churn of keepers | 14203 | 41 | 6,407 | 7,924 | 0 |
+| Changing rows, with views | 14205 | 37 | 25,899 | 8,330 | 0 |
+
+`scripts/faults run` with bad disks of etcd (seed 14204) and `scripts/faults upgrade` from 5c98419e kept every promise too.
+Of the reproductions of old bugs, two that held before the keepers now get `58000` in their controls. c6 reads with two workers of three dead, and so without most keepers.
+p5 cuts a coordinator off from all workers for some seconds. It has also been undecided on a busy host before, and its cause here was not established.
