@@ -48,6 +48,17 @@ each `async_trait` method. DataFusion's pull requests 24325, 24329 and 24330 rem
 | DataFusion without its `sql` feature, so that an expression holds no syntax tree | `datafusion-substrait` turns it on |
 | Our crates on DataFusion's parts, and not on the crate that joins them | Substrait still needs that crate, so the link waits nearly as long |
 
+On a quiet host of 32 cores, once each. The released build's figure includes building `tools/protoc`.
+
+| Build | By the clock, s | CPU, s |
+|---|---|---|
+| 5c98419e, cold | 672 | 7,464 |
+| c996181e, cold, by the README's `cargo install` | 394 | 6,064 |
+| Its first incremental build | 140 | 2,146 |
+| After one line in `binder`; in `exec`; in `storage` | 24; 23; 27 | 110; 104; 154 |
+
+From the busy host's timings we had guessed that 7 minutes was out of reach without a newer DataFusion. It was not.
+
 **After a change,** `scripts/build` compiles incrementally, in the release profile, so that it shares its dependencies with the tests. A profile of its own would build them twice.
 `opt-level = 1` for our crates was tried, and still took 31 minutes of CPU from cold, so it was not kept.
 

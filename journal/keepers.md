@@ -91,6 +91,19 @@ Median statements a second, and the median of the pairs' ratios:
 | | | 16 | 325, 269 | 0.85 | 422, 299 | 0.72 |
 
 The aim was 10% at most, and **these runs do not show that it is met.** They differ by up to 0.39, and an embedded read, whose path has not changed, gave 0.93. One miss is in both: commits from
-16 clients through two coordinators are 15 to 28% slower. We have not profiled that. The next append now waits for the keepers' sync, which used to overlap with it. It needs measuring on a quiet host.
+16 clients through two coordinators are 15 to 28% slower. We have not profiled that. The next append now waits for the keepers' sync, which used to overlap with it.
+
+On a quiet host of 32 cores, 5c98419e and c996181e were then run in turn, three times each, with six workers and psycopg clients, for 6.5 s a case. c996181e has the binder too, so this is not the keepers' cost alone.
+**The aim is missed for commits, most with etcd.** Only the first and the last row have ranges that do not overlap.
+
+| Catalog | Measure | 5c98419e | c996181e | Ratio of medians |
+|---|---|---|---|---|
+| Embedded | A read with a new constant, median ms | 1.81, 1.73, 1.82 | 1.68, 1.53, 1.51 | 0.85 (the binder's gain) |
+| | A commit, median ms | 2.42, 2.28, 2.58 | 2.93, 2.35, 2.75 | 1.13 |
+| | Commits a second, 16 clients | 2,624, 2,815, 2,335 | 2,392, 2,571, 2,296 | 0.91 |
+| etcd, two coordinators | A repeated read, median ms | 1.80, 1.96, 2.72 | 2.29, 2.72, 2.41 | 1.23 |
+| | A read with a new constant, median ms | 4.22, 4.07, 5.31 | 4.56, 3.71, 4.66 | 1.08 |
+| | A commit, median ms | 7.43, 7.47, 9.22 | 9.72, 10.32, 8.68 | 1.30 |
+| | Commits a second, 16 clients | 808, 794, 728 | 653, 518, 625 | 0.79 |
 
 The code did not shrink, as we had guessed it would: about 1,600 lines went and 3,000 came, with their unit tests.

@@ -922,5 +922,6 @@ The same checks with new seeds, all at once, on the build that first had both th
 | Changing rows, with views | 14205 | 37 | 25,899 | 8,330 | 0 |
 
 `scripts/faults run` with bad disks of etcd (seed 14204) and `scripts/faults upgrade` from 5c98419e kept every promise too.
-Of the reproductions of old bugs, two that held before the keepers now get `58000` in their controls. c6 reads with two workers of three dead, and so without most keepers.
+Of the reproductions of old bugs, 133 of 140 hold, none shows its bug, and seven are undecided. The set-up of t3, x3 and x8 is now refused, and copies that change only that hold.
+s8 and t17 wait for one worker to be healthy while other keepers are down, which can no longer happen after all have stopped. Two get `58000` in their controls. c6 reads with two workers of three dead, and so without most keepers.
 p5 cuts a coordinator off from all workers for some seconds. It has also been undecided on a busy host before, and its cause here was not established.
