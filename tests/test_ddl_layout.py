@@ -6,7 +6,6 @@ import subprocess
 import pytest
 
 from cluster import ask, wait_until
-from known_bugs import expect, known_bug
 
 SCHEMAS = itertools.count()
 CHANGES = [
@@ -263,7 +262,6 @@ def test_a_transaction_that_repeats_a_label_does_not_read_the_table_as_empty(db,
         assert len(rows(db)) == 101
 
 
-@known_bug("a transaction that repeats a label reads none of its own rows")
 def test_a_transaction_that_repeats_a_label_reads_a_table_that_it_has_filled(db):
     numbers(db)
     load = "t FROM STDIN (FORMAT csv, LABEL 'beside a new table')"
@@ -272,7 +270,77 @@ def test_a_transaction_that_repeats_a_label_reads_a_table_that_it_has_filled(db)
     assert copy(db, load, "101,1\n") == 0
     found = ask(db, "SELECT count(*) FROM own")
     db.execute("ROLLBACK")
-    expect(found in ([(1,)], "0A000"), found)
+    assert found == "0A000"
+
+
+@pytest.fixture
+def repeat(db, tmp_path):
+    """Repeats a load of one row into `t`, which has a table `u` beside it."""
+    numbers(db)
+    numbers(db, "u")
+    load = f"t FROM STDIN (FORMAT csv, LABEL '{tmp_path}')"
+    assert copy(db, load, "101,1\n") == 1
+    return lambda: copy(db, load, "101,1\n")
+
+
+WRITES = [
+    "INSERT INTO u VALUES (0, 0)",
+    "INSERT INTO u TABLE t",
+    "UPDATE u SET n = -1",
+    "DELETE FROM u",
+    "MERGE INTO u USING t ON t.id = u.id WHEN MATCHED THEN DELETE",
+    "DROP TABLE u; CREATE TABLE u AS TABLE t",
+]
+
+
+@pytest.mark.parametrize("writes_first", [True, False])
+@pytest.mark.parametrize("write", [*WRITES, "DELETE FROM u RETURNING id"])
+def test_a_repeat_returns_no_rows_from_a_table_that_it_has_written(db, repeat, write, writes_first):
+    db.execute(f"BEGIN; {write}" if writes_first else "BEGIN")
+    assert repeat() == 0
+    db.execute("SAVEPOINT s" if writes_first else f"{write}; SAVEPOINT s")
+    for read in [
+        "SELECT count(*) FROM u",
+        "SELECT id FROM u FOR UPDATE",
+        "UPDATE u SET n = n + 1 RETURNING n",
+        "DELETE FROM u RETURNING id",
+        "INSERT INTO t TABLE u RETURNING id",
+    ]:
+        assert ask(db, read) == "0A000", read
+        db.execute("ROLLBACK TO s")
+    assert ask(db, "SELECT count(*) FROM t") == [(101,)]
+    db.execute("COMMIT")
+    assert ask(db, "SELECT count(*), sum(n) FROM u") == [(100, 450)]
+
+
+def test_the_changes_of_a_repeat_succeed_and_report_no_rows(db, repeat):
+    db.execute("BEGIN")
+    assert repeat() == 0
+    assert copy(db, "u FROM STDIN (FORMAT csv)", "0,0\n") == 0
+    for *before, write in (write.split(";") for write in WRITES):
+        for statement in before:
+            db.execute(statement)
+        assert db.execute(write).rowcount == 0, write
+    db.execute("COMMIT")
+    assert ask(db, "SELECT count(*), sum(n) FROM u") == [(100, 450)]
+
+
+def test_a_repeat_reads_again_what_it_has_rolled_back(db, repeat):
+    db.execute("BEGIN; INSERT INTO t VALUES (0, 0); SAVEPOINT unlabelled")
+    assert repeat() == 0
+    db.execute("SAVEPOINT labelled; DELETE FROM u; ROLLBACK TO labelled")
+    assert ask(db, "SELECT count(*) FROM u") == [(100,)]
+    db.execute("ROLLBACK TO unlabelled")
+    assert ask(db, "SELECT count(*) FROM t") == [(102,)]
+
+
+def test_a_load_that_has_lost_a_race_does_not_read_its_table_without_its_rows(db, connect):
+    numbers(db)
+    load = "t FROM STDIN (FORMAT csv, LABEL 'raced')"
+    db.execute("BEGIN")
+    assert copy(db, load, "101,1\n102,2\n") == 2
+    assert copy(connect(), load, "101,1\n") == 1
+    assert ask(db, "SELECT count(*) FROM t") == "0A000"
 
 
 def test_it_does_not_copy_an_old_version(db, connect):

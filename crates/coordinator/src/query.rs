@@ -12,7 +12,7 @@ use berth_protocol::coordinators::QueryState;
 use berth_scheduler::admission::Estimate;
 use berth_scheduler::tuning::FIXED_COST_US;
 use berth_sql::change::Kind;
-use berth_types::{Code, Error, Result, batch_bytes};
+use berth_types::{Code, Error, Result, TableId, batch_bytes};
 use berth_writer::Transaction;
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
@@ -360,6 +360,7 @@ impl Coordinator {
                 planned = self.planned(request, snapshot.clone()).await?;
             }
             self.check_grants(request, &planned, &snapshot).await?;
+            let committed = base.snapshot().clone();
             pinned = Some(
                 match writes.as_deref_mut().filter(|writes| needs_view(&planned, writes, request, &base)) {
                     Some(writes) => {
@@ -376,9 +377,13 @@ impl Coordinator {
                     None => Pin::Committed { _version: base },
                 },
             );
-            // A change goes on, so that a load can be repeated until it succeeds.
-            if let Some(writes) = writes.filter(|_| planned.change.is_none()) {
-                writes.check_readable(planned.scanned())?;
+            // A change that returns nothing goes on, so that a load can be repeated until it succeeds.
+            let returns = planned
+                .change
+                .as_ref()
+                .is_none_or(|it| it.only_locks || it.first_returned() < planned.schema.fields().len());
+            if let Some(writes) = writes.filter(|_| returns) {
+                writes.check_readable(|table| reads(&planned, &committed, table))?;
             }
         }
         flight.inspect(|flight| flight.runs_at(&planned, &snapshot));
@@ -426,9 +431,12 @@ fn needs_view(planned: &Planned, writes: &Transaction, request: &Request, base: 
         }
         Some(Kind::Delete | Kind::Replace) => true,
     };
-    // A table that another has replaced lacks this transaction's rows, so its view fails.
-    let scans_successor = |id| base.successor_of(id).is_some_and(|table| planned.scans(table.id));
-    is_checked || writes.written().any(|table| planned.scans(table.id) || scans_successor(table.id))
+    is_checked || writes.written().any(|table| reads(planned, base, table.id))
+}
+
+/// A table that another has put in its place counts too. It lacks this transaction's rows, so its view fails.
+fn reads(planned: &Planned, base: &Snapshot, table: TableId) -> bool {
+    planned.scans(table) || base.successor_of(table).is_some_and(|table| planned.scans(table.id))
 }
 
 /// A task of its own runs the rest of the query, so that the bounds hold even if the client stops reading.

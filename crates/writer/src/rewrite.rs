@@ -49,7 +49,9 @@ impl Transaction {
         let mut copies = 1;
         loop {
             let (new, notices) = self.replace(old.clone(), |view| change.define(&old, view)).await?;
-            self.copies.insert(new.id);
+            if self.skips_change_of(new.id) {
+                return Ok(notices);
+            }
             let lock = Premise::Unwritten { table: old.id, since: base.version };
             match self.copy(&source, &new, &lock, &suspects).await {
                 Ok(()) => return Ok(notices),

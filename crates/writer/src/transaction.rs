@@ -48,8 +48,8 @@ pub struct Transaction {
     written: BTreeMap<TableId, (Arc<Table>, usize)>,
     /// Drafts that were rolled back, whose rows the load is yet to leave out.
     undone: Vec<TableId>,
-    /// The drafts that it has filled with a table's rows, for another layout.
-    pub(crate) copies: BTreeSet<TableId>,
+    /// The tables whose changes it has left out, as a repeat.
+    skipped: Vec<TableId>,
 }
 
 enum State {
@@ -69,6 +69,7 @@ pub struct Savepoint {
     premises: usize,
     label: Option<Label>,
     labelled: usize,
+    skipped: usize,
 }
 
 impl Transaction {
@@ -88,7 +89,7 @@ impl Transaction {
             appends: 0,
             written: BTreeMap::new(),
             undone: Vec::new(),
-            copies: BTreeSet::new(),
+            skipped: Vec::new(),
         }
     }
 
@@ -159,12 +160,20 @@ impl Transaction {
         self.label.is_some()
     }
 
-    /// A repeat reads none of its own rows, so a table that it has copied would seem to be empty.
-    pub fn check_readable(&self, mut tables: impl Iterator<Item = TableId>) -> Result<()> {
-        if self.repeats.is_some() && tables.any(|table| self.copies.contains(&table)) {
+    /// Whether it repeats a committed label, and so leaves the change out. It cannot read the table from then on.
+    pub fn skips_change_of(&mut self, table: TableId) -> bool {
+        if self.repeats.is_some() && !self.skipped.contains(&table) {
+            self.skipped.push(table);
+        }
+        self.repeats.is_some()
+    }
+
+    /// A repeat has none of its own rows to read: they would clash with the keys of its first try.
+    pub fn check_readable(&self, is_read: impl Fn(TableId) -> bool) -> Result<()> {
+        if self.repeats.is_some() && self.written.keys().chain(&self.skipped).copied().any(is_read) {
             return Err(Code::Unsupported.error(
-                "reading a table whose layout this transaction has changed is not supported after it has repeated a \
-                 committed label: the transaction would change nothing, so ROLLBACK first",
+                "reading a table that this transaction has changed is not supported, since it repeats a committed \
+                 label: the load is done and the transaction would change nothing, so ROLLBACK first",
             ));
         }
         Ok(())
@@ -437,7 +446,7 @@ impl Transaction {
     }
 
     async fn write(&mut self, table: &Arc<Table>, rows: Rows) -> Result<()> {
-        if rows.is_empty() || self.repeats.is_some() {
+        if rows.is_empty() || self.skips_change_of(table.id) {
             return Ok(());
         }
         let is_among_first = self.is_small() && self.first_bytes + rows.bytes() <= SMALL_BYTES_MAX;
@@ -494,6 +503,7 @@ impl Transaction {
             premises,
             label: self.label,
             labelled: self.labelled.len(),
+            skipped: self.skipped.len(),
         }
     }
 
@@ -526,6 +536,7 @@ impl Transaction {
         self.edits.truncate(savepoint.edits);
         self.conditions.premises.truncate(savepoint.premises);
         self.labelled.truncate(savepoint.labelled);
+        self.skipped.truncate(savepoint.skipped);
         (self.label, self.repeats) = (savepoint.label, savepoint.label.and(self.repeats));
         Ok(())
     }

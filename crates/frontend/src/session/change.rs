@@ -67,6 +67,10 @@ impl Session {
         let change =
             answer.change.take().ok_or_else(|| Error::internal("a change was planned as a query"))?;
         let (table, view, schema) = (&change.table, answer.view.take(), change.returned(&answer.schema));
+        // Its query may read a table that lacks the repeat's own rows.
+        if !statement.returns && self.writes().skips_change_of(table.id) {
+            return Ok(self.changed(statement.tag, table, 0));
+        }
         let (mut rows, mut count, mut first_key) = (Rows::from(answer), 0, None);
         // Held until the statement has ended, since it may yet fail or be run again.
         let (mut returned, mut charge) = (Vec::new(), self.quota.empty_charge());
@@ -122,6 +126,12 @@ impl Session {
             true => Outcome::Rows(Rows::held(schema, returned, charge)),
             false => Outcome::Done { tag: statement.tag, rows: Some(count) },
         })
+    }
+
+    /// A transaction that repeats a committed label reports no rows, since it changes none.
+    pub(super) fn changed(&mut self, tag: &'static str, table: &Table, count: u64) -> Outcome {
+        let is_repeat = self.writes().skips_change_of(table.id);
+        Outcome::Done { tag, rows: Some(if is_repeat { 0 } else { count }) }
     }
 
     pub(super) fn stored_column(

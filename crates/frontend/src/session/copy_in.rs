@@ -64,7 +64,7 @@ impl Session {
         let drawn = target.left_out().zip(&defaults).filter(|(_, default)| default.is_volatile);
         let drawn = drawn.map(|(position, _)| (position, input.columns[position].clone())).collect();
         let target = target.with_defaults(defaults.into_iter().map(|default| default.value).collect())?;
-        let mut is_repeat = false;
+        let is_repeat;
         if let Some(label) = label {
             let role = self.login.principal.as_ref().map(|principal| &*principal.name);
             let own = Label::new(role, label);
@@ -72,6 +72,8 @@ impl Session {
             let notice =
                 || format!("a load with the label \"{label}\" has been committed: this one changes nothing");
             self.notices.extend(is_repeat.then(notice));
+        } else {
+            is_repeat = self.writes().skips_change_of(table.id);
         }
         let columns = target.columns().len();
         Ok(CopyIn {
@@ -131,6 +133,8 @@ impl CopyIn {
     async fn write(&mut self, session: &mut Session, mut batch: RecordBatch) -> Result<()> {
         self.rows += batch.num_rows() as u64;
         match self.mode.deletes(&mut batch)? {
+            // It reports no rows, so the table reads rightly without them.
+            _ if self.is_repeat => Ok(()),
             Some(deletes) => session.writes().feed(&self.table, batch, deletes).await,
             None => session.writes().append(&self.table, batch).await,
         }

@@ -47,8 +47,8 @@ impl Session {
         self.writes().append(&table, rows).await?;
         self.transaction.has_unchecked_keys |=
             self.block() == Block::Explicit && !table.primary_key.is_empty();
-        self.transaction.batch_table = Some((insert.table.clone(), table));
-        Ok(Some(Outcome::Done { tag: "INSERT 0", rows: Some(count) }))
+        self.transaction.batch_table = Some((insert.table.clone(), table.clone()));
+        Ok(Some(self.changed("INSERT 0", &table, count)))
     }
 }
 

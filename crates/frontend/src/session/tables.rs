@@ -270,7 +270,7 @@ impl Session {
             let batch = self.stored(&fitting, batch.columns())?;
             self.writes().append(&table, batch).await?;
         }
-        Ok(Outcome::Done { tag: "SELECT", rows: Some(count) })
+        Ok(self.changed("SELECT", &table, count))
     }
 
     pub(super) async fn drop_tables(
