@@ -53,3 +53,12 @@ The client parses while the coordinator converts, so the wall time moves little.
 Of 54 more files, four kinds loaded with other values than they meant. German Excel's tabbed text had `1.234` in one column and `2,50` only in another, so a decimal comma
 anywhere in the sample now puts a point in doubt. In two files joined by `cat`, the second header began with a byte order mark, and so passed for a row. The time of
 `25/04/2024 - 10:30` was read as a zone's offset. And pandas writes an index of 1, 2, 3 only into its metadata, so `--create` made the table without that column.
+
+## Three more doubts
+
+- `030424` was passed on, and SQL read it as 2003, even with `--dates dmy`. So were `24-Apr-03`, `03_04_2024` and `#03/04/2024#`. They now go by the same rule as `03/04/2024`.
+  That costs a file of `03-Apr-24` an option, as it does one of `25/12/23`. Eight digits are left alone: with the year last, the month would be 19 or 20, which is an error.
+- `--create` made 1.2 of `1,2` between tabs. Guessing `TEXT` instead would sort a German file's prices wrongly, so it asks. It does not between semicolons, which are used because of the decimal comma,
+  or where the table already says that it is a number.
+- Two ditto marks make a valid quoted field, and so one row of several lines. Refusing every value that begins with a line break would refuse much ordinary text. It is refused only if the closing quote
+  stands alone too, or follows a digit, and every joined line has enough fields for a row.

@@ -108,6 +108,11 @@ NUMBERED = pandas.DataFrame({"price": [1.5, 2.5]}, index=pandas.RangeIndex(1, 3,
 VALUES = {
     "inch marks": ("a TEXT, b INT", b'5" hose,1\nrope,2\n8" hose,3\n', ['5" hose', '8" hose', "rope"]),
     "inner quotes": ("a TEXT", b'a\n"\\"A\\" \\\\"\nQuay "N" Ltd\n', ['"A" \\', 'Quay "N" Ltd'], "--escape", "\\"),
+    "line breaks at a value's ends": ("n INT, a TEXT", b'n,a\n1,"\nx, y\n"\n2,"\n"\n3,","\n', ["\n", "\nx, y\n", ","]),
+    "six digits whose order a later line shows": ("a DATE", b"a\n030424\n311299\n", ["1999-12-31", "2024-04-03"]),
+    "codes of six digits": (None, b"a\n030424\n", ["030424"], "--dates=dmy"),
+    "a decimal comma between tabs": ("n INT, a FLOAT8", b"n\ta\n1\t1,2\n", ["1.2"]),
+    "lists between tabs": (None, b"n\ta\n1\t1,2\n2\t1,2,3\n", ["1,2", "1,2,3"]),
     "no quoting": ("a TEXT", b'a\n"A" class\n', ['"A" class'], "--quote", "none"),
     "a line like COPY's end": ("a TEXT", b"\\.\nx\\N\n", ["\\.", "x\\N"]),
     "whole numbers with a point": ("a INT", b"a\n2.0\n", ["2"]),
@@ -152,6 +157,43 @@ def test_values_are_those_that_were_meant(load, db, name):
 )
 def test_other_refusals_name_their_cause(load, columns, data, words):
     assert words in load(columns, {"1": data}).stderr
+
+
+DITTOS = b'id,a\n1,Oslo\n2,"\n3,"\n'
+TEXTS = "id TEXT, a TEXT, b TEXT, c TEXT"
+#: The columns, the file, and the values of `a` with each option that settles it.
+TWO_READINGS = {
+    "six digits": (
+        "a DATE",
+        b"a\n030424\n",
+        {"--dates=dmy": ["2024-04-03"], "--dates=mdy": ["2024-03-04"], "--dates=ymd": ["2003-04-24"]},
+    ),
+    "six digits and a time": ("a TIMESTAMP", b"a\n030424 10:30\n", {"--dates=dmy": ["2024-04-03 10:30:00"]}),
+    "a month's name": ("a DATE", b"a\n24-Apr-03\n", {"--dates=ymd": ["2024-04-03"], "--dates=dmy": ["2003-04-24"]}),
+    "rare separators": ("a DATE", b"a\n03 / 04 / 2024\n03_04_2024\n#3/4/2024#\n", {"--dates=dmy": ["2024-04-03"] * 3}),
+    "a comma between tabs": (
+        None,
+        b"id\ta\n1\t1,2\n2\t3\n",
+        {"--decimal-mark=comma": ["1.2", "3"], "--decimal-mark=point": ["1,2", "3"]},
+    ),
+    "ditto marks": ("id INT, a TEXT", DITTOS, {"--quote=none": ['"', '"', "Oslo"], '--quote="': ["\n3,", "Oslo"]}),
+    "ditto marks between tabs": (None, DITTOS.replace(b",", b"\t"), {"--quote=none": ['"', '"', "Oslo"]}),
+    "ditto marks first": (None, b'a,n\r\nx,1\r\n",2\r\ny,3\r\n",4\r\n', {"--quote=none": ['"', '"', "x", "y"]}),
+    "rows of ditto marks": (TEXTS, b'id,a,b,c\n1,x,y,z\n2,",","\n3,",","\n', {"--quote=none": ['"', '"', "x"]}),
+    "a ditto mark and an inch mark": (None, b'id,a\n1,5"\n2,"\n3,8"\n', {"--quote=none": ['"', '5"', '8"']}),
+}
+
+
+@pytest.mark.parametrize("name", TWO_READINGS)
+def test_only_an_option_chooses_between_two_readings(load, db, name):
+    columns, data, readings = TWO_READINGS[name]
+    refused = load(columns, {"1.csv": data})
+    assert ask(db, "SELECT * FROM t") == ([] if columns else "42P01")
+    for option, values in readings.items():
+        assert refused.returncode == 1 and f"give {option.split('=')[0]}" in refused.stderr, refused.stderr
+        done = load(columns, {"1.csv": data}, option)
+        assert done.returncode == 0, done.stderr
+        assert [a for (a,) in ask(db, "SELECT a::text FROM t ORDER BY 1")] == values
 
 
 def test_intervals_and_json_keep_their_types(load, db, tmp_path):

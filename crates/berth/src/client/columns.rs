@@ -12,6 +12,7 @@ use berth_sql::values::{pg_type, type_modifier, type_name};
 use super::guess::{Guesser, Kind};
 use super::options::Options;
 use super::sources::{Format, Plain};
+use super::spelling::{DecimalMark, number};
 use super::{csv, json_lines, parquet, quote_identifier};
 
 const ADVICE: &str = "create the table yourself";
@@ -140,15 +141,30 @@ fn of_csv(path: &Path, options: &Options) -> Result<Vec<(String, Option<Kind>)>>
     let layout = csv::Layout::of(path, options, None)?;
     let guesser = Guesser::new(options, layout.dialect.delimiter);
     let mut guesses = Vec::from_iter(layout.names.iter().flatten().map(|name| (name.clone(), None)));
-    csv::each_value(path, &layout, |_, position, text| {
+    // Semicolons divide fields where the comma is the decimal mark. Tabs and bars do so everywhere.
+    let doubts_commas = options.decimal_mark.is_none() && !b",;".contains(&layout.dialect.delimiter);
+    let mut pairs = vec![None; guesses.len()];
+    csv::each_value(path, &layout, |line, position, text| {
         let (_, guess) = &mut guesses[position];
         if *guess != Some(Kind::Text)
             && let Some(kind) = guesser.kind(text)
         {
             widen(guess, || kind);
+            if doubts_commas && pairs[position].is_none() && may_be_pair(text) {
+                pairs[position] = Some((line, text.to_owned()));
+            }
         }
         Ok(true)
     })?;
+    for ((name, guess), pair) in guesses.iter().zip(pairs) {
+        if let (Some(Kind::Double), Some((line, text))) = (guess, pair) {
+            bail!(
+                "line {line}, column {name}: {} may be a fraction or a list: give --decimal-mark comma, or point to \
+                 keep it as text",
+                excerpt(&text)
+            );
+        }
+    }
     let is_value = |(name, guess): &&(String, Option<Kind>)| {
         guess.zip(guesser.kind(name)).is_some_and(|(kind, own)| kind.with(own) != Kind::Text)
     };
@@ -159,6 +175,14 @@ fn of_csv(path: &Path, options: &Options) -> Result<Vec<(String, Option<Kind>)>>
         );
     }
     Ok(guesses)
+}
+
+/// As `1,2` may. The load itself asks about `1,234`.
+fn may_be_pair(text: &str) -> bool {
+    let text = text.trim();
+    text.split_once(',')
+        .is_some_and(|(first, second)| [first, second].iter().all(|it| it.parse::<i128>().is_ok()))
+        && number(text, DecimalMark::Point).is_none()
 }
 
 fn of_json(path: &Path, options: &Options) -> Result<Vec<(String, Option<Kind>)>> {

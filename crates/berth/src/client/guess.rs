@@ -34,7 +34,7 @@ pub struct Guesser {
 
 impl Guesser {
     pub fn new(options: &Options, delimiter: u8) -> Guesser {
-        let has_decimal_commas = delimiter != b',';
+        let has_decimal_commas = delimiter != b',' && options.decimal_mark != Some(DecimalMark::Point);
         Guesser {
             order: options.dates,
             mark: options.decimal_mark,
@@ -61,8 +61,9 @@ impl Guesser {
             marks.iter().filter(|_| text.contains(',')).find_map(|mark| number(*mark))
         };
         // `1.2.10` is rather a version.
-        let is_date =
-            |date: &NumericDate| self.order.is_some() || date.has_whole_year() || text.contains('/');
+        let is_date = |date: &NumericDate| {
+            date.is_usual && (self.order.is_some() || date.has_whole_year() || text.contains('/'))
+        };
         let date = || {
             let date = NumericDate::of(text).filter(is_date)?;
             DATE_ORDERS.iter().find_map(|order| typed(date.in_order(*order)?.into()))

@@ -10,6 +10,20 @@ use tokio_postgres::types::Type;
 
 /// What programs write for a missing number or date.
 const NULL_WORDS: [&str; 7] = ["NA", "N/A", "#N/A", "NULL", "None", "NaT", r"\N"];
+const MONTHS: [&str; 12] = [
+    "january",
+    "february",
+    "march",
+    "april",
+    "may",
+    "june",
+    "july",
+    "august",
+    "september",
+    "october",
+    "november",
+    "december",
+];
 /// Between thousands, whatever the decimal mark.
 const SEPARATORS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '’'];
 
@@ -179,22 +193,44 @@ pub fn without_dash(text: Cow<'_, str>) -> Cow<'_, str> {
     }
 }
 
-/// Three numbers that do not begin with a whole year, and what follows them.
+/// A date whose parts SQL would take in an order of its own, and what follows it: `03/04/2024`, `030424` or `03-Apr-24`.
 pub struct NumericDate<'a> {
     parts: [&'a str; 3],
     time: &'a str,
+    /// Nothing but a date is likely to be written so, which is not true of `030424` or `3,4,24`.
+    pub is_usual: bool,
 }
 
 impl<'a> NumericDate<'a> {
     pub fn of(text: &'a str) -> Option<NumericDate<'a>> {
-        let digits = |text: &'a str| text.split_at(text.bytes().take_while(u8::is_ascii_digit).count());
-        let separators = ['/', '.', '-', ' '];
-        let next = |rest: &'a str| Some(digits(rest.strip_prefix(separators)?.trim_start()));
-        let (first, rest) = Some(digits(text)).filter(|(first, _)| matches!(first.len(), 1 | 2))?;
-        let (second, rest) = next(rest)?;
-        let (third, time) = next(rest)?;
-        (matches!(second.len(), 1 | 2) && matches!(third.len(), 1 | 2 | 4))
-            .then(|| NumericDate { parts: [first, second, third], time: time.trim_start_matches(',') })
+        let run = |text: &'a str, of: fn(&u8) -> bool| text.split_at(text.bytes().take_while(of).count());
+        let digits = |text| run(text, u8::is_ascii_digit);
+        let gap = |text| run(text, |it| it.is_ascii_whitespace() || it.is_ascii_punctuation() && *it != b':');
+        let (lead, rest) = gap(text);
+        let (first, rest) = digits(rest);
+        if lead.contains(['-', '+', '.']) || !matches!(first.len(), 1 | 2 | 6) {
+            return None;
+        }
+        if first.len() == 6 {
+            let is_year = rest.starts_with(['-', '/', '.']);
+            let parts = [&first[..2], &first[2..4], &first[4..]];
+            return (!is_year).then_some(NumericDate { parts, time: rest, is_usual: false });
+        }
+        let (before, rest) = gap(rest);
+        let named = Some(run(rest, u8::is_ascii_alphabetic)).filter(|(word, _)| month_named(word).is_some());
+        let (second, rest) = named.unwrap_or_else(|| digits(rest));
+        let (after, rest) = gap(rest);
+        let (third, time) = digits(rest);
+        let is_date =
+            matches!((named, second.len(), third.len()), (None, 1 | 2, 1 | 2 | 4) | (Some(_), _, 1 | 2));
+        let is_usual = lead.is_empty()
+            && named.is_none()
+            && [before, after].iter().all(|gap| ["/", ".", "-", ""].contains(&gap.trim_end()));
+        is_date.then(|| NumericDate {
+            parts: [first, second, third],
+            time: time.trim_start_matches(','),
+            is_usual,
+        })
     }
 
     pub fn has_whole_year(&self) -> bool {
@@ -203,20 +239,31 @@ impl<'a> NumericDate<'a> {
 
     /// In ISO's spelling. A year of two digits is from 1970 to 2069, as in PostgreSQL.
     pub fn in_order(&self, order: DateOrder) -> Option<String> {
+        let named = month_named(self.parts[1]);
         let [year, month, day] = match (order, self.parts) {
+            // Those who put the month first write `03-Apr-24` too.
+            (DateOrder::Mdy, [day, month, year]) if named.is_some() => [year, month, day],
             (DateOrder::Dmy, [day, month, year])
             | (DateOrder::Mdy, [month, day, year])
             | (DateOrder::Ymd, [year, month, day]) => [year, month, day],
         };
         let within =
             |text: &str, most| text.parse::<u8>().ok().filter(|n| text.len() <= 2 && (1..=most).contains(n));
-        let (month, day) = (within(month, 12)?, within(day, 31)?);
+        let (month, day) = (named.or_else(|| within(month, 12))?, within(day, 31)?);
         let year = match (year.len(), year.parse::<u16>().ok()?) {
             (4, year) => year,
             (_, year) => year + if year < 70 { 2000 } else { 1900 },
         };
         Some(format!("{year:04}-{month:02}-{day:02}{}", self.time))
     }
+}
+
+/// By three or more of its first letters.
+fn month_named(word: &str) -> Option<u8> {
+    let is_meant = |name: &str| {
+        word.len() >= 3 && name.get(..word.len()).is_some_and(|it| it.eq_ignore_ascii_case(word))
+    };
+    (1..).zip(MONTHS).find_map(|(number, name)| is_meant(name).then_some(number))
 }
 
 /// With a point, and nothing between its thousands. None if it is no number with that mark.
@@ -267,6 +314,17 @@ mod tests {
             ),
             (Class::Dated, "04/25/2024|03-04-2024|25/04/2024", "2024-04-25|2024-03-04|!"),
             (Class::Dated, "25/12/23|2024-03-04|31/12/99|1/2/03", "?|2024-03-04|1999-12-31|2003-02-01"),
+            (
+                Class::Dated,
+                "030424|20240403|123456-01-02|311299 1030|030424",
+                "?|20240403|123456-01-02|1999-12-31 1030|2024-04-03",
+            ),
+            (
+                Class::Dated,
+                "03-Apr-24|03APR99|3 April 2024|99-Apr-03|24-Apr-03",
+                "?|1999-04-03|3 April 2024|1999-04-03|2024-04-03",
+            ),
+            (Class::Dated, "03 / 04 / 2024|03_04_2024|03,04,2024|#03/04/2024#|'03/04/2024", "?|?|?|?|?"),
             (Class::Fraction, "1,234|1 234|2,5|1.234|1.5", "?|1234|2.5|1234|!"),
             (Class::Fraction, "1.234|-1,234.5e3|1,23|NaN", "1.234|-1234.5e3|!|NaN"),
             (Class::Whole, "1.000| 12 | |2.0|1.000|2.5|NA", "?|12|NULL|2|1|2.5|!"),

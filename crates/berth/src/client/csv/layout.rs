@@ -138,6 +138,11 @@ impl Layout {
             "line {line} begins with a byte order mark, as where files were joined: load each as a file of its own"
         );
         ensure!(
+            self.options.quote.is_some() || !record.may_have_ditto_marks(self.dialect.delimiter.into()),
+            "line {line} has a lone \" as a field, which may be a ditto mark or begin a value of several lines: give \
+             --quote none to load each line as it is written, or --quote '\"' to join them"
+        );
+        ensure!(
             width == expected,
             "line {line} has {width} fields, and the first has {expected}: correct it, or give --delimiter or --quote, \
              or --skip with the number of lines above the header"

@@ -69,6 +69,27 @@ impl Record {
         self.fields.iter().map(|(range, is_quoted)| (&self.text[range.clone()], *is_quoted))
     }
 
+    /// Whether a quote that stands alone has joined lines that could each be a row, up to another such or an inch mark.
+    pub fn may_have_ditto_marks(&self, delimiter: char) -> bool {
+        let ends_field = |it: char| it == delimiter || it == '\r' || it == '\n';
+        let joins_lines = |text: &str| {
+            text.starts_with(ends_field)
+                && text.ends_with(|it: char| ends_field(it) || it.is_numeric())
+                && text.contains(['\r', '\n'])
+        };
+        if !self.fields().any(|(text, is_quoted)| {
+            is_quoted && joins_lines(text.trim_matches(|it| it == ' ' && it != delimiter))
+        }) {
+            return false;
+        }
+        let fields = self
+            .fields()
+            .map(|(text, is_quoted)| if is_quoted { format!("\"{text}\"") } else { text.into() });
+        let written = Vec::from_iter(fields).join(&delimiter.to_string());
+        let mut lines = written.split(['\r', '\n']).filter(|line| !line.trim().is_empty());
+        lines.all(|line| line.split(delimiter).count() >= self.width())
+    }
+
     /// A line of nothing but delimiters and spaces.
     pub fn is_empty(&self) -> bool {
         self.fields().all(|(text, is_quoted)| !is_quoted && text.trim().is_empty())
