@@ -12,4 +12,4 @@
 
 **Cost.** Earlier builds cannot read that text, so a table refuses it with `0A000` until feature version 5. During an upgrade, an earlier worker may be a microsecond off with such a constant.
 
-**What is left.** An Arrow client gets the equal interval with days, since Arrow has no such value: `test_centuries_of_hours_through_arrow` is expected to fail. A sum of over 240,000 years has days too, where PostgreSQL's ends at 292,000.
+**What is left.** An Arrow client gets `22008`, since Arrow has no such value. At first it got days, which add otherwise across a change of the clocks. A sum of over 240,000 years has days too, where PostgreSQL's ends at 292,000.

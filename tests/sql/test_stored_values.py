@@ -6,9 +6,9 @@ import psycopg
 import pyarrow
 import pyarrow.parquet
 import pytest
+from adbc_driver_flightsql import dbapi as flight
 
 from cluster import ask
-from known_bugs import expect, known_bug
 
 TIME, DATES, TIMESTAMPS = 1083, 1182, 1115
 
@@ -107,11 +107,45 @@ def test_an_infinite_date_does_not_come_in(cluster, db, tmp_path, kind, arrow, e
     assert ask(db, f"SELECT count(*) FROM valid_{kind}") == [(1,)]
 
 
-@known_bug("Arrow has no interval with over 292 years of hours")
-def test_centuries_of_hours_through_arrow(db):
-    with db.cursor().copy("COPY (SELECT interval '4000000 hours' AS took) TO STDOUT (FORMAT arrow)") as stream:
-        took = pyarrow.ipc.open_stream(b"".join(map(bytes, stream))).read_all()["took"][0].as_py()
-    expect(took.days == 0, took)
+@pytest.fixture(params=["copy", "flight"])
+def through_arrow(request, cluster, db):
+    """Gives a query's first column, or the SQLSTATE and the words of its error."""
+
+    def by_copy(query):
+        try:
+            with db.cursor().copy(f"COPY ({query}) TO STDOUT (FORMAT arrow)") as stream:
+                return pyarrow.ipc.open_stream(b"".join(map(bytes, stream))).read_all()[0].to_pylist()
+        except psycopg.Error as error:
+            return f"{error.sqlstate} {error}"
+
+    def by_flight(query):
+        login = {"username": db.info.user, "password": db.info.password}
+        address = cluster.coordinators[0].http.replace("http", "grpc")
+        with flight.connect(address, db_kwargs=login, autocommit=True) as link, link.cursor() as cursor:
+            try:
+                cursor.execute(query)
+                return cursor.fetch_arrow_table()[0].to_pylist()
+            except (flight.Error, pyarrow.ArrowException) as error:
+                return str(error)
+
+    return by_copy if request.param == "copy" else by_flight
+
+
+def test_a_value_that_arrow_lacks_is_refused(through_arrow):
+    for value in ["interval '4000000 hours'", "interval '-2562047:47:16.854776'", "time '24:00'"]:
+        for shape in ["{}", "ARRAY[NULL, {}]", "ROW(1, {})", "ROW(1.5::numeric, ARRAY[{}])"]:
+            error = through_arrow(f"SELECT {shape.format(value)}")
+            assert "22008" in error and "cast its column to TEXT" in error, (shape, value)
+    assert through_arrow("SELECT interval '4000000 hours'::text") == ["4000000:00:00"]
+
+
+def test_the_last_values_that_arrow_has_are_exact(through_arrow):
+    for sign in "+-":
+        [took] = through_arrow(f"SELECT interval '1000 years 300000 days {sign}2562047:47:16.854775'")
+        assert tuple(took) == (12_000, 300_000, int(f"{sign}9223372036854775000"))
+    assert str(*through_arrow("SELECT time '23:59:59.999999'")) == "23:59:59.999999"
+    hidden = "SELECT nullif(n * interval '4000000 hours', '4000000 hours') FROM generate_series(1, 1) n"
+    assert through_arrow(hidden) == [None]
 
 
 @pytest.mark.parametrize("form", ["text", "csv", "binary"])

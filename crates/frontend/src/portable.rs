@@ -3,10 +3,15 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, RecordBatch, RecordBatchOptions, StructArray};
-use arrow::compute::cast;
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Schema, SchemaRef};
+use arrow::compute::{cast, filter, is_not_null};
+use arrow::datatypes::{
+    DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, IntervalMonthDayNanoType, Schema, SchemaRef,
+    Time64MicrosecondType,
+};
+use arrow::temporal_conversions::MICROSECONDS_IN_DAY;
 use berth_binder::outputs::Output;
 use berth_coordinator::{Charge, Quota};
+use berth_sql::functions::datetime::long_times::unpacked;
 use berth_sql::functions::items::{Items, lists};
 use berth_sql::functions::keys::holds;
 use berth_sql::functions::number::column::rows;
@@ -51,10 +56,37 @@ pub fn portable(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> 
         .columns()
         .iter()
         .zip(schema.fields())
-        .map(|(column, field)| converted(column, field.data_type()));
+        .map(|(column, field)| check_times(column).and_then(|()| converted(column, field.data_type())));
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
     RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_>>()?, &options)
         .map_err(Error::internal)
+}
+
+/// Fails if a client would take a time or an interval for another.
+fn check_times(column: &ArrayRef) -> Result<()> {
+    if !holds(column.data_type(), |kind| matches!(kind, DataType::Interval(_) | DataType::Time64(_))) {
+        return Ok(());
+    }
+    let lacks = |what: &str| {
+        Err(Code::DatetimeOverflow.error(format!("Arrow has no {what}: cast its column to TEXT")))
+    };
+    // What lies under a NULL is no value.
+    let values = is_not_null(column).and_then(|valid| filter(column, &valid)).map_err(Error::internal)?;
+    if let Some(intervals) = values.as_primitive_opt::<IntervalMonthDayNanoType>()
+        && intervals.values().iter().any(|value| unpacked(*value).days != value.days)
+    {
+        return lacks("interval with over 292 years of hours");
+    }
+    if let Some(times) = values.as_primitive_opt::<Time64MicrosecondType>()
+        && times.values().contains(&MICROSECONDS_IN_DAY)
+    {
+        return lacks("time 24:00:00");
+    }
+    match values.data_type() {
+        DataType::List(_) => check_times(&Items::of(&values).values),
+        DataType::Struct(_) => values.as_struct().columns().iter().try_for_each(check_times),
+        _ => Ok(()),
+    }
 }
 
 fn converted(column: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
