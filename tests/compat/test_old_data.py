@@ -1,6 +1,7 @@
 """Every build opens the data folders that earlier builds left. `archives.py` made them."""
 
 import json
+import subprocess
 import tarfile
 import time
 
@@ -9,7 +10,6 @@ import pytest
 
 from archives import HERE, rows_of
 from cluster import Cluster, wait_until
-from known_bugs import expect, known_bug
 
 
 def check(cluster, recorded):
@@ -78,11 +78,30 @@ def test_old_data_is_carried_over_by_seals_though_workers_crash(tmp_path):
     assert not cluster.panics()
 
 
-@known_bug("a VARCHAR without a length that an earlier build made is a TEXT beside a CHAR")
-def test_an_old_varchar_equals_a_char(tmp_path):
+def test_an_old_varchar_is_a_text_in_every_way_until_it_is_altered(tmp_path):
+    """Those builds took `VARCHAR` for a name of `TEXT`. Each answer is PostgreSQL's for the type that is shown."""
     with tarfile.open(HERE / "5970c6f-embedded.tar.xz") as files:
         files.extractall(tmp_path)
-    with Cluster(tmp_path, workers=3) as cluster:
-        cluster.sql("INSERT INTO wide (id, code) VALUES (-1, 'OSL ')")
-        found = cluster.sql("SELECT code = 'OSL'::char(5) FROM wide WHERE id = -1")
-    expect(found == [(True,)], found)
+    with Cluster(tmp_path, workers=3) as cluster, cluster.connect() as db:
+
+        def printed(program, *flags):
+            return subprocess.run([program, cluster.url, *flags], capture_output=True, check=True, text=True).stdout
+
+        def check_code(kind, oid, equals_char):
+            listed = (
+                "SELECT data_type FROM information_schema.columns WHERE table_name = 'wide' AND column_name = 'code'"
+            )
+            assert db.execute(listed).fetchall() == [(kind,)]
+            assert f"\ncode|{kind}|" in printed("psql", "-AXc", r"\d wide")
+            assert f" code {kind}," in printed("pg_dump", "--schema-only", "--table=wide")
+            db.pgconn.prepare(b"", b"SELECT code FROM wide")
+            assert db.pgconn.describe_prepared(b"").ftype(0) == oid
+            found = db.execute("SELECT code, code = 'OSL'::char(5), note = 'OSL'::char(5) FROM wide WHERE id = -1")
+            assert found.fetchall() == [("OSL ", equals_char, False)]
+
+        db.execute("INSERT INTO wide (id, code, note) VALUES (-1, 'OSL ', 'OSL ')")
+        check_code("text", 25, equals_char=False)
+        db.execute("FINISH UPGRADE")
+        check_code("text", 25, equals_char=False)
+        db.execute("ALTER TABLE wide ALTER code TYPE VARCHAR")
+        check_code("character varying", 1043, equals_char=True)
