@@ -69,7 +69,7 @@ Two faults showed later. A cast put inside a grouping set's constant output no l
 
 ## What is left
 
-- A constant that a build up to 33dacdf stored without an offset is still read in each reader's zone. [Nothing records its creator's](bugs/earlier_definitions_have_no_zone.md).
+- A constant that a build up to 33dacdf stored without an offset gets the zone of the session that converts it. [Nothing records its creator's](bugs/earlier_definitions_have_no_zone.md).
 - A converted view that calls one of DataFusion's functions which the table lacks works, but a `pg_dump` of it cannot be restored.
 - In an earlier view a quotient has PostgreSQL's digits and no longer 16 places.
 - Every rollup is built again once, since its id digests its plan.

@@ -2,7 +2,7 @@
 
 import shutil
 import subprocess
-from datetime import datetime
+from datetime import UTC, datetime
 
 import pytest
 
@@ -44,6 +44,25 @@ def test_old_views_give_the_same_in_every_zone_after_a_dump(old):
     assert restore(old, first) is None
     assert answers(old) == before
     assert dump(old).count(b"CAST(") == first.count(b"CAST(")
+
+
+@pytest.mark.parametrize(("zone", "hour", "recent"), [("UTC", 9, [(2,)]), ("Europe/Oslo", 8, [(1,), (2,)])])
+def test_an_instant_without_an_offset_gets_the_zone_of_its_conversion(start_cluster, tmp_path, zone, hour, recent):
+    cluster = start_cluster(workers=1)
+    with cluster.connect() as db:
+        db.execute(f"SET TIME ZONE '{zone}'")
+        for backup in BACKUP, BACKUP.with_name("33dacdf-default.tar.xz"):
+            shutil.unpack_archive(backup, tmp_path / backup.stem)
+            db.execute(f"RESTORE FROM '{tmp_path / backup.stem}'")
+        db.execute("SET TIME ZONE 'Asia/Tokyo'")
+        since = ask(db, "INSERT INTO earlier (id) VALUES (1) RETURNING since")
+        assert since == [(datetime(2024, 1, 1, hour, tzinfo=UTC),)]
+    found = answers(cluster)
+    assert all(rows == found["UTC", view] for (_, view), rows in found.items()), found
+    assert found["UTC", "recent"] == recent
+    # These compared local times, which no zone changes.
+    assert found["UTC", "march"] == [(1, "2024-03-01")] and found["UTC", "listed"] == [(1,)]
+    assert found["UTC", "counts"] == [(False, 1), (True, 1)]
 
 
 def test_an_old_view_is_replaced_by_its_own_text(old):

@@ -11,7 +11,7 @@ import pytest
 from adbc_driver_flightsql import dbapi as flight
 
 from cluster import ROOT, ask
-from known_bugs import expect, known_bug
+from known_bugs import expect
 
 COLUMNS = "code CHAR(5) PRIMARY KEY, name VARCHAR(4), at TIMESTAMP(0)"
 WRITTEN = ("OSL  ", "Oslo  ", datetime(2024, 1, 1, 10, 0, 0, 600_000))
@@ -60,15 +60,15 @@ def test_a_restored_definition_means_the_same(cluster, db, tmp_path):
     assert ask(db, "UPDATE restored SET name = 'Bergen'") == "22001"
 
 
-@known_bug("a definition of an earlier build has no offsets, and is read in each reader's zone")
 def test_an_earlier_definition_means_the_same_to_all(db, tmp_path):
     """The backup is of `CREATE TABLE earlier (id INT, since TIMESTAMPTZ DEFAULT '2024-01-01 09:00')`."""
     shutil.unpack_archive(ROOT / "tests/compat/backups/33dacdf-default.tar.xz", tmp_path)
     db.execute(f"RESTORE TABLE earlier AS later FROM '{tmp_path}'")
     for zone in ["UTC", "Asia/Tokyo"]:
         db.execute(f"SET TIME ZONE '{zone}'; INSERT INTO later (id) VALUES (1)")
-    [(instants,)] = db.execute("SELECT count(DISTINCT since) FROM later")
-    expect(instants == 1)
+        with db.cursor().copy("COPY later (id) FROM STDIN") as rows:
+            rows.write_row([2])
+    assert ask(db, "SELECT since FROM later") == [(datetime(2024, 1, 1, 9, tzinfo=UTC),)] * 4
 
 
 def test_an_earlier_view_still_appends_its_item(db, tmp_path):

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use berth_sql::Tables;
+use berth_sql::literals::Zone;
 use berth_sql::optimise::Optimiser;
 use berth_types::{Binding, Column, PlainSource, PlainView, Result, SeenColumn, StoredSql, Table, View};
 
@@ -61,9 +62,10 @@ fn as_written(sql: &str, uses: &Uses) -> Result<String> {
     with_tokens_replaced(sql, |start| uses.instants.get(&start).map(print::quoted))
 }
 
-/// The table with its query and its defaults printed anew, by the names that tables and columns have now.
-pub fn reprinted(table: &Table, tables: &Tables) -> Result<Table> {
-    let (mut now, environment) = (table.clone(), Environment::new(tables));
+/// The table with its query and its defaults printed anew, by the names that tables and columns have now. An instant
+/// that was stored without an offset gets that of `zone`, except in a materialized view, which has its own.
+pub fn reprinted(table: &Table, tables: &Tables, zone: Zone) -> Result<Table> {
+    let (mut now, environment) = (table.clone(), Environment { zone, ..Environment::new(tables) });
     let form_for = |sql: &str| {
         if StoredSql::of(sql).0 == StoredSql::Resolved { StoredSql::Resolved } else { StoredSql::Converted }
     };

@@ -7,6 +7,7 @@ use berth_binder::parse::with_statement;
 use berth_binder::stored::reprinted;
 use berth_binder::types::Type;
 use berth_sql::Tables;
+use berth_sql::literals::Zone;
 use berth_types::{
     Binding, Column, ColumnType, Name, PlainSource, PlainView, SeenColumn, Table, TableState, View,
     ViewSource,
@@ -37,7 +38,7 @@ fn a_materialized_view_has_the_numerics_that_its_query_has_now() {
     };
     let listed = [("year", ColumnType::Integer), ("mean", ColumnType::Double), ("calls", ColumnType::BigInt)];
     let written = Table { view: Some(view.into()), ..table("yearly", &listed) };
-    let converted = reprinted(&written, &beside_call(&written)).unwrap();
+    let converted = reprinted(&written, &beside_call(&written), Zone::default()).unwrap();
     for yearly in [written, converted] {
         let tables = beside_call(&yearly);
         let types = with_statement("SELECT * FROM yearly", |statement| {
@@ -46,6 +47,43 @@ fn a_materialized_view_has_the_numerics_that_its_query_has_now() {
         });
         assert_eq!(types.unwrap(), [Type::NUMERIC, Type::NUMERIC, Type::INT8]);
     }
+}
+
+#[test]
+fn a_materialized_view_keeps_its_zone_whoever_converts_it() {
+    let view = View {
+        sql: "SELECT count(*) FROM call WHERE day::timestamptz > '2024-01-01 09:00'".into(),
+        time_zone: "Asia/Tokyo".into(),
+        sources: vec![ViewSource { table: call(), columns: vec![1] }],
+        bindings: Vec::new(),
+    };
+    let late = Table { view: Some(view.into()), ..table("late", &[("calls", ColumnType::BigInt)]) };
+    let converted = reprinted(&late, &beside_call(&late), Zone::of_session("America/Lima").unwrap());
+    let sql = &converted.unwrap().view.unwrap().sql;
+    assert!(sql.contains("'2024-01-01 09:00:00'::timestamp"), "{sql}");
+}
+
+#[test]
+fn an_instant_is_in_utc_for_every_reader_until_it_is_converted() {
+    let constants = |instant: &str, zone| {
+        let sql = format!("SELECT '{instant}'::timestamptz = ANY('{{{instant}}}'::timestamptz[])");
+        let plain_view = Some(PlainView { sql, sources: Vec::new() }.into());
+        let tables = beside_call(&Table { plain_view, ..table("since", &[("is", ColumnType::Boolean)]) });
+        let environment = Environment { zone: Zone::of_session(zone).unwrap(), ..Environment::new(&tables) };
+        let found = with_statement("SELECT * FROM since", |statement| {
+            let mut found = Vec::new();
+            bind::statement(&statement, &environment)?.query.each_expr(&mut |part| {
+                if let berth_binder::tree::Kind::Constant(value) = &part.kind {
+                    found.push(value.clone());
+                }
+            });
+            Ok(found)
+        });
+        found.unwrap()
+    };
+    let meant = constants("2024-01-01 09:00+00", "UTC");
+    assert_eq!(meant.len(), 2);
+    assert_eq!(constants("2024-01-01 09:00", "Asia/Tokyo"), meant);
 }
 
 #[test]
@@ -60,7 +98,7 @@ fn dates_are_binned_as_local_times_in_a_view_that_lists_one() {
             sources: vec![source],
         };
         let weeks = Table { plain_view: Some(view.into()), ..table("weeks", &[("week", listed)]) };
-        reprinted(&weeks, &beside_call(&weeks)).unwrap().plain_view.unwrap().sql
+        reprinted(&weeks, &beside_call(&weeks), Zone::default()).unwrap().plain_view.unwrap().sql
     };
     assert!(!converted(ColumnType::Timestamp).contains("with time zone"));
     assert!(converted(ColumnType::TimestampTz).contains("day::timestamp with time zone"));
@@ -75,7 +113,7 @@ fn what_only_earlier_builds_took_is_converted() {
         };
         let view = PlainView { sql: format!("SELECT {value} FROM call"), sources: vec![source] };
         let earlier = Table { plain_view: Some(view.into()), ..table("earlier", &[]) };
-        reprinted(&earlier, &beside_call(&earlier)).unwrap().plain_view.unwrap().sql
+        reprinted(&earlier, &beside_call(&earlier), Zone::default()).unwrap().plain_view.unwrap().sql
     };
     for (written, meant) in [
         ("n::text[]", r#"ARRAY["call".n::text]"#),

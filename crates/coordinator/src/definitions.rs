@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use berth_catalog::Snapshot;
 use berth_planner::{Description, Standalone, Tables};
+use berth_sql::literals::Zone;
 use berth_types::{Code, Column, PlainView, Result, Table};
 
 use crate::planners::Job;
@@ -34,9 +35,16 @@ impl Coordinator {
     }
 
     /// One of `tables`, with its query and its defaults printed anew. The inner error says why this build cannot read
-    /// them, which must not fail a dump, a restore or an upgrade of all the rest.
-    pub async fn reprinted(&self, user: &str, table: &Table, tables: &Tables) -> Result<Result<Table>> {
-        let job = Job::Reprint { key: table.name.clone(), sql: table.view_sql().unwrap_or_default().into() };
+    /// them, which must not fail a dump, a restore or an upgrade of all the rest. `zone` is for instants without an offset.
+    pub async fn reprinted(
+        &self,
+        user: &str,
+        table: &Table,
+        tables: &Tables,
+        zone: Zone,
+    ) -> Result<Result<Table>> {
+        let job =
+            Job::Reprint { key: table.name.clone(), sql: table.view_sql().unwrap_or_default().into(), zone };
         match self.planners.run(user, &job, tables).await.and_then(|reply| reply.decode()) {
             Err(error) if matches!(error.code, Code::Busy | Code::Unavailable) => Err(error),
             outcome => Ok(outcome),

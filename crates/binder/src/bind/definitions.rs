@@ -50,9 +50,9 @@ pub fn new_view(
     Ok(binder.finish(query, None))
 }
 
-/// That of a plain view which exists.
+/// That of a plain view which exists. An instant without an offset is read in the environment's zone.
 pub fn plain_view(table: &Table, view: &PlainView, environment: &Environment) -> Result<Query> {
-    Binder::new(environment).view_query(table, view)
+    in_own_zone(environment).view_query(table, view)
 }
 
 /// That of a materialized view, which gives `columns` if they are known. Its tables have no rows.
@@ -74,7 +74,8 @@ pub fn materialized_view(
             binding,
         }
     };
-    let mut binder = Binder::new(environment);
+    let mut binder = in_own_zone(environment);
+    binder.earlier.is_materialized = true;
     let sources = view.bindings().into_iter().map(source).collect();
     let query = binder.stored_query(statement, StoredSql::of(&view.sql).0, sources, columns)?;
     Ok(binder.finish(query, None))
@@ -98,8 +99,15 @@ pub fn as_created<T>(
 
 /// The value of a column's default, which its type can be given by assignment. `form` is how to read its text.
 pub fn default(column: &Column, form: StoredSql, environment: &Environment) -> Result<(Expr, Uses)> {
-    let mut binder = Binder::new(environment);
+    let mut binder = in_own_zone(environment);
     Ok((binder.default_as(column, form)?, binder.uses))
+}
+
+/// For an environment whose zone is the definition's, and not a reader's.
+fn in_own_zone<'a>(environment: &'a Environment<'a>) -> Binder<'a> {
+    let mut binder = Binder::new(environment);
+    binder.earlier.zone = environment.zone.clone();
+    binder
 }
 
 /// Fails unless `sql` can stand in that place. Says whether it is volatile.
@@ -133,23 +141,37 @@ impl Binder<'_> {
     ) -> Result<Query> {
         self.open_views.push(OpenView { sources });
         let outer = (take(&mut self.scopes), take(&mut self.with_queries), self.stored.replace(form));
-        let had_local_dates = take(&mut self.earlier.has_local_dates);
-        let mut query = as_query(statement).and_then(|query| self.query(query));
+        let lists_local_time = |query: &Query| {
+            let instants =
+                query.columns.iter().zip(columns).filter(|(output, _)| output.of.is(Type::TIMESTAMPTZ));
+            instants.map(|(_, column)| Type::of_column(column)).any(|listed| listed.is(Type::TIMESTAMP))
+        };
+        let mut query = self.by_its_age(|binder| binder.query(as_query(statement)?), lists_local_time);
         if form == StoredSql::Written {
-            // Only the listed type shows which builds' meaning it has.
-            let was_local = |(output, column): (&crate::tree::Column, &Column)| {
-                output.of.is(Type::TIMESTAMPTZ) && Type::of_column(column).is(Type::TIMESTAMP)
-            };
-            if query.as_ref().is_ok_and(|query| query.columns.iter().zip(columns).any(was_local)) {
-                self.earlier.has_local_dates = true;
-                query = as_query(statement).and_then(|query| self.query(query));
-            }
             query = query.and_then(|query| self.as_listed(query, columns));
         }
         (self.scopes, self.with_queries, self.stored) = outer;
-        self.earlier.has_local_dates = had_local_dates;
         self.open_views.pop();
         query
+    }
+
+    /// Binds a text. An earlier build's is bound again if its dates were local times, as it may show itself, or as
+    /// `was_local` sees from the first outcome.
+    pub(super) fn by_its_age<T>(
+        &mut self,
+        bind: impl Fn(&mut Self) -> Result<T>,
+        was_local: impl Fn(&T) -> bool,
+    ) -> Result<T> {
+        let outer = (take(&mut self.earlier.has_local_dates), take(&mut self.earlier.signs));
+        let mut bound = bind(self);
+        if self.is_earlier()
+            && bound.as_ref().is_ok_and(|it| self.earlier.signs.show_local_dates() || was_local(it))
+        {
+            self.earlier.has_local_dates = true;
+            bound = bind(self);
+        }
+        (self.earlier.has_local_dates, self.earlier.signs) = outer;
+        bound
     }
 
     /// Casts the outputs whose types are not those of the columns that the catalog lists.
@@ -224,7 +246,7 @@ impl Binder<'_> {
     fn default_as(&mut self, column: &Column, form: StoredSql) -> Result<Expr> {
         let (outer, to) = (self.stored.replace(form), Type::of_column(column).unmodified());
         let value = match &column.default {
-            Some(sql) => self.standalone(sql, Standalone::Default)?,
+            Some(sql) => self.by_its_age(|binder| binder.standalone(sql, Standalone::Default), |_| false)?,
             None => Bound::Unknown(Unknown::Null),
         };
         let value = match value {

@@ -42,7 +42,7 @@ pub enum Job {
     /// Gives what [`berth_planner::default`] does.
     DefineDefault { column: Column, options: Options, is_upgraded: bool },
     /// Gives what [`berth_planner::reprinted`] does, for the table or view that has this key and query.
-    Reprint { key: String, sql: Arc<str> },
+    Reprint { key: String, sql: Arc<str>, zone: Zone },
     /// Gives, for each, what [`berth_planner::check_standalone`] does.
     CheckStandalone { texts: Vec<String>, place: Standalone },
     /// Gives the bytes of [`Introspector::query`].
@@ -197,7 +197,9 @@ impl Job {
             Job::DefineDefault { column, options, is_upgraded } => {
                 reply(&berth_planner::default(&column, &options, is_upgraded))
             }
-            Job::Reprint { key, .. } => reply(&berth_planner::reprinted(&tables[&key].table, tables)),
+            Job::Reprint { key, zone, .. } => {
+                reply(&berth_planner::reprinted(&tables[&key].table, tables, zone))
+            }
             Job::CheckStandalone { texts, place } => reply(
                 &texts
                     .iter()

@@ -216,7 +216,9 @@ impl Introspection {
             relations.iter_mut().filter(|it| it.definition.is_some() && (wants_all || is_numbered(it)));
         for view in Vec::from_iter(views) {
             let Some(state) = tables.get(&Name::key(&view.schema, &view.name)) else { continue };
-            if let Ok(now) = self.coordinator.reprinted(&login.name, &state.table, tables).await? {
+            if let Ok(now) =
+                self.coordinator.reprinted(&login.name, &state.table, tables, Default::default()).await?
+            {
                 view.definition = now.view_sql().map(|sql| berth_types::StoredSql::of(sql).1.to_owned());
                 view.is_reprinted = true;
             }

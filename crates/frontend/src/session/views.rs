@@ -134,13 +134,16 @@ impl Session {
     }
 
     /// Stores resolved those views and defaults that an earlier build has left as they were written, if they are
-    /// `wanted`. One that this build cannot read stays as it is.
+    /// `wanted`. One that this build cannot read stays as it is. Their creators' zones were not stored, so this
+    /// session's stands in for them.
     pub(super) async fn convert_definitions(&mut self, wanted: impl Fn(&Table) -> bool) -> Result<()> {
         let snapshot = self.newest().await?;
         let tables = snapshot.tables.values().map(|state| &state.table);
         let is_due = |table: &&Arc<Table>| table.has_written_sql() && !table.is_temporary() && wanted(table);
         for table in Vec::from_iter(tables.filter(is_due).filter(|_| snapshot.stores_resolved_sql())) {
-            match self.frontend.coordinator.reprinted(&self.login.name, table, &snapshot.tables).await? {
+            let zone = self.settings.time_zone().clone();
+            match self.frontend.coordinator.reprinted(&self.login.name, table, &snapshot.tables, zone).await?
+            {
                 Ok(converted) => self.writes().alter_table(table.clone(), Arc::new(converted)),
                 Err(error) => self.notices.push(format!(
                     "the definition of {} \"{}\" stays as it was written: {error}",

@@ -91,7 +91,8 @@ impl Binder<'_> {
             _ if to.is_text() => Ok(Expr { of: to, ..text(written) }),
             _ => {
                 let texts: ArrayRef = Arc::new(StringViewArray::from(vec![written]));
-                let values = reading::column(&texts, &to.form(), &self.environment.zone, false);
+                let zone = if self.is_earlier() { &self.earlier.zone } else { &self.environment.zone };
+                let values = reading::column(&texts, &to.form(), zone, false);
                 let value = values.and_then(|values| ScalarValue::try_from_array(&values, 0));
                 Ok(constant(value.map_err(berth_sql::error)?, to))
             }

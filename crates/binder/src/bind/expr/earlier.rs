@@ -30,12 +30,40 @@ pub struct Earlier {
     widened_columns: HashSet<ColumnId>,
     /// Whether a date that a function takes is a local time, and no instant, as it was before time zones.
     pub(in crate::bind) has_local_dates: bool,
+    pub(in crate::bind) signs: Signs,
+    /// That of an instant without an offset. Its creator's was not stored, so it is UTC for every reader.
+    pub(in crate::bind) zone: Zone,
+    /// A materialized view has always had its creator's zone, and is read in no other.
+    pub(in crate::bind) is_materialized: bool,
+}
+
+/// What one definition has shown of its age.
+#[derive(Default)]
+pub struct Signs {
+    lacks_offset: bool,
+    may_have_local_dates: bool,
+}
+
+impl Signs {
+    /// The builds that made instants of dates also wrote every instant's offset.
+    pub fn show_local_dates(&self) -> bool {
+        self.lacks_offset && self.may_have_local_dates
+    }
 }
 
 impl Binder<'_> {
     /// With the casts that an earlier build made of them, which let a line of the table take them.
     pub(super) fn earlier_arguments(&mut self, name: &str, arguments: Vec<Bound>) -> Result<Vec<Bound>> {
         let given = Vec::from_iter(arguments.iter().map(Bound::of));
+        let is_local = |value: &Bound| match value {
+            Bound::Unknown(Unknown::Quoted(text, _)) => {
+                !given.iter().flatten().any(|of| of.is(Type::TIMESTAMPTZ)) && depends_on_zone(text)
+            }
+            _ => value.of() == Some(Type::DATE),
+        };
+        let takes_dates =
+            matches!(name, "date_trunc" | "date_bin" | "generate_series") && arguments.iter().any(is_local);
+        self.earlier.signs.may_have_local_dates |= takes_dates;
         let wanted = match (name, &arguments[..]) {
             ("+" | "-" | "*", [Bound::Typed(left), Bound::Typed(right)])
                 if left.of.is_integer() && right.of.is_integer() && !self.was_narrow(&[left, right]) =>
@@ -51,14 +79,10 @@ impl Binder<'_> {
             }
             ("sum", [Bound::Typed(Expr { of: Type::FLOAT4, .. })]) => vec![Some(Type::FLOAT8)],
             ("round", [Bound::Typed(value)]) if value.of.is_integer() => vec![Some(Type::NUMERIC)],
-            ("date_trunc" | "date_bin" | "generate_series", _)
-                if self.earlier.has_local_dates && given.contains(&Some(Type::DATE)) =>
-            {
-                given
-                    .iter()
-                    .map(|of| of.map(|of| if of == Type::DATE { Type::TIMESTAMP } else { of }))
-                    .collect()
-            }
+            _ if takes_dates && self.earlier.has_local_dates => arguments
+                .iter()
+                .map(|it| if is_local(it) { Some(Type::TIMESTAMP) } else { it.of() })
+                .collect(),
             // It goes to the kernel, which reads text too.
             (_, [Bound::Unknown(Unknown::Quoted(..)), ..]) if name.starts_with("to_timestamp_") => {
                 vec![Some(Type::TEXT); given.len()]
@@ -213,9 +237,13 @@ impl Binder<'_> {
             |of: Type| matches!(of.base, Base::Date | Base::Timestamp | Base::Timestamptz) && !of.is_array();
         let is_number = |of: Type| of.category() == Category::Number;
         let meaning = match &value {
-            // It had no zone of its own, so it is read in each reader's.
             Bound::Unknown(Unknown::Quoted(text, _)) if to.is(Type::TIMESTAMPTZ) && depends_on_zone(text) => {
-                return Ok((self.coerce(value, Type::TIMESTAMP, context)?.into(), context));
+                if self.earlier.is_materialized {
+                    // The same instant, in the form whose plan names the view's rollups.
+                    return Ok((self.coerce(value, Type::TIMESTAMP, context)?.into(), context));
+                }
+                self.earlier.signs.lacks_offset = true;
+                return Ok((value, context));
             }
             Bound::Typed(Expr { of, .. }) if self.was_wrapped(*of, to) => {
                 let item = self.earlier_item(value, to)?;
