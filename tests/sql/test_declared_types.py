@@ -324,12 +324,15 @@ def test_a_view_of_the_months_of_a_date_serves_any_zone(cluster, db, zone):
         assert ask(db, sql)[0] == (datetime(2024, 1, 1, tzinfo=ZoneInfo(other)), 1)
 
 
-def test_arrow_gets_a_long_sum_of_intervals_at_its_length(cluster, db):
+def test_arrow_gets_a_long_sum_of_intervals_as_days_only_if_it_asks(cluster, db):
     login = {"username": db.info.user, "password": db.info.password}
     address = cluster.coordinators[0].http.replace("http", "grpc")
     with flight.connect(address, db_kwargs=login, autocommit=True) as link, link.cursor() as cursor:
-        cursor.execute("SELECT sum(interval '2000000 hours') FROM generate_series(1, 2)")
+        cursor.execute("SELECT justify_hours(sum(interval '2000000 hours')) FROM generate_series(1, 2)")
         assert cursor.fetchone() == ((0, 166_666, 16 * 3600 * 10**9),)
+        with pytest.raises(flight.Error, match="22008"):
+            cursor.execute("SELECT sum(interval '2000000 hours') FROM generate_series(1, 2)")
+            cursor.fetchone()
 
 
 @pytest.mark.parametrize("earlier", ["TEXT", "VARCHAR", "VARCHAR(5)"])
