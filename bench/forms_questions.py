@@ -45,7 +45,9 @@ def of_time(draw: random.Random) -> dict[str, Forms]:
     looker = f"((SELECT date_trunc('week', current_date) + (-{weeks} || ' week')::interval))"
     local = "(sold_at AT TIME ZONE 'UTC' AT TIME ZONE 'America/New_York')"
     midnight = "(TIMESTAMP '{}' AT TIME ZONE 'America/New_York' AT TIME ZONE 'UTC')".format
-    by_country = "SELECT country, sum(total) FROM sales LEFT JOIN customers USING (customer_id) WHERE store_id = 300 AND"
+    by_country = (
+        "SELECT country, sum(total) FROM sales LEFT JOIN customers USING (customer_id) WHERE store_id = 300 AND"
+    )
     return {
         "one month": filtered(
             {

@@ -6,6 +6,7 @@ use datafusion::sql::sqlparser::ast;
 
 use super::scope::only;
 use super::{Binder, Place, Scope, rename, unsupported, words};
+use crate::parse::{AS_OF_INNER, AS_OF_LEFT};
 use crate::tree::{ColumnId, Expr, FromItem, JoinKind, Kind, Relation, Source};
 use crate::types::{Context, Type};
 
@@ -47,6 +48,7 @@ impl Binder<'_> {
         operator: &ast::JoinOperator,
     ) -> Result<(FromItem, Scope)> {
         use ast::{JoinConstraint as Constraint, JoinOperator as Is};
+        let mut nearest = None;
         let (kind, constraint) = match operator {
             Is::Join(on) | Is::Inner(on) | Is::CrossJoin(on) => (JoinKind::Inner, on),
             Is::Left(on) | Is::LeftOuter(on) => (JoinKind::Left, on),
@@ -54,6 +56,14 @@ impl Binder<'_> {
             Is::FullOuter(on) => (JoinKind::Full, on),
             Is::Semi(on) | Is::LeftSemi(on) | Is::RightSemi(on) => (JoinKind::LeftSemi, on),
             Is::Anti(on) | Is::LeftAnti(on) | Is::RightAnti(on) => (JoinKind::LeftAnti, on),
+            Is::AsOf { match_condition, constraint } => match match_condition {
+                ast::Expr::Identifier(name) if name.value == AS_OF_INNER => (JoinKind::AsOf, constraint),
+                ast::Expr::Identifier(name) if name.value == AS_OF_LEFT => (JoinKind::LeftAsOf, constraint),
+                _ => {
+                    nearest = Some(match_condition);
+                    (JoinKind::LeftAsOf, constraint)
+                }
+            },
             _ => return Err(unsupported("this kind of join")),
         };
         let is_swapped = matches!(operator, Is::RightSemi(_) | Is::RightAnti(_));
@@ -69,7 +79,9 @@ impl Binder<'_> {
                 let names = left_scope.columns.iter().map(|(name, _)| name.clone());
                 names.filter(|name| right_scope.columns.iter().any(|(other, _)| other == name)).collect()
             }
-            Constraint::None if !matches!(operator, Is::CrossJoin(_)) && !self.is_earlier() => {
+            Constraint::None
+                if !matches!(operator, Is::CrossJoin(_) | Is::AsOf { .. }) && !self.is_earlier() =>
+            {
                 return Err(
                     Code::Syntax.error("syntax error: a JOIN needs ON or USING, unless it is a CROSS JOIN")
                 );
@@ -77,23 +89,27 @@ impl Binder<'_> {
             Constraint::On(_) | Constraint::None => Vec::new(),
         };
         let (mut merged, mut conditions) = (Vec::<(String, Expr)>::new(), Vec::new());
+        let is_as_of = matches!(kind, JoinKind::AsOf | JoinKind::LeftAsOf);
+        let ordered_by = shared.last().filter(|_| is_as_of && nearest.is_none()).cloned();
         for name in shared {
+            let comparison = if ordered_by.as_ref() == Some(&name) { ">=" } else { "=" };
             if merged.iter().any(|(earlier, _)| *earlier == name) {
                 let message = format!("column name \"{name}\" appears more than once in USING clause");
                 return Err(Code::DuplicateColumn.error(message));
             }
             let (a, b) = (take(&mut left_scope, &name, "left")?, take(&mut right_scope, &name, "right")?);
             merged.push((name, self.merged(a.clone(), b.clone(), kind)?));
-            conditions.push(self.operator("=", a.into(), b.into())?);
+            conditions.push(self.operator(comparison, a.into(), b.into())?);
         }
         let (left_is_optional, right_is_optional) = (
             matches!(kind, JoinKind::Right | JoinKind::Full),
-            matches!(kind, JoinKind::Left | JoinKind::Full),
+            matches!(kind, JoinKind::Left | JoinKind::Full | JoinKind::LeftAsOf),
         );
         let (relations, columns) = (left_scope.relations.len(), left_scope.columns.len());
         let mut both = left_scope;
         both.extend(right_scope)?;
-        if let Constraint::On(condition) = constraint {
+        let on = if let Constraint::On(condition) = constraint { Some(condition) } else { None };
+        for condition in on.into_iter().chain(nearest) {
             let work = |binder: &mut Self| {
                 binder.at(Place::plain("JOIN conditions"), |it| it.condition(condition, "JOIN/ON"))
             };

@@ -32,7 +32,7 @@ impl<'a> Lowerer<'a> {
         right: &'a FromItem,
         on: &'a Option<Expr>,
     ) -> Result<LogicalPlan> {
-        let right = match right {
+        let mut right = match right {
             // In `a, b LEFT JOIN LATERAL c`, `c` may read `a` too, so `a` and `b` are joined first.
             FromItem::Join(inner)
                 if (kind, on) == (JoinKind::Inner, &None)
@@ -58,6 +58,10 @@ impl<'a> Lowerer<'a> {
             JoinKind::Full => JoinType::Full,
             JoinKind::LeftSemi => JoinType::LeftSemi,
             JoinKind::LeftAnti => JoinType::LeftAnti,
+            JoinKind::AsOf | JoinKind::LeftAsOf => {
+                (right, condition) = self.as_range_join(left.schema(), right, condition)?;
+                if kind == JoinKind::AsOf { JoinType::Inner } else { JoinType::Left }
+            }
         };
         let (left, right, nulls) = (Arc::new(left), Arc::new(right), NullEquality::NullEqualsNothing);
         let join = logical::Join::try_new(

@@ -4,6 +4,7 @@
 //! suffix tells apart all that is in sight at once, and no more, so that a query which is written twice has one plan.
 
 mod arrays;
+mod as_of;
 mod calls;
 mod choices;
 mod expr;

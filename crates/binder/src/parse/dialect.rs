@@ -101,10 +101,11 @@ impl Dialect for Postgres {
                 || matches!(parser.peek_nth_token_ref(1).token, Token::Eq | Token::Period)
         };
         !ends_clause(word)
+            && (*word != MATCH_CONDITION || parser.peek_token_ref().token != Token::LParen)
             && (*word != SET || !assigns())
             && !matches!(
                 word,
-                CROSS | FULL | INNER | JOIN | LEFT | NATURAL | OUTER | RIGHT | TABLESAMPLE | USING
+                ASOF | CROSS | FULL | INNER | JOIN | LEFT | NATURAL | OUTER | RIGHT | TABLESAMPLE | USING
             )
     }
 

@@ -4,6 +4,7 @@
 //! `dialect` correct sqlparser, before and while it parses. If it still fails, `grammar` decides whether the client or
 //! Berth is at fault. [`skim`] is for callers that cannot afford to parse, and `screen` refuses what it would misread.
 
+mod as_of;
 mod dialect;
 mod grammar;
 mod nesting;
@@ -13,6 +14,7 @@ pub mod skim;
 mod strings;
 mod tokens;
 
+pub use as_of::{AS_OF_INNER, AS_OF_LEFT};
 pub use dialect::Postgres;
 pub use grammar::unless_valid;
 pub use nesting::with_expression;

@@ -97,7 +97,7 @@ pub fn repaired(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
         };
         done.0.extend(tokens.into_iter().map(|token| TokenWithSpan { token, span }));
     }
-    done.0
+    super::as_of::with_match_conditions(done.0)
 }
 
 /// Whether it is this word, in any case and without quotes.

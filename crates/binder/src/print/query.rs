@@ -169,6 +169,8 @@ impl Printer {
             JoinKind::Full => "FULL JOIN",
             JoinKind::LeftSemi => "LEFT SEMI JOIN",
             JoinKind::LeftAnti => "LEFT ANTI JOIN",
+            JoinKind::AsOf => "ASOF JOIN",
+            JoinKind::LeftAsOf => "ASOF LEFT JOIN",
         };
         let on = self.condition(" ON", &join.on)?.unwrap_or_default();
         Ok(format!("{left}{}{kind} {right}{on}", self.new_line()))

@@ -260,6 +260,10 @@ pub enum JoinKind {
     LeftSemi,
     /// Those that have none.
     LeftAnti,
+    /// Each row of the left side with the nearest of its matches, by the condition's one inequality.
+    AsOf,
+    /// The same, and the rows that have none.
+    LeftAsOf,
 }
 
 #[derive(Debug, Clone, PartialEq)]

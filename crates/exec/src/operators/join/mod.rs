@@ -34,9 +34,12 @@
 //! date or timestamp columns of the two sides.
 //! Such a join with an empty build side ends at once.
 //!
+//! Where a key has many build rows, inequalities between the sides narrow them by a [sorted lookup](sorted).
+//!
 //! The output is in no particular order.
 
 mod keys;
+mod sorted;
 mod spilled;
 mod table;
 
@@ -56,6 +59,7 @@ use datafusion::physical_expr::split_conjunction;
 use futures::{StreamExt, TryStreamExt};
 
 use self::keys::{Keys, whole_numbers};
+use self::sorted::{Bound, Limits, Sorted};
 use self::table::{JoinTable, Pairs, ProbeCursor, retain};
 use super::streams::{BATCH_ROWS, Output, Reader, generate};
 use super::{
@@ -80,6 +84,7 @@ struct Join {
     nulls_match: bool,
     /// What a pair with equal keys must also satisfy, and the columns that it reads.
     condition: Option<(Expr, Columns)>,
+    bounds: Vec<Bound>,
     output: Columns,
     emits_pairs: bool,
     /// In one batch.
@@ -105,6 +110,7 @@ struct Indexed<'a> {
     join: &'a Join,
     build: MarkedRows,
     table: JoinTable,
+    sorted: Option<Sorted<'a>>,
 }
 
 struct MarkedRows {
@@ -135,6 +141,7 @@ pub(super) fn compile(
     Ok(Arc::new(Join {
         sides,
         nulls_match: step.nulls_match,
+        bounds: Bound::all(&condition),
         condition,
         output,
         emits_pairs: step.emits_pairs,
@@ -188,12 +195,12 @@ impl Join {
 
     /// The same join, with the other side as its build side.
     fn swapped(&self) -> Join {
+        let condition =
+            self.condition.as_ref().map(|(condition, columns)| (condition.clone(), columns.swapped()));
         Join {
             sides: [self.sides[PROBE].clone(), self.sides[BUILD].clone()],
-            condition: self
-                .condition
-                .as_ref()
-                .map(|(condition, columns)| (condition.clone(), columns.swapped())),
+            bounds: Bound::all(&condition),
+            condition,
             output: self.output.swapped(),
             ..*self
         }
@@ -205,21 +212,25 @@ impl Join {
         let Side { input: side, keys, .. } = &self.sides[BUILD];
         let copies_whole =
             side.schema().fields().iter().any(|field| sizes::is_copied_whole(field.data_type()));
-        while let Some(rows) = input.next().await? {
+        while let Some(whole) = input.next().await? {
+            // A hot key's rows may be read back from a spill as one batch.
+            let rows = whole.slice(0, whole.num_rows().min(BATCH_ROWS));
             let own = buffered_bytes(&rows);
             // Batches are concatenated, which copies all but the text of views.
             let copy =
                 if copies_whole { own } else { own.min(rows.num_rows() * rows.num_columns() * SLOT_BYTES) };
-            let more = own + copy + Keys::bytes(&rows, keys, self.nulls_match);
+            let more =
+                own + copy + Keys::bytes(&rows, keys, self.nulls_match) + Bound::bytes(&self.bounds, &rows);
             let total = bytes + more + JoinTable::bytes(count + rows.num_rows());
             if batches.is_empty() {
                 share.require(total)?;
             } else if total > BUILD_BYTES_MAX || !share.fits(total)? {
-                input.put_back(rows);
+                input.put_back(whole);
                 break;
             }
             (count, bytes) = (count + rows.num_rows(), bytes + more);
             batches.push(compacted(&rows)?);
+            input.put_back(whole.slice(rows.num_rows(), whole.num_rows() - rows.num_rows()));
         }
         Ok(batches)
     }
@@ -232,7 +243,12 @@ impl Join {
             _ => concat_batches(self.sides[BUILD].input.schema(), &std::mem::take(&mut batches))?,
         };
         let table = JoinTable::build(self.keys_of(BUILD, &rows)?).await;
+        let sorted = match &self.condition {
+            Some((_, columns)) => Sorted::new(&self.bounds, columns, &rows, &table).await?,
+            None => None,
+        };
         Ok(Some(Indexed {
+            sorted,
             join: self,
             build: MarkedRows::new(rows, self.sides[BUILD].preserves.is_some()),
             table,
@@ -391,6 +407,10 @@ impl Indexed<'_> {
         let is_preserved = join.sides[PROBE].preserves.is_some();
         while let Some(rows) = input.try_next().await? {
             let mut cursor = self.table.probe(join.keys_of(PROBE, &rows)?);
+            let limits = match &self.sorted {
+                Some(sorted) => sorted.search(&self.table, &rows, &mut cursor)?,
+                None => None,
+            };
             let mut probe = MarkedRows::new(rows, is_preserved || !join.emits_pairs);
             let earlier = chunked.as_ref().and_then(|(marks, _)| marks.get(position));
             earlier
@@ -398,7 +418,7 @@ impl Indexed<'_> {
                 .flat_map(BooleanBuffer::set_indices)
                 .for_each(|row| probe.has_match[row] = true);
             while !cursor.is_over() {
-                match self.advance(&mut probe, &mut cursor)? {
+                match self.advance(&mut probe, &mut cursor, limits.as_ref())? {
                     Some(pairs) => output.give(pairs).await,
                     None => pause().await,
                 }
@@ -430,9 +450,18 @@ impl Indexed<'_> {
     }
 
     /// A bounded amount of work on the batch that is being probed.
-    fn advance(&mut self, probe: &mut MarkedRows, cursor: &mut ProbeCursor) -> Result<Option<RecordBatch>> {
+    fn advance(
+        &mut self,
+        probe: &mut MarkedRows,
+        cursor: &mut ProbeCursor,
+        limits: Option<&Limits>,
+    ) -> Result<Option<RecordBatch>> {
         let only_marks_build = !self.join.emits_pairs && self.join.sides[BUILD].preserves.is_some();
         let mut pairs = match only_marks_build && self.join.condition.is_some() {
+            _ if let Some((sorted, limits)) = self.sorted.as_mut().zip(limits) => {
+                let done = if only_marks_build { &self.build.has_match[..] } else { &[] };
+                sorted.advance((&self.table, done), (cursor, limits), self.join.pairs_max)
+            }
             true => self.table.advance_past(&self.build.has_match, cursor, self.join.pairs_max),
             false => self.table.advance(cursor, self.join.pairs_max),
         };

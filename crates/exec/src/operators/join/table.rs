@@ -21,7 +21,7 @@ use crate::quantum::pause;
 /// Mostly empty, so that a row without a match is seldom compared with anything.
 const SLOTS_FOR_EACH_ROW: usize = 3;
 const LONG_CHAIN: usize = 32;
-const ROWS_BETWEEN_PAUSES: usize = 64 << 10;
+pub(super) const ROWS_BETWEEN_PAUSES: usize = 64 << 10;
 
 pub(super) struct JoinTable {
     pub keys: Keys,
@@ -32,9 +32,9 @@ pub(super) struct JoinTable {
 
 /// How far one probe batch has got along its chains.
 pub(super) struct ProbeCursor {
-    keys: Keys,
+    pub keys: Keys,
     /// The rows that have not reached the end of their chains, and the link that each is at.
-    walking: Vec<(u32, u32)>,
+    pub walking: Vec<(u32, u32)>,
     rounds: usize,
 }
 
@@ -72,6 +72,16 @@ impl JoinTable {
 
     fn shift(&self) -> u32 {
         u64::BITS - self.first.len().trailing_zeros()
+    }
+
+    pub fn slot(&self, hash: u64) -> usize {
+        (hash >> self.shift()) as usize
+    }
+
+    /// The rows of each slot.
+    pub fn chains(&self) -> impl Iterator<Item = impl Iterator<Item = u32> + Send> + Send {
+        let after = |row: &u32| self.next[*row as usize].checked_sub(1);
+        self.first.iter().map(move |link| std::iter::successors(link.checked_sub(1), after))
     }
 
     pub fn probe(&self, mut keys: Keys) -> ProbeCursor {
@@ -129,7 +139,7 @@ impl JoinTable {
         self.with_equal_keys(probe, pairs)
     }
 
-    fn with_equal_keys(&self, probe: &ProbeCursor, mut pairs: Pairs) -> Pairs {
+    pub fn with_equal_keys(&self, probe: &ProbeCursor, mut pairs: Pairs) -> Pairs {
         // The hash is one-to-one in the last column, so if hashes and all other columns are equal, it is too.
         for (build, probing) in self.keys.columns.iter().zip(&probe.keys.columns).rev().skip(1) {
             let (build, probing) = (&build[..], &probing[..]);
