@@ -141,12 +141,11 @@ impl Binder<'_> {
     ) -> Result<Query> {
         self.open_views.push(OpenView { sources });
         let outer = (take(&mut self.scopes), take(&mut self.with_queries), self.stored.replace(form));
-        let lists_local_time = |query: &Query| {
-            let instants =
-                query.columns.iter().zip(columns).filter(|(output, _)| output.of.is(Type::TIMESTAMPTZ));
-            instants.map(|(_, column)| Type::of_column(column)).any(|listed| listed.is(Type::TIMESTAMP))
+        let lists = |query: &Query, actual: Type, listed: Type| {
+            let mut outputs = query.columns.iter().zip(columns);
+            outputs.any(|(output, column)| output.of.is(actual) && Type::of_column(column).is(listed))
         };
-        let mut query = self.by_its_age(|binder| binder.query(as_query(statement)?), lists_local_time);
+        let mut query = self.by_its_age(|binder| binder.query(as_query(statement)?), lists);
         if form == StoredSql::Written {
             query = query.and_then(|query| self.as_listed(query, columns));
         }
@@ -155,20 +154,25 @@ impl Binder<'_> {
         query
     }
 
-    /// Binds a text. An earlier build's is bound again if its dates were local times, as it may show itself, or as
-    /// `was_local` sees from the first outcome.
+    /// Binds a text. An earlier build's is bound again if its dates were local times, as it may show itself.
+    /// `lists` is better evidence: it says whether an output of one type is listed in the catalog with another.
     pub(super) fn by_its_age<T>(
         &mut self,
         bind: impl Fn(&mut Self) -> Result<T>,
-        was_local: impl Fn(&T) -> bool,
+        lists: impl Fn(&T, Type, Type) -> bool,
     ) -> Result<T> {
         let outer = (take(&mut self.earlier.has_local_dates), take(&mut self.earlier.signs));
         let mut bound = bind(self);
         if self.is_earlier()
-            && bound.as_ref().is_ok_and(|it| self.earlier.signs.show_local_dates() || was_local(it))
+            && bound.as_ref().is_ok_and(|it| {
+                self.earlier.signs.show_local_dates() || lists(it, Type::TIMESTAMPTZ, Type::TIMESTAMP)
+            })
         {
             self.earlier.has_local_dates = true;
-            bound = bind(self);
+            let local = bind(self);
+            if !local.as_ref().is_ok_and(|it| lists(it, Type::TIMESTAMP, Type::TIMESTAMPTZ)) {
+                bound = local;
+            }
         }
         (self.earlier.has_local_dates, self.earlier.signs) = outer;
         bound
@@ -246,7 +250,9 @@ impl Binder<'_> {
     fn default_as(&mut self, column: &Column, form: StoredSql) -> Result<Expr> {
         let (outer, to) = (self.stored.replace(form), Type::of_column(column).unmodified());
         let value = match &column.default {
-            Some(sql) => self.by_its_age(|binder| binder.standalone(sql, Standalone::Default), |_| false)?,
+            Some(sql) => {
+                self.by_its_age(|binder| binder.standalone(sql, Standalone::Default), |_, _, _| false)?
+            }
             None => Bound::Unknown(Unknown::Null),
         };
         let value = match value {

@@ -113,7 +113,7 @@ impl Uses {
 
 pub fn statement(statement: &ast::Statement, environment: &Environment) -> Result<Statement> {
     let mut binder = Binder::new(environment);
-    let (query, change) = binder.by_its_age(|binder| binder.statement(statement), |_| false)?;
+    let (query, change) = binder.by_its_age(|binder| binder.statement(statement), |_, _, _| false)?;
     Ok(binder.finish(query, change))
 }
 
