@@ -127,25 +127,30 @@ class Clients:
             for name, value in (self.defaults | settings).items():
                 connection.execute(f"SET berth.{name} = '{value}'")
 
-    def send(self, schedule: list[tuple[float, str]], for_s: float = float("inf")) -> np.ndarray:
+    def send(self, schedule: list[tuple[float | None, str]], for_s: float = float("inf"), check=None) -> np.ndarray:
         """Sends each query when it is due and a connection is free, and returns the seconds from due to
-        answered. It sends nothing after `for_s`, so the times of a cluster that has fallen behind are a floor."""
+        answered. It sends nothing after `for_s`, so the times of a cluster that has fallen behind are a floor.
+        A query without a time is due when it is sent. `check` gets each query and its result."""
         idle, waiting, seconds = ([c.pgconn for c in self.connections], selectors.DefaultSelector(), [])
         began, pending = time.monotonic(), schedule[::-1]
         while pending or waiting.get_map():
             now = time.monotonic() - began
             if now > for_s:
                 pending.clear()
-            while pending and idle and pending[-1][0] <= now:
+            while pending and idle and (pending[-1][0] or 0) <= now:
                 (due, sql), connection = pending.pop(), idle.pop(0)
                 connection.send_query(sql.encode())
-                waiting.register(connection.socket, selectors.EVENT_READ, (connection, due))
+                waiting.register(
+                    connection.socket, selectors.EVENT_READ, (connection, now if due is None else due, sql)
+                )
             for key, _ in waiting.select(max(pending[-1][0] - now, 0) if pending and idle else 0.1):
-                connection, due = key.data
+                connection, due, sql = key.data
                 connection.consume_input()
                 if not connection.is_busy():
                     while (result := connection.get_result()) is not None:
                         assert result.status == libpq.ExecStatus.TUPLES_OK, result.error_message.decode()
+                        if check:
+                            check(sql, result)
                     seconds.append(time.monotonic() - began - due)
                     waiting.unregister(key.fd)
                     idle.append(connection)

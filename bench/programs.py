@@ -7,6 +7,7 @@ import subprocess
 import sys
 import time
 import urllib.request
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -26,8 +27,8 @@ def build(with_server: bool) -> None:
     subprocess.run(["cargo", "build", "--release", *packages], cwd=ROOT, check=True)
 
 
-def berth(*arguments: object) -> str:
-    return _output_of(BERTH, arguments)
+def berth(*arguments: object, binary: Path = BERTH) -> str:
+    return _output_of(binary, arguments)
 
 
 def berth_bench(*arguments: object) -> str:
@@ -41,6 +42,21 @@ def _output_of(program: Path, arguments: tuple) -> str:
         print(done.stdout, end="", flush=True)
         sys.exit(f"{program.name} {arguments[0]} failed")
     return done.stdout
+
+
+def cpu_s(pids: Iterable[int]) -> float:
+    """What these processes and their descendants have used, living or ended. A coordinator's planners are its children."""
+    total = 0.0
+    for pid in pids:
+        # A child may end at any moment, and then counts in its parent's ticks.
+        with contextlib.suppress(OSError):
+            ended_ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()[13:15]
+            # Linux numbers a process's CPU clock by its id. That clock is finer than ticks.
+            total += time.clock_gettime(~pid << 3 | 2) + sum(map(int, ended_ticks)) / os.sysconf("SC_CLK_TCK")
+        for listing in Path(f"/proc/{pid}/task").glob("*/children"):
+            with contextlib.suppress(OSError):
+                total += cpu_s(map(int, listing.read_text().split()))
+    return total
 
 
 @dataclass
@@ -85,8 +101,8 @@ class Cluster:
         return self.coordinators[0].connect()
 
     def cpu_s(self) -> float:
-        """All that its processes on this host have used. Linux numbers a process's CPU clock by its id."""
-        return sum(time.clock_gettime(~node.pid << 3 | 2) for node in self.coordinators + self.workers if node.pid)
+        """All that its processes on this host have used."""
+        return cpu_s(node.pid for node in self.coordinators + self.workers if node.pid)
 
     def sql(self, statement: str) -> list[tuple] | None:
         with self.connect() as connection:
@@ -94,21 +110,21 @@ class Cluster:
             return cursor.fetchall() if cursor.description else None
 
 
-def up(folder: Path, *flags: object) -> Cluster:
-    berth("up", "--dir", folder, *flags)
+def up(folder: Path, *flags: object, binary: Path = BERTH) -> Cluster:
+    berth("up", "--dir", folder, *flags, binary=binary)
     entries = json.loads((folder / "cluster.json").read_text())["nodes"]
     nodes = [Node(**{field: entry.get(field) for field in Node.__annotations__}) for entry in entries]
     return Cluster(folder, *([node for node in nodes if node.role == role] for role in ("coordinator", "worker")))
 
 
-def down(folder: Path) -> None:
+def down(folder: Path, binary: Path = BERTH) -> None:
     if (folder / "cluster.json").exists():
-        berth("down", "--dir", folder)
+        berth("down", "--dir", folder, binary=binary)
 
 
 @contextlib.contextmanager
-def running(folder: Path, *flags: object):
+def running(folder: Path, *flags: object, binary: Path = BERTH):
     try:
-        yield up(folder, *flags)
+        yield up(folder, *flags, binary=binary)
     finally:
-        down(folder)
+        down(folder, binary)

@@ -14,18 +14,20 @@ from pathlib import Path
 import duckdb
 
 import lab
+import programs
 import setups
 from comparison import difference, in_order
 from programs import berth
 
+SCHEMAS = Path(__file__).with_suffix("")
 DRAWS = 6
 CLIENTS = 4
 COMMITS = 20
 
 
-def statements(kind: str, schemas: str):
+def statements(kind: str, schemas: str, folder: Path = SCHEMAS):
     """The name, options and text of each table or query."""
-    for path in sorted(Path(__file__).with_suffix("").glob("*.sql")):
+    for path in sorted(folder.glob("*.sql")):
         if re.search(schemas, path.stem):
             yield from re.findall(rf"^-- {kind} (\w+):? ?(.*?)\n(.*?);$", path.read_text(), re.M | re.S)
 
@@ -48,7 +50,7 @@ def with_parameters(sql: str, seed: int) -> str:
     return sql.format(**dates, **numbers, tenant=popular(5000), **{name: f"'{text}'" for name, text in texts.items()})
 
 
-def generate(scale: float, schemas: str):
+def generate(scale: float, schemas: str, folder: Path = SCHEMAS):
     db = duckdb.connect(config={"threads": 4})
     # PostgreSQL's division, and its place for NULLs.
     db.execute("SET integer_division = true; SET default_null_order = 'nulls_last_on_asc_first_on_desc'")
@@ -57,15 +59,15 @@ def generate(scale: float, schemas: str):
     db.execute("CREATE MACRO popular(i, salt, n) AS floor(pow(n, pick(i, salt, 1000000) / 1e6))::BIGINT - 1")
     db.execute(f"CREATE MACRO scaled(n) AS (n * {scale}::DOUBLE)::BIGINT")
     db.execute("CREATE MACRO to_char(day, template) AS strftime(day, '%Y-%m')")
-    for name, layout, rows in statements("table", schemas):
+    for name, layout, rows in statements("table", schemas, folder):
         order = re.search("sort_by = '(.*?)'", layout)
         db.execute(f"CREATE TABLE {name} AS FROM ({rows}) ORDER BY {order[1] if order else 1}")
     return db
 
 
-def load(running: lab.Cluster, db, buckets: int, schemas: str) -> None:
+def load(running: lab.Cluster, db, buckets: int, schemas: str, folder: Path = SCHEMAS) -> None:
     """The last rows of each table arrive in small commits, as they would have lately."""
-    for name, layout, _ in statements("table", schemas):
+    for name, layout, _ in statements("table", schemas, folder):
         kinds = {"DOUBLE": "DOUBLE PRECISION", "FLOAT": "REAL"}
         columns = ", ".join(f"{c[0]} {kinds.get(c[1], c[1])}" for c in db.sql(f"DESCRIBE {name}").fetchall())
         layout += f", buckets = {buckets}, replicas = 3" * ("bucket_by" in layout)
@@ -80,8 +82,7 @@ def load(running: lab.Cluster, db, buckets: int, schemas: str) -> None:
 
 
 def cpu_s(nodes) -> float:
-    """By each process's own clock, whose id is what clock_getcpuclockid(3) would give. /proc counts in ticks."""
-    return sum(time.clock_gettime(~node.pid << 3 | 2) for node in nodes)
+    return programs.cpu_s(node.pid for node in nodes)
 
 
 def measure(running: lab.Cluster, clients: lab.Clients, texts: list[str], for_s: float) -> tuple[float, float]:
