@@ -203,10 +203,60 @@ def test_a_null_before_a_choice_between_a_date_and_a_timestamp(compare):
     compare([made], {f"SELECT x::text FROM ({rows}) s WHERE x IS NOT NULL": [("2024-01-07",)]})
 
 
-@known_bug("a row that comes from a subquery counts the last spaces of a CHAR that has no length")
-def test_spaces_in_a_row_from_a_subquery(compare):
-    rows = "SELECT (c, 1) AS r FROM (VALUES ('a'::bpchar), ('a ')) v(c)"
-    compare([], {f"SELECT count(DISTINCT r) FROM ({rows}) s": [(1,)]})
+SPELLINGS = {
+    "char": ("'a'::bpchar", "'a '::bpchar"),
+    "lengths": ("'a'::char(2)", "'a'::char(5)"),
+    "chars": ("ARRAY['a'::bpchar]", "ARRAY['a '::bpchar]"),
+    "scale": ("1.5", "1.500"),
+    "interval": ("interval '1 day'", "interval '24 hours'"),
+    "zero": ("0::float8", "'-0'::float8"),
+    "jsonb": ("'[1.0]'::jsonb", "'[1.00]'::jsonb"),
+}
+
+
+@pytest.mark.parametrize("kind", SPELLINGS)
+@pytest.mark.parametrize("row", ["({}, n)", "(n, (n, {}))", "ARRAY[({}, n)]"])
+def test_equal_rows_from_a_subquery(cluster, kind, row):
+    a, b = (row.format(value) for value in SPELLINGS[kind])
+    first, second = (f"SELECT {value} AS r FROM generate_series(1, 1) n" for value in (a, b))
+    rows = f"({first} UNION ALL {second}) s"
+    pair = f"(SELECT {a} AS a, {b} AS b FROM generate_series(1, 1) n OFFSET 0) p"
+    cases = {
+        f"SELECT count(DISTINCT r) FROM {rows}": [(1,)],
+        f"SELECT count(DISTINCT r::text) FROM {rows}": [(2,)],
+        f"SELECT count(*) FROM {rows} GROUP BY r": [(2,)],
+        f"SELECT count(*) FROM (SELECT DISTINCT r FROM {rows}) d": [(1,)],
+        f"SELECT r::text IN (SELECT r::text FROM {rows}) FROM (SELECT r FROM {rows} GROUP BY r) d": [(True,)],
+        f"SELECT count(*) FROM ({first} UNION {second}) d": [(1,)],
+        f"SELECT count(*) FROM ({first} INTERSECT {second}) d": [(1,)],
+        f"SELECT count(*) FROM ({first}) x JOIN ({second}) y USING (r)": [(1,)],
+        f"SELECT count(*) FROM ({first}) x WHERE r IN ({second})": [(1,)],
+        f"SELECT count(*) OVER (PARTITION BY r), rank() OVER (ORDER BY r) FROM {rows}": [(2, 1)] * 2,
+        f"SELECT a = b, a < b, a > b, a IS DISTINCT FROM b FROM {pair}": [(True, False, False, False)],
+        f"SELECT nullif(a, b)::text, CASE a WHEN b THEN 1 END FROM {pair}": [(None, 1)],
+        f"SELECT ARRAY[a] @> ARRAY[b] FROM {pair}": [(True,)],
+    }
+    with cluster.connect() as db:
+        assert {sql: got for sql, wanted in cases.items() if (got := ask(db, sql)) != wanted} == {}
+
+
+def test_rows_that_meet(compare):
+    made = ["CREATE TABLE t (a INT, b INT); INSERT INTO t VALUES (1, 2)", "CREATE TABLE u AS SELECT b, a FROM t"]
+    rounds = "SELECT (1.0, 1), 1.0 UNION ALL SELECT (n * 0.5, 1), n * 0.5 FROM w WHERE n > 0.3"
+    nulls = "(VALUES ((1, 1)), ((1, NULL::int)), ((NULL::int, NULL::int)), (NULL)) v(r)"
+    cases = {
+        "SELECT r::text FROM (VALUES ((1.5, 1)), ((1.25, 5000000000))) v(r)": [("(1.5,1)",), ("(1.25,5000000000)",)],
+        "SELECT a = b FROM (SELECT (1.3, a) AS a, (1.25, a) AS b FROM t) s": [(False,)],
+        "SELECT t = u, t < u, t = (1, 2) FROM t, u": [(False, True, True)],
+        f"WITH RECURSIVE w(r, n) AS ({rounds}) SELECT r::text FROM w WHERE n < 0.3": [("(0.250,1)",)],
+        f"SELECT r IS NULL, r IS NOT NULL, (r, 1) IS NOT NULL FROM {nulls}": [
+            (False, True, True),
+            (False, False, True),
+            (True, False, True),
+            (True, False, False),
+        ],
+    }
+    compare(made, cases)
 
 
 def test_a_whole_row_in_a_view(compare):
@@ -214,7 +264,16 @@ def test_a_whole_row_in_a_view(compare):
     compare([made, "ALTER TABLE t ADD b INT DEFAULT 2"], {"TABLE v": [('{"a":1,"b":2}',)]})
 
 
-@known_bug("a view's whole row gains no columns if one of them has the table's name")
+def test_a_whole_row_with_other_names(compare):
+    made = [
+        "CREATE TABLE t (f1 INT); INSERT INTO t VALUES (1)",
+        "CREATE VIEW v AS SELECT to_json(t)::text AS whole, to_json(ROW(f1))::text AS t FROM t",
+        "CREATE VIEW w AS SELECT to_json(x)::text FROM t x(p)",
+        "ALTER TABLE t ADD b INT DEFAULT 2",
+    ]
+    compare(made, {"TABLE v": [('{"f1":1,"b":2}', '{"f1":1}')], "TABLE w": [('{"p":1,"b":2}',)]})
+
+
 def test_a_whole_row_beside_a_column_of_its_name(compare):
     made = "CREATE TABLE t (t INT); INSERT INTO t VALUES (1); CREATE VIEW v AS SELECT to_json(t.*)::text FROM t"
     compare([made, "ALTER TABLE t ADD b INT DEFAULT 2"], {"TABLE v": [('{"t":1,"b":2}',)]})

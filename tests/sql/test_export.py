@@ -29,6 +29,12 @@ def test_a_body_is_read_back_with_the_same_meaning(db):
     assert db.execute(exported(db, query)).fetchall() == [("36:00:00",)]
 
 
+def test_rows_keep_their_meaning(db):
+    db.execute("CREATE TABLE codes (c BPCHAR, n INT); INSERT INTO codes VALUES ('a', NULL), ('a ', NULL)")
+    query = "SELECT count(DISTINCT coalesce(CASE WHEN c > '' THEN (c, n) END, (c, octet_length(c)))) FROM codes"
+    assert db.execute(exported(db, query)).fetchall() == [(1,)]
+
+
 @pytest.mark.parametrize("seed", range(8))
 def test_random_queries_survive_export(cluster, seed):
     tables = random_tables.tables(random.Random(seed), f"export{seed}")

@@ -124,3 +124,15 @@ fn what_only_earlier_builds_took_is_converted() {
         assert!(converted(written).contains(meant), "{}", converted(written));
     }
 }
+
+#[test]
+fn a_whole_row_has_the_columns_that_its_table_has_now() {
+    let source = PlainSource {
+        binding: Binding { written: Name::bare("call"), key: "call".into() },
+        columns: vec![SeenColumn { position: 0, name: "old".into(), read_as: Some(ColumnType::Integer) }],
+    };
+    let view = PlainView { sql: "SELECT to_json(c.*), (c).old FROM call c".into(), sources: vec![source] };
+    let earlier = Table { plain_view: Some(view.into()), ..table("earlier", &[]) };
+    let sql = reprinted(&earlier, &beside_call(&earlier), Zone::default()).unwrap().plain_view.unwrap().sql;
+    assert!(sql.contains("to_json(c) AS to_json, c.n AS old"), "{sql}");
+}

@@ -147,14 +147,16 @@ impl Binder<'_> {
         };
         let present = || Seen::from_iter(table.visible_columns().map(|(at, it)| (at, it.name.clone())));
         let values = |of: Seen| Vec::from_iter(of.into_iter().map(|(at, name)| (name, columns[at].value())));
-        // Text that is stored as written may name the fields of a whole row, as they were.
-        let fields = seen.as_ref().filter(|_| !self.is_earlier());
-        let fields = fields.and_then(|seen| Some(present()).filter(|now| now != seen)).map(values);
+        let fields = seen.as_ref().and_then(|seen| Some(present()).filter(|now| now != seen)).map(values);
         let seen = seen.unwrap_or_else(present);
         let is_required = |at: &usize| table.kind() == RelationKind::Table && !table.columns[*at].nullable;
         let never_null = seen.iter().map(|(at, _)| *at).find(is_required).map(|at| columns[at].value());
+        let listed = alias.map_or(0, |alias| alias.columns.len());
         let (alias, mut scope) = aliased(name, values(seen), alias)?;
-        scope.relations[0].fields = fields;
+        let as_listed = |field: (String, Expr)| {
+            scope.columns[..listed].iter().find(|(_, value)| *value == field.1).cloned().unwrap_or(field)
+        };
+        scope.relations[0].fields = fields.map(|fields| fields.into_iter().map(as_listed).collect());
         scope.relations[0].never_null = never_null;
         Ok((Relation { source, alias, columns, is_lateral: false }, scope))
     }

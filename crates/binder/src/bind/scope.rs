@@ -36,6 +36,13 @@ impl Binder<'_> {
         self.relation(Name::of_parts(words(name))?)?.row()
     }
 
+    /// A view's text names the fields of a table's whole row as they were when it was made.
+    pub(super) fn as_a_view_saw(&self, fields: Vec<(String, Expr)>) -> Vec<(String, Expr)> {
+        let mut relations = self.scopes.iter().flat_map(|scope| &scope.relations);
+        let relation = relations.find(|relation| relation.fields.as_ref() == Some(&fields));
+        relation.map_or(fields, |relation| relation.columns.clone())
+    }
+
     fn bare(&self, name: &str) -> Result<Expr> {
         for scope in self.scopes.iter().rev() {
             if let Some(column) = only(&scope.columns, name)? {

@@ -4,6 +4,7 @@
 
 use arrow::datatypes::DataType;
 use berth_sql::functions::modifiers::{LENGTH_MAX, fitted_text};
+use berth_sql::functions::records;
 use berth_sql::functions::text::reading::STORED;
 use berth_sql::literals::Zone;
 use berth_types::{Column, Modifier, Textual};
@@ -161,7 +162,9 @@ pub fn common_form(of: Type, forms: &[DataType]) -> DataType {
         (Base::Numeric, [_, ..]) => {
             array_form(numbers::common_form(&Vec::from_iter(forms.iter().map(item_form))), of.dimensions)
         }
-        (Base::Record, [first, ..]) => first.clone(),
+        (Base::Record, [first, others @ ..]) => {
+            others.iter().fold(first.clone(), |common, other| records::common_form(&common, other))
+        }
         _ => of.form(),
     }
 }
@@ -171,17 +174,47 @@ pub fn in_form(value: Value, form: &DataType) -> Result<Value> {
     match value.of.base {
         _ if value.form == *form => Ok(value),
         Base::Numeric => numbers::in_form(value, form),
+        // `to_json` would show the wrong ones.
+        Base::Record if !has_names_of(&value.form, form) => {
+            not_impl_err!("rows whose fields have different names in one place")
+        }
+        Base::Record => by_position(value, form),
         _ => Ok(Value { of: value.of, form: form.clone(), expr: value.cast_to(form) }),
     }
 }
 
+fn has_names_of(own: &DataType, other: &DataType) -> bool {
+    match (item_form(own), item_form(other)) {
+        (DataType::Struct(own), DataType::Struct(other)) => own.iter().zip(&other).all(|(own, other)| {
+            own.name() == other.name() && has_names_of(own.data_type(), other.data_type())
+        }),
+        _ => true,
+    }
+}
+
+/// A row or an array of them in a [common form](common_form), whatever its fields are called.
+pub fn by_position(value: Value, form: &DataType) -> Result<Value> {
+    let null = lit(ScalarValue::try_from(form)?);
+    let expr = match value.expr {
+        expr if value.form == *form => expr,
+        _ if value.is_null() => null,
+        expr => records::CAST.call(vec![expr, null]),
+    };
+    Ok(Value { expr, of: value.of, form: form.clone() })
+}
+
+/// The [common form](common_form) of one value or more. A NULL fits any.
+pub fn form_of_all(values: &[Value]) -> DataType {
+    let forms = values.iter().filter(|value| !value.is_null()).map(|value| value.form.clone());
+    common_form(values[0].of, &Vec::from_iter(forms))
+}
+
 /// Values of one type, each in their [common form](common_form).
 pub fn in_common_form(values: Vec<Value>) -> Result<Vec<Value>> {
-    let Some(first) = values.first() else { return Ok(values) };
-    let form = common_form(
-        first.of,
-        &Vec::from_iter(values.iter().filter(|value| !value.is_null()).map(|value| value.form.clone())),
-    );
+    if values.is_empty() {
+        return Ok(values);
+    }
+    let form = form_of_all(&values);
     values.into_iter().map(|value| in_form(value, &form)).collect()
 }
 

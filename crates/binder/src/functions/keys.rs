@@ -2,69 +2,40 @@
 //!
 //! `berth_sql::rules` does the same by forms, for floats, numerics, intervals, `jsonb`, arrays and rows.
 
-use berth_sql::functions::modifiers::{CUT_CHAR, LENGTH_MAX};
 use datafusion::common::{Result, not_impl_err};
-use datafusion::logical_expr::{Expr, lit};
 
-use super::casts::{as_stored_texts, in_common_form, padded, trimmed};
+use super::casts::{as_stored_texts, by_position, form_of_all, in_common_form, padded, trimmed};
 use super::{Value, numbers};
 use crate::types::{Base, Type};
 
-const ROW: &str = "named_struct";
-const PAD: &str = "pad_chars";
-
-/// A row of these fields. Each `bpchar` has its spaces there, under a call by which [`key`] finds it.
-pub fn row(fields: Vec<(&str, Value)>) -> Result<Value> {
-    let mut arguments = Vec::new();
-    for (name, field) in fields {
-        let of = field.of;
-        let field = match (of.base, of.modifier) {
-            (Base::Bpchar, None) => Value::kernel(PAD, vec![field, Value::integer(0)], of)?,
-            _ => padded(field)?,
-        };
-        arguments.extend([Value::constant(name, Type::TEXT), field]);
+/// A row of these fields. Each `bpchar` has its spaces there, and a mark by which they are left out of the row's key.
+pub fn row(fields: Vec<(String, Value)>) -> Result<Value> {
+    let (mut arguments, mut chars) = (Vec::new(), Vec::new());
+    for ((name, field), position) in fields.into_iter().zip(1..) {
+        chars.extend((field.of.base == Base::Bpchar).then(|| Value::constant(position, Type::INT4)));
+        arguments.extend([Value::constant(name, Type::TEXT), padded(field)?]);
     }
-    Value::kernel(ROW, arguments, Type::RECORD)
+    let row = Value::kernel("named_struct", arguments, Type::RECORD)?;
+    match chars.is_empty() {
+        true => Ok(row),
+        false => Value::kernel("row_with_chars", [vec![row], chars].concat(), Type::RECORD),
+    }
 }
 
 /// Whether its [`key`] is another value, so that equal values may be written differently.
 pub fn has_key(value: &Value) -> bool {
-    match value.of.base {
-        Base::Bpchar => value.of.modifier.is_none(),
-        Base::Record => has_spaces(&value.expr),
-        _ => false,
-    }
-}
-
-fn has_spaces(part: &Expr) -> bool {
-    matches!(part, Expr::ScalarFunction(call) if call.name() == PAD || call.name() == ROW && call.args.iter().any(has_spaces))
+    value.of.base == Base::Bpchar && value.of.modifier.is_none()
 }
 
 /// Keys of values that have one type and form are equal, and in order, as SQL has the values.
 pub fn key(value: Value) -> Result<Value> {
-    match value.of.base {
-        _ if !has_key(&value) => Ok(value),
-        Base::Record => Ok(Value { expr: without_spaces(value.expr), ..value }),
-        _ => trimmed(value),
-    }
-}
-
-fn without_spaces(part: Expr) -> Expr {
-    match part {
-        Expr::ScalarFunction(mut call) if call.name() == PAD => {
-            CUT_CHAR.call(vec![call.args.swap_remove(0), lit(LENGTH_MAX as i64)])
-        }
-        Expr::ScalarFunction(call) if call.name() == ROW => {
-            call.func.call(call.args.into_iter().map(without_spaces).collect())
-        }
-        other => other,
-    }
+    if has_key(&value) { trimmed(value) } else { Ok(value) }
 }
 
 /// An expression over an aggregate, which gives one of a group's values whose keys are equal.
 pub fn one_of_group(value: Value) -> Result<Value> {
     let of = value.of;
-    Value::aggregate(if of.base == Base::Record { "first_value" } else { "min" }, vec![value], of)
+    Value::aggregate("min", vec![value], of)
 }
 
 /// What values of one type are compared with each other by. A column stays as it is stored wherever it can.
@@ -76,6 +47,10 @@ pub fn compared(values: Vec<Value>) -> Result<Vec<Value>> {
     }
     match values.first() {
         Some(first) if first.of.is(Type::NUMERIC) => numbers::compared(values),
+        Some(first) if first.of.base == Base::Record => {
+            let form = form_of_all(&values);
+            values.into_iter().map(|value| by_position(value, &form)).collect()
+        }
         _ => as_stored_texts(in_common_form(values)?).into_iter().map(key).collect(),
     }
 }

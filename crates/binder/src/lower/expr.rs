@@ -1,5 +1,6 @@
 //! Expressions: columns, constants, calls and logic.
 
+use berth_sql::functions::records;
 use berth_sql::once::{self, value_may_differ};
 use berth_sql::rewrite::has_call;
 use berth_types::Code;
@@ -8,7 +9,7 @@ use datafusion::logical_expr::{self as logical, Operator, Volatility, lit};
 
 use super::{Lowerer, joined, null, outer_column, truth};
 use crate::functions::{self, CastKind, Function, Lowering, Value};
-use crate::tree::{ColumnId, Expr, Kind, SubqueryKind, Test};
+use crate::tree::{ColumnId, Expr, Kind, SubqueryKind, Test, field_name};
 use crate::types::{Base, Type};
 
 impl<'a> Lowerer<'a> {
@@ -41,7 +42,7 @@ impl<'a> Lowerer<'a> {
             Kind::And(terms) => self.logic(terms, Operator::And),
             Kind::Or(terms) => self.logic(terms, Operator::Or),
             Kind::Not(test) => Ok(truth(negated(self.expr(test)?.expr))),
-            Kind::Is(value, test) => Ok(truth(tested(self.expr(value)?.expr, *test))),
+            Kind::Is(value, test) => Ok(truth(tested(self.expr(value)?, *test))),
             Kind::Distinct(equals, both) => self.distinct(equals, both),
             Kind::NullIf(equals, both) => self.null_if(equals, both),
             Kind::Case { operand, arms, otherwise } => self.case(operand.as_deref(), arms, otherwise),
@@ -61,7 +62,8 @@ impl<'a> Lowerer<'a> {
             Kind::Array(items) => self.array(items, of),
             Kind::Subscript(array, subscripts) => self.subscripts(array, subscripts, of),
             Kind::Row(fields) => {
-                let fields = fields.iter().map(|(name, field)| Ok((name.as_str(), self.expr(field)?)));
+                let fields = fields.iter().enumerate();
+                let fields = fields.map(|(at, (name, field))| Ok((field_name(name, at), self.expr(field)?)));
                 functions::row(fields.collect::<Result<_>>()?)
             }
             Kind::Subquery(kind, query) => self.subquery(kind, query, of),
@@ -190,8 +192,11 @@ fn negated(test: logical::Expr) -> logical::Expr {
     }
 }
 
-fn tested(value: logical::Expr, test: Test) -> logical::Expr {
+fn tested(Value { expr: value, form, .. }: Value, test: Test) -> logical::Expr {
+    let is_row = matches!(form, arrow::datatypes::DataType::Struct(_));
     match test {
+        Test::Null if is_row => records::IS_NULL.call(vec![value]),
+        Test::NotNull if is_row => records::IS_NOT_NULL.call(vec![value]),
         Test::Null => value.is_null(),
         Test::NotNull => value.is_not_null(),
         Test::True => value.is_true(),

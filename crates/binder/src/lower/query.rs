@@ -71,7 +71,7 @@ impl<'a> Lowerer<'a> {
         // The forms of later rounds are not known yet, so each column takes the one that holds any value of its type.
         let first = self.union(first, true, columns)?;
         let forms = outputs(&first, columns).into_iter().map(|value| match value.of.base {
-            crate::types::Base::Record => value.form,
+            crate::types::Base::Record => berth_sql::functions::records::widest_form(&value.form),
             _ => value.of.form(),
         });
         let forms = Vec::from_iter(forms);

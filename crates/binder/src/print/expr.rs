@@ -6,7 +6,7 @@ use berth_types::{Error, Result};
 use datafusion::common::ScalarValue;
 
 use super::constants::constant;
-use super::{Printer, leading};
+use super::{Printer, leading, whole_row};
 use crate::functions::Lowering;
 use crate::functions::internal::{DRAWN_ONCE, STATEMENT_DELAY};
 use crate::tree::{
@@ -207,9 +207,9 @@ impl Printer {
         Ok(text)
     }
 
-    /// Only a relation gives a row's fields other names than `f1`, `f2` and so on.
+    /// Only a relation gives a row's fields names.
     fn row(&mut self, fields: &[(String, Expr)]) -> Result<String> {
-        if fields.iter().zip(1..).all(|((name, _), number)| *name == format!("f{number}")) {
+        if fields.iter().all(|(name, _)| name.is_empty()) {
             return Ok(format!("ROW({})", self.list(fields, |printer, (_, value)| printer.expr(value))?));
         }
         if let Some(relation) = self.relation_with(fields) {
@@ -222,16 +222,12 @@ impl Printer {
         Ok(format!("(SELECT {alias} FROM (SELECT {fields}) AS {alias})"))
     }
 
-    /// The name of the relation whose whole row has these fields, unless that would be taken for a column's.
+    /// The name of the relation whose whole row has these fields.
     fn relation_with(&self, fields: &[(String, Expr)]) -> Option<String> {
-        let as_column = |(name, value): &(String, Expr)| match value.kind {
-            Kind::Column(id) if self.columns.get(&id).is_some_and(|(_, own)| own == name) => Some(id),
-            _ => None,
-        };
-        let ids = fields.iter().map(as_column).collect::<Option<Vec<_>>>()?;
-        let (relation, _) = &self.columns[ids.first()?];
-        (self.relations.get(relation) == Some(&ids) && !self.column_names.contains(relation))
-            .then(|| leading(relation))
+        let ids = whole_row(fields)?;
+        let (relation, _) = self.columns.get(ids.first()?)?;
+        let has_names = || ids.iter().zip(fields).all(|(id, (name, _))| self.columns[id].1 == *name);
+        (self.relations.get(relation) == Some(&ids) && has_names()).then(|| leading(relation))
     }
 
     /// The test has compared each of the subquery's columns with a value. Its last comparison has the operator.

@@ -18,17 +18,27 @@ use berth_sql::functions::text::quoting::{identifier, quoted_identifier};
 use berth_types::{Name, PUBLIC, Result, TEMPORARY, Table};
 use datafusion::sql::sqlparser::keywords::ALL_KEYWORDS;
 
-use crate::tree::{ColumnId, Expr, Query, WithId};
+use crate::tree::{ColumnId, Expr, Kind, Query, WithId};
 
 pub use constants::quoted;
 
 pub fn query(query: &Query) -> Result<String> {
     let names = Vec::from_iter(query.columns.iter().map(|column| column.name.clone()));
     let mut printer = Printer::default();
-    query.each_query(&mut |inner| {
-        let columns = inner.relations().into_iter().flat_map(|relation| &relation.columns);
-        printer.column_names.extend(columns.map(|column| column.name.clone()));
+    query.each_expr(&mut |part| {
+        if let Kind::Row(fields) = &part.kind
+            && let Some(ids) = whole_row(fields)
+        {
+            printer.whole_rows.insert(ids, fields.iter().map(|(name, _)| name.clone()).collect());
+        }
     });
+    // A whole row is written as its relation's name, which no column may then have.
+    if !printer.whole_rows.is_empty() {
+        query.each_query(&mut |inner| {
+            let lists = inner.relations().into_iter().map(|relation| &relation.columns);
+            printer.taken.extend(lists.chain([&inner.columns]).flat_map(|it| query::different_names(it)));
+        });
+    }
     printer.query(query, &names)
 }
 
@@ -53,7 +63,8 @@ struct Printer {
     with_queries: HashMap<WithId, (String, Vec<String>)>,
     /// Those of relations and WITH queries. No two have one, so none hides another.
     taken: HashSet<String>,
-    column_names: HashSet<String>,
+    /// The names of the fields of each whole row, by its columns.
+    whole_rows: HashMap<Vec<ColumnId>, Vec<String>>,
     /// How many queries are open.
     depth: usize,
 }
@@ -71,6 +82,15 @@ impl Printer {
     fn new_line(&self) -> String {
         format!("\n{}", "    ".repeat(self.depth.clamp(1, 8) - 1))
     }
+}
+
+/// The columns of a row, unless it is written out or has other fields.
+fn whole_row(fields: &[(String, Expr)]) -> Option<Vec<ColumnId>> {
+    let as_column = |(name, value): &(String, Expr)| match value.kind {
+        Kind::Column(id) if !name.is_empty() => Some(id),
+        _ => None,
+    };
+    fields.iter().map(as_column).collect()
 }
 
 /// Takes `wanted`, or else that name with a number after it.

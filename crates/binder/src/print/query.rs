@@ -179,13 +179,19 @@ impl Printer {
     fn relation(&mut self, relation: &Relation) -> Result<String> {
         let mut shown = Vec::from_iter(relation.columns.iter().map(|column| column.id));
         let mut names = different_names(&relation.columns);
+        let mut listed = names.len();
         // What it is called without an alias, and whether its columns need to be listed.
         let (text, own_name, lists_columns) = match &relation.source {
             Source::Table(state) | Source::View(state, _) => {
                 let (table, Name { schema, table: name }) = (&state.0.table, name_of(&state.0.table));
-                names = table.columns.iter().map(|column| column.name.clone()).collect();
                 shown = table.visible_columns().map(|(position, _)| relation.columns[position].id).collect();
-                (format!("{}.{}", leading(&schema.unwrap_or_default()), identifier(&name)), Some(name), false)
+                let own = Vec::from_iter(table.visible_columns().map(|(_, column)| column.name.clone()));
+                let is_distinct = |names: &&Vec<String>| HashSet::<_>::from_iter(*names).len() == names.len();
+                names = self.whole_rows.get(&shown).filter(is_distinct).unwrap_or(&own).clone();
+                listed =
+                    own.iter().zip(&names).rposition(|(own, name)| own != name).map_or(0, |last| last + 1);
+                let text = format!("{}.{}", leading(&schema.unwrap_or_default()), identifier(&name));
+                (text, (listed == 0).then_some(name), listed > 0)
             }
             Source::With(id) => {
                 let (name, columns) = self.with_queries[id].clone();
@@ -228,10 +234,8 @@ impl Printer {
             }
             None => free_name(&relation.alias, &mut self.taken),
         };
-        let list = Vec::from_iter(names.iter().map(|name| identifier(name))).join(", ");
-        self.columns.extend(
-            relation.columns.iter().zip(names).map(|(column, name)| (column.id, (alias.clone(), name))),
-        );
+        let list = Vec::from_iter(names[..listed].iter().map(|name| identifier(name))).join(", ");
+        self.columns.extend(shown.iter().zip(names).map(|(id, name)| (*id, (alias.clone(), name))));
         self.relations.insert(alias.clone(), shown);
         Ok(match own_name {
             Some(name) if name == alias => text,
@@ -254,7 +258,7 @@ fn stands_bare(input: &Query, outer: SetOperator, position: usize) -> bool {
     }
 }
 
-fn different_names(columns: &[Column]) -> Vec<String> {
+pub(super) fn different_names(columns: &[Column]) -> Vec<String> {
     let mut taken = HashSet::new();
     columns.iter().map(|column| free_name(&column.name, &mut taken)).collect()
 }

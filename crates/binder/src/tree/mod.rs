@@ -75,7 +75,7 @@ pub enum Kind {
     },
     Array(Vec<Expr>),
     Subscript(Box<Expr>, Vec<Subscript>),
-    /// With its fields' names. A comparison of rows is bound as comparisons of their fields.
+    /// With its fields' [names](field_name), which are empty if it is written out. A comparison of rows is bound as comparisons of their fields.
     Row(Vec<(String, Expr)>),
     Subquery(SubqueryKind, Box<Query>),
     Aggregate(Box<Aggregate>),
@@ -291,6 +291,11 @@ pub enum Source {
     },
     /// A system table, or another fragment's output.
     Given(Same<dyn TableSource>),
+}
+
+/// What the field at this position of a row is called.
+pub fn field_name(name: &str, position: usize) -> String {
+    if name.is_empty() { format!("f{}", position + 1) } else { name.to_owned() }
 }
 
 impl Frame {

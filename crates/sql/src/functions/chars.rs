@@ -1,13 +1,11 @@
 //! The functions that compare the items of an array, for `bpchar`s of no length. Those are equal whatever their last spaces.
 
-use std::sync::Arc;
-
-use arrow::array::{ArrayRef, AsArray, StringViewArray};
+use arrow::array::ArrayRef;
 use datafusion::error::Result;
 
 use super::aggregate::distributions::{MODE, mode};
 use super::arrays::{REMOVE, REPLACE, removed, replaced};
-use super::keys::{SORTED_SET, sorted_set};
+use super::keys::{self, SORTED_SET, sorted_set};
 use super::scalar::Scalar;
 
 pub const FUNCTIONS: [Scalar; 4] = [
@@ -22,6 +20,5 @@ pub const FUNCTIONS: [Scalar; 4] = [
 ];
 
 fn trimmed(items: &ArrayRef) -> Result<ArrayRef> {
-    let Some(texts) = items.as_string_view_opt() else { return super::keys::sortable(items) };
-    Ok(Arc::new(texts.iter().map(|text| Some(text?.trim_end_matches(' '))).collect::<StringViewArray>()))
+    if items.data_type().is_string() { keys::trimmed(items) } else { keys::sortable(items) }
 }

@@ -5,8 +5,8 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, LargeBinaryArray, ListArray, StringViewBuilder, StructArray,
-    UInt32Array, make_comparator,
+    Array, ArrayRef, AsArray, BooleanArray, LargeBinaryArray, ListArray, StringViewArray, StringViewBuilder,
+    StructArray, UInt32Array, make_comparator,
 };
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::{SortOptions, interleave, nullif, take};
@@ -20,6 +20,7 @@ use super::datetime::interval_order::justified;
 use super::datetime::intervals::INTERVAL;
 use super::items::{Items, lists};
 use super::number::column;
+use super::records::{has_chars, is_char};
 use super::scalar::Scalar;
 use crate::error::wrap;
 use crate::literals::json::{sort_key, without_final_zeros};
@@ -111,7 +112,7 @@ pub fn is_told_apart(kind: &DataType) -> bool {
 
 /// Whether they differ by more than the sign of a zero, so that a result must not have the canonical one.
 pub fn shows_spellings(kind: &DataType) -> bool {
-    holds(kind, |kind| [INTERVAL, JSONB, NUMERIC].contains(kind))
+    holds(kind, |kind| [INTERVAL, JSONB, NUMERIC].contains(kind)) || has_chars(kind)
 }
 
 /// Equal values of the same type, written in the one way in which Arrow finds just the equal ones equal.
@@ -147,11 +148,19 @@ fn with_parts(values: &ArrayRef, key: Key) -> Result<ArrayRef> {
             Arc::new(ListArray::try_new(item.clone(), offsets, key(&items)?, values.nulls().cloned())?)
         }
         DataType::Struct(fields) => {
-            let columns = values.as_struct().columns().iter().map(key).collect::<Result<_>>()?;
+            let parts = fields.iter().zip(values.as_struct().columns());
+            let columns = parts.map(|(field, part)| if is_char(field) { trimmed(part) } else { key(part) });
+            let columns = columns.collect::<Result<_>>()?;
             Arc::new(StructArray::try_new(fields.clone(), columns, values.nulls().cloned())?)
         }
         _ => values.clone(),
     })
+}
+
+/// `bpchar`s, or arrays of them, without their last spaces.
+pub(super) fn trimmed(values: &ArrayRef) -> Result<ArrayRef> {
+    let Some(texts) = values.as_string_view_opt() else { return with_parts(values, trimmed) };
+    Ok(Arc::new(texts.iter().map(|text| Some(text?.trim_end_matches(' '))).collect::<StringViewArray>()))
 }
 
 /// Values that are in the same order under any [`SortOptions`], which Arrow would apply to their parts too.

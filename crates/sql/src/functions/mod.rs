@@ -21,6 +21,7 @@ pub mod labelled;
 pub mod modifiers;
 pub mod number;
 mod only_row;
+pub mod records;
 pub mod row_counts;
 pub mod scalar;
 pub mod subscripts;
@@ -119,6 +120,7 @@ pub fn scalar_functions() -> Vec<Arc<ScalarUDF>> {
         datetime::bins::function(),
         extract::function(),
         extract::exact_function(),
+        records::WITH_CHARS.clone(),
         truncate::function(),
     ]);
     let families = [
@@ -130,6 +132,7 @@ pub fn scalar_functions() -> Vec<Arc<ScalarUDF>> {
         &number::numerics::FUNCTIONS,
         &modifiers::FUNCTIONS,
         &quoting::FUNCTIONS,
+        &records::FUNCTIONS,
         &regex::FUNCTIONS,
         &json::FUNCTIONS,
     ];

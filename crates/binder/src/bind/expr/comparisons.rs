@@ -15,7 +15,10 @@ impl Binder<'_> {
     /// A row is NULL if all its fields are, and not NULL if none is.
     pub(super) fn null_test(&mut self, value: &ast::Expr, test: Test) -> Result<Expr> {
         Ok(match self.expr(value)? {
-            Bound::Typed(Expr { kind: Kind::Row(fields), .. }) => {
+            // A field that is a row itself is not looked into.
+            Bound::Typed(Expr { kind: Kind::Row(fields), .. })
+                if fields.iter().all(|(_, field)| field.of != Type::RECORD) =>
+            {
                 all(fields.into_iter().map(|(_, field)| boolean(Kind::Is(field.into(), test))).collect())
             }
             other => self.is(other, test)?,

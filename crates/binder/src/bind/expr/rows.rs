@@ -8,7 +8,7 @@ use super::{Bound, Measured, all, any, bare, boolean};
 use crate::bind::{Binder, unsupported, words};
 use crate::functions::Lowering;
 use crate::functions::internal::DRAWN_ONCE;
-use crate::tree::{Body, Expr, Kind, SubqueryKind};
+use crate::tree::{Body, Expr, Kind, SubqueryKind, field_name};
 use crate::types::Type;
 
 /// Each field of `<` makes its expression two levels deeper.
@@ -79,8 +79,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn row(&mut self, fields: Vec<Measured>) -> Result<Expr> {
-        let named =
-            fields.into_iter().zip(1..).map(|(field, at)| Ok((format!("f{at}"), self.settled(field.value)?)));
+        let named = fields.into_iter().map(|field| Ok((String::new(), self.settled(field.value)?)));
         Ok(Expr { kind: Kind::Row(named.collect::<Result<_>>()?), of: Type::RECORD })
     }
 
@@ -91,10 +90,14 @@ impl Binder<'_> {
         }
         match row.kind {
             Kind::Row(fields) => {
-                fields.into_iter().find(|(own, _)| own == name).map(|(_, value)| value).ok_or_else(|| {
-                    Code::UndefinedColumn
-                        .error(format!("could not identify column \"{name}\" in record data type"))
-                })
+                let mut fields = self.as_a_view_saw(fields).into_iter().enumerate();
+                fields
+                    .find(|(at, (own, _))| field_name(own, *at) == name)
+                    .map(|(_, (_, value))| value)
+                    .ok_or_else(|| {
+                        Code::UndefinedColumn
+                            .error(format!("could not identify column \"{name}\" in record data type"))
+                    })
             }
             _ if row.of == Type::RECORD => Err(unsupported("a field of a row that is not written out")),
             _ => Err(Code::WrongObjectType.error(format!(

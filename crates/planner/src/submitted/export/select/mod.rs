@@ -125,6 +125,12 @@ impl<'a> Writer<'a> {
 
     pub fn sql(&mut self, expr: &Expr, scope: &Select) -> Result<String> {
         let expr = expr.clone().transform_up(|part| {
+            // SQL's test would look at the row's fields. Its text is NULL only if it is.
+            if let Expr::IsNull(row) | Expr::IsNotNull(row) = &part
+                && matches!(row.get_type(self.columns)?, DataType::Struct(_))
+            {
+                return part.map_children(|row| Ok(Transformed::yes(cast(row, DataType::Utf8View))));
+            }
             let kind = part.get_type(self.columns)?;
             Ok(if is_misread(&part, &kind) {
                 Transformed::yes(cast(part, kind))
