@@ -81,3 +81,9 @@ def way_on(coordinator):
 
 def accept_loss(coordinator, version, check=True):
     return berth(*coordinator.argv[1:], "--accept-loss-after", version, check=check)
+
+
+def give_up_what_is_lost(cluster):
+    coordinator = cluster.coordinators[0]
+    version, _ = wait_until(lambda: "behind" in (found := way_on(coordinator))[1] and found, "the workers")
+    accept_loss(coordinator, version)

@@ -14,8 +14,7 @@ import pytest
 
 from cluster import ask, berth, by_hand, comes_true, free_port, wait_until
 from faults.machines import dropping
-from keepers import SCHEMA, accept_loss, answer, first_rows, spoil_kept_log, start, way_on
-from known_bugs import expect, known_bug
+from keepers import SCHEMA, answer, first_rows, give_up_what_is_lost, spoil_kept_log, start
 
 
 def node_address(node):
@@ -139,12 +138,6 @@ def test_of_two_coordinators_on_copies_of_one_catalog_only_one_confirms_commits(
         first.resume()
 
 
-def give_up_what_is_lost(cluster):
-    coordinator = cluster.coordinators[0]
-    version, _ = wait_until(lambda: "behind" in (found := way_on(coordinator))[1] and found, "the workers")
-    accept_loss(coordinator, version)
-
-
 def test_a_cluster_serves_again_once_an_operator_gives_up_what_etcd_has_lost(start_cluster):
     cluster = start_cluster(workers=3, coordinators=2)
     *lost, left = cluster.catalogs
@@ -261,16 +254,11 @@ def test_workers_bring_back_the_commits_that_no_coordinator_has(start_cluster, c
     wait_until(lambda: answer(cluster, rows) == [(1,), (2,), (2,)], "every row", 30)
 
 
-@known_bug(
-    "after `--accept-loss-after` with every keeper's log lost, a table whose lost commits were merged never reads"
-)
 def test_a_table_keeps_its_earlier_rows_when_an_operator_gives_up_its_later_commits(start_cluster):
     cluster = start_cluster(workers=1, coordinators=2)
     lose_a_merged_commit(cluster, "lose their disks, and the worker its log")
-    with cluster.connect(options="-c statement_timeout=5s") as db:
-        found = ask(db, "SELECT x FROM t")
-    assert found in ([(1,)], "58000", "57014")
-    expect(found == [(1,)], found)
+    assert first_rows(cluster, "SELECT x FROM t ORDER BY x") == [(1,), (2,)]
+    assert cluster.sql("SELECT tables_with_later_rows FROM system.losses") == [("t",)]
 
 
 def test_a_coordinator_that_was_away_reads_nothing_old_after_an_override(start_cluster):

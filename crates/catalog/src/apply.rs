@@ -63,6 +63,7 @@ impl Snapshot {
             }
             Change::Watermark(watermark) => self.raise_watermark(*watermark)?,
             Change::BeginSeals { table, buckets } => self.begin_seals(*table, buckets)?,
+            Change::Adopt { table, survivors } => self.adopt(*table, survivors)?,
             Change::BeginPurge(table) => self.begin_purge(*table)?,
             Change::PublishSeals { table, sealed } => self.publish_seals(*table, sealed)?,
             Change::RaiseFeatureVersion(version) => self.raise_feature_version(*version)?,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use berth_types::hash::mix;
 use berth_types::{
-    Bucket, BucketMap, Code, CommitId, Error, GroupId, Incarnation, Result, Sealed, Table, TableId,
+    Bucket, BucketMap, Code, CommitId, Error, GroupId, Incarnation, Result, Sealed, Survivor, Table, TableId,
     TimePartitions, Version, WorkerId, WriterId,
 };
 use serde::{Deserialize, Serialize};
@@ -84,6 +84,11 @@ pub enum Change {
     },
     /// The next seal of each of the table's buckets is due, and keeps no deleted row.
     BeginPurge(TableId),
+    /// These buckets take heads that a loss gave up, since no replica has the kept ones any more.
+    Adopt {
+        table: TableId,
+        survivors: Vec<(Bucket, Survivor)>,
+    },
 }
 
 /// One step of a transaction's DDL.

@@ -28,7 +28,13 @@ impl Snapshot {
             first.next_table.0 += TABLE_IDS_SKIPPED;
             first.next_writer = first.next_writer.first_of_next_era();
         }
-        first.losses.push(Loss { unix_s, kept: self.version, seen: seen.max(self.version) });
+        first.losses.push(Loss {
+            unix_s,
+            kept: self.version,
+            seen: seen.max(self.version),
+            as_kept: Arc::new(self.as_kept()),
+            ..Loss::default()
+        });
         // The lost changes may have let workers delete what they had acknowledged.
         Arc::make_mut(&mut first.workers).iter_mut().for_each(|member| member.start = None);
         first.into_next(&Change::RetireWriters(self.writers.keys().copied().collect()))
@@ -46,6 +52,9 @@ mod tests {
         let next = kept.next_era(lost.version, 0).unwrap();
         assert!(next.version > lost.version && next.next_table > lost.next_table);
         assert!(next.next_writer.era() > lost.next_writer.era());
-        assert_eq!(next.losses, [Loss { unix_s: 0, kept: Version(7), seen: lost.version }]);
+        assert_eq!(
+            next.losses,
+            [Loss { unix_s: 0, kept: Version(7), seen: lost.version, ..Loss::default() }]
+        );
     }
 }

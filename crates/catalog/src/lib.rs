@@ -16,7 +16,7 @@
 //! | `recycle_bin` | dropped tables that can be brought back |
 //! | `zones` | what a quorum is, and which buckets cannot do without a zone |
 //! | `publisher`, `site`, `cipher` | the [keepers](berth_keepers): what is published, and how a store that went back is repaired |
-//! | `eras` | going on after an operator has accepted a loss |
+//! | `eras`, `survivors` | going on after an operator has accepted a loss |
 //! | `room` | how much of the catalog a definition, a role and the cluster may fill |
 //! | `seals` | how far each bucket is sealed |
 //! | `pins`, `sessions`, `history` | MVCC: which versions are in use, and the GC watermark below them |
@@ -53,6 +53,7 @@ mod site;
 mod snapshot;
 mod store;
 mod summary;
+mod survivors;
 mod views;
 mod zones;
 

@@ -1,6 +1,6 @@
 //! The cluster as of one version. Its large parts are shared with the versions before and after.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
@@ -57,13 +57,33 @@ pub struct Snapshot {
 }
 
 /// Versions that an operator gave up.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
     pub unix_s: u64,
     /// The last that stayed.
     pub kept: Version,
     /// The last that was known to have been published.
     pub seen: Version,
+    /// Those that have [adopted](crate::survivors) some of its commits, by the names that they had then.
+    #[serde(default)]
+    pub tables_with_later_rows: BTreeSet<String>,
+    #[serde(default)]
+    pub(crate) as_kept: Arc<AsKept>,
+}
+
+/// Of the last version that stayed: its heads, and which commits it had yet to decide.
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct AsKept {
+    pub next_writer: WriterId,
+    pub lowest_open: BTreeMap<WriterId, u64>,
+    pub tables: BTreeMap<TableId, KeptTable>,
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct KeptTable {
+    pub columns: usize,
+    /// By bucket.
+    pub heads: Vec<Head>,
 }
 
 /// A table that a transaction has created and not committed.

@@ -20,6 +20,7 @@ mod sealing;
 mod setbacks;
 #[cfg(test)]
 mod simulation;
+mod survivors;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -119,6 +120,7 @@ impl Controller {
             self.collect_garbage(),
             self.tend_keepers(),
             self.watch_workers(),
+            self.adopt_survivors(),
             self.move_buckets(),
             self.seal_buckets()
         );

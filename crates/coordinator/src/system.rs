@@ -290,6 +290,12 @@ fn losses(rows: &[Loss]) -> RecordBatch {
         ("accepted_at", Arc::new(TimestampMicrosecondArray::from_iter_values(accepted).with_timezone(UTC))),
         ("last_version_kept", counts(rows, |loss| Some(loss.kept.0))),
         ("last_version_seen", counts(rows, |loss| Some(loss.seen.0))),
+        (
+            "tables_with_later_rows",
+            texts(rows, |loss| {
+                loss.tables_with_later_rows.iter().cloned().reduce(|all, name| all + ", " + &name)
+            }),
+        ),
     ])
 }
 

@@ -39,6 +39,7 @@ mod readout;
 mod repair;
 mod sealing;
 mod stalls;
+mod survivors;
 mod sweeping;
 mod transfer;
 mod views;
@@ -172,6 +173,7 @@ impl Replicas {
         self.route_clock(router);
         self.route_cancels(router);
         self.route_keeping(router);
+        self.route_survivors(router);
     }
 
     /// Never returns.

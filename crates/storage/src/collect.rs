@@ -141,7 +141,11 @@ impl Replica {
         }
         match intent.vote(key) {
             // What looks like garbage may be the only copy of what the head lacks, or be waiting for its link.
-            Some(vote) if !self.holds(vote.head) || self.awaits_history(now) => {
+            Some(vote)
+                if !self.holds(vote.head)
+                    || self.awaits_history(now)
+                    || self.offered_in_place_of == Some(vote.head) =>
+            {
                 self.idle_since = None;
                 return true;
             }
@@ -149,6 +153,7 @@ impl Replica {
                 self.idle_since = None;
                 // First, since a link that the catalog has lost may be compacted, and higher than the head.
                 self.drop_lost_links(vote.head, intent);
+                self.gone_back_to = None;
                 self.drop_superseded();
                 self.drop_old_records(&vote, intent);
                 self.drop_lost_candidates(&vote.seals);

@@ -49,6 +49,7 @@ mod slices;
 mod staged;
 mod store;
 mod stored;
+mod survivors;
 mod sweep;
 mod tally;
 mod thin;

@@ -46,6 +46,10 @@ pub(crate) struct Replica {
     pub sealing_since: Option<Instant>,
     /// When a peer's segment last arrived, whose link may be yet to come.
     pub pulled_at: Option<Instant>,
+    /// The catalog's head after a loss. If a peer gives it, a higher watermark that was lost must not supersede it.
+    pub gone_back_to: Option<Head>,
+    /// While this is the catalog's head, it may adopt the replica's [survivor](crate::survivors).
+    pub offered_in_place_of: Option<Head>,
 }
 
 #[derive(Clone, Copy)]
@@ -236,7 +240,7 @@ impl Replica {
         if self.entries[0].link.height == height {
             return;
         }
-        let mut needed = FxHashSet::default();
+        let mut needed = FxHashSet::from_iter(self.gone_back_to);
         for Entry { link, .. } in self.entries.iter().rev() {
             if is_later(link) || needed.contains(&link.head) {
                 needed.insert(link.parent);

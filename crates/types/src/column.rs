@@ -112,6 +112,14 @@ impl Column {
             || self.textual.is_none_or(Textual::has_one_spelling) && self.modifier != Some(Modifier::Bpchar)
     }
 
+    /// What keeps the place of one that was dropped.
+    pub fn dropped(position: usize, kind: ColumnType) -> Column {
+        Column {
+            is_dropped: true,
+            ..Column::new(format!("........pg.dropped.{}........", position + 1), kind)
+        }
+    }
+
     pub fn not_null(self) -> Column {
         Column { nullable: false, ..self }
     }

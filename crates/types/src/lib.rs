@@ -20,6 +20,7 @@ mod partitioning;
 mod recipe;
 mod runtime_filter;
 mod segment_id;
+mod survivor;
 mod table;
 mod text;
 
@@ -47,6 +48,7 @@ pub use partitioning::{PartitionInterval, Retention, TimePartitions};
 pub use recipe::Recipe;
 pub use runtime_filter::{Cutoff, KeySet, RuntimeFilter, Test, TextTest};
 pub use segment_id::SegmentId;
+pub use survivor::{Remains, Survivor};
 pub use table::name::{DATABASE, Name, PUBLIC, SearchPath, TEMPORARY};
 pub use table::plain_view::{Binding, PlainSource, PlainView, RelationKind, SeenColumn};
 pub use table::stored_sql::StoredSql;

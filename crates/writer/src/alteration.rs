@@ -127,11 +127,10 @@ fn drop_column(table: &mut Table, position: usize) -> Result<()> {
     if table.visible_columns().count() == 1 {
         return Err(Code::Unsupported.error("dropping a table's last column is not supported"));
     }
-    let hidden = Column::new(format!("........pg.dropped.{}........", position + 1), kind);
     // Seals still fill older rows with it, for the versions that have the column and the tombstones that name it.
     let missing = table.columns[position].missing.take();
     table.column_comments.remove(&position);
-    table.columns[position] = Column { is_dropped: true, missing, ..hidden };
+    table.columns[position] = Column { missing, ..Column::dropped(position, kind) };
     table.indexes.retain(|index| !index.columns.contains(&position));
     Ok(())
 }

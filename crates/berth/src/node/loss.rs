@@ -56,7 +56,8 @@ pub async fn keep_listening(catalog: Catalog, data_dir: PathBuf) {
         let outcome = catalog.accept_loss(word.kept).await.map_err(|error| error.message).map(|()| {
             match catalog.cached().losses.get(losses..).and_then(<[_]>::last) {
                 Some(loss) => format!(
-                    "The cluster goes on from version {}. The last that a worker had seen was {}.",
+                    "The cluster goes on from version {}. The last that a worker had seen was {}. Tables whose lost commits \
+                     cannot be told from their earlier rows keep both: system.losses lists them as they are found.",
                     loss.kept, loss.seen
                 ),
                 None => "The catalog is up to date, and nothing was given up.".into(),

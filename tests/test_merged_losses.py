@@ -1,0 +1,103 @@
+"""An operator who gives up the catalog's last changes keeps the earlier rows that workers have merged with them."""
+
+import time
+
+from cluster import berth, wait_until
+from keepers import answer, first_rows, give_up_what_is_lost, spoil_kept_log, start
+
+LATER_ROWS = "SELECT tables_with_later_rows FROM system.losses"
+
+
+def lose_merged(cluster, kept, lost, links, laggard=None):
+    """Gives up the statements of `lost`, once the workers have merged them into so many links."""
+    *wiped, left = cluster.catalogs
+    for statement in kept:
+        cluster.sql(statement)
+    # Long enough for every replica to have them, below the watermark.
+    time.sleep(5)
+    left.wait_healthy()
+    left.kill()
+    if laggard:
+        laggard.kill()
+    for statement in lost:
+        cluster.sql(statement)
+    running = [worker for worker in cluster.workers if worker is not laggard]
+    wait_until(lambda: all(worker.metric("berth_links") == links for worker in running), "compaction")
+    for node in wiped + cluster.coordinators + running:
+        node.kill()
+    for node in wiped + cluster.coordinators:
+        node.wipe()
+    for worker in cluster.workers:
+        spoil_kept_log(worker)
+    berth(*wiped[0].argv[1:], "--vouch", "present")
+    start(cluster.nodes)
+    give_up_what_is_lost(cluster)
+    cluster.up()
+
+
+def stays_whole(cluster, expected):
+    """Each table, whose first column is `id`, has its rows through commits, seals, restarts and an emptied worker."""
+    for step in ["read", "commit", "restart", "VACUUM", "wipe"]:
+        if step == "restart":
+            for node in cluster.workers + cluster.coordinators:
+                node.kill()
+        if step == "wipe":
+            cluster.workers[0].kill()
+            cluster.workers[0].wipe()
+        cluster.up()
+        for table, rows in expected.items():
+            if step == "commit":
+                cluster.sql(f"UPDATE {table} SET id = id + 100")
+                cluster.sql(f"UPDATE {table} SET id = id - 100")
+            if step == "VACUUM":
+                cluster.sql(f"VACUUM {table}")
+            assert first_rows(cluster, f"SELECT * FROM {table} ORDER BY id") == rows, (step, table)
+            assert cluster.sql(f"SELECT count(*) FROM {table}") == [(len(rows),)]
+        wait_until(lambda: not any(it.metric("berth_replicas_lagging") for it in cluster.workers), "every replica")
+
+
+def test_tables_keep_the_lost_commits_that_were_merged_or_sealed_with_their_earlier_rows(start_cluster):
+    cluster = start_cluster(workers=3, coordinators=2)
+    kept = [
+        f"CREATE TABLE {name} WITH (buckets = 1) AS SELECT 1 AS id" for name in ("alone", "sealed", "tailed", "wider")
+    ]
+    kept += [
+        "CREATE TABLE keyed (id INT PRIMARY KEY, n INT NOT NULL) WITH (buckets = 4)",
+        "INSERT INTO keyed SELECT id, 0 FROM generate_series(1, 50) AS s(id)",
+    ]
+    lost = ["UPDATE keyed SET n = 1", "DELETE FROM keyed WHERE id > 40"]
+    lost += ["INSERT INTO sealed VALUES (2)", "VACUUM sealed", "INSERT INTO sealed VALUES (3)", "VACUUM sealed"]
+    lost += ["INSERT INTO tailed VALUES (2)", "VACUUM tailed"]
+    lost += ["ALTER TABLE wider ADD lost INT DEFAULT 7", "INSERT INTO wider VALUES (2, 8), (3, 9)"]
+    lost += ["INSERT INTO tailed VALUES (3); DELETE FROM wider WHERE id = 3"]
+    lose_merged(cluster, kept, lost, links=9)
+    assert first_rows(cluster, "SELECT * FROM wider ORDER BY id") == [(1,), (2,)]
+    cluster.sql("ALTER TABLE wider ADD new INT")
+    three, keyed = [(1,), (2,), (3,)], [(id, 1) for id in range(1, 41)]
+    stays_whole(
+        cluster, {"alone": [(1,)], "keyed": keyed, "sealed": three, "tailed": three, "wider": [(1, None), (2, None)]}
+    )
+    assert answer(cluster, "INSERT INTO keyed VALUES (1, 1)") == "23505"
+    assert cluster.sql(LATER_ROWS) == [("keyed, sealed, tailed, wider",)]
+
+
+def test_a_table_is_as_before_its_lost_commits_if_one_replica_still_has_that(start_cluster):
+    cluster = start_cluster(workers=3, coordinators=2)
+    kept = [f"CREATE TABLE {name} WITH (buckets = 1) AS SELECT 1 AS id" for name in ("merged", "sealed")]
+    lost = ["INSERT INTO merged VALUES (2)", "INSERT INTO sealed VALUES (2)", "VACUUM sealed"]
+    lose_merged(cluster, kept, lost, links=2, laggard=cluster.workers[0])
+    stays_whole(cluster, {"merged": [(1,)], "sealed": [(1,)]})
+    assert cluster.sql(LATER_ROWS) == [(None,)]
+
+
+def test_rows_that_need_a_lost_alter_table_are_read_once_it_is_repeated(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=2)
+    kept = [f"CREATE TABLE {t} (x INT NOT NULL) WITH (replicated = true); INSERT INTO {t} VALUES (1)" for t in "ab"]
+    cases = [("a", "TYPE BIGINT", 2**40, "to BigInt again"), ("b", "DROP NOT NULL", None, "drop the NOT NULL")]
+    lost = [f"ALTER TABLE {t} ALTER x {how}; INSERT INTO {t} VALUES ({x or 'NULL'})" for t, how, x, _ in cases]
+    lose_merged(cluster, kept, lost, links=2)
+    for table, how, value, advice in cases:
+        wait_until(lambda: any(advice in node.log.read_text() for node in cluster.coordinators), "the advice")
+        assert answer(cluster, f"SELECT x FROM {table}") == "58000"
+        cluster.sql(f"ALTER TABLE {table} ALTER x {how}")
+        assert first_rows(cluster, f"SELECT x FROM {table} ORDER BY x") == [(1,), (value,)]
