@@ -3,6 +3,7 @@
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
+from typing import Any
 
 import clones
 
@@ -49,11 +50,16 @@ class ClickHouse:
         while self._connections:
             self._connections.pop().close()
 
-    def session(self, threads: int) -> Session:
+    def connection(self, threads: int) -> Any:
+        """chdb's own, for results in other formats."""
         connection = self._connect()
         self._connections.append(connection)
         settings = SETTINGS | {"max_threads": threads}
         connection.query("SET " + ", ".join(f"{name} = {value}" for name, value in settings.items()))
+        return connection
+
+    def session(self, threads: int) -> Session:
+        connection = self.connection(threads)
 
         def query(sql: str) -> Rows:
             lines = connection.query(sql, "TabSeparatedRaw").bytes().decode().split("\n")[:-1]
