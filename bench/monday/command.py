@@ -1,0 +1,274 @@
+"""Whole dashboards of BI tools' SQL, timed to their last tile, beside a feed, jobs, analysts and faults.
+
+It fails if an answer is wrong or stale. bench/monday/README.md has the workload and what passes."""
+
+import argparse
+import asyncio
+import contextlib
+import json
+import math
+import os
+import resource
+import shutil
+import signal
+import sys
+from collections.abc import Awaitable, Iterator
+from dataclasses import asdict, replace
+from pathlib import Path
+from typing import Any, TypeVar
+
+import lab
+import programs
+from monday import berth, score, singly, timed
+from monday.check import Checked, check
+from monday.driver import Driver, today
+from monday.engines import PEERS, Engine
+from monday.load import load
+from monday.mart import Mart
+from monday.oracle import Oracle
+from monday.setup import PARTS, SETUPS, Setup
+
+# A worker's default settings, as parts of its machine's memory.
+MEMORY_DEFAULTS = {"memory": 0.45, "cache": 0.3}
+# The search ends when a rate that passes is this near one that does not, or when even the least fails.
+SEARCH_RATIO, LEAST_RATE = 1.15, 0.1
+Report = dict[str, Any]
+Result = TypeVar("Result")
+
+
+def arguments() -> argparse.Namespace:
+    def names(text: str) -> list[str]:
+        return text.split(",")
+
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    add = parser.add_argument
+    add("setup", nargs="?", choices=SETUPS, default="quick")
+    add("--engine", choices=["berth", *PEERS], default="berth", help="a peer gets the pages alone")
+    add("--url", type=names, help="the coordinators of a running cluster that has no mart of this seed")
+    add("--seed", type=int, default=1)
+    add("--rows", type=lambda text: int(float(text)), help="of facts, such as 3e6")
+    add("--feed-rows", type=int, help="a second")
+    add("--workers", type=int, help="or a peer's cores")
+    add("--rate", type=float, help="pages a second")
+    add("--warm-up", dest="warm_up_s", type=float, metavar="SECONDS")
+    add("--duration", dest="duration_s", type=float, metavar="SECONDS")
+    add("--with", dest="parts", type=names, help=f"only these beside the pages: {','.join(PARTS)}, or nothing")
+    add("--search", action="store_true", help="for the highest rate at which the pages pass")
+    add(
+        "--singly",
+        action="store_true",
+        help="one tile at a time, for the CPU of each kind; with the feed alone by default",
+    )
+    add("--pages", type=int, default=300, help="for --singly, and for twice the years")
+    add("--only", type=names, default=[], help="with --singly: kinds of tile, tools or classes of page")
+    add("--no-reuse", action="store_true", help="no stored results, cached partials or summaries")
+    add("--set", action="append", default=[], metavar="NAME=VALUE", help="in every session")
+    add("--no-pin", action="store_true", help="give each worker one thread but no core of its own, as on a shared host")
+    add("--check", type=float, default=120, metavar="SECONDS", help="the time for checking answers; inf checks all")
+    add("--cores", type=int, default=len(os.sched_getaffinity(0)), help="for making the rows and checking answers")
+    add("--keep", action="store_true", help="keep the loaded data: further runs today load nothing")
+    add("--up", action="store_true", help="send nothing, and keep the cluster up until this is interrupted")
+    add("--json", type=Path, help="write the report here, with every sample")
+    add("--no-build", action="store_true", help="use the binary that is in target/release")
+    options = parser.parse_args()
+    if unknown := set(options.parts or []) - {*PARTS, "nothing"}:
+        parser.error(f"--with does not know {', '.join(unknown)}")
+    if options.setup == "marts" and not options.url:
+        parser.error("marts needs --url")
+    if options.engine in PEERS and (options.up or options.url):
+        parser.error("--up and --url are for Berth")
+    if options.search and (options.url or options.singly):
+        parser.error("--search goes with neither --url nor --singly")
+    return options
+
+
+def setup_of(options: argparse.Namespace) -> Setup:
+    given = {
+        name: value for name, value in vars(options).items() if name in Setup.__annotations__ and value is not None
+    }
+    wanted = options.parts or (["feed"] if options.singly else PARTS[:4] if options.search else PARTS)
+    possible = () if options.engine in PEERS else PARTS[:3] if options.url else PARTS
+    given["parts"] = tuple(part for part in possible if part in wanted)
+    return replace(SETUPS[options.setup], **given)
+
+
+@contextlib.contextmanager
+def mart_of(options: argparse.Namespace, setup: Setup, years: int = 5) -> Iterator[Oracle]:
+    mart = Mart(options.seed, setup.rows, setup.feed_rows, today(), years)
+    folder = programs.WORK / "-".join(map(str, ["monday", *asdict(mart).values()]))
+    folder.mkdir(parents=True, exist_ok=True)
+    # DuckDB locks its file, which keeps a second run out of the folder.
+    oracle = Oracle(mart, folder, options.cores)
+    try:
+        yield oracle
+    finally:
+        oracle.db.close()
+        if not options.keep:
+            shutil.rmtree(folder)
+
+
+@contextlib.contextmanager
+def engine_of(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> Iterator[Engine]:
+    """At version 0."""
+    settings = options.set + ["berth.query_cache=off", "berth.view_rewrite=off"] * options.no_reuse
+    if options.engine in PEERS:
+        with PEERS[options.engine](oracle, oracle.folder / options.engine, setup.workers) as peer:
+            with contextlib.nullcontext() if options.no_pin else _pinned(setup.workers):
+                yield peer
+    elif options.url:
+        asyncio.run(load(options.url, oracle))
+        yield berth.Berth(lab.found_at(options.url, oracle.folder), oracle.mart.schema, settings)
+    else:
+        flags = [f"--workers={setup.workers}", f"--coordinators={setup.coordinators}"]
+        kept = berth.loaded(
+            oracle, oracle.folder, [*flags, "--worker-set=threads=1" if options.no_pin else "--pin-workers"]
+        )
+        machine_bytes = (setup.memory_part or 0) * int((kept / "bytes").read_text()) / setup.workers
+        limits = [f"--worker-set={name}={part * machine_bytes:.0f}B" for name, part in MEMORY_DEFAULTS.items()]
+        with berth.running(kept, limits if machine_bytes else []) as cluster:
+            yield berth.LocalBerth(cluster, oracle.mart.schema, settings)
+
+
+@contextlib.contextmanager
+def _pinned(cores: int) -> Iterator[None]:
+    """All of this process's threads, to the cores that as many workers would have."""
+
+    def pin(allowed: list[int]) -> None:
+        for thread in os.listdir("/proc/self/task"):
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread), allowed)
+
+    allowed = sorted(os.sched_getaffinity(0))
+    pin(allowed[-cores:])
+    yield
+    pin(allowed)
+
+
+def _run(engine: Engine, work: Awaitable[Result]) -> Result:
+    async def closing() -> Result:
+        async with contextlib.aclosing(engine) if isinstance(engine, berth.Berth) else contextlib.nullcontext():
+            return await work
+
+    return asyncio.run(closing())
+
+
+def _checked(options: argparse.Namespace, driver: Driver) -> Checked:
+    for name, (count, example) in sorted(driver.record.errors.items()):
+        print(f"{count} errors, {name.split()[0]}: {example.splitlines()[0][:200]}")
+    checked = check(driver.oracle, driver.answers, options.check)
+    print(*checked.problems[:10], sep="\n", flush=True)
+    return checked
+
+
+def _figures(oracle: Oracle, page_ms: float, stored_bytes: int, checked: Checked) -> Report:
+    millions = oracle.mart.rows * oracle.mart.years / 5e6
+    return {
+        "cpu_ms_a_page": round(page_ms, 1),
+        "cpu_ms_a_page_a_million_rows": round(page_ms / millions, 2),
+        "stored_bytes_a_million_rows": round(stored_bytes / millions),
+        "answers": checked.answers,
+        "checked": checked.checked,
+        "wrong": len(checked.problems),
+    }
+
+
+def run_singly(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> Report:
+    with engine_of(options, setup, oracle) as engine:
+        stored_bytes = engine.stored_bytes()
+        driver, costs = _run(engine, singly.run(engine, oracle, setup, options.pages, options.only))
+    print(f"\nOne tile at a time, over {oracle.mart.years} years:\n{singly.describe(costs)}")
+    checked = _checked(options, driver)
+    figures = {"failed_tiles": sum(not tile.is_answered for tile in costs.tiles)} | _figures(
+        oracle, costs.page_ms, stored_bytes, checked
+    )
+    return {"figures": figures, "problems": checked.problems, "errors": driver.record.errors, "costs": asdict(costs)}
+
+
+def run_timed(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> Report:
+    with engine_of(options, setup, oracle) as engine:
+        stored_bytes = engine.stored_bytes()
+        driver = _run(engine, timed.run(engine, oracle, setup))
+        growth = engine.stored_bytes() / stored_bytes
+    record, by_years = driver.record, []
+    print(score.describe(record, setup))
+    checked = _checked(options, driver)
+    if "years" in setup.parts:
+        fed = replace(setup, parts=("feed",))
+        with mart_of(options, setup, years=10) as longer:
+            by_years = [run_singly(options, fed, each) for each in (oracle, longer)]
+        for run in by_years:
+            checked = Checked(
+                checked.answers + run["figures"]["answers"],
+                checked.checked + run["figures"]["checked"],
+                checked.problems + run["problems"],
+            )
+    of_pages = score.page_verdicts(record, setup)
+    verdicts = [
+        *of_pages,
+        score.answers(checked),
+        *score.other_verdicts(record, setup),
+        score.years([run["figures"]["cpu_ms_a_page"] for run in by_years]),
+    ]
+    print(*verdicts, sep="\n", flush=True)
+    pages, tiles = (score.between(samples, 0, setup.duration_s) for samples in (record.pages, record.tiles))
+    # A page of which some tiles failed counts by the part that was answered.
+    answered = len(pages) * (1 - score.failures(tiles) / max(len(tiles), 1))
+    figures = {
+        "rate": setup.rate,
+        "lines_failed": sum(verdict.passes is False for verdict in verdicts),
+        "lines_not_run": sum(verdict.passes is None for verdict in verdicts),
+        "pages_pass": int(all(verdict.passes is not False for verdict in of_pages)),
+        "pages": len(pages),
+        "failed_pages": score.failures(pages),
+        "p95_s": round(score.percentile(pages, 0.95), 3),
+        "disk_growth": round(growth, 2),
+    }
+    figures |= _figures(oracle, 1000 * sum(record.cpu_s.values()) / max(answered, 1), stored_bytes, checked)
+    return {
+        "figures": figures,
+        "problems": checked.problems,
+        "verdicts": [*map(asdict, verdicts)],
+        "record": asdict(record),
+    }
+
+
+def search(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> Report:
+    """Each rate gets a whole run, from version 0."""
+    passed, failed, rate, runs = 0.0, math.inf, setup.rate, []
+    while failed > passed * SEARCH_RATIO and rate >= LEAST_RATE:
+        runs.append(run_timed(options, replace(setup, rate=rate), oracle))
+        print(_last_line(runs[-1]), flush=True)
+        passed, failed = (rate, failed) if runs[-1]["figures"]["pages_pass"] else (passed, rate)
+        rate = round(rate * 2 if math.isinf(failed) else math.sqrt(passed * failed) or rate / 2, 2)
+    problems = [problem for run in runs for problem in run["problems"]]
+    return {"figures": {"highest_rate": passed, "wrong": len(problems)}, "problems": problems, "runs": runs}
+
+
+def _last_line(report: Report) -> str:
+    return " ".join(f"{name}={value}" for name, value in report["figures"].items())
+
+
+def main() -> None:
+    options = arguments()
+    setup = setup_of(options)
+    # So that the cluster is stopped, and no node stays cut off.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    # Every tile that waits has a connection.
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    if not (options.no_build or options.url or options.engine in PEERS or "BERTH_BINARY" in os.environ):
+        programs.build(with_server=True)
+    with mart_of(options, setup) as oracle:
+        if options.up:
+            with engine_of(options, setup, oracle) as engine:
+                assert isinstance(engine, berth.Berth)
+                print(*berth.urls_of(engine.cluster), flush=True)
+                signal.pause()
+        report = (run_singly if options.singly else search if options.search else run_timed)(options, setup, oracle)
+    report["figures"] = {"reuse": int(not options.no_reuse and options.engine not in PEERS)} | report["figures"]
+    print(_last_line(report))
+    if options.json:
+        options.json.write_text(
+            json.dumps({"engine": options.engine, "seed": options.seed, "setup": asdict(setup)} | report)
+        )
+    if report["problems"]:
+        sys.exit("a wrong or stale answer voids the run")

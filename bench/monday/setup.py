@@ -1,0 +1,42 @@
+"""The set-ups."""
+
+from dataclasses import dataclass
+
+PARTS = ("feed", "jobs", "analysts", "faults", "restart", "years")
+
+
+@dataclass(frozen=True)
+class Setup:
+    workers: int
+    coordinators: int
+    rows: int
+    feed_rows: int
+    # Pages a second.
+    rate: float = 12
+    warm_up_s: float = 600
+    duration_s: float = 1800
+    # The part of what a worker stores that its memory holds, if that is limited.
+    memory_part: float | None = None
+    parts: tuple[str, ...] = PARTS
+
+    @property
+    def recovery_s(self) -> float:
+        """How long after a restart of all workers pages may be slow. They are then watched for half as long again."""
+        return min(120, self.duration_s)
+
+    @property
+    def restart_s(self) -> float:
+        """By then, a page of the measured time has been answered or has missed its target."""
+        return self.duration_s + min(10, self.duration_s / 6)
+
+    @property
+    def end_s(self) -> float:
+        return self.restart_s + 1.5 * self.recovery_s if "restart" in self.parts else self.duration_s
+
+
+SETUPS = {
+    "quick": Setup(3, 2, 30_000_000, 1000, warm_up_s=60, duration_s=300),
+    "monday": Setup(24, 2, 270_000_000, 8000, memory_part=0.5),
+    # One of the four marts. Each has a driver and a seed of its own.
+    "marts": Setup(90, 3, 1_000_000_000, 7500, rate=3),
+}
