@@ -13,7 +13,7 @@ though both rows were on disk, and the operator had given up only the second.
 ## Choices within it
 
 - **Only a watermark or a seal's base is adopted.** Any other link may be of a commit that lost its compare-and-swap.
-- **The highest of the voters' heads.** The others mostly hold it too, while a lower one is gone from every replica that has compacted further.
+- **The highest of the workers' heads.** The others mostly hold it too, while a lower one is gone from every replica that has compacted further.
 - **The catalog knows no heights,** so "later" means that the head's last commit was above its writer's fence in the kept version. An old disk's head is below it. The fence cannot tell
   a commit that won while an earlier one of its writer was open. To be misled by that, every disk that had the kept head must be lost too, and the table is still listed.
 - **All voters must answer, and none may have the kept head.** We first meant to adopt unless most had it. But a replica that fetches the kept head collects the later one, which races with the adoption.
@@ -21,9 +21,10 @@ though both rows were on disk, and the operator had given up only the second.
 - **A replica must be able to go back.** Its own lost watermark would supersede the kept head as soon as a peer gave it, so it keeps the head that it was asked about.
 - **Lagging replicas start it, and not the operator's command.** A worker that is down during the command then only delays it, and a healthy bucket costs no change in the log.
   The price is a head for each bucket, kept with each loss.
+- **Every member is asked, and not only the voters,** since the lost changes may have moved the bucket. Such a copy looks like an idle read replica. The question counts as its use, and voters are told where it is.
 - **Columns that the lost changes added become dropped ones,** or the next `ADD COLUMN` would show their values. A wider type or a NULL waits for the operator's `ALTER TABLE`, since views depend on those.
 
 ## What it does not do
 
-Buckets decide one by one, so a lost transaction may stay in part. Only the kept version's voters are asked, so a bucket that the lost changes moved away from all of them is not found.
+Buckets decide one by one, so a lost transaction may stay in part. A table that the lost changes dropped, truncated or gave another layout has nothing left under its id.
 Values that a lost change let pass a `VARCHAR`'s length are read as they are.

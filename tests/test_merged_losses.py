@@ -8,7 +8,7 @@ from keepers import answer, first_rows, give_up_what_is_lost, spoil_kept_log, st
 LATER_ROWS = "SELECT tables_with_later_rows FROM system.losses"
 
 
-def lose_merged(cluster, kept, lost, links, laggard=None):
+def lose_merged(cluster, kept, lost, links, laggard=None, drained=()):
     """Gives up the statements of `lost`, once the workers have merged them into so many links."""
     *wiped, left = cluster.catalogs
     for statement in kept:
@@ -22,10 +22,15 @@ def lose_merged(cluster, kept, lost, links, laggard=None):
     for statement in lost:
         cluster.sql(statement)
     running = [worker for worker in cluster.workers if worker is not laggard]
-    wait_until(lambda: all(worker.metric("berth_links") == links for worker in running), "compaction")
+    for worker in drained:
+        cluster.sql(f"DRAIN WORKER '{worker.name}'")
+    holders = [worker for worker in running if worker not in drained]
+    wait_until(lambda: all(worker.metric("berth_links") == links for worker in holders), "compaction")
+    removed = "SELECT count(*) FROM system.workers WHERE state = 'removed'"
+    wait_until(lambda: cluster.sql(removed) == [(len(drained),)], "the moves")
     for node in wiped + cluster.coordinators + running:
         node.kill()
-    for node in wiped + cluster.coordinators:
+    for node in [*wiped, *cluster.coordinators, *drained]:
         node.wipe()
     for worker in cluster.workers:
         spoil_kept_log(worker)
@@ -88,6 +93,20 @@ def test_a_table_is_as_before_its_lost_commits_if_one_replica_still_has_that(sta
     lose_merged(cluster, kept, lost, links=2, laggard=cluster.workers[0])
     stays_whole(cluster, {"merged": [(1,)], "sealed": [(1,)]})
     assert cluster.sql(LATER_ROWS) == [(None,)]
+
+
+def test_buckets_that_the_lost_changes_moved_come_back(start_cluster):
+    cluster = start_cluster(workers=2, coordinators=2)
+    rows = "WITH (buckets = 4, replicas = 1) AS SELECT x FROM generate_series(1, 100) AS s(x)"
+    kept = [f"CREATE TABLE {name} {rows}" for name in ("alone", "merged")]
+    lost = ["INSERT INTO merged SELECT x + 100 FROM merged"]
+    lose_merged(cluster, kept, lost, links=8, drained=cluster.workers[:1])
+    wait_until(lambda: cluster.workers[0].metric("berth_links") >= 4, "its buckets")
+    for table, count in ("alone", 100), ("merged", 200):
+        assert first_rows(cluster, f"SELECT count(DISTINCT x) FROM {table}") == [(count,)]
+        cluster.sql(f"UPDATE {table} SET x = 1")
+        assert cluster.sql(f"SELECT sum(x) FROM {table}") == [(count,)]
+    assert cluster.sql(LATER_ROWS) == [("merged",)]
 
 
 def test_rows_that_need_a_lost_alter_table_are_read_once_it_is_repeated(start_cluster):

@@ -69,6 +69,8 @@ pub struct Loss {
     pub tables_with_later_rows: BTreeSet<String>,
     #[serde(default)]
     pub(crate) as_kept: Arc<AsKept>,
+    #[serde(default)]
+    pub(crate) adopted: Arc<BTreeMap<TableId, BTreeMap<Bucket, Head>>>,
 }
 
 /// Of the last version that stayed: its heads, and which commits it had yet to decide.

@@ -37,7 +37,10 @@ impl Snapshot {
     }
 
     pub fn is_unwritten_since_a_loss(&self, table: TableId, bucket: Bucket) -> bool {
+        let now = self.visible_table(table).and_then(|state| state.buckets.get(bucket as usize));
+        let mut adopted = self.losses.iter().filter_map(|loss| loss.adopted.get(&table)?.get(&bucket));
         self.losses_at_head(table, bucket).next().is_some()
+            || now.is_some_and(|now| adopted.any(|head| *head == now.head))
     }
 
     /// The place of the one among those that gave `commit` up.
@@ -58,6 +61,7 @@ impl Snapshot {
             let loss = &mut self.losses[loss.ok_or_else(|| conflict("no loss has given that head up"))?];
             make_room(&mut after, loss.as_kept.tables[&table].columns, survivor)?;
             loss.tables_with_later_rows.insert(before.name.clone());
+            Arc::make_mut(&mut loss.adopted).entry(table).or_default().insert(*bucket, survivor.state.head);
 
             let retained = self.retained.get_mut(&table).expect("a live table is retained");
             let state = Arc::make_mut(self.tables.get_mut(&retained.name).expect("it was just found"));

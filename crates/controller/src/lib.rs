@@ -77,6 +77,7 @@ pub struct Controller {
     membership: heartbeat::Membership,
     /// Ascending: the workers that have missed this coordinator's probes for a few seconds.
     away: Mutex<Vec<WorkerId>>,
+    strays: Mutex<survivors::Strays>,
 }
 
 impl Controller {
@@ -96,6 +97,7 @@ impl Controller {
             incarnation,
             config,
             away: Mutex::default(),
+            strays: Mutex::default(),
         })
     }
 
@@ -105,10 +107,19 @@ impl Controller {
             let controller = controller.clone();
             async move { controller.membership.heartbeat(call).await }
         });
-        let catalog = self.catalog.clone();
+        let controller = self.clone();
         router.on(move |call: Locate| {
-            let catalog = catalog.clone();
-            async move { desired_state::locate(&catalog, &call.keys).await }
+            let controller = controller.clone();
+            async move {
+                let mut located = desired_state::locate(&controller.catalog, &call.keys).await?;
+                let strays = controller.strays.lock();
+                for (key, addresses) in call.keys.iter().zip(&mut located) {
+                    let more = strays.get(key).into_iter().flatten().filter(|it| !addresses.contains(it));
+                    let more = Vec::from_iter(more);
+                    addresses.extend(more);
+                }
+                Ok(located)
+            }
         });
     }
 

@@ -3,12 +3,15 @@
 //! Every coordinator does this, since each hears only from some workers which replicas lag.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use berth_catalog::{Change, Snapshot};
+use berth_catalog::{Change, MemberState, Snapshot};
 use berth_protocol::data::Addressee;
 use berth_protocol::survivors::ListRemains;
-use berth_types::{Bucket, CommitId, Remains, Result, Survivor, Table, TableId, TableState, WorkerId};
+use berth_types::{
+    Bucket, CommitId, Remains, ReplicaKey, Result, Survivor, Table, TableId, TableState, WorkerId,
+};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
@@ -19,6 +22,11 @@ const SILENCE_MAX: Duration = Duration::from_secs(2);
 const CALL_TIME_MAX: Duration = Duration::from_secs(600);
 /// It rests this many times as long as it has worked, since a bucket may be lost for good.
 const REST: u32 = 4;
+/// Well within the life of a copy that nobody asks about, if its worker is no voter.
+const REST_MAX: Duration = Duration::from_secs(20);
+
+/// Workers that have a bucket's head and are not its voters, as when the lost changes had moved it to them.
+pub(crate) type Strays = BTreeMap<ReplicaKey, Vec<SocketAddr>>;
 
 impl Controller {
     pub(crate) async fn adopt_survivors(&self) {
@@ -29,9 +37,9 @@ impl Controller {
             if snapshot.losses.is_empty() || self.check().is_err() {
                 continue;
             }
-            let lagging = self.lagging().into_iter().map(|(_, key)| key);
-            let doubted = lagging.filter(|key| snapshot.is_unwritten_since_a_loss(key.table, key.bucket));
-            for table in BTreeSet::from_iter(doubted.map(|key| key.table)) {
+            let doubted = self.doubted_tables(&snapshot);
+            self.strays.lock().retain(|key, _| doubted.contains(&key.table));
+            for table in doubted {
                 if let Err(error) = self.adopt_for(&snapshot, table).await
                     && errors.insert(table, error.clone()).as_ref() != Some(&error)
                 {
@@ -39,8 +47,28 @@ impl Controller {
                     tracing::warn!(table, %error, "cannot make a table readable again after a loss");
                 }
             }
-            sleep(began.elapsed() * REST).await;
+            sleep(REST_MAX.min(began.elapsed() * REST)).await;
         }
+    }
+
+    fn doubted_tables(&self, snapshot: &Snapshot) -> BTreeSet<TableId> {
+        let mut keys = Vec::from_iter(self.lagging().into_iter().map(|(_, key)| key));
+        // Voters that are away cannot say that they lag.
+        let away = self.away.lock().clone();
+        for TableState { table, buckets, .. } in
+            snapshot.tables.values().map(|state| &**state).take_while(|_| !away.is_empty())
+        {
+            let Some(group) = snapshot.groups.get(&table.group) else { continue };
+            let is_unheard =
+                |bucket: &Bucket| group.map.voters(*bucket).iter().all(|voter| away.contains(voter));
+            keys.extend(
+                (0..buckets.len() as Bucket)
+                    .filter(is_unheard)
+                    .map(|bucket| ReplicaKey { table: table.id, bucket }),
+            );
+        }
+        keys.retain(|key| snapshot.is_unwritten_since_a_loss(key.table, key.bucket));
+        keys.into_iter().map(|key| key.table).collect()
     }
 
     async fn adopt_for(&self, snapshot: &Snapshot, table: TableId) -> Result<()> {
@@ -71,37 +99,46 @@ impl Controller {
         is_binding: bool,
     ) -> Vec<(Bucket, Survivor)> {
         let map = &snapshot.groups[&state.table.group].map;
-        let mut asked = BTreeMap::<WorkerId, Vec<_>>::new();
-        for &bucket in buckets {
-            for &voter in map.voters(bucket) {
-                asked.entry(voter).or_default().push((bucket, state.buckets[bucket as usize].head));
-            }
-        }
-        asked.retain(|worker, _| !self.away.lock().contains(worker));
-        let ask = |(worker, heads): (WorkerId, _)| async move {
+        let heads =
+            &Vec::from_iter(buckets.iter().map(|&bucket| (bucket, state.buckets[bucket as usize].head)));
+        let ask = |worker: WorkerId| async move {
             let to = Addressee { cluster: snapshot.cluster, worker };
-            let call = ListRemains { to, table: Table::clone(&state.table), heads, is_binding };
+            let call =
+                ListRemains { to, table: Table::clone(&state.table), heads: heads.clone(), is_binding };
             let peer = self.network.peer(snapshot.workers[worker.index()].address);
-            let remains = timeout(CALL_TIME_MAX, peer.call(&call, SILENCE_MAX)).await.ok()?.ok()?.ok()?;
-            Some(call.heads.into_iter().zip(remains))
+            Some((worker, timeout(CALL_TIME_MAX, peer.call(&call, SILENCE_MAX)).await.ok()?.ok()?.ok()?))
         };
-        let mut answers = BTreeMap::<Bucket, Vec<Remains>>::new();
-        for ((bucket, _), remains) in
-            join_all(asked.into_iter().map(ask)).await.into_iter().flatten().flatten()
-        {
-            answers.entry(bucket).or_default().push(remains);
-        }
-        let chosen = answers.into_iter().filter_map(|(bucket, answers)| {
+        let mut members = Vec::from_iter((0..).map(WorkerId).take(snapshot.workers.len()));
+        members.retain(|worker| {
+            !heads.is_empty()
+                && snapshot.workers[worker.index()].state != MemberState::Removed
+                && !self.away.lock().contains(worker)
+        });
+        let replies = join_all(members.into_iter().map(ask)).await;
+        let chosen = buckets.iter().enumerate().filter_map(|(at, &bucket)| {
+            let answers =
+                replies.iter().flatten().filter_map(|(worker, all)| Some((*worker, all.get(at)?.clone())));
+            let (voters, others): (Vec<_>, Vec<_>) =
+                answers.partition(|(worker, _)| map.voters(bucket).contains(worker));
+            let strays = others.iter().filter(|(_, remains)| *remains == Remains::Kept);
+            let strays = strays.map(|(worker, _)| snapshot.workers[worker.index()].address).collect();
+            self.strays.lock().insert(ReplicaKey { table: state.table.id, bucket }, strays);
+            let expected = map.voters(bucket).len() + others.len();
+            let answers = voters.into_iter().chain(others).map(|(_, remains)| remains).collect();
             let was_given_up = |commit| snapshot.loss_of(state.table.id, bucket, commit).is_some();
-            Some((bucket, choose(answers, map.voters(bucket).len(), was_given_up)?))
+            Some((bucket, choose(answers, expected, was_given_up)?))
         });
         chosen.collect()
     }
 }
 
-/// None while any voter has the kept head, or may have it. Otherwise the highest, which no replica has merged away.
-fn choose(answers: Vec<Remains>, voters: usize, was_given_up: impl Fn(CommitId) -> bool) -> Option<Survivor> {
-    if answers.len() < voters || answers.contains(&Remains::Kept) {
+/// None while any worker has the kept head, or a voter is silent. Otherwise the highest, which none has merged away.
+fn choose(
+    answers: Vec<Remains>,
+    expected: usize,
+    was_given_up: impl Fn(CommitId) -> bool,
+) -> Option<Survivor> {
+    if answers.len() < expected || answers.contains(&Remains::Kept) {
         return None;
     }
     let later = Vec::from_iter(answers.into_iter().filter_map(|remains| match remains {

@@ -117,6 +117,10 @@ impl Intent for Current {
         self.desired_state.fences.may_still_win(commit)
     }
 
+    fn predates_a_loss(&self, commit: CommitId) -> bool {
+        commit.writer.era() < self.desired_state.fences.next_writer.era()
+    }
+
     fn versions(&self) -> Option<Versions<'_>> {
         let DesiredState { version, watermark, .. } = *self.desired_state;
         Some(Versions { newest: version, watermark, unpinned: &self.unpinned })

@@ -26,6 +26,9 @@ pub trait Intent {
     fn may_still_win(&self, commit: CommitId) -> bool;
     /// How long a read replica copy outlives its last use; None for ever.
     fn read_replica_lifetime(&self, table: TableId) -> Option<Duration>;
+    fn predates_a_loss(&self, _: CommitId) -> bool {
+        false
+    }
     /// Without them, every head from the watermark on is kept.
     fn versions(&self) -> Option<Versions<'_>> {
         None
@@ -167,7 +170,10 @@ impl Replica {
             None if self.invitation_at(now).is_some() => return true,
             None => {
                 self.candidates.clear();
-                self.drop_old_links();
+                // Those of a voter that a loss has undone include its survivor.
+                if !self.entries.last().is_some_and(|top| intent.predates_a_loss(top.link.commit)) {
+                    self.drop_old_links();
+                }
                 self.written.retain(|record| intent.may_still_win(record.commit));
             }
         }

@@ -17,6 +17,8 @@ impl Store {
         let key = ReplicaKey { table: table.id, bucket };
         let mut replicas = self.replicas.write();
         let Some(replica) = replicas.get_mut(&key) else { return Ok(Remains::Nothing) };
+        // If the lost changes moved the bucket here, it looks like a read replica, and may be the only copy.
+        replica.touch();
         if replica.entry(kept).is_some_and(|entry| entry.proof != Proof::Incomplete) {
             return Ok(Remains::Kept);
         }
