@@ -36,9 +36,7 @@ Random faults had found none of them, since no schedule gave two members bad dis
 - **After a power cut, all keepers must answer.** A majority would do if no disk could go back. With one old disk, one laggard and one that is away, it loses a commit, and the simulation shows that.
   To soften it, a keeper that is gone for 15 s is dropped even if nobody can replace it.
 - **Members of etcd still wait for each other.** The plan was to let one start alone after 10 s, since keepers make up for it. But it would vote with an old disk, and
-  before `FINISH UPGRADE` nothing makes up for that. Instead, a linearizable read proves that the third member has every committed entry.
-- **Keepers begin at `FINISH UPGRADE`.** A rollback would otherwise take them away under running coordinators. Until then the cluster has less protection than the release before,
-  since that release's mechanisms were deleted and not kept beside these.
+  for a coordinator of 5c98419e nothing makes up for that. Instead, a linearizable read proves that the third member has every committed entry.
 - **The kept log is two files that are written in place,** with room to spare, or full disks could not take the commit that frees them.
 
 ## What we got wrong
@@ -52,6 +50,35 @@ Random faults had found none of them, since no schedule gave two members bad dis
 - **The simulation checks safety, and that commits go on once every node is back.** A review from outside found what that misses. A change to a list of dead keepers could never be undone, so most of a new list must now promise
   first. A wait for a rival's repair began anew whenever another keeper answered first. A worker that answers and cannot write held the watermark for good. A log was trimmed by its entries and not its bytes.
   And an old catalog whose only keeper went back with it turned away the later keepers as strangers.
+
+## Beside a release that has none
+
+Keepers first began at `FINISH UPGRADE`, because a rollback takes them away under running coordinators. But the five mechanisms of 5c98419e had been deleted, so until then an old copy of an embedded catalog
+lost confirmed commits with no error, which that release had noticed. Operators stay in that state for days.
+
+| Option | Why not, or why |
+|---|---|
+| Keep the five until `FINISH UPGRADE` | Not built. 1,600 lines, with their timeouts |
+| Begin once no old node is left, and retire the keepers at a rollback | Not built. Nothing shows that an old coordinator is gone and not paused, so all that follows is needed anyway. And an embedded catalog would be bare for half of the roll |
+| **Begin with the first upgraded coordinator, among the upgraded workers** | This build never confirms without keepers. 5c98419e passes over the keys `term` and `ballot`, and the kept log's files |
+
+The old build appends without keepers, which breaks "an entry is appended only to a chosen version". Reading the protocol for what leans on that gave these rules, which hold only at feature version 5:
+
+- **A store that is further on than the keepers wins, whatever their ballot.** A repair would otherwise overwrite what an old coordinator had confirmed meanwhile, or in the weeks after a rollback. This build's own forks are one
+  entry long, so they never win that way. An era that an operator began with the old build does.
+- **A read never passes over the tip,** since an old coordinator may have confirmed it.
+- **A repair writes its term under a guard on the term, not on the tip.** Old coordinators do not pause for it.
+- **The first keepers are chosen once every worker has answered.** Most workers are not enough: a copy from before the upgrade names no keepers, and the only one may be among the rest.
+  The cost is that a dead worker holds up the first upgraded coordinator.
+- **A term lapses when half of its keepers decline the call,** or are gone and no longer members. It can have no quorum then, so there is no joint step, and new keepers are chosen as the first were. Silence alone never counts.
+- **Ballots grow with the version.** A worker that went back to the old build has a log that nobody can ask about, and it must not win at the next upgrade.
+- **During a roll the keepers are an odd number, without the last to start.** Of two or four, the rollback's next step would take away the majority.
+
+One piece of the old mechanisms came back: the call `Remember`. Old coordinators learn of a loss only from three witnesses, so upgraded workers still answer it, and upgraded coordinators on etcd make it while any old worker is left.
+Unlike 5c98419e, they do not confirm without it.
+
+What is left: an old worker tells what it has seen only in its heartbeats, to one coordinator. If only old workers witnessed an old coordinator's commit, and etcd loses it before any keeper or upgraded worker
+has heard of it, an upgraded coordinator can go on without it. None of these rules is in the simulation. `tests/faults/test_keepers_in_an_upgrade.py` runs them against the real binary.
 
 ## The simulation
 

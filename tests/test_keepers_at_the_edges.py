@@ -109,7 +109,6 @@ def test_a_cluster_comes_back_from_a_power_cut_without_one_worker(start_cluster)
     expect(comes_true(lambda: answer(cluster, SCHEMA) == [(1,)], 10))
 
 
-@known_bug("until FINISH UPGRADE, a catalog that is put back loses its last commits with no error")
 def test_an_old_embedded_catalog_is_noticed_before_the_upgrade_is_finished(tmp_path):
     with tarfile.open(ROOT / "tests/compat/folders/5c98419e-kinds-embedded.tar.xz") as files:
         files.extractall(tmp_path / "cluster")
@@ -122,4 +121,27 @@ def test_an_old_embedded_catalog_is_noticed_before_the_upgrade_is_finished(tmp_p
             cut_power(cluster.coordinators)
         restore()
         start(cluster.coordinators)
-        expect(not (is_confirmed and comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 15)), "the schema is gone")
+        assert not (is_confirmed and comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 15)), "the schema is gone"
+
+
+@pytest.mark.parametrize("copy", ["of the release", "of this build", "empty"])
+def test_keepers_bring_back_an_embedded_catalog_before_the_upgrade_is_finished(tmp_path, copy):
+    for folder in "cluster", "released":
+        with tarfile.open(ROOT / "tests/compat/folders/5c98419e-kinds-embedded.tar.xz") as files:
+            files.extractall(tmp_path / folder)
+    with Cluster(tmp_path / "cluster", workers=3) as cluster:
+        (coordinator,) = cluster.coordinators
+        restore = {
+            "of the release": lambda: coordinator.restore_disk(
+                tmp_path / "released" / coordinator.data_dir.relative_to(cluster.dir)
+            ),
+            "of this build": snapshot([coordinator], tmp_path),
+            "empty": coordinator.wipe,
+        }[copy]
+        commit(cluster, "s")
+        cut_power(cluster.nodes)
+        restore()
+        start(cluster.nodes)
+        assert first_rows(cluster, SCHEMA) == [(1,)]
+        commit(cluster, "later")
+        assert coordinator.metric("berth_feature_version") == 5

@@ -17,6 +17,7 @@
 //! | `zones` | what a quorum is, and which buckets cannot do without a zone |
 //! | `publisher`, `site`, `cipher` | the [keepers](berth_keepers): what is published, and how a store that went back is repaired |
 //! | `eras`, `survivors` | going on after an operator has accepted a loss |
+//! | `sharing` | keepers beside the build that has none, until an upgrade is finished |
 //! | `room` | how much of the catalog a definition, a role and the cluster may fill |
 //! | `seals` | how far each bucket is sealed |
 //! | `pins`, `sessions`, `history` | MVCC: which versions are in use, and the GC watermark below them |
@@ -49,6 +50,7 @@ mod room;
 mod schemas;
 mod seals;
 mod sessions;
+mod sharing;
 mod site;
 mod snapshot;
 mod store;

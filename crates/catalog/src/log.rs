@@ -274,6 +274,23 @@ impl Log {
         Ok(())
     }
 
+    /// Sets the term at any tip. False if the store has one of a later ballot, or another repair comes between.
+    pub async fn raise_term(&self, term: &Term) -> Result<bool> {
+        let last = self.store.transact(Transaction::reading(vec![Read::one(TERM)])).await?.remove(0).pop();
+        if last
+            .as_deref()
+            .map(decode::<TermRecord>)
+            .transpose()?
+            .is_some_and(|it| it.term.ballot > term.ballot)
+        {
+            return Ok(false);
+        }
+        let record = encode(&TermRecord { term: term.clone(), key: self.key()? });
+        let (writes, reads) = (vec![Write::Put(TERM.into(), record.clone())], vec![Read::one(TERM)]);
+        let guard = Some((TERM.into(), last));
+        Ok(self.store.transact(Transaction { guard, writes, reads }).await?[0] == [record])
+    }
+
     /// Sets the term, and puts a checkpoint of `catalog` in the place of the whole log. False if the tip was not `tip`.
     pub async fn replace(
         &self,

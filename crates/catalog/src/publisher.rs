@@ -1,7 +1,7 @@
 //! Publishes a version only once the [keepers](berth_keepers) hold it, and repairs the store whenever it is behind them.
 //!
-//! A cluster gets keepers with feature version 6. Until then the store's word counts, once most workers have answered and
-//! none knows better. An embedded store has one writer, who needs the keepers for its start and its appends, but not to read.
+//! The store's word counts only until a new or a very old cluster has raised its feature version, which is before it serves.
+//! An embedded store has one writer, who needs the keepers for its start and its appends, but not to read.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,9 +16,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::log::{Applied, Found, Log, rewritten};
 use crate::site::{EMPTY, Site};
-use crate::{Change, KeepersConfig};
+use crate::{Change, FEATURE_VERSION_MIN, KeepersConfig};
 
-const KEPT_SINCE_FEATURE_VERSION: u32 = 6;
 const READ_WAIT_MAX: Duration = Duration::from_secs(4);
 const APPEND_WAIT_MAX: Duration = Duration::from_secs(8);
 /// An in-doubt compare-and-swap is sent again.
@@ -179,7 +178,10 @@ impl Publisher {
                 published = log.published();
             }
             match published.position_of(own.version) {
-                Some(winner) if winner == own => return Ok(CasOutcome::Won(own.version)),
+                Some(winner) if winner == own => {
+                    self.site.tell_witnesses(change, own.version, deadline).await.map_err(outcome_unknown)?;
+                    return Ok(CasOutcome::Won(own.version));
+                }
                 Some(_) => return Ok(CasOutcome::Lost),
                 None if published.position.version > own.version => {
                     return Err(outcome_unknown("its place in the log has been trimmed since"));
@@ -231,7 +233,7 @@ impl Publisher {
 
     fn may_found(&self) -> fn(&Arc<Applied>) -> bool {
         match self.site.config {
-            Some(_) => |it| it.snapshot.feature_version >= KEPT_SINCE_FEATURE_VERSION,
+            Some(_) => |it| it.snapshot.feature_version >= FEATURE_VERSION_MIN,
             None => |_| false,
         }
     }
@@ -434,7 +436,7 @@ impl Publisher {
             zone: it.zone,
             is_reached_by_another: missed_by_others.iter().any(|away| away.binary_search(&id).is_err()),
         };
-        let workers = Vec::from_iter(published.snapshot.active_members().map(worker));
+        let workers = Vec::from_iter(published.snapshot.possible_keepers().into_iter().map(worker));
         // The leader trims first, and the others only if it cannot.
         let entries_max = if is_leader { KEPT_ENTRIES_MAX } else { 4 * KEPT_ENTRIES_MAX };
         let now = self.opened_at.elapsed();

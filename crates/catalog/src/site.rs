@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use berth_keepers::{
-    Ballot, Candidate, Chain, Checkpoint, Entry, Obstacle, Position, Reply, Request, Seat, Term, choose,
+    Ballot, Candidate, Chain, Checkpoint, Entry, Obstacle, Position, Reply, Request, Seat, Status, Term,
+    choose,
 };
 use berth_protocol::keepers::{AskKeeper, AskKeeperInBulk};
 use berth_rpc::{Network, Symptom};
@@ -22,7 +23,7 @@ use crate::cipher::{Key, Place};
 use crate::format::{decode, encode};
 use crate::log::{Applied, Encoded, Found, Log, rewritten};
 
-const SILENCE_MAX: Duration = Duration::from_secs(2);
+pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// For a keeper that answers probes while its disk hangs.
 const CALL_TIME_MAX: Duration = Duration::from_secs(8);
 const BULK_CALL_TIME_MAX: Duration = Duration::from_secs(60);
@@ -95,6 +96,9 @@ impl Site {
             Obstacle::Tie => {
                 "the catalog's keepers have two changes for its last version: start them all".into()
             }
+            Obstacle::NoKeeper => {
+                "no worker runs this build, so none can keep the catalog's log: upgrade the workers of one zone".into()
+            }
             Obstacle::Lost => "the catalog is behind its workers: put its newest copy back".into(),
         };
         let known_lost = |found: Version| match seen > found {
@@ -143,8 +147,10 @@ impl berth_keepers::Site for Site {
         let (cached, failures, name) = (self.log.cached(), self.failures.clone(), name.to_owned());
         async move {
             let reply = match sent?.await {
-                // Its build keeps nothing.
-                Ok(Err(error)) if error.symptom == Symptom::Declined => Ok(Reply::default()),
+                Ok(Err(error)) if error.symptom == Symptom::Declined => Ok(Reply {
+                    status: Status { has_declined: true, ..Status::default() },
+                    ..Reply::default()
+                }),
                 Ok(Err(error)) => Err(error.to_string()),
                 Ok(Ok(reply)) => reply.map_err(|error| error.message),
                 Err(_) => Err("no answer in time".into()),
@@ -172,6 +178,14 @@ impl berth_keepers::Site for Site {
 
     fn are_most(&self, has_answered: &dyn Fn(&str) -> bool) -> bool {
         self.config.is_none() || self.log.cached().most_workers(|member| has_answered(&member.name))
+    }
+
+    fn is_shared(catalog: &Arc<Applied>) -> bool {
+        catalog.snapshot.is_shared()
+    }
+
+    fn members(catalog: &Arc<Applied>) -> Vec<(String, SocketAddr)> {
+        catalog.snapshot.active_members().map(|(_, member)| (member.name.clone(), member.address)).collect()
     }
 
     fn choose(&self, catalog: &Arc<Applied>, present: Vec<Seat>) -> Vec<Seat> {
@@ -214,6 +228,10 @@ impl berth_keepers::Site for Site {
         term: Option<&Term>,
         catalog: Option<&Arc<Applied>>,
     ) -> Result<bool> {
+        // The other build's appends do not pause for a repair, and could win every race for the tip.
+        if let (Some(term), None) = (term.filter(|_| tip.is_some_and(Self::is_shared)), catalog) {
+            return self.log.raise_term(term).await;
+        }
         let tip = match tip {
             Some(tip) => Some(tip.position),
             None => self

@@ -126,7 +126,8 @@ impl Keeper {
             entries_bytes: self.entries_bytes,
             tip,
         });
-        let status = Status { start: self.start, promised: self.promised, seen: self.seen, held };
+        let status =
+            Status { start: self.start, promised: self.promised, seen: self.seen, held, has_declined: false };
         let holds = match request {
             Request::Keep { term, tip, .. } => {
                 term.seats_start(self.start)

@@ -14,6 +14,11 @@
 //! last entry is chosen, and a fork is one entry long.
 //!
 //! Invariant: every later ballot's chain has every published version, unless the store and a majority of the keepers lose it together.
+//!
+//! Until an upgrade is finished the store is *shared* with a build that knows no keepers, and appends without them. So a shared
+//! store that is further on than the keepers has the best chain. Keepers that go back to that build count as empty disks, and a
+//! term *lapses* once too few are left for a quorum. New keepers are then chosen as the first were, when every worker has answered.
+//!
 //! No timeout decides anything. There is no I/O here: a coordinator lends its own as a [`Site`], and so does the simulation.
 
 mod choice;

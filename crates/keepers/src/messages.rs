@@ -90,6 +90,9 @@ pub struct Status {
     pub seen: Version,
     /// None if it has never been a keeper, or has lost its disk.
     pub held: Option<Held>,
+    /// Its build keeps nothing, and has declined the call.
+    #[serde(skip)]
+    pub has_declined: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -25,7 +25,7 @@ pub enum Reading<C> {
 }
 
 /// `known` is the term and the position of what was last published here. Unless `to_tip` is set, it passes over an entry that
-/// no keeper has yet, which nobody can have been told of.
+/// no keeper has yet, which nobody can have been told of if the store is not shared.
 pub async fn read<S: Site>(
     site: &S,
     known: Option<(&Term, Position)>,
@@ -64,7 +64,7 @@ pub async fn read<S: Site>(
     }
     let tip = S::position(&stored.tip);
     let holders = tips.iter().filter(|it| **it == tip).count();
-    Ok(if holders == 0 && !to_tip {
+    Ok(if holders == 0 && !to_tip && !S::is_shared(&stored.tip) {
         Reading::Fresh(term, stored.chosen)
     } else if is_majority(holders, &term.lists[0]) || keep(site, &term, &stored).await {
         Reading::Fresh(term, stored.tip)
@@ -112,7 +112,7 @@ pub async fn silent_half<S: Site>(site: &S, term: &Term) -> Option<Vec<String>> 
     let mut replies = FuturesUnordered::new();
     for seat in term.seats() {
         let reply = site.ask(&seat.name, seat.address, &Request::Tell);
-        replies.push(async move { reply.await.map(|_| seat) });
+        replies.push(async move { reply.await.filter(|it| !it.status.has_declined).map(|_| seat) });
     }
     while let Some(answered) = replies.next().await {
         silent.retain(|name| answered.is_none_or(|seat| seat.name != *name));

@@ -17,11 +17,14 @@ use itertools::Itertools;
 
 use crate::messages::is_majority;
 use crate::reading::spread;
-use crate::verdict::{Answers, Claim, Evidence};
+use crate::verdict::{Answers, Claim, Evidence, Shared};
 use crate::{Ballot, Chain, Obstacle, Request, Rule, Seat, Site, Status, Stored, Term};
 
 /// Keepers that were given up may have later ballots than any that is known, and must not win when they come back.
 const ROUNDS_SKIPPED_BY_A_LOSS: u64 = 1 << 32;
+/// Workers that have gone back to the build without keepers still have their logs, whose ballots nobody can ask for. So a
+/// shared store's ballots grow with its version.
+const ROUNDS_PER_SHARED_VERSION: u64 = 1 << 10;
 const WRITE_TRIES: usize = 3;
 
 pub struct Plan<C> {
@@ -62,13 +65,22 @@ pub async fn repair<S: Site>(
     site: &S,
     plan: &mut Plan<S::Catalog>,
 ) -> Result<(Option<Term>, S::Catalog), Failure> {
-    let mut repair =
-        Repair { site, plan, stored: None, is_own_whole: false, is_loss: false, has_heard_most: false };
+    let mut repair = Repair {
+        site,
+        plan,
+        stored: None,
+        shared: None,
+        is_own_whole: false,
+        is_loss: false,
+        has_heard_most: false,
+        has_heard_all: false,
+    };
     repair.read_store().await?;
     let surveyed = repair.survey().await;
     repair.has_heard_most = site.are_most(&|name| surveyed.contains_key(name));
     // Appends go on meanwhile, and workers may have seen them.
     repair.read_store().await?;
+    repair.has_heard_all = repair.members().iter().all(|(name, _)| surveyed.contains_key(name));
     let best = match repair.judge(&surveyed) {
         Err(Failure::Blocked { found: Some(found), .. }) if repair.plan.accepted == Some(found) => {
             repair.is_loss = true;
@@ -82,6 +94,11 @@ pub async fn repair<S: Site>(
     };
     repair.plan.seen = repair.evidence(&surveyed, |it| it.highest_seen());
     match &best.term {
+        // Nothing will be fetched, so the store needs a key of its own.
+        Some(term) if repair.shared_with(&best).is_some_and(|stored| stored.term.is_none()) => {
+            site.found(&Term { lists: term.lists.clone(), ..Term::default() }).await?;
+            Err(interrupted())
+        }
         Some(term) => repair.begin_ballot(term, &surveyed).await,
         None => repair.go_on_without_keepers(&best, &surveyed).await,
     }
@@ -91,20 +108,33 @@ struct Repair<'a, S: Site> {
     site: &'a S,
     plan: &'a mut Plan<S::Catalog>,
     stored: Option<Stored<S::Catalog>>,
+    shared: Option<Shared>,
     /// The store, or this coordinator, had all that was published when the store was read.
     is_own_whole: bool,
     /// It goes on with those that answer, as an operator has said.
     is_loss: bool,
     /// In its survey, of all workers.
     has_heard_most: bool,
+    has_heard_all: bool,
 }
 
 impl<S: Site> Repair<'_, S> {
     async fn read_store(&mut self) -> Result<(), Failure> {
         self.stored = self.site.read().await?;
+        let tip = self.stored.as_ref().map(|stored| &stored.tip).filter(|tip| S::is_shared(tip));
+        self.shared = tip.map(|tip| Shared { tip: S::position(tip), members: S::members(tip) });
         let is_unbroken = self.site.is_store_unbroken() || !self.site.follows(Rule::DistrustBrokenStore);
         self.is_own_whole = is_unbroken || self.plan.is_sole_writer;
         Ok(())
+    }
+
+    fn members(&self) -> &[(String, SocketAddr)] {
+        self.shared.as_ref().map_or(&[], |shared| &shared.members)
+    }
+
+    /// The store, if it is shared and has that chain.
+    fn shared_with(&self, claim: &Claim) -> Option<&Stored<S::Catalog>> {
+        self.stored.as_ref().filter(|it| S::is_shared(&it.tip) && S::position(&it.tip) == claim.tip)
     }
 
     /// A later repair may go by an unbroken store, though the keepers that promised this one have forgotten it.
@@ -121,8 +151,9 @@ impl<S: Site> Repair<'_, S> {
 
     fn evidence<T>(&self, answers: &Answers, weigh: impl FnOnce(&Evidence) -> T) -> T {
         let own = Vec::from_iter(self.at_hand().map(|(claim, _)| claim));
-        let Repair { is_own_whole, has_heard_most, .. } = *self;
-        weigh(&Evidence { answers, own: &own, seen: self.plan.seen, is_own_whole, has_heard_most })
+        let Repair { is_own_whole, has_heard_most, has_heard_all, .. } = *self;
+        let (seen, shared) = (self.plan.seen, self.shared.as_ref());
+        weigh(&Evidence { answers, own: &own, seen, is_own_whole, has_heard_most, shared, has_heard_all })
     }
 
     fn judge(&self, answers: &Answers) -> Result<Claim, Failure> {
@@ -144,6 +175,7 @@ impl<S: Site> Repair<'_, S> {
     async fn survey(&self) -> Answers {
         let seats = |claim: Claim| claim.term.into_iter().flat_map(|term| term.lists).flatten();
         let mut unasked = self.site.workers();
+        unasked.extend(self.members().iter().cloned());
         unasked.extend(self.at_hand().flat_map(|(claim, _)| seats(claim)).map(|it| (it.name, it.address)));
         let (mut asked, mut replies) = (std::collections::BTreeSet::new(), FuturesUnordered::new());
         let mut answers = Answers::new();
@@ -159,7 +191,8 @@ impl<S: Site> Repair<'_, S> {
             if answers.get(&name).is_none_or(|(_, other)| rank(other) < rank(&status)) {
                 answers.insert(name, (address, status));
             }
-            if self.judge(&answers).is_ok() {
+            // The other build tells its commits to workers that need not be keepers.
+            if (self.shared.is_none() || self.is_own_whole) && self.judge(&answers).is_ok() {
                 return answers;
             }
         }
@@ -182,12 +215,10 @@ impl<S: Site> Repair<'_, S> {
     ) -> Result<(Option<Term>, S::Catalog), Failure> {
         let catalog = self.load(best, surveyed).await?;
         let tip = self.stored.as_ref().map(|stored| &stored.tip);
-        if tip.map(S::position) != Some(S::position(&catalog)) {
-            return match self.site.write(tip, None, Some(&catalog)).await? && !(self.plan.may_found)(&catalog)
-            {
-                true => Ok((None, catalog)),
-                false => Err(interrupted()),
-            };
+        if tip.map(S::position) != Some(S::position(&catalog))
+            && !self.site.write(tip, None, Some(&catalog)).await?
+        {
+            return Err(interrupted());
         }
         if !(self.plan.may_found)(&catalog) {
             return Ok((None, catalog));
@@ -201,6 +232,9 @@ impl<S: Site> Repair<'_, S> {
     fn choose(&self, catalog: &S::Catalog, surveyed: &Answers) -> Result<Vec<Seat>, Failure> {
         let list =
             self.site.choose(catalog, surveyed.keys().filter_map(|it| seat_of(surveyed, it)).collect());
+        if list.is_empty() && surveyed.values().any(|(_, status)| status.has_declined) {
+            return Err(Failure::Blocked { obstacle: Obstacle::NoKeeper, found: None, seen: self.plan.seen });
+        }
         if list.is_empty() { Err(Code::Unavailable.error("no worker is running").into()) } else { Ok(list) }
     }
 
@@ -210,6 +244,8 @@ impl<S: Site> Repair<'_, S> {
         surveyed: &Answers,
     ) -> Result<(Option<Term>, S::Catalog), Failure> {
         let rounds = surveyed.values().map(|(_, status)| status.promised.round).chain([term.ballot.round]);
+        let least = self.shared.as_ref().map(|it| it.tip.version.0.saturating_mul(ROUNDS_PER_SHARED_VERSION));
+        let rounds = rounds.chain(least);
         let skipped = if self.is_loss { ROUNDS_SKIPPED_BY_A_LOSS } else { 1 };
         self.plan.ballot.round = rounds.fold(self.plan.ballot.round, u64::max).saturating_add(skipped);
         self.plan.ballot = self.site.claim(self.plan.ballot).await?;
@@ -241,7 +277,7 @@ impl<S: Site> Repair<'_, S> {
             return Err(interrupted());
         };
         let catalog = self.load(&best, &promised).await?;
-        let lists = match self.is_loss {
+        let lists = match self.is_loss || self.evidence(&promised, |it| it.has_lapsed(&best)) {
             true => vec![self.choose(&catalog, surveyed)?],
             false => found.lists.iter().map(refreshed).collect(),
         };
@@ -268,7 +304,8 @@ impl<S: Site> Repair<'_, S> {
         let mut answers = Answers::new();
         while let Some(reply) = replies.next().await {
             let Some((name, address, status)) = reply else { continue };
-            if status.promised == self.plan.ballot && seats.iter().any(|seat| seat.start == status.start) {
+            let is_asked = seats.iter().any(|seat| seat.start == status.start);
+            if status.promised == self.plan.ballot && is_asked || status.has_declined {
                 answers.insert(name, (address, status));
             }
             if !self.is_loss
@@ -285,7 +322,8 @@ impl<S: Site> Repair<'_, S> {
     async fn load(&self, best: &Claim, answers: &Answers) -> Result<S::Catalog, Failure> {
         let at_hand =
             self.at_hand().find(|(claim, _)| claim.tip == best.tip && claim.rank().0 == best.rank().0);
-        let catalog = match at_hand.map(|(_, catalog)| catalog.clone()) {
+        let shared = self.shared_with(best).map(|stored| &stored.tip);
+        let catalog = match at_hand.map(|(_, catalog)| catalog).or(shared).cloned() {
             Some(catalog) => catalog,
             None => self.fetch(best, answers).await?,
         };
@@ -342,8 +380,10 @@ impl<S: Site> Repair<'_, S> {
                 return Ok(());
             }
             // An entry that was appended meanwhile stays, to be kept under the new ballot.
-            let has_it = stored
-                .is_some_and(|it| [&it.chosen, &it.tip].map(S::position).contains(&S::position(catalog)));
+            let has_it = stored.is_some_and(|it| {
+                let [chosen, tip, own] = [&it.chosen, &it.tip, catalog].map(S::position);
+                own == chosen || own == tip || S::is_shared(&it.tip) && tip.version > own.version
+            });
             if self.site.write(stored.map(|it| &it.tip), Some(term), (!has_it).then_some(catalog)).await? {
                 return Ok(());
             }
@@ -354,11 +394,11 @@ impl<S: Site> Repair<'_, S> {
 }
 
 fn have_most(answers: &Answers, list: &[Seat]) -> bool {
-    is_majority(list.iter().filter(|seat| answers.contains_key(&seat.name)).count(), list)
+    is_majority(list.iter().filter(|seat| seat_of(answers, &seat.name).is_some()).count(), list)
 }
 
 fn seat_of(answers: &Answers, name: &str) -> Option<Seat> {
-    answers.get(name).map(|(address, status)| Seat {
+    answers.get(name).filter(|(_, status)| !status.has_declined).map(|(address, status)| Seat {
         name: name.into(),
         address: *address,
         start: status.start,

@@ -61,6 +61,16 @@ pub trait Site {
     /// Whether `has_answered` holds for most of the cluster's workers.
     fn are_most(&self, has_answered: &dyn Fn(&str) -> bool) -> bool;
 
+    /// Whether a build that knows no keepers may have appended this version, and may append the next.
+    fn is_shared(_catalog: &Self::Catalog) -> bool {
+        false
+    }
+
+    /// The active workers of a catalog that is shared.
+    fn members(_catalog: &Self::Catalog) -> Vec<(String, SocketAddr)> {
+        Vec::new()
+    }
+
     /// Which of these should be the keepers, when there are none to go by.
     fn choose(&self, catalog: &Self::Catalog, present: Vec<Seat>) -> Vec<Seat>;
 
@@ -81,7 +91,8 @@ pub trait Site {
     /// Gives the store its first term, unless it has one.
     async fn found(&self, term: &Term) -> Result<()>;
 
-    /// Sets the store's term, and replaces its log if there is a `catalog`. False if its tip is no longer `tip`.
+    /// Sets the store's term, and replaces its log if there is a `catalog`. False if its tip is no longer `tip`, though a
+    /// shared store may take a term alone at any tip.
     async fn write(
         &self,
         tip: Option<&Self::Catalog>,

@@ -85,6 +85,7 @@ impl Tending {
             let Either::Left((status, _)) = select(asking, pin!(site.sleep(look.patience))).await else {
                 return None;
             };
+            let status = status.filter(|status| !status.has_declined);
             status.map(|status| (Seat { name: name.clone(), address, start: status.start }, status))
         });
         Probes(join_all(probes).await.into_iter().flatten().collect(), S::position(chosen).version)

@@ -31,6 +31,15 @@ pub enum Obstacle {
     Tie,
     /// A worker has seen a later version than any that is left.
     Lost,
+    /// No worker runs a build that can be a keeper.
+    NoKeeper,
+}
+
+/// A store that a build without keepers may append to.
+pub(crate) struct Shared {
+    pub tip: Position,
+    /// The active ones.
+    pub members: Vec<(String, SocketAddr)>,
 }
 
 pub(crate) struct Evidence<'a> {
@@ -42,6 +51,9 @@ pub(crate) struct Evidence<'a> {
     pub is_own_whole: bool,
     /// Most workers have answered already, and none knew of later keepers.
     pub has_heard_most: bool,
+    pub shared: Option<&'a Shared>,
+    /// All members of a shared store have answered already.
+    pub has_heard_all: bool,
 }
 
 impl Claim {
@@ -66,10 +78,16 @@ impl Evidence<'_> {
         let mut best = claims.chain(self.own.iter().cloned()).max_set_by_key(Claim::rank);
         let Some(first) = best.first().cloned() else { return (None, Some(Obstacle::FewWorkers)) };
         let lists = first.term.as_ref().map_or(&[][..], |term| &term.lists);
-        let mut obstacle = match lists.is_empty() {
-            true => self.check_workers(site),
-            false => lists.iter().find_map(|list| self.check_quorum(site, list)),
+        let mut obstacle = match self.shared {
+            Some(shared) if lists.is_empty() || self.has_lapsed(&first) => self.check_all(shared, &first),
+            _ if lists.is_empty() => self.check_workers(site),
+            _ => lists.iter().find_map(|list| self.check_quorum(site, &first, list)),
         };
+        // This build's forks are one entry long, so such a store has all that was chosen, or the other build has given it up.
+        if let Some(&Shared { tip, .. }) = self.shared.filter(|it| it.tip.version > first.tip.version) {
+            let is_lost = self.highest_seen() > tip.version;
+            return (Some(Claim { tip, ..first }), obstacle.or(is_lost.then_some(Obstacle::Lost)));
+        }
         if site.follows(Rule::WeighTies) && !best.iter().map(|claim| claim.tip).all_equal() {
             best.retain(|claim| lists.iter().all(|list| self.may_be_chosen(claim, list)));
             obstacle =
@@ -89,23 +107,48 @@ impl Evidence<'_> {
         self.answers.get(&seat.name).map(|(_, status)| status)
     }
 
+    pub fn has_lapsed(&self, claim: &Claim) -> bool {
+        let left = |list: &[Seat]| list.iter().filter(|seat| !self.has_left(claim, seat)).count();
+        claim.term.iter().flat_map(|term| &term.lists).any(|list| !is_majority(left(list), list))
+    }
+
+    /// Whether it has gone back to the build without keepers, or that build has given it up.
+    fn has_left(&self, claim: &Claim, seat: &Seat) -> bool {
+        self.shared.is_some_and(|shared| match self.status(seat) {
+            Some(status) => status.has_declined,
+            None => {
+                shared.tip.version >= claim.tip.version && shared.members.iter().all(|it| it.0 != seat.name)
+            }
+        })
+    }
+
+    /// While few workers run this build, any one of them may be the only keeper.
+    fn check_all(&self, shared: &Shared, claim: &Claim) -> Option<Obstacle> {
+        let members = shared.members.iter().filter(|_| !self.has_heard_all).map(|(name, _)| name);
+        let keepers = claim.term.iter().flat_map(Term::seats).filter(|seat| !self.has_left(claim, seat));
+        let awaited = members.chain(keepers.map(|seat| &seat.name)).unique();
+        let silent = Vec::from_iter(awaited.filter(|name| !self.answers.contains_key(*name)).cloned());
+        (!silent.is_empty()).then_some(Obstacle::Silent(silent))
+    }
+
     fn check_workers(&self, site: &impl Site) -> Option<Obstacle> {
         let are_most = self.has_heard_most || site.are_most(&|name| self.answers.contains_key(name));
         (!are_most).then_some(Obstacle::FewWorkers)
     }
 
-    fn check_quorum(&self, site: &impl Site, list: &[Seat]) -> Option<Obstacle> {
+    fn check_quorum(&self, site: &impl Site, claim: &Claim, list: &[Seat]) -> Option<Obstacle> {
         let heard = Vec::from_iter(list.iter().filter_map(|seat| self.status(seat)));
         let are_most =
             |is: &dyn Fn(&Status) -> bool| is_majority(heard.iter().filter(|it| is(it)).count(), list);
         let trusts_all = self.is_own_whole || !site.follows(Rule::DistrustRestarts);
-        if are_most(&|status| trusts_all || status.counts()) {
+        if are_most(&|status| trusts_all && !status.has_declined || status.counts()) {
             return None;
         }
         let is_enough = !site.follows(Rule::AllAfterPowerCut) && are_most(&|status| status.held.is_some());
-        if heard.len() < list.len() && !is_enough {
-            let silent = list.iter().filter(|seat| self.status(seat).is_none());
-            return Some(Obstacle::Silent(silent.map(|seat| seat.name.clone()).collect()));
+        let silent = list.iter().filter(|seat| self.status(seat).is_none() && !self.has_left(claim, seat));
+        let silent = Vec::from_iter(silent.map(|seat| seat.name.clone()));
+        if !silent.is_empty() && !is_enough {
+            return Some(Obstacle::Silent(silent));
         }
         // Former keepers may lose their disks one by one, and nothing gives them the log again.
         if are_most(&|status| status.held.is_some()) { None } else { self.check_workers(site) }

@@ -1,10 +1,11 @@
 //! What a coordinator asks of the workers that keep the catalog's log. An earlier build declines, and keeps none.
 
 use berth_keepers::{Reply, Request};
-use berth_types::{ClusterId, Result};
+use berth_types::{ClusterId, Result, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::call;
+use crate::data::Addressee;
 
 /// A worker answers it before it has joined too, which it cannot while its keepers are needed and it is one.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -19,3 +20,12 @@ call!(35, Control, AskKeeper => Result<Reply>);
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct AskKeeperInBulk(pub AskKeeper);
 call!(36, Bulk, AskKeeperInBulk => Result<Reply>);
+
+/// Tells of a version that the catalog has reached. The reply means that it is synced, and that every later heartbeat will
+/// report it. Coordinators of feature version 5 have no other way to notice a catalog that has gone back.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Remember {
+    pub to: Addressee,
+    pub version: Version,
+}
+call!(32, Control, Remember => Result<()>);

@@ -108,7 +108,7 @@ pub struct Fences {
     pub open: Vec<(WriterId, u64)>,
 }
 
-// Calls 32 to 34 are retired.
+// Calls 33 and 34 are retired.
 
 /// Asks a worker for the time, before a coordinator lets rows expire.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use berth_keepers::{Chain, Keeper, Reply, Request};
-use berth_protocol::keepers::{AskKeeper, AskKeeperInBulk};
+use berth_protocol::keepers::{AskKeeper, AskKeeperInBulk, Remember};
 use berth_rpc::Router;
 use berth_types::{ClusterId, Code, Error, Incarnation, Result};
 use parking_lot::Mutex;
@@ -73,6 +73,15 @@ impl Replicas {
         router.on(move |call: AskKeeper| this.clone().keep(call));
         let this = self.clone();
         router.on(move |AskKeeperInBulk(call)| this.clone().keep(call));
+        let this = self.clone();
+        router.on(move |call: Remember| this.clone().remember(call));
+    }
+
+    async fn remember(self: Arc<Self>, Remember { to, version }: Remember) -> Result<()> {
+        self.check_addressee(to)?;
+        let this = self.clone();
+        let remember = move || this.identity.remember_durably(version);
+        self.runtime.spawn_blocking(remember).await.map_err(Error::internal)?
     }
 
     async fn keep(self: Arc<Self>, AskKeeper { cluster, name, request }: AskKeeper) -> Result<Reply> {

@@ -1,0 +1,79 @@
+//! Until `FINISH UPGRADE`, the catalog is [shared](berth_keepers) with the build of feature version 5, which knows no keepers.
+
+use std::time::Duration;
+
+use berth_protocol::data::Addressee;
+use berth_protocol::keepers::Remember;
+use berth_types::{Code, Result, Version, WorkerId};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use itertools::Itertools;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::site::{SILENCE_MAX, Site};
+use crate::{Change, Member, Snapshot};
+
+const FEATURE_VERSION_WITHOUT_KEEPERS: u32 = 5;
+const WITNESSES: usize = 3;
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+impl Member {
+    fn can_keep(&self) -> bool {
+        self.feature_version > FEATURE_VERSION_WITHOUT_KEEPERS
+    }
+}
+
+impl Snapshot {
+    pub(crate) fn is_shared(&self) -> bool {
+        self.feature_version == FEATURE_VERSION_WITHOUT_KEEPERS
+    }
+
+    fn has_workers_that_cannot_keep(&self) -> bool {
+        self.is_shared() && self.active_members().any(|(_, member)| !member.can_keep())
+    }
+
+    /// During a roll they are an odd number, without the last to start, so that a rollback leaves a majority at each step.
+    pub(crate) fn possible_keepers(&self) -> Vec<(WorkerId, &Member)> {
+        let mut able = self.active_members().filter(|(_, member)| member.can_keep()).collect_vec();
+        if able.len() % 2 == 0
+            && self.has_workers_that_cannot_keep()
+            && let Some(last) =
+                able.iter().position_max_by_key(|(_, it)| it.start.map(|start| start.joined_at))
+        {
+            able.remove(last);
+        }
+        able
+    }
+
+    /// The workers whose heartbeats that build's coordinators wait for once etcd has had bad disks.
+    fn witnesses(&self) -> impl Iterator<Item = (WorkerId, &Member)> {
+        let by_zone = self.active_members().unique_by(|(_, member)| member.zone);
+        by_zone.chain(self.active_members()).unique_by(|(worker, _)| *worker).take(WITNESSES)
+    }
+}
+
+impl Site {
+    /// Or a coordinator of that build could go on from an etcd that has lost `version`, before this one has repaired it.
+    pub async fn tell_witnesses(&self, change: &Change, version: Version, deadline: Instant) -> Result<()> {
+        let snapshot = self.log.cached();
+        // Those that a client relies on. A witness could not be told of its own join.
+        let is_needed = matches!(change, Change::Commit(_) | Change::Draft { .. })
+            && snapshot.has_workers_that_cannot_keep()
+            && !self.log.store.is_exclusive();
+        let Some(config) = self.config.as_ref().filter(|_| is_needed) else { return Ok(()) };
+        let replies = FuturesUnordered::new();
+        for (worker, member) in snapshot.witnesses() {
+            let call = Remember { to: Addressee { cluster: snapshot.cluster, worker }, version };
+            let address = member.address;
+            replies.push(async move {
+                while !matches!(config.network.peer(address).call(&call, SILENCE_MAX).await, Ok(Ok(()))) {
+                    sleep(ASK_AGAIN_AFTER).await;
+                }
+            });
+        }
+        let most = replies.len() / 2 + 1;
+        let few =
+            |_| Code::Unavailable.error("too few workers are running to confirm it; see system.workers");
+        timeout_at(deadline, replies.take(most).count()).await.map(drop).map_err(few)
+    }
+}

@@ -1,0 +1,251 @@
+"""The catalog goes back at each step of an upgrade from 5c98419e, which knows no keepers. `BERTH_RELEASED` names it."""
+
+import contextlib
+import itertools
+import os
+import shutil
+import threading
+from pathlib import Path
+from unittest import mock
+
+import psycopg
+import pytest
+
+import cluster as clusters
+import upgrade
+from cluster import BERTH, ask, comes_true, wait_until
+from keepers import (
+    SCHEMA,
+    accept_loss,
+    answer,
+    commit,
+    cut_power,
+    first_rows,
+    keepers_of,
+    paused,
+    snapshot,
+    start,
+    way_on,
+)
+
+RELEASED = Path(os.environ.get("BERTH_RELEASED", ""))
+pytestmark = pytest.mark.skipif(
+    "BERTH_RELEASED" not in os.environ, reason="it needs the binary that BERTH_RELEASED names"
+)
+both_catalogs = pytest.mark.parametrize("coordinators", [1, 2], ids=["embedded", "etcd"])
+
+
+@pytest.fixture
+def start_released(tmp_path):
+    with contextlib.ExitStack() as stack:
+
+        def started(coordinators, workers=3):
+            with mock.patch.object(clusters, "BERTH", RELEASED):
+                return stack.enter_context(clusters.Cluster(tmp_path / "cluster", workers, coordinators))
+
+        yield started
+
+
+def roll(cluster, steps, binary):
+    for node in itertools.chain(*steps):
+        upgrade.replace(cluster, node, binary)
+
+
+def switch(nodes, binary):
+    cut_power(nodes)
+    for node in nodes:
+        node.argv[0] = str(binary)
+    start(nodes)
+
+
+def copy_catalog(cluster):
+    """Returns what cuts the power of the catalog and the coordinators, puts their disks back, and starts them."""
+    nodes, folder = cluster.catalogs + cluster.coordinators, cluster.dir.parent / "copy"
+    shutil.rmtree(folder, ignore_errors=True)
+    restore = snapshot(nodes, folder)
+
+    def put_back(without=()):
+        cut_power(nodes)
+        restore()
+        start(node for node in nodes if node not in without)
+
+    return put_back
+
+
+@contextlib.contextmanager
+def commits(cluster):
+    """Inserts through every coordinator. Yields the keys that are confirmed, by coordinator."""
+    confirmed, keys, done = [[] for _ in cluster.coordinators], itertools.count(), threading.Event()
+
+    def insert(at):
+        while not done.wait(0.05):
+            with contextlib.suppress(psycopg.Error), cluster.connect(at) as db:
+                while not done.is_set():
+                    db.execute(f"INSERT INTO t VALUES ({(key := next(keys))})")
+                    confirmed[at].append(key)
+
+    cluster.sql("CREATE TABLE t (k BIGINT) WITH (buckets = 3)")
+    threads = [threading.Thread(target=insert, args=[at]) for at in range(len(confirmed))]
+    for thread in threads:
+        thread.start()
+    try:
+        yield confirmed
+    finally:
+        done.set()
+        for thread in threads:
+            thread.join()
+
+
+def check_commits_go_on(cluster, confirmed):
+    for at, keys in enumerate(confirmed):
+        enough = len(keys) + 20
+        wait_until(lambda: len(keys) >= enough, f"commits on c{at}")
+    for at in range(len(confirmed)):
+        expected = set(itertools.chain(*confirmed))
+        assert not expected - {key for (key,) in first_rows(cluster, "TABLE t", at)}
+
+
+@both_catalogs
+@pytest.mark.parametrize("workers", [3, 6])
+def test_no_commit_is_lost_at_any_step_of_an_upgrade_its_rollback_and_another(start_released, coordinators, workers):
+    cluster = start_released(coordinators, workers)
+    steps = [nodes for nodes in upgrade.steps(cluster) if nodes]
+    there, back = [(nodes, BERTH) for nodes in steps], [(nodes, RELEASED) for nodes in reversed(steps)]
+    with commits(cluster) as confirmed:
+        for nodes, binary in there + back + there:
+            print([node.name for node in nodes], "to", binary)
+            roll(cluster, [nodes], binary)
+            check_commits_go_on(cluster, confirmed)
+            if all(node.argv[0] == str(BERTH) for node in cluster.coordinators):
+                put_back = copy_catalog(cluster)
+                check_commits_go_on(cluster, confirmed)
+                put_back()
+                check_commits_go_on(cluster, confirmed)
+        put_back = copy_catalog(cluster)
+        wait_until(lambda: answer(cluster, "FINISH UPGRADE") is None, "the upgrade")
+        put_back()
+        check_commits_go_on(cluster, confirmed)
+    assert cluster.coordinators[0].metric("berth_feature_version") == 6
+
+
+def test_this_build_repairs_etcd_for_a_coordinator_of_the_release(start_released):
+    cluster = start_released(2)
+    roll(cluster, upgrade.steps(cluster)[:2], BERTH)
+    put_back = copy_catalog(cluster)
+    commit(cluster, "s")
+    put_back(without=cluster.coordinators[1:])
+    assert first_rows(cluster, SCHEMA) == [(1,)]
+    cluster.coordinators[1].start()
+    assert first_rows(cluster, SCHEMA, 1) == [(1,)]
+
+
+def test_this_build_notices_the_loss_of_what_the_release_confirmed_without_keepers(start_released):
+    cluster = start_released(2)
+    new, old = cluster.coordinators
+    roll(cluster, upgrade.steps(cluster)[:3], BERTH)
+    new.kill()
+    restore = snapshot(cluster.catalogs, cluster.dir.parent)
+    cluster.sql("CREATE SCHEMA s", coordinator=1)
+    cut_power([old, *cluster.catalogs])
+    restore()
+    start([new, *cluster.catalogs])
+    assert not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 10)
+    assert "behind its workers" in way_on(new)[1]
+
+
+def test_the_release_notices_the_loss_of_what_this_build_confirmed(start_released):
+    cluster = start_released(2)
+    (empty, old, left), new = cluster.catalogs, cluster.coordinators[0]
+    roll(cluster, upgrade.steps(cluster)[:3], BERTH)
+    cut_power([cluster.coordinators[1], left])
+    commit(cluster, "earlier")
+    restore = snapshot([old], cluster.dir.parent)
+    commit(cluster, "s")
+    cut_power([new, empty, old])
+    empty.wipe()
+    restore()
+    start([cluster.coordinators[1], *cluster.catalogs])
+    assert not comes_true(lambda: answer(cluster, SCHEMA, 1) == [(0,)], 15)
+    new.start()
+    assert first_rows(cluster, SCHEMA) == [(1,)]
+
+
+def test_this_build_reads_what_the_release_has_just_confirmed(start_released):
+    cluster = start_released(2)
+    roll(cluster, upgrade.steps(cluster)[:2], BERTH)
+    with cluster.connect(0) as new, cluster.connect(1) as old:
+        old.execute("CREATE TABLE t (k BIGINT)")
+        for count in range(1, 50):
+            old.execute("INSERT INTO t VALUES (1)")
+            assert ask(new, "SELECT count(*) FROM t") == [(count,)]
+
+
+def test_a_copy_from_before_the_upgrade_waits_for_the_only_keeper(start_released):
+    cluster = start_released(1)
+    put_back = copy_catalog(cluster)
+    roll(cluster, upgrade.steps(cluster)[:3], BERTH)
+    (keeper,) = keepers_of(cluster)
+    commit(cluster, "s")
+    with paused([keeper]):
+        put_back()
+        assert not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 10)
+    assert first_rows(cluster, SCHEMA) == [(1,)]
+
+
+@both_catalogs
+def test_a_second_upgrade_goes_on_though_most_keepers_of_the_first_still_run_the_release(start_released, coordinators):
+    cluster = start_released(coordinators)
+    with commits(cluster) as confirmed:
+        roll(cluster, upgrade.steps(cluster), BERTH)
+        wait_until(lambda: keepers_of(cluster) == cluster.workers, "three keepers")
+        switch(cluster.coordinators + cluster.workers, RELEASED)
+        check_commits_go_on(cluster, confirmed)
+        for nodes in reversed(upgrade.steps(cluster)):
+            roll(cluster, [nodes], BERTH)
+            check_commits_go_on(cluster, confirmed)
+        put_back = copy_catalog(cluster)
+        check_commits_go_on(cluster, confirmed)
+        put_back()
+        check_commits_go_on(cluster, confirmed)
+
+
+def test_a_second_upgrade_keeps_the_history_that_an_operator_of_the_release_has_chosen(start_released):
+    cluster = start_released(2)
+    put_back = copy_catalog(cluster)
+    roll(cluster, upgrade.steps(cluster), BERTH)
+    commit(cluster, "s")
+    cut_power(cluster.nodes)
+    put_back(without=cluster.nodes)
+    for spare in cluster.dir.rglob("spare-catalog"):
+        spare.unlink()
+    with mock.patch.object(clusters, "BERTH", RELEASED):
+        clusters.berth(*cluster.catalogs[0].argv[1:], "--vouch", "present")
+    switch(cluster.nodes, RELEASED)
+    commit(cluster, "later")
+    schemas = "SELECT nspname FROM pg_namespace WHERE nspname IN ('s', 'later')"
+    assert first_rows(cluster, schemas) == [("later",)]
+    switch(cluster.coordinators + cluster.workers, BERTH)
+    commit(cluster, "last")
+    assert first_rows(cluster, schemas) == [("later",)]
+
+
+def test_a_coordinator_confirms_nothing_until_some_worker_can_be_a_keeper(start_released):
+    cluster = start_released(1)
+    switch(cluster.coordinators, BERTH)
+    wait_until(lambda: "upgrade the workers of one zone" in cluster.coordinators[0].log.read_text(), "the reason")
+    assert answer(cluster, "CREATE SCHEMA s") is not None
+    switch(cluster.workers[:1], BERTH)
+    commit(cluster, "s")
+
+
+def test_an_operator_ends_the_first_wait_for_a_worker_that_is_gone(start_released):
+    cluster = start_released(1)
+    (coordinator,) = cluster.coordinators
+    commit(cluster, "s")
+    cluster.workers[2].kill()
+    switch([coordinator, *cluster.workers[:2]], BERTH)
+    version, words = way_on(coordinator)
+    assert cluster.workers[2].name in words
+    accept_loss(coordinator, version)
+    assert first_rows(cluster, SCHEMA) == [(1,)]
+    commit(cluster, "later")
