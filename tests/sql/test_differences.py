@@ -295,10 +295,9 @@ def test_a_whole_row_in_a_view_follows_its_table(compare):
     compare(made, cases)
 
 
-@known_bug("a CASE that is the operand of a CASE, twelve deep, is too complex")
 def test_cases_as_operands(compare):
     value = "n"
-    for _ in range(12):
+    for _ in range(40):
         value = f"CASE {value} WHEN 1 THEN 2 WHEN 2 THEN 1 END"
     compare([], {f"SELECT {value} FROM (VALUES (1)) v(n)": [(1,)]})
 

@@ -6,7 +6,7 @@ use datafusion::sql::sqlparser::ast;
 use super::{Bound, Unknown};
 use crate::bind::Binder;
 use crate::tree::{Expr, Kind};
-use crate::types::Type;
+use crate::types::{Base, Type};
 
 impl Binder<'_> {
     pub(super) fn case(
@@ -23,13 +23,15 @@ impl Binder<'_> {
             conditions.push(match &operand {
                 None => self.condition(condition, "CASE/WHEN")?,
                 Some(operand) => {
-                    self.count_copy(operand.terms)?;
                     let tested = Expr { kind: Kind::Operand, of: operand.value.of().unwrap_or(Type::TEXT) };
                     let value = self.expr(condition)?;
                     self.operator("=", tested.into(), value)?
                 }
             });
             results.push(self.expr(result)?);
+        }
+        if let Some(operand) = operand.as_ref().filter(|_| !share_operand(&conditions)) {
+            conditions.iter().try_for_each(|_| self.count_copy(operand.terms))?;
         }
         if let Some(otherwise) = otherwise {
             results[0] = self.expr(otherwise)?;
@@ -62,4 +64,16 @@ impl Binder<'_> {
         };
         Ok(Expr { kind, of })
     }
+}
+
+/// Whether all compare the operand in one form, so that the plan has it only once.
+fn share_operand(conditions: &[Expr]) -> bool {
+    conditions.iter().all(|condition| match (&condition.kind, &conditions[0].kind) {
+        (Kind::Call(own, sides), Kind::Call(first, others)) => {
+            // The forms of these depend on the other side.
+            let is_fixed = !matches!(sides[0].of.base, Base::Numeric | Base::Record | Base::Uuid);
+            is_fixed && own == first && sides[0] == others[0]
+        }
+        _ => false,
+    })
 }
