@@ -1,12 +1,15 @@
 //! The functions that PostgreSQL lacks, nearly all DataFusion's, under the types that it would give them.
 
+use berth_sql::error::wrap;
+use berth_types::Code;
 use datafusion::common::Result;
+use datafusion::logical_expr::{ExprFunctionExt, lit, when};
 
 use super::aggregates::by_name;
 use super::line::*;
 use super::time::clock;
-use super::{Call, Function, Slot, Value, key};
-use crate::types::Type;
+use super::{Call, CastKind, Function, Slot, Value, cast, key, padded};
+use crate::types::{Base, Type};
 
 const INT8S: Slot = Slot::Is(Type::INT8.array());
 
@@ -19,15 +22,19 @@ const GENERAL: &[Function] = &extensions([
     // What `text::bit(n)::bigint` is bound as. The last argument is the integer's number of bits.
     same("bits_as_integer", &[TEXT, INT4, INT4], INT8),
     same("contains", &[TEXT, TEXT], BOOL),
+    aggregate("count_if", &[BOOL], INT8, count_if),
     same("digest", &[TEXT, TEXT], BYTEA),
     same("digest", &[BYTEA, TEXT], BYTEA),
     same("ends_with", &[TEXT, TEXT], BOOL),
     same("find_in_set", &[TEXT, TEXT], INT4),
     same("levenshtein", &[TEXT, TEXT], INT4),
     aggregate("max", &[BYTEA], BYTEA, by_name),
+    aggregate("max_by", &[ELEMENT, ANY], ELEMENT, extreme_by),
     aggregate("min", &[BYTEA], BYTEA, by_name),
+    aggregate("min_by", &[ELEMENT, ANY], ELEMENT, extreme_by),
     kernel("nvl", &[COMPATIBLE, COMPATIBLE], COMPATIBLE, "coalesce"),
     scalar("nvl2", &[ANY, COMPATIBLE, COMPATIBLE], COMPATIBLE, nvl2),
+    same("st_distance_sphere", &[FLOAT8, FLOAT8, FLOAT8, FLOAT8], FLOAT8),
     same("struct", &[ANY], RECORD).variadic(),
     same("substr_index", &[TEXT, TEXT, INT8], TEXT),
     same("uuid", &[], TEXT).volatile(),
@@ -36,6 +43,9 @@ const GENERAL: &[Function] = &extensions([
 const TIMES: &[Function] = &extensions([
     same("date_bin", &[INTERVAL, TIMESTAMP], TIMESTAMP),
     same("date_bin", &[INTERVAL, TIMESTAMPTZ], TIMESTAMPTZ),
+    scalar("date_diff", &[TEXT, DATE, DATE], INT8, date_diff),
+    scalar("date_diff", &[TEXT, TIMESTAMP, TIMESTAMP], INT8, date_diff),
+    scalar("date_diff", &[TEXT, TIMESTAMPTZ, TIMESTAMPTZ], INT8, date_diff).stable(),
     same("from_unixtime", &[INT8], TIMESTAMP),
     scalar("to_date", &[TEXT], DATE, as_result).stable(),
     scalar("to_local_time", &[TIMESTAMPTZ], TIMESTAMP, as_result).stable(),
@@ -101,9 +111,35 @@ fn as_result(mut call: Call) -> Result<Value> {
     call.gives_value(value)
 }
 
+fn count_if(mut call: Call) -> Result<Value> {
+    let [condition] = call.exprs()?;
+    call.and(Value::new(when(condition, lit(true)).end()?, Type::BOOL)).aggregate("count")
+}
+
+/// The first argument of the row whose second is the greatest, or the least.
+fn extreme_by(mut call: Call) -> Result<Value> {
+    let [value, rank] = call.take()?;
+    if rank.of.base == Base::Json {
+        return Err(wrap(
+            Code::UndefinedFunction.error("could not identify an ordering operator for type json"),
+        ));
+    }
+    let (first, rank) =
+        (Value::aggregate("first_value", vec![padded(value)?], call.result)?, key(rank)?.expr);
+    let order = vec![rank.clone().sort(call.function.name == "min_by", false)];
+    Ok(Value { expr: first.expr.order_by(order).filter(rank.is_not_null()).build()?, ..first })
+}
+
+fn date_diff(mut call: Call) -> Result<Value> {
+    let [unit, from, to] = call.take()?;
+    let local = |time: &Value| cast(time.clone(), Type::TIMESTAMP, CastKind::Implicit, call.zone);
+    let locals = [local(&from)?, local(&to)?];
+    let instants = if from.of.base == Base::Timestamptz { [from, to] } else { locals.clone() };
+    Value::kernel("units_between", [&[unit][..], &locals, &instants].concat(), call.result)
+}
+
 fn nvl2(mut call: Call) -> Result<Value> {
     let [test, present, absent] = call.take()?;
-    let expr =
-        datafusion::logical_expr::when(test.expr.is_not_null(), present.expr).otherwise(absent.expr)?;
+    let expr = when(test.expr.is_not_null(), present.expr).otherwise(absent.expr)?;
     Ok(Value { expr, of: call.result, form: present.form })
 }

@@ -10,7 +10,7 @@ use super::line::*;
 use super::{Call, Function, Value, padded};
 use crate::types::{Base, Type};
 
-pub const LINES: &[&[Function]] = &[OPERATORS, READERS, BUILDERS];
+pub const LINES: &[&[Function]] = &[OPERATORS, READERS, EDITORS, BUILDERS];
 
 const OPERATORS: &[Function] = &[
     kernel("->", &[JSON, TEXT], JSON, "json_get"),
@@ -33,8 +33,8 @@ const OPERATORS: &[Function] = &[
     kernel("||", &[JSONB, JSONB], JSONB, "jsonb_concat"),
     kernel("-", &[JSONB, TEXT], JSONB, "jsonb_delete"),
     kernel("-", &[JSONB, TEXTS], JSONB, "jsonb_delete"),
-    missing("-", &[JSONB, INT4], JSONB),
-    missing("#-", &[JSONB, TEXTS], JSONB),
+    kernel("-", &[JSONB, INT4], JSONB, "jsonb_delete_item"),
+    kernel("#-", &[JSONB, TEXTS], JSONB, "jsonb_delete_path"),
 ];
 
 const READERS: &[Function] = &[
@@ -71,6 +71,23 @@ const READERS: &[Function] = &[
         .with_columns(&[("key", Type::TEXT), ("value", Type::TEXT)]),
     set("jsonb_each_text", &[JSONB], RECORD, members)
         .with_columns(&[("key", Type::TEXT), ("value", Type::TEXT)]),
+];
+
+const EDITORS: &[Function] = &[
+    same("jsonb_set", &[JSONB, TEXTS, JSONB, BOOL], JSONB).with_defaults(&[
+        ("jsonb_in", None),
+        ("path", None),
+        ("replacement", None),
+        ("create_if_missing", Some("true")),
+    ]),
+    same("jsonb_insert", &[JSONB, TEXTS, JSONB, BOOL], JSONB).with_defaults(&[
+        ("jsonb_in", None),
+        ("path", None),
+        ("replacement", None),
+        ("insert_after", Some("false")),
+    ]),
+    same("json_strip_nulls", &[JSON], JSON),
+    kernel("jsonb_strip_nulls", &[JSONB], JSONB, "json_strip_nulls"),
 ];
 
 const BUILDERS: &[Function] = &[

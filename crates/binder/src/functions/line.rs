@@ -141,7 +141,7 @@ impl Function {
         Function { volatility: Volatility::Volatile, ..self }
     }
 
-    pub const fn with_defaults(self, defaults: &'static [(&'static str, &'static str)]) -> Function {
+    pub const fn with_defaults(self, defaults: &'static [(&'static str, Option<&'static str>)]) -> Function {
         Function { defaults, ..self }
     }
 

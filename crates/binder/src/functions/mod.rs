@@ -60,8 +60,8 @@ pub struct Function {
     pub is_variadic: bool,
     /// PostgreSQL lacks it, so it is chosen only where none of PostgreSQL's fits.
     pub is_extension: bool,
-    /// Each argument's name and its default, as a quoted constant. Most functions have none.
-    pub defaults: &'static [(&'static str, &'static str)],
+    /// Each argument's name and any default, as a quoted constant. Most functions have none.
+    pub defaults: &'static [(&'static str, Option<&'static str>)],
     pub result: Slot,
     /// The columns that it gives in FROM, unless that is one with the function's own name.
     pub columns: &'static [(&'static str, Type)],

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::compute::SortOptions;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{Column, Result, UnnestOptions, internal_err};
+use datafusion::common::{Column, Result, UnnestOptions, internal_err, not_impl_err};
 use datafusion::logical_expr::expr::{NullTreatment, WindowFunction, WindowFunctionParams};
 use datafusion::logical_expr::{self as logical, LogicalPlan, LogicalPlanBuilder, Projection, SortExpr};
 
@@ -45,6 +45,9 @@ impl<'a> Lowerer<'a> {
         let expr = value.expr.transform_up(|part| {
             let mut call = match part {
                 logical::Expr::WindowFunction(call) => *call,
+                logical::Expr::AggregateFunction(call) if !call.params.order_by.is_empty() => {
+                    return not_impl_err!("{} with OVER; use first_value", window.call.function.name);
+                }
                 logical::Expr::AggregateFunction(call) => {
                     let mut over = WindowFunction::new(call.func, call.params.args);
                     (over.params.filter, over.params.distinct) = (call.params.filter, call.params.distinct);

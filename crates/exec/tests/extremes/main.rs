@@ -138,6 +138,13 @@ fn every_scalar_function_keeps_to_its_bound() {
         ("numeric_round", "round(repeat('9', 999)::numeric, 2147483647)"),
         ("numeric_trunc", "trunc(repeat('9', 999)::numeric, -2147483647)"),
         ("round_timestamps", "ARRAY[TIMESTAMP '200000-12-31 23:59:59.9', NULL]::timestamp(0)[]"),
+        ("row_is_null", "row_is_null(ROW(c0_5, c4_1))"),
+        ("row_is_not_null", "row_is_not_null(ROW(c0_5, c4_1))"),
+        ("row_with_chars", "ROW(c0_5::bpchar, c4_1)"),
+        // These take more types, or more arguments, than are tried.
+        ("jsonb_insert", "jsonb_insert(c14_0, '{2,g,-2147483648}', c14_1, true)"),
+        ("jsonb_set", "jsonb_set(c14_3, array_repeat('0'::text, 60), c14_1)"),
+        ("units_between", "date_diff('month', c7_2, TIMESTAMP '200000-01-01')"),
     ] {
         statements.insert(name.to_owned(), vec![format!("{BOUND}SELECT {value} FROM x")]);
     }

@@ -16,7 +16,7 @@ const SCALARS: &[(CostBound, &str)] = &[
          numeric_ln numeric_log numeric_power numeric_sqrt numeric_abs numeric_sign
          numeric_exp numeric_trim_scale numeric_scale numeric_div numeric_gcd numeric_lcm numeric_round numeric_trunc
          numeric_floor numeric_ceil numeric_factorial to_numeric
-         sin cos tan cot asin acos atan atan2 sinh cosh tanh asinh acosh atanh
+         sin cos tan cot asin acos atan atan2 sinh cosh tanh asinh acosh atanh st_distance_sphere
          now current_date current_time round_timestamp
          age date_pli duration_in_days interval_div interval_mul interval_span interval_larger interval_smaller
          time_mi_time time_of_fields overlaps justify_days justify_hours justify_interval
@@ -27,7 +27,7 @@ const SCALARS: &[(CostBound, &str)] = &[
         "coalesce nullif nvl nvl2 only_row limit_count offset_count arrow_typeof version uuid struct named_struct get_field
          || concat ascii chr bit_length octet_length character_length left right substr overlay reverse ends_with
          lower upper initcap to_hex encode decode digest md5 sha224 sha256 sha384 sha512 like_escape add_in_zone
-         make_date make_time interval_trunc bits_as_integer
+         make_date make_time interval_trunc bits_as_integer units_between
          date_bin date_part date_trunc from_unixtime timezone to_local_time width_bucket
          make_array array_append array_prepend array_concat array_element subscript array_slice array_pop_back
          array_pop_front array_any_value array_compact array_reverse flatten cardinality array_length array_ndims
@@ -54,7 +54,8 @@ const SCALARS: &[(CostBound, &str)] = &[
     ),
     (CostBound::Searches, "strpos contains starts_with split_part substr_index find_in_set btrim ltrim rtrim"),
     (CostBound::ReadsStored, "stored_as"),
-    (CostBound::ReadsJson, "read_as try_read_as json_get json_get_text jsonb_concat"),
+    (CostBound::ReadsJson, "read_as try_read_as json_get json_get_text jsonb_concat jsonb_set jsonb_insert
+         jsonb_delete_path jsonb_delete_item json_strip_nulls"),
 (CostBound::ComparesJson, "jsonb_contains jsonb_exists_any jsonb_exists_all jsonb_delete"),
 (CostBound::Aligns, "levenshtein translate"),
     (CostBound::ComparesItems, "array_has_all array_has_any"),

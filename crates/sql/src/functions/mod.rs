@@ -14,6 +14,7 @@ pub mod checked;
 mod coalesce;
 pub mod datetime;
 mod distance;
+mod globe;
 pub mod items;
 pub mod json;
 pub mod keys;
@@ -37,7 +38,7 @@ use datafusion::logical_expr::{AggregateUDF, Expr, ScalarUDF, WindowUDF, cast};
 
 use crate::bounds;
 use aggregate::distributions;
-use datetime::{extract, interval_order, intervals, time, truncate, zone};
+use datetime::{between, extract, interval_order, intervals, time, truncate, zone};
 use number::{arithmetic, bits, casts, digits};
 use text::{bytea, concatenation, patterns, print, quoting, reading, regex, templates};
 
@@ -61,6 +62,7 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     arrays::OVERLAPS,
     arrays::REMOVE,
     arrays::REPLACE,
+    between::UNITS_BETWEEN,
     casts::CAST,
     casts::CAST_OR_NULL,
     casts::TO_NUMERIC,
@@ -70,6 +72,7 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     distributions::MODE,
     distributions::PERCENTILE,
     distributions::WIDTH_BUCKET,
+    globe::DISTANCE,
     intervals::ADD_DAYS,
     intervals::AGE,
     intervals::AS_DIFFERENCE,
@@ -135,6 +138,7 @@ pub fn scalar_functions() -> Vec<Arc<ScalarUDF>> {
         &records::FUNCTIONS,
         &regex::FUNCTIONS,
         &json::FUNCTIONS,
+        &json::editing::FUNCTIONS,
     ];
     let scalars = scalars.chain(families.concat().into_iter().map(scalar::Scalar::function));
     scalars.chain(bounds::like_functions()).map(bounds::scalar).collect()

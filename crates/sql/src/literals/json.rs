@@ -8,7 +8,7 @@ use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 /// Each level reads the text below it once more.
-const DEPTH_MAX: usize = 64;
+pub(crate) const DEPTH_MAX: usize = 64;
 /// `jsonb` writes out all the digits that an exponent stands for.
 const EXPONENT_MAX: i64 = 100;
 
@@ -196,7 +196,7 @@ fn write(value: Parts, trims: bool, depth: usize, out: &mut String) -> Result<()
     Ok(())
 }
 
-fn too_deep() -> Error {
+pub(crate) fn too_deep() -> Error {
     Code::TooComplex.error(format!("jsonb may be nested {DEPTH_MAX} deep"))
 }
 

@@ -67,9 +67,10 @@ impl Binder<'_> {
         &mut self,
         function: &str,
         written: &[FunctionArg],
-        defaults: &[(&str, &str)],
+        defaults: &[(&str, Option<&str>)],
     ) -> Result<Vec<Bound>> {
         let (mut given, mut has_named) = (vec![None; defaults.len()], false);
+        let mismatch = || Code::UndefinedFunction.error(format!("function {function} has no such arguments"));
         for (position, argument) in written.iter().enumerate() {
             let (position, value) = match argument {
                 FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) if !has_named => (Some(position), value),
@@ -80,16 +81,14 @@ impl Binder<'_> {
                 _ => return Err(Code::Syntax.error("positional argument cannot follow named argument")),
             };
             let Some(place @ None) = position.and_then(|position| given.get_mut(position)) else {
-                return Err(
-                    Code::UndefinedFunction.error(format!("function {function} has no such arguments"))
-                );
+                return Err(mismatch());
             };
             *place = Some(self.expr(value)?);
         }
-        let or_default = |(value, (_, default)): (Option<Bound>, &(&str, &str))| {
-            value.unwrap_or_else(|| Bound::Unknown(Unknown::Quoted((*default).into(), Span::empty())))
+        let or_default = |(value, (_, default)): (Option<Bound>, &(&str, Option<&str>))| {
+            value.or(default.map(|default| Bound::Unknown(Unknown::Quoted(default.into(), Span::empty()))))
         };
-        Ok(given.into_iter().zip(defaults).map(or_default).collect())
+        given.into_iter().zip(defaults).map(or_default).collect::<Option<_>>().ok_or_else(mismatch)
     }
 
     pub(in crate::bind) fn operator(&mut self, name: &str, left: Bound, right: Bound) -> Result<Expr> {

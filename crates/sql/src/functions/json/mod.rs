@@ -2,6 +2,7 @@
 //!
 //! Upstream gap: there is no JSON.
 
+pub(super) mod editing;
 mod from_sql;
 
 use std::sync::Arc;

@@ -2,19 +2,22 @@
 //!
 //! Upstream difference: they take `strftime` formats, and print 'YYYY-MM' as it stands.
 
+mod interval;
 mod number;
 mod time;
 
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, StringViewBuilder, TimestampMicrosecondArray};
-use arrow::datatypes::{DataType, Float64Type, TimestampMicrosecondType};
+use arrow::datatypes::{
+    DataType, Float64Type, IntervalMonthDayNanoType, IntervalUnit, TimestampMicrosecondType,
+};
 use berth_types::{Code, ColumnType, NUMERIC};
 use datafusion::error::Result;
 
 use super::print;
 use crate::error::wrap;
-use crate::functions::datetime::zone;
+use crate::functions::datetime::{long_times, zone};
 use crate::functions::number::arithmetic::decimal;
 use crate::functions::scalar::{Scalar, is_untyped};
 
@@ -28,7 +31,12 @@ pub const TO_CHAR: Scalar = Scalar {
         let value = match kinds {
             [DataType::Timestamp(_, None) | DataType::Null, _] => ColumnType::Timestamp.arrow(),
             [DataType::Timestamp(..) | DataType::Date32, _] => ColumnType::TimestampTz.arrow(),
-            [kind @ (DataType::Float32 | DataType::Float64), _] => kind.clone(),
+            [
+                kind @ (DataType::Float32
+                | DataType::Float64
+                | DataType::Interval(IntervalUnit::MonthDayNano)),
+                _,
+            ] => kind.clone(),
             [DataType::Decimal256(..) | NUMERIC, _] => NUMERIC,
             [kind, _] => decimal::holding(kind)?,
             _ => return None,
@@ -89,6 +97,11 @@ fn to_char(arguments: &[ArrayRef]) -> Result<ArrayRef> {
             format(instants, templates, time::Template::new, |us, template, out| {
                 template.format(us, zone.as_ref(), out)
             })
+        }
+        DataType::Interval(_) => {
+            let intervals = values.as_primitive::<IntervalMonthDayNanoType>().iter();
+            let intervals = intervals.map(|value| value.map(long_times::unpacked));
+            format(intervals, templates, time::Template::new, interval::format)
         }
         DataType::Decimal128(..) | NUMERIC => {
             let numbers = print::printed(&arguments[..1])?;

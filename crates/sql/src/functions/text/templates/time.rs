@@ -16,7 +16,7 @@ const DAYS: [&str; 7] = ["Monday", "Tuesday", "Wednesday", "Thursday", "Friday",
 const NAME_WIDTH: usize = 9;
 
 #[derive(Clone, Copy)]
-enum Field {
+pub(super) enum Field {
     /// With its width. A wider value is cut to it if `wraps`, as the year in `YY`.
     Number {
         width: usize,
@@ -114,7 +114,7 @@ const FIELDS: &[(&str, Field)] = &[
 const REFUSED: &[&str] =
     &["Y,YYY", "\\", "AD", "A.D.", "BC", "B.C.", "RM", "FF1", "FF2", "FF4", "FF5", "FX", "TM"];
 
-enum Item {
+pub(super) enum Item {
     Plain(char),
     Field {
         name: &'static str,
@@ -127,7 +127,7 @@ enum Item {
     },
 }
 
-pub struct Template(Vec<Item>);
+pub struct Template(pub(super) Vec<Item>);
 
 /// A pattern is in capitals or in lower case. A name may also have one capital.
 fn strip<'a>(text: &'a str, pattern: &str, is_name: bool) -> Option<(&'a str, &'a str)> {
@@ -153,7 +153,9 @@ impl Template {
                 Some((name, field, (written, after))) => {
                     let suffix = strip(after, "TH", false);
                     let (written, ordinal) = (written.into(), suffix.map(|(written, _)| written.into()));
-                    items.push(Item::Field { name, field, written, is_tight: tight.is_some(), ordinal });
+                    // A fraction's first zeros are no padding.
+                    let is_tight = tight.is_some() && !["MS", "US", "FF3", "FF6"].contains(&name);
+                    items.push(Item::Field { name, field, written, is_tight, ordinal });
                     suffix.map_or(after, |(_, after)| after)
                 }
                 None if tight.is_some() => start,
@@ -277,7 +279,7 @@ fn run(text: &str, of: fn(&u8) -> bool) -> usize {
     text.bytes().take_while(of).count()
 }
 
-fn ordinal_suffix(value: u32) -> &'static str {
+pub(super) fn ordinal_suffix(value: u32) -> &'static str {
     match (value % 100, value % 10) {
         (11..=13, _) => "th",
         (_, 1) => "st",
@@ -287,6 +289,6 @@ fn ordinal_suffix(value: u32) -> &'static str {
     }
 }
 
-fn cased_like(written: &str, lower: &str) -> String {
+pub(super) fn cased_like(written: &str, lower: &str) -> String {
     if written.starts_with(char::is_uppercase) { lower.to_ascii_uppercase() } else { lower.into() }
 }
