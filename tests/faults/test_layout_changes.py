@@ -23,7 +23,7 @@ def buckets(cluster, coordinator=0):
 
 @pytest.fixture
 def filled(start_cluster):
-    """Each bucket takes many pages to read out."""
+    """Each bucket takes many pages to send."""
     cluster = start_cluster(workers=3, coordinators=2)
     cluster.sql("CREATE TABLE t (id BIGINT, body TEXT) WITH (buckets = 2)")
     cluster.sql(f"INSERT INTO t SELECT n, md5(n::text) || md5((-n)::text) FROM generate_series(1, {ROWS}) AS s(n)")
@@ -51,7 +51,7 @@ def test_it_outlasts_the_worker_that_it_reads_from(filled, fault):
             assert outcome.result() is None
         finally:
             source.kill()
-    assert "begins again" in filled.coordinators[0].log.read_text()
+    assert filled.sql("SELECT retries + hedges > 0 FROM system.queries WHERE sql LIKE 'ALTER%'") == [(True,)]
     assert (buckets(filled), filled.sql(SUMMARY)) == (12, EXPECTED)
     source.start()
     wait_until(lambda: source.metric("berth_replicas") == 12 and not source.metric("berth_replicas_lagging"), "repair")

@@ -328,7 +328,7 @@ def test_a_limit_does_not_end_a_result_that_came_out_otherwise(cluster, db):
 def write_through_a_loss(cluster, db, sql):
     """Restarts a worker once the writer has had the statement's first rows. Gives its count of rows."""
     has_rows = "SELECT 1 FROM system.queries WHERE state = 'running' AND rows > 0 AND sql LIKE '%lots%'"
-    db.execute("SET berth.always_split = on; SET berth.inline_bytes = '1MB'")
+    db.execute("SET berth.always_split = on; SET berth.inline_bytes = '1MB'; SET berth.writes = coordinator")
     with ThreadPoolExecutor(1) as pool:
         statement = pool.submit(db.execute, sql)
         wait_until(lambda: statement.done() or cluster.sql(has_rows), "the first rows", timeout=120)
@@ -357,14 +357,13 @@ def test_a_change_whose_rows_come_out_otherwise_is_run_again(cluster, db, lots):
     ]
 
 
-@known_bug("one kill fails a large change in a transaction that has already written over 1 MiB", race=True)
 def test_a_change_in_a_large_transaction_is_run_again(cluster, db, lots):
-    try:
-        with db.transaction():
-            db.execute("INSERT INTO lots SELECT -n - 1, 1, body FROM notes WHERE n < 10000")
-            assert write_through_a_loss(cluster, db, MERGE) == ROWS
-    except psycopg.errors.SystemError as error:
-        expect(False, error)
+    with db.transaction():
+        db.execute("INSERT INTO lots SELECT -n - 1, 1, body FROM notes WHERE n < 10000")
+        assert write_through_a_loss(cluster, db, MERGE) == ROWS
+    assert db.execute("SELECT v, count(*), count(DISTINCT n) FROM lots GROUP BY v").fetchall() == [
+        (1, ROWS + 10000, ROWS + 10000)
+    ]
 
 
 def test_the_workers_wait_for_a_client_that_does_not_read(cluster, db):

@@ -60,7 +60,12 @@ impl Download {
             let cut = Cut::new(data, content, &self.job.table)?;
             let ordinals = segments..segments + cut.segments();
             segments = ordinals.end;
-            if self.replicas.store().unstaged(self.commit, ordinals.clone().map(|at| (key, at))).is_empty() {
+            if self
+                .replicas
+                .store()
+                .unstaged(self.commit, ordinals.clone().map(|at| (key, at.into())))
+                .is_empty()
+            {
                 continue;
             }
             if progress.copied_bytes > 0 && Instant::now() > self.until {
@@ -79,7 +84,7 @@ impl Download {
                 let (encoded, rest) = encoded.await.map_err(Error::internal)?;
                 let (count, bytes) = encoded?;
                 (reader, rows) = (rest, rows + count);
-                let id = SegmentId::staged(self.commit, ordinal);
+                let id = SegmentId::staged(self.commit, ordinal.into());
                 self.replicas.stage(Arrival { key, id, commit: self.commit, bytes }).await?;
             }
             if rows != data.live_rows() {

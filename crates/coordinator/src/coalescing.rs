@@ -146,6 +146,7 @@ fn may_share(request: &Request) -> bool {
         version,
         is_alone: _,
         write: _,
+        site: _,
     } = request;
     *mode == Mode::Run && edits.is_empty() && version.is_none() && settings.let_queries_share()
 }

@@ -250,6 +250,7 @@ pub fn answer(lines: Vec<String>, version: Version, quota: &Quota) -> Result<Ans
         reading: Default::default(),
         change: None,
         view: None,
+        writing: Default::default(),
         tables: Vec::new(),
         version,
         record: None,

@@ -24,6 +24,7 @@ use crate::costs::{Costs, QueryShapes};
 use crate::dashboards::shape;
 use crate::planners::{Job, Planners, Reply};
 use crate::repeats::Fingerprint;
+use crate::writing::WritePlan;
 
 /// A decoded plan is about this many times the size of its encoding.
 const DECODED_OVER_ENCODED: u64 = 8;
@@ -34,6 +35,8 @@ pub struct Planned {
     /// The result's schema. Any column may be NULL, since an outer join or a union can belie a planner's promise.
     pub schema: SchemaRef,
     pub change: Option<Change>,
+    /// If the workers are to stage its rows.
+    pub write: Option<WritePlan>,
     /// Each fragment's program, encoded once for all of its attempts.
     programs: Vec<Bytes>,
     /// The result fragment's plan, if a coordinator may run it.
@@ -156,6 +159,37 @@ impl Plans {
         Ok(planned)
     }
 
+    /// For a graph that no planner has made.
+    pub fn of_graph(
+        &self,
+        graph: Graph,
+        tables: Vec<Arc<Table>>,
+        text: &str,
+        snapshot: &Snapshot,
+    ) -> Result<Planned> {
+        let (outputs, named, passed_over, notes) = Default::default();
+        let plan = Plan { graph, outputs, tables, named, passed_over, change: None, reusable: false, notes };
+        Planned::new(plan, text, snapshot, &self.shapes)
+    }
+
+    /// `graph` is that of `query`, with the fragments that write its rows.
+    pub fn of_write(
+        &self,
+        query: &Planned,
+        graph: Graph,
+        write: WritePlan,
+        text: &str,
+        snapshot: &Snapshot,
+    ) -> Result<Planned> {
+        Ok(Planned {
+            change: query.change.clone(),
+            write: Some(write),
+            named: query.named.clone(),
+            passed_over: query.passed_over.clone(),
+            ..self.of_graph(graph, query.tables().cloned().collect(), text, snapshot)?
+        })
+    }
+
     /// Also gives the views that were not ready for it.
     async fn plan(
         &self,
@@ -221,6 +255,7 @@ impl Planned {
                 .collect(),
             has_run: AtomicBool::new(false),
             change: plan.change,
+            write: None,
             graph: Arc::new(graph),
         })
     }
@@ -302,7 +337,10 @@ impl Planned {
         });
         Sizes {
             tables: self
-                .states(snapshot)
+                .write
+                .iter()
+                .map(|write| &write.state)
+                .chain(self.states(snapshot))
                 .chain(of_groups)
                 .map(|state| (state.table.id, state.clone()))
                 .collect(),

@@ -10,6 +10,7 @@ use berth_protocol::proxied::Proxied;
 use berth_protocol::query::ProxyFetch;
 use berth_protocol::seals::{DescribeSeals, FetchRange};
 use berth_protocol::staged::ListStaged;
+use berth_protocol::writes::PeerStage;
 use berth_rpc::{Call, Router};
 use berth_types::WorkerId;
 use bytes::Bytes;
@@ -38,6 +39,7 @@ pub(crate) fn route(fleet: Arc<Fleet>, memory: Memory, router: &mut Router) {
     copies.route::<ListStaged>(router);
     copies.route::<DescribeSeals>(router);
     copies.route::<FetchRange>(router);
+    copies.route::<PeerStage>(router);
     let pages = Proxy { fleet, slots: Arc::new(Semaphore::new(PAGES_AT_ONCE)) };
     let queue = Arc::new(Mutex::new(()));
     router.on_large(move |ProxyFetch { producer, fetch, timeout }, backlog| {

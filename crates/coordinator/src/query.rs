@@ -30,7 +30,8 @@ use crate::plans::Planned;
 use crate::records::{Live, Sender, WriteRecord};
 use crate::results::Shared;
 use crate::workers::Workers;
-use crate::{Answer, Charge, Coordinator, Mode, Request, Settings, Source, explain};
+use crate::writing::WriteRun;
+use crate::{Answer, Charge, Coordinator, Mode, Request, Settings, Site, Source, Writing, explain, siting};
 
 /// A query that is expected to take this much CPU is profiled unasked, for the console. A dashboard takes less.
 const PROFILED_COST_US_MIN: u64 = 500_000;
@@ -155,7 +156,7 @@ impl Coordinator {
                 let lines = explain::analysis(planned, graph, &live, snapshot, caller);
                 return Ok((explain::answer(lines, snapshot.version, &self.quota(&request.user))?, None));
             }
-            if planned.names_tables() && planned.change.is_none() {
+            if planned.names_tables() && planned.change.is_none() && planned.write.is_none() {
                 self.dashboards.count(request, planned.shape, live.record().totals.cpu_us);
             }
             if let Some(flight) = flight.filter(|_| admitted.execution.outbox.is_finished()) {
@@ -165,8 +166,23 @@ impl Coordinator {
             let (schema, change) = (planned.schema.clone(), planned.change.clone());
             let (reading, charge, version) = (Arc::default(), Some(charge), snapshot.version);
             let tables = planned.read_tables();
-            let answer =
-                Answer { schema, batches, reading, charge, change, view, tables, version, record: None };
+            let writing = match (&admitted.execution.write, &request.site) {
+                (Some(write), _) => Writing::OnWorkers(write.delegation.clone()),
+                (None, Site::BySize) if siting::may_move(planned) => Writing::HereIfSmall,
+                (None, _) => Writing::Here,
+            };
+            let answer = Answer {
+                schema,
+                batches,
+                reading,
+                charge,
+                change,
+                view,
+                writing,
+                tables,
+                version,
+                record: None,
+            };
             Ok((answer, (!admitted.execution.outbox.is_finished()).then_some(admitted)))
         };
         let record = request.write.is_some().then(|| WriteRecord(live.clone()));
@@ -251,11 +267,8 @@ impl Coordinator {
     }
 
     async fn explain(self: &Arc<Self>, request: &Request) -> Result<Answer> {
-        let Request { source, settings, mode, user, edits, version, .. } = request;
-        let snapshot = match version {
-            Some(version) => version.snapshot().as_edited(edits)?,
-            None => self.catalog.latest().await?.as_edited(edits)?,
-        };
+        let Request { source, settings, mode, user, .. } = request;
+        let snapshot = self.snapshot_for(request).await?;
         if request.caller.is_some() {
             let planned = self.planned(request, snapshot.clone()).await?;
             self.check_grants(request, &planned, &snapshot).await?;
@@ -271,7 +284,11 @@ impl Coordinator {
         explain::answer(lines, version, &self.quota(user))
     }
 
-    async fn planned(&self, request: &Request, snapshot: Arc<Snapshot>) -> Result<Arc<Planned>> {
+    pub(crate) async fn planned_query(
+        &self,
+        request: &Request,
+        snapshot: Arc<Snapshot>,
+    ) -> Result<Arc<Planned>> {
         let Request { source, settings, user, caller, edits, version, .. } = request;
         let planned = self.plans.get(user, source, &settings.planner, snapshot).await;
         self.concealing(planned, caller.as_ref(), (source, settings), (edits, version.as_deref())).await
@@ -313,6 +330,7 @@ impl Coordinator {
             charge,
             change: None,
             view: None,
+            writing: Writing::Here,
             tables: Vec::new(),
             version,
             record: None,
@@ -378,11 +396,11 @@ impl Coordinator {
                 },
             );
             // A change that returns nothing goes on, so that a load can be repeated until it succeeds.
-            let returns = planned
-                .change
-                .as_ref()
-                .is_none_or(|it| it.only_locks || it.first_returned() < planned.schema.fields().len());
-            if let Some(writes) = writes.filter(|_| returns) {
+            let returns = planned.change.as_ref().is_none_or(|it| {
+                it.only_locks
+                    || planned.write.is_none() && it.first_returned() < planned.schema.fields().len()
+            });
+            if let Some(writes) = writes.as_ref().filter(|_| returns) {
                 writes.check_readable(|table| reads(&planned, &committed, table))?;
             }
         }
@@ -392,7 +410,15 @@ impl Coordinator {
             record.version = Some(snapshot.version);
             record.fragments = explain::fragments(&planned.graph);
         }
-        let execution = QueryExecution::new(
+        let write = match (&planned.write, writes) {
+            (Some(_), Some(writes)) => {
+                let is_checked = planned.change.is_some() && matches!(pinned, Some(Pin::View(_)));
+                Some(WriteRun { delegation: writes.delegate().await?, is_checked })
+            }
+            (Some(_), None) => return Err(Error::internal("a write has no transaction")),
+            (None, _) => None,
+        };
+        let mut execution = QueryExecution::new(
             self.workers(snapshot, settings),
             live.clone(),
             planned,
@@ -400,12 +426,20 @@ impl Coordinator {
             self.quota(user),
             is_profiled,
         );
+        execution.write = write;
         Ok(Admitted { execution, pinned, _plan_charge })
     }
 
-    async fn check_grants(&self, request: &Request, planned: &Planned, read: &Snapshot) -> Result<()> {
+    pub(crate) async fn check_grants(
+        &self,
+        request: &Request,
+        planned: &Planned,
+        read: &Snapshot,
+    ) -> Result<()> {
         match (&request.caller, &request.version) {
             (None, _) => Ok(()),
+            // Its owner may change a table's layout, and sees no row by that.
+            _ if matches!(request.site, Site::Copy { .. }) => Ok(()),
             (Some(caller), None) => caller.check(planned, read, read),
             (Some(caller), Some(_)) => {
                 let newest = self.catalog.latest().await?.as_edited(&request.edits)?;

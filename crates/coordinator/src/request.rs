@@ -6,14 +6,14 @@ use arrow::datatypes::SchemaRef;
 use berth_catalog::{Edit, Pinned, Principal};
 use berth_exec::Batches;
 use berth_planner::Change;
-use berth_types::Version;
+use berth_types::{Table, Version};
 use berth_writer::View;
 use datafusion::common::ScalarValue;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use crate::records::{Sender, WriteRecord};
-use crate::{Charge, Settings};
+use crate::{Charge, Settings, Site, Writing};
 
 pub struct Request {
     pub source: Source,
@@ -33,6 +33,7 @@ pub struct Request {
     pub is_alone: bool,
     /// If its rows are to be written: the words of the statement that come before `source`, if any.
     pub write: Option<String>,
+    pub site: Site,
 }
 
 impl Request {
@@ -122,8 +123,9 @@ pub struct Answer {
     pub change: Option<Change>,
     /// What the statement read, if its change is to be checked against that.
     pub view: Option<View>,
+    pub writing: Writing,
     /// Those that it read, at `version`.
-    pub tables: Vec<Arc<berth_types::Table>>,
+    pub tables: Vec<Arc<Table>>,
     pub version: Version,
     /// For the caller to end, if the request was a write.
     pub record: Option<WriteRecord>,

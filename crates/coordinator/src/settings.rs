@@ -10,6 +10,8 @@ use berth_sql::literals::Zone;
 use berth_sql::times::Times;
 use berth_types::{Code, Error, Result, SearchPath};
 
+use crate::Site;
+
 #[derive(Debug, Clone, Default)]
 pub struct Settings {
     /// None means the coordinator's default, and zero the longest that it allows.
@@ -20,6 +22,8 @@ pub struct Settings {
     pub(crate) never_hedge: bool,
     pub(crate) without_cache: bool,
     pub(crate) always_cache: bool,
+    /// None goes by size.
+    writes_on_workers: Option<bool>,
 }
 
 const TIME_UNITS_US: &[(&str, f64)] =
@@ -32,6 +36,9 @@ const ROUTING: &[(&str, Routing)] =
 /// Each is the pair (never hedge, always hedge).
 const HEDGING: &[(&str, (bool, bool))] =
     &[("auto", (false, false)), ("off", (true, false)), ("always", (false, true))];
+
+const WRITES: &[(&str, Option<bool>)] =
+    &[("auto", None), ("workers", Some(true)), ("coordinator", Some(false))];
 
 struct Setting {
     name: &'static str,
@@ -163,6 +170,13 @@ const ALL: &[Setting] = &[
         },
         show: |all| word_for((all.never_hedge, all.supervisor.always_hedge), HEDGING),
     },
+    // `workers` has them stage even a few rows, which costs a sync more. Use it in tests of answers, and
+    // `coordinator` as a baseline. See journal/writes-on-workers.md.
+    Setting {
+        name: "berth.writes",
+        set: |all, value| one_of(value, WRITES).map(|on_workers| all.writes_on_workers = on_workers),
+        show: |all| word_for(all.writes_on_workers, WRITES),
+    },
 ];
 
 impl Settings {
@@ -183,6 +197,7 @@ impl Settings {
             statement_timeout: _,
             planner: _,
             always_cache: _,
+            writes_on_workers: _,
             placement,
             supervisor,
             never_hedge,
@@ -192,6 +207,12 @@ impl Settings {
             && !never_hedge
             && self.planner.memory_bytes.is_none()
             && (placement, supervisor) == Default::default()
+    }
+
+    /// For a write that could be made anywhere.
+    pub fn site(&self) -> Site {
+        self.writes_on_workers
+            .map_or(Site::BySize, |on_workers| if on_workers { Site::Workers } else { Site::Coordinator })
     }
 
     pub fn time_zone(&self) -> &Zone {

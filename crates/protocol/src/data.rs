@@ -28,8 +28,8 @@ call!(20, Bulk, Stage => Result<()>);
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct StagedSegment {
     pub key: ReplicaKey,
-    /// Its place, from zero, among this commit's segments for `key`.
-    pub ordinal: u32,
+    /// Tells it from this commit's other segments for `key`. A coordinator counts its own from zero.
+    pub ordinal: u64,
     /// As `berth_storage::segment::encode` made it.
     pub bytes: Bytes,
 }
@@ -84,12 +84,12 @@ impl BucketLink {
 }
 
 impl LinkedSegments {
-    pub fn ordinals(&self) -> impl Iterator<Item = u32> {
+    pub fn ordinals(&self) -> impl Iterator<Item = u64> {
         let (count, steps) = match self {
             LinkedSegments::Appended(count) => (*count, &[][..]),
             LinkedSegments::Checked { steps, .. } => (0, &steps[..]),
         };
-        (0..count).chain(steps.iter().map(|step| step.ordinal))
+        (0..count.into()).chain(steps.iter().map(|step| step.ordinal))
     }
 }
 

@@ -17,6 +17,7 @@ pub mod rollups;
 pub mod seals;
 pub mod staged;
 pub mod survivors;
+pub mod writes;
 
 use berth_rpc::{Call, Parties};
 
@@ -29,6 +30,7 @@ const fn parties(number: u16) -> Parties {
         | proxied::Proxied::<staged::ListStaged>::NUMBER
         | proxied::Proxied::<seals::DescribeSeals>::NUMBER
         | proxied::Proxied::<seals::FetchRange>::NUMBER
+        | proxied::Proxied::<writes::PeerStage>::NUMBER
         | coordinators::RelayedCancel::NUMBER
         | members::Heartbeat::NUMBER
         | members::Locate::NUMBER
@@ -38,6 +40,7 @@ const fn parties(number: u16) -> Parties {
         | data::Describe::NUMBER
         | data::FetchSegments::NUMBER
         | staged::ListStaged::NUMBER
+        | writes::PeerStage::NUMBER
         | seals::DescribeSeals::NUMBER
         | seals::FetchRange::NUMBER => Parties::Any,
         _ => Parties::FromCoordinator,

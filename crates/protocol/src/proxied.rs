@@ -9,6 +9,7 @@ use crate::call;
 use crate::data::{Describe, FetchSegments};
 use crate::seals::{DescribeSeals, FetchRange};
 use crate::staged::ListStaged;
+use crate::writes::PeerStage;
 
 /// Asks a coordinator to make a call, for a worker that gets no answer from its peer. No reply means that the
 /// coordinator got none either. A build without it declines it, which comes to the same.
@@ -21,4 +22,5 @@ call!(92, Bulk, Proxied<Describe> => Option<<Describe as Call>::Reply>);
 call!(93, Bulk, Proxied<FetchSegments> => Option<<FetchSegments as Call>::Reply>);
 call!(94, Bulk, Proxied<DescribeSeals> => Option<<DescribeSeals as Call>::Reply>);
 call!(95, Bulk, Proxied<FetchRange> => Option<<FetchRange as Call>::Reply>);
+call!(97, Bulk, Proxied<PeerStage> => Option<<PeerStage as Call>::Reply>);
 call!(96, Bulk, Proxied<ListStaged> => Option<<ListStaged as Call>::Reply>);

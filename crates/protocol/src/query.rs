@@ -10,6 +10,8 @@ use berth_types::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::writes::WriteOrders;
+
 /// A plan means the same only to one build, so none of these is portable.
 macro_rules! call {
     ($($call:tt)*) => { crate::call!($($call)*, false); };
@@ -34,6 +36,8 @@ pub struct Run {
     /// The reply is to say what each operator did.
     pub is_profiled: bool,
     pub limits: AttemptLimits,
+    /// If its rows are for a table.
+    pub write: Option<Box<WriteOrders>>,
 }
 call!(1, Control, Run => Report);
 

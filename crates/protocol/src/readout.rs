@@ -1,4 +1,5 @@
-//! A *readout*: a coordinator reads one bucket as it is stored, page by page, to write it to another table.
+//! A *readout*: a coordinator reads one bucket's markers, page by page, to write them to another table. They are the keys
+//! and versions of a feed's deletes.
 //!
 //! Replicas keep the same rows in different orders, so all pages of a readout come from one worker.
 
@@ -17,13 +18,6 @@ pub const LEASE: Duration = Duration::from_secs(8);
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReadoutId(pub u64);
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Content {
-    LiveRows,
-    /// The keys and versions of a feed's deletes.
-    Markers,
-}
-
 /// The reply is the first page. A worker that cannot prove the head refuses.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct BeginReadout {
@@ -31,8 +25,7 @@ pub struct BeginReadout {
     pub id: ReadoutId,
     pub key: ReplicaKey,
     pub head: Head,
-    pub content: Content,
-    /// All that the content has by now. Those that are dropped come as NULLs.
+    /// Those of the key and the version, as they are by now.
     pub columns: Vec<Column>,
 }
 call!(110, Bulk, BeginReadout => Result<Page>);

@@ -4,11 +4,13 @@
 //! earlier commits or staged segments tries to fetch them from its peers first, and refuses the buckets for which it
 //! cannot. What was staged earlier may have rotted since, so it is read again first, and counts as missed if it has.
 
+use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use berth_protocol::data::{BucketLink, CatchUp, Link, Linked, LinkedSegments, Stage, StopChecks};
+use berth_protocol::writes::PeerStage;
 use berth_rpc::Router;
 use berth_storage::{Arrival, Intent, Store};
 use berth_types::{ClusterId, Code, Error, Head, ReplicaKey, Result, SegmentId};
@@ -54,14 +56,12 @@ impl LogWriter {
 impl Replicas {
     pub(crate) fn route_commits(self: &Arc<Self>, router: &mut Router) {
         let this = self.clone();
-        router.on(move |stage: Stage| {
-            let checked = this.check_addressee(stage.to);
-            let written = checked.map(|()| this.write(size(&stage), |store| store.stage(arrivals(stage))));
-            let this = this.clone();
-            async move {
-                this.unless_disk_fails(written?).await?;
-                this.sync().await
-            }
+        router.on(move |stage: Stage| this.keep_staged(stage));
+        let this = self.clone();
+        router.on(move |PeerStage { stage }| {
+            let is_of_a_worker = stage.segments.iter().all(|segment| segment.ordinal > u32::MAX.into());
+            let kept = is_of_a_worker.then(|| this.keep_staged(stage));
+            async { kept.ok_or_else(|| Error::internal("a worker staged a coordinator's segment"))?.await }
         });
         let this = self.clone();
         router.on(move |link: Link| {
@@ -91,6 +91,25 @@ impl Replicas {
         });
         let this = self.clone();
         router.on(move |catch_up: CatchUp| this.clone().catch_up(catch_up));
+    }
+
+    /// Queues the write at once, and ends when it is synced.
+    fn keep_staged(self: &Arc<Self>, stage: Stage) -> impl Future<Output = Result<()>> + use<> {
+        let checked = self.check_addressee(stage.to);
+        let written = checked.map(|()| self.write(size(&stage), |store| store.stage(arrivals(stage))));
+        let this = self.clone();
+        async move {
+            this.unless_disk_fails(written?).await?;
+            this.sync().await
+        }
+    }
+
+    /// Has a worker, which may be this one, sync segments that this one has made.
+    pub async fn stage_on(self: &Arc<Self>, address: SocketAddr, stage: Stage) -> Result<()> {
+        match self.identity().is_some_and(|(_, own)| own == stage.to.worker) {
+            true => self.keep_staged(stage).await,
+            false => self.call(address, &PeerStage { stage }).await,
+        }
     }
 
     /// Keeps a segment that this worker has made itself, until [`Replicas::sync`] and a link follow.

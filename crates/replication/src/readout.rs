@@ -3,10 +3,10 @@
 
 use std::sync::{Arc, mpsc};
 
-use berth_protocol::readout::{BeginReadout, Content, LEASE, NextPage, Page, ReadoutId, RenewReadout};
+use berth_protocol::readout::{BeginReadout, LEASE, NextPage, Page, ReadoutId, RenewReadout};
 use berth_rpc::Router;
 use berth_storage::{Part, Store};
-use berth_types::{Code, Column, Error, Result};
+use berth_types::{Code, Error, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -87,11 +87,7 @@ fn serve(store: &Store, call: &BeginReadout, requests: mpsc::Receiver<Request>) 
         let batch = batch?;
         let mut bytes = Vec::new();
         for (at, column) in call.columns.iter().enumerate() {
-            let values = match column.is_dropped {
-                true => Column::new("", column.kind).conform(None, batch.num_rows()),
-                false => column.conform(batch.columns().get(at), batch.num_rows()),
-            };
-            berth_packing::write(&*values?, &mut bytes);
+            berth_packing::write(&*column.conform(batch.columns().get(at), batch.num_rows())?, &mut bytes);
         }
         Ok((batch.num_rows() as u32, bytes))
     });
@@ -104,13 +100,10 @@ fn serve(store: &Store, call: &BeginReadout, requests: mpsc::Receiver<Request>) 
     }
 }
 
-fn parts_of(store: &Store, BeginReadout { key, head, content, .. }: &BeginReadout) -> Result<Vec<Part>> {
+fn parts_of(store: &Store, BeginReadout { key, head, .. }: &BeginReadout) -> Result<Vec<Part>> {
     let lacking = |_| Code::Unavailable.error("it lacks the bucket at this version");
     let contents = store.read(key.table, &[(key.bucket, *head)]).map_err(lacking)?.remove(0);
-    Ok(match content {
-        Content::LiveRows => contents.parts().cloned().collect(),
-        Content::Markers => contents.markers(),
-    })
+    Ok(contents.markers())
 }
 
 fn fill_page(

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::{Int16Type, Schema, SchemaRef};
+pub use berth_types::ChangeKind as Kind;
 use berth_types::{Code, Error, Result, Table};
 use serde::{Deserialize, Serialize};
 
@@ -40,17 +41,6 @@ pub struct Needs {
     pub delete: bool,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Kind {
-    /// New rows, whose keys must be free.
-    Insert,
-    /// New rows that take the place of any with their keys, and do not depend on those.
-    Upsert,
-    Delete,
-    /// Old keys and new rows.
-    Replace,
-}
-
 /// What is to be done with one row.
 #[derive(Debug, Clone, Copy)]
 pub enum Action {
@@ -65,7 +55,6 @@ pub enum Action {
 pub struct Parts {
     pub old_keys: Vec<ArrayRef>,
     pub new_rows: Vec<ArrayRef>,
-    pub returned: RecordBatch,
 }
 
 impl Change {
@@ -89,6 +78,10 @@ impl Change {
         Arc::new(Schema::new(result.fields()[self.first_returned()..].to_vec()))
     }
 
+    pub fn returned_rows(&self, result: &RecordBatch) -> Result<RecordBatch> {
+        result.project(&Vec::from_iter(self.first_returned()..result.num_columns())).map_err(Error::internal)
+    }
+
     pub fn split(&self, result: &RecordBatch) -> Result<Parts> {
         let actions = result.column(0).as_primitive::<Int16Type>();
         if actions.values().contains(&(Action::Repeated as i16)) {
@@ -107,7 +100,6 @@ impl Change {
         Ok(Parts {
             old_keys: unless(Action::Add, self.old_key())?,
             new_rows: unless(Action::Delete, self.new_row())?,
-            returned: project(self.first_returned()..result.num_columns())?,
         })
     }
 }

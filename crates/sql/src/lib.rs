@@ -14,6 +14,7 @@
 //! |---|---|
 //! | what a function or an operator computes | `functions`, and give it a cost in `bounds` |
 //! | what the rows of an INSERT, UPDATE, DELETE or MERGE mean | `change` |
+//! | which values a column takes, and how it stores them | `storing` |
 //! | what must be evaluated once, since it may come out in more than one way | `once` |
 //! | how text is read as a number, a date or an interval | `literals` |
 //! | how a value is sent to a client, or received from one | `values` |
@@ -49,6 +50,7 @@ pub mod rules;
 pub mod search;
 pub mod session;
 pub mod source;
+pub mod storing;
 pub mod suffix;
 pub mod times;
 pub mod values;

@@ -55,7 +55,12 @@ fn seal_one(directory: &Path, table: &Table, bytes: u64) -> Link {
                 .unwrap();
         let bytes = segment::encode(table, &rows).unwrap();
         store
-            .stage(vec![Arrival { key, id: SegmentId::staged(COMMIT, ordinal), commit: COMMIT, bytes }])
+            .stage(vec![Arrival {
+                key,
+                id: SegmentId::staged(COMMIT, ordinal.into()),
+                commit: COMMIT,
+                bytes,
+            }])
             .unwrap();
     }
     store.link(COMMIT, Vec::new(), &[(key, Head::EMPTY, segments)]).unwrap();

@@ -79,7 +79,7 @@ fn load(store: &Store, table: &Table, buckets: u32, rows_each: usize, flushes: u
     for flush in 0..flushes {
         let batches: Vec<_> =
             (0..buckets).map(|_| rows(table, rows_each / flushes as usize, &mut random)).collect();
-        let (id, mut arrivals) = (SegmentId::staged(commit, flush), Vec::new());
+        let (id, mut arrivals) = (SegmentId::staged(commit, flush.into()), Vec::new());
         let mut encode = |_| {
             let encoded = batches.iter().map(|batch| segment::encode(table, batch).unwrap());
             arrivals.extend(encoded.zip(0..).map(|(bytes, bucket)| Arrival {

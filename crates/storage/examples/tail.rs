@@ -45,7 +45,7 @@ fn commit(store: &Store, parent: Head, segments: &[Bytes]) -> Head {
     for key in keys() {
         let arrival = |(bytes, ordinal): (&Bytes, u32)| Arrival {
             key,
-            id: SegmentId::staged(commit, ordinal),
+            id: SegmentId::staged(commit, ordinal.into()),
             commit,
             bytes: bytes.clone(),
         };

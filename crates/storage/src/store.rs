@@ -267,7 +267,7 @@ impl Store {
                 continue;
             }
             let list = |ordinal| {
-                let id = SegmentId::staged(commit, ordinal);
+                let id = SegmentId::staged(commit, u64::from(ordinal));
                 (arriving.contains(&(key, id)) || replica.segment(id).is_some()).then_some(id)
             };
             match (0..count).map(list).collect() {
@@ -290,7 +290,7 @@ impl Store {
     pub fn unstaged(
         &self,
         commit: CommitId,
-        ordinals: impl Iterator<Item = (ReplicaKey, u32)>,
+        ordinals: impl Iterator<Item = (ReplicaKey, u64)>,
     ) -> Vec<(ReplicaKey, SegmentId)> {
         let replicas = self.replicas.read();
         let listed = ordinals.map(|(key, ordinal)| (key, SegmentId::staged(commit, ordinal)));

@@ -68,23 +68,27 @@ impl Record {
         }
     }
 
-    /// None unless it is a commit's own link. A merge leaves keys out, even of one commit.
+    /// None unless its segments' names show it to be a commit's own link. A merge leaves keys out, even of one commit.
     pub fn of_commit(link: &Link, pack: u64, segments: &[Arc<Segment>]) -> Option<Record> {
+        (is_of_a_commit(link) && has_dense_ordinals(link)).then(|| Record::of_own_link(link, pack, segments))
+    }
+
+    /// What must be stored beside a link that is being made, if [`Record::of_commit`] would not know it for a commit's own.
+    /// That is so when workers have numbered its segments.
+    pub fn to_store_beside(link: &Link, segments: &[Arc<Segment>]) -> Option<Link> {
+        (is_of_a_commit(link) && !has_dense_ordinals(link))
+            .then(|| Record::of_own_link(link, 0, segments).to_link())
+    }
+
+    fn of_own_link(link: &Link, pack: u64, segments: &[Arc<Segment>]) -> Record {
         let Link { head, parent, height, commit, .. } = *link;
-        if parent.then(commit) != head || link.manifest.is_some() {
-            return None;
-        }
-        let mut listed = link.segments.clone();
-        let mut staged = Vec::from_iter((0..listed.len() as u32).map(|at| SegmentId::staged(commit, at)));
-        listed.sort_unstable();
-        staged.sort_unstable();
         let packs = segments.iter().filter_map(|segment| match &*segment.place.lock() {
             Place::Pack { pack, .. } => Some(pack.number),
             Place::File(_) | Place::Memory(_) => None,
         });
         let (first, last) = packs.fold((pack, pack), |(first, last), it| (first.min(it), last.max(it)));
         let segments = segments.iter().filter(|it| it.effect.is_some()).map(|it| it.label.id).collect();
-        let record = Record {
+        Record {
             head,
             parent,
             height,
@@ -93,8 +97,7 @@ impl Record {
             packs: first..=last,
             committed_by: None,
             is_unread: false,
-        };
-        (listed == staged).then_some(record)
+        }
     }
 
     pub fn to_link(&self) -> Link {
@@ -106,6 +109,18 @@ impl Record {
     pub fn is_of_one_commit(&self) -> bool {
         self.parent.then(self.commit) == self.head
     }
+}
+
+fn is_of_a_commit(link: &Link) -> bool {
+    link.parent.then(link.commit) == link.head && link.manifest.is_none()
+}
+
+fn has_dense_ordinals(link: &Link) -> bool {
+    let mut listed = link.segments.clone();
+    let mut staged = Vec::from_iter((0..listed.len() as u64).map(|at| SegmentId::staged(link.commit, at)));
+    listed.sort_unstable();
+    staged.sort_unstable();
+    listed == staged
 }
 
 impl Written {

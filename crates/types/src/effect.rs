@@ -81,7 +81,7 @@ impl KeyColumn {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Step {
     /// Among its commit's segments for the bucket.
-    pub ordinal: u32,
+    pub ordinal: u64,
     /// Commits that the segment's statement did not see, and that must have changed none of its rows.
     pub unseen: Option<Unseen>,
 }

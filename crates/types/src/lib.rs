@@ -4,6 +4,7 @@
 mod assignment;
 mod batch;
 mod bucket_map;
+mod changes;
 mod column;
 mod effect;
 pub mod encoded_schema;
@@ -27,6 +28,7 @@ mod text;
 pub use assignment::{Assignment, Partition, SkewSplit};
 pub use batch::batch_bytes;
 pub use bucket_map::{BucketMap, is_quorum};
+pub use changes::{ChangeKind, Changes};
 pub use column::modifier::Modifier;
 pub use column::textual::{JSON, JSONB, NUMERIC, Textual, UUID};
 pub use column::{Column, ColumnType, Constant, UTC};

@@ -13,8 +13,8 @@ use crate::hash::mix;
 pub struct SegmentId(pub u128);
 
 impl SegmentId {
-    pub fn staged(commit: CommitId, ordinal: u32) -> SegmentId {
-        SegmentId(mix(mix(mix(commit.writer.0) ^ commit.sequence) ^ u64::from(ordinal)).into())
+    pub fn staged(commit: CommitId, ordinal: u64) -> SegmentId {
+        SegmentId(mix(mix(mix(commit.writer.0) ^ commit.sequence) ^ ordinal).into())
     }
 
     pub fn merged(sources: impl Iterator<Item = SegmentId>) -> SegmentId {

@@ -12,6 +12,7 @@ pub struct Metrics {
     pub cpu_seconds: Counter<f64, AtomicU64>,
     pub scanned_rows: Counter,
     pub rollups_read: Counter,
+    pub staged_segments: Counter,
     pub streams: Counter,
     pub proxied_pages: Counter,
     pub expired: Counter,
@@ -39,6 +40,11 @@ impl Metrics {
             "berth_rollups_read",
             "Rollups of views read in place of segments",
             self.rollups_read.clone(),
+        );
+        registry.register(
+            "berth_encoded_segments",
+            "Segments that attempts made for writes",
+            self.staged_segments.clone(),
         );
         registry.register(
             "berth_partial_hits",

@@ -272,6 +272,7 @@ impl Worker {
             scanned_rows: AtomicU64::new(0),
             streams_us: AtomicU64::new(0),
             partials: Default::default(),
+            written: Default::default(),
             _listed: self.listing.add(entry),
             orders: orders.into(),
             run,

@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use berth_catalog::{BucketDelta, ColumnSummary, Snapshot, TableDelta, VersionGuard};
+use berth_catalog::{BucketDelta, ColumnSummary, Pinned, Snapshot, TableDelta, VersionGuard};
 use berth_protocol::data::StagedSegment;
-use berth_types::{Bucket, Head, ReplicaKey, TableId, Version};
+use berth_types::{Bucket, Head, ReplicaKey, Table, TableId, Version};
+use rustc_hash::FxHashMap;
 
 use crate::commit::{BucketWrite, OrderedSegment};
+use crate::receipt::{SegmentName, merge_summaries};
 use crate::rows::Write;
-use crate::segments::Encoded;
+use crate::segments::{Encoded, Segment};
 
 /// By table and bucket.
 #[derive(Default)]
@@ -17,10 +19,22 @@ pub(crate) struct Additions {
     tables: BTreeMap<TableId, TableAdditions>,
     /// Those that its tombstones were read at. Replicas can tell what was written since only while they are pinned.
     reads: BTreeMap<Version, Arc<VersionGuard>>,
+    /// How many this coordinator has given out for each bucket.
+    ordinals: FxHashMap<ReplicaKey, u64>,
     /// Drafts that a rollback has undone. None of their rows is entered.
     undone: BTreeSet<TableId>,
     /// Entered for a private link that did not reach its quorum, or not yet. They travel with the next links.
     pub unsent: Vec<StagedSegment>,
+}
+
+/// The statement that some segments are from.
+#[derive(Clone, Copy)]
+pub(crate) struct Origin<'a> {
+    pub table: &'a Table,
+    pub statement: u32,
+    /// The version that its tombstones were read at.
+    pub read: Option<&'a Arc<Pinned>>,
+    pub only_appends: bool,
 }
 
 /// Rows that a table's replicas have staged themselves, as for a restore.
@@ -41,22 +55,22 @@ struct TableAdditions {
 
 #[derive(Default)]
 struct BucketAdditions {
-    /// An upsert counts as a new row and a delete as nothing, so the catalog's counts stay upper bounds.
-    rows: u64,
-    bytes: u64,
-    /// By ordinal.
     segments: Vec<Entered>,
     /// Some segment does more than add rows.
     has_effects: bool,
 }
 
 struct Entered {
+    ordinal: u64,
     order: Order,
     /// The head that its statement read, if its rows are checked against that.
     read: Option<Head>,
+    /// An upsert counts as a new row and a delete as nothing, so the catalog's counts stay upper bounds.
+    rows: u64,
+    bytes: u64,
 }
 
-/// When a segment takes effect. Flushes may be entered out of turn, so its ordinal only breaks ties.
+/// When a segment takes effect. Flushes may be entered out of turn, so the order of entry only breaks ties.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Order {
     statement: u32,
@@ -72,31 +86,60 @@ impl Additions {
             if self.undone.contains(&table.id) {
                 continue;
             }
-            let additions = self.tables.entry(table.id).or_default();
-            additions.columns.resize_with(columns.len().max(additions.columns.len()), ColumnSummary::default);
-            additions.columns.iter_mut().zip(&columns).for_each(|(all, added)| all.merge(added));
-            additions.may_delete |= !matches!(write, Write::Append);
-            let read = if let Write::Delete(read) = &write { Some(read) } else { None };
-            let order = Order { statement, follows_deletes: read.is_none(), flush };
-            let has_key = !table.primary_key.is_empty();
-            let read_state = read.and_then(|read| read.table(table.id));
-            self.reads.extend(read.map(|read| (read.version, read.guard())));
-            for segment in segments {
-                let key = ReplicaKey { table: table.id, bucket: segment.bucket };
-                let bucket = additions.buckets.entry(key.bucket).or_default();
-                numbered.push(StagedSegment {
-                    key,
-                    ordinal: bucket.segments.len() as u32,
-                    bytes: segment.bytes,
-                });
-                bucket.rows += segment.rows;
-                bucket.bytes += segment.arrow_bytes;
-                bucket.has_effects |= has_key || !matches!(write, Write::Append);
-                let read = read_state.map(|state| state.buckets[key.bucket as usize].head);
-                bucket.segments.push(Entered { order, read });
+            let mut names = Vec::new();
+            for Segment { bucket, rows, arrow_bytes, bytes } in segments {
+                let key = ReplicaKey { table: table.id, bucket };
+                let made = self.ordinals.entry(key).or_default();
+                let ordinal = std::mem::replace(made, *made + 1);
+                numbered.push(StagedSegment { key, ordinal, bytes });
+                let is_delete = matches!(write, Write::Delete(_));
+                names.push(SegmentName { bucket, ordinal, is_delete, rows, arrow_bytes });
             }
+            let read = if let Write::Delete(read) = &write { read.as_ref() } else { None };
+            let only_appends = matches!(write, Write::Append);
+            self.enter_named(
+                Origin { table: &table, statement, read, only_appends },
+                flush,
+                &names,
+                &columns,
+            );
         }
         numbered
+    }
+
+    /// Adds segments that have their ordinals. Those of one bucket are in the order in which they take effect, but that
+    /// tombstones come first.
+    pub fn enter_named(
+        &mut self,
+        origin: Origin,
+        flush: u32,
+        segments: &[SegmentName],
+        columns: &[ColumnSummary],
+    ) {
+        let Origin { table, statement, read, only_appends } = origin;
+        let additions = self.tables.entry(table.id).or_default();
+        merge_summaries(&mut additions.columns, columns);
+        additions.may_delete |= !only_appends;
+        let read_state = read.and_then(|read| read.table(table.id));
+        self.reads.extend(read.map(|read| (read.version, read.guard())));
+        for &SegmentName { bucket, ordinal, is_delete, rows, arrow_bytes } in segments {
+            let read = read_state.filter(|_| is_delete).map(|state| state.buckets[bucket as usize].head);
+            let order = Order { statement, follows_deletes: !is_delete, flush };
+            let bucket = additions.buckets.entry(bucket).or_default();
+            bucket.has_effects |= !table.primary_key.is_empty() || !only_appends;
+            bucket.segments.push(Entered { ordinal, order, read, rows, bytes: arrow_bytes });
+        }
+    }
+
+    /// Leaves out the segments of this statement and later ones, which no private head has. Their ordinals stay taken.
+    pub fn retract(&mut self, statement: u32) {
+        self.tables.retain(|_, table| {
+            table.buckets.retain(|_, bucket| {
+                bucket.segments.retain(|segment| segment.order.statement < statement);
+                !bucket.segments.is_empty()
+            });
+            !table.buckets.is_empty()
+        });
     }
 
     /// Leaves out all rows of drafts that will never be published.
@@ -109,10 +152,24 @@ impl Additions {
     /// Adds segments that the replicas have staged themselves. They are the table's first, and delete no row.
     pub fn enter_imported(&mut self, table: TableId, Imported { buckets, columns, has_markers }: Imported) {
         let first = Order { statement: 0, follows_deletes: false, flush: 0 };
-        let additions = |(BucketDelta { bucket, rows, bytes }, count)| {
-            let segments = (0..count).map(|_| Entered { order: first, read: None }).collect();
-            (bucket, BucketAdditions { rows, bytes, segments, has_effects: has_markers })
+        let additions = |(BucketDelta { bucket, rows, bytes }, count): (_, u32)| {
+            let entered = |ordinal| {
+                // Only their totals are known.
+                let (rows, bytes) = if ordinal == 0 { (rows, bytes) } else { (0, 0) };
+                Entered { ordinal, order: first, read: None, rows, bytes }
+            };
+            (
+                bucket,
+                BucketAdditions {
+                    segments: (0..u64::from(count)).map(entered).collect(),
+                    has_effects: has_markers,
+                },
+            )
         };
+        let taken = |(added, count): &(BucketDelta, u32)| {
+            (ReplicaKey { table, bucket: added.bucket }, u64::from(*count))
+        };
+        self.ordinals.extend(buckets.iter().map(taken));
         let buckets = buckets.into_iter().map(additions).collect();
         let earlier = self.tables.insert(table, TableAdditions { buckets, columns, may_delete: false });
         assert!(earlier.is_none(), "a table is imported before anything else is written to it");
@@ -128,7 +185,11 @@ impl Additions {
                 .zip(snapshot.summaries(table))
                 .for_each(|(added, known)| added.omit_known(known));
             let buckets = additions.buckets.iter();
-            let buckets = buckets.map(|(&bucket, it)| BucketDelta { bucket, rows: it.rows, bytes: it.bytes });
+            let buckets = buckets.map(|(&bucket, BucketAdditions { segments, .. })| BucketDelta {
+                bucket,
+                rows: segments.iter().map(|segment| segment.rows).sum(),
+                bytes: segments.iter().map(|segment| segment.bytes).sum(),
+            });
             TableDelta {
                 table,
                 buckets: buckets.collect(),
@@ -147,17 +208,18 @@ impl Additions {
         }
         let mut writes = Vec::new();
         for (&table, additions) in &self.tables {
-            for (&bucket, BucketAdditions { segments, has_effects, .. }) in &additions.buckets {
+            for (&bucket, BucketAdditions { segments, has_effects }) in &additions.buckets {
                 let key = ReplicaKey { table, bucket };
+                let has_gaps = segments.iter().zip(0..).any(|(segment, place)| segment.ordinal != place);
+                let mut sorted = Vec::from_iter(segments);
+                sorted.sort_by_key(|segment| segment.order);
                 let ordered =
-                    segments.iter().zip(0..).map(|(it, ordinal)| OrderedSegment { ordinal, read: it.read });
-                let mut ordered = Vec::from_iter(ordered);
-                ordered.sort_by_key(|segment| segments[segment.ordinal as usize].order);
+                    sorted.iter().map(|it| OrderedSegment { ordinal: it.ordinal, read: it.read }).collect();
                 let unstaged = by_key.remove(&key).unwrap_or_default();
                 writes.push(BucketWrite {
                     key,
                     segments: ordered,
-                    has_effects: *has_effects,
+                    needs_steps: *has_effects || has_gaps,
                     unstaged,
                     private: None,
                 });

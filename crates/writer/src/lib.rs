@@ -1,8 +1,9 @@
-//! The write path on a coordinator: rows become segments, and a transaction's segments and DDL become one version.
+//! The write path: rows become segments, and a transaction's segments and DDL become one version.
 //!
 //! ```text
 //! Transaction ─┬─ up to 1 MiB ─► group_commit (by itself, if it has DDL) ─┬─► commit: link on a quorum of each
-//!              └─ larger ──────► load ─► staging, as the rows arrive ─────┘           bucket, then one CAS
+//!              ├─ larger ──────► load ─► staging, as the rows arrive ─────┤           bucket, then one CAS
+//!              └─ a large query's ─► workers encode and stage ─► receipts ┘
 //! ```
 //!
 //! A small transaction's segments travel with its links, so it costs each worker one message. [`commit`] has the
@@ -14,6 +15,9 @@ mod alteration;
 mod clock;
 mod commit;
 mod definition;
+mod delegation;
+mod destinations;
+mod effects;
 mod expiry;
 mod feed;
 mod group_commit;
@@ -23,6 +27,8 @@ mod load;
 mod memory;
 mod readable;
 mod readout;
+mod receipt;
+mod relayed;
 mod rewrite;
 mod rows;
 mod runner;
@@ -42,9 +48,16 @@ pub use additions::Imported;
 pub use alteration::Alteration;
 pub use clock::Clock;
 pub use definition::TableSpec;
+pub use delegation::{Delegation, own_buckets};
+pub use effects::Effects;
 pub use layout::LayoutChange;
+pub use load::SMALL_BYTES_MAX;
+pub use receipt::Receipt;
+pub use relayed::Relayed;
+pub use rewrite::Rewrite;
 pub use runner::Committed;
-pub use transaction::{Savepoint, Transaction};
+pub use staging::{Peers, Staging};
+pub use transaction::{Savepoint, StatementStart, Transaction};
 pub use view::View;
 
 #[derive(Debug, Clone)]

@@ -4,6 +4,7 @@
 //! A buffer's fair share shrinks as other loads begin. One that is left over its share is flushed even if its client
 //! sends nothing more, so idle loads together keep a third of the memory at most.
 
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -14,16 +15,18 @@ use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Context;
-use crate::additions::{Additions, Imported};
+use crate::additions::{Additions, Imported, Origin};
+use crate::delegation::Delegation;
 use crate::ids::OpenCommit;
 use crate::memory::{BUFFERS_PER_LOAD, FairShare, Reserved};
+use crate::receipt::Receipt;
 use crate::rows::Rows;
 use crate::runner::{self, Committed, Contents, Terms};
 use crate::staging::Staging;
 use crate::view::PrivateHeads;
 
 /// Up to here a transaction's rows travel with its links, and need none of the loads' memory.
-pub(crate) const SMALL_BYTES_MAX: usize = 1 << 20;
+pub const SMALL_BYTES_MAX: usize = 1 << 20;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 
@@ -45,6 +48,7 @@ pub(crate) struct BulkLoad {
     open: Option<(Arc<OpenCommit>, VersionGuard)>,
     flushes_begun: u32,
     private_heads: PrivateHeads,
+    series: Arc<AtomicU64>,
 }
 
 #[derive(Default)]
@@ -95,6 +99,7 @@ impl BulkLoad {
             open: None,
             flushes_begun: 0,
             private_heads: PrivateHeads::default(),
+            series: Arc::default(),
         }
     }
 
@@ -141,6 +146,38 @@ impl BulkLoad {
         Ok(())
     }
 
+    pub async fn delegate(&mut self) -> Result<Delegation> {
+        let open = self.take_open().await?;
+        let commit = self.open.insert(open).0.id;
+        Ok(Delegation { catalog: self.context.catalog.clone(), commit, series: self.series.clone() })
+    }
+
+    /// Adds what workers have staged, after all that [`BulkLoad::enter_all`] has made.
+    pub async fn accept(
+        &mut self,
+        delegation: &Delegation,
+        origin: Origin<'_>,
+        receipt: &Receipt,
+    ) -> Result<()> {
+        if self.open.as_ref().is_none_or(|(open, _)| open.id != delegation.commit) {
+            return Err(Error::internal("workers staged rows for another commit"));
+        }
+        let flush = self.next_flush();
+        self.staged.lock().await.additions.enter_named(origin, flush, &receipt.segments, &receipt.columns);
+        Ok(())
+    }
+
+    /// Leaves out the rows of this statement and later ones, which have not been read.
+    pub async fn retract(&mut self, statement: u32) -> Result<()> {
+        self.await_flushes(0).await?;
+        self.buffer.retract(statement);
+        self.staged.lock().await.additions.retract(statement);
+        // So that the memory of those rows is given back.
+        self.flush().await?;
+        self.reserved.clear();
+        Ok(())
+    }
+
     /// Makes segments of all its rows, but for those of the `undone` drafts.
     pub async fn enter_all(&mut self, undone: Vec<TableId>) -> Result<()> {
         self.flush_all_but_a_little().await?;
@@ -153,7 +190,9 @@ impl BulkLoad {
         additions.undo(undone);
         // Or they would pile up while one overlay after another fails.
         if additions.unsent.iter().map(|segment| segment.bytes.len()).sum::<usize>() > SMALL_BYTES_MAX {
-            staging.stage(&self.context, commit, std::mem::take(&mut additions.unsent)).await?;
+            staging
+                .stage_from_coordinator(&self.context, commit, std::mem::take(&mut additions.unsent))
+                .await?;
         }
         let entered = additions.enter(flush, encoded);
         additions.unsent.extend(entered);
@@ -226,7 +265,7 @@ impl BulkLoad {
             let encoded = context.load_encoder.encode(rows).await?;
             let mut staged = staged.lock().await;
             let segments = staged.additions.enter(flush, encoded);
-            staged.staging.stage(&context, commit, segments).await
+            staged.staging.stage_from_coordinator(&context, commit, segments).await
         });
         Ok(())
     }

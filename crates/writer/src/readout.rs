@@ -1,11 +1,11 @@
-//! Reads a table's buckets from their replicas, in the form in which they are stored. See [`berth_protocol::readout`].
+//! Reads the markers of a table's buckets from their replicas. See [`berth_protocol::readout`].
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use berth_protocol::data::Addressee;
-use berth_protocol::readout::{BeginReadout, Content, LEASE, NextPage, Page, ReadoutId, RenewReadout};
+use berth_protocol::readout::{BeginReadout, LEASE, NextPage, Page, ReadoutId, RenewReadout};
 use berth_rpc::{Call, Peer};
 use berth_types::{Bucket, Code, Column, Error, Head, ReplicaKey, Result, TableState, WorkerId};
 use futures::{TryStreamExt, stream};
@@ -28,7 +28,6 @@ pub(crate) struct Readout<'a> {
     pub context: &'a Context,
     /// At a version that the caller keeps pinned.
     pub state: &'a Arc<TableState>,
-    pub content: Content,
     pub columns: Vec<Column>,
     /// The workers that have failed a call. They are asked last.
     pub suspects: &'a Mutex<FxHashSet<WorkerId>>,
@@ -94,8 +93,7 @@ impl Readout<'_> {
                     Addressee { cluster: snapshot.cluster, worker },
                     self.context.network.peer(member.address),
                 );
-                let call =
-                    BeginReadout { to, id, key, head, content: self.content, columns: self.columns.clone() };
+                let call = BeginReadout { to, id, key, head, columns: self.columns.clone() };
                 match self.ask(worker, &peer, call).await {
                     Ok(page) => return Ok((worker, peer, id, page)),
                     Err(error) if is_transient(&error) => reasons.push(format!("{}: {error}", member.name)),

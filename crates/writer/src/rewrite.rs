@@ -1,7 +1,7 @@
 //! Gives a table another layout, by copying it to a new table that takes its place, as after TRUNCATE.
 //!
 //! ```text
-//! lock the old table ─► draft the new one ─► copy the markers ─► copy the live rows ─► the commit swaps them
+//! lock the old table ─► draft the new one ─► workers copy the live rows ─► copy the markers ─► the commit swaps them
 //! ```
 //!
 //! Invariant: a table's id stands for one layout. Rows are prepared, staged and committed by id, so those for the old
@@ -12,100 +12,99 @@ use std::sync::Arc;
 use arrow::array::{BooleanArray, RecordBatch, new_null_array};
 use arrow::buffer::BooleanBuffer;
 use berth_catalog::{Pinned, Premise};
-use berth_protocol::readout::Content;
-use berth_types::{Code, Error, Key, Result, Table, TableState, WorkerId};
+use berth_types::{Code, Error, Key, Result, Table, WorkerId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tokio::sync::mpsc;
 
 use crate::readout::{Failure, Readout};
-use crate::{LayoutChange, Transaction};
+use crate::{LayoutChange, Transaction, View};
 
 /// The first whose workers give readouts.
 const SINCE_FEATURE_VERSION: u32 = 6;
-const COPIES_MAX: u32 = 4;
+const READOUTS_MAX: u32 = 4;
+
+/// A change of layout whose new table is a draft without rows. The transaction still sees the old one.
+pub struct Rewrite {
+    pub old: Arc<Table>,
+    pub new: Arc<Table>,
+    /// For the client.
+    pub notices: Vec<String>,
+    /// Once this is broken the commit would fail, so the copy may as well stop.
+    pub lock: Premise,
+    /// It keeps the heads that are read, the private ones too.
+    view: View,
+}
 
 impl Transaction {
-    /// `old` is the table as this transaction sees it, and `base` is what its statement reads. Returns notices for the
-    /// client. The commit fails if another changes the table after `base`.
-    pub async fn change_layout(
+    /// `old` is the table as this transaction sees it, and `base` is what its statement reads. The commit fails if another
+    /// changes the table after `base`. None if the table has that layout already.
+    pub async fn begin_rewrite(
         &mut self,
         old: Arc<Table>,
         change: &LayoutChange,
         base: Arc<Pinned>,
-    ) -> Result<Vec<String>> {
-        let context = self.context().clone();
-        let newest = context.catalog.latest().await?;
+    ) -> Result<Option<Rewrite>> {
+        let newest = self.context().catalog.latest().await?;
         newest.check_feature_version(SINCE_FEATURE_VERSION)?;
         if change.keeps(&old, &*newest.as_edited(self.edits())?)? {
-            return Ok(Vec::new());
+            return Ok(None);
         }
-        // It keeps the heads that are read, the private ones too.
         let view = self.view(base.clone()).await?;
         view.snapshot().check_definition(&old)?;
-        let source = view.snapshot().tables[&old.name].clone();
         self.lock_table(old.id, base.version);
-        let (before, suspects) = (self.savepoint(), Mutex::default());
-        let mut copies = 1;
+        let (new, notices) = self.draft(|view| change.define(&old, view)).await?;
+        let lock = Premise::Unwritten { table: old.id, since: base.version };
+        Ok(Some(Rewrite { old, new, notices, lock, view }))
+    }
+
+    /// Puts the new table in the old one's place, with its markers. The caller then adds the live rows: markers that came
+    /// after those would delete the ones that SQL has since inserted with lower versions.
+    pub async fn switch(&mut self, rewrite: &Rewrite) -> Result<()> {
+        self.replace(rewrite.old.clone(), rewrite.new.id);
+        if self.skips_change_of(rewrite.new.id) || rewrite.new.version_by.is_none() {
+            return Ok(());
+        }
+        let (suspects, mut readouts) = (Mutex::default(), 1);
         loop {
-            let (new, notices) = self.replace(old.clone(), |view| change.define(&old, view)).await?;
-            if self.skips_change_of(new.id) {
-                return Ok(notices);
-            }
-            let lock = Premise::Unwritten { table: old.id, since: base.version };
-            match self.copy(&source, &new, &lock, &suspects).await {
-                Ok(()) => return Ok(notices),
+            match self.copy_markers(rewrite, &suspects).await {
+                Ok(()) => return Ok(()),
                 Err(Failure::Final(error)) => return Err(error),
-                Err(Failure::Midway(error)) if copies == COPIES_MAX => {
+                Err(Failure::Midway(error)) if readouts == READOUTS_MAX => {
                     return Err(Code::Unavailable.error(format!(
-                        "{COPIES_MAX} times a worker was lost while table \"{}\" was copied ({error}); nothing was \
+                        "{READOUTS_MAX} times a worker was lost while table \"{}\" was copied ({error}); nothing was \
                          committed",
-                        old.name
+                        rewrite.old.name
                     )));
                 }
-                Err(Failure::Midway(error)) => {
-                    tracing::warn!(table = old.name, %error, "lost a worker in the middle of a copy, and begins again")
-                }
+                // A marker that is copied twice means the same.
+                Err(Failure::Midway(_)) => readouts += 1,
             }
-            self.roll_back_to(before)?;
-            copies += 1;
         }
     }
 
-    /// It stops as soon as the `lock` is broken, since the commit would fail.
-    async fn copy(
+    async fn copy_markers(
         &mut self,
-        source: &Arc<TableState>,
-        new: &Arc<Table>,
-        lock: &Premise,
+        Rewrite { old, new, lock, view, .. }: &Rewrite,
         suspects: &Mutex<FxHashSet<WorkerId>>,
     ) -> Result<(), Failure> {
-        let context = self.context().clone();
-        // The markers first, or they would delete the rows that SQL has since inserted with lower versions.
-        let markers = new.version_by.map(|_| (Content::Markers, Key::versioned(new).positions().collect()));
-        let rows = (Content::LiveRows, Vec::from_iter(0..new.columns.len()));
-        for (content, positions) in markers.into_iter().chain([rows]) {
-            let columns = positions.iter().map(|&at| new.columns[at].clone()).collect();
-            let readout = Readout { context: &context, state: source, content, columns, suspects };
-            let (batches, mut received) = mpsc::channel(1);
-            let writing = async {
-                while let Some(batch) = received.recv().await {
-                    lock.check(&context.catalog.cached())?;
-                    match content {
-                        Content::LiveRows => self.append(new, batch).await?,
-                        Content::Markers => {
-                            let deletes = BooleanArray::new(BooleanBuffer::new_set(batch.num_rows()), None);
-                            self.feed(new, widened(&batch, &positions, new)?, deletes).await?
-                        }
-                    }
-                }
-                Ok(())
-            };
-            // A failed readout lets the write in progress end, or the transaction could not be rolled back.
-            let reading = async { Ok::<_, Error>(readout.send_to(batches).await) };
-            tokio::try_join!(reading, writing)?.0?;
-        }
-        Ok(())
+        let (context, positions) = (self.context().clone(), Vec::from_iter(Key::versioned(new).positions()));
+        let columns = positions.iter().map(|&at| new.columns[at].clone()).collect();
+        let readout =
+            Readout { context: &context, state: &view.snapshot().tables[&old.name], columns, suspects };
+        let (batches, mut received) = mpsc::channel(1);
+        let writing = async {
+            while let Some(batch) = received.recv().await {
+                lock.check(&context.catalog.cached())?;
+                let rows = widened(&batch, &positions, new)?;
+                self.feed(new, rows, BooleanArray::new(BooleanBuffer::new_set(batch.num_rows()), None))
+                    .await?;
+            }
+            Ok(())
+        };
+        // A failed readout lets the write in progress end, or the transaction could not go on.
+        let reading = async { Ok::<_, Error>(readout.send_to(batches).await) };
+        tokio::try_join!(reading, writing)?.0
     }
 }
 

@@ -35,8 +35,8 @@ pub(crate) enum Write {
     Append,
     /// The table's, and one more that says which rows are deletes.
     Feed,
-    /// The table's [identity](Table::identity). They were read at this version.
-    Delete(Arc<Pinned>),
+    /// The table's [identity](Table::identity). They were read at this version, which a worker is not told.
+    Delete(Option<Arc<Pinned>>),
     /// None: an expiry has no run, but the same segment for every bucket.
     Expire,
 }
@@ -78,7 +78,7 @@ impl Rows {
         table: &Arc<Table>,
         statement: u32,
         keys: &RecordBatch,
-        read: Arc<Pinned>,
+        read: Option<Arc<Pinned>>,
     ) -> Result<Rows> {
         Rows::of(table, Write::Delete(read), statement, keys.columns().to_vec())
     }
@@ -95,7 +95,7 @@ impl Rows {
     }
 
     fn of_batch(empty: Run, batch: RecordBatch) -> Rows {
-        let bytes = bytes_of(&batch) + batch.num_columns() * ARRAY_BYTES;
+        let bytes = cost_of(&batch);
         Rows { runs: vec![Run { batches: vec![batch], ..empty }], bytes }
     }
 
@@ -126,6 +126,12 @@ impl Rows {
         assert!(!other.has_read(), "a change that was computed from rows is checked against commits alone");
         other.runs.iter_mut().for_each(|run| run.statement = 0);
         self.extend(other);
+    }
+
+    /// Leaves out the rows of this statement, and of later ones.
+    pub fn retract(&mut self, statement: u32) {
+        self.runs.retain(|run| run.statement < statement);
+        self.bytes = self.runs.iter().flat_map(|run| &run.batches).map(cost_of).sum();
     }
 
     pub fn has_read(&self) -> bool {
@@ -176,11 +182,20 @@ impl Write {
     }
 }
 
+fn cost_of(batch: &RecordBatch) -> usize {
+    bytes_of(batch) + batch.num_columns() * ARRAY_BYTES
+}
+
 fn null_violation(table: &Table, column: &Column) -> Error {
     Code::NotNullViolation.error(format!(
         "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
         column.name, table.name
     ))
+}
+
+/// Those in which some row has a value.
+pub(crate) fn filled_columns(rows: &RecordBatch) -> Vec<usize> {
+    (0..rows.num_columns()).filter(|at| rows.column(*at).null_count() < rows.num_rows()).collect()
 }
 
 /// The bytes of the values alone. Arrow's own figure counts whole buffers, which slices and columns share.

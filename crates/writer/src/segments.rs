@@ -1,8 +1,11 @@
-//! Divides rows into segments, one for each bucket unless it is large, on threads of their own.
+//! Divides rows into segments, one for each bucket unless it is large: on a coordinator's threads for that, or on a
+//! worker's driver.
 //!
 //! Picking each bucket's rows out of a large buffer would miss the cache for every value. So each batch is
 //! first put in bucket order, and then stripes of neighbouring buckets are copied out in runs.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
@@ -14,11 +17,12 @@ use berth_types::{Bucket, Effect, Error, Key, Layout, Operation, Result, Table, 
 use bytes::Bytes;
 use rayon::ThreadPool;
 use rayon::prelude::*;
+use tokio::task::yield_now;
 
 use crate::feed;
 use crate::rows::{Rows, Run, Write, bytes_of};
 
-const STRIPE_ROWS: usize = 32 << 10;
+const STRIPE_ROWS: u64 = 32 << 10;
 /// Measured as Arrow arrays. It bounds a message, and lets one large bucket use every thread.
 const SEGMENT_BYTES_MAX: u64 = 16 << 20;
 
@@ -52,6 +56,14 @@ struct Ordered {
     buckets: Vec<Bucket>,
 }
 
+/// The rows of neighbouring buckets.
+struct Stripe<'a> {
+    run: &'a Run,
+    rows: RecordBatch,
+    /// The bucket and the rows of each segment.
+    chunks: Vec<(Bucket, Vec<u32>)>,
+}
+
 impl Encoder {
     pub fn new(threads: usize) -> Encoder {
         Encoder { threads, pool: OnceLock::new() }
@@ -74,24 +86,64 @@ impl Encoder {
 
 fn encode_run(mut run: Run) -> Result<Vec<Encoded>> {
     let batches = std::mem::take(&mut run.batches);
-    let (rows, buckets): (usize, _) = (batches.iter().map(RecordBatch::num_rows).sum(), run.table.buckets());
     let ordered = batches.into_par_iter().map(|batch| order(&run, batch)).collect::<Result<Vec<_>>>()?;
-    let width = buckets.div_ceil(rows.div_ceil(STRIPE_ROWS) as u32);
-    let stripes = (0..buckets.div_ceil(width)).into_par_iter().with_max_len(1);
-    stripes.map(|stripe| encode_stripe(&run, &ordered, stripe * width, width)).collect()
+    let encode = |buckets| {
+        let stripe = Stripe::gather(&run, &ordered, buckets)?;
+        let segments = stripe.chunks.par_iter().map(|chunk| stripe.encode(chunk));
+        stripe.finish(segments.collect::<Result<_>>()?)
+    };
+    stripes(&ordered).into_par_iter().with_max_len(1).map(encode).collect()
+}
+
+/// As [`Encoder::encode`], on the caller's thread. It yields after each step.
+pub(crate) async fn encode_in_turn(rows: Rows) -> Result<Vec<Encoded>> {
+    let mut encoded = Vec::new();
+    for mut run in rows.into_runs() {
+        let mut ordered = Vec::new();
+        for batch in std::mem::take(&mut run.batches) {
+            ordered.push(order(&run, batch)?);
+            yield_now().await;
+        }
+        for buckets in stripes(&ordered) {
+            let (stripe, mut segments) = (Stripe::gather(&run, &ordered, buckets)?, Vec::new());
+            for chunk in &stripe.chunks {
+                yield_now().await;
+                segments.push(stripe.encode(chunk)?);
+            }
+            encoded.push(stripe.finish(segments)?);
+        }
+    }
+    Ok(encoded)
+}
+
+/// The buckets of each.
+fn stripes(ordered: &[Ordered]) -> Vec<Range<Bucket>> {
+    let mut counts = BTreeMap::<Bucket, u64>::new();
+    for same in ordered.iter().flat_map(|batch| batch.buckets.chunk_by(Bucket::eq)) {
+        *counts.entry(same[0]).or_default() += same.len() as u64;
+    }
+    let buckets = Vec::from_iter(counts.keys().copied());
+    let cuts = segment::cut_by_bytes(counts.into_values(), STRIPE_ROWS);
+    cuts.into_iter().map(|cut| buckets[cut.start]..buckets[cut.end - 1] + 1).collect()
+}
+
+/// Of each row of a batch that has the columns of this `write`.
+pub(crate) fn buckets_of(table: &Table, write: &Write, batch: &RecordBatch) -> Result<Vec<Bucket>> {
+    let Layout::Bucketed { key, buckets } = &table.layout else { return Ok(vec![0; batch.num_rows()]) };
+    let positions = write.positions(table);
+    let column = |position| positions.iter().position(|at| at == position).expect("a key has the bucket key");
+    let key: Vec<ArrayRef> = key.iter().map(|position| batch.column(column(position)).clone()).collect();
+    Ok(hash::rows(&key, batch.num_rows())?.into_iter().map(|hash| hash::bucket(hash, *buckets)).collect())
 }
 
 /// The rows of one bucket keep their order.
 fn order(run: &Run, batch: RecordBatch) -> Result<Ordered> {
-    let Layout::Bucketed { key, buckets } = &run.table.layout else {
-        return Ok(Ordered { buckets: vec![0; batch.num_rows()], rows: batch });
-    };
-    let positions = run.write.positions(&run.table);
-    let column = |position| positions.iter().position(|at| at == position).expect("a key has the bucket key");
-    let key: Vec<ArrayRef> = key.iter().map(|position| batch.column(column(position)).clone()).collect();
-    let hashes = hash::rows(&key, batch.num_rows())?;
-    let bucket_and_row = |(hash, row): (u64, u64)| u64::from(hash::bucket(hash, *buckets)) << 32 | row;
-    let mut keys: Vec<u64> = hashes.into_iter().zip(0..).map(bucket_and_row).collect();
+    let buckets = buckets_of(&run.table, &run.write, &batch)?;
+    if buckets.is_sorted() {
+        return Ok(Ordered { buckets, rows: batch });
+    }
+    let mut keys: Vec<u64> =
+        buckets.into_iter().zip(0..).map(|(at, row)| u64::from(at) << 32 | row).collect();
     keys.sort_unstable();
     let rows = UInt32Array::from_iter_values(keys.iter().map(|&key| key as u32));
     Ok(Ordered {
@@ -100,44 +152,54 @@ fn order(run: &Run, batch: RecordBatch) -> Result<Ordered> {
     })
 }
 
-fn encode_stripe(run: &Run, ordered: &[Ordered], first: Bucket, width: u32) -> Result<Encoded> {
-    let mut runs = Vec::new();
-    let mut rows_by_bucket: Vec<Vec<u32>> = vec![Vec::new(); width as usize];
-    let mut rows = 0..;
-    for Ordered { rows: batch, buckets } in ordered {
-        let start = buckets.partition_point(|&bucket| bucket < first);
-        let end = buckets.partition_point(|&bucket| bucket < first + width);
-        if start < end {
-            runs.push(batch.slice(start, end - start));
+impl<'a> Stripe<'a> {
+    fn gather(run: &'a Run, ordered: &[Ordered], wanted: Range<Bucket>) -> Result<Stripe<'a>> {
+        let mut runs = Vec::new();
+        let mut rows_by_bucket: Vec<Vec<u32>> = vec![Vec::new(); wanted.len()];
+        let mut rows = 0..;
+        for Ordered { rows: batch, buckets } in ordered {
+            let start = buckets.partition_point(|&bucket| bucket < wanted.start);
+            let end = buckets.partition_point(|&bucket| bucket < wanted.end);
+            if start < end {
+                runs.push(batch.slice(start, end - start));
+            }
+            for (bucket, row) in buckets[start..end].iter().zip(&mut rows) {
+                rows_by_bucket[(bucket - wanted.start) as usize].push(row);
+            }
         }
-        for (bucket, row) in buckets[start..end].iter().zip(&mut rows) {
-            rows_by_bucket[(bucket - first) as usize].push(row);
+        let all = compact(&concat_batches(&ordered[0].rows.schema(), &runs).map_err(Error::internal)?)?;
+        let (row_bytes, mut chunks) = (segment::row_bytes(all.columns(), all.num_rows()), Vec::new());
+        for (bucket, rows) in wanted.zip(&rows_by_bucket) {
+            let cuts =
+                segment::cut_by_bytes(rows.iter().map(|row| row_bytes[*row as usize]), SEGMENT_BYTES_MAX);
+            chunks.extend(cuts.into_iter().map(|cut| (bucket, rows[cut].to_vec())));
         }
+        Ok(Stripe { run, rows: all, chunks })
     }
-    let stripe = compact(&concat_batches(&ordered[0].rows.schema(), &runs).map_err(Error::internal)?)?;
-    let (row_bytes, mut chunks) = (segment::row_bytes(stripe.columns(), stripe.num_rows()), Vec::new());
-    for (bucket, rows) in (first..).zip(&rows_by_bucket) {
-        let cuts = segment::cut_by_bytes(rows.iter().map(|row| row_bytes[*row as usize]), SEGMENT_BYTES_MAX);
-        chunks.extend(cuts.into_iter().map(|cut| (bucket, &rows[cut])));
-    }
-    let segments = chunks.into_par_iter().map(|(bucket, rows)| {
+
+    fn encode(&self, (bucket, rows): &(Bucket, Vec<u32>)) -> Result<Vec<Segment>> {
         // They ascend. In a large load a stripe is one bucket, whose rows need no picking.
         let batch = match (rows[rows.len() - 1] - rows[0]) as usize == rows.len() - 1 {
-            true => stripe.slice(rows[0] as usize, rows.len()),
+            true => self.rows.slice(rows[0] as usize, rows.len()),
             false => {
-                take_record_batch(&stripe, &UInt32Array::from(rows.to_vec())).map_err(Error::internal)?
+                take_record_batch(&self.rows, &UInt32Array::from(rows.clone())).map_err(Error::internal)?
             }
         };
-        encode_chunk(run, bucket, &batch)
-    });
-    let summarised = if run.is_delete() { &[] } else { &stripe.columns()[..run.table.columns.len()] };
-    Ok(Encoded {
-        table: run.table.clone(),
-        write: run.write.clone(),
-        statement: run.statement,
-        segments: segments.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect(),
-        columns: summarised.iter().map(summarise).collect::<Result<_>>()?,
-    })
+        encode_chunk(self.run, *bucket, &batch)
+    }
+
+    /// `segments` are those of its chunks.
+    fn finish(&self, segments: Vec<Vec<Segment>>) -> Result<Encoded> {
+        let Run { table, write, statement, .. } = self.run;
+        let summarised = if self.run.is_delete() { &[] } else { &self.rows.columns()[..table.columns.len()] };
+        Ok(Encoded {
+            table: table.clone(),
+            write: write.clone(),
+            statement: *statement,
+            segments: segments.into_iter().flatten().collect(),
+            columns: summarised.iter().map(summarise).collect::<Result<_>>()?,
+        })
+    }
 }
 
 fn encode_chunk(Run { table, write, .. }: &Run, bucket: Bucket, rows: &RecordBatch) -> Result<Vec<Segment>> {
@@ -229,8 +291,6 @@ fn range(column: &ArrayRef) -> Option<(f64, f64)> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
-
     use arrow::array::{Int64Array, StringViewArray};
     use berth_types::{Code, Column, ColumnType, GroupId, TableId};
 

@@ -1,4 +1,4 @@
-//! Sends a bulk load's segments to their replicas, at the speed of each bucket's quorum.
+//! Sends segments to their replicas, from a coordinator or a worker, at the speed of each bucket's quorum.
 //!
 //! *Staged* segments are synced on a worker under the commit's id, where no query looks until the commit has linked
 //! them and won. A *flush* stages one buffer of rows. It ends once every bucket has a quorum and the other workers have
@@ -20,10 +20,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use berth_catalog::Snapshot;
 use berth_protocol::data::{Addressee, Stage, StagedSegment};
+use berth_protocol::writes::{Destinations, Recipient};
 use berth_rpc::Peer;
-use berth_types::{CommitId, Error, ReplicaKey, Result, WorkerId};
+use berth_types::{CommitId, Error, ReplicaKey, Result, WorkerId, is_quorum};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -31,7 +31,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::{Instant, sleep};
 
 use crate::Context;
-use crate::commit::{DURATION_MAX, STUCK_MAX, TIMEOUT, dropped, fenced, no_quorum, too_slow};
+use crate::commit::{DURATION_MAX, STUCK_MAX, TIMEOUT, fenced, too_slow};
+use crate::destinations::{self, no_quorum};
 
 const MESSAGE_BYTES: usize = 8 << 20;
 /// So that a worker receives one while it syncs another.
@@ -48,14 +49,23 @@ const SLOW_LINK_BYTES_PER_S: f64 = 5e6;
 const CONGESTION_MAX: Duration = Duration::from_secs(25);
 
 #[derive(Default)]
-pub(crate) struct Staging {
+pub struct Staging {
     /// The workers that missed the last flush that was for them.
-    behind: FxHashSet<WorkerId>,
+    behind: Mutex<FxHashSet<WorkerId>>,
+}
+
+/// How a node reaches the workers.
+pub trait Peers: Sync {
+    /// Ends once the worker has synced the segments, or has been silent for a few seconds.
+    fn stage(&self, to: &Recipient, stage: &Stage) -> impl Future<Output = Result<()>> + Send;
+    /// For how long it has not answered probes.
+    fn silence(&self, worker: WorkerId, of: &Recipient) -> Duration;
 }
 
 /// One flush on its way.
-struct Flush<'a> {
-    context: &'a Context,
+struct Flush<'a, P> {
+    peers: &'a P,
+    destinations: &'a Destinations,
     commit: CommitId,
     /// The last error of each worker that is being tried again.
     failures: Mutex<FxHashMap<WorkerId, Error>>,
@@ -64,23 +74,40 @@ struct Flush<'a> {
 }
 
 impl Staging {
-    pub async fn stage(
-        &mut self,
+    pub(crate) async fn stage_from_coordinator(
+        &self,
         context: &Context,
         commit: CommitId,
         segments: Vec<StagedSegment>,
     ) -> Result<()> {
-        let snapshot = context.catalog.cached();
+        let destinations = destinations::of(&context.catalog.cached(), segments.iter().map(|it| it.key))?;
+        self.stage(context, &destinations, commit, segments).await?;
+        if context.catalog.cached().may_still_win(commit) { Ok(()) } else { Err(fenced()) }
+    }
+
+    /// `destinations` has the bucket of every segment.
+    pub async fn stage(
+        &self,
+        peers: &impl Peers,
+        destinations: &Destinations,
+        commit: CommitId,
+        segments: Vec<StagedSegment>,
+    ) -> Result<()> {
         let keys: FxHashSet<ReplicaKey> = segments.iter().map(|segment| segment.key).collect();
-        let mut by_worker = by_recipient(&snapshot, segments)?;
+        let mut by_worker = by_recipient(destinations, segments);
         let bytes: usize = by_worker.values().flatten().map(|segment| segment.bytes.len()).sum();
         let stuck_max =
             STUCK_MAX + Duration::from_secs_f64(bytes as f64 / SLOW_LINK_BYTES_PER_S).min(CONGESTION_MAX);
         let mut waiting: FxHashSet<WorkerId> = by_worker.keys().copied().collect();
         let mut withheld: BTreeMap<_, _> =
-            by_worker.extract_if(.., |worker, _| self.behind.contains(worker)).collect();
-        let flush =
-            Flush { context, commit, failures: Mutex::default(), progressed: Mutex::new(Instant::now()) };
+            by_worker.extract_if(.., |worker, _| self.behind.lock().contains(worker)).collect();
+        let flush = Flush {
+            peers,
+            destinations,
+            commit,
+            failures: Mutex::default(),
+            progressed: Mutex::new(Instant::now()),
+        };
         let mut deliveries: FuturesUnordered<_> =
             by_worker.into_iter().map(|(worker, segments)| flush.deliver(worker, segments)).collect();
         let began = Instant::now();
@@ -90,7 +117,7 @@ impl Staging {
             tokio::select! {
                 Some(worker) = deliveries.next(), if !deliveries.is_empty() => {
                     waiting.remove(&worker);
-                    self.behind.remove(&worker);
+                    self.behind.lock().remove(&worker);
                     if !deliveries.is_empty() {
                         continue;
                     }
@@ -99,16 +126,16 @@ impl Staging {
             }
             let failures = flush.failures.lock();
             let is_out = |worker: &WorkerId| failures.contains_key(worker) || withheld.contains_key(worker);
-            if bucket_without_quorum(&snapshot, &keys, |worker| !waiting.contains(worker)).is_none() {
+            if bucket_without_quorum(destinations, &keys, |worker| !waiting.contains(worker)).is_none() {
                 let is_late = began.elapsed() > *quorum_after.get_or_insert(began.elapsed()) * 2 + GRACE;
                 if is_late || waiting.iter().all(|worker| is_out(worker) || flush.is_suspected(*worker)) {
                     break;
                 }
-            } else if let Some(key) = bucket_without_quorum(&snapshot, &keys, |worker| !is_out(worker)) {
+            } else if let Some(key) = bucket_without_quorum(destinations, &keys, |worker| !is_out(worker)) {
                 if stuck_since.get_or_insert_with(Instant::now).elapsed() >= stuck_max {
-                    let voters = map_of(&snapshot, key).voters(key.bucket).iter();
+                    let voters = destinations.buckets[&key].voters.iter();
                     let failed = voters.filter_map(|worker| Some((*worker, failures.get(worker)?)));
-                    return Err(no_quorum(&snapshot, key, failed));
+                    return Err(no_quorum(destinations, key, failed));
                 }
                 let needed = std::mem::take(&mut withheld).into_iter();
                 deliveries.extend(needed.map(|(worker, segments)| flush.deliver(worker, segments)));
@@ -118,53 +145,60 @@ impl Staging {
                 stuck_since = None;
             }
         }
-        self.behind.extend(waiting);
-        if context.catalog.cached().may_still_win(commit) { Ok(()) } else { Err(fenced()) }
+        self.behind.lock().extend(waiting);
+        Ok(())
     }
 }
 
 fn by_recipient(
-    snapshot: &Snapshot,
+    destinations: &Destinations,
     segments: Vec<StagedSegment>,
-) -> Result<BTreeMap<WorkerId, Vec<StagedSegment>>> {
+) -> BTreeMap<WorkerId, Vec<StagedSegment>> {
     let mut by_worker: BTreeMap<WorkerId, Vec<StagedSegment>> = BTreeMap::new();
     for segment in segments {
-        let ReplicaKey { table, bucket } = segment.key;
-        let group =
-            &snapshot.groups[&snapshot.table(table).ok_or_else(|| dropped(snapshot, table))?.table.group];
-        for worker in group.recipients(bucket) {
-            by_worker.entry(worker).or_default().push(segment.clone());
+        let recipients = &destinations.buckets[&segment.key];
+        for worker in recipients.voters.iter().chain(&recipients.learner) {
+            by_worker.entry(*worker).or_default().push(segment.clone());
         }
     }
-    Ok(by_worker)
+    by_worker
 }
 
 /// A bucket in which `counts` holds for no quorum of the voters.
 fn bucket_without_quorum(
-    snapshot: &Snapshot,
+    destinations: &Destinations,
     keys: &FxHashSet<ReplicaKey>,
     counts: impl Fn(&WorkerId) -> bool,
 ) -> Option<ReplicaKey> {
-    let voters = |key: ReplicaKey| map_of(snapshot, key).voters(key.bucket);
-    keys.iter().copied().find(|key| !snapshot.is_quorum(voters(*key), |worker| counts(&worker)))
+    let vote = |voter| (destinations.workers[voter].zone, counts(voter));
+    keys.iter().copied().find(|key| !is_quorum(destinations.buckets[key].voters.iter().map(vote)))
 }
 
-fn map_of(snapshot: &Snapshot, key: ReplicaKey) -> &berth_types::BucketMap {
-    &snapshot.groups[&snapshot.table(key.table).expect("it was addressed by this snapshot").table.group].map
-}
-
-impl Flush<'_> {
+impl Context {
+    /// At the address that it has now.
     fn peer(&self, worker: WorkerId) -> Peer {
-        self.context.network.peer(self.context.catalog.cached().workers[worker.index()].address)
+        self.network.peer(self.catalog.cached().workers[worker.index()].address)
+    }
+}
+
+impl Peers for Context {
+    async fn stage(&self, _: &Recipient, stage: &Stage) -> Result<()> {
+        self.peer(stage.to.worker).call(stage, TIMEOUT).await?
     }
 
+    fn silence(&self, worker: WorkerId, _: &Recipient) -> Duration {
+        self.peer(worker).silence()
+    }
+}
+
+impl<P: Peers> Flush<'_, P> {
     fn is_suspected(&self, worker: WorkerId) -> bool {
-        self.peer(worker).silence() >= SUSPECTED_AFTER
+        self.peers.silence(worker, &self.destinations.workers[&worker]) >= SUSPECTED_AFTER
     }
 
     /// Ends once the worker has synced them all, which may be never.
     async fn deliver(&self, worker: WorkerId, segments: Vec<StagedSegment>) -> WorkerId {
-        let to = Addressee { cluster: self.context.catalog.cached().cluster, worker };
+        let to = Addressee { cluster: self.destinations.cluster, worker };
         let mut messages: Vec<Stage> = Vec::new();
         let mut bytes = MESSAGE_BYTES;
         for segment in segments {
@@ -183,8 +217,7 @@ impl Flush<'_> {
 
     async fn send(&self, worker: WorkerId, message: Stage) {
         loop {
-            let reply = self.peer(worker).call(&message, TIMEOUT).await;
-            match reply.map_err(Error::from).flatten() {
+            match self.peers.stage(&self.destinations.workers[&worker], &message).await {
                 Ok(()) => {
                     *self.progressed.lock() = Instant::now();
                     return drop(self.failures.lock().remove(&worker));

@@ -15,7 +15,8 @@ use std::sync::Arc;
 use berth_catalog::{Pinned, Snapshot, TableDelta};
 use berth_types::{CommitId, Head, ReplicaKey, Result};
 
-use crate::commit::{BucketWrite, PrivateLink, dropped};
+use crate::commit::{BucketWrite, PrivateLink};
+use crate::destinations::dropped;
 use crate::ids::OpenCommit;
 
 /// What one statement reads: a version, with its transaction's DDL and changes on top. The workers keep all of it until

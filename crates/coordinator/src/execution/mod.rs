@@ -42,6 +42,7 @@ use crate::plans::Planned;
 use crate::records::Live;
 use crate::repeats::Fingerprint;
 use crate::workers::Workers;
+use crate::writing::WriteRun;
 use crate::{Charge, Quota, explain};
 
 const TICK: Duration = Duration::from_millis(50);
@@ -83,6 +84,8 @@ pub struct QueryExecution {
     pub(crate) live: Arc<Live>,
     pub(crate) planned: Arc<Planned>,
     pub(crate) outbox: Outbox,
+    /// It must be set before the run, if the workers are to stage the rows.
+    pub(crate) write: Option<WriteRun>,
     forwarder: Forwarder,
     /// For each materialized output of the result.
     pagings: FxHashMap<AttemptId, Paging>,
@@ -118,6 +121,7 @@ impl QueryExecution {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         QueryExecution {
             outbox: Outbox::new(planned.schema.clone(), &planned.graph, &quota),
+            write: None,
             pagings: FxHashMap::default(),
             activity: Activity::working(Duration::from_micros(live.elapsed_us())),
             ticks,
@@ -213,7 +217,12 @@ impl QueryExecution {
         let program_bytes = if let Job::Fragment(encoded) = &job { encoded.len() } else { 0 };
         let charge = self.quota.charge(program_bytes.saturating_sub(UNCHARGED_PROGRAM_BYTES))?;
         let graph = &self.planned.graph;
+        let (write, rows_max) = match self.planned.write.as_ref().zip(self.write.as_ref()) {
+            Some((plan, run)) => (plan.orders(run, &self.supervisor, &task)?, plan.rows_max(&task)),
+            None => (None, task.rows_max),
+        };
         let run = Run {
+            write,
             query: self.live.id,
             fragment: task.fragment,
             attempt,
@@ -227,7 +236,7 @@ impl QueryExecution {
             is_profiled: self.is_profiled,
             limits: AttemptLimits {
                 inline_bytes_max,
-                rows_max: task.rows_max,
+                rows_max,
                 is_sorted: graph.assembly.is_sorted && task.fragment.index() + 1 == graph.fragments.len(),
                 memory_bytes_max: self.workers.settings.planner.memory_bytes,
                 urgency: self.permit.urgency(),

@@ -5,12 +5,12 @@
 //! ```
 
 use arrow::array::{ArrayRef, BinaryBuilder, RecordBatch};
+use berth_sql::storing::{Misfit, convert};
 use berth_sql::values::{Form, from_binary, pg_type, reading_bytes};
 use berth_types::{Column, Result};
 use bytes::Buf;
 use pgwire::api::Type;
 
-use super::convert::{Misfit, convert};
 use super::{BATCH_BYTES, BATCH_ROWS, Decoder, Target, malformed};
 
 /// The signature, no flags and no extension.

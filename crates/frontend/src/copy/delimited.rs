@@ -2,14 +2,13 @@
 
 use arrow::array::RecordBatch;
 use berth_sql::literals::excerpt;
+use berth_sql::storing::{TextColumn, null_refused, text_column};
 use berth_sql::values::{Form, pg_type, reading_bytes, utf8};
 use berth_types::{Error, Result};
 use pgwire::api::Type;
 
-use super::text_column::{TextColumn, text_column};
 use super::{
     BATCH_BYTES, BATCH_ROWS, Decoder, Dialect, END_MARKER, ESCAPES, Header, Quoting, Target, malformed,
-    null_refused,
 };
 
 const RECORD_BYTES_MAX: usize = 64 << 20;

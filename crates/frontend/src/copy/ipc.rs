@@ -2,12 +2,11 @@
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
+use berth_sql::storing::{convert_foreign, first_within, sizes};
 use berth_sql::values::pg_type;
 use berth_types::{Code, Column, Result};
 
-use super::convert::convert_foreign;
 use super::ipc_messages::{Messages, PREFIX_BYTES, invalid};
-use super::sizes::{first_within, sizes};
 use super::{BATCH_BYTES, Decoder, Target, malformed};
 
 const HEADER_BYTES_MAX: usize = 1 << 20;

@@ -1,14 +1,11 @@
 //! The formats of COPY. Decoding is strict: whatever is cut short or mistyped is an error that says where.
 
 pub mod binary;
-mod convert;
 mod delimited;
 mod feed;
 mod ipc;
 mod ipc_messages;
 mod output;
-mod sizes;
-mod text_column;
 
 use std::sync::Arc;
 
@@ -19,11 +16,10 @@ use berth_sql::values::Form;
 use berth_types::{Code, Column, Constant, Error, Result, Table};
 use parking_lot::Mutex;
 
-pub use convert::convert;
+pub use berth_sql::storing::{convert, sizes};
 pub use feed::{Load, Mode};
 pub use ipc_messages::Messages;
 pub use output::DelimitedWriter;
-pub use sizes::sizes;
 
 /// A decoded batch ends at whichever comes first.
 const BATCH_ROWS: usize = 65_536;
@@ -198,10 +194,6 @@ pub fn decoder(target: Target, format: &Format) -> Box<dyn Decoder> {
 
 fn malformed(message: impl Into<String>) -> Error {
     Code::BadCopyFormat.error(message)
-}
-
-fn null_refused() -> Error {
-    Code::NotNullViolation.error("the value is NULL, and the column is NOT NULL")
 }
 
 #[cfg(test)]

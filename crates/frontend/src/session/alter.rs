@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::ast::Ident;
 use tokio_util::sync::CancellationToken;
 
 use super::{Outcome, Session, check_new_name, done};
-use crate::sql::{Query, Reads, set_table_option};
+use crate::sql::{Query, Reads};
 
 impl Session {
     pub(super) async fn alter_table(
@@ -108,29 +108,9 @@ impl Session {
             self.snapshot().await?;
         }
         if !layout_options.is_empty() {
-            self.change_layout(after, layout_options).await?;
+            self.change_layout(after, layout_options, cancel).await?;
         }
         Ok(done(tag))
-    }
-
-    async fn change_layout(
-        &mut self,
-        table: Arc<Table>,
-        options: Vec<(String, Option<String>)>,
-    ) -> Result<()> {
-        let mut change = LayoutChange::default();
-        change.spec.columns.clone_from(&table.columns);
-        for (name, value) in options {
-            if !change.named.insert(name.clone()) {
-                return Err(Code::InvalidDefinition.error(format!("{name} is specified more than once")));
-            }
-            value.map(|value| set_table_option(&mut change.spec, &name, value)).transpose()?;
-        }
-        change.spec.colocate_with.iter().try_for_each(|name| check_new_name(name))?;
-        let version = self.pin().await?;
-        let notices = self.writes().change_layout(table, &change, version).await?;
-        self.notices.extend(notices);
-        Ok(())
     }
 
     /// Reads the columns that `after` gives a narrower modifier. A write that comes in between fails one of the commits.

@@ -1,25 +1,44 @@
-//! INSERT, UPDATE, DELETE and MERGE: the rows of the statement's query stream to the transaction's writer.
+//! INSERT, UPDATE, DELETE and MERGE. The rows of a small one's query stream to the transaction's writer. Those of a large
+//! one stay on the workers, and the transaction gets receipts.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
-use berth_coordinator::lost_the_rest;
-use berth_sql::change::{Kind, Parts};
-use berth_sql::values::pg_type;
-use berth_types::{Column, Error, Result, Table, batch_bytes};
+use berth_coordinator::{Answer, Charge, Site, Writing, lost_the_rest};
+use berth_sql::storing::{Form, Target, stored_column};
+use berth_types::{Changes, Column, Error, Result, Table, batch_bytes};
+use berth_writer::{Delegation, Effects, Receipt, Relayed, View};
 use datafusion::scalar::ScalarValue;
 use tokio_util::sync::CancellationToken;
 
 use super::{Block, Outcome, Parameters, Session};
-use crate::copy::{convert, sizes};
 use crate::rows::Rows;
 use crate::sql::{Change, Statement};
 
 /// A statement that changes more is unlikely to be one of many that all want the same rows.
 const CONTENDED_ROWS_MAX: u64 = 100;
 /// The statement itself may be what kills the workers.
-const RERUNS_AFTER_LOSS_MAX: u32 = 3;
+pub(super) const RERUNS_AFTER_LOSS_MAX: u32 = 3;
+/// A write that was taken for small starts again on the workers, once so much of it has come here.
+const TENTATIVE_BYTES_MAX: usize = 8 << 20;
+
+/// What has been written of a statement.
+pub(super) struct Written {
+    pub count: u64,
+    first_key: Option<u64>,
+    /// Held until the statement has ended, since it may yet fail or be run again.
+    returned: Vec<RecordBatch>,
+    charge: Charge,
+}
+
+/// The whole result of a write on workers.
+pub(super) struct Handed {
+    pub receipt: Receipt,
+    /// Those that were too few to stage.
+    pub changes: Vec<Changes>,
+    _charge: Charge,
+}
 
 impl Session {
     /// Runs a change or a CREATE TABLE AS. Once the coordinator has given us rows, it cannot always make up for a
@@ -30,23 +49,26 @@ impl Session {
         parameters: &Parameters,
         cancel: &CancellationToken,
     ) -> Result<Outcome> {
-        let before = self.transaction.writes.as_ref().map(berth_writer::Transaction::savepoint);
+        let start = self.transaction.writes.as_mut().map(berth_writer::Transaction::begin_statement);
         let temporary = self.settings.query.search_path().temporary.clone();
-        let (notices, mut losses) = (self.notices.len(), 0);
+        let (notices, mut losses, mut site) = (self.notices.len(), 0, self.site_for(statement));
         loop {
             let outcome = match statement {
-                Statement::Change(change) => self.change(change, parameters, cancel).await,
+                Statement::Change(change) => self.change(change, site.clone(), parameters, cancel).await,
                 Statement::CreateTable { spec, if_not_exists, rows_from: Some(query) } => {
-                    self.create_table_as(*spec.clone(), *if_not_exists, query, parameters, cancel).await
+                    let source = (query, parameters, site.clone());
+                    self.create_table_as(*spec.clone(), *if_not_exists, source, cancel).await
                 }
                 _ => unreachable!("the statement writes no query's rows"),
             };
-            match &outcome {
-                Err(error) if losses < RERUNS_AFTER_LOSS_MAX && lost_the_rest(error) => losses += 1,
-                _ => return outcome,
+            match outcome.transpose() {
+                Some(Err(error)) if losses < RERUNS_AFTER_LOSS_MAX && lost_the_rest(&error) => losses += 1,
+                Some(outcome) => return outcome,
+                None => site = Site::Workers,
             }
-            if self.transaction.undo_writes(before).is_err() {
-                return outcome;
+            match start {
+                Some(start) => self.writes().undo_statement(start).await?,
+                None => self.transaction.writes = None,
             }
             // The temporary schema is undone too, if the statement made it.
             if self.settings.query.search_path().temporary != temporary {
@@ -56,76 +78,125 @@ impl Session {
         }
     }
 
+    fn site_for(&self, statement: &Statement) -> Site {
+        // Clients match what is returned to what they sent by its order, which an exchange does not keep.
+        let returns = matches!(statement, Statement::Change(Change { returns: true, .. }));
+        let snapshot = self.frontend.coordinator.catalog().cached();
+        let is_too_new = snapshot.check_feature_version(Delegation::SINCE_FEATURE_VERSION).is_err();
+        match returns || is_too_new || self.transaction.writes.as_ref().is_some_and(|it| it.is_repeat()) {
+            true => Site::Coordinator,
+            false => self.settings.query.site(),
+        }
+    }
+
+    /// None if it must start again on the workers.
     async fn change(
         &mut self,
         statement: &Change,
+        site: Site,
         parameters: &Parameters,
         cancel: &CancellationToken,
-    ) -> Result<Outcome> {
+    ) -> Result<Option<Outcome>> {
         self.writes();
-        let mut answer = self.answer(&statement.query, parameters, cancel).await?;
+        let request = self.request(&statement.query, parameters, site, cancel).await?;
+        let mut answer = self.answer(request).await?;
         let change =
             answer.change.take().ok_or_else(|| Error::internal("a change was planned as a query"))?;
-        let (table, view, schema) = (&change.table, answer.view.take(), change.returned(&answer.schema));
         // Its query may read a table that lacks the repeat's own rows.
-        if !statement.returns && self.writes().skips_change_of(table.id) {
-            return Ok(self.changed(statement.tag, table, 0));
+        if !statement.returns && self.writes().skips_change_of(change.table.id) {
+            return Ok(Some(self.changed(statement.tag, &change.table, 0)));
         }
-        let (mut rows, mut count, mut first_key) = (Rows::from(answer), 0, None);
-        // Held until the statement has ended, since it may yet fail or be run again.
-        let (mut returned, mut charge) = (Vec::new(), self.quota.empty_charge());
-        while let Some(batch) = rows.next(u64::MAX).await? {
-            count += batch.num_rows() as u64;
-            let Parts { old_keys, new_rows, returned: more } = change.split(&batch)?;
-            if statement.returns {
-                charge.grow(batch_bytes(&more))?;
-                returned.push(more);
-            }
-            // Such a lock would end as it is taken.
-            if change.only_locks && self.transaction.is_one_statement {
-                continue;
-            }
-            let new_rows =
-                (change.kind != Kind::Delete).then(|| self.stored(table, &new_rows)).transpose()?;
-            let old_keys = match (change.kind, &new_rows) {
-                (Kind::Upsert, Some(rows)) if view.is_some() => rows.project(&table.primary_key).map(Some),
-                (Kind::Delete | Kind::Replace, _) => {
-                    let keys = old_keys.iter().zip(table.identity()).map(|(values, at)| {
-                        match table.columns[at].textual {
-                            // That of a row which was read is its stored text already.
-                            Some(_) if !values.data_type().is_string() => {
-                                self.stored_column(table, &table.columns[at], values)
-                            }
-                            _ => Ok(values.clone()),
-                        }
-                    });
-                    old_keys_of(table, keys.collect::<Result<_>>()?).map(Some)
-                }
-                _ => Ok(None),
-            };
-            let old_keys = old_keys.map_err(Error::internal)?;
-            let is_blind = change.kind == Kind::Upsert && old_keys.is_none();
-            if let Some(keys) = old_keys.filter(|keys| keys.num_rows() > 0) {
-                first_key = first_key.or_else(|| digest_of_first(table, &keys));
-                let read = view.as_ref().ok_or_else(|| Error::internal("a delete has no view"))?;
-                self.writes().delete(table, keys, read).await?;
-            }
-            match new_rows {
-                Some(rows) if is_blind => self.writes().upsert(table, rows).await?,
-                Some(rows) => self.writes().append(table, rows).await?,
-                None => {}
-            }
-        }
+        let (schema, table) =
+            (statement.returns.then(|| change.returned(&answer.schema)), change.table.clone());
+        let written = self.write_answer(answer, &table, Form::Change(change.clone()), statement.returns);
+        let Some(Written { count, first_key, returned, charge }) = written.await? else { return Ok(None) };
         self.contended_row = first_key.filter(|_| count <= CONTENDED_ROWS_MAX);
         // Outside a block the commit follows at once, and finds a duplicate as well.
         if change.may_duplicate_key && count > 0 && self.block() == Block::Explicit {
             let version = self.pin().await?;
             self.writes().view(version).await?;
         }
-        Ok(match statement.returns {
-            true => Outcome::Rows(Rows::held(schema, returned, charge)),
-            false => Outcome::Done { tag: statement.tag, rows: Some(count) },
-        })
+        Ok(Some(match schema {
+            Some(schema) => Outcome::Rows(Rows::held(schema, returned, charge)),
+            None => Outcome::Done { tag: statement.tag, rows: Some(count) },
+        }))
+    }
+
+    /// Gives the transaction what a write's query has made. None if it must start again on the workers.
+    pub(super) async fn write_answer(
+        &mut self,
+        mut answer: Answer,
+        table: &Arc<Table>,
+        form: Form,
+        returns: bool,
+    ) -> Result<Option<Written>> {
+        let target = Target { form, zone: self.settings.time_zone().clone() };
+        let (view, writing) = (answer.view.take(), std::mem::take(&mut answer.writing));
+        let effects = Effects { table: table.clone(), kind: target.kind(), is_checked: view.is_some() };
+        let Writing::OnWorkers(delegation) = writing else {
+            let bytes_max =
+                if matches!(writing, Writing::HereIfSmall) { TENTATIVE_BYTES_MAX } else { usize::MAX };
+            return self
+                .write_here(answer.into(), (&target, &effects, view.as_ref()), returns, bytes_max)
+                .await;
+        };
+        let (handed, mut written) = (self.handed(answer, &effects).await?, self.nothing_written());
+        for changes in handed.changes {
+            written.note_first_key(&effects, &changes)?;
+            self.writes().change(&effects, changes, view.as_ref()).await?;
+        }
+        self.writes().accept((&delegation, &handed.receipt), &effects, view.as_ref()).await?;
+        written.count = handed.receipt.count;
+        self.transaction.listed_writes.running.iter().for_each(|record| record.set_rows(written.count));
+        Ok(Some(written))
+    }
+
+    /// Gives up once the rows come to more than `bytes_max`.
+    pub(super) async fn write_here(
+        &mut self,
+        mut rows: Rows,
+        (target, effects, view): (&Target, &Effects, Option<&View>),
+        returns: bool,
+        bytes_max: usize,
+    ) -> Result<Option<Written>> {
+        let (mut written, mut bytes) = (self.nothing_written(), 0);
+        while let Some(batch) = rows.next(u64::MAX).await? {
+            written.count += batch.num_rows() as u64;
+            bytes += batch_bytes(&batch);
+            if bytes > bytes_max {
+                return Ok(None);
+            }
+            if let Form::Change(change) = &target.form {
+                if returns {
+                    written
+                        .charge
+                        .grow(batch_bytes(written.returned.push_mut(change.returned_rows(&batch)?)))?;
+                }
+                // Such a lock would end as it is taken.
+                if change.only_locks && self.transaction.is_one_statement {
+                    continue;
+                }
+            }
+            let changes = target.changes(&batch, |bytes| self.quota.charge(bytes))?;
+            written.note_first_key(effects, &changes)?;
+            self.writes().change(effects, changes, view).await?;
+        }
+        Ok(Some(written))
+    }
+
+    pub(super) async fn handed(&mut self, answer: Answer, effects: &Effects) -> Result<Handed> {
+        let (mut rows, relayed) = (Rows::from(answer), Relayed::new(&effects.table, effects.kind));
+        let (mut receipt, mut changes, mut charge) =
+            (Receipt::default(), Vec::new(), self.quota.empty_charge());
+        while let Some(batch) = rows.next(u64::MAX).await? {
+            charge.grow(batch_bytes(&batch))?;
+            changes.push(relayed.read(&batch, &mut receipt)?);
+        }
+        Ok(Handed { receipt, changes, _charge: charge })
+    }
+
+    fn nothing_written(&self) -> Written {
+        Written { count: 0, first_key: None, returned: Vec::new(), charge: self.quota.empty_charge() }
     }
 
     /// A transaction that repeats a committed label reports no rows, since it changes none.
@@ -140,24 +211,18 @@ impl Session {
         column: &Column,
         values: &ArrayRef,
     ) -> Result<ArrayRef> {
-        let respelt = column.textual.and_then(|kind| sizes(values, &pg_type(&kind.arrow())));
-        let _charge = self.quota.charge(respelt.map_or(0, |sizes| (0..values.len()).map(sizes).sum()))?;
-        convert(values, column, self.settings.time_zone())
-            .map_err(|misfit| misfit.error.at(format_args!("column {} of {}", column.name, table.name)))
-    }
-
-    /// Checks values for all of the table's columns.
-    pub(super) fn stored(&self, table: &Table, values: &[ArrayRef]) -> Result<RecordBatch> {
-        let columns = values
-            .iter()
-            .zip(&table.columns)
-            .map(|(values, column)| self.stored_column(table, column, values));
-        RecordBatch::try_new(table.schema(), columns.collect::<Result<_>>()?).map_err(Error::internal)
+        stored_column(table, column, values, self.settings.time_zone(), |bytes| self.quota.charge(bytes))
     }
 }
 
-fn old_keys_of(table: &Table, keys: Vec<ArrayRef>) -> Result<RecordBatch, arrow::error::ArrowError> {
-    RecordBatch::try_new(Arc::new(table.schema().project(&table.identity())?), keys)
+impl Written {
+    fn note_first_key(&mut self, effects: &Effects, changes: &Changes) -> Result<()> {
+        if self.first_key.is_none() {
+            self.first_key =
+                effects.tombstones(changes)?.and_then(|keys| digest_of_first(&effects.table, &keys));
+        }
+        Ok(())
+    }
 }
 
 /// By the primary key, or else the first column: the others are likely to be what changes.

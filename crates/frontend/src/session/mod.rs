@@ -14,6 +14,7 @@ mod cursors;
 mod defaults;
 mod execute;
 mod indexes;
+mod layout;
 mod listed_writes;
 mod outcomes;
 mod plain_insert;
@@ -32,7 +33,7 @@ use std::sync::Arc;
 
 use arrow::array::{RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
-use berth_coordinator::{Answer, Mode, Quota, Request, Source};
+use berth_coordinator::{Answer, Mode, Quota, Request, Site, Source};
 use berth_planner::{Description, Type};
 use berth_sql::times::Times;
 use berth_types::{Code, Result};
@@ -420,21 +421,27 @@ impl Session {
             }
             return Ok(rows);
         }
-        let answer = self.answer(query, parameters, cancel).await?;
+        let request = self.request(query, parameters, Site::Coordinator, cancel).await?;
+        self.answer_to_query(request).await.map(Rows::from)
+    }
+
+    async fn answer_to_query(&mut self, request: Request) -> Result<Answer> {
+        let answer = self.answer(request).await?;
         if answer.change.is_some() {
             return Err(Code::Unsupported.error(
                 "INSERT, UPDATE, DELETE, MERGE or FOR UPDATE inside another statement is not supported",
             ));
         }
-        Ok(answer.into())
+        Ok(answer)
     }
 
-    async fn answer(
+    async fn request(
         &mut self,
         query: &Query,
         parameters: &Parameters,
+        site: Site,
         cancel: &CancellationToken,
-    ) -> Result<Answer> {
+    ) -> Result<Request> {
         let version = self.repeatable_version().await?;
         let source = match query.reads {
             Reads::Plan => Source::Plan(query.text.as_str().into()),
@@ -451,8 +458,7 @@ impl Session {
         // The queries that compute a write's defaults are listed by themselves.
         let write =
             self.transaction.listed_writes.lead.clone().filter(|_| query.reads != Reads::StoredDefaults);
-        let is_write = write.is_some();
-        let request = Request {
+        Ok(Request {
             source,
             mode: query.mode,
             user,
@@ -464,7 +470,12 @@ impl Session {
             version,
             is_alone,
             write,
-        };
+            site,
+        })
+    }
+
+    async fn answer(&mut self, request: Request) -> Result<Answer> {
+        let is_write = request.write.is_some();
         if is_write {
             self.transaction.listed_writes.listed(None);
         }

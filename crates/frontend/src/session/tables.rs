@@ -6,21 +6,32 @@ use std::sync::Arc;
 use arrow::datatypes::{FieldRef, Schema};
 use berth_binder::types::{Base, Type};
 use berth_catalog::Snapshot;
+use berth_coordinator::{Answer, Request, Site};
 use berth_sql::functions::modifiers::LENGTH_MAX;
 use berth_sql::literals::PLAIN_NUMERIC;
+use berth_sql::storing::{Form, Target};
 use berth_sql::values::column_for;
 use berth_types::{
     Code, Column, ColumnType, Head, Layout, Modifier, Name, RelationKind, Result, Table, Textual,
 };
-use berth_writer::TableSpec;
+use berth_writer::{Effects, TableSpec};
 use tokio_util::sync::CancellationToken;
 
 use super::{Block, Outcome, Parameters, Session, check_new_name, done};
-use crate::sql::Query;
+use crate::rows::Rows;
+use crate::sql::{Query, Reads};
 
 /// What builds up to fcc8f3c made of a plain numeric.
 const FIRST_PLAIN_NUMERIC: ColumnType = ColumnType::Decimal { precision: 38, scale: FIRST_PLACES };
 const FIRST_PLACES: i8 = 10;
+
+/// The rows of a CREATE TABLE AS, when their columns are known.
+enum Filling {
+    Rows(Rows),
+    Answer(Answer),
+    /// It runs once the table is there.
+    OnWorkers(Box<Request>),
+}
 
 /// The columns of a table that can hold such rows.
 pub fn columns_for(schema: &Schema) -> Result<Vec<Column>> {
@@ -232,45 +243,75 @@ impl Session {
         }
     }
 
+    /// None if it must start again on the workers.
     pub(super) async fn create_table_as(
         &mut self,
-        mut spec: TableSpec,
+        spec: TableSpec,
         if_not_exists: bool,
-        query: &Query,
-        parameters: &Parameters,
+        source: (&Query, &Parameters, Site),
         cancel: &CancellationToken,
-    ) -> Result<Outcome> {
-        let rows = self.rows(query, parameters, cancel).await;
+    ) -> Result<Option<Outcome>> {
+        let (edits, made) =
+            (self.edits().len(), self.create_and_fill(&spec, if_not_exists, source, cancel).await);
         // In PostgreSQL no row is computed for a role that may not create the table.
-        if rows.as_ref().is_err_and(|error| error.code.sqlstate().starts_with("22")) {
+        if made.as_ref().is_err_and(|error| error.code.sqlstate().starts_with("22"))
+            && self.edits().len() == edits
+        {
             let snapshot = self.newest().await?;
-            spec.schema = Some(self.schema_for_new(spec.schema.as_deref(), &snapshot)?);
-            self.check_create(&spec, &snapshot)?;
+            let schema = Some(self.schema_for_new(spec.schema.as_deref(), &snapshot)?);
+            self.check_create(&TableSpec { schema, ..spec }, &snapshot)?;
         }
-        let mut rows = rows?;
-        let outputs = rows.schema.fields().clone();
-        let names = column_names(&rows.schema, spec.columns.iter().map(|column| &column.name))?;
-        spec.columns = outputs
-            .iter()
-            .zip(names)
-            .map(|(output, name)| column_like(output, &name))
-            .collect::<Result<_>>()?;
+        made
+    }
+
+    async fn create_and_fill(
+        &mut self,
+        spec: &TableSpec,
+        if_not_exists: bool,
+        (query, parameters, site): (&Query, &Parameters, Site),
+        cancel: &CancellationToken,
+    ) -> Result<Option<Outcome>> {
+        let (columns, filling) = if query.reads == Reads::SystemTables {
+            let rows = self.rows(query, parameters, cancel).await?;
+            (rows.schema.clone(), Filling::Rows(rows))
+        } else {
+            // Made now, so that the query's names never mean the new table.
+            let request = self.request(query, parameters, site, cancel).await?;
+            match self.frontend.coordinator.columns_for_workers(&request).await {
+                Some(columns) => (columns, Filling::OnWorkers(Box::new(request))),
+                None => {
+                    self.answer_to_query(request).await.map(|it| (it.schema.clone(), Filling::Answer(it)))?
+                }
+            }
+        };
+        let names = column_names(&columns, spec.columns.iter().map(|column| &column.name))?;
+        let like = columns.fields().iter().zip(names).map(|(output, name)| column_like(output, &name));
+        let spec = TableSpec { columns: like.collect::<Result<_>>()?, ..spec.clone() };
         let Some(table) = self.create_table(&spec, if_not_exists).await? else {
-            return Ok(done("CREATE TABLE AS"));
+            return Ok(Some(done("CREATE TABLE AS")));
         };
         // A `char` comes with its padding, which it must lose if its column is text.
-        let (mut count, mut fitting) = (0, Table::clone(&table));
-        for (column, output) in fitting.columns.iter_mut().zip(&outputs) {
+        let mut fitting = table.clone();
+        for (column, output) in Arc::make_mut(&mut fitting).columns.iter_mut().zip(columns.fields()) {
             if Type::of_field(output).base == Base::Bpchar && column.modifier.is_none() {
                 column.modifier = Some(Modifier::Char(LENGTH_MAX as u32));
             }
         }
-        while let Some(batch) = rows.next(u64::MAX).await? {
-            count += batch.num_rows() as u64;
-            let batch = self.stored(&fitting, batch.columns())?;
-            self.writes().append(&table, batch).await?;
-        }
-        Ok(self.changed("SELECT", &table, count))
+        let form = Form::Rows(fitting.clone());
+        let written = match filling {
+            Filling::Rows(rows) => {
+                let target = Target { form, zone: self.settings.time_zone().clone() };
+                let effects = Effects { table: table.clone(), kind: target.kind(), is_checked: false };
+                self.write_here(rows, (&target, &effects, None), false, usize::MAX).await?
+            }
+            Filling::Answer(answer) => self.write_answer(answer, &table, form, false).await?,
+            Filling::OnWorkers(request) => {
+                let (site, version) = (Site::NewTable { table: fitting, columns }, self.pinned_version());
+                let answer = self.answer(Request { site, version, ..*request }).await?;
+                self.write_answer(answer, &table, form, false).await?
+            }
+        };
+        Ok(written.map(|written| self.changed("SELECT", &table, written.count)))
     }
 
     pub(super) async fn drop_tables(

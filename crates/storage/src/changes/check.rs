@@ -19,6 +19,7 @@ use roaring::RoaringBitmap;
 use super::apply::Derivation;
 use crate::replica::Replica;
 use crate::stored::Segment;
+use crate::written::Record;
 use crate::{Contents, Purpose, Store};
 
 pub enum Verdict {
@@ -35,6 +36,7 @@ pub enum Verdict {
 pub struct CheckedLink {
     key: ReplicaKey,
     link: Link,
+    record: Option<Link>,
     basis: u64,
     contents: Contents,
 }
@@ -90,11 +92,12 @@ impl Store {
         }
 
         let basis = below.digest().basis(&segments);
+        let record = Record::to_store_beside(&link, &segments);
         let mut inputs = segments.into_iter().zip(missed).peekable();
         let wanted = std::iter::from_fn(|| inputs.next_if(|_| goes_on()));
         match self.apply_checked(&below, wanted) {
             Ok(Ok(_)) if inputs.peek().is_some() => Verdict::Incomplete,
-            Ok(Ok(contents)) => Verdict::Passed(CheckedLink { key, link, basis, contents }),
+            Ok(Ok(contents)) => Verdict::Passed(CheckedLink { key, link, record, basis, contents }),
             Ok(Err(violation)) => Verdict::Failed(violation),
             Err(error) => {
                 tracing::warn!(%error, "cannot check a commit to {key}");
@@ -105,13 +108,11 @@ impl Store {
 
     /// Makes their heads readable. Returns the keys of those that have lost their parent or a segment since the check.
     pub fn link_checked(&self, links: Vec<CheckedLink>) -> Result<Vec<ReplicaKey>> {
-        self.add(
-            Purpose::Growth,
-            Vec::new(),
-            links.iter().map(|checked| (checked.key, checked.link.clone())).collect(),
-        )?;
+        let stored =
+            links.iter().flat_map(|it| it.record.iter().chain([&it.link]).map(|link| (it.key, link.clone())));
+        self.add(Purpose::Growth, Vec::new(), stored.collect())?;
         let heads = Vec::from_iter(links.iter().map(|checked| (checked.key, checked.link.head)));
-        for CheckedLink { key, link, basis, contents } in links {
+        for CheckedLink { key, link, basis, contents, .. } in links {
             self.settle(key, link.head, basis, contents);
         }
         Ok(self.lacking(heads).into_iter().map(|(key, _)| key).collect())

@@ -285,7 +285,7 @@ impl World {
             (Ok(()), BTreeSet::new(), self.newest().markers.clone());
         let (mut arrivals, mut steps, mut tombstones) = (Vec::new(), Vec::new(), BTreeSet::new());
         for _ in 0..self.random.random_range(1..4) {
-            let ordinal = steps.len() as u32;
+            let ordinal = steps.len() as u64;
             let (write, rows) = self.random_write(&live);
             if rows.is_empty() || expected.is_err() {
                 continue;

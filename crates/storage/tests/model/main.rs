@@ -170,7 +170,7 @@ impl World {
         let segments: Vec<Vec<i64>> = (0..=commit.sequence % 2).map(|_| segment()).collect();
         let arrive = |(rows, ordinal): (&Vec<i64>, u32)| Arrival {
             key: key(bucket),
-            id: SegmentId::staged(commit, ordinal),
+            id: SegmentId::staged(commit, ordinal.into()),
             commit,
             bytes: encode(rows),
         };

@@ -178,7 +178,12 @@ fn fill(store: &Store, random: &mut SmallRng, most_rows: usize) -> Fixture {
                 false => segment::encode(&table, &own).unwrap(),
             };
             store
-                .stage(vec![Arrival { key, id: SegmentId::staged(COMMIT, ordinal), commit: COMMIT, bytes }])
+                .stage(vec![Arrival {
+                    key,
+                    id: SegmentId::staged(COMMIT, ordinal.into()),
+                    commit: COMMIT,
+                    bytes,
+                }])
                 .unwrap();
         }
         assert_eq!(store.link(COMMIT, Vec::new(), &[(key, Head::EMPTY, count)]).unwrap(), []);

@@ -28,6 +28,7 @@ use parking_lot::Mutex;
 use tokio::sync::OwnedRwLockReadGuard;
 use tokio::time::{sleep, timeout};
 
+use super::write::Sink;
 use super::{Attempt, LocalInput};
 use crate::plan_cache::Prepared;
 
@@ -127,20 +128,25 @@ async fn run_alone<F: Future<Output = Result<Buffer>>>(
 impl Drivers {
     async fn run_all(self: Arc<Self>, assignments: &[Assignment], threads: usize) -> Result<Buffer> {
         let Attempt { worker, account, .. } = &*self.attempt;
+        let sink = Sink::of(&self.attempt)?.map(Arc::new);
         if assignments.len() == 1 || threads == 1 {
             for assignment in assignments {
-                self.clone().run(assignment.clone()).await?;
+                self.clone().run(assignment.clone(), sink.clone()).await?;
             }
         } else {
-            let running = stream::iter(assignments.to_vec())
-                .map(|assignment| worker.cpu.spawn(account.clone(), self.clone().run(assignment)));
+            let running = stream::iter(assignments.to_vec()).map(|assignment| {
+                worker.cpu.spawn(account.clone(), self.clone().run(assignment, sink.clone()))
+            });
             running.buffer_unordered(threads).map(Result::flatten).try_collect::<()>().await?;
+        }
+        if let Some(sink) = sink {
+            sink.finish(&|batch| self.write(batch)).await?;
         }
         let (output, _held) = self.output.lock().take().expect("the output is taken once");
         output.finish()
     }
 
-    async fn run(self: Arc<Self>, assignment: Assignment) -> Result<()> {
+    async fn run(self: Arc<Self>, assignment: Assignment, sink: Option<Arc<Sink>>) -> Result<()> {
         let Prepared { program, plan } = &*self.prepared;
         let read_bytes = Arc::new(AtomicU64::new(0));
         let partitions = (assignment.skew_splits.is_empty()
@@ -150,6 +156,7 @@ impl Drivers {
                 in_first_morsel: self.partitions_in_first_morsel,
                 partitioned: program.inputs.iter().map(Input::is_partitioned).collect(),
             });
+        let sink = sink.map(|sink| (sink, assignment.clone()));
         let states = self.state_source(&assignment);
         let (drivers, counter) = (self.clone(), read_bytes.clone());
         let open = move |Request { index, morsel, runtime_filters }| {
@@ -171,6 +178,9 @@ impl Drivers {
             Some(error) => Poll::Ready(Some(Err(error))),
             None => batches.poll_next_unpin(context),
         });
+        if let Some((sink, assignment)) = sink {
+            return Box::pin(sink.drain(batches, &assignment, &|batch| self.write(batch))).await;
+        }
         let rows_max = self.attempt.run.limits.rows_max.unwrap_or(u64::MAX);
         while self.output_rows.load(Relaxed) < rows_max
             && let Some(batch) = batches.try_next().await?

@@ -4,6 +4,7 @@ mod division;
 mod drivers;
 mod partials;
 mod view;
+mod write;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -59,6 +60,7 @@ pub struct Attempt {
     pub scanned_rows: AtomicU64,
     pub streams_us: AtomicU64,
     pub partials: Mutex<PartialCounts>,
+    pub written: write::Written,
     pub _listed: Listed,
     /// For `run`, and the plan that is made of it.
     pub orders: tokio::sync::Mutex<Transit>,
@@ -110,7 +112,7 @@ impl Attempt {
             Job::Fragment(program) => {
                 let prepared = Arc::new(self.prepare(program).await?);
                 is_result = prepared.program.output == Output::Result;
-                self.run_plan(prepared).await?
+                self.run_plan(prepared).await.map_err(|failure| self.written.blame(failure))?
             }
             Job::Relay { partitioned } => {
                 let buffer =

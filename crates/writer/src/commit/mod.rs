@@ -34,6 +34,7 @@ use berth_catalog::{CasOutcome, Change, Commit, LockWaiter, Premise, Snapshot};
 use berth_protocol::data::{Link, Linked, StagedSegment};
 use berth_types::{Code, Error, Head, ReplicaKey, Result, TableId, Version, Violation, WorkerId};
 
+use crate::destinations::dropped;
 use crate::ids::nothing_committed;
 pub(crate) use quorums::CallId;
 use quorums::Quorums;
@@ -70,8 +71,8 @@ pub(crate) struct BucketWrite {
     pub key: ReplicaKey,
     /// In the order in which they take effect.
     pub segments: Vec<OrderedSegment>,
-    /// Some of them do more than add rows.
-    pub has_effects: bool,
+    /// Some of them do more than add rows, or their ordinals have gaps.
+    pub needs_steps: bool,
     pub unstaged: Vec<StagedSegment>,
     /// If it is linked only for its own transaction to read.
     pub private: Option<PrivateLink>,
@@ -79,7 +80,7 @@ pub(crate) struct BucketWrite {
 
 #[derive(Clone, Copy)]
 pub(crate) struct OrderedSegment {
-    pub ordinal: u32,
+    pub ordinal: u64,
     /// The head that its statement read. No later commit may have written any of its keys.
     pub read: Option<Head>,
 }
@@ -350,32 +351,4 @@ pub(crate) fn fenced() -> Error {
 pub(crate) fn too_slow(limit: Duration) -> Error {
     Code::Unavailable
         .error(format!("the workers did not store the rows within {limit:?}; nothing was committed"))
-}
-
-pub(crate) fn dropped(snapshot: &Snapshot, table: TableId) -> Error {
-    let message = "a table was dropped while rows were being added to it; nothing was committed";
-    snapshot.check_not_truncated(table).err().unwrap_or_else(|| Code::UndefinedTable.error(message))
-}
-
-/// `failures` are those of the bucket's voters. A full disk keeps its code.
-pub(crate) fn no_quorum<'a>(
-    snapshot: &Snapshot,
-    key: ReplicaKey,
-    failures: impl Iterator<Item = (WorkerId, &'a Error)>,
-) -> Error {
-    let (mut code, mut reasons) = (Code::Unavailable, Vec::new());
-    for (worker, failure) in failures {
-        code = if failure.code == Code::DiskFull { Code::DiskFull } else { code };
-        reasons.push(format!("{}: {failure}", snapshot.workers[worker.index()].name));
-    }
-    let state = snapshot.table(key.table);
-    let map = state.map(|state| &snapshot.groups[&state.table.group].map);
-    let has_majority = map.is_some_and(|map| map.replicas() - reasons.len() >= map.majority());
-    let zones = if has_majority { " in a second zone" } else { "" };
-    let table = state.map_or("?", |state| &state.table.name);
-    code.error(format!(
-        "too few replicas of bucket {} of table \"{table}\" can store the rows{zones} ({}); nothing was committed",
-        key.bucket,
-        reasons.join("; ")
-    ))
 }

@@ -20,7 +20,8 @@ use berth_protocol::data::{Addressee, BucketLink, Link, Linked, LinkedSegments, 
 use berth_types::{Code, CommitId, Error, Head, ReplicaKey, Result, Step, Unseen, WorkerId, Zone, is_quorum};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Action, BucketWrite, OrderedSegment, dropped, no_quorum};
+use super::{Action, BucketWrite, OrderedSegment};
+use crate::destinations::{self, dropped, no_quorum};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct CallId(u32);
@@ -75,7 +76,7 @@ enum Ack {
 
 impl BucketQuorum {
     fn link(&self, commit: CommitId) -> BucketLink {
-        let BucketWrite { key, segments, has_effects, private, .. } = &self.write;
+        let BucketWrite { key, segments, needs_steps, private, .. } = &self.write;
         let (newest, head) = private.map_or((self.parent, self.parent.then(commit)), |it| (it.base, it.head));
         let step = |&OrderedSegment { ordinal, read }: &OrderedSegment| Step {
             ordinal,
@@ -83,7 +84,7 @@ impl BucketQuorum {
                 .filter(|read| *read != newest && !self.has_passed())
                 .map(|read| Unseen { read, newest }),
         };
-        let segments = match *has_effects || private.is_some() {
+        let segments = match *needs_steps || private.is_some() {
             true => LinkedSegments::Checked { head, steps: segments.iter().map(step).collect() },
             false => LinkedSegments::Appended(segments.len() as u32),
         };
@@ -271,6 +272,10 @@ impl Quorums {
         let failed = quorum.voters().filter(|recipient| recipient.has_failed);
         let failures =
             failed.filter_map(|recipient| Some((recipient.worker, self.failures.get(&recipient.worker)?)));
-        Some(no_quorum(snapshot, quorum.write.key, failures))
+        let key = quorum.write.key;
+        Some(
+            destinations::of(snapshot, [key])
+                .map_or_else(|dropped| dropped, |all| no_quorum(&all, key, failures)),
+        )
     }
 }

@@ -46,7 +46,7 @@ impl Workload for Appends {
             let write = |&bucket: &u32| BucketWrite {
                 key: ReplicaKey { table, bucket },
                 segments: vec![OrderedSegment { ordinal: 0, read: None }],
-                has_effects: false,
+                needs_steps: false,
                 unstaged: Vec::new(),
                 private: None,
             };

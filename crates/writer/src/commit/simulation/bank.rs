@@ -146,13 +146,13 @@ impl Workload for Bank {
                 Meaning::Delete => vec![(Operation::Delete, vec![id], None)],
             };
             let (segments, unstaged) = Default::default();
-            let new = BucketWrite { key, segments, has_effects: true, unstaged, private: None };
+            let new = BucketWrite { key, segments, needs_steps: true, unstaged, private: None };
             let write = writes.entry(key.bucket).or_insert(new);
             for (operation, row, read) in steps {
                 let column = |value: i64| ("", Arc::new(Int64Array::from(vec![value])) as ArrayRef);
                 let row = RecordBatch::try_from_iter(row.into_iter().map(column)).unwrap();
                 let bytes = segment::encode_change(table, Effect { operation, key: Key::of(table) }, &row);
-                let ordinal = write.segments.len() as u32;
+                let ordinal = write.segments.len() as u64;
                 write.segments.push(OrderedSegment { ordinal, read });
                 write.unstaged.push(StagedSegment { key, ordinal, bytes: bytes.unwrap() });
             }

@@ -1,10 +1,10 @@
 //! The memory that Arrow values take once they are converted, known beforehand. Views and dictionaries can repeat one
 //! long value in every row, and a list may have an item for each bit.
 
+use crate::values::{Form, reading_bytes};
 use arrow::array::{Array, AsArray, GenericListArray, OffsetSizeTrait};
 use arrow::datatypes::DataType;
-use berth_sql::values::{Form, reading_bytes};
-use pgwire::api::Type;
+use postgres_types::Type;
 
 /// Of a list's item, as a value and as text.
 const ITEM_BYTES: usize = 64;

@@ -7,20 +7,23 @@
 //! rows is a delete of their keys, and perhaps an append. It names the [`View`] that it read, and the commit fails if
 //! another has written one of those keys since. All else that it relies on is a [`Premise`].
 
+mod statement;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
 use std::sync::Arc;
 
 use arrow::array::{BooleanArray, RecordBatch};
-use arrow::buffer::BooleanBuffer;
 use berth_catalog::{AccessEdit, Change, Edit, Label, Object, Pinned, Premise, SchemaEdit, Snapshot};
 use berth_types::{Code, CommitId, Error, Result, Table, TableId, Version};
 
+pub use self::statement::StatementStart;
 use crate::commit::Conditions;
 use crate::definition::Definition;
+use crate::effects::no_deletes;
 use crate::ids::{OpenCommit, nothing_committed};
 use crate::load::{BulkLoad, SMALL_BYTES_MAX, TendedLoad};
-use crate::rows::Rows;
+use crate::rows::{Rows, filled_columns};
 use crate::runner::{self, Committed, Contents, Terms};
 use crate::{Context, Imported, TableSpec, View, Writer, group_commit};
 
@@ -156,6 +159,11 @@ impl Transaction {
             .try_for_each(|premise| premise.check(committed))
     }
 
+    /// Whether a commit is known to have had its label.
+    pub fn is_repeat(&self) -> bool {
+        self.repeats.is_some()
+    }
+
     pub fn has_label(&self) -> bool {
         self.label.is_some()
     }
@@ -192,20 +200,14 @@ impl Transaction {
             let creator = view.charged_for(&old).map(str::to_owned);
             Ok(Definition { table, group: None, creator, notices: Vec::new() })
         };
-        self.replace(old.clone(), empty).await.map(drop)
+        let (new, _) = self.draft(empty).await?;
+        self.replace(old, new.id);
+        Ok(())
     }
 
-    /// Puts a new, empty table in the place of `old`, with its owner and grants.
-    pub(crate) async fn replace(
-        &mut self,
-        old: Arc<Table>,
-        define: impl Fn(&Snapshot) -> Result<Definition>,
-    ) -> Result<(Arc<Table>, Vec<String>)> {
-        let (new, notices) = self.publish_draft(define).await?;
-        let before_publish = self.edits.len() - 1;
-        let edits = [Edit::Replace { old: old.clone(), new: new.id }, Edit::Drop(old.id)];
-        self.edits.splice(before_publish..before_publish, edits);
-        Ok((new, notices))
+    /// Puts a draft in the place of `old`, with its owner and grants.
+    pub(crate) fn replace(&mut self, old: Arc<Table>, new: TableId) {
+        self.edits.extend([Edit::Replace { old: old.clone(), new }, Edit::Drop(old.id), Edit::Publish(new)]);
     }
 
     /// Drafts a table with the very definition of `like`, which may be another cluster's, on this cluster's workers. The
@@ -241,7 +243,7 @@ impl Transaction {
     }
 
     /// `define` is given the newest version, with this transaction's edits.
-    async fn draft(
+    pub(crate) async fn draft(
         &mut self,
         define: impl Fn(&Snapshot) -> Result<Definition>,
     ) -> Result<(Arc<Table>, Vec<String>)> {
@@ -339,7 +341,7 @@ impl Transaction {
     /// This and the other writes wait while earlier rows are being stored. After an error, or if the future is dropped,
     /// the transaction can only be dropped or rolled back to a savepoint.
     pub async fn append(&mut self, table: &Arc<Table>, rows: RecordBatch) -> Result<()> {
-        self.prepare_for(table, Some(&rows))?;
+        self.prepare_for(table, filled_columns(&rows))?;
         crate::readable::check(table, &rows, &self.writer.context.catalog).await?;
         self.write(table, Rows::appended(table, self.statement, &rows)?).await
     }
@@ -348,13 +350,13 @@ impl Transaction {
     /// committed. It is a conflict if its columns change before this commits, since the rows would overwrite a new one.
     pub async fn upsert(&mut self, table: &Arc<Table>, rows: RecordBatch) -> Result<()> {
         self.rely_on_columns(table);
-        let deletes = BooleanArray::new(BooleanBuffer::new_unset(rows.num_rows()), None);
+        let deletes = no_deletes(&rows);
         self.feed(table, rows, deletes).await
     }
 
     /// Upserts `rows` in order, except that those marked in `deletes` delete their keys.
     pub async fn feed(&mut self, table: &Arc<Table>, rows: RecordBatch, deletes: BooleanArray) -> Result<()> {
-        self.prepare_for(table, Some(&rows))?;
+        self.prepare_for(table, filled_columns(&rows))?;
         crate::readable::check(table, &rows, &self.writer.context.catalog).await?;
         self.write(table, Rows::fed(table, self.statement, &rows, deletes)?).await
     }
@@ -362,12 +364,9 @@ impl Transaction {
     /// `keys` have the columns of [`Table::identity`], and were found in `read`, which is the newest view. A primary key
     /// may be absent from it. It is a conflict if another commit after that view writes one of them.
     pub async fn delete(&mut self, table: &Arc<Table>, keys: RecordBatch, read: &View) -> Result<()> {
-        self.prepare_for(table, None)?;
-        let Some(state) = read.base.table(table.id).filter(|_| read.statement == self.statement) else {
-            return Err(Error::internal("a delete was not computed from its transaction's newest view"));
-        };
-        self.rely_on_columns(&state.table);
-        self.write(table, Rows::deleted(table, self.statement, &keys, read.base.clone())?).await
+        self.prepare_for(table, Vec::new())?;
+        let read = self.prepare_to_delete(table, read)?;
+        self.write(table, Rows::deleted(table, self.statement, &keys, Some(read))?).await
     }
 
     fn rely_on_columns(&mut self, table: &Arc<Table>) {
@@ -377,8 +376,8 @@ impl Transaction {
         }
     }
 
-    /// Notes what a write of `rows`, or a delete, relies on.
-    fn prepare_for(&mut self, table: &Arc<Table>, rows: Option<&RecordBatch>) -> Result<()> {
+    /// Notes what a write relies on, whose new rows have values in the `filled` columns.
+    fn prepare_for(&mut self, table: &Arc<Table>, mut filled: Vec<usize>) -> Result<()> {
         if self.has_brought_back(table.id) {
             return Err(Code::Unsupported.error(format!(
                 "changing rows of \"{}\" in the transaction that brings it back is not supported: COMMIT first",
@@ -394,9 +393,6 @@ impl Transaction {
         if self.edits.iter().any(redefines) {
             return Ok(());
         }
-        let columns = rows.into_iter().flat_map(RecordBatch::columns).enumerate();
-        let mut filled =
-            Vec::from_iter(columns.filter(|(_, it)| it.null_count() < it.len()).map(|(at, _)| at));
         let (mut is_known, mut is_named) = (false, false);
         for premise in &mut self.conditions.premises {
             match premise {

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
+use crate::functions::fitted_text;
+use crate::literals::{self, Zone};
+use crate::values::{check_unrounded, fitted, stored_text};
 use arrow::array::*;
 use arrow::array::{AsArray, StringArray};
 use arrow::datatypes::*;
-use berth_sql::functions::fitted_text;
-use berth_sql::literals::{self, Zone};
-use berth_sql::values::{check_unrounded, fitted, stored_text};
 use berth_types::{Column, ColumnType, Modifier, Result, Textual};
 
 pub trait TextColumn: Send {

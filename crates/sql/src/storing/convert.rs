@@ -2,6 +2,9 @@
 
 use std::sync::Arc;
 
+use crate::functions::text::print::printed;
+use crate::literals::{PLAIN_NUMERIC, Zone, excerpt, is_date, is_timestamp, rounded_decimal};
+use crate::values::{check_unrounded, fitted, foreign, pg_type, sql_name, stored_text};
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array};
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{CastOptions, cast, cast_with_options, take};
@@ -10,12 +13,8 @@ use arrow::datatypes::{
 };
 use arrow::error::ArrowError;
 use arrow::util::display::array_value_to_string;
-use berth_sql::functions::text::print::printed;
-use berth_sql::literals::{PLAIN_NUMERIC, Zone, excerpt, is_date, is_timestamp, rounded_decimal};
-use berth_sql::values::{check_unrounded, fitted, foreign, pg_type, sql_name, stored_text};
 use berth_types::{Code, Column, ColumnType, Error, NUMERIC};
 
-use super::null_refused;
 use super::text_column::text_column;
 
 /// Why a column does not fit, and the first row that does not.
@@ -69,6 +68,10 @@ pub fn convert_foreign(values: &ArrayRef, column: &Column, zone: &Zone) -> Resul
     row.map_or(Ok(converted), |row| Err(Misfit { row, error: Code::Unsupported.error(message) }))
 }
 
+pub fn null_refused() -> Error {
+    Code::NotNullViolation.error("the value is NULL, and the column is NOT NULL")
+}
+
 /// No text has one in PostgreSQL, and so its clients would end the value there.
 fn without_zero_bytes(values: ArrayRef) -> Result<ArrayRef, Misfit> {
     let has_one = |text: Option<&str>| text.is_some_and(|text| text.contains('\0'));
@@ -93,7 +96,7 @@ fn to_type(values: &ArrayRef, kind: ColumnType, zone: &Zone) -> Result<ArrayRef,
         (Null, _) => strictly(&to),
         (&NUMERIC, &Decimal128(precision, scale)) => {
             let texts = printed(std::slice::from_ref(values))
-                .map_err(|cause| Misfit { row: 0, error: berth_sql::error(cause) })?;
+                .map_err(|cause| Misfit { row: 0, error: crate::error(cause) })?;
             let each = |(row, text): (usize, Option<&str>)| {
                 text.map(|text| rounded_decimal(text, precision, scale))
                     .transpose()

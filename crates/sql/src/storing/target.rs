@@ -1,0 +1,92 @@
+//! From the rows of a write's query to the changes that its table stores, on whichever node has the rows.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, new_null_array};
+use berth_types::{Changes, Column, Error, Result, Table};
+use serde::{Deserialize, Serialize};
+
+use super::convert::convert;
+use super::sizes::sizes;
+use crate::change::{Change, Kind, Parts};
+use crate::literals::Zone;
+use crate::values::pg_type;
+
+/// The table that a query's rows are for.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Target {
+    pub form: Form,
+    /// The session's.
+    pub zone: Zone,
+}
+
+/// What the query's columns are.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Form {
+    Change(Change),
+    /// One for each of the table's, as for CREATE TABLE AS.
+    Rows(Arc<Table>),
+    /// One for each that is not dropped, as they are stored in a table with these very columns.
+    Stored(Arc<Table>),
+}
+
+impl Target {
+    pub fn table(&self) -> &Arc<Table> {
+        match &self.form {
+            Form::Change(Change { table, .. }) | Form::Rows(table) | Form::Stored(table) => table,
+        }
+    }
+
+    pub fn kind(&self) -> Kind {
+        if let Form::Change(change) = &self.form { change.kind } else { Kind::Insert }
+    }
+
+    /// Refuses values that do not fit. What `reserve` returns is held while so many bytes are.
+    pub fn changes<T>(&self, rows: &RecordBatch, reserve: impl Fn(usize) -> Result<T>) -> Result<Changes> {
+        let table = self.table();
+        let (old_keys, new_rows) = match &self.form {
+            Form::Change(change) => {
+                change.split(rows).map(|Parts { old_keys, new_rows }| (old_keys, new_rows))?
+            }
+            Form::Rows(_) => (Vec::new(), rows.columns().to_vec()),
+            Form::Stored(_) => {
+                let mut visible = rows.columns().iter().cloned();
+                let all = table.columns.iter().map(|column| match column.is_visible() {
+                    true => visible.next().ok_or_else(|| Error::internal("a copy lacks a column")),
+                    false => Ok(new_null_array(&column.kind.arrow(), rows.num_rows())),
+                });
+                return Ok(Changes::new(None, batch_of(all)?));
+            }
+        };
+        let stored = |column, values| stored_column(table, column, values, &self.zone, &reserve);
+        let old_keys = old_keys.iter().zip(table.identity()).map(|(values, at)| {
+            match table.columns[at].textual {
+                // That of a row which was read is its stored text already.
+                Some(_) if !values.data_type().is_string() => stored(&table.columns[at], values),
+                _ => Ok(values.clone()),
+            }
+        });
+        let new_rows = new_rows.iter().zip(&table.columns).map(|(values, column)| stored(column, values));
+        Ok(Changes::new(batch_of(old_keys)?, batch_of(new_rows)?))
+    }
+}
+
+/// None without columns.
+fn batch_of(columns: impl Iterator<Item = Result<ArrayRef>>) -> Result<Option<RecordBatch>> {
+    let columns = columns.map(|values| Ok(("", values?))).collect::<Result<Vec<_>>>()?;
+    (!columns.is_empty()).then(|| RecordBatch::try_from_iter(columns)).transpose().map_err(Error::internal)
+}
+
+/// See [`Target::changes`].
+pub fn stored_column<T>(
+    table: &Table,
+    column: &Column,
+    values: &ArrayRef,
+    zone: &Zone,
+    reserve: impl Fn(usize) -> Result<T>,
+) -> Result<ArrayRef> {
+    let respelt = column.textual.and_then(|kind| sizes(values, &pg_type(&kind.arrow())));
+    let _reserved = reserve(respelt.map_or(0, |sizes| (0..values.len()).map(sizes).sum()))?;
+    convert(values, column, zone)
+        .map_err(|misfit| misfit.error.at(format_args!("column {} of {}", column.name, table.name)))
+}
