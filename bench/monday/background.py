@@ -10,7 +10,7 @@ from monday.mart import FIRST_BOOKING, MODES, SEGMENTS, Mart
 
 JOBS_EVERY_S = 300
 # Sized once, so that the list takes a quarter of `quick`'s cores at the first build measured. Do not adjust it.
-JOB_COLUMNS = ["mode", "channel", "incoterm", "status", "rep_id", "is_hazardous"]
+JOB_COLUMNS = ["mode", "channel", "incoterm", "status", "rep_id", "carrier_id", "is_hazardous"]
 ANALYSTS = 5
 THINKING_S = 30
 

@@ -10,7 +10,7 @@ from monday.model import BOOKINGS, LEGS, LINES, Subject
 
 TOOLS = ["tableau", "looker", "power_bi", "metabase", "superset"]
 # Whose rows a page reads: one account's, those of a list of hundreds, or everybody's.
-SCOPES = {"account": 0.4, "portfolio": 0.15, "network": 0.45}
+SCOPES = {"account": 0.25, "portfolio": 0.15, "network": 0.6}
 # The shares of pages, by scope and by whether they are trends.
 STRATA = {
     f"{scope} {span}": share * part

@@ -59,6 +59,7 @@ _ROUTE = {
     "@destination.region": mart.REGIONS,
     "@carrier.alliance": mart.ALLIANCES,
 }
+_BOOKING = {"@booking.channel": mart.CHANNELS, "@booking.incoterm": mart.INCOTERMS, "@booking.mode": mart.MODES}
 BOOKINGS = Subject(
     "bookings",
     "@fact.booked_at",
@@ -106,7 +107,7 @@ BOOKINGS = Subject(
 LEGS = Subject(
     "legs",
     "@fact.departs_at",
-    _ACCOUNT | _ROUTE | {"@fact.status": mart.PROGRESS},
+    _ACCOUNT | _ROUTE | _BOOKING | {"@fact.status": mart.PROGRESS},
     [
         "@account.name",
         "@origin.name",
@@ -135,7 +136,9 @@ LEGS = Subject(
 LINES = Subject(
     "invoice_lines",
     "@fact.invoiced_on",
-    _ACCOUNT | {"@fact.status": mart.PAYMENTS, "@fact.currency": mart.CURRENCIES, "@charge.category": mart.CHARGES},
+    _ACCOUNT
+    | _BOOKING
+    | {"@fact.status": mart.PAYMENTS, "@fact.currency": mart.CURRENCIES, "@charge.category": mart.CHARGES},
     ["@account.name", "@charge.name"],
     [
         "SUM(@fact.amount)",

@@ -74,7 +74,7 @@ async def run(engine: Engine, oracle: Oracle, setup: Setup, pages: int, only: li
             )
     if isinstance(engine, Berth):
         for job in background.jobs(oracle.mart, 0) * ("jobs" in setup.parts):
-            await other(f"job {job.name}", driver.job(engine, job, driver.now_s()))
+            await other("job", driver.job(engine, job, driver.now_s()))
         for number in range(AD_HOC_QUERIES * ("analysts" in setup.parts)):
             asked = background.ad_hoc(oracle.mart, random.Random(number), number)
             await other("ad hoc", driver.ask(asked, driver.now_s(), engine.client("analyst0")))

@@ -7,7 +7,6 @@ from dataclasses import dataclass
 # Units and lengths, the commoner ones more than once.
 RECENT = [
     ("day", 7),
-    ("day", 7),
     ("day", 14),
     ("day", 30),
     ("day", 30),
@@ -17,6 +16,8 @@ RECENT = [
     ("week", 13),
     ("month", 2),
     ("month", 3),
+    ("month", 6),
+    ("month", 12),
 ]
 
 
@@ -53,6 +54,6 @@ def first(draw: random.Random, is_trend: bool) -> Window:
 def moved(draw: random.Random, is_trend: bool) -> Window:
     if draw.random() < 0.5:
         back = draw.randrange(60)
-        return Window("day", draw.randint(730, 1826 - back) if is_trend else draw.randint(3, 60), back, is_fixed=True)
+        return Window("day", draw.randint(730, 1826 - back) if is_trend else draw.randint(3, 120), back, is_fixed=True)
     back = draw.randrange(4)
     return Window("month", draw.randint(24, 60 - back), back) if is_trend else Window(*draw.choice(RECENT), back)
