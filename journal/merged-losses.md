@@ -21,10 +21,10 @@ though both rows were on disk, and the operator had given up only the second.
 - **A replica must be able to go back.** Its own lost watermark would supersede the kept head as soon as a peer gave it, so it keeps the head that it was asked about.
 - **Lagging replicas start it, and not the operator's command.** A worker that is down during the command then only delays it, and a healthy bucket costs no change in the log.
   The price is a head for each bucket, kept with each loss.
-- **Every member is asked, and not only the voters,** since the lost changes may have moved the bucket. Such a copy looks like an idle read replica. The question counts as its use, and voters are told where it is.
+- **Every member is asked, and not only the voters,** since the lost changes may have moved the bucket. Such a copy looks like an idle read replica. It [is kept](lost-and-found.md#the-last-copy-of-a-moved-bucket), and voters are told where it is.
 - **Columns that the lost changes added become dropped ones,** or the next `ADD COLUMN` would show their values. A wider type or a NULL waits for the operator's `ALTER TABLE`, since views depend on those.
 
 ## What it does not do
 
-Buckets decide one by one, so a lost transaction may stay in part. A table that the lost changes dropped, truncated or gave another layout has nothing left under its id.
+Buckets decide one by one, so a lost transaction may stay in part. A table that the lost changes dropped, truncated or gave another layout has nothing left under its id, but [its copy is found](lost-and-found.md).
 Values that a lost change let pass a `VARCHAR`'s length are read as they are.

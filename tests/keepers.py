@@ -87,3 +87,11 @@ def give_up_what_is_lost(cluster):
     coordinator = cluster.coordinators[0]
     version, _ = wait_until(lambda: "behind" in (found := way_on(coordinator))[1] and found, "the workers")
     accept_loss(coordinator, version)
+
+
+def found_tables(cluster, count):
+    def listed():
+        ((names,),) = first_rows(cluster, "SELECT tables_found FROM system.losses")
+        return names and len(names := names.split(", ")) == count and names
+
+    return wait_until(listed, "the tables that the lost changes created")

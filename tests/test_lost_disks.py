@@ -14,7 +14,7 @@ import pytest
 
 from cluster import ask, berth, by_hand, comes_true, free_port, wait_until
 from faults.machines import dropping
-from keepers import SCHEMA, answer, first_rows, give_up_what_is_lost, spoil_kept_log, start
+from keepers import SCHEMA, answer, first_rows, found_tables, give_up_what_is_lost, spoil_kept_log, start
 
 
 def node_address(node):
@@ -174,6 +174,9 @@ def test_a_cluster_serves_again_once_an_operator_gives_up_what_etcd_has_lost(sta
     for coordinator in range(2):
         wait_until(lambda: answer(cluster, "SELECT sum(x) FROM kept", coordinator) == [(3,)], "an answer")
     assert answer(cluster, "SELECT * FROM gone") == "42P01"
+    (found,) = found_tables(cluster, 1)
+    assert first_rows(cluster, f"TABLE {found}") == [("text",)]
+    cluster.sql(f"DROP TABLE {found} PURGE")
 
     cluster.sql("CREATE TABLE new WITH (buckets = 1) AS SELECT 7::BIGINT AS x")
     cluster.sql("INSERT INTO emptied VALUES (100); INSERT INTO sealed VALUES (2), (3)")

@@ -2,13 +2,13 @@
 
 import time
 
-from cluster import berth, wait_until
-from keepers import answer, first_rows, give_up_what_is_lost, spoil_kept_log, start
+from cluster import ask, berth, wait_until
+from keepers import accept_loss, answer, first_rows, found_tables, give_up_what_is_lost, spoil_kept_log, start, way_on
 
 LATER_ROWS = "SELECT tables_with_later_rows FROM system.losses"
 
 
-def lose_merged(cluster, kept, lost, links, laggard=None, drained=()):
+def lose_merged(cluster, kept, lost, links, laggard=None, drained=(), late=None):
     """Gives up the statements of `lost`, once the workers have merged them into so many links."""
     *wiped, left = cluster.catalogs
     for statement in kept:
@@ -35,8 +35,15 @@ def lose_merged(cluster, kept, lost, links, laggard=None, drained=()):
     for worker in cluster.workers:
         spoil_kept_log(worker)
     berth(*wiped[0].argv[1:], "--vouch", "present")
-    start(cluster.nodes)
-    give_up_what_is_lost(cluster)
+    start(node for node in cluster.nodes if node is not late)
+    if not late:
+        give_up_what_is_lost(cluster)
+    else:
+        accept_loss(cluster.coordinators[0], way_on(cluster.coordinators[0])[0])
+        first_rows(cluster, LATER_ROWS)
+        # Long enough for the other workers to collect garbage, and to be searched.
+        time.sleep(6)
+        assert cluster.sql("SELECT nspname FROM pg_namespace WHERE nspname = 'lost_and_found'") == []
     cluster.up()
 
 
@@ -120,3 +127,61 @@ def test_rows_that_need_a_lost_alter_table_are_read_once_it_is_repeated(start_cl
         assert answer(cluster, f"SELECT x FROM {table}") == "58000"
         cluster.sql(f"ALTER TABLE {table} ALTER x {how}")
         assert first_rows(cluster, f"SELECT x FROM {table} ORDER BY x") == [(1,), (value,)]
+
+
+def test_rows_that_lost_changes_copied_to_new_tables_are_found(start_cluster):
+    cluster = start_cluster(workers=3, coordinators=2)
+    kept = [
+        "CREATE TABLE t (id INT PRIMARY KEY, word TEXT) WITH (buckets = 2)",
+        "INSERT INTO t SELECT id, 'w' || id FROM generate_series(1, 100) AS s(id)",
+        "CREATE TABLE model WITH (buckets = 1) AS SELECT id::BIGINT AS n FROM t",
+        "CREATE ROLE ann",
+    ]
+    lost = ["ALTER TABLE t SET (buckets = 5)", "CREATE TABLE tmp WITH (buckets = 3) AS SELECT n, -n AS m FROM model"]
+    lost += ["DROP TABLE model PURGE", "ALTER TABLE tmp RENAME TO model", "VACUUM model"]
+    lose_merged(cluster, kept, lost, links=8)
+    wait_until(lambda: answer(cluster, "CREATE TABLE new WITH (buckets = 1) AS SELECT 1 AS x") is None, "a commit")
+    # Long enough for the workers to collect garbage.
+    time.sleep(4)
+    assert all(worker.metric("berth_links") >= 9 for worker in cluster.workers)
+    t, model = found_tables(cluster, 2)
+    for node in cluster.workers + cluster.coordinators:
+        node.kill()
+    cluster.workers[0].wipe()
+    cluster.up()
+    rows = [(id, f"w{id}") for id in range(1, 101)]
+    assert first_rows(cluster, f"SELECT * FROM {t} ORDER BY id") == rows
+    assert cluster.sql(f"SELECT * FROM {model} ORDER BY 1") == [(n, -n) for n in range(1, 101)]
+    for id, word in rows[:10]:
+        assert cluster.sql(f"SELECT word FROM {t} WHERE id = {id}") == [(word,)]
+    assert cluster.sql(f"SELECT count(*) FROM {t} JOIN {model} ON id = column1") == [(100,)]
+    assert cluster.sql(f"SELECT has_table_privilege('ann', '{t}', 'SELECT')") == [(False,)]
+    cluster.sql(f"TRUNCATE t; INSERT INTO t TABLE {t}")
+    assert cluster.sql("SELECT * FROM t ORDER BY id") == rows
+    with cluster.connect() as db:
+        assert ask(db, f"DELETE FROM {t}") == "42809"
+        db.execute("BEGIN")
+        assert "42809" in (ask(db, f"DELETE FROM {t} WHERE id < 50"), ask(db, f"SELECT count(*) FROM {t}"))
+    cluster.sql(f"DROP TABLE {t}, {model}, model, t PURGE")
+    wait_until(lambda: all(worker.metric("berth_links") == 1 for worker in cluster.workers), "the rows to go")
+
+
+def test_a_lost_table_is_not_entered_until_every_worker_has_been_searched(start_cluster):
+    cluster = start_cluster(workers=3, coordinators=2)
+    kept = ["CREATE TABLE t WITH (buckets = 1) AS SELECT x FROM generate_series(1, 100) AS s(x)"]
+    lose_merged(cluster, kept, ["ALTER TABLE t SET (buckets = 6, replicas = 1)"], links=2, late=cluster.workers[2])
+    (found,) = found_tables(cluster, 1)
+    assert first_rows(cluster, f"SELECT count(*), sum(x) FROM {found}") == [(100, 5050)]
+
+
+def test_the_last_copy_of_a_moved_bucket_stays_though_nobody_asks_for_it(start_cluster):
+    cluster = start_cluster(workers=2, coordinators=2)
+    rows = "WITH (buckets = 4, replicas = 1) AS SELECT x FROM generate_series(1, 100) AS s(x)"
+    kept = [f"CREATE TABLE idle {rows}", f"CREATE TABLE swept {rows}", "VACUUM swept", "DROP TABLE idle, swept"]
+    lose_merged(cluster, kept, [], links=8, drained=cluster.workers[:1])
+    # The life of an idle read replica, and then one more pass of the collector.
+    time.sleep(115)
+    assert cluster.workers[1].metric("berth_links") == 8
+    for table in "idle", "swept":
+        cluster.sql(f"UNDROP TABLE {table}")
+        assert first_rows(cluster, f"SELECT sum(x) FROM {table}") == [(5050,)]

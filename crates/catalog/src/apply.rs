@@ -64,6 +64,12 @@ impl Snapshot {
             Change::Watermark(watermark) => self.raise_watermark(*watermark)?,
             Change::BeginSeals { table, buckets } => self.begin_seals(*table, buckets)?,
             Change::Adopt { table, survivors } => self.adopt(*table, survivors)?,
+            Change::EnterFound { table, kinds, finds } => self.enter_found(*table, kinds, finds)?,
+            Change::Settle(tables) => {
+                for unsettled in self.losses.iter_mut().map(|loss| Arc::make_mut(&mut loss.unsettled)) {
+                    tables.iter().for_each(|table| _ = unsettled.remove(table));
+                }
+            }
             Change::BeginPurge(table) => self.begin_purge(*table)?,
             Change::PublishSeals { table, sealed } => self.publish_seals(*table, sealed)?,
             Change::RaiseFeatureVersion(version) => self.raise_feature_version(*version)?,
@@ -97,6 +103,7 @@ impl Snapshot {
 
     fn add_rows(&mut self, commit: &Commit, delta: &TableDelta) -> Result<()> {
         self.table(delta.table).ok_or_else(|| conflict("no such table"))?.table.check_writable()?;
+        self.refuse_change_of_found(delta.table)?;
         require(delta.buckets.is_sorted_by(|a, b| a.bucket < b.bucket), "buckets are out of order")?;
         let retained = self.retained.get_mut(&delta.table).expect("a live table is retained");
         let state = Arc::make_mut(match self.drafts.get_mut(&delta.table) {

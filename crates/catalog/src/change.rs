@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use berth_types::hash::mix;
 use berth_types::{
-    Bucket, BucketMap, Code, CommitId, Error, GroupId, Incarnation, Result, Sealed, Survivor, Table, TableId,
-    TimePartitions, Version, WorkerId, WriterId,
+    Bucket, BucketMap, Code, ColumnType, CommitId, Error, GroupId, Incarnation, Result, Sealed, Survivor,
+    Table, TableId, TimePartitions, Version, WorkerId, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -89,6 +89,22 @@ pub enum Change {
         table: TableId,
         survivors: Vec<(Bucket, Survivor)>,
     },
+    /// Gives a name to a table that a loss had created, or adds to one what a late worker has of it.
+    EnterFound {
+        table: TableId,
+        kinds: Vec<ColumnType>,
+        finds: Vec<Find>,
+    },
+    /// Since the last loss, all voters of these tables have had their heads. Other copies may go.
+    Settle(Vec<TableId>),
+}
+
+/// One bucket of a table that a loss had created.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Find {
+    pub bucket: Bucket,
+    pub survivor: Survivor,
+    pub holders: Vec<WorkerId>,
 }
 
 /// One step of a transaction's DDL.

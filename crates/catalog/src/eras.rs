@@ -2,7 +2,7 @@
 //!
 //! Workers may remember those changes: their versions, their tables and their commits. So the log skips to the next *era*,
 //! whose versions and ids are all later than any of the one before. To a worker it is as if it had missed many changes,
-//! which dropped the tables and aborted the commits that only it knows.
+//! which aborted the commits that only it knows. It keeps their tables, [to be found](crate::lost_and_found).
 
 use std::sync::Arc;
 
@@ -33,6 +33,8 @@ impl Snapshot {
             kept: self.version,
             seen: seen.max(self.version),
             as_kept: Arc::new(self.as_kept()),
+            table_ids: self.next_table..first.next_table,
+            unsettled: Arc::new(self.retained.keys().copied().collect()),
             ..Loss::default()
         });
         // The lost changes may have let workers delete what they had acknowledged.
@@ -54,7 +56,13 @@ mod tests {
         assert!(next.next_writer.era() > lost.next_writer.era());
         assert_eq!(
             next.losses,
-            [Loss { unix_s: 0, kept: Version(7), seen: lost.version, ..Loss::default() }]
+            [Loss {
+                unix_s: 0,
+                kept: Version(7),
+                seen: lost.version,
+                table_ids: kept.next_table..next.next_table,
+                ..Loss::default()
+            }]
         );
     }
 }

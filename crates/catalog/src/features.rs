@@ -19,7 +19,9 @@ impl Snapshot {
     pub(crate) fn check_features(&self, change: &Change) -> Result<()> {
         match change {
             Change::Commit(commit) => self.check_features_of(&commit.edits),
-            Change::Adopt { .. } => self.check_feature_version(crate::survivors::SINCE_FEATURE_VERSION),
+            Change::Adopt { .. } | Change::EnterFound { .. } | Change::Settle(_) => {
+                self.check_feature_version(crate::survivors::SINCE_FEATURE_VERSION)
+            }
             _ => Ok(()),
         }
     }

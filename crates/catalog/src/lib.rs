@@ -16,7 +16,7 @@
 //! | `recycle_bin` | dropped tables that can be brought back |
 //! | `zones` | what a quorum is, and which buckets cannot do without a zone |
 //! | `publisher`, `site`, `cipher` | the [keepers](berth_keepers): what is published, and how a store that went back is repaired |
-//! | `eras`, `survivors` | going on after an operator has accepted a loss |
+//! | `eras`, `survivors`, `lost_and_found` | going on after an operator has accepted a loss |
 //! | `sharing` | keepers beside the build that has none, until an upgrade is finished |
 //! | `room` | how much of the catalog a definition, a role and the cluster may fill |
 //! | `seals` | how far each bucket is sealed |
@@ -39,6 +39,7 @@ mod labelled;
 mod labels;
 mod lock_queue;
 mod log;
+mod lost_and_found;
 mod names;
 mod pins;
 mod premises;
@@ -65,12 +66,13 @@ pub use access::{
 pub use audit::whole_version;
 pub use catalog::{Catalog, Pinned, coordinators_in};
 pub use change::{
-    BucketDelta, Change, Commit, Edit, Joiner, LockRequest, NewGroup, PendingMove, SchemaEdit, TableDelta,
-    WaiterId,
+    BucketDelta, Change, Commit, Edit, Find, Joiner, LockRequest, NewGroup, PendingMove, SchemaEdit,
+    TableDelta, WaiterId,
 };
 pub use features::FEATURE_VERSION_MIN;
 pub use labels::{LABELS_MAX, Label};
 pub use lock_queue::LockWaiter;
+pub use lost_and_found::widen_kinds;
 pub use names::free_name;
 pub use pins::VersionGuard;
 pub use premises::{Fate, Premise};
@@ -79,6 +81,8 @@ pub use rights::Rights;
 pub use room::{check_definition_size, check_name_size, check_name_sizes, memory_for_edits};
 pub use sessions::{Presence, Reach, SessionId, SessionList};
 pub use site::KeepersConfig;
-pub use snapshot::{Group, Loss, Member, MemberState, Registration, Schema, SealState, Snapshot, Start};
+pub use snapshot::{
+    Found, Group, Loss, Member, MemberState, Registration, Schema, SealState, Snapshot, Start,
+};
 pub use store::EtcdConfig;
 pub use summary::ColumnSummary;

@@ -113,6 +113,7 @@ impl Premise {
                 format_args!("altered table \"{}\"", table.name),
             ),
             Premise::Rows { table, filled } => {
+                now.refuse_change_of_found(table.id)?;
                 // The commit itself finds a table that is gone. One that lives on would be read without these rows.
                 let Some(state) = now.visible_table(table.id) else {
                     return now.check_not_truncated(table.id);

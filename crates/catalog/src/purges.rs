@@ -42,6 +42,9 @@ impl Snapshot {
     }
 
     pub(crate) fn begin_purge(&mut self, table: TableId) -> Result<()> {
+        if self.was_found(table) {
+            return Ok(());
+        }
         let state = self.visible_table(table).ok_or_else(|| conflict("no such table"))?.clone();
         let retained = self.retained.get_mut(&table).expect("a live table is retained");
         retained.deleted_since_s = None;

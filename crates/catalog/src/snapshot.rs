@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::History;
 use crate::labels::{Labels, WeakLabels};
-use crate::{ColumnSummary, LockRequest, PendingMove, SessionId};
+use crate::{ColumnSummary, Find, LockRequest, PendingMove, SessionId};
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -57,7 +57,7 @@ pub struct Snapshot {
 }
 
 /// Versions that an operator gave up.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Loss {
     pub unix_s: u64,
     /// The last that stayed.
@@ -71,6 +71,22 @@ pub struct Loss {
     pub(crate) as_kept: Arc<AsKept>,
     #[serde(default)]
     pub(crate) adopted: Arc<BTreeMap<TableId, BTreeMap<Bucket, Head>>>,
+    /// Those that its changes may have given to tables. No other table gets one.
+    #[serde(default)]
+    pub table_ids: Range<TableId>,
+    /// Those of them that were [entered again](crate::lost_and_found), even if they have been dropped since.
+    #[serde(default)]
+    pub found: Arc<BTreeMap<TableId, Found>>,
+    /// Kept tables whose only copy of a bucket may still lie on a worker that is not its voter.
+    #[serde(default)]
+    pub unsettled: Arc<BTreeSet<TableId>>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Found {
+    pub name: String,
+    pub(crate) kinds: Vec<berth_types::ColumnType>,
+    pub(crate) buckets: BTreeMap<Bucket, Find>,
 }
 
 /// Of the last version that stayed: its heads, and which commits it had yet to decide.

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use berth_catalog::{Catalog, Group, Snapshot};
-use berth_protocol::members::{Definitions, DesiredReplica, DesiredState, DesiredTable, Fences};
+use berth_protocol::members::{Definitions, DesiredReplica, DesiredState, DesiredTable, Fences, Losses};
 use berth_types::{Bucket, GroupId, Incarnation, ReplicaKey, Result, Table, TableId, WorkerId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -97,6 +97,11 @@ impl DesiredStates {
             tables: tables.collect(),
             definitions: Some(sent.all),
             next_table: snapshot.next_table,
+            losses: Losses {
+                table_ids: snapshot.losses.iter().map(|loss| loss.table_ids.clone()).collect(),
+                found: snapshot.losses.iter().flat_map(|loss| loss.found.keys().copied()).collect(),
+                unsettled: snapshot.losses.iter().flat_map(|loss| loss.unsettled.iter().copied()).collect(),
+            },
             fences: Fences { next_writer: snapshot.next_writer, open },
         }
     }

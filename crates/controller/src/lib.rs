@@ -12,6 +12,7 @@ mod gc;
 mod handover;
 mod heartbeat;
 mod leader;
+mod lost_and_found;
 mod moves;
 mod promotion;
 mod purging;
@@ -132,6 +133,7 @@ impl Controller {
             self.tend_keepers(),
             self.watch_workers(),
             self.adopt_survivors(),
+            self.search_after_losses(),
             self.move_buckets(),
             self.seal_buckets()
         );

@@ -18,12 +18,11 @@ use tokio::time::{sleep, timeout};
 use crate::Controller;
 
 const EVERY: Duration = Duration::from_millis(500);
-const SILENCE_MAX: Duration = Duration::from_secs(2);
-const CALL_TIME_MAX: Duration = Duration::from_secs(600);
+pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(2);
+pub(crate) const CALL_TIME_MAX: Duration = Duration::from_secs(600);
 /// It rests this many times as long as it has worked, since a bucket may be lost for good.
-const REST: u32 = 4;
-/// Well within the life of a copy that nobody asks about, if its worker is no voter.
-const REST_MAX: Duration = Duration::from_secs(20);
+pub(crate) const REST: u32 = 4;
+pub(crate) const REST_MAX: Duration = Duration::from_secs(20);
 
 /// Workers that have a bucket's head and are not its voters, as when the lost changes had moved it to them.
 pub(crate) type Strays = BTreeMap<ReplicaKey, Vec<SocketAddr>>;

@@ -296,6 +296,12 @@ fn losses(rows: &[Loss]) -> RecordBatch {
                 loss.tables_with_later_rows.iter().cloned().reduce(|all, name| all + ", " + &name)
             }),
         ),
+        (
+            "tables_found",
+            texts(rows, |loss| {
+                loss.found.values().map(|it| it.name.clone()).reduce(|all, name| all + ", " + &name)
+            }),
+        ),
     ])
 }
 

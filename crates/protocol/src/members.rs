@@ -1,5 +1,6 @@
 //! What a worker asks of any coordinator: who it is, and what it should hold.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::SystemTime;
@@ -66,6 +67,18 @@ pub struct DesiredState {
     pub fences: Fences,
     #[serde(default)]
     pub definitions: Option<Definitions>,
+    #[serde(default)]
+    pub losses: Losses,
+}
+
+/// What a worker must keep because the catalog has lost changes.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Losses {
+    /// Those that the lost changes may have given. Such a table is not dropped before it has been `found`.
+    pub table_ids: Vec<Range<berth_types::TableId>>,
+    pub found: BTreeSet<berth_types::TableId>,
+    /// What looks like a read replica of one of these, or of a found one, may be the only copy.
+    pub unsettled: BTreeSet<berth_types::TableId>,
 }
 
 /// A coordinator numbers the definitions of tables as it first sends them. This stands for those that had been sent then.

@@ -1,6 +1,8 @@
 //! After an accepted loss, a coordinator asks what is left of the buckets that lag.
 
-use berth_types::{Bucket, Head, Remains, Result, Table};
+use std::collections::BTreeSet;
+
+use berth_types::{Bucket, Head, Remains, ReplicaKey, Result, Survivor, Table, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::call;
@@ -16,3 +18,27 @@ pub struct ListRemains {
     pub is_binding: bool,
 }
 call!(140, Bulk, ListRemains => Result<Vec<Remains>>);
+
+/// Refused until the worker has a desired state of this era.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct TakeStock {
+    pub to: Addressee,
+    pub era: u64,
+}
+call!(141, Bulk, TakeStock => Result<Stock>);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Stock {
+    pub orphans: Vec<Orphan>,
+    /// The tables of which it lacks a head that it should have.
+    pub lagging: BTreeSet<TableId>,
+}
+
+/// A replica of a table that the lost changes created.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Orphan {
+    pub key: ReplicaKey,
+    pub survivor: Survivor,
+    /// Whether its last commit is known to have been published.
+    pub has_won: bool,
+}

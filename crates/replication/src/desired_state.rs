@@ -104,7 +104,16 @@ impl Current {
 
 impl Intent for Current {
     fn is_dropped(&self, table: TableId) -> bool {
-        table < self.desired_state.next_table && self.table(table).is_none()
+        let awaits_search = self.was_lost(table) && !self.desired_state.losses.found.contains(&table);
+        table < self.desired_state.next_table && self.table(table).is_none() && !awaits_search
+    }
+
+    fn was_lost(&self, table: TableId) -> bool {
+        self.desired_state.losses.table_ids.iter().any(|ids| ids.contains(&table))
+    }
+
+    fn is_unsettled(&self, table: TableId) -> bool {
+        self.was_lost(table) || self.desired_state.losses.unsettled.contains(&table)
     }
 
     fn vote(&self, key: ReplicaKey) -> Option<Vote> {

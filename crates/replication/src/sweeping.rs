@@ -82,6 +82,10 @@ impl Sweeper {
         self.purges.retain(|table, _| !current.is_dropped(*table));
         for desired in current.desired_state.tables.iter().filter(|desired| desired.purges > 0) {
             let table = desired.table.id;
+            // Its read replicas cannot go yet.
+            if current.is_unsettled(table) {
+                continue;
+            }
             if self.purges.insert(table, desired.purges).is_some_and(|known| known >= desired.purges) {
                 continue;
             }

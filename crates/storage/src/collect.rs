@@ -26,6 +26,14 @@ pub trait Intent {
     fn may_still_win(&self, commit: CommitId) -> bool;
     /// How long a read replica copy outlives its last use; None for ever.
     fn read_replica_lifetime(&self, table: TableId) -> Option<Duration>;
+    /// Whether changes that the catalog has lost created it.
+    fn was_lost(&self, _: TableId) -> bool {
+        false
+    }
+    /// Whether, after a loss, a worker that is no voter may have the only copy of one of its buckets.
+    fn is_unsettled(&self, _: TableId) -> bool {
+        false
+    }
     fn predates_a_loss(&self, _: CommitId) -> bool {
         false
     }
@@ -142,6 +150,10 @@ impl Replica {
         if intent.is_dropped(key.table) {
             return false;
         }
+        // It takes no commits, and this replica may have more of it than has been found so far.
+        if intent.was_lost(key.table) && self.links().next().is_some() {
+            return true;
+        }
         match intent.vote(key) {
             // What looks like garbage may be the only copy of what the head lacks, or be waiting for its link.
             Some(vote)
@@ -188,6 +200,7 @@ impl Replica {
         // By the clock, not by `now`: only an intent from well after the last use can tell of a move.
         let idle_since = *self.idle_since.get_or_insert_with(Instant::now);
         intent.read_replica_lifetime(key.table).is_some_and(|lifetime| now > idle_since + lifetime)
+            && !intent.is_unsettled(key.table)
             && !self.segments.values().any(|segment| intent.may_still_win(segment.label.commit))
     }
 

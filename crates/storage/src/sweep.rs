@@ -29,7 +29,7 @@ impl Store {
         self.replicas.write().retain(|key, replica| {
             // It may have become a voter of an empty bucket since, which takes no catching up.
             let is_new = || replica.segments.values().all(|it| intent.may_still_win(it.label.commit));
-            key.table != table || intent.vote(*key).is_some() || is_new()
+            key.table != table || intent.is_unsettled(table) || intent.vote(*key).is_some() || is_new()
         });
     }
 

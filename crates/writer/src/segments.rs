@@ -131,6 +131,11 @@ fn stripes(ordered: &[Ordered]) -> Vec<Range<Bucket>> {
 pub(crate) fn buckets_of(table: &Table, write: &Write, batch: &RecordBatch) -> Result<Vec<Bucket>> {
     let Layout::Bucketed { key, buckets } = &table.layout else { return Ok(vec![0; batch.num_rows()]) };
     let positions = write.positions(table);
+    // A restored copy of a table that was found after a loss has its hidden key.
+    if !key.iter().all(|position| positions.contains(position)) {
+        return Err(berth_types::Code::WrongObjectType
+            .error("the table has no bucket key to delete by: copy its rows to another"));
+    }
     let column = |position| positions.iter().position(|at| at == position).expect("a key has the bucket key");
     let key: Vec<ArrayRef> = key.iter().map(|position| batch.column(column(position)).clone()).collect();
     Ok(hash::rows(&key, batch.num_rows())?.into_iter().map(|hash| hash::bucket(hash, *buckets)).collect())

@@ -28,7 +28,7 @@ impl Tails {
     ) -> Vec<(TableId, Vec<Bucket>)> {
         self.0.retain(|table, _| snapshot.table(*table).is_some());
         let (mut due, mut under_way) = (Vec::new(), 0);
-        for state in snapshot.tables.values() {
+        for state in snapshot.tables.values().filter(|state| !snapshot.was_found(state.table.id)) {
             let table = state.table.id;
             let ages = self.0.entry(table).or_insert_with(|| vec![None; state.buckets.len()]);
             let seals = snapshot.seal_states(table);

@@ -102,6 +102,7 @@ impl Session {
         let mut answer = self.answer(request).await?;
         let change =
             answer.change.take().ok_or_else(|| Error::internal("a change was planned as a query"))?;
+        self.frontend.coordinator.catalog().cached().refuse_change_of_found(change.table.id)?;
         // Its query may read a table that lacks the repeat's own rows.
         if !statement.returns && self.writes().skips_change_of(change.table.id) {
             return Ok(Some(self.changed(statement.tag, &change.table, 0)));

@@ -129,6 +129,7 @@ impl Session {
     pub(super) fn table_named(&self, snapshot: &Snapshot, name: &Name) -> Result<Arc<Table>> {
         let table = self.relation_named(snapshot, name, None)?;
         table.check_writable().or_else(|error| self.check_known(&table, snapshot).and(Err(error)))?;
+        snapshot.refuse_change_of_found(table.id)?;
         Ok(table)
     }
 

@@ -108,6 +108,7 @@ impl Catalog {
                 vec![DesiredTable { table: table(), is_left_out: false, replicas, purges: 0 }]
             },
             next_table: TableId(1),
+            losses: Default::default(),
             fences: Fences { next_writer: WriterId(2), open: vec![(WriterId(1), self.next_sequence)] },
         };
         let desired_state = (heartbeat.applied_stamp != Some(desired_state.stamp)).then_some(desired_state);
