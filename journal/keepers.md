@@ -74,11 +74,26 @@ The old build appends without keepers, which breaks "an entry is appended only t
 - **Ballots grow with the version.** A worker that went back to the old build has a log that nobody can ask about, and it must not win at the next upgrade.
 - **During a roll the keepers are an odd number, without the last to start.** Of two or four, the rollback's next step would take away the majority.
 
-One piece of the old mechanisms came back: the call `Remember`. Old coordinators learn of a loss only from three witnesses, so upgraded workers still answer it, and upgraded coordinators on etcd make it while any old worker is left.
+One piece of the old mechanisms came back: the call `Remember`. Old coordinators learn of a loss only from three witnesses, so upgraded workers still answer it, and upgraded coordinators make it until `FINISH UPGRADE`.
 Unlike 5c98419e, they do not confirm without it.
 
-What is left: an old worker tells what it has seen only in its heartbeats, to one coordinator. If only old workers witnessed an old coordinator's commit, and etcd loses it before any keeper or upgraded worker
-has heard of it, an upgraded coordinator can go on without it. None of these rules is in the simulation. `tests/faults/test_keepers_in_an_upgrade.py` runs them against the real binary.
+That was not enough. An old worker tells what it has seen only in its heartbeats, to one coordinator. If only old workers had witnessed an old coordinator's commit, and etcd lost it, an upgraded coordinator went on without it.
+
+| Option | Why not, or why |
+|---|---|
+| Wait for the witnesses' heartbeats whenever the store may have gone back | Not built. Every election would cost a heartbeat's 2 s, and workers that keep to another coordinator would never be heard |
+| Wait only under a doubt of etcd's members, as 5c98419e does | Not built. That release also stops if its spare is ahead, where this one would repair up to the keepers' tip and go on |
+| **An inquiry at the start, at a doubt, and when the store is found behind** | It ends with enough witnesses, or with three renewals of a coordinator that serves. No repair comes before, since it would hide the loss from old coordinators |
+
+A review found five more holes, each from taking the old build for more careful than it is:
+
+- An upgraded coordinator's session vouched for the store under a doubt, so an old one cleared it with no witness. It does not during an inquiry.
+- Upgraded members of etcd raised no doubt, so old coordinators never asked their witnesses. They raise it again.
+- An embedded catalog's commits were told to no witnesses, though a machine that is put back brings the old binary back too.
+- A member of 5c98419e begins an era by itself when it is vouched for, and counts on coordinators to bring back their spares. That era won by its number alone. Until an old coordinator has settled it, it now stops the cluster.
+- A repair overwrote a shorter history in which an old coordinator had confirmed commits. It now stops, if the fork's tip is among the entries at hand. Further back, a fork cannot be told from an old copy.
+
+None of these rules is in the simulation. `tests/faults/test_keepers_in_an_upgrade.py` runs them against the real binary.
 
 ## The simulation
 

@@ -58,6 +58,10 @@ def switch(nodes, binary):
     start(nodes)
 
 
+def commit_on_the_release(cluster, schema):
+    wait_until(lambda: answer(cluster, f"CREATE SCHEMA IF NOT EXISTS {schema}", 1) is None, "a commit")
+
+
 def copy_catalog(cluster):
     """Returns what cuts the power of the catalog and the coordinators, puts their disks back, and starts them."""
     nodes, folder = cluster.catalogs + cluster.coordinators, cluster.dir.parent / "copy"
@@ -153,7 +157,92 @@ def test_this_build_notices_the_loss_of_what_the_release_confirmed_without_keepe
     assert "behind its workers" in way_on(new)[1]
 
 
-def test_the_release_notices_the_loss_of_what_this_build_confirmed(start_released):
+@pytest.mark.parametrize("is_running", [False, True], ids=["starting", "running"])
+def test_this_build_waits_for_the_old_workers_that_alone_were_told_of_a_lost_commit(start_released, is_running):
+    cluster = start_released(2)
+    (new, old), (keeper, *told) = cluster.coordinators, cluster.workers
+    roll(cluster, upgrade.steps(cluster)[:2], BERTH)
+    keeper.kill()
+    cut_power(cluster.catalogs[2:])
+    commit_on_the_release(cluster, "earlier")
+    with paused([new]):
+        restore = snapshot(cluster.catalogs[1:2], cluster.dir.parent)
+        commit_on_the_release(cluster, "s")
+        cut_power([old, *told, *cluster.catalogs])
+    cluster.catalogs[0].wipe()
+    restore()
+    if not is_running:
+        new.restart(wait=False)
+    start([keeper, *cluster.catalogs])
+    assert not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 15)
+    start(told[:1])
+    version, words = way_on(new)
+    assert "behind its workers" in words
+    accept_loss(new, version)
+    commit(cluster, "later")
+
+
+def test_this_build_starts_beside_the_release_or_alone_with_a_zone_down(start_released):
+    cluster = start_released(2)
+    new, old = cluster.coordinators
+    roll(cluster, upgrade.steps(cluster)[:2], BERTH)
+    for node in cluster.workers[2], old:
+        node.kill()
+        new.restart()
+        commit(cluster, f"without_{node.name}")
+
+
+def test_the_release_notices_an_embedded_catalog_that_lacks_what_this_build_confirmed(start_released):
+    cluster = start_released(1)
+    roll(cluster, upgrade.steps(cluster)[:2], BERTH)
+    commit(cluster, "earlier")
+    restore = snapshot(cluster.coordinators, cluster.dir.parent)
+    commit(cluster, "s")
+    cut_power([*cluster.coordinators, cluster.workers[0]])
+    restore()
+    switch(cluster.coordinators, RELEASED)
+    assert not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 8)
+    wait_until(lambda: "behind its workers" in cluster.coordinators[0].log.read_text(), "the reason")
+
+
+def test_vouching_for_a_member_of_the_release_does_not_replace_the_keepers_log(start_released):
+    cluster = start_released(2)
+    roll(cluster, upgrade.steps(cluster)[:4], BERTH)
+    put_back, nodes = copy_catalog(cluster), cluster.catalogs + cluster.coordinators
+    commit(cluster, "s")
+    put_back(without=nodes)
+    with mock.patch.object(clusters, "BERTH", RELEASED):
+        clusters.berth(*cluster.catalogs[0].argv[1:], "--vouch", "present")
+    start(cluster.catalogs)
+    for member in cluster.catalogs:
+        member.wait_healthy()
+    start(cluster.coordinators[:1])
+    assert not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 8)
+    accept_loss(cluster.coordinators[0], way_on(cluster.coordinators[0])[0])
+    assert first_rows(cluster, SCHEMA) == [(1,)]
+
+
+def test_a_repair_does_not_overwrite_what_the_release_confirmed_after_etcd_went_back(start_released):
+    cluster = start_released(2)
+    new, old = cluster.coordinators
+    roll(cluster, upgrade.steps(cluster)[:2], BERTH)
+    put_back = copy_catalog(cluster)
+    for schema in "abcdefghijklmnopqrs":
+        commit(cluster, schema)
+    cut_power(cluster.workers)
+    put_back(without=[new])
+    commit_on_the_release(cluster, "forked")
+    old.kill()
+    start([new, *cluster.workers])
+    assert not comes_true(lambda: isinstance(answer(cluster, SCHEMA), list), 8)
+    version, words = way_on(new)
+    assert "an earlier build has made changes" in words
+    accept_loss(new, version)
+    assert first_rows(cluster, SCHEMA) == [(1,)]
+
+
+@pytest.mark.parametrize("members", [RELEASED, BERTH], ids=["old members", "new members"])
+def test_the_release_notices_the_loss_of_what_this_build_confirmed(start_released, members):
     cluster = start_released(2)
     (empty, old, left), new = cluster.catalogs, cluster.coordinators[0]
     roll(cluster, upgrade.steps(cluster)[:3], BERTH)
@@ -164,6 +253,8 @@ def test_the_release_notices_the_loss_of_what_this_build_confirmed(start_release
     cut_power([new, empty, old])
     empty.wipe()
     restore()
+    for member in cluster.catalogs:
+        member.argv[0] = str(members)
     start([cluster.coordinators[1], *cluster.catalogs])
     assert not comes_true(lambda: answer(cluster, SCHEMA, 1) == [(0,)], 15)
     new.start()

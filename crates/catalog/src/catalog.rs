@@ -254,6 +254,11 @@ impl Catalog {
         self.shared.publisher.check()
     }
 
+    /// Whether it may need the heartbeats of an earlier build's workers before it can serve from etcd.
+    pub fn awaits_witnesses(&self) -> bool {
+        !self.is_embedded() && self.shared.publisher.awaits_witnesses()
+    }
+
     /// Takes note of a worker's heartbeat, with what its disk remembers. An error if it must not be answered.
     pub async fn hear(
         &self,

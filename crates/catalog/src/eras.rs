@@ -17,9 +17,14 @@ const TABLE_IDS_SKIPPED: u32 = 1 << 18;
 const ERAS_LOST_MAX: u64 = 16;
 
 impl Snapshot {
+    /// The last version that it has kept, if it begins an era of feature version 5 that no coordinator has gone on from.
+    pub(crate) fn unsettled_after(&self) -> Option<Version> {
+        self.era_follows.filter(|_| self.is_shared() && self.version.0 % VERSIONS_PER_ERA <= 1)
+    }
+
     /// Goes on from this version, in a later era than that of `seen`.
     pub(crate) fn next_era(&self, seen: Version, unix_s: u64) -> Result<Snapshot> {
-        let mut first = self.clone();
+        let mut first = Snapshot { era_follows: None, ..self.clone() };
         for _ in 0..=(seen.0 / VERSIONS_PER_ERA)
             .saturating_sub(self.version.0 / VERSIONS_PER_ERA)
             .min(ERAS_LOST_MAX)

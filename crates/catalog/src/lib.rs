@@ -17,7 +17,7 @@
 //! | `zones` | what a quorum is, and which buckets cannot do without a zone |
 //! | `publisher`, `site`, `cipher` | the [keepers](berth_keepers): what is published, and how a store that went back is repaired |
 //! | `eras`, `survivors`, `lost_and_found` | going on after an operator has accepted a loss |
-//! | `sharing` | keepers beside the build that has none, until an upgrade is finished |
+//! | `sharing`, `inquiry` | keepers beside the build that has none, until an upgrade is finished |
 //! | `room` | how much of the catalog a definition, a role and the cluster may fill |
 //! | `seals` | how far each bucket is sealed |
 //! | `pins`, `sessions`, `history` | MVCC: which versions are in use, and the GC watermark below them |
@@ -35,6 +35,7 @@ mod features;
 mod format;
 mod grants;
 mod history;
+mod inquiry;
 mod labelled;
 mod labels;
 mod lock_queue;

@@ -14,6 +14,7 @@ use berth_types::{ClusterId, Code, Error, Result, TableId, Version, WorkerId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use crate::inquiry::{Finding, Inquiries};
 use crate::log::{Applied, Found, Log, rewritten};
 use crate::site::{EMPTY, Site};
 use crate::{Change, FEATURE_VERSION_MIN, KeepersConfig};
@@ -46,6 +47,7 @@ pub enum CasOutcome {
 pub(crate) struct Publisher {
     site: Site,
     state: Mutex<State>,
+    inquiries: Inquiries,
     /// Held for a whole repair. It has the last ballot that was used.
     repairing: tokio::sync::Mutex<Ballot>,
     tending: Mutex<Tending>,
@@ -86,6 +88,7 @@ impl Publisher {
             },
             state: State { is_confirmed, ..State::default() }.into(),
             repairing: Ballot { round: 0, owner: rand::random() }.into(),
+            inquiries: Inquiries::default(),
             tending: Mutex::default(),
             opened_at: Instant::now(),
         }
@@ -99,11 +102,15 @@ impl Publisher {
         if cached.workers.is_empty() && (state.is_missing || self.site.sought.lock().is_some()) {
             return Err(state.obstacle.clone().unwrap_or_else(|| Code::Unavailable.error(EMPTY)));
         }
-        if state.is_confirmed && state.seen <= cached.version {
+        if state.is_confirmed && state.seen <= cached.version && !self.awaits_witnesses() {
             return Ok(());
         }
         let unconfirmed = "too few workers have confirmed that this coordinator's catalog is up to date";
         Err(state.obstacle.clone().unwrap_or_else(|| Code::Unavailable.error(unconfirmed)))
+    }
+
+    pub fn awaits_witnesses(&self) -> bool {
+        self.inquiries.is_open(&self.site)
     }
 
     /// Whether the cached snapshot is the newest, with no need to ask.
@@ -173,7 +180,7 @@ impl Publisher {
                 Some(found) if self.try_publishing(&found).await => found.tip,
                 _ => log.published(),
             };
-            if published.position.version < own.version {
+            if published.position.version < own.version || self.awaits_witnesses() {
                 self.settle(true, deadline).await.map_err(outcome_unknown)?;
                 published = log.published();
             }
@@ -216,6 +223,7 @@ impl Publisher {
     /// Whether the store's tip is published now, though it may not be the newest.
     async fn try_publishing(&self, found: &Found) -> bool {
         let is_kept = match &found.term {
+            _ if self.awaits_witnesses() || found.tip.snapshot.unsettled_after().is_some() => false,
             Some(term) => {
                 self.state.lock().term.as_ref() == Some(term) && keep(&self.site, term, found).await
             }
@@ -251,9 +259,20 @@ impl Publisher {
     async fn settle(&self, to_tip: bool, deadline: Instant) -> Result<()> {
         loop {
             self.refusal().map_or(Ok(()), Err)?;
-            let Some(promised) = self.try_reading(to_tip).await? else { break };
-            let failure = match self.repair(promised, None, None).await {
-                Ok(()) => break,
+            let settled = match self.hear_witnesses().await {
+                Ok(finding) => match self.try_reading(to_tip).await? {
+                    Some(promised) => self.repair(promised, None, None).await.map(|()| finding),
+                    None => Ok(finding),
+                },
+                Err(Failure::Failed(error)) => return Err(error),
+                blocked => blocked,
+            };
+            if let Ok(Some(finding)) = &settled {
+                self.inquiries.close(&self.site, finding);
+            }
+            let failure = match settled {
+                Ok(_) if self.awaits_witnesses() && Instant::now() < deadline => continue,
+                Ok(_) => break,
                 Err(failure) => failure,
             };
             let rest =
@@ -268,6 +287,14 @@ impl Publisher {
             tracing::info!("the catalog's keepers are back");
         }
         self.check()
+    }
+
+    async fn hear_witnesses(&self) -> Result<Option<Finding>, Failure> {
+        let finding = self.inquiries.hear(&self.site).await?;
+        if let Some(Finding { missing: Some(version), .. }) = finding {
+            self.note_seen(version);
+        }
+        Ok(finding)
     }
 
     /// If a repair is needed, the highest ballot that a keeper has promised.
@@ -338,6 +365,9 @@ impl Publisher {
                 return busy();
             }
         };
+        // Or it would hide from the other build's coordinators that the store has gone back.
+        self.inquiries.look_for_loss(&self.site).await?;
+        self.hear_witnesses().await?;
         let (began, is_exclusive) = (Instant::now(), self.site.log.store.is_exclusive());
         let mut plan = {
             let state = &mut *self.state.lock();
@@ -474,6 +504,9 @@ impl Publisher {
             callers.insert(name.into(), address);
         }
         drop(callers);
+        if seen.is_none_or(|(cluster, _)| cluster == cached.cluster) {
+            self.inquiries.note_heartbeat(&self.site, name, seen.map_or(Version(0), |(_, version)| version));
+        }
         match seen {
             Some((cluster, _)) if cached.workers.is_empty() && cluster != cached.cluster => {
                 *self.site.sought.lock() = Some(cluster);

@@ -1,5 +1,6 @@
 //! Until `FINISH UPGRADE`, the catalog is [shared](berth_keepers) with the build of feature version 5, which knows no keepers.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use berth_protocol::data::Addressee;
@@ -28,7 +29,7 @@ impl Snapshot {
         self.feature_version == FEATURE_VERSION_WITHOUT_KEEPERS
     }
 
-    fn has_workers_that_cannot_keep(&self) -> bool {
+    pub(crate) fn has_workers_that_cannot_keep(&self) -> bool {
         self.is_shared() && self.active_members().any(|(_, member)| !member.can_keep())
     }
 
@@ -53,27 +54,41 @@ impl Snapshot {
 }
 
 impl Site {
-    /// Or a coordinator of that build could go on from an etcd that has lost `version`, before this one has repaired it.
+    /// All workers are witnesses of an embedded catalog.
+    pub fn most_witnesses(&self, snapshot: &Snapshot, counts: impl Fn(&Member) -> bool) -> bool {
+        match self.log.store.is_exclusive() {
+            true => snapshot.most_workers(counts),
+            false => {
+                2 * snapshot.witnesses().filter(|(_, it)| counts(it)).count() > snapshot.witnesses().count()
+            }
+        }
+    }
+
+    /// Or a coordinator of that build could go on from a store that has lost `version`, before this one has repaired it.
     pub async fn tell_witnesses(&self, change: &Change, version: Version, deadline: Instant) -> Result<()> {
         let snapshot = self.log.cached();
         // Those that a client relies on. A witness could not be told of its own join.
-        let is_needed = matches!(change, Change::Commit(_) | Change::Draft { .. })
-            && snapshot.has_workers_that_cannot_keep()
-            && !self.log.store.is_exclusive();
+        let is_needed = matches!(change, Change::Commit(_) | Change::Draft { .. }) && snapshot.is_shared();
         let Some(config) = self.config.as_ref().filter(|_| is_needed) else { return Ok(()) };
-        let replies = FuturesUnordered::new();
-        for (worker, member) in snapshot.witnesses() {
+        let witnesses = match self.log.store.is_exclusive() {
+            true => snapshot.active_members().collect_vec(),
+            false => snapshot.witnesses().collect_vec(),
+        };
+        let (mut replies, mut told) = (FuturesUnordered::new(), BTreeSet::<String>::new());
+        for (worker, member) in witnesses {
             let call = Remember { to: Addressee { cluster: snapshot.cluster, worker }, version };
-            let address = member.address;
+            let (name, address) = (member.name.clone(), member.address);
             replies.push(async move {
                 while !matches!(config.network.peer(address).call(&call, SILENCE_MAX).await, Ok(Ok(()))) {
                     sleep(ASK_AGAIN_AFTER).await;
                 }
+                name
             });
         }
-        let most = replies.len() / 2 + 1;
-        let few =
-            |_| Code::Unavailable.error("too few workers are running to confirm it; see system.workers");
-        timeout_at(deadline, replies.take(most).count()).await.map(drop).map_err(few)
+        let few = || Code::Unavailable.error("too few workers are running to confirm it; see system.workers");
+        while !self.most_witnesses(&snapshot, |it| told.contains(&it.name)) {
+            told.insert(timeout_at(deadline, replies.next()).await.ok().flatten().ok_or_else(few)?);
+        }
+        Ok(())
     }
 }

@@ -96,6 +96,10 @@ impl Site {
             Obstacle::Tie => {
                 "the catalog's keepers have two changes for its last version: start them all".into()
             }
+            Obstacle::Fork => {
+                "the catalog went back, and an earlier build has made changes since that its keepers lack: put back the copy \
+                 that they follow, which gives those up".into()
+            }
             Obstacle::NoKeeper => {
                 "no worker runs this build, so none can keep the catalog's log: upgrade the workers of one zone".into()
             }
@@ -182,6 +186,15 @@ impl berth_keepers::Site for Site {
 
     fn is_shared(catalog: &Arc<Applied>) -> bool {
         catalog.snapshot.is_shared()
+    }
+
+    fn unsettled_after(catalog: &Arc<Applied>) -> Option<Version> {
+        catalog.snapshot.unsettled_after()
+    }
+
+    fn has_forked(stored: &Arc<Applied>, kept: &Arc<Applied>) -> bool {
+        stored.snapshot.has_workers_that_cannot_keep()
+            && kept.position_of(stored.position.version).is_some_and(|it| it != stored.position)
     }
 
     fn members(catalog: &Arc<Applied>) -> Vec<(String, SocketAddr)> {

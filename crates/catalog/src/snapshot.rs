@@ -54,6 +54,9 @@ pub struct Snapshot {
     /// Oldest first. Each began an [era](crate::eras).
     #[serde(default)]
     pub losses: Vec<Loss>,
+    /// The last version that an era of feature version 5 has kept.
+    #[serde(default, skip_serializing)]
+    pub(crate) era_follows: Option<Version>,
 }
 
 /// Versions that an operator gave up.

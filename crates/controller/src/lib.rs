@@ -144,9 +144,9 @@ impl Controller {
         self.catalog.check()
     }
 
-    /// Not while the catalog may be a stray copy.
+    /// Not while the catalog may be a stray copy, unless only heartbeats can tell.
     pub fn invites_heartbeats(&self) -> bool {
-        self.check().is_ok()
+        self.check().is_ok() || self.catalog.awaits_witnesses()
     }
 
     async fn tend_keepers(&self) {

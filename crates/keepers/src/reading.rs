@@ -53,7 +53,8 @@ pub async fn read<S: Site>(
         let own = S::position(&stored.tip);
         let mut others = tips.iter().copied().chain(known.map(|(_, published)| published));
         let is_behind = seen > own.version || others.any(|tip| tip.version >= own.version && tip != own);
-        is_behind && site.follows(Rule::CheckEachRead)
+        let is_unsettled = S::unsettled_after(&stored.tip).is_some() && !tips.contains(&own);
+        is_unsettled || is_behind && site.follows(Rule::CheckEachRead)
     };
     // The keepers may have answered after the store.
     if is_behind(&stored) {

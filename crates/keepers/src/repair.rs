@@ -122,7 +122,11 @@ impl<S: Site> Repair<'_, S> {
     async fn read_store(&mut self) -> Result<(), Failure> {
         self.stored = self.site.read().await?;
         let tip = self.stored.as_ref().map(|stored| &stored.tip).filter(|tip| S::is_shared(tip));
-        self.shared = tip.map(|tip| Shared { tip: S::position(tip), members: S::members(tip) });
+        self.shared = tip.map(|tip| Shared {
+            tip: S::position(tip),
+            unsettled_after: S::unsettled_after(tip),
+            members: S::members(tip),
+        });
         let is_unbroken = self.site.is_store_unbroken() || !self.site.follows(Rule::DistrustBrokenStore);
         self.is_own_whole = is_unbroken || self.plan.is_sole_writer;
         Ok(())
@@ -276,7 +280,14 @@ impl<S: Site> Repair<'_, S> {
         let Some(found) = best.term.as_ref().filter(|term| term.ballot < self.plan.ballot) else {
             return Err(interrupted());
         };
-        let catalog = self.load(&best, &promised).await?;
+        let mut catalog = self.load(&best, &promised).await?;
+        if self.stored.as_ref().is_some_and(|stored| S::has_forked(&stored.tip, &catalog)) {
+            let (found, seen) = (Some(best.tip.version), self.plan.seen);
+            if self.plan.accepted != found {
+                return Err(Failure::Blocked { obstacle: Obstacle::Fork, found, seen });
+            }
+            (self.is_loss, catalog) = (true, self.site.begin_era(&catalog, seen)?);
+        }
         let lists = match self.is_loss || self.evidence(&promised, |it| it.has_lapsed(&best)) {
             true => vec![self.choose(&catalog, surveyed)?],
             false => found.lists.iter().map(refreshed).collect(),

@@ -66,6 +66,16 @@ pub trait Site {
         false
     }
 
+    /// The last version that it has kept, if it begins an era of that build in which nothing has been confirmed yet.
+    fn unsettled_after(_catalog: &Self::Catalog) -> Option<Version> {
+        None
+    }
+
+    /// Whether `stored` is known to end in a change that `kept` lacks, and that build may have confirmed it.
+    fn has_forked(_stored: &Self::Catalog, _kept: &Self::Catalog) -> bool {
+        false
+    }
+
     /// The active workers of a catalog that is shared.
     fn members(_catalog: &Self::Catalog) -> Vec<(String, SocketAddr)> {
         Vec::new()

@@ -29,6 +29,8 @@ pub enum Obstacle {
     FewWorkers,
     /// Two changes took one version, and either may have been confirmed.
     Tie,
+    /// The build without keepers has gone on from a store that had gone back, so each history may have confirmed changes.
+    Fork,
     /// A worker has seen a later version than any that is left.
     Lost,
     /// No worker runs a build that can be a keeper.
@@ -38,6 +40,8 @@ pub enum Obstacle {
 /// A store that a build without keepers may append to.
 pub(crate) struct Shared {
     pub tip: Position,
+    /// See [`Site::unsettled_after`].
+    pub unsettled_after: Option<Version>,
     /// The active ones.
     pub members: Vec<(String, SocketAddr)>,
 }
@@ -69,13 +73,24 @@ impl Claim {
 
 impl Evidence<'_> {
     pub fn highest_seen(&self) -> Version {
-        self.answers.values().map(|(_, status)| status.seen).fold(self.seen, Version::max)
+        let era = self.era_behind_keepers().map(|tip| tip.version);
+        self.answers.values().map(|(_, status)| status.seen).chain(era).fold(self.seen, Version::max)
+    }
+
+    /// The store's tip, if that has only skipped past what the keepers hold. It is then no better a chain for being further on.
+    fn era_behind_keepers(&self) -> Option<Position> {
+        let (tip, kept) = (self.shared?.tip, self.shared?.unsettled_after?);
+        let best =
+            self.answers.values().filter_map(|(_, status)| Claim::of(status)).max_by_key(Claim::rank)?;
+        (kept < best.tip.version && best.tip.version < tip.version).then_some(tip)
     }
 
     /// The chain to go on from, which is only the likeliest if there is an obstacle.
     pub fn weigh(&self, site: &impl Site) -> (Option<Claim>, Option<Obstacle>) {
         let claims = self.answers.values().filter_map(|(_, status)| Claim::of(status));
-        let mut best = claims.chain(self.own.iter().cloned()).max_set_by_key(Claim::rank);
+        let era = self.era_behind_keepers();
+        let own = self.own.iter().filter(|claim| Some(claim.tip) != era);
+        let mut best = claims.chain(own.cloned()).max_set_by_key(Claim::rank);
         let Some(first) = best.first().cloned() else { return (None, Some(Obstacle::FewWorkers)) };
         let lists = first.term.as_ref().map_or(&[][..], |term| &term.lists);
         let mut obstacle = match self.shared {
@@ -84,7 +99,9 @@ impl Evidence<'_> {
             _ => lists.iter().find_map(|list| self.check_quorum(site, &first, list)),
         };
         // This build's forks are one entry long, so such a store has all that was chosen, or the other build has given it up.
-        if let Some(&Shared { tip, .. }) = self.shared.filter(|it| it.tip.version > first.tip.version) {
+        if let Some(&Shared { tip, .. }) =
+            self.shared.filter(|it| era.is_none() && it.tip.version > first.tip.version)
+        {
             let is_lost = self.highest_seen() > tip.version;
             return (Some(Claim { tip, ..first }), obstacle.or(is_lost.then_some(Obstacle::Lost)));
         }

@@ -26,6 +26,11 @@ pub(crate) trait Store: Send + Sync {
     /// Stays the same only for as long as the store cannot have gone back.
     fn continuity(&self) -> u64;
 
+    /// Grows whenever the store shows a sign of having gone back. An election is none.
+    fn setbacks(&self) -> u64 {
+        0
+    }
+
     /// Whether this process is the only one that can write.
     fn is_exclusive(&self) -> bool;
 }
