@@ -4,11 +4,13 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::task::Poll;
 
+use berth_columns::Chunk;
 use berth_sql::bounds::meter::{self, Meter, cancelled};
 use berth_sql::error;
 use berth_types::{Error, Result};
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, stream};
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio_util::sync::CancellationToken;
 
 use crate::bounds::expansion::portions;
@@ -82,10 +84,10 @@ impl FragmentPlan {
         self.run_with(open, partitions, context, None, None)
     }
 
-    /// Like [`FragmentPlan::run`]. Decomposable aggregates ask `states` before they read any rows.
-    pub fn run_with(
+    /// Like [`FragmentPlan::run`], over batches or chunks. Decomposable aggregates ask `states` before they read rows.
+    pub fn run_with<Rows: Into<Chunk> + 'static>(
         &self,
-        open: impl Fn(Request) -> Batches + Send + Sync + 'static,
+        open: impl Fn(Request) -> BoxStream<'static, Result<Rows>> + Send + Sync + 'static,
         partitions: Option<Partitions>,
         context: &RunContext,
         profile: Option<&Profile>,
@@ -95,7 +97,7 @@ impl FragmentPlan {
             return Err(cancelled());
         }
         let run = Run {
-            open: Arc::new(open),
+            open: Arc::new(move |request| open(request).map_ok(Rows::into).boxed()),
             partitions: partitions.map(Arc::new),
             states,
             memory: context.memory.clone(),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
+use berth_columns::{Chunk, Grain};
 use berth_types::{Result, RuntimeFilter};
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
@@ -15,6 +16,7 @@ use crate::spill::SpillFile;
 use crate::waiting::Waiting;
 
 pub type Batches = BoxStream<'static, Result<RecordBatch>>;
+pub type Chunks = BoxStream<'static, Result<Chunk>>;
 
 /// Asks for an input from its start. A run may ask for the same rows again.
 #[derive(Debug)]
@@ -24,6 +26,8 @@ pub struct Request {
     pub morsel: Option<Range<usize>>,
     /// The rows that any of these rejects may be left out.
     pub runtime_filters: Vec<RuntimeFilter>,
+    /// One for each column, if the reader works on stored forms. Otherwise it is best served with large plain chunks.
+    pub grains: Option<Vec<Grain>>,
 }
 
 /// The partitions that a run covers, for inputs that can be read a few partitions at a time.
@@ -36,7 +40,7 @@ pub struct Partitions {
     pub partitioned: Vec<bool>,
 }
 
-pub type Open = dyn Fn(Request) -> Batches + Send + Sync;
+pub type Open = dyn Fn(Request) -> Chunks + Send + Sync;
 
 /// Gives the states of the aggregate that is decomposable over the input with this index, for a morsel or for the
 /// whole run. With `None`, the aggregate reads its rows as usual.

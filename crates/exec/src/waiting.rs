@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use berth_columns::{Chunk, Column};
 use berth_sql::bounds::sizes::{self, SLOT_BYTES};
+use berth_types::column_bytes;
 use datafusion::error::Result;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
@@ -26,10 +28,10 @@ impl Waiting {
     }
 
     /// Each of `batches` comes with the bytes that were made for it.
-    pub fn count<S: Stream<Item = Result<(RecordBatch, usize)>> + Unpin>(
+    pub fn count<T, S: Stream<Item = Result<(T, usize)>> + Unpin>(
         &self,
         mut batches: S,
-    ) -> impl Stream<Item = Result<RecordBatch>> + use<S> {
+    ) -> impl Stream<Item = Result<T>> + use<T, S> {
         let mut counted = Counted(self.clone(), 0);
         stream::poll_fn(move |context| {
             counted.set(0);
@@ -62,6 +64,14 @@ impl Drop for Counted {
     fn drop(&mut self) {
         self.set(0);
     }
+}
+
+/// The bytes of these rows alone, in the forms that they have.
+pub fn chunk_bytes(chunk: &Chunk) -> usize {
+    let bytes = |column: &Column| {
+        if let Column::Plain(array) = column { column_bytes(array) } else { column.bytes() }
+    };
+    chunk.columns.iter().map(bytes).sum()
 }
 
 /// What `columns` keep alive and `input` does not. A few short views may keep a long text.

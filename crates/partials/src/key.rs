@@ -15,8 +15,8 @@
 use std::hash::Hasher as _;
 use std::sync::LazyLock;
 
-use arrow::array::RecordBatch;
 use arrow::row::{RowConverter, SortField};
+use berth_columns::{Chunk, Column};
 use berth_types::{Decomposable, Error, Program, Result};
 use serde::Serialize;
 use siphasher::sip128::{Hasher128, SipHasher13};
@@ -46,13 +46,14 @@ impl Key {
         Key([0, 1].map(|half| self.0[half].wrapping_add(member.0[half])))
     }
 
-    pub fn plus_rows(self, rows: &RecordBatch) -> Result<Key> {
-        if rows.num_columns() == 0 {
-            return Ok((0..rows.num_rows()).fold(self, |sum, _| sum.plus(Key::of(&()))));
+    pub fn plus_rows(self, chunk: &Chunk) -> Result<Key> {
+        if chunk.columns.is_empty() {
+            return Ok((0..chunk.rows).fold(self, |sum, _| sum.plus(Key::of(&()))));
         }
-        let fields = rows.columns().iter().map(|column| SortField::new(column.data_type().clone()));
+        let columns = Vec::from_iter(chunk.columns.iter().map(Column::to_arrow));
+        let fields = columns.iter().map(|column| SortField::new(column.data_type().clone()));
         let converter = RowConverter::new(fields.collect()).map_err(Error::internal)?;
-        let rows = converter.convert_columns(rows.columns()).map_err(Error::internal)?;
+        let rows = converter.convert_columns(&columns).map_err(Error::internal)?;
         let hasher = SipHasher13::new_with_key(&SECRET);
         Ok(rows.iter().fold(self, |sum, row| sum.plus(Key(hasher.hash(row.data()).as_u64().into()))))
     }
@@ -79,7 +80,7 @@ impl postcard::ser_flavors::Flavor for Digest {
 mod tests {
     use std::sync::Arc;
 
-    use arrow::array::{ArrayRef, Float64Array};
+    use arrow::array::{ArrayRef, Float64Array, RecordBatch};
 
     use super::*;
 
@@ -88,7 +89,7 @@ mod tests {
             let column: ArrayRef = Arc::new(Float64Array::from(values.to_vec()));
             RecordBatch::try_from_iter([("x", column)]).unwrap()
         };
-        batches.iter().map(batch).fold(Key::default(), |sum, rows| sum.plus_rows(&rows).unwrap())
+        batches.iter().map(batch).fold(Key::default(), |sum, rows| sum.plus_rows(&rows.into()).unwrap())
     }
 
     #[test]

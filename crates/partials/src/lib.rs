@@ -26,7 +26,7 @@ mod units;
 
 use std::sync::Arc;
 
-use berth_exec::{Batches, Request, Steps};
+use berth_exec::{Batches, Chunks, Request, Steps};
 use berth_storage::Contents;
 use berth_types::{Bucket, Caching, Decomposable, PartialCounts, Program, Result};
 use futures::{StreamExt, stream};
@@ -46,7 +46,7 @@ pub trait Driver: Send + Sync + 'static {
     fn received_rows(&self, input: usize) -> u64;
 
     /// An input's rows in the buckets of `slice`.
-    fn open(&self, request: Request, slice: &Slice) -> Batches;
+    fn open(&self, request: Request, slice: &Slice) -> Chunks;
 }
 
 /// Some rows of a sub-plan's scan.

@@ -131,7 +131,7 @@ impl SubPlan {
     }
 
     async fn digest(&self, index: usize, bucket: Bucket) -> Result<Key> {
-        let request = Request { index, morsel: None, runtime_filters: Vec::new() };
+        let request = Request { index, morsel: None, runtime_filters: Vec::new(), grains: None };
         let mut batches = self.driver.open(request, &self.slice([(bucket, Contents::default())]));
         let mut key = Key::default();
         while let Some(rows) = batches.try_next().await? {

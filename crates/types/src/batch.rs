@@ -8,7 +8,7 @@ pub fn batch_bytes(batch: &RecordBatch) -> usize {
     batch.columns().iter().map(column_bytes).sum()
 }
 
-fn column_bytes(column: &ArrayRef) -> usize {
+pub fn column_bytes(column: &ArrayRef) -> usize {
     match column.data_type() {
         DataType::Utf8View if column.as_string_view().data_buffers().is_empty() => 16 * column.len(),
         DataType::Utf8View => {

@@ -26,7 +26,7 @@ mod table;
 mod text;
 
 pub use assignment::{Assignment, Partition, SkewSplit};
-pub use batch::batch_bytes;
+pub use batch::{batch_bytes, column_bytes};
 pub use bucket_map::{BucketMap, is_quorum};
 pub use changes::{ChangeKind, Changes};
 pub use column::modifier::Modifier;

@@ -18,7 +18,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::{Poll, ready};
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::Schema;
 use berth_sql::bounds::meter;
 use berth_sql::bounds::sizes::{self, SLOT_BYTES};
@@ -27,6 +26,7 @@ use datafusion::error::Result;
 use futures::{Stream, StreamExt, stream};
 
 use crate::quantum::{quantum_is_over, yield_now};
+use crate::rows::Rows;
 
 pub(crate) const PORTION_BYTES_MAX: usize = 8 << 20;
 /// A whole batch of shorter ones is within a portion.
@@ -49,43 +49,37 @@ impl Expansion {
         Arc::new(Expansion { row_bytes: self.row_bytes, copies: BTreeMap::new() })
     }
 
-    fn bytes(&self, rows: &RecordBatch) -> usize {
-        let copied = self.copies.iter().map(|(column, copies)| long_bytes(rows.column(*column)) * copies);
-        self.row_bytes * rows.num_rows() + copied.sum::<usize>()
+    fn bytes(&self, rows: &impl Rows) -> usize {
+        let copied = self.copies.iter().map(|(column, copies)| rows.long_bytes(*column) * copies);
+        self.row_bytes * rows.count() + copied.sum::<usize>()
     }
 
-    pub(crate) fn portions<S: Stream<Item = Result<RecordBatch>> + Unpin>(
+    pub(crate) fn portions<R: Rows, S: Stream<Item = Result<R>> + Unpin>(
         self: Arc<Self>,
         batches: S,
-    ) -> impl Stream<Item = Result<RecordBatch>> {
+    ) -> impl Stream<Item = Result<R>> {
         portions_by(move |rows| self.bytes(rows), batches)
     }
 }
 
 /// For a reader that may copy each value once.
-pub(crate) fn portions(
-    batches: impl Stream<Item = Result<RecordBatch>> + Unpin,
-) -> impl Stream<Item = Result<RecordBatch>> {
+pub(crate) fn portions<R: Rows>(
+    batches: impl Stream<Item = Result<R>> + Unpin,
+) -> impl Stream<Item = Result<R>> {
     portions_by(copy_bytes, batches)
 }
 
 /// What a copy of `rows` takes, beyond the slots of an ordinary batch.
-pub(crate) fn copy_bytes(rows: &RecordBatch) -> usize {
-    let slots = rows.num_columns().saturating_sub(FEW_COLUMNS_MAX) * rows.num_rows();
-    slots * SLOT_BYTES + rows.columns().iter().map(long_bytes).sum::<usize>()
+pub(crate) fn copy_bytes(rows: &impl Rows) -> usize {
+    let slots = rows.width().saturating_sub(FEW_COLUMNS_MAX) * rows.count();
+    slots * SLOT_BYTES + (0..rows.width()).map(|column| rows.long_bytes(column)).sum::<usize>()
 }
 
-/// Nothing for a column that surely has only short values.
-fn long_bytes(column: &ArrayRef) -> usize {
-    let is_short = column.as_string_view_opt().is_some_and(|texts| texts.data_buffers().is_empty());
-    if is_short { 0 } else { sizes::all_bytes(column) }
-}
-
-fn portions_by(
-    bytes_made_of: impl Fn(&RecordBatch) -> usize,
-    mut batches: impl Stream<Item = Result<RecordBatch>> + Unpin,
-) -> impl Stream<Item = Result<RecordBatch>> {
-    let (mut pending, mut has_yielded) = (Vec::new(), false);
+fn portions_by<R: Rows>(
+    bytes_made_of: impl Fn(&R) -> usize,
+    mut batches: impl Stream<Item = Result<R>> + Unpin,
+) -> impl Stream<Item = Result<R>> {
+    let (mut pending, mut has_yielded) = (Vec::<R>::new(), false);
     stream::poll_fn(move |context| {
         if !pending.is_empty() && !std::mem::replace(&mut has_yielded, true) && quantum_is_over() {
             return yield_now(context);
@@ -99,10 +93,10 @@ fn portions_by(
             },
         };
         let mut bytes = bytes_made_of(&rows);
-        while bytes > PORTION_BYTES_MAX && rows.num_rows() > 1 {
-            let half = rows.num_rows() / 2;
-            pending.push(rows.slice(half, rows.num_rows() - half));
-            rows = rows.slice(0, half);
+        while bytes > PORTION_BYTES_MAX && rows.count() > 1 {
+            let half = rows.count() / 2;
+            pending.push(rows.part(half, rows.count() - half));
+            rows = rows.part(0, half);
             bytes = bytes_made_of(&rows);
         }
         let fits = if bytes > PORTION_BYTES_MAX { meter::admit(bytes, bytes as f64) } else { Ok(()) };

@@ -3,22 +3,24 @@
 use std::future::ready;
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
+use berth_columns::{Coded, Column, Grain};
 use berth_sql::error::wrap;
 use berth_sql::functions::with_one_nan;
-use berth_types::{RuntimeFilter, batch_bytes};
+use berth_types::RuntimeFilter;
 use bytes::Bytes;
 use datafusion::error::Result;
 use datafusion_proto::bytes::physical_plan_from_bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::streams::generate;
-use super::{BatchStream, Operator, Run, renamed};
+use super::streams::{BATCH_ROWS, generate, slices};
+use super::{BatchStream, ChunkStream, Operator, Run, renamed};
 use crate::Request;
 use crate::bounds::expansion::portions;
 use crate::encoding::{FUNCTIONS, nameless};
 use crate::quantum::pause;
+use crate::waiting::chunk_bytes;
 
 pub(super) struct Input {
     pub index: usize,
@@ -43,33 +45,54 @@ impl Operator for Input {
     }
 
     fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> BatchStream {
-        let mut batches = (run.open)(Request { index: self.index, morsel: None, runtime_filters });
-        if let Some(line) = run.line.clone() {
-            let count =
-                move |rows: &_| line.count(|counts| counts.stats.read_bytes += batch_bytes(rows) as u64);
-            batches = batches.inspect_ok(count).boxed();
-        }
-        let batches = stream::try_unfold((batches, self), async |(mut batches, input)| {
-            while let Some(rows) = batches.try_next().await.map_err(wrap)? {
-                pause().await;
-                if rows.num_rows() > 0 {
-                    return Ok(Some((input.adopt(rows)?, (batches, input))));
-                }
-            }
-            Ok(None)
-        });
-        portions(Box::pin(batches)).boxed()
+        let chunks = self.open(run, runtime_filters, None);
+        let mismatch = |cause| wrap(berth_types::Error::internal(cause));
+        portions(chunks.map(move |chunk| chunk?.to_batch(&self.schema).map_err(mismatch))).boxed()
+    }
+
+    fn start_chunks(
+        self: Arc<Self>,
+        run: &Run,
+        runtime_filters: Vec<RuntimeFilter>,
+        grains: Vec<Grain>,
+    ) -> ChunkStream {
+        let chunks = self.open(run, runtime_filters, Some(grains));
+        portions(chunks.map_ok(|chunk| stream::iter(slices(chunk, BATCH_ROWS).map(Ok))).try_flatten()).boxed()
     }
 }
 
 impl Input {
-    /// Puts its schema on a batch, and makes the batch's NaNs alike.
-    fn adopt(&self, rows: RecordBatch) -> Result<RecordBatch> {
-        let (_, columns, count) = rows.into_parts();
-        let columns = columns.into_iter().map(with_one_nan).collect();
-        let options = RecordBatchOptions::new().with_row_count(Some(count)).with_match_field_names(false);
-        RecordBatch::try_new_with_options(self.schema.clone(), columns, &options)
-            .map_err(|cause| wrap(berth_types::Error::internal(cause)))
+    fn open(
+        &self,
+        run: &Run,
+        runtime_filters: Vec<RuntimeFilter>,
+        grains: Option<Vec<Grain>>,
+    ) -> ChunkStream {
+        let mut chunks = (run.open)(Request { index: self.index, morsel: None, runtime_filters, grains });
+        if let Some(line) = run.line.clone() {
+            let count =
+                move |chunk: &_| line.count(|counts| counts.stats.read_bytes += chunk_bytes(chunk) as u64);
+            chunks = chunks.inspect_ok(count).boxed();
+        }
+        let chunks = stream::try_unfold(chunks, async |mut chunks| {
+            while let Some(mut chunk) = chunks.try_next().await.map_err(wrap)? {
+                pause().await;
+                if chunk.rows > 0 {
+                    chunk.columns.iter_mut().for_each(make_nans_alike);
+                    return Ok(Some((chunk, chunks)));
+                }
+            }
+            Ok(None)
+        });
+        chunks.boxed()
+    }
+}
+
+fn make_nans_alike(column: &mut Column) {
+    if let Column::Plain(values) | Column::Coded(Coded { entries: values, .. }) = column
+        && values.data_type().is_floating()
+    {
+        *values = with_one_nan(values.clone());
     }
 }
 

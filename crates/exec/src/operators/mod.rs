@@ -43,13 +43,15 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{Schema, SchemaRef};
+use berth_columns::{Chunk, Grain};
 use berth_types::{RuntimeFilter, batch_bytes};
 use datafusion::error::Result;
 use datafusion::physical_expr::expressions::{CastExpr, Column};
 use datafusion::physical_expr::{PhysicalExpr, PhysicalSortExpr};
 use datafusion::scalar::ScalarValue;
+use futures::{StreamExt, TryStreamExt};
 
-pub(crate) use self::streams::BatchStream;
+pub(crate) use self::streams::{BatchStream, ChunkStream};
 use crate::bounds::expression::room_for;
 use crate::encoding::{EncodedExpr, Functions};
 use crate::run::Run;
@@ -66,6 +68,17 @@ pub(crate) trait Operator: Send + Sync {
 
     /// Rows that any of `runtime_filters` rejects may be left out.
     fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> BatchStream;
+
+    /// The same rows, for a reader that works on stored forms. `grains` says how finely it reads each column.
+    #[allow(dead_code)]
+    fn start_chunks(
+        self: Arc<Self>,
+        run: &Run,
+        runtime_filters: Vec<RuntimeFilter>,
+        _grains: Vec<Grain>,
+    ) -> ChunkStream {
+        self.start(run, runtime_filters).map_ok(Chunk::from).boxed()
+    }
 }
 
 pub(crate) fn compile(

@@ -21,8 +21,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
+use berth_columns::Chunk;
 use berth_types::RuntimeFilter;
 use futures::{StreamExt, TryStreamExt};
 
@@ -89,7 +89,7 @@ fn over(run: &Run, morsel: Range<usize>, rows_read: &Arc<AtomicUsize>) -> Run {
     let (open, rows_read) = (run.open.clone(), rows_read.clone());
     let open = move |request| {
         let rows_read = rows_read.clone();
-        let count = move |rows: &RecordBatch| _ = rows_read.fetch_add(rows.num_rows(), Relaxed);
+        let count = move |chunk: &Chunk| _ = rows_read.fetch_add(chunk.rows, Relaxed);
         open(Request { morsel: Some(morsel.clone()), ..request }).inspect_ok(count).boxed()
     };
     Run { open: Arc::new(open), partitions: None, states, ..run.clone() }

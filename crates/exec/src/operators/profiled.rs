@@ -5,11 +5,15 @@ use std::task::Poll;
 use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
+use berth_columns::Grain;
 use berth_types::RuntimeFilter;
+use datafusion::error::Result;
+use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
 use rustix::time::{ClockId, clock_gettime};
 
-use super::{BatchStream, Operator, Run};
+use super::{BatchStream, ChunkStream, Operator, Run};
+use crate::rows::Rows;
 
 pub(super) struct Profiled {
     pub operator: Arc<dyn Operator>,
@@ -26,18 +30,36 @@ impl Operator for Profiled {
     }
 
     fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> BatchStream {
-        let Some(above) = run.line.clone() else { return self.operator.clone().start(run, runtime_filters) };
+        self.profile(run, |run| self.operator.clone().start(run, runtime_filters))
+    }
+
+    fn start_chunks(
+        self: Arc<Self>,
+        run: &Run,
+        runtime_filters: Vec<RuntimeFilter>,
+        grains: Vec<Grain>,
+    ) -> ChunkStream {
+        self.profile(run, |run| self.operator.clone().start_chunks(run, runtime_filters, grains))
+    }
+}
+
+impl Profiled {
+    fn profile<R: Rows>(
+        &self,
+        run: &Run,
+        start: impl FnOnce(&Run) -> BoxStream<'static, Result<R>>,
+    ) -> BoxStream<'static, Result<R>> {
+        let Some(above) = run.line.clone() else { return start(run) };
         let line = above.other(self.line);
         line.count(|counts| counts.stats.starts += 1);
-        let mut batches =
-            self.operator.clone().start(&Run { line: Some(line.clone()), ..run.clone() }, runtime_filters);
+        let mut batches = start(&Run { line: Some(line.clone()), ..run.clone() });
         let batches = stream::poll_fn(move |context| {
             let (before, polled) = (cpu_time(), batches.poll_next_unpin(context));
             let used = cpu_time() - before;
             line.count(|counts| {
                 counts.cpu_time += used;
                 counts.stats.rows +=
-                    if let Poll::Ready(Some(Ok(rows))) = &polled { rows.num_rows() as u64 } else { 0 };
+                    if let Poll::Ready(Some(Ok(rows))) = &polled { rows.count() as u64 } else { 0 };
             });
             if !line.is_first() {
                 above.count(|counts| counts.inputs_cpu_time += used);

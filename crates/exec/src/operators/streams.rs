@@ -4,29 +4,33 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use arrow::array::RecordBatch;
+use berth_columns::Chunk;
 use datafusion::error::Result;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 
 use crate::quantum::pause;
+use crate::rows::Rows;
 
 pub(super) const BATCH_ROWS: usize = 8192;
 
 /// An operator's output. No batch is empty, so `1 / 0` fails only where a row reaches it.
 pub(crate) type BatchStream = BoxStream<'static, Result<RecordBatch>>;
+/// Likewise. A chunk has at most [`BATCH_ROWS`], and is a [portion](crate::bounds::expansion), as a batch is.
+pub(crate) type ChunkStream = BoxStream<'static, Result<Chunk>>;
 
-pub(super) struct Output(Arc<Mutex<Option<RecordBatch>>>);
+pub(super) struct Output<R = RecordBatch>(Arc<Mutex<Option<R>>>);
 
 /// An input, to which a batch can be given back.
-pub(super) struct Reader {
-    first: Option<RecordBatch>,
+pub(super) struct Reader<R = RecordBatch> {
+    first: Option<R>,
     /// `None` once it has ended.
-    rest: Option<BatchStream>,
+    rest: Option<BoxStream<'static, Result<R>>>,
 }
 
 /// The batches that `work` gives. It runs only while one is asked for.
-pub(super) fn generate<F>(work: impl FnOnce(Output) -> F) -> BatchStream
+pub(super) fn generate<R: Rows, F>(work: impl FnOnce(Output<R>) -> F) -> BoxStream<'static, Result<R>>
 where
     F: Future<Output = Result<()>> + Send + 'static,
 {
@@ -47,17 +51,17 @@ where
 }
 
 /// `rows`, so many at a time.
-pub(super) fn slices(rows: RecordBatch, rows_max: usize) -> impl Iterator<Item = RecordBatch> {
-    let count = rows.num_rows();
-    (0..count).step_by(rows_max).map(move |start| match count <= rows_max {
-        true => rows.clone(),
-        false => rows.slice(start, rows_max.min(count - start)),
+pub(super) fn slices<R: Rows>(rows: R, rows_max: usize) -> impl Iterator<Item = R> {
+    let (count, mut rows) = (rows.count(), Some(rows));
+    (0..count).step_by(rows_max).filter_map(move |start| match count <= rows_max {
+        true => rows.take(),
+        false => Some(rows.as_ref()?.part(start, rows_max.min(count - start))),
     })
 }
 
-impl Output {
+impl<R: Rows> Output<R> {
     /// Gives any number of rows, in batches, and yields if the quantum is over.
-    pub async fn give(&self, rows: RecordBatch) {
+    pub async fn give(&self, rows: R) {
         for rows in slices(rows, BATCH_ROWS) {
             *self.0.lock() = Some(rows);
             futures::pending!();
@@ -66,12 +70,12 @@ impl Output {
     }
 }
 
-impl Reader {
-    pub fn new(batches: BatchStream) -> Reader {
+impl<R: Rows> Reader<R> {
+    pub fn new(batches: BoxStream<'static, Result<R>>) -> Reader<R> {
         Reader { first: None, rest: Some(batches) }
     }
 
-    pub async fn next(&mut self) -> Result<Option<RecordBatch>> {
+    pub async fn next(&mut self) -> Result<Option<R>> {
         self.has_more().await?;
         Ok(self.first.take())
     }
@@ -86,8 +90,8 @@ impl Reader {
         Ok(self.first.is_some())
     }
 
-    pub fn put_back(&mut self, rows: RecordBatch) {
+    pub fn put_back(&mut self, rows: R) {
         assert!(self.first.is_none(), "only the last batch can be put back");
-        self.first = Some(rows).filter(|rows| rows.num_rows() > 0);
+        self.first = Some(rows).filter(|rows| rows.count() > 0);
     }
 }

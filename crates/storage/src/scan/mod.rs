@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use arrow::array::RecordBatch;
+use berth_columns::{Chunk, Grain};
 use berth_types::{Code, Result, RuntimeFilter, Scan, SkewSplit, TableId};
 use smallvec::SmallVec;
 
@@ -180,6 +181,15 @@ impl Scanner {
             }
         }
         self
+    }
+
+    /// With `grains`, one for each of its columns, [`Scanner::poll_chunk`] may give stored forms.
+    pub fn for_grains(self, _grains: Option<Vec<Grain>>) -> Scanner {
+        self
+    }
+
+    pub fn poll_chunk(&mut self, context: &mut Context) -> Poll<Option<Result<Chunk>>> {
+        self.poll_next(context).map_ok(Chunk::from)
     }
 
     pub fn poll_next(&mut self, context: &mut Context) -> Poll<Option<Result<RecordBatch>>> {

@@ -18,8 +18,10 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
+use berth_columns::{Chunk, Grain};
 use berth_exchange::{Buffer, Builder, Router, Selection};
-use berth_exec::{Batches, MEMORY_WAIT_MAX, Partitions, Request, RunContext, Transit};
+use berth_exec::{Chunks, MEMORY_WAIT_MAX, Partitions, Request, RunContext, Transit, chunk_bytes};
+use berth_storage::Scanner;
 use berth_types::{
     Assignment, Bucket, Code, Input, Result, RuntimeFilter, Scan, SkewSplit, SplitBy, batch_bytes,
 };
@@ -159,9 +161,9 @@ impl Drivers {
         let sink = sink.map(|sink| (sink, assignment.clone()));
         let states = self.state_source(&assignment);
         let (drivers, counter) = (self.clone(), read_bytes.clone());
-        let open = move |Request { index, morsel, runtime_filters }| {
+        let open = move |Request { index, morsel, runtime_filters, grains }| {
             let counter = counter.clone();
-            let count = move |batch: &_| _ = counter.fetch_add(batch_bytes(batch) as u64, Relaxed);
+            let count = move |chunk: &_| _ = counter.fetch_add(chunk_bytes(chunk) as u64, Relaxed);
             let morsel = morsel.map(|morsel| Assignment::of(assignment.whole[morsel].iter().copied()));
             let rows = drivers.input(
                 index,
@@ -169,6 +171,7 @@ impl Drivers {
                 morsel.as_ref().unwrap_or(&assignment),
                 drivers.is_only_driver && morsel.is_none(),
                 runtime_filters,
+                grains,
             );
             rows.inspect_ok(count).boxed()
         };
@@ -216,7 +219,8 @@ impl Drivers {
         assignment: &Assignment,
         is_everything: bool,
         runtime_filters: Vec<RuntimeFilter>,
-    ) -> Batches {
+        grains: Option<Vec<Grain>>,
+    ) -> Chunks {
         let program = &self.prepared.program;
         match (local, &program.inputs[index]) {
             (LocalInput::Buckets(buckets, contents), Input::Scan(scan)) => {
@@ -242,17 +246,25 @@ impl Drivers {
                         let (batches, by) =
                             (attempt.batches_of(scanner.through(runtime_filters)), by.clone());
                         return batches
-                            .map(move |batch| berth_exchange::keep_skew_split(&batch?, &by, own))
+                            .map(move |batch| {
+                                berth_exchange::keep_skew_split(&batch?, &by, own).map(Chunk::from)
+                            })
                             .boxed();
                     }
                     _ => scanner,
                 };
-                attempt.batches_of(scanner.through(runtime_filters)).boxed()
+                attempt
+                    .scanned(
+                        scanner.through(runtime_filters).for_grains(grains),
+                        Scanner::poll_chunk,
+                        |chunk| chunk.rows,
+                    )
+                    .boxed()
             }
             (LocalInput::View(input), Input::Scan(scan @ Scan { view: Some(view), .. })) => {
                 assert!(assignment.skew_splits.is_empty() || *program.split_by(index) == SplitBy::Repeat);
                 let wanted = buckets_to_read(&view.stored, assignment, is_everything, &runtime_filters);
-                input.read(&self.attempt, (scan, view), wanted, runtime_filters)
+                input.read(&self.attempt, (scan, view), wanted, runtime_filters).map_ok(Chunk::from).boxed()
             }
             (LocalInput::Rows(rows), input) if input.is_partitioned() => {
                 // Only the attempt's own splits were fetched, so one without siblings has all that is here.
@@ -265,11 +277,11 @@ impl Drivers {
                 };
                 let selection = (!is_everything).then(|| Selection::new(assignment, split_by));
                 stream::iter(rows.clone().read_within(selection, self.attempt.hold()))
-                    .map_ok(berth_exchange::without_partitions)
+                    .map_ok(|batch| berth_exchange::without_partitions(batch).into())
                     .boxed()
             }
             (LocalInput::Rows(rows), _) => {
-                stream::iter(rows.clone().read_within(None, self.attempt.hold())).boxed()
+                stream::iter(rows.clone().read_within(None, self.attempt.hold())).map_ok(Chunk::from).boxed()
             }
             (LocalInput::Buckets(..) | LocalInput::View(_), _) => {
                 unreachable!("buckets are read for scans alone")

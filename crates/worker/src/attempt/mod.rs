@@ -8,7 +8,7 @@ mod write;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::task::Poll;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
@@ -266,14 +266,23 @@ impl Attempt {
 
     /// Counts the scan's rows, its memory, its reads and its waits for the disk.
     fn batches_of(self: &Arc<Self>, scanner: Scanner) -> impl Stream<Item = Result<RecordBatch>> + use<> {
+        self.scanned(scanner, Scanner::poll_next, RecordBatch::num_rows)
+    }
+
+    fn scanned<R>(
+        self: &Arc<Self>,
+        scanner: Scanner,
+        poll: fn(&mut Scanner, &mut Context) -> Poll<Option<Result<R>>>,
+        count: fn(&R) -> usize,
+    ) -> impl Stream<Item = Result<R>> + use<R> {
         let mut scanner = scanner.charged_to(self.disk.clone()).within(self.hold());
         let (attempt, mut wait) = (self.clone(), None);
         stream::poll_fn(move |context| {
             drop(wait.take());
-            let polled = scanner.poll_next(context);
+            let polled = poll(&mut scanner, context);
             match &polled {
                 Poll::Ready(Some(Ok(batch))) => {
-                    _ = attempt.scanned_rows.fetch_add(batch.num_rows() as u64, Relaxed)
+                    _ = attempt.scanned_rows.fetch_add(count(batch) as u64, Relaxed)
                 }
                 Poll::Ready(_) => {}
                 Poll::Pending => wait = Some(attempt.worker.cpu.wait_for_disk()),

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use berth_exec::{Batches, Request, StateSource};
+use berth_exec::{Chunks, Request, StateSource};
 use berth_partials::Slice;
 use berth_storage::Contents;
 use berth_types::{Assignment, Bucket, Caching, Input, Program};
@@ -55,13 +55,13 @@ impl berth_partials::Driver for Drivers {
         }
     }
 
-    fn open(&self, Request { index, morsel, runtime_filters }: Request, slice: &Slice) -> Batches {
+    fn open(&self, Request { index, morsel, runtime_filters, grains }: Request, slice: &Slice) -> Chunks {
         assert!(morsel.is_none(), "a slice is read in one piece");
         let assignment = Assignment::of(slice.buckets.iter().copied());
         if index != slice.scan {
-            return self.input(index, &self.inputs[index], &assignment, false, runtime_filters);
+            return self.input(index, &self.inputs[index], &assignment, false, runtime_filters, grains);
         }
         let sliced = LocalInput::Buckets(slice.buckets.clone(), slice.contents.clone());
-        self.input(index, &sliced, &assignment, true, runtime_filters)
+        self.input(index, &sliced, &assignment, true, runtime_filters, grains)
     }
 }

@@ -11,6 +11,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
+use berth_columns::Chunk;
 use berth_sql::error;
 use berth_sql::error::wrap;
 use berth_types::{RuntimeFilter, Test};
@@ -92,7 +93,7 @@ impl Started {
     }
 
     fn merge_by(&self, form: &Arc<Aggregate>, states: Batches) -> BatchStream {
-        let states = Mutex::new(Some(states));
+        let states = Mutex::new(Some(states.map_ok(Chunk::from).boxed()));
         self.start(form, Arc::new(move |_| states.lock().take().expect("an aggregate opens its input once")))
     }
 }

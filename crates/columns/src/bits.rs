@@ -1,0 +1,72 @@
+//! Masks, which have a bit for each row.
+
+use arrow::buffer::{BooleanBuffer, Buffer};
+
+/// Vectorised, if `passes` has no branch.
+#[inline(always)]
+pub fn test<T: Copy>(items: &[T], passes: impl Fn(T) -> bool + Copy) -> BooleanBuffer {
+    let mut words = vec![0u64; items.len().div_ceil(64)];
+    crate::simd!({
+        let (passes, (whole, rest)) = (passes, items.as_chunks::<64>());
+        for (word, items) in words.iter_mut().zip(whole) {
+            *word = test_word(items, passes);
+        }
+        if let Some(last) = words.get_mut(whole.len()) {
+            *last = test_word(rest, passes);
+        }
+    });
+    BooleanBuffer::new(Buffer::from_vec(words), 0, items.len())
+}
+
+#[inline(always)]
+fn test_word<T: Copy>(items: &[T], passes: impl Fn(T) -> bool) -> u64 {
+    let (mut bytes, mut word) = ([0u8; 64], [0u8; 8]);
+    for (byte, item) in bytes.iter_mut().zip(items) {
+        *byte = u8::from(passes(*item));
+    }
+    for (bits, eight) in word.iter_mut().zip(bytes.as_chunks().0) {
+        // The product has the low bits of eight bytes side by side in its top one.
+        *bits = (u64::from_le_bytes(*eight).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
+    }
+    u64::from_le_bytes(word)
+}
+
+pub fn all(truth: bool, rows: usize) -> BooleanBuffer {
+    if truth { BooleanBuffer::new_set(rows) } else { BooleanBuffer::new_unset(rows) }
+}
+
+/// The first row is the lowest bit of the first word. Bits past the last row are clear.
+pub fn words(mask: &BooleanBuffer) -> Vec<u64> {
+    mask.bit_chunks().iter_padded().collect()
+}
+
+/// The rows whose bits are set.
+pub fn positions(mask: &BooleanBuffer) -> Vec<u32> {
+    /// For each byte, the positions of its bits.
+    static OF_BYTE: [[u8; 8]; 256] = {
+        let (mut table, mut at) = ([[0; 8]; 256], 0usize);
+        while at < 256 * 8 {
+            let (byte, bit) = (at / 8, at % 8);
+            table[byte][(byte % (1 << bit)).count_ones() as usize] = bit as u8;
+            at += 1;
+        }
+        table
+    };
+    let (words, count) = (words(mask), mask.count_set_bits());
+    let mut rows = vec![0u32; count + 8];
+    crate::simd!({
+        let (rows, mut found) = (&mut rows[..], 0usize);
+        for (at, word) in words.iter().enumerate().filter(|(_, word)| **word != 0) {
+            let mut first = (at as u32).wrapping_mul(64);
+            for byte in word.to_le_bytes() {
+                // All eight are written, and as many are counted as are right.
+                for (row, bit) in rows[found..][..8].iter_mut().zip(&OF_BYTE[usize::from(byte)]) {
+                    *row = first | u32::from(*bit);
+                }
+                (found, first) = (found.wrapping_add(byte.count_ones() as usize), first.wrapping_add(8));
+            }
+        }
+    });
+    rows.truncate(count);
+    rows
+}

@@ -1,0 +1,51 @@
+//! How finely a column's readers tell its values apart, so that a scan need not decode what makes no difference.
+
+use arrow::datatypes::{DataType, TimeUnit};
+use chrono::{Datelike, NaiveDate};
+
+const MINUTE_US: i64 = 60_000_000;
+const DAY_US: i64 = 1440 * MINUTE_US;
+
+/// An input may give, in place of a value, any other that is [alike](Grain::are_alike). NULLs stay where they are.
+///
+/// The finest comes first, and each divides the later ones. So two readers together need the `min` of theirs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Grain {
+    Exact,
+    /// These five are periods of a date or a timestamp, in UTC.
+    Minute,
+    Hour,
+    Day,
+    Month,
+    Year,
+    /// Only whether it is NULL.
+    Presence,
+}
+
+impl Grain {
+    /// Whether all the values from `least` to `greatest` are, in a column of this `kind`.
+    pub fn are_alike(self, kind: &DataType, least: i64, greatest: i64) -> bool {
+        let are_in_one = |length: i64| least.div_euclid(length) == greatest.div_euclid(length);
+        let date = |time: i64| {
+            NaiveDate::from_epoch_days(time.div_euclid(Grain::Day.length(kind)?).try_into().ok()?)
+        };
+        match self {
+            Grain::Presence => true,
+            Grain::Month | Grain::Year if let Some((first, last)) = date(least).zip(date(greatest)) => {
+                first.year() == last.year() && (self == Grain::Year || first.month() == last.month())
+            }
+            _ => are_in_one(self.length(kind).unwrap_or(1)),
+        }
+    }
+
+    /// Of its period, or of a day if that is shorter, in the units of a column of time.
+    pub fn length(self, kind: &DataType) -> Option<i64> {
+        match (kind, self) {
+            (DataType::Date32, _) | (DataType::Timestamp(..), Grain::Exact) => Some(1),
+            (DataType::Timestamp(TimeUnit::Microsecond, _), Grain::Minute) => Some(MINUTE_US),
+            (DataType::Timestamp(TimeUnit::Microsecond, _), Grain::Hour) => Some(60 * MINUTE_US),
+            (DataType::Timestamp(TimeUnit::Microsecond, _), _) => Some(DAY_US),
+            _ => None,
+        }
+    }
+}
