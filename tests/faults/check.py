@@ -10,6 +10,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 import bank
+import hauling
 import history
 import lapsing
 import versions
@@ -107,6 +108,10 @@ def exact_expiry(record):
     return lapsing.breaches(record.events["lapsing"])
 
 
+def exact_large_writes(record):
+    return hauling.breaches(record.events["hauling"])
+
+
 def clear_errors(record):
     for request in record.requests:
         error = request.get("error")
@@ -186,6 +191,7 @@ CHECKS = [
     exact_books,
     changing_rows,
     exact_expiry,
+    exact_large_writes,
     clear_errors,
     no_hang,
     availability,
@@ -225,6 +231,7 @@ def summary(record):
         sum("confirmed" in it for it in record.events["lapsing"]),
     )
     yield f"{seals} seals installed, and {batches} batches of old rows expired"
+    yield f"writes on workers: {dict(Counter(it['outcome'] for it in record.events['hauling'] if 'outcome' in it))}"
     for (what, when), requests in sorted(record.successes().items()):
         seconds = sorted(request["ended"] - request["at"] for request in requests)
         errors = dict(Counter(request["error"] for request in requests if "error" in request))

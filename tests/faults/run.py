@@ -19,6 +19,7 @@ import books
 import check
 import clients
 import dashboards
+import hauling
 import lapsing
 import machines
 import schedule
@@ -104,6 +105,7 @@ def _take_census(cluster, recorder, name, options):
                 teller.read(table, census=True)
             teller.close()
     lapsing.take_census(cluster, recorder)
+    hauling.take_census(cluster, recorder)
 
 
 def _count_seals(cluster, recorder):
@@ -127,7 +129,7 @@ def _exercise(cluster, folder, recorder, options, disturb):
     counts = {clients.read: options.clients, clients.write: options.writers, bank.serve: options.tellers}
     with clients.running(folder, cluster.coordinators, reference, counts, options.seed):
         time.sleep(2)
-        with lapsing.running(cluster, recorder):
+        with lapsing.running(cluster, recorder), hauling.running(cluster, recorder):
             disturb(cluster, recorder, options)
     seconds, left = abandon.seconds_until_free(cluster.workers, now())
     recorder.write("idle", seconds=seconds, left=left)
