@@ -457,7 +457,8 @@ impl Coordinator {
 /// A view costs the workers a write, so a transaction that only adds rows never takes one.
 fn needs_view(planned: &Planned, writes: &Transaction, request: &Request, base: &Snapshot) -> bool {
     let is_checked = match planned.change.as_ref().map(|change| change.kind) {
-        None | Some(Kind::Insert) => false,
+        None => false,
+        Some(Kind::Insert) => planned.change.iter().any(|change| !change.overwritten.is_empty()),
         // It may be blind only if it is as good at its commit as when it ran: nothing comes between the two, and its
         // rows were computed from no table.
         Some(Kind::Upsert) => {

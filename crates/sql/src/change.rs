@@ -30,6 +30,8 @@ pub struct Change {
     pub needs: Needs,
     /// Whether its new rows are the old ones, and are only there to conflict with other transactions'.
     pub only_locks: bool,
+    /// The times of the partitions that an INSERT OVERWRITE drops first, and that all its rows must be in.
+    pub overwritten: Vec<Range<i64>>,
 }
 
 /// The privileges that a statement needs on its table, whether or not any row comes to use them.

@@ -340,7 +340,7 @@ impl Store {
             _ if replicas.get(&new.key).is_some_and(|it| it.segments.contains_key(&new.id)) => {
                 Purpose::Replace
             }
-            Some(Operation::Delete | Operation::Expire) => Purpose::Delete,
+            Some(Operation::Delete | Operation::Expire | Operation::DropPartitions) => Purpose::Delete,
             _ => Purpose::Growth,
         };
         let least = segments.iter().map(own_purpose).min();

@@ -24,6 +24,8 @@ pub enum Operation {
     Delete,
     /// Its one row has only the partition column, and deletes every row in which that is less.
     Expire,
+    /// Likewise, but its rows are pairs. Each deletes the rows from its first time until before its second.
+    DropPartitions,
 }
 
 /// How a change finds the row that it is about.
@@ -42,6 +44,10 @@ pub struct KeyColumn {
     pub position: usize,
     /// As [`Column::missing`].
     pub missing: Option<Constant>,
+}
+
+impl Operation {
+    pub const DROP_PARTITIONS_SINCE_FEATURE_VERSION: u32 = 6;
 }
 
 impl Key {

@@ -15,6 +15,7 @@ mod ids;
 mod link;
 mod manifest;
 
+mod named_partitions;
 mod operator_stats;
 mod partials;
 mod partitioning;
@@ -44,6 +45,7 @@ pub use ids::{
 };
 pub use link::{Depth, Link};
 pub use manifest::{Manifest, Sealed, SealedFile, Seals};
+pub use named_partitions::times_meet;
 pub use operator_stats::OperatorStats;
 pub use partials::{Caching, PartialCounts, UNIT_ROWS_MIN};
 pub use partitioning::{PartitionInterval, Retention, TimePartitions};

@@ -69,7 +69,7 @@ impl TimePartitions {
     }
 }
 
-fn per_day(kind: ColumnType) -> i64 {
+pub(crate) fn per_day(kind: ColumnType) -> i64 {
     if kind == ColumnType::Date { 1 } else { MICROSECONDS_PER_DAY }
 }
 

@@ -92,10 +92,10 @@ impl Additions {
                 let made = self.ordinals.entry(key).or_default();
                 let ordinal = std::mem::replace(made, *made + 1);
                 numbered.push(StagedSegment { key, ordinal, bytes });
-                let is_delete = matches!(write, Write::Delete(_));
+                let is_delete = write.is_delete();
                 names.push(SegmentName { bucket, ordinal, is_delete, rows, arrow_bytes });
             }
-            let read = if let Write::Delete(read) = &write { read.as_ref() } else { None };
+            let read = write.read();
             let only_appends = matches!(write, Write::Append);
             self.enter_named(
                 Origin { table: &table, statement, read, only_appends },

@@ -13,17 +13,14 @@ use std::time::{Duration, Instant};
 use arrow::array::{Int64Array, RecordBatch};
 use arrow::compute::cast;
 use berth_catalog::Edit;
-use berth_storage::segment;
-use berth_types::{
-    Effect, Error, Key, KeyColumn, Operation, Result, Table, TableId, TableState, TimePartitions,
-};
+use berth_types::{Error, Operation, Result, Table, TableId, TableState, TimePartitions};
 use chrono::{DateTime, Utc};
 use rustc_hash::FxHashMap;
 
 use crate::Context;
-use crate::rows::Write;
+use crate::rows::{Run, Write};
 use crate::runner::{self, Contents, Terms};
-use crate::segments::{Encoded, Segment};
+use crate::segments::encode_times;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A table that is due again and again rests twice as long each time, up to this.
@@ -67,16 +64,11 @@ async fn expire(
     partitioning: TimePartitions,
     kept_from: i64,
 ) -> Result<()> {
-    let bytes = encode(table, partitioning.column, kept_from)?;
-    let segment = |bucket| Segment { bucket, rows: 0, arrow_bytes: 0, bytes: bytes.clone() };
-    let segments = (0..table.buckets()).map(segment).collect();
-    let encoded = vec![Encoded {
-        table: table.clone(),
-        write: Write::Expire,
-        statement: 0,
-        segments,
-        columns: Vec::new(),
-    }];
+    let time = cast(&Int64Array::from(vec![kept_from]), &table.columns[partitioning.column].kind.arrow());
+    let row =
+        time.and_then(|time| RecordBatch::try_from_iter([("kept_from", time)])).map_err(Error::internal)?;
+    let run = Run { table: table.clone(), write: Write::Expire, statement: 0, batches: Vec::new() };
+    let encoded = vec![encode_times(&run, Operation::Expire, &row)?];
     let terms =
         Terms { edits: vec![Edit::Expire { table: table.id, partitioning, kept_from }], ..Terms::default() };
     let version =
@@ -85,12 +77,4 @@ async fn expire(
             .version;
     tracing::info!(table = table.name, %version, "expired old partitions");
     Ok(())
-}
-
-fn encode(table: &Table, column: usize, kept_from: i64) -> Result<bytes::Bytes> {
-    let time = cast(&Int64Array::from(vec![kept_from]), &table.columns[column].kind.arrow())
-        .map_err(Error::internal)?;
-    let key = Key { columns: vec![KeyColumn { position: column, missing: None }], ..Key::of(table) };
-    let row = RecordBatch::try_from_iter([("kept_from", time)]).map_err(Error::internal)?;
-    segment::encode_change(table, Effect { operation: Operation::Expire, key }, &row)
 }

@@ -37,7 +37,9 @@ pub(crate) enum Write {
     Feed,
     /// The table's [identity](Table::identity). They were read at this version, which a worker is not told.
     Delete(Option<Arc<Pinned>>),
-    /// None: an expiry has no run, but the same segment for every bucket.
+    /// The partition column, with the bounds of some partitions. Its statement read this version.
+    DropPartitions(Arc<Pinned>),
+    /// None: an expiry waits in no buffer, and is the same segment for every bucket.
     Expire,
 }
 
@@ -83,6 +85,15 @@ impl Rows {
         Rows::of(table, Write::Delete(read), statement, keys.columns().to_vec())
     }
 
+    pub fn dropped(
+        table: &Arc<Table>,
+        statement: u32,
+        bounds: &RecordBatch,
+        read: Arc<Pinned>,
+    ) -> Result<Rows> {
+        Rows::of(table, Write::DropPartitions(read), statement, bounds.columns().to_vec())
+    }
+
     fn of(table: &Arc<Table>, write: Write, statement: u32, columns: Vec<ArrayRef>) -> Result<Rows> {
         let kinds = write.positions(table).into_iter().map(|position| table.columns[position].kind);
         let kinds = kinds.chain(matches!(write, Write::Feed).then_some(ColumnType::Boolean));
@@ -108,6 +119,9 @@ impl Rows {
         let mut pieces = Vec::new();
         for mut run in self.runs {
             for batch in std::mem::take(&mut run.batches) {
+                // Bounds come in pairs.
+                let bytes_max =
+                    if matches!(run.write, Write::DropPartitions(_)) { usize::MAX } else { bytes_max };
                 for rows in cut_by_bytes(row_bytes(batch.columns(), batch.num_rows()), bytes_max as u64) {
                     pieces.push(Rows::of_batch(run.clone(), batch.slice(rows.start, rows.len())));
                 }
@@ -167,16 +181,29 @@ impl Rows {
 
 impl Run {
     pub fn is_delete(&self) -> bool {
-        matches!(self.write, Write::Delete(_))
+        self.write.is_delete()
     }
 }
 
 impl Write {
+    /// Whether it deletes what its statement has read.
+    pub fn is_delete(&self) -> bool {
+        matches!(self, Write::Delete(_) | Write::DropPartitions(_))
+    }
+
+    pub fn read(&self) -> Option<&Arc<Pinned>> {
+        match self {
+            Write::Delete(Some(read)) | Write::DropPartitions(read) => Some(read),
+            _ => None,
+        }
+    }
+
     /// Of the table's columns that its batches have.
     pub fn positions(&self, table: &Table) -> Vec<usize> {
         match self {
             Write::Append | Write::Feed => (0..table.columns.len()).collect(),
             Write::Delete(_) => table.identity(),
+            Write::DropPartitions(_) => table.partitioning.iter().map(|it| it.column).collect(),
             Write::Expire => Vec::new(),
         }
     }

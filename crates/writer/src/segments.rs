@@ -13,7 +13,7 @@ use arrow::compute::{concat_batches, max, min, take, take_record_batch};
 use arrow::datatypes::*;
 use berth_catalog::ColumnSummary;
 use berth_storage::segment;
-use berth_types::{Bucket, Effect, Error, Key, Layout, Operation, Result, Table, hash};
+use berth_types::{Bucket, Effect, Error, Key, KeyColumn, Layout, Operation, Result, Table, hash};
 use bytes::Bytes;
 use rayon::ThreadPool;
 use rayon::prelude::*;
@@ -86,6 +86,9 @@ impl Encoder {
 
 fn encode_run(mut run: Run) -> Result<Vec<Encoded>> {
     let batches = std::mem::take(&mut run.batches);
+    if let Write::DropPartitions(_) = run.write {
+        return batches.iter().map(|bounds| encode_times(&run, Operation::DropPartitions, bounds)).collect();
+    }
     let ordered = batches.into_par_iter().map(|batch| order(&run, batch)).collect::<Result<Vec<_>>>()?;
     let encode = |buckets| {
         let stripe = Stripe::gather(&run, &ordered, buckets)?;
@@ -93,6 +96,23 @@ fn encode_run(mut run: Run) -> Result<Vec<Encoded>> {
         stripe.finish(segments.collect::<Result<_>>()?)
     };
     stripes(&ordered).into_par_iter().with_max_len(1).map(encode).collect()
+}
+
+/// The same segment for every bucket, with values of the partition column.
+pub(crate) fn encode_times(run: &Run, operation: Operation, times: &RecordBatch) -> Result<Encoded> {
+    let Run { table, write, statement, .. } = run.clone();
+    let columns =
+        table.partitioning.iter().map(|it| KeyColumn { position: it.column, missing: None }).collect();
+    let bytes =
+        segment::encode_change(&table, Effect { operation, key: Key { columns, ..Key::of(&table) } }, times)?;
+    let segment = |bucket| Segment { bucket, rows: 0, arrow_bytes: 0, bytes: bytes.clone() };
+    Ok(Encoded {
+        segments: (0..table.buckets()).map(segment).collect(),
+        table,
+        write,
+        statement,
+        columns: Vec::new(),
+    })
 }
 
 /// As [`Encoder::encode`], on the caller's thread. It yields after each step.
@@ -222,7 +242,7 @@ fn encode_chunk(Run { table, write, .. }: &Run, bucket: Bucket, rows: &RecordBat
         Write::Append if table.primary_key.is_empty() => Ok(vec![encode(None, rows)?]),
         Write::Append => Ok(vec![encode(effect(Operation::Insert, Key::of(table)), rows)?]),
         Write::Delete(_) => Ok(vec![encode(effect(Operation::Delete, Key::of(table)), rows)?]),
-        Write::Expire => unreachable!("an expiry has no run"),
+        Write::Expire | Write::DropPartitions(_) => unreachable!("times go to every bucket"),
         Write::Feed => {
             let key = Key::versioned(table);
             let (tombstones, rows) = feed::reduce(&key, rows)?;

@@ -52,6 +52,15 @@ pub fn repaired(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             {
                 vec![]
             }
+            // It would take PARTITION for the alias of the table, whose name has a few tokens at most.
+            word if is_word(word, "partition")
+                && matches!(next, Token::LParen)
+                && (1..8).any(|back| done.has_before(back, &["insert", "overwrite"]))
+                && !done.has_before(1, &["as"])
+                && let Some(name @ Token::Word(_)) = done.0.last().map(|last| last.token.clone()) =>
+            {
+                vec![Token::make_keyword("AS"), name, token]
+            }
             // It takes no brackets in `FETCH FIRST (n) ROWS ONLY`.
             word if is_word(word, "only") && done.fetch_as_limit() => vec![],
             word if is_word(word, "nothing") && done.ends_with(&["then", "do"]) => {

@@ -44,6 +44,7 @@ impl Session {
                 .error(format!("\"{name}\" is a {}, and can only be renamed", before.kind())));
         }
         let (mut after, mut layout_options) = (Table::clone(&before), Vec::new());
+        let mut first_days = Vec::new();
         for mut alteration in alterations.iter().cloned() {
             match &mut alteration {
                 Alteration::AddColumn { column, .. } => {
@@ -75,6 +76,7 @@ impl Session {
                     );
                 }
                 Alteration::SetSchema(schema) => drop(self.schema_for_new(Some(schema), &snapshot)?),
+                Alteration::DropPartitions(named) => first_days.append(named),
                 Alteration::SetOptions(options) => layout_options.extend(
                     options.extract_if(.., |(name, _)| LayoutChange::OPTIONS.contains(&name.as_str())),
                 ),
@@ -102,6 +104,12 @@ impl Session {
         }
         self.check_fit(&before, &after, &snapshot, cancel).await?;
         let after = Arc::new(after);
+        if !first_days.is_empty() {
+            let (times, version) = (before.partitions_named(&first_days)?, self.pin().await?);
+            let view = self.writes().view_without_own_rows(version)?;
+            view.snapshot().check_definition(&before)?;
+            self.drop_partitions(&before, &times, &view).await?;
+        }
         if after != before {
             self.writes().alter_table(before, after.clone());
             // So that it is this statement that fails, if a view needs what it has taken away.

@@ -2,6 +2,7 @@
 //! one stay on the workers, and the transaction gets receipts.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
@@ -109,6 +110,10 @@ impl Session {
         }
         let (schema, table) =
             (statement.returns.then(|| change.returned(&answer.schema)), change.table.clone());
+        if !change.overwritten.is_empty() {
+            let view = answer.view.as_ref().ok_or_else(|| Error::internal("an overwrite has no view"))?;
+            self.drop_partitions(&table, &change.overwritten, view).await?;
+        }
         let written = self.write_answer(answer, &table, Form::Change(change.clone()), statement.returns);
         let Some(Written { count, first_key, returned, charge }) = written.await? else { return Ok(None) };
         self.contended_row = first_key.filter(|_| count <= CONTENDED_ROWS_MAX);
@@ -121,6 +126,16 @@ impl Session {
             Some(schema) => Outcome::Rows(Rows::held(schema, returned, charge)),
             None => Outcome::Done { tag: statement.tag, rows: Some(count) },
         }))
+    }
+
+    pub(super) async fn drop_partitions(
+        &mut self,
+        table: &Arc<Table>,
+        times: &[Range<i64>],
+        view: &View,
+    ) -> Result<()> {
+        let first_read = self.transaction.reads.get(&table.id).map(|(_, version)| *version);
+        self.writes().drop_partitions(table, times, view, first_read).await
     }
 
     /// Gives the transaction what a write's query has made. None if it must start again on the workers.

@@ -79,10 +79,14 @@ fn alteration(reader: &mut Reader) -> Result<Alteration> {
             (column, None) => Alteration::AddColumn { column, if_not_exists },
             (_, Some(_)) => return Err(unsupported("changing a table's constraints")),
         }
+    } else if reader.eat("drop partition") {
+        match reader.optional_list(|reader| (reader.eat("date"), reader.value()).1)? {
+            first_days if !first_days.is_empty() => Alteration::DropPartitions(first_days),
+            _ => drop_column(reader, "partition".to_owned(), false),
+        }
     } else if reader.eat_any(&["drop column", "drop"]) {
         let (if_exists, name) = (reader.eat("if exists"), reader.name()?);
-        reader.eat_any(&["cascade", "restrict"]);
-        Alteration::DropColumn { name, if_exists }
+        drop_column(reader, name, if_exists)
     } else if reader.eat_any(&["alter column", "alter"]) {
         column(reader)?
     } else if reader.eat("set") && *reader.peek() == Token::LParen {
@@ -95,6 +99,11 @@ fn alteration(reader: &mut Reader) -> Result<Alteration> {
     } else {
         return Err(reader.expected("ADD, DROP, ALTER, RENAME, SET (...) or RESET (...)"));
     })
+}
+
+fn drop_column(reader: &mut Reader, name: String, if_exists: bool) -> Alteration {
+    reader.eat_any(&["cascade", "restrict"]);
+    Alteration::DropColumn { name, if_exists }
 }
 
 fn column(reader: &mut Reader) -> Result<Alteration> {

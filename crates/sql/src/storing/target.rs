@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, new_null_array};
-use berth_types::{Changes, Column, Error, Result, Table};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, new_null_array};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Int64Type};
+use berth_types::{Changes, Code, Column, Error, Result, Table, times_meet};
 use serde::{Deserialize, Serialize};
 
 use super::convert::convert;
@@ -67,8 +69,25 @@ impl Target {
             }
         });
         let new_rows = new_rows.iter().zip(&table.columns).map(|(values, column)| stored(column, values));
-        Ok(Changes::new(batch_of(old_keys)?, batch_of(new_rows)?))
+        let new_rows = batch_of(new_rows)?;
+        if let (Form::Change(change), Some(rows)) = (&self.form, &new_rows) {
+            check_partitions(change, rows)?;
+        }
+        Ok(Changes::new(batch_of(old_keys)?, new_rows))
     }
+}
+
+fn check_partitions(Change { table, overwritten, .. }: &Change, rows: &RecordBatch) -> Result<()> {
+    let Some(partitioning) = table.partitioning.filter(|_| !overwritten.is_empty()) else { return Ok(()) };
+    let times = cast(rows.column(partitioning.column), &DataType::Int64).map_err(Error::internal)?;
+    let is_inside =
+        |time: Option<i64>| time.is_some_and(|time| times_meet(overwritten, time.into(), time.into()));
+    times.as_primitive::<Int64Type>().iter().all(is_inside).then_some(()).ok_or_else(|| {
+        Code::OutOfRange.error(format!(
+            "the {} of a new row for \"{}\" is in none of the partitions that the statement overwrites",
+            table.columns[partitioning.column].name, table.name
+        ))
+    })
 }
 
 /// None without columns.

@@ -56,7 +56,7 @@ impl<'a> Derivation<'a> {
             self.parts.push(Part::new(segment.clone(), None));
             return Ok(0);
         };
-        if effect.operation == Operation::Expire {
+        if segment.is_expiry() {
             return self.store.expire(&mut self.parts, segment, effect.key.columns[0].position).map(|()| 0);
         }
         let (mut hits, mut late) =

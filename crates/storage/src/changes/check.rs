@@ -5,6 +5,7 @@
 //! | inserts | a key is live, or is there twice |
 //! | tombstones that were computed from a read | a commit after that read has written one of the keys, or expired it |
 //! | those of a table without a key | such a commit has deleted or expired an equal row, or no equal row is live |
+//! | a drop of partitions | such a commit has changed a row of those, or added one |
 //!
 //! That takes those commits' [records](crate::written). A replica that lacks one cannot tell, and *abstains*: the other
 //! replicas decide.
@@ -50,6 +51,8 @@ struct Missed {
     /// Of a table without one, with the rows that the statement read.
     tombstones: Vec<Arc<Segment>>,
     read: Contents,
+    /// For a drop of its partitions, the rows after those commits: no record tells of rows that were only added.
+    newest: Contents,
 }
 
 impl Store {
@@ -85,10 +88,18 @@ impl Store {
             });
         let Some(mut missed) = missed.collect::<Option<Vec<_>>>() else { return Verdict::Abstains };
         drop(replicas);
-        for (missed, step) in missed.iter_mut().zip(steps).filter(|(it, _)| !it.tombstones.is_empty()) {
-            let read = step.unseen.and_then(|unseen| self.contents(key, unseen.read));
-            let Some(read) = read else { return Verdict::Abstains };
-            missed.read = read;
+        for ((missed, step), segment) in missed.iter_mut().zip(steps).zip(&segments) {
+            let Some(unseen) = step.unseen else { continue };
+            let must_count =
+                segment.is_expiry() && segment.effect.as_ref().is_some_and(|it| !it.key.is_unique);
+            if must_count || !missed.tombstones.is_empty() {
+                let Some(read) = self.contents(key, unseen.read) else { return Verdict::Abstains };
+                missed.read = read;
+            }
+            if must_count {
+                let Some(newest) = self.contents(key, unseen.newest) else { return Verdict::Abstains };
+                missed.newest = newest;
+            }
         }
 
         let basis = below.digest().basis(&segments);
@@ -124,7 +135,7 @@ impl Store {
         inputs: impl Iterator<Item = (Arc<Segment>, Missed)>,
     ) -> Result<Result<Contents, Violation>> {
         let mut derivation = Derivation::new(self, below);
-        for (segment, Missed { unseen, expiries, tombstones, read }) in inputs {
+        for (segment, Missed { unseen, expiries, tombstones, read, newest }) in inputs {
             let Some(effect) = segment.effect.as_deref() else {
                 derivation.apply(&segment)?;
                 continue;
@@ -133,6 +144,18 @@ impl Store {
                 if self.expires_any(expiry, &segment)? {
                     return Ok(Err(Violation::Conflict));
                 }
+            }
+            if segment.is_expiry() {
+                for other in unseen.iter().chain(&tombstones) {
+                    if self.expires_any(&segment, other)? {
+                        return Ok(Err(Violation::Conflict));
+                    }
+                }
+                if self.count_expired(&newest, &segment)? != self.count_expired(&read, &segment)? {
+                    return Ok(Err(Violation::Conflict));
+                }
+                derivation.apply(&segment)?;
+                continue;
             }
             if effect.operation == Operation::Insert || !unseen.is_empty() {
                 let lookup = derivation.lookup(&segment, effect)?;

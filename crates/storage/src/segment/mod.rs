@@ -51,7 +51,9 @@ pub fn encode(table: &Table, rows: &RecordBatch) -> Result<Bytes> {
 /// As [`encode`], except that tombstones have only their key's columns.
 pub fn encode_change(table: &Table, effect: Effect, rows: &RecordBatch) -> Result<Bytes> {
     let (positions, sort_by) = match effect.operation {
-        Operation::Delete | Operation::Expire => (Vec::from_iter(effect.key.positions()), Vec::new()),
+        Operation::Delete | Operation::Expire | Operation::DropPartitions => {
+            (Vec::from_iter(effect.key.positions()), Vec::new())
+        }
         Operation::Insert | Operation::Upsert => {
             (Vec::from_iter(0..table.columns.len()), table.sort_by.clone())
         }

@@ -168,8 +168,11 @@ impl Segment {
             .is_none_or(|effect| matches!(effect.operation, Operation::Insert | Operation::Upsert))
     }
 
+    /// Whether it deletes by time, as a retention or a drop of partitions does.
     pub fn is_expiry(&self) -> bool {
-        self.effect.as_ref().is_some_and(|effect| effect.operation == Operation::Expire)
+        self.effect
+            .as_ref()
+            .is_some_and(|effect| matches!(effect.operation, Operation::Expire | Operation::DropPartitions))
     }
 
     pub fn deletes_rows(&self) -> bool {

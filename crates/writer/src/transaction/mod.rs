@@ -7,6 +7,7 @@
 //! rows is a delete of their keys, and perhaps an append. It names the [`View`] that it read, and the commit fails if
 //! another has written one of those keys since. All else that it relies on is a [`Premise`].
 
+mod partitions;
 mod statement;
 
 use std::collections::{BTreeMap, BTreeSet};

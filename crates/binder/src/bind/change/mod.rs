@@ -17,6 +17,7 @@ mod assign;
 mod insert;
 mod lock;
 mod merge;
+mod overwrite;
 mod rows;
 mod update;
 
@@ -90,6 +91,7 @@ impl Binder<'_> {
         };
         let with = with.map(|with| self.with(with)).transpose()?.unwrap_or_default();
         let (query, change) = self.in_level(|binder| match statement {
+            ast::Statement::Insert(insert) if insert.overwrite => overwrite::rewrite(binder, insert),
             ast::Statement::Insert(insert) => insert::rewrite(binder, insert),
             ast::Statement::Update(update) => update::rewrite_update(binder, update),
             ast::Statement::Delete(delete) => update::rewrite_delete(binder, delete),
@@ -227,7 +229,7 @@ impl<'a, 'b> Rewriter<'a, 'b> {
         let Rewriter { table, mut needs, .. } = self;
         needs.select |= self.binder.uses.read.contains(&table.id);
         let may_duplicate_key = !table.primary_key.is_empty() && (self.sets_key || kind == Kind::Insert);
-        Change { table, kind, may_duplicate_key, needs, only_locks: false }
+        Change { table, kind, may_duplicate_key, needs, only_locks: false, overwritten: Vec::new() }
     }
 }
 
