@@ -2,6 +2,7 @@
 
 import datetime
 import itertools
+import math
 import pickle
 import random
 import time
@@ -16,6 +17,8 @@ from monday.oracle import Oracle, Rows
 
 # An answer that is further behind is called wrong.
 STALE_VERSIONS = 20
+# Jobs and ad hoc queries have this part of the time to themselves, or they would take it all.
+HEAVY_PART = 0.25
 
 
 class Query(Protocol):
@@ -77,19 +80,26 @@ def _comparable(sql: str, rows: Rows) -> Rows:
 
 
 def check(oracle: Oracle, answers: list[Answer], for_s: float) -> Checked:
-    """Every probe, and then answers at random from each kind in turn, until none is left or the time is up."""
+    """Takes answers at random, from each kind in turn. One that has been begun is always finished."""
     by_kind = defaultdict(list)
     for answer in random.Random(0).sample(answers, len(answers)):
         by_kind[answer.query.kind].append(answer)
+    probes, *heavy = (by_kind.pop(kind, []) for kind in ("probe", "job", "ad_hoc"))
     oracle.db.execute("SET threads = 1")
-    with ThreadPoolExecutor(oracle.cores) as pool:
-        found = list(pool.map(lambda probe: problem(oracle, probe), by_kind.pop("probe", [])))
-        deadline = time.monotonic() + for_s
-
-        def judge(answer: Answer | None) -> None:
-            if answer and time.monotonic() < deadline:
-                found.append(problem(oracle, answer))
-
-        list(pool.map(judge, itertools.chain(*itertools.zip_longest(*by_kind.values()))))
+    found = _sample(oracle, [probes], math.inf)
+    found += _sample(oracle, [*by_kind.values()], for_s * (1 - HEAVY_PART))
+    found += _sample(oracle, heavy, for_s * HEAVY_PART)
     oracle.db.execute(f"SET threads = {oracle.cores}")
     return Checked(len(answers), len(found), [text for text in found if text])
+
+
+def _sample(oracle: Oracle, kinds: list[list[Answer]], for_s: float) -> list[str | None]:
+    deadline, found = time.monotonic() + for_s, []
+
+    def judge(answer: Answer | None) -> None:
+        if answer and time.monotonic() < deadline:
+            found.append(problem(oracle, answer))
+
+    with ThreadPoolExecutor(oracle.cores) as pool:
+        list(pool.map(judge, itertools.chain(*itertools.zip_longest(*kinds))))
+    return found

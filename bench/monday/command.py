@@ -63,7 +63,11 @@ def arguments() -> argparse.Namespace:
     add("--only", type=names, default=[], help="with --singly: kinds of tile, tools or classes of page")
     add("--no-reuse", action="store_true", help="no stored results, cached partials or summaries")
     add("--set", action="append", default=[], metavar="NAME=VALUE", help="in every session")
-    add("--no-pin", action="store_true", help="give each worker one thread but no core of its own, as on a shared host")
+    add(
+        "--no-pin",
+        action="store_true",
+        help="for a shared host: a worker has one thread for queries, but may use over a core",
+    )
     add("--check", type=float, default=120, metavar="SECONDS", help="the time for checking answers; inf checks all")
     add("--cores", type=int, default=len(os.sched_getaffinity(0)), help="for making the rows and checking answers")
     add("--keep", action="store_true", help="keep the loaded data: further runs today load nothing")
@@ -153,8 +157,7 @@ def _run(engine: Engine, work: Awaitable[Result]) -> Result:
 
 
 def _checked(options: argparse.Namespace, driver: Driver) -> Checked:
-    for name, (count, example) in sorted(driver.record.errors.items()):
-        print(f"{count} errors, {name.split()[0]}: {example.splitlines()[0][:200]}")
+    print(*driver.record.errors.values(), sep="\n")
     checked = check(driver.oracle, driver.answers, options.check)
     print(*checked.problems[:10], sep="\n", flush=True)
     return checked
@@ -181,7 +184,12 @@ def run_singly(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> Rep
     figures = {"failed_tiles": sum(not tile.is_answered for tile in costs.tiles)} | _figures(
         oracle, costs.page_ms, stored_bytes, checked
     )
-    return {"figures": figures, "problems": checked.problems, "errors": driver.record.errors, "costs": asdict(costs)}
+    return {
+        "figures": figures,
+        "problems": checked.problems,
+        "errors": asdict(driver.record)["errors"],
+        "costs": asdict(costs),
+    }
 
 
 def run_timed(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> Report:
@@ -210,10 +218,12 @@ def run_timed(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> Repo
         score.years([run["figures"]["cpu_ms_a_page"] for run in by_years]),
     ]
     print(*verdicts, sep="\n", flush=True)
-    pages, tiles = (score.between(samples, 0, setup.duration_s) for samples in (record.pages, record.tiles))
-    # A page of which some tiles failed counts by the part that was answered.
-    answered = len(pages) * (1 - score.failures(tiles) / max(len(tiles), 1))
+    pages = score.between(record.pages, 0, setup.duration_s)
+    # In pages, by the tiles that were answered in the time of which the CPU was counted.
+    tiles = sum(0 <= tile.due_s + tile.took_s < setup.duration_s for tile in record.tiles)
+    answered = tiles * len(record.pages) / max(len(record.tiles), 1)
     figures = {
+        "pinned": int(not options.no_pin),
         "rate": setup.rate,
         "lines_failed": sum(verdict.passes is False for verdict in verdicts),
         "lines_not_run": sum(verdict.passes is None for verdict in verdicts),
@@ -259,10 +269,11 @@ def main() -> None:
         programs.build(with_server=True)
     with mart_of(options, setup) as oracle:
         if options.up:
-            with engine_of(options, setup, oracle) as engine:
+            with engine_of(options, setup, oracle) as engine, contextlib.suppress(KeyboardInterrupt):
                 assert isinstance(engine, berth.Berth)
                 print(*berth.urls_of(engine.cluster), flush=True)
                 signal.pause()
+            return
         report = (run_singly if options.singly else search if options.search else run_timed)(options, setup, oracle)
     report["figures"] = {"reuse": int(not options.no_reuse and options.engine not in PEERS)} | report["figures"]
     print(_last_line(report))

@@ -20,8 +20,10 @@ from monday.traffic import Traffic, Visit
 
 # A user gives a page up after this long, and an analyst or a scheduler a statement.
 PAGE_PATIENCE_S, PATIENCE_S = 60, 300
-RETRY_S = 0.2
+COMMIT_RETRY_S, JOB_RETRY_S = 0.2, 5
 TAIL_EVERY_S = 2
+# Errors whose messages begin alike for this long are counted together.
+ERROR_PREFIX = 25
 
 
 @dataclass(frozen=True)
@@ -30,6 +32,17 @@ class Sample:
     due_s: float
     # Infinite if it failed.
     took_s: float
+
+
+@dataclass
+class Errors:
+    first_message: str
+    first_sql: str
+    by_kind: dict[str, int] = field(default_factory=dict)
+
+    def __str__(self) -> str:
+        kinds = ", ".join(self.by_kind) if len(self.by_kind) < 5 else f"{len(self.by_kind)} kinds"
+        return f"{sum(self.by_kind.values())} errors, of {kinds}: {self.first_message[:200]}"
 
 
 @dataclass
@@ -46,8 +59,7 @@ class Record:
     # Seconds, and the bytes that were not sealed then.
     tails: list[tuple[float, int]] = field(default_factory=list)
     cpu_s: dict[str, float] = field(default_factory=dict)
-    # By the kind of statement and the start of the message: how many, and one of them in full.
-    errors: dict[str, tuple[int, str]] = field(default_factory=dict)
+    errors: dict[str, Errors] = field(default_factory=dict)
 
 
 def today() -> datetime.date:
@@ -69,9 +81,8 @@ class Driver:
 
     def _note(self, kind: str, error: Exception, sql: str) -> None:
         message = str(error) or "given up"
-        name = f"{kind} {message.split(':')[0]}"
-        count, example = self.record.errors.get(name, (0, f"{message}\n{sql}"))
-        self.record.errors[name] = count + 1, example
+        errors = self.record.errors.setdefault(message[:ERROR_PREFIX], Errors(message, sql))
+        errors.by_kind[kind] = errors.by_kind.get(kind, 0) + 1
 
     async def _answered(self, query: Query, sql: str, rows: Awaitable[Rows], due_s: float, patience_s: float) -> float:
         """The seconds from when it was due."""
@@ -121,7 +132,7 @@ class Driver:
                 self.confirmed = batch
             except Failure as error:
                 self._note("commit", error, f"batch {batch}")
-                await asyncio.sleep(RETRY_S)
+                await asyncio.sleep(COMMIT_RETRY_S)
 
     async def feed(self, berth: Berth, end_s: float) -> None:
         """A commit is timed from its own second, so a feed that falls behind shows."""
@@ -141,16 +152,14 @@ class Driver:
 
     async def job(self, berth: Berth, job: background.Job, due_s: float) -> None:
         async def written() -> Rows:
-            # A scheduler tries again, as long as there is time.
-            while True:
-                try:
-                    await berth.client("jobs").ask(job.statement)
-                    return await berth.client("jobs").ask(job.written)
-                except Failure as error:
-                    self._note("job", error, job.statement)
-                    await asyncio.sleep(25 * RETRY_S)
+            await berth.client("jobs").ask(job.statement)
+            return await berth.client("jobs").ask(job.written)
 
-        took_s = await self._answered(job.expected, job.statement, written(), due_s, PATIENCE_S)
+        # A scheduler tries again, as long as there is time.
+        while math.isinf(took_s := await self._answered(job.expected, job.statement, written(), due_s, PATIENCE_S)):
+            if self.now_s() + JOB_RETRY_S >= due_s + PATIENCE_S:
+                break
+            await asyncio.sleep(JOB_RETRY_S)
         self.record.jobs.append(Sample(job.name, due_s, took_s))
 
     async def jobs(self, berth: Berth, end_s: float) -> None:
