@@ -27,6 +27,10 @@ pub struct Bound {
     pub change: Option<Change>,
     /// Whether it is right for later runs too. One that has read the clock is not.
     pub reusable: bool,
+    /// If not, it may still be right for all of this [period](berth_sql::times::Times::period).
+    pub period: Option<i64>,
+    /// Whether it was made from the plan that is kept for its [shape](berth_sql::shapes).
+    pub is_from_shape: bool,
     pub bindings: Vec<Binding>,
     /// The plan is wrong once a table has one of these keys.
     pub passed_over: Vec<String>,
@@ -81,18 +85,27 @@ pub fn plan_bound(
     environment: &Environment,
     reader: Reader,
 ) -> Result<Bound> {
-    let Statement { query, change, uses, reads_clock, .. } = statement;
+    let Statement { mut query, change, uses, reads_clock, .. } = statement;
+    query.drop_unused_outputs();
     let first_shown = match reader {
         Reader::Client => change.as_ref().map_or(0, |change| change.first_returned()),
         Reader::Plan => usize::MAX,
     };
     let optimiser = Optimiser::new(&environment.zone, environment.times);
     let lowered = lower(&query, parameters, first_shown, &optimiser).map_err(planning_error)?;
-    let optimised = optimiser.optimise(lowered.plan, environment.given.is_some()).map_err(planning_error)?;
+    let period = optimiser.period_of(&lowered.plan).map_err(planning_error)?;
+    let optimised = match environment.shapes {
+        Some(shapes) => shapes.optimise(lowered.plan, &optimiser),
+        None => optimiser.optimise(lowered.plan, environment.given.is_some()).map(|plan| (plan, false)),
+    };
+    let (optimised, is_from_shape) = optimised.map_err(planning_error)?;
+    let reusable = optimised.reusable && !reads_clock && !lowered.reads_clock;
     Ok(Bound {
         plan: optimised.plan,
         shared: optimised.shared,
-        reusable: optimised.reusable && !reads_clock && !lowered.reads_clock,
+        reusable,
+        period: period.filter(|_| !reusable && !lowered.reads_clock),
+        is_from_shape,
         tables: uses.tables,
         change,
         bindings: uses.bindings,

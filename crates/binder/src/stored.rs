@@ -12,7 +12,7 @@ use berth_types::{Binding, Column, PlainSource, PlainView, Result, SeenColumn, S
 use crate::bind::{Environment, Uses, definitions};
 use crate::lower::lower;
 use crate::parse::{for_script, with_statement, with_tokens_replaced};
-use crate::tree::{Kind, Query, Relation, Source};
+use crate::tree::{Query, Relation, Source};
 use crate::{plan, print};
 
 /// The query of a new view of either kind, with its sources. `replaced` is the view whose place it takes.
@@ -127,8 +127,7 @@ fn printed(query: &Query, form: StoredSql, tables: &Tables) -> Result<PlainView>
 }
 
 fn sources(query: &Query, bindings: Vec<Binding>, tables: &Tables) -> Vec<PlainSource> {
-    let (mut used, mut read) = (HashSet::new(), HashSet::new());
-    query.each_expr(&mut |part| used.extend(if let Kind::Column(id) = part.kind { Some(id) } else { None }));
+    let (used, mut read) = (query.used_columns(), HashSet::new());
     for relation in own_relations(query) {
         let positions = (0..relation.columns.len()).filter(|at| used.contains(&relation.columns[*at].id));
         read.extend(positions.filter_map(|position| Some((&table_of(relation)?.name, position))));

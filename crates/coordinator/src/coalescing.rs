@@ -77,6 +77,7 @@ impl Flights {
         }
         let key = Key {
             plan: PlanKey::new(&request.source, request.settings.planner.clone()),
+            period: planned.period,
             user: request.user.clone(),
         };
         let (mut newest, mut followed) = (None, 0);

@@ -9,10 +9,13 @@ use berth_exec::FragmentPlan;
 use berth_planner::views::Note;
 use berth_planner::{Change, Options, Plan};
 use berth_scheduler::supervisor::Sizes;
+use berth_sql::times::Times;
 use berth_types::{
     Code, Error, FragmentId, Graph, Partitioning, Program, Result, Table, TableId, TableState,
 };
 use bytes::Bytes;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::registry::Registry;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::runtime::Handle;
@@ -60,6 +63,8 @@ pub struct Planned {
     /// For EXPLAIN.
     pub notes: Vec<Note>,
     is_reusable: bool,
+    /// The only one in which it is, if it has read the clock's day or hour.
+    pub period: Option<i64>,
 }
 
 pub struct Plans {
@@ -68,6 +73,8 @@ pub struct Plans {
     planners: Arc<Planners>,
     compilations: Arc<Compilations>,
     compute: Handle,
+    made: Counter,
+    from_shapes: Counter,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -106,8 +113,14 @@ impl Plans {
         compilations: Arc<Compilations>,
         compute: Handle,
         cache_bytes: usize,
+        registry: &mut Registry,
     ) -> Plans {
+        let (made, from_shapes) = (Counter::default(), Counter::default());
+        registry.register("berth_plans", "Statements that a planner has planned", made.clone());
+        registry.register("berth_plans_from_shapes", "Those whose shape had a plan", from_shapes.clone());
         Plans {
+            made,
+            from_shapes,
             cache: Cache::with_weighter(8192, cache_bytes as u64, ByBytes),
             shapes: Arc::new(QueryShapes::new()),
             planners,
@@ -143,14 +156,21 @@ impl Plans {
     ) -> Result<Arc<Planned>> {
         options.search_path.check_temporary(|schema| snapshot.has_schema(schema))?;
         let key = Key::new(source, Options { workers: snapshot.workers.len().max(1), ..options.clone() });
-        if let Some(planned) = self.cache.get(&key).filter(|planned| planned.is_still_good(&snapshot)) {
+        if let Some(planned) = self.cache.get(&key)
+            && planned.is_still_good(&snapshot)
+            && (planned.period.is_none()
+                || planned.period == options.times.unwrap_or_else(Times::now).period())
+        {
             return Ok(planned);
         }
         let mut job = Job::plan(source, &Options { times: options.times, ..key.options.clone() })?;
         let (plan, awaited) = self.plan(user, &mut job, &snapshot).await?;
-        let shapes = self.shapes.clone();
+        let (shapes, made, from_shapes) = (self.shapes.clone(), self.made.clone(), self.from_shapes.clone());
         let decoding = self.compute.spawn(async move {
-            Planned::new(plan.decode()?, job.text(), &snapshot, &shapes).map(|it| Planned { awaited, ..it })
+            let plan: Plan = plan.decode()?;
+            made.inc();
+            from_shapes.inc_by(plan.is_from_shape.into());
+            Planned::new(plan, job.text(), &snapshot, &shapes).map(|it| Planned { awaited, ..it })
         });
         let planned = Arc::new(AbortOnDropHandle::new(decoding).await.map_err(Error::internal)??);
         if planned.is_reusable && planned.change.is_none() {
@@ -168,7 +188,18 @@ impl Plans {
         snapshot: &Snapshot,
     ) -> Result<Planned> {
         let (outputs, named, passed_over, notes) = Default::default();
-        let plan = Plan { graph, outputs, tables, named, passed_over, change: None, reusable: false, notes };
+        let plan = Plan {
+            graph,
+            outputs,
+            tables,
+            named,
+            passed_over,
+            change: None,
+            reusable: false,
+            period: None,
+            is_from_shape: false,
+            notes,
+        };
         Planned::new(plan, text, snapshot, &self.shapes)
     }
 
@@ -246,7 +277,8 @@ impl Planned {
             named: plan.named,
             passed_over: plan.passed_over,
             shape: shape(text),
-            is_reusable: plan.reusable,
+            is_reusable: plan.reusable || plan.period.is_some(),
+            period: plan.period,
             costs: shapes.costs(text, &graph),
             fingerprints: graph
                 .fragments

@@ -12,6 +12,7 @@ use berth_protocol::coordinators::QueryState;
 use berth_scheduler::admission::Estimate;
 use berth_scheduler::tuning::FIXED_COST_US;
 use berth_sql::change::Kind;
+use berth_sql::times::Times;
 use berth_types::{Code, Error, Result, TableId, batch_bytes};
 use berth_writer::Transaction;
 use bytes::Bytes;
@@ -76,9 +77,11 @@ impl Coordinator {
     /// The query sees the `writes` of its transaction. A statement that changes rows must be given them.
     pub async fn query(
         self: &Arc<Self>,
-        request: Request,
+        mut request: Request,
         mut writes: Option<&mut Transaction>,
     ) -> Result<Answer> {
+        // If it is planned again, it must be of the period that its followers are.
+        request.settings.planner.times.get_or_insert_with(Times::now);
         let (began, mut crowded_since, mut pause) = (Instant::now(), None, Duration::ZERO);
         loop {
             match self.attempt(&request, writes.as_deref_mut(), began, std::mem::take(&mut pause)).await {

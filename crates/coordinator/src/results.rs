@@ -25,6 +25,8 @@ const ENTRY_BYTES: usize = 1024;
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Key {
     pub plan: PlanKey,
+    /// That of [the plan](Planned::period).
+    pub period: Option<i64>,
     pub user: String,
 }
 

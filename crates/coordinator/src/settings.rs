@@ -72,6 +72,12 @@ const ALL: &[Setting] = &[
         set: |all, value| switch(value).map(|on| all.planner.view_rewrite = on),
         show: |all| word_for(all.planner.view_rewrite, SWITCH),
     },
+    // `off` gains nothing. Use it to check or to measure the plans that are kept for shapes. See journal/plan-shapes.md.
+    Setting {
+        name: "berth.plan_shapes",
+        set: |all, value| switch(value).map(|on| all.planner.uses_shapes = on),
+        show: |all| word_for(all.planner.uses_shapes, SWITCH),
+    },
     // Forcing a strategy lets a test reach each on small data; no gain was measured. Off, since it ignores
     // what the join costs. Force one in tests, or to check the planner's choice. See
     // journal/differential-testing.md.

@@ -14,6 +14,7 @@ pub mod views;
 
 use std::sync::Arc;
 
+use berth_binder::bind::Environment;
 pub use berth_binder::outputs::Output;
 pub use berth_binder::plan::Description;
 use berth_binder::plan::{self, Reader};
@@ -30,6 +31,7 @@ use berth_binder::plan::Bound;
 pub use berth_binder::stored::reprinted;
 pub use berth_sql::Tables;
 pub use berth_sql::change::Change;
+pub use berth_sql::shapes::Shapes;
 use import::{Relation, import};
 use tree::{Col, Columns};
 use views::{Candidate, Note};
@@ -51,20 +53,25 @@ pub struct Plan {
     pub change: Option<Change>,
     /// False if it holds a value that is only good for one run, such as that of `now()`.
     pub reusable: bool,
+    /// See [`Bound::period`].
+    pub period: Option<i64>,
+    /// See [`Bound::is_from_shape`].
+    pub is_from_shape: bool,
     /// For EXPLAIN: which materialized views it uses, and why it does not use others.
     pub notes: Vec<Note>,
 }
 
 /// Plans a query, or the query of a statement that changes rows.
 pub async fn plan(sql: &str, parameters: &[ScalarValue], tables: &Tables, options: &Options) -> Result<Plan> {
-    plan_with_views(sql, parameters, (tables, &[]), options)
+    plan_with_views(sql, parameters, (tables, &[]), None, options)
 }
 
-/// The same, with the rollups of those `views` that can answer it.
+/// The same, with the rollups of those `views` that can answer it, and with the plans of earlier queries.
 pub fn plan_with_views(
     sql: &str,
     parameters: &[ScalarValue],
     (tables, views): (&Tables, &[Candidate]),
+    shapes: Option<&Shapes>,
     options: &Options,
 ) -> Result<Plan> {
     berth_binder::parse::with_statement(sql, |statement| {
@@ -80,7 +87,7 @@ pub fn plan_with_views(
             tied_by,
             sorted_by,
             notes,
-        } = distributed(statement, parameters, (tables, views), options)?;
+        } = distributed(statement, parameters, (tables, views), shapes, options)?;
         let graph = Graph {
             hidden,
             inexact,
@@ -89,8 +96,19 @@ pub fn plan_with_views(
             ..fragment::graph(&root, assembly, &result, &columns, options)?
         };
         let named = bound.bindings.iter().map(|binding| binding.key.clone()).collect();
-        let Bound { tables, passed_over, change, reusable, .. } = bound;
-        Ok(Plan { graph, outputs, tables, named, passed_over, change, reusable, notes })
+        let Bound { tables, passed_over, change, reusable, period, is_from_shape, .. } = bound;
+        Ok(Plan {
+            graph,
+            outputs,
+            tables,
+            named,
+            passed_over,
+            change,
+            reusable,
+            period,
+            is_from_shape,
+            notes,
+        })
     })
 }
 
@@ -144,9 +162,11 @@ fn distributed(
     statement: Statement,
     parameters: &[ScalarValue],
     (tables, views): (&Tables, &[Candidate]),
+    shapes: Option<&Shapes>,
     options: &Options,
 ) -> Result<Distributed> {
-    let environment = options.environment(tables);
+    let environment =
+        Environment { shapes: shapes.filter(|_| options.uses_shapes), ..options.environment(tables) };
     let statement = plan::bind_for(&statement, parameters, &environment)?;
     let outputs = Output::all(&statement.query);
     let mut bound = plan::plan_bound(statement, parameters, &environment, Reader::Client)?;

@@ -26,6 +26,8 @@ pub struct Options {
     pub for_export: bool,
     /// Whether materialized views may answer a query that does not name them.
     pub view_rewrite: bool,
+    /// Whether it may use the plan that is kept for its [shape](berth_sql::shapes).
+    pub uses_shapes: bool,
     /// The text is from the catalog, and may be what only an earlier build would take from a client.
     pub stored_text: bool,
     /// A query's limit on each worker, if its session has set one.
@@ -49,6 +51,7 @@ impl Default for Options {
             join_filters: None,
             for_export: false,
             view_rewrite: true,
+            uses_shapes: true,
             stored_text: false,
             memory_bytes: None,
             time_zone: Zone::default(),

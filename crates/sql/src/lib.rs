@@ -16,6 +16,7 @@
 //! | what the rows of an INSERT, UPDATE, DELETE or MERGE mean | `change` |
 //! | which values a column takes, and how it stores them | `storing` |
 //! | what must be evaluated once, since it may come out in more than one way | `once` |
+//! | which queries share an optimised plan, and how long one that reads the clock holds | `shapes`, `clock` |
 //! | how text is read as a number, a date or an interval | `literals` |
 //! | how a value is sent to a client, or received from one | `values` |
 //! | the SQLSTATE or the words of an error | `error`, and `reference` for what PostgreSQL has and Berth lacks |
@@ -38,6 +39,7 @@
 pub mod bounds;
 mod case;
 pub mod change;
+mod clock;
 pub mod error;
 pub mod functions;
 pub mod literals;
@@ -49,6 +51,7 @@ pub mod rewrite;
 pub mod rules;
 pub mod search;
 pub mod session;
+pub mod shapes;
 pub mod source;
 pub mod storing;
 pub mod suffix;

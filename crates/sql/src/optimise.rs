@@ -7,18 +7,19 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::simplify::SimplifyContext;
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Volatility};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use datafusion::optimizer::OptimizerContext;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 
+use crate::clock::{is_coarse, is_folded_too_early, is_stable};
 use crate::error::wrap;
 use crate::functions::number::arithmetic::chain;
-use crate::functions::text::reading::is_relative_time;
 use crate::literals::Zone;
 use crate::once::Draws;
 use crate::rewrite::subquery::Hider;
 use crate::rewrite::{fence, has_call, prepare, set_operations, shared, shared_views};
-use crate::search::{any_expression, any_operator};
+use crate::rules::applicable::optimiser_for;
+use crate::search::any_operator;
 use crate::session::{SESSION, analyse};
 use crate::times::Times;
 
@@ -26,6 +27,7 @@ use crate::times::Times;
 const OPERATORS_MAX: usize = 5000;
 
 /// For one statement.
+#[derive(Clone)]
 pub struct Optimiser {
     zone: Zone,
     times: Times,
@@ -33,6 +35,7 @@ pub struct Optimiser {
     analysis: Arc<ConfigOptions>,
 }
 
+#[derive(Clone)]
 pub struct Optimised {
     pub plan: LogicalPlan,
     /// What each [`shared::SharedRef`] stands for. Each refers only to earlier ones.
@@ -58,10 +61,10 @@ impl Optimiser {
     /// If `is_one_run`, as a submitted fragment is, there is no exchange by which to share a query.
     pub fn optimise(&self, plan: LogicalPlan, is_one_run: bool) -> Result<Optimised> {
         check_size(&plan)?;
-        let reusable = !is_folded_too_early(&plan)?;
+        let reusable = !is_folded_too_early(&plan, |_| false)?;
         let context = OptimizerContext::new_with_config_options(SESSION.config_options().clone())
             .with_query_execution_start_time(self.times.transaction());
-        let run_rules = |plan| SESSION.optimizer().optimize(plan, &context, |_, _| {});
+        let run_rules = |plan| optimiser_for(&plan, SESSION.optimizer())?.optimize(plan, &context, |_, _| {});
         let finish = |plan| run_rules(fence::add(analyse(plan, &self.analysis)?)?);
         let finish_hidden = |plan| chain::as_calls(finish(plan)?);
         let (hider, draws) = (Hider::new(&finish_hidden), Draws::default());
@@ -71,6 +74,13 @@ impl Optimiser {
         shared_views::narrow(&plan, &mut shared, &views, &run_rules)?;
         let shared = shared.into_iter().map(chain::as_calls).collect::<Result<_>>()?;
         Ok(Optimised { plan: chain::as_calls(plan)?, shared, reusable })
+    }
+
+    /// The [period](Times::period) throughout which optimising the plan gives the same, if it does.
+    pub fn period_of(&self, plan: &LogicalPlan) -> Result<Option<i64>> {
+        check_size(plan)?;
+        let varies = is_folded_too_early(plan, |part| is_coarse(part, &self.zone, self.times))?;
+        Ok(self.times.period().filter(|_| !varies))
     }
 
     /// For a submitted plan that the binder has not made.
@@ -122,19 +132,4 @@ fn check_size(plan: &LogicalPlan) -> Result<()> {
         return Err(wrap(Code::TooComplex.error(message)));
     }
     Ok(())
-}
-
-/// Whether planning will compute a value that the next run must compute again.
-fn is_folded_too_early(plan: &LogicalPlan) -> Result<bool> {
-    any_operator(plan, |operator| {
-        // VALUES are evaluated as they are planned, even `random()`.
-        let is_values = matches!(operator, LogicalPlan::Values(_));
-        any_expression(operator, |part| is_stable(part) || is_values && part.is_volatile_node())
-    })
-}
-
-/// Whether it is constant for one statement only, as `now()` and `'today'` are.
-fn is_stable(expr: &Expr) -> bool {
-    matches!(expr, Expr::ScalarFunction(call) if call.func.signature().volatility == Volatility::Stable)
-        || is_relative_time(expr)
 }

@@ -6,13 +6,31 @@ use arrow::datatypes::SchemaRef;
 use berth_types::{FragmentId, TableState};
 use datafusion::logical_expr::TableSource;
 
-/// Its schema has the dropped columns too, so that a field's index is its column's position.
-#[derive(Debug)]
-pub struct Source(pub Arc<TableState>);
+/// Some columns of a table.
+#[derive(Debug, Clone)]
+pub struct Source {
+    pub state: Arc<TableState>,
+    /// In the table, for each field of the schema.
+    pub positions: Vec<usize>,
+    schema: SchemaRef,
+}
+
+impl Source {
+    pub fn new(state: Arc<TableState>, positions: Vec<usize>) -> Source {
+        let schema = state.table.schema().project(&positions).expect("they are the table's").into();
+        Source { state, positions, schema }
+    }
+
+    /// With the dropped columns too, so that a field's index is its column's position.
+    pub fn whole(state: Arc<TableState>) -> Source {
+        let positions = (0..state.table.columns.len()).collect();
+        Source::new(state, positions)
+    }
+}
 
 impl TableSource for Source {
     fn schema(&self) -> SchemaRef {
-        self.0.table.schema()
+        self.schema.clone()
     }
 }
 

@@ -3,6 +3,9 @@
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 
+/// A quarter of an hour. Every region's offset is a multiple of it.
+pub const PERIOD_US: i64 = 15 * 60 * 1_000_000;
+
 /// In microseconds since 1970.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Times {
@@ -24,6 +27,11 @@ impl Times {
     /// What `now()` gives, and so `current_date`, `'today'` and their kin.
     pub fn transaction(self) -> DateTime<Utc> {
         DateTime::from_timestamp_micros(self.transaction_us).expect("it was a clock's")
+    }
+
+    /// The number of the [period](PERIOD_US) in which the transaction began, unless the statement began in a later one.
+    pub fn period(self) -> Option<i64> {
+        Some(self.transaction_us / PERIOD_US).filter(|period| *period == self.statement_us / PERIOD_US)
     }
 
     /// From the start of the transaction to that of the statement.

@@ -24,6 +24,7 @@ use crate::ast::folded;
 use berth_sql::Tables;
 use berth_sql::change::Change;
 use berth_sql::literals::Zone;
+use berth_sql::shapes::Shapes;
 use berth_sql::times::Times;
 use berth_types::{Binding, Code, Error, Name, Result, SearchPath, StoredSql, Table, TableId};
 use datafusion::common::ScalarValue;
@@ -50,6 +51,8 @@ pub struct Environment<'a> {
     pub parameters: Vec<Option<Type>>,
     /// Whether the statement is made of defaults, which an earlier build may have stored.
     pub has_stored_text: bool,
+    /// Only for a whole query on tables. They change no meaning.
+    pub shapes: Option<&'a Shapes>,
 }
 
 pub type FindGiven<'a> = &'a dyn Fn(&Name) -> Result<Option<Given>>;
@@ -100,6 +103,7 @@ impl<'a> Environment<'a> {
             times: Times::now(),
             parameters: Vec::new(),
             has_stored_text: false,
+            shapes: None,
         }
     }
 }

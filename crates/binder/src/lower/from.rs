@@ -12,7 +12,7 @@ use datafusion::logical_expr::{self as logical, LogicalPlan, TableSource};
 
 use super::subquery::subquery;
 use super::{Lowerer, filtered, with_alias};
-use crate::tree::{Expr, FromItem, JoinKind, Relation, Source};
+use crate::tree::{Column, Expr, FromItem, JoinKind, Relation, Source};
 
 impl<'a> Lowerer<'a> {
     pub(super) fn from(&mut self, item: &'a FromItem) -> Result<LogicalPlan> {
@@ -83,15 +83,22 @@ impl<'a> Lowerer<'a> {
         let mut rows = match &relation.source {
             Source::Table(state) => {
                 let name = self.new_name(&state.0.table.name);
-                let plan = self.scan(relation, name, Arc::new(berth_sql::source::Source(state.0.clone())))?;
-                for (column, stored) in relation.columns.iter().zip(&state.0.table.columns) {
-                    self.columns.entry(column.id).and_modify(|held| held.stored = Some(stored));
+                let is_read = |at: &usize| self.used.contains(&relation.columns[*at].id);
+                let mut read = Vec::from_iter((0..relation.columns.len()).filter(is_read));
+                // Some of DataFusion's rules know a relation only by its columns.
+                read.extend((read.is_empty() && !relation.columns.is_empty()).then_some(0));
+                let columns = Vec::from_iter(read.iter().map(|at| relation.columns[*at].clone()));
+                let source = berth_sql::source::Source::new(state.0.clone(), read.clone());
+                let plan = self.scan(&columns, name, Arc::new(source))?;
+                for (column, at) in columns.iter().zip(read) {
+                    let stored = state.0.table.columns.get(at);
+                    self.columns.entry(column.id).and_modify(|held| held.stored = stored);
                 }
                 return Ok(plan);
             }
             Source::Given(source) => {
                 let name = self.unique_name(&relation.alias);
-                return self.scan(relation, name, source.0.clone());
+                return self.scan(&relation.columns, name, source.0.clone());
             }
             // All its uses have the same names, so that one can stand for another.
             Source::View(state, query) => with_alias(
@@ -121,13 +128,13 @@ impl<'a> Lowerer<'a> {
     /// DataFusion takes two scans of one name for equal, whatever they read. So the name must say what that is.
     fn scan(
         &mut self,
-        relation: &Relation,
+        columns: &[Column],
         name: String,
         source: Arc<dyn TableSource>,
     ) -> Result<LogicalPlan> {
         let name = TableReference::bare(name);
         let plan = logical::LogicalPlanBuilder::scan(name, source, None)?.build()?;
-        self.hold(&relation.columns, &plan);
+        self.hold(columns, &plan);
         Ok(plan)
     }
 }

@@ -49,6 +49,7 @@ pub fn lower(
     let mut lowerer = Lowerer {
         optimiser,
         parameters,
+        used: query.used_columns(),
         columns: HashMap::new(),
         with_queries: HashMap::new(),
         open: Vec::new(),
@@ -65,6 +66,7 @@ pub fn lower(
 struct Lowerer<'a> {
     optimiser: &'a Optimiser,
     parameters: &'a [ScalarValue],
+    used: HashSet<ColumnId>,
     columns: HashMap<ColumnId, Held<'a>>,
     with_queries: HashMap<WithId, LogicalPlan>,
     /// The queries that are being lowered, from the outermost.

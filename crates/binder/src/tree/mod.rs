@@ -3,6 +3,7 @@
 //! It has the shape of SQL and not of a plan, so that it can be printed as SQL again. An expression is written out
 //! wherever it is used: an output that is also a key of GROUP BY equals that key.
 
+mod unused;
 mod walk;
 
 use std::sync::Arc;

@@ -8,7 +8,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 use std::{process, thread};
 
-use berth_planner::Tables;
+use berth_planner::{Shapes, Tables};
 use berth_types::{Error, Result};
 use tokio::runtime::Runtime;
 
@@ -17,6 +17,8 @@ use super::process::ResourceUse;
 
 /// Planning recurses over the statement.
 const STACK_BYTES: usize = 64 << 20;
+/// They count against the budget of each statement.
+pub const SHAPES_BYTES: usize = 16 << 20;
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 
 /// Ends with its coordinator, or once it holds `bytes_max`.
@@ -43,12 +45,14 @@ pub fn serve(bytes_max: usize, introspector: Introspector) -> io::Result<()> {
 fn answer_all(socket: UnixStream, introspector: Introspector) -> io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
     let (mut requests, mut kept) = (BufReader::new(&socket), Tables::new());
+    let shapes = Shapes::new(SHAPES_BYTES);
     loop {
         let mut length = [0; size_of::<u64>()];
         requests.read_exact(&mut length)?;
         let mut request = vec![0; u64::from_le_bytes(length) as usize];
         requests.read_exact(&mut request)?;
-        let answer = catch_unwind(AssertUnwindSafe(|| answer(request, &mut kept, &runtime, introspector)));
+        let answer =
+            catch_unwind(AssertUnwindSafe(|| answer(request, &mut kept, &shapes, &runtime, introspector)));
         let answer = answer.unwrap_or_else(|panic| Err(Error::from_panic(panic)));
         let answer = answer.or_else(|error| reply(&Err::<(), _>(error))).map_err(io::Error::other)?;
         (&socket).write_all(&answer)?;
@@ -58,6 +62,7 @@ fn answer_all(socket: UnixStream, introspector: Introspector) -> io::Result<()> 
 fn answer(
     request: Vec<u8>,
     kept: &mut Tables,
+    shapes: &Shapes,
     runtime: &Runtime,
     introspector: Introspector,
 ) -> Result<Vec<u8>> {
@@ -69,5 +74,5 @@ fn answer(
         let state = kept[&name].clone();
         tables.insert(name, state);
     }
-    job.run(&tables, runtime, introspector)
+    job.run(&tables, shapes, runtime, introspector)
 }

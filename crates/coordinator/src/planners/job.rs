@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use berth_planner::views::Candidate;
-use berth_planner::{Description, Options, Standalone, Tables, advice, submitted};
+use berth_planner::{Description, Options, Shapes, Standalone, Tables, advice, submitted};
 use berth_protocol::coordinators::Dashboard;
 use berth_sql::error;
 use berth_sql::literals::Zone;
@@ -154,12 +154,20 @@ impl Job {
     pub(super) fn run(
         self,
         tables: &Tables,
+        shapes: &Shapes,
         runtime: &Runtime,
         introspector: Introspector,
     ) -> Result<Vec<u8>> {
         match self {
             Job::Plan { sql, parameters, options, views } => {
-                reply(&berth_planner::plan_with_views(&sql, &decode(parameters)?, (tables, &views), &options))
+                let parameters = decode(parameters)?;
+                reply(&berth_planner::plan_with_views(
+                    &sql,
+                    &parameters,
+                    (tables, &views),
+                    Some(shapes),
+                    &options,
+                ))
             }
             Job::Submitted { json, options } => {
                 reply(&runtime.block_on(submitted::plan(&json, tables, &options)))

@@ -137,7 +137,8 @@ impl Planners {
             match outcome {
                 Ok(reply) => {
                     // Freed pages stay resident for a while, and would count against the next statement.
-                    if statement.peak_bytes <= QUICK.bytes / 2 && process.is_reusable() {
+                    if statement.peak_bytes <= QUICK.bytes / 2 + child::SHAPES_BYTES && process.is_reusable()
+                    {
                         self.idle.lock().push((process, Instant::now()));
                     }
                     return Ok(reply);

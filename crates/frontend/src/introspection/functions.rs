@@ -233,7 +233,7 @@ static BODIES: LazyLock<HashMap<&str, Body>> = LazyLock::new(|| {
 pub fn exists(word: &str) -> bool {
     let is_of_vector =
         ["array_lower", "array_upper", "generate_subscripts"].iter().any(|it| it.eq_ignore_ascii_case(word));
-    !is_of_vector && BODIES.keys().any(|name| name.eq_ignore_ascii_case(word))
+    !is_of_vector && BODIES.contains_key(&*word.to_ascii_lowercase())
 }
 
 pub fn call(facts: &Facts, name: &str, arguments: &[&str]) -> Result<Option<String>> {

@@ -253,15 +253,15 @@ impl Importer<'_> {
     }
 
     fn scan(&mut self, plan: &LogicalPlan, scan: &logical::TableScan) -> Result<Relation> {
-        let Some(Source(state)) = scan.source.downcast_ref::<Source>() else {
+        let Some(Source { state, positions, .. }) = scan.source.downcast_ref::<Source>() else {
             return (self.other_leaf)(scan, self.columns).map_or_else(|| self.opaque(plan), Ok);
         };
         if !scan.filters.is_empty() {
             return internal_err!("a filter was pushed into the scan of {}", scan.table_name);
         }
         let columns = self.number(&scan.projected_schema);
-        let positions = scan.projection.clone().unwrap_or_else(|| (0..columns.len()).collect());
-        let columns_at = columns.iter().copied().zip(positions).collect();
+        let read = scan.projection.clone().unwrap_or_else(|| (0..columns.len()).collect());
+        let columns_at = columns.iter().copied().zip(read.into_iter().map(|at| positions[at])).collect();
         if let Some(view) = &state.table.view {
             return Ok(Relation { tree: self.view(view, &state.table.columns, columns_at)?, columns });
         }

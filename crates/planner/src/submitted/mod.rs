@@ -53,6 +53,8 @@ pub async fn plan(json: &str, tables: &Tables, options: &Options) -> Result<Plan
         tables,
         change: None,
         reusable,
+        period: None,
+        is_from_shape: false,
         notes: Vec::new(),
     })
 }

@@ -6,6 +6,7 @@
 
 mod catalog;
 mod growth;
+mod reuse;
 mod statements;
 
 use std::fmt::Write;

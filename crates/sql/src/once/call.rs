@@ -7,7 +7,7 @@ use datafusion::logical_expr::{
     ColumnarValue, Expr, LogicalPlan, ScalarFunctionArgs, ScalarUDFImpl, Signature, Volatility,
 };
 
-#[derive(Debug, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct SubqueryCall {
     /// Optimised. Placeholder `$n` is the call's argument number `n`, from one.
     pub plan: LogicalPlan,

@@ -61,6 +61,9 @@ pub fn spell_out_nulls(plan: LogicalPlan) -> Result<LogicalPlan> {
 /// window that holds one, so that is first fixed by an alias.
 pub fn quantifiers_as_exists(plan: LogicalPlan) -> Result<LogicalPlan> {
     let is_quantified = |part: &Expr| matches!(part, Expr::SetComparison(_));
+    if !any_operator(&plan, |operator| any_expression(operator, is_quantified))? {
+        return Ok(plan);
+    }
     let named = plan.transform_up_with_subqueries(|plan| match plan {
         LogicalPlan::Aggregate(_) | LogicalPlan::Window(_) => plan.map_expressions(|expr| {
             if matches!(expr, Expr::GroupingSet(_)) || !expr.exists(|part| Ok(is_quantified(part)))? {

@@ -5,6 +5,7 @@
 //! `bounding` and `zoned_frames`. The *optimiser* must keep that meaning, and `optimiser`, `comparisons` and `dependencies` stop its rules
 //! where they would not.
 
+pub mod applicable;
 pub mod bounding;
 pub mod casts;
 pub mod checks;

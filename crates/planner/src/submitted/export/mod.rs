@@ -22,7 +22,7 @@ pub async fn export(sql: &str, tables: &Tables, options: &Options) -> Result<Str
     let options = &Options { for_export: true, ..options.clone() };
     let fragments = berth_binder::parse::with_statement(sql, |statement| {
         let Distributed { bound, columns, root, result, .. } =
-            distributed(statement, &[], (tables, &[]), options)?;
+            distributed(statement, &[], (tables, &[]), None, options)?;
         if bound.change.is_some() {
             return Err(unsupported("a statement that changes rows"));
         }

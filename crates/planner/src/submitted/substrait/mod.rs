@@ -71,6 +71,8 @@ pub fn with_plan<T>(
             plan,
             shared,
             reusable,
+            period: None,
+            is_from_shape: false,
             tables,
             change: None,
             bindings: Vec::new(),
@@ -101,7 +103,7 @@ fn consume(plan: &Plan, environment: &Environment, tables: &mut Vec<Arc<Table>>)
             return consumed;
         };
         let source = find(&name, environment).map_err(wrap)?;
-        tables.extend(source.downcast_ref().map(|Source(state)| state.table.clone()));
+        tables.extend(source.downcast_ref().map(|Source { state, .. }| state.table.clone()));
         consumer.sources.insert(name, source);
         consumer.outer = Mutex::default();
     }
@@ -114,7 +116,7 @@ fn find(name: &TableReference, environment: &Environment) -> Result<Arc<dyn Tabl
     }
     let state =
         environment.search_path.find(&written, environment.tables).ok_or_else(|| missing_table(name))?;
-    Ok(Arc::new(Source(state.clone())))
+    Ok(Arc::new(Source::whole(state.clone())))
 }
 
 struct Consumer {

@@ -104,7 +104,7 @@ fn named(consumer: &Consumer, table: &NamedTable, declared: &DFSchema) -> Result
         names => return not_impl_err!("a table's name in {} parts", names.len()),
     };
     let source = consumer.source(&name)?;
-    if let Some(Source(state)) = source.downcast_ref()
+    if let Some(Source { state, .. }) = source.downcast_ref()
         && (state.table.view.is_some() || state.table.plain_view.is_some())
     {
         return not_impl_err!("the view {name} in Substrait; read it in a fragment whose body is SQL");
@@ -118,7 +118,9 @@ fn named(consumer: &Consumer, table: &NamedTable, declared: &DFSchema) -> Result
 fn column(source: &Arc<dyn TableSource>, table: &TableReference, declared: &Field) -> Result<Expr> {
     let (name, schema) = (declared.name(), source.schema());
     let found = match source.downcast_ref() {
-        Some(Source(state)) => state.table.position(name).map(|at| (at, state.table.columns[at].textual)),
+        Some(Source { state, .. }) => {
+            state.table.position(name).map(|at| (at, state.table.columns[at].textual))
+        }
         None => schema.index_of(name).ok().map(|at| (at, None)),
     };
     let Some((position, textual)) = found else {

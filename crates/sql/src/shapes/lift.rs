@@ -1,0 +1,126 @@
+//! From a plan to its shape.
+
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use berth_types::{Column, Table, TableState};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Result, TableReference};
+use datafusion::logical_expr::{Expr, LogicalPlan, Volatility};
+
+use super::slot::{Test, each_part, has_zone, own_bytes};
+use crate::literals::Zone;
+use crate::once::SubqueryCall;
+use crate::search::any_operator;
+use crate::source::Source;
+
+/// Each test is compared with those before it. Later ones stay as they are.
+const SLOTS_MAX: usize = 100;
+/// A WITH query is copied to each use, which can double a plan with each line of SQL.
+const OPERATORS_MAX: usize = 500;
+
+/// All that the optimiser's outcome depends on.
+#[derive(Clone, PartialEq)]
+pub struct Shape {
+    pub plan: LogicalPlan,
+    /// Scans are equal whatever they read.
+    tables: Vec<(Arc<Table>, Vec<usize>)>,
+    /// For each constant instant, since those are equal whatever their zones.
+    zones: Vec<bool>,
+    session_zone: Zone,
+}
+
+impl Shape {
+    /// With the test of each slot. `None` for a plan that is not to be kept.
+    pub fn of(plan: &LogicalPlan, zone: &Zone, bytes_max: usize) -> Result<Option<(Shape, Vec<Test>)>> {
+        let (mut operators, mut tables) = (0, Vec::new());
+        let is_unfit = any_operator(plan, |operator| {
+            if let LogicalPlan::TableScan(scan) = operator {
+                let Some(source) = scan.source.downcast_ref::<Source>() else { return Ok(true) };
+                tables.push((source.state.table.clone(), source.positions.clone()));
+            }
+            operators += if let LogicalPlan::Values(rows) = operator { rows.values.len() } else { 1 };
+            Ok(operators > OPERATORS_MAX)
+        })?;
+        if is_unfit || tables.is_empty() {
+            return Ok(None);
+        }
+        let mut tests = Vec::new();
+        let plan = plan.clone().transform_up_with_subqueries(|operator| match operator {
+            LogicalPlan::Filter(_) | LogicalPlan::Join(_) => {
+                operator.map_expressions(|expr| expr.transform_down(|part| Ok(lifted(part, &mut tests))))
+            }
+            other => Ok(Transformed::no(other)),
+        });
+        let (plan, mut zones, mut reads_clock) = (plan.data()?, Vec::new(), false);
+        let bytes = survey(&plan, &mut |part| {
+            zones.extend(has_zone(part));
+            reads_clock |= matches!(part, Expr::ScalarFunction(call) if call.func.signature().volatility == Volatility::Stable);
+        })?;
+        let shape = Shape { plan, tables, zones, session_zone: zone.clone() };
+        Ok((!reads_clock && bytes <= bytes_max)
+            .then(|| (shape, tests.into_iter().map(|(_, test)| test).collect())))
+    }
+
+    /// They are large and soon outdated, and only the planner reads them, from the tables as they are then.
+    pub fn without_statistics(&self) -> Result<Shape> {
+        let plan = self.plan.clone().transform_up_with_subqueries(|mut operator| {
+            if let LogicalPlan::TableScan(scan) = &mut operator {
+                let mut source = scan.source.downcast_ref::<Source>().expect("a shape has no other").clone();
+                let empty = TableState::empty(source.state.table.clone());
+                source.state = Arc::new(TableState { buckets: Vec::new(), columns: Vec::new(), ..empty });
+                scan.source = Arc::new(source);
+            }
+            Ok(Transformed::yes(operator))
+        });
+        Ok(Shape { plan: plan.data()?, ..self.clone() })
+    }
+
+    pub fn bytes_of_tables(&self) -> usize {
+        self.tables
+            .iter()
+            .map(|(table, _)| size_of::<Table>() + table.columns.len() * size_of::<Column>())
+            .sum()
+    }
+}
+
+impl Hash for Shape {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (&self.plan, &self.zones, &self.session_zone).hash(state);
+        self.tables.iter().for_each(|(table, positions)| (table.id, positions).hash(state));
+    }
+}
+
+/// Equal tests share a slot, so that the optimiser can still take one out of all the arms of an OR.
+fn lifted(mut part: Expr, tests: &mut Vec<(Expr, Test)>) -> Transformed<Expr> {
+    let Some((subject, test)) = (tests.len() < SLOTS_MAX).then(|| Test::split(&mut part)).flatten() else {
+        return Transformed::no(part);
+    };
+    let known = tests.iter().position(|(own, other)| *own == subject && *other == test);
+    let slot = test.slot(known.unwrap_or(tests.len()), subject.clone());
+    tests.extend(known.is_none().then_some((subject, test)));
+    Transformed::new(slot, true, TreeNodeRecursion::Jump)
+}
+
+/// About how much memory it takes.
+pub fn bytes_of(plan: &LogicalPlan) -> Result<usize> {
+    survey(plan, &mut |_| {})
+}
+
+/// The same, and calls `each` with every part of its expressions.
+fn survey(plan: &LogicalPlan, each: &mut dyn FnMut(&Expr)) -> Result<usize> {
+    const FIELD_BYTES: usize = size_of::<TableReference>() + size_of::<arrow::datatypes::Field>();
+    let mut bytes = 0;
+    plan.apply_with_subqueries(|operator| {
+        bytes += 2 * size_of::<LogicalPlan>() + operator.schema().fields().len() * FIELD_BYTES;
+        operator.apply_expressions(|expr| {
+            each_part(expr, |part| {
+                each(part);
+                bytes += own_bytes(part);
+                bytes += SubqueryCall::of(part).and_then(|(call, _)| bytes_of(&call.plan).ok()).unwrap_or(0);
+            });
+            Ok(TreeNodeRecursion::Continue)
+        })
+    })?;
+    Ok(bytes)
+}

@@ -1,0 +1,125 @@
+//! One optimised plan for all the queries that differ only in the constants of their filters.
+//!
+//! A query's *shape* is its plan before the optimiser, with a *slot* in the place of each test against constants:
+//!
+//! ```text
+//! account IN (7, 8) AND day >= current_date - 30          slot_0(account) AND slot_1(day)
+//! ```
+//!
+//! A shape that comes a second time is optimised as it is, and kept. Later queries put their own tests in its slots.
+//!
+//! Invariant: nothing that is kept has seen a slot's constants. Every query is still bound and lowered with its own, so
+//! whatever they decide there is in the shape. The planner gets them too, to prune, estimate and match views by.
+
+mod fill;
+mod lift;
+mod slot;
+
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::logical_expr::LogicalPlan;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+
+use self::fill::{Filler, digest, outline};
+use self::lift::{Shape, bytes_of};
+use self::slot::Test;
+use crate::optimise::{Optimised, Optimiser};
+
+/// A plan may take this part of the cache.
+const PLANS_MIN: usize = 16;
+const USUAL_ENTRY_BYTES: usize = 8 << 10;
+
+pub struct Shapes {
+    /// By the digest of the shape.
+    entries: Cache<u64, Arc<Entry>, ByBytes>,
+    plan_bytes_max: usize,
+}
+
+enum Entry {
+    Seen { times: u32, sample: Option<Sample> },
+    Kept { shape: Box<Shape>, template: Box<Optimised>, bytes: usize },
+}
+
+/// What the optimiser made of a shape when it saw the constants. Some of its rules need them, so a template is only
+/// kept if it gives that very plan.
+struct Sample {
+    tests: Vec<Test>,
+    /// With its clock.
+    optimiser: Optimiser,
+    outline: (Vec<Vec<u64>>, u64),
+}
+
+#[derive(Clone)]
+struct ByBytes;
+
+impl Shapes {
+    pub fn new(bytes: usize) -> Shapes {
+        let options = quick_cache::OptionsBuilder::new()
+            .shards(1)
+            .estimated_items_capacity(bytes / USUAL_ENTRY_BYTES)
+            .weight_capacity(bytes as u64)
+            .build()
+            .expect("both capacities are given");
+        let entries = Cache::with_options(options, ByBytes, Default::default(), Default::default());
+        Shapes { entries, plan_bytes_max: bytes / PLANS_MIN }
+    }
+
+    /// What `optimiser` makes of a whole statement's plan, and whether that came from a kept one.
+    pub fn optimise(&self, plan: LogicalPlan, optimiser: &Optimiser) -> Result<(Optimised, bool)> {
+        let Some((shape, tests)) = Shape::of(&plan, optimiser.zone(), self.plan_bytes_max)? else {
+            return Ok((optimiser.optimise(plan, false)?, false));
+        };
+        let key = digest(&shape);
+        let mut entry = self.entries.get(&key);
+        if let Some(Entry::Seen { sample: Some(sample), .. }) = entry.as_deref()
+            && let Ok(Some(kept)) = keep(&shape, sample)
+        {
+            self.entries.insert(key, entry.insert(Arc::new(kept)).clone());
+        }
+        let times = match entry.as_deref() {
+            None => 1u32,
+            Some(Entry::Kept { shape: own, .. }) if **own != shape => 1,
+            Some(Entry::Seen { times, .. }) => times.wrapping_add(1),
+            Some(Entry::Kept { template, .. }) => {
+                // A constant that is NULL or that fails fits no slot.
+                return match Filler::new(tests, optimiser).and_then(|filler| filler.fill(template)) {
+                    Ok(filled) => Ok((filled, true)),
+                    Err(_) => Ok((optimiser.optimise(plan, false)?, false)),
+                };
+            }
+        };
+        let optimised = optimiser.optimise(plan, false)?;
+        // A sample may have been an odd one, so a shape is tried again, ever more rarely.
+        let is_sample = times.is_power_of_two() && times.ilog2().is_multiple_of(2);
+        let outline = is_sample.then(|| outline(&optimised)).transpose()?;
+        let sample = outline.map(|outline| Sample { tests, optimiser: optimiser.clone(), outline });
+        self.entries.insert(key, Arc::new(Entry::Seen { times, sample }));
+        Ok((optimised, false))
+    }
+}
+
+fn keep(shape: &Shape, sample: &Sample) -> Result<Option<Entry>> {
+    let shape = shape.without_statistics()?;
+    let filler = Filler::new(sample.tests.clone(), &sample.optimiser)?;
+    // The optimiser puts cheap terms first, and takes a slot for a dear one.
+    let template =
+        filler.in_order(sample.optimiser.optimise(shape.plan.clone(), false)?, &sample.outline.0)?;
+    if !template.reusable || outline(&filler.fill(&template)?)? != sample.outline {
+        return Ok(None);
+    }
+    let plans = template.shared.iter().chain([&template.plan, &shape.plan]);
+    let bytes = plans.map(bytes_of).sum::<Result<usize>>()? + shape.bytes_of_tables();
+    Ok(Some(Entry::Kept { shape: shape.into(), template: template.into(), bytes }))
+}
+
+impl Weighter<u64, Arc<Entry>> for ByBytes {
+    fn weight(&self, _: &u64, entry: &Arc<Entry>) -> u64 {
+        let own = match &**entry {
+            Entry::Seen { sample, .. } => sample.iter().flat_map(|it| &it.tests).map(Test::bytes).sum(),
+            Entry::Kept { bytes, .. } => *bytes,
+        };
+        (2 * size_of::<Entry>() + own) as u64
+    }
+}
