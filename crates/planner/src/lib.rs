@@ -7,6 +7,8 @@ mod import;
 pub mod local;
 mod options;
 mod prune;
+mod rewrite;
+mod rollups;
 mod split;
 pub mod submitted;
 mod tree;

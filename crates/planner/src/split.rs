@@ -7,7 +7,7 @@
 //!
 //! | Operator | Candidates |
 //! |---|---|
-//! | filter, projection, partial aggregate | any |
+//! | filter, projection, partial or early aggregate | any |
 //! | other aggregate, window | by one of its grouping or partitioning columns |
 //! | join | both sides by a pair of keys; or one side in any way, and the other repeated if it is not preserved |
 //! | union | one for every arm |
@@ -128,6 +128,7 @@ fn of_operator(node: &Node, columns: &Columns) -> Vec<Candidate> {
             let found = best_of(of_join(&node.inputs[0], join, Side::of(JoinType::Inner), columns));
             Vec::from_iter(found.map(|candidate| Candidate { follows: vec![], ..candidate }))
         }
+        Op::Aggregate(aggregate) if aggregate.is_early => input(),
         Op::Aggregate(aggregate) if aggregate.phase == Phase::Partial => untraced(),
         Op::Aggregate(aggregate) if aggregate.phase == Phase::Whole && aggregate.sets.is_some() => vec![],
         Op::Aggregate(aggregate) => within(&aggregate.keys()),

@@ -42,6 +42,7 @@ impl Distributor<'_> {
             Self::sets_as_arrays,
             Self::before_outer_join,
             Self::finest_set_first,
+            Self::before_dimensions,
         ];
         if let Some(rewritten) = rewrites.iter().find_map(|rewrite| rewrite(self, &aggregate, input)) {
             return self.place(&rewritten, needed, wanted);
@@ -50,6 +51,21 @@ impl Distributor<'_> {
         let mut used = Col::used_by(aggregate.calls.iter().map(|(_, call)| call));
         used.extend(&aggregate.groups);
         let loose = self.place_loosely(input, &used, &by);
+        if let Some(Node { op: Op::Compute(results), inputs, .. }) =
+            self.early_before_dimensions(&aggregate, &loose).as_deref()
+            && let Node { op: Op::Aggregate(upper), inputs, .. } = &*inputs[0]
+        {
+            let joined = Placed {
+                tree: inputs[0].clone(),
+                distribution: loose.distribution.within(&inputs[0].output),
+            };
+            let added = self.in_phases(upper.clone(), joined, by);
+            return self.compute(added, results);
+        }
+        self.in_phases(aggregate, loose, by)
+    }
+
+    fn in_phases(&mut self, aggregate: Aggregate, loose: Placed, by: Vec<Col>) -> Placed {
         let input = loose.clone().rejoined();
         let whole = Op::Aggregate(aggregate.clone());
         let has_phases =

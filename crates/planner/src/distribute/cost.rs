@@ -1,6 +1,8 @@
 //! What moving and joining rows costs, in nanoseconds of CPU over the whole cluster. Only ratios matter.
 
-use crate::tree::{Distribution, Node, Op, Route, Space};
+use berth_types::BucketSet;
+
+use crate::tree::{Distribution, Node, Op, Route, Scan, Space};
 
 /// One more instance: its messages, and setting up its operators.
 const INSTANCE_NS: f64 = 150_000.0;
@@ -36,6 +38,14 @@ impl Costs {
     /// How many times a fragment's plan runs.
     pub fn runs(&self, distribution: &Distribution) -> f64 {
         self.width(distribution, self.most_runs())
+    }
+
+    pub fn runs_of_scan(&self, scan: &Scan) -> f64 {
+        let buckets = match &scan.buckets {
+            BucketSet::All => scan.state.buckets.len(),
+            BucketSet::Only(buckets) => buckets.len(),
+        };
+        (buckets as f64).clamp(1.0, self.most_runs())
     }
 
     pub fn most_runs(&self) -> f64 {
@@ -117,7 +127,10 @@ impl Costs {
 
     /// How many rows are left if each run groups its own part of `rows` into at most `groups`.
     pub fn after_partial(&self, distribution: &Distribution, rows: f64, groups: f64) -> f64 {
-        let runs = self.runs(distribution);
+        self.after_runs(self.runs(distribution), rows, groups)
+    }
+
+    pub fn after_runs(&self, runs: f64, rows: f64, groups: f64) -> f64 {
         (runs * groups * -(-rows / runs / groups).exp_m1()).max(1.0)
     }
 }

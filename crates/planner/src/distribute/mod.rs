@@ -38,6 +38,7 @@ mod result;
 mod running;
 mod scan;
 mod shifted_sums;
+mod star;
 mod window;
 
 use std::collections::HashMap;
@@ -51,8 +52,8 @@ use cost::{Costs, Volume};
 use positions::Page;
 pub use ranges::has_ranges;
 
-use crate::Options;
 use crate::tree::{Col, ColSet, Columns, Distribution, Node, Op, Route, Space, Tree};
+use crate::{Options, rewrite};
 
 /// Larger literal tables are not sent to every instance inside the fragment plan.
 const LITERAL_ROWS_REPLICATED_MAX: f64 = 1000.0;
@@ -75,8 +76,10 @@ pub fn distribute(
     options: &Options,
 ) -> (Placed, Assembly) {
     let costs = Costs { workers: options.workers.max(1) as f64 };
+    let result = result.iter().copied().collect();
+    let tree = &rewrite::rewritten(tree, &result, columns, options);
     let mut distributor = Distributor { columns, options, costs, in_place: false, shared: HashMap::new() };
-    distributor.result(tree, &result.iter().copied().collect())
+    distributor.result(tree, &result)
 }
 
 /// The tree for one run that is given all its inputs, which needs no more exchanges than it has.

@@ -22,7 +22,7 @@ use arrow::datatypes::DataType;
 use berth_sql::session::SESSION;
 use datafusion::logical_expr::{Expr, cast, lit};
 
-use super::ranges::{Over, Ranged, SORTED_IN_ONE_RUN_ROWS_MAX, Totals, choose, count_rows, is_scan, ranking};
+use super::ranges::{Over, Ranged, SORTED_IN_ONE_RUN_ROWS_MAX, Totals, choose, count_rows, ranking};
 use super::{Distributor, Placed};
 use crate::tree::{Aggregate, Col, ColSet, Distribution, Node, Op, Route, SortKey, Space, Tree};
 
@@ -159,7 +159,7 @@ impl Distributor<'_> {
     ) -> Option<(Placed, [Col; 2])> {
         let Selection { groups, order, spans, estimated_rows } = *wanted;
         let is_partitioned = matches!(input.distribution, Distribution::Partitions(_));
-        let is_cheap = is_partitioned && is_scan(tree) && tree.is_repeatable(self.columns);
+        let is_cheap = is_partitioned && tree.is_scan() && tree.is_repeatable(self.columns);
         if !is_cheap || estimated_rows > BINNED_PART_MAX * input.tree.rows() {
             return None;
         }

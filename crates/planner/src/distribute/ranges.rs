@@ -98,7 +98,7 @@ impl Distributor<'_> {
         let keys = groups.iter().copied().map(ascending).chain(order.iter().copied());
         let keys: Vec<SortKey> = keys.filter(|key| seen.insert(key.column)).collect();
         // A scan is placed anew, so that it reads only the keys. Anything else would repeat its exchanges.
-        let sampled = if is_scan(tree) { self.place(tree, &seen, &[]) } else { input.clone() };
+        let sampled = if tree.is_scan() { self.place(tree, &seen, &[]) } else { input.clone() };
         let sample = self.sample(sampled, &keys, &tree.varying(self.columns).unwrap_or_default());
         let range = self.columns.add("range", &DataType::Int32);
         let route = Route::Ranges { order: keys, number: range };
@@ -243,11 +243,4 @@ pub fn has_ranges(kind: &DataType) -> bool {
 /// The same for what is grouped or sorted by, which for a numeric is its key.
 pub fn key_has_ranges(kind: &DataType) -> bool {
     has_ranges(kind) || *kind == berth_types::NUMERIC
-}
-
-pub fn is_scan(tree: &Node) -> bool {
-    match tree.op {
-        Op::Filter(_) | Op::Compute(_) => is_scan(&tree.inputs[0]),
-        _ => matches!(tree.op, Op::Scan(_)),
-    }
 }

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use berth_types::{BucketSet, Layout};
+use berth_types::{BucketSet, ColumnType, Layout};
 use datafusion::logical_expr::Expr;
 
 use super::{Distributor, Placed};
@@ -84,7 +84,12 @@ impl Distributor<'_> {
         if others.clone().any(|position| is_read(position) && distinct(position) >= VALUES_TO_SPLIT_BY) {
             return None;
         }
-        let best = others.max_by_key(|position| distinct(*position)).filter(|best| !is_read(*best))?;
+        // A text costs ten times what a number does, and is often the most varied.
+        let merit = |position: &usize| {
+            let is_cheap = scan.state.table.columns[*position].kind != ColumnType::Text;
+            (is_cheap && distinct(*position) >= VALUES_TO_SPLIT_BY, distinct(*position))
+        };
+        let best = others.max_by_key(merit).filter(|best| !is_read(*best))?;
         let column = &scan.state.table.columns[best];
         Some((self.columns.add(&column.name, &column.kind.arrow()), best))
     }

@@ -1,11 +1,8 @@
 //! Windows: each partition's rows meet in one run. Where only its first few are wanted, only those travel.
 
-use arrow::datatypes::DataType;
-use datafusion::common::ScalarValue;
-use datafusion::logical_expr::{Expr, Operator, lit};
+use datafusion::logical_expr::{Expr, lit};
 
 use super::{Distributor, Placed, preferred};
-use crate::tree::conditions::comparison;
 use crate::tree::{Col, ColSet, Op, Tree, Window};
 
 /// Rows that are left are sorted twice, so most must go the first time.
@@ -20,7 +17,8 @@ impl Distributor<'_> {
         needed: &ColSet,
         wanted: &[Col],
     ) -> Placed {
-        let last_rank = conditions.iter().filter_map(|condition| self.last_rank(window, condition)).min();
+        let last_rank =
+            conditions.iter().filter_map(|condition| window.last_rank(condition, self.columns)).min();
         let ranked = self.window(window, last_rank, input, &(needed | &Col::used_by(conditions)), wanted);
         let filtered =
             ranked.each(|arm| self.once_if_unrepeatable(arm.then(Op::Filter(conditions.to_vec()))));
@@ -63,21 +61,6 @@ impl Distributor<'_> {
             input = self.bring_together(input, by);
         }
         input.then(Op::Window(window))
-    }
-
-    /// For `rank <= n` and the like, where that rank is all that the window computes.
-    fn last_rank(&self, window: &Window, condition: &Expr) -> Option<u64> {
-        let [(rank, Expr::WindowFunction(call))] = &window.calls[..] else { return None };
-        let (subject, operator, bound) = comparison(condition)?;
-        let is_rank = ["row_number", "rank", "dense_rank"].contains(&call.fun.name());
-        if !is_rank || self.columns.unchanged(subject) != Some(*rank) || !bound.data_type().is_integer() {
-            return None;
-        }
-        match (operator, bound.cast_to(&DataType::UInt64).ok()?) {
-            (Operator::Eq | Operator::LtEq, ScalarValue::UInt64(bound)) => bound,
-            (Operator::Lt, ScalarValue::UInt64(bound)) => bound?.checked_sub(1),
-            _ => None,
-        }
     }
 
     /// A row's rank among some of its partition is never later than its rank among all.

@@ -20,6 +20,7 @@ pub fn of(
     columns: &Columns,
 ) -> Option<Decomposable> {
     let merges = aggregate.phase != Phase::Final
+        && !aggregate.is_early
         && aggregate.sets.is_none()
         && aggregate.calls.iter().all(|(_, call)| has_small_states(call));
     if !merges || !below.is_repeatable(columns) {
@@ -45,6 +46,8 @@ fn linear_scans(node: &Node, first: usize) -> Vec<(usize, &Scan)> {
     match &node.op {
         Op::Scan(scan) if scan.state.table.layout != Layout::Replicated => vec![(first, scan)],
         Op::Filter(_) | Op::Compute(_) => linear_scans(&node.inputs[0], first),
+        // Its groups are, once the aggregate above has added them up.
+        Op::Aggregate(aggregate) if aggregate.is_early => linear_scans(&node.inputs[0], first),
         Op::Join(join) => {
             let (sides, firsts) = (Side::of(join.kind), [first, first + leaves(&node.inputs[0]).len()]);
             let linear = [0, 1].into_iter().filter(|side| !sides[1 - side].preserved);

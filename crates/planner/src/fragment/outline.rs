@@ -114,6 +114,7 @@ impl Outline<'_> {
 
     fn aggregate(&self, aggregate: &Aggregate) -> String {
         let mut line = String::from(match aggregate.phase {
+            Phase::Whole if aggregate.is_early => "early aggregate",
             Phase::Whole => "aggregate",
             Phase::Partial => "partial aggregate",
             Phase::Final => "final aggregate",

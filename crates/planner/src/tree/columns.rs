@@ -97,6 +97,15 @@ impl Columns {
         Ok(self.add(&label, &expr.get_type(self)?))
     }
 
+    /// The column that `value` is, or one that is added to `computed` for it.
+    pub fn holding(&mut self, value: Expr, computed: &mut Vec<(Col, Expr)>) -> Col {
+        Col::of(&value).unwrap_or_else(|| {
+            let column = self.add_for(&value).expect("its parts were typed when they were bound");
+            computed.push((column, value));
+            column
+        })
+    }
+
     pub fn label(&self, column: Col) -> &str {
         self.0[column.0 as usize].name()
     }

@@ -12,15 +12,17 @@ mod inexact;
 mod input_node;
 mod order;
 mod ties;
+mod unique;
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::compute::SortOptions;
+use arrow::datatypes::DataType;
 use berth_sql::search::{any_expression, ignores_order};
-use berth_types::{BucketSet, ColumnRange, RollupId, TableState};
-use datafusion::common::JoinType;
+use berth_types::{BucketSet, ColumnRange, Layout, RollupId, TableState};
+use datafusion::common::{JoinType, ScalarValue};
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Unnest};
 
 use crate::JoinStrategy;
@@ -114,6 +116,13 @@ impl Scan {
     pub fn whole(state: Arc<TableState>, columns: Vec<(Col, usize)>) -> Scan {
         Scan { state, columns, buckets: BucketSet::All, ranges: Vec::new(), enforced: Vec::new(), view: None }
     }
+
+    /// Whether rows that agree in `columns` are in one bucket.
+    pub fn is_bucketed_within(&self, columns: &[Col]) -> bool {
+        let is_among =
+            |part: &usize| self.columns.iter().any(|(own, at)| at == part && columns.contains(own));
+        matches!(&self.state.table.layout, Layout::Bucketed { key, .. } if key.iter().all(is_among))
+    }
 }
 
 /// Once it is placed, its left input is the build side.
@@ -135,6 +144,8 @@ pub struct Aggregate {
     pub sets: Option<GroupingSets>,
     pub calls: Vec<(Col, Expr)>,
     pub phase: Phase,
+    /// A later aggregate of its fragment adds its groups up, so it may see any part of a group.
+    pub is_early: bool,
 }
 
 #[derive(Debug, Clone)]
@@ -202,6 +213,22 @@ impl Node {
             Op::Union | Op::Exchange { .. } => self.inputs[0].has_states(),
             _ => false,
         }
+    }
+
+    /// Whether it only reads a table, and filters and computes.
+    pub fn is_scan(&self) -> bool {
+        match self.op {
+            Op::Filter(_) | Op::Compute(_) => self.inputs[0].is_scan(),
+            _ => matches!(self.op, Op::Scan(_)),
+        }
+    }
+
+    pub fn largest_scan_rows(&self) -> f64 {
+        let scans = self.nodes().into_iter().filter_map(|node| match &node.op {
+            Op::Scan(scan) => Some(scan.rows()),
+            _ => None,
+        });
+        scans.fold(0.0, f64::max)
     }
 
     pub fn rows(&self) -> f64 {
@@ -354,6 +381,21 @@ impl Side {
 }
 
 impl Window {
+    /// For `rank <= n` and the like, where that rank is all that the window computes.
+    pub fn last_rank(&self, condition: &Expr, columns: &Columns) -> Option<u64> {
+        let [(rank, Expr::WindowFunction(call))] = &self.calls[..] else { return None };
+        let (subject, operator, bound) = conditions::comparison(condition)?;
+        let is_rank = ["row_number", "rank", "dense_rank"].contains(&call.fun.name());
+        if !is_rank || columns.unchanged(subject) != Some(*rank) || !bound.data_type().is_integer() {
+            return None;
+        }
+        match (operator, bound.cast_to(&DataType::UInt64).ok()?) {
+            (Operator::Eq | Operator::LtEq, ScalarValue::UInt64(bound)) => bound,
+            (Operator::Lt, ScalarValue::UInt64(bound)) => bound?.checked_sub(1),
+            _ => None,
+        }
+    }
+
     pub fn uses(&self) -> ColSet {
         let keys = self.partition.iter().copied().chain(self.order.iter().map(|key| key.column));
         keys.chain(Col::used_by(self.calls.iter().map(|(_, call)| call))).collect()
@@ -374,7 +416,7 @@ impl Window {
 
 impl Aggregate {
     pub fn new(groups: Vec<Col>, calls: Vec<(Col, Expr)>) -> Aggregate {
-        Aggregate { groups, sets: None, calls, phase: Phase::Whole }
+        Aggregate { groups, sets: None, calls, phase: Phase::Whole, is_early: false }
     }
 
     /// The columns that tell its output rows apart.

@@ -8,7 +8,7 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use super::encoding::EncodedRollup;
-use super::rollup::{Key, Rollup};
+use crate::rollups::rollup::{Key, Rollup};
 use crate::tree::Col;
 
 /// It is good only within one build.

@@ -17,10 +17,10 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::utils::split_binary;
 use datafusion::logical_expr::{Expr, Operator, binary_expr};
 
-use super::matching::{Lack, Matcher, is_same};
-use super::period::time_literal;
-use super::rollup::Key;
 use crate::prune;
+use crate::rollups::matching::{Lack, Matcher, is_same};
+use crate::rollups::period::time_literal;
+use crate::rollups::rollup::Key;
 use crate::tree::conditions::membership;
 use crate::tree::{Col, Columns, Scan};
 

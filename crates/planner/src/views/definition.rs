@@ -13,10 +13,10 @@ use berth_types::{
 use datafusion::logical_expr::lit;
 
 use super::compiled::{Compiled, Derived, Outline, cpu_time};
-use super::region::Region;
 use super::rewrite::rollup_size;
-use super::rollup::{Function, Rollup};
 use crate::import::import;
+use crate::rollups::region::Region;
+use crate::rollups::rollup::{Function, Rollup};
 use crate::tree::{Aggregate, Col, Columns, Node, Op, Scan, Tree};
 use crate::{Options, fragment, prune};
 

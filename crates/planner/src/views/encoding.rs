@@ -14,9 +14,9 @@ use datafusion_proto::protobuf::LogicalExprNode;
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
-use super::period::Period;
-use super::region::children;
-use super::rollup::{Function, Key, Measure, Rollup};
+use crate::rollups::period::Period;
+use crate::rollups::region::children;
+use crate::rollups::rollup::{Function, Key, Measure, Rollup};
 use crate::tree::Col;
 
 #[derive(Serialize, Deserialize)]

@@ -19,24 +19,16 @@
 //!
 //! | Module | Idea |
 //! |---|---|
-//! | `region` | an aggregate, and the way down to one of its scans |
-//! | `period`, `rollup` | keys and measures, and which of them a region needs |
-//! | `hazards` | what must not be computed for other rows, or from other values, than the query's |
 //! | `definition` | from a view's SQL to its rollup |
 //! | `compiled`, `encoding` | what a coordinator keeps of that, and hands to planners and workers |
-//! | `matching`, `conditions` | a region's expressions and conditions over a rollup |
+//! | `conditions` | a region's conditions over a rollup |
 //! | `rewrite` | the region with the rollup in place of its scan |
 
 mod compiled;
 mod conditions;
 mod definition;
 mod encoding;
-mod hazards;
-mod matching;
-mod period;
-mod region;
 mod rewrite;
-mod rollup;
 
 use std::cell::OnceCell;
 use std::collections::HashMap;
@@ -48,16 +40,16 @@ use berth_sql::Tables;
 use berth_types::{Result, Table};
 use serde::{Deserialize, Serialize};
 
+use crate::rollups::matching::Lack;
+pub(crate) use crate::rollups::period::Period;
+pub(crate) use crate::rollups::region::Region;
+pub(crate) use crate::rollups::rollup::{Function, Key, Measure, Rollup};
 pub use compiled::{Candidate, Compiled, Outline};
 use compiled::{Derived, cpu_time};
 pub(crate) use conditions::exact_range;
 pub use definition::{compile, define};
-use matching::Lack;
-pub(crate) use period::Period;
-pub(crate) use region::Region;
 use rewrite::Rewritten;
 pub(crate) use rewrite::rollup_size;
-pub(crate) use rollup::{Function, Key, Measure, Rollup};
 
 use crate::tree::{Columns, Node, Scan, Tree};
 

@@ -17,14 +17,14 @@ use datafusion::logical_expr::Expr;
 
 use super::compiled::Derived;
 use super::conditions::select;
-use super::hazards::may_fail;
-use super::matching::{Lack, Matcher};
-use super::period::Period;
-use super::region::{Region, Step};
-use super::rollup::{Call, Key, Measure, Rollup};
 use crate::prune;
+use crate::rollups::hazards::may_fail;
+use crate::rollups::matching::{Lack, Matcher, with_keys, with_measures};
+use crate::rollups::period::Period;
+use crate::rollups::region::{Region, Step};
+use crate::rollups::rollup::{Call, Key, Measure, Rollup};
 use crate::tree::estimate::Estimate;
-use crate::tree::{Aggregate, Col, ColSet, Columns, Join, Node, Op, RollupScan, Scan, Tree};
+use crate::tree::{Col, ColSet, Columns, Node, Op, RollupScan, Scan, Tree};
 
 pub struct Rewritten {
     pub tree: Tree,
@@ -69,18 +69,11 @@ pub fn rewrite(
         columns,
     };
 
-    let groups = region.groups.iter().map(|(group, value)| Ok((*group, matcher.over_keys(value)?)));
-    let mut groups = groups.collect::<Result<Vec<_>, Lack>>()?;
-    let steps = region.steps.iter().map(|step| over_keys(step, &matcher)).collect::<Result<Vec<_>, _>>()?;
+    let mut above = with_keys(region, &matcher)?;
     let selection = select(&matcher, &scan, &region.conditions)?;
-    let (mut calls, mut results) = (Vec::new(), Vec::new());
-    for (column, call) in &region.aggregate.calls {
-        let kind = matcher.columns.kind(*column).clone();
-        results.push((*column, matcher.call(call, &kind, &mut calls)?));
-    }
-    let above = Region { steps, groups: groups.clone(), ..region.clone() };
+    let results = with_measures(&mut above.aggregate, &mut matcher)?;
     let mut used = Col::used_by(above.looked_at());
-    used.extend(Col::used_by(calls.iter().map(|(_, call)| call).chain(&selection.stored)));
+    used.extend(Col::used_by(above.aggregate.calls.iter().map(|(_, call)| call).chain(&selection.stored)));
 
     for index in (0..stored.len()).filter(|index| used.contains(&stored[*index])) {
         check_safe(region, rollup.source(index), columns)?;
@@ -107,8 +100,8 @@ pub fn rewrite(
             Step::Join { join, other, .. } => Node::new(Op::Join(join), vec![other, tree]),
         };
     }
+    let Region { mut groups, aggregate, .. } = above;
     groups.retain(|(group, value)| Col::of(value) != Some(*group));
-    let aggregate = Aggregate { calls, ..region.aggregate.clone() };
     let tree = Node::compute(Node::new(Op::Aggregate(aggregate), vec![Node::compute(tree, groups)]), results);
     Ok(Rewritten { tree, rollup_rows, ragged_rows, ragged_ends })
 }
@@ -136,22 +129,6 @@ fn rows_read(tree: &Node) -> f64 {
         Op::Scan(scan) => scan.rows_read(),
         _ => rows_read(&tree.inputs[0]),
     }
-}
-
-fn over_keys(step: &Step, matcher: &Matcher) -> Result<Step, Lack> {
-    let each =
-        |exprs: &[Expr]| exprs.iter().map(|expr| matcher.over_keys(expr)).collect::<Result<Vec<_>, _>>();
-    Ok(match step {
-        Step::Filter(conditions) => Step::Filter(each(conditions)?),
-        Step::Join { join, side, other } => {
-            let keys = join
-                .keys
-                .iter()
-                .map(|(left, right)| Ok((matcher.over_keys(left)?, matcher.over_keys(right)?)));
-            let (keys, conditions) = (keys.collect::<Result<_, Lack>>()?, each(&join.conditions)?);
-            Step::Join { join: Join { keys, conditions, ..join.clone() }, side: *side, other: other.clone() }
-        }
-    })
 }
 
 /// Makes the inputs that give the rollup's columns.

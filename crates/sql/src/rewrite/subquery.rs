@@ -31,6 +31,7 @@ use crate::functions::arrays::dimensions;
 use crate::functions::keys::{has_parts, is_told_apart};
 use crate::once::SubqueryCall;
 use crate::once::{Draw, has_call, is_volatile, may_differ};
+use crate::rules::constant_rows::constant_row;
 use crate::search::{any_expression, has_domain, outer_columns};
 
 /// DataFusion's checks of a plan take time that doubles with each subquery inside another.
@@ -156,7 +157,11 @@ impl<'a> Hider<'a> {
             let is_tested = member.eq(placeholder(tested.clone(), schema, &mut arguments)?);
             plan = LogicalPlanBuilder::from(plan).filter(is_tested)?.build()?;
         }
-        let call = self.call_of((self.optimise)(plan)?, is_exists, arguments, schema)?;
+        let plan = (self.optimise)(plan)?;
+        if let (false, Some([value])) = (is_exists, constant_row(&plan).as_deref()) {
+            return Ok(Transformed::yes(value.clone()));
+        }
+        let call = self.call_of(plan, is_exists, arguments, schema)?;
         Ok(Transformed::yes(if negated { !call } else { call }))
     }
 

@@ -10,6 +10,7 @@ pub mod bounding;
 pub mod casts;
 pub mod checks;
 mod comparisons;
+pub(crate) mod constant_rows;
 pub mod dependencies;
 pub(crate) mod foreign;
 mod keys;

@@ -18,6 +18,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 
+use super::constant_rows::InlineConstantRows;
 use super::dependencies::{DropDependencies, RULES_USING_DEPENDENCIES};
 use super::{comparisons, numerics, short_circuit, volatile};
 use crate::functions::datetime::intervals::INTERVAL;
@@ -45,7 +46,10 @@ pub fn rules() -> Vec<Rule> {
                     .map_data(numerics::as_stored)
             },
             "extract_equijoin_predicate" => keep_null_safe_keys_out,
-            "eliminate_cross_join" => keep_wide_keys,
+            "eliminate_cross_join" => {
+                rules.push(Arc::new(InlineConstantRows));
+                keep_wide_keys
+            }
             "single_distinct_aggregation_to_group_by" => keep_types,
             "common_sub_expression_eliminate" => {
                 |plan, rewrite| match any_operator(&plan, |node| Ok(has_equal_windows(node)))? {

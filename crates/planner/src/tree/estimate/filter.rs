@@ -8,6 +8,8 @@ use crate::tree::Col;
 use crate::tree::conditions::{comparison, nanoseconds};
 
 const UNKNOWN: f64 = 0.4;
+/// A function of a column, or a count, may have far fewer values than there are rows.
+const COMPUTED_VALUE: f64 = 0.005;
 const PATTERN: f64 = 0.1;
 
 /// The fraction of the rows of `input` that pass.
@@ -22,7 +24,10 @@ pub fn selectivity(condition: &Expr, input: &Estimate) -> f64 {
             a + b - a * b
         }
         Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
-            let equal = || 1.0 / input.value(left).distinct.max(input.value(right).distinct);
+            let equal = || match comparison(condition) {
+                Some((subject, ..)) => one_value(subject, input),
+                None => 1.0 / input.value(left).distinct.max(input.value(right).distinct),
+            };
             match op {
                 Operator::Eq | Operator::IsNotDistinctFrom => equal(),
                 Operator::NotEq | Operator::IsDistinctFrom => (1.0 - equal()).max(0.5),
@@ -30,7 +35,7 @@ pub fn selectivity(condition: &Expr, input: &Estimate) -> f64 {
             }
         }
         Expr::InList(list) => {
-            let among = (list.list.len() as f64 / input.value(&list.expr).distinct).min(1.0);
+            let among = (list.list.len() as f64 * one_value(&list.expr, input)).min(1.0);
             if list.negated { (1.0 - among).max(PATTERN) } else { among }
         }
         Expr::Like(like) | Expr::SimilarTo(like) if like.negated => 1.0 - PATTERN,
@@ -45,6 +50,13 @@ pub fn selectivity(condition: &Expr, input: &Estimate) -> f64 {
         _ => UNKNOWN,
     };
     fraction.clamp(1e-12, 1.0)
+}
+
+/// The fraction of the rows in which `subject` has some one value.
+fn one_value(subject: &Expr, input: &Estimate) -> f64 {
+    let values = input.value(subject);
+    let is_guessed = values.origin.is_none() && values.range.is_none();
+    (1.0 / values.distinct).max(if is_guessed { COMPUTED_VALUE } else { 0.0 })
 }
 
 impl Estimate {
@@ -86,7 +98,7 @@ fn within_range(condition: &Expr, input: &Estimate) -> Option<(f64, (f64, f64))>
     Some((if fraction.is_finite() { fraction } else { 1.0 }, (new_low, new_high.max(new_low))))
 }
 
-fn number(value: &ScalarValue) -> Option<f64> {
+pub(super) fn number(value: &ScalarValue) -> Option<f64> {
     if let Some(instant) = nanoseconds(value) {
         return Some(instant as f64 / 86_400e9);
     }

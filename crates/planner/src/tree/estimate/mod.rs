@@ -6,6 +6,7 @@ mod join;
 use std::ops::Bound;
 
 use arrow::datatypes::DataType;
+use berth_sql::rules::compares;
 use berth_types::{BucketSet, ColumnRange, ColumnType, Layout, Value};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, LogicalPlan};
@@ -13,7 +14,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 pub use filter::selectivity;
 pub use join::{KeyPair, matches};
 
-use crate::tree::{Aggregate, Col, Op, Scan, Tree};
+use crate::tree::{Aggregate, Col, Op, Scan, Tree, Window};
 
 /// For table functions and recursive queries, of which nothing is known.
 const UNKNOWN_ROWS: f64 = 1000.0;
@@ -69,7 +70,8 @@ impl Estimate {
             Op::Sort { fetch: Some(fetch), .. } | Op::Limit { fetch: Some(fetch), .. } => {
                 input().with_rows(inputs[0].rows().min(*fetch as f64))
             }
-            Op::Window(_) | Op::Sort { .. } | Op::Limit { .. } | Op::Exchange { .. } => input(),
+            Op::Window(window) => inputs[0].estimate.windowed(window),
+            Op::Sort { .. } | Op::Limit { .. } | Op::Exchange { .. } => input(),
             Op::Union => Estimate::of_union(inputs),
             Op::Unnest { .. } => Estimate { rows: inputs[0].rows() * 4.0, columns: vec![] },
             Op::Opaque { plan, .. } => {
@@ -103,6 +105,18 @@ impl Estimate {
             }
             Expr::Cast(cast) => self.value(&cast.expr),
             Expr::ScalarFunction(call) if let Some(values) = self.calendar_value(call) => values,
+            Expr::IsNull(_) | Expr::IsNotNull(_) | Expr::Like(_) | Expr::InList(_) | Expr::Not(_) => {
+                Values::unknown(2.0)
+            }
+            Expr::BinaryExpr(test) if test.op.is_logic_operator() || compares(test.op) => {
+                Values::unknown(2.0)
+            }
+            Expr::ScalarFunction(call) if let ("only_row", [_, value]) = (call.name(), &call.args[..]) => {
+                self.value(value)
+            }
+            Expr::ScalarFunction(call) if let ("timezone", [_, time]) = (call.name(), &call.args[..]) => {
+                self.value(time)
+            }
             Expr::Case(case) if case.when_then_expr.iter().all(|(_, then)| then.as_literal().is_some()) => {
                 Values::unknown(case.when_then_expr.len() as f64 + 1.0)
             }
@@ -211,10 +225,53 @@ impl Estimate {
                 sets.nulled.iter().map(set).sum()
             }
         };
+        let picked = aggregate.calls.iter().filter_map(|(column, call)| match call {
+            Expr::AggregateFunction(call) => {
+                Some((*column, self.picked(call.func.name(), &call.params.args)?))
+            }
+            _ => None,
+        });
         Estimate {
             rows,
-            columns: aggregate.groups.iter().map(|group| (*group, self.column(*group))).collect(),
+            columns: aggregate
+                .groups
+                .iter()
+                .map(|group| (*group, self.column(*group)))
+                .chain(picked)
+                .collect(),
         }
+    }
+
+    /// For a function that gives one of its argument's values.
+    fn picked(&self, function: &str, arguments: &[Expr]) -> Option<Values> {
+        let values = self.value(arguments.first()?);
+        match function {
+            "lag" | "lead" | "first_value" | "last_value" | "nth_value" => Some(values),
+            // They crowd at one end of the range.
+            "min" | "max" => Some(Values { range: None, ..values }),
+            _ => None,
+        }
+    }
+
+    fn windowed(&self, window: &Window) -> Estimate {
+        let (mut estimate, partitions) = (self.clone(), self.groups(&window.partition));
+        let size = self.rows / partitions;
+        for (column, call) in &window.calls {
+            let Expr::WindowFunction(call) = call else { continue };
+            let values = match call.fun.name() {
+                "row_number" | "rank" | "dense_rank" => {
+                    Values { range: Some((1.0, size)), ..Values::unknown(size) }
+                }
+                "ntile" => {
+                    Values::unknown(call.params.args[0].as_literal().and_then(filter::number).unwrap_or(size))
+                }
+                name if let Some(values) = self.picked(name, &call.params.args) => values,
+                _ if window.order.is_empty() => Values::unknown(partitions),
+                _ => continue,
+            };
+            estimate.set(*column, values);
+        }
+        estimate
     }
 
     fn of_union(arms: &[Tree]) -> Estimate {

@@ -149,7 +149,7 @@ fn bare(comparison: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
 }
 
 /// Moves the constant into the zone of the column, and not the column into that of the constant.
-fn without_zone(comparison: &Expr) -> Option<Expr> {
+pub fn without_zone(comparison: &Expr) -> Option<Expr> {
     use Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
     let Expr::BinaryExpr(binary) = comparison else { return None };
     let (call, operator, bound) = match (binary.left.as_ref(), binary.right.as_ref()) {

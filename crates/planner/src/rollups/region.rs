@@ -27,6 +27,8 @@ const EXPRESSION_DEPTH_MAX: usize = 2_600;
 #[derive(Clone)]
 pub struct Region {
     pub scan: Scan,
+    /// The columns that the lowest step is given: those of the scan, unless the region ends above it.
+    pub own: ColSet,
     /// Those that need only the scan's columns.
     pub conditions: Vec<Expr>,
     /// From the scan upwards.
@@ -61,7 +63,8 @@ impl Region {
             let down = |side| [&path[..], &[(below, side)]].concat();
             match &below.op {
                 Op::Scan(scan) if scan.view.is_none() && wanted(scan) => {
-                    regions.extend(Region::along(aggregate, &path[1..], scan))
+                    let own = scan.columns.iter().map(|(column, _)| *column).collect();
+                    regions.extend(Region::along(aggregate, &path[1..], scan, own))
                 }
                 Op::Filter(_) | Op::Compute(_) => pending.push(down(0)),
                 Op::Join(join) => {
@@ -73,9 +76,8 @@ impl Region {
         regions
     }
 
-    /// `path` leads down to the scan: each operator, and which of its inputs comes next.
-    fn along(aggregate: &Aggregate, path: &[(&Node, usize)], scan: &Scan) -> Option<Region> {
-        let own: ColSet = scan.columns.iter().map(|(column, _)| *column).collect();
+    /// `path` leads down towards the scan: each operator, and which of its inputs comes next.
+    pub fn along(aggregate: &Aggregate, path: &[(&Node, usize)], scan: &Scan, own: ColSet) -> Option<Region> {
         let (mut values, mut conditions, mut steps) = (Values::default(), Vec::new(), Vec::new());
         let mut is_null_extended = false;
         for &(node, side) in path.iter().rev() {
@@ -108,6 +110,7 @@ impl Region {
         let aggregate = Aggregate { calls: values.named(&aggregate.calls)?, ..aggregate.clone() };
         Some(Region {
             scan: scan.clone(),
+            own,
             conditions,
             steps,
             is_null_extended,
@@ -116,21 +119,24 @@ impl Region {
         })
     }
 
-    pub fn scanned(&self) -> ColSet {
-        self.scan.columns.iter().map(|(column, _)| *column).collect()
-    }
-
     /// All that the steps and the grouping look at.
     pub fn looked_at(&self) -> Vec<&Expr> {
-        let mut all: Vec<&Expr> = self.groups.iter().map(|(_, value)| value).collect();
-        for step in &self.steps {
-            match step {
-                Step::Filter(conditions) => all.extend(conditions),
-                Step::Join { join, .. } => all
-                    .extend(join.keys.iter().flat_map(|(left, right)| [left, right]).chain(&join.conditions)),
+        self.groups
+            .iter()
+            .map(|(_, value)| value)
+            .chain(self.steps.iter().flat_map(Step::looked_at))
+            .collect()
+    }
+}
+
+impl Step {
+    pub fn looked_at(&self) -> Vec<&Expr> {
+        match self {
+            Step::Filter(conditions) => conditions.iter().collect(),
+            Step::Join { join, .. } => {
+                join.keys.iter().flat_map(|(left, right)| [left, right]).chain(&join.conditions).collect()
             }
         }
-        all
     }
 }
 

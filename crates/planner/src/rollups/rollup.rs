@@ -112,6 +112,16 @@ impl Measure {
         }
     }
 
+    /// The aggregate call that computes it.
+    pub fn call(&self, columns: &Columns) -> Option<Expr> {
+        let kind = match (self.function, columns.kind_of(&self.argument)?) {
+            (Function::Sum, DataType::Int64) => DataType::Decimal128(20, 0),
+            (Function::Sum, kind) if !kind.is_decimal() => sum_kind(&kind)?,
+            (_, kind) => kind,
+        };
+        Some(self.function.call(columns.cast(self.argument.clone(), &kind)))
+    }
+
     /// Whether its value is a plain numeric, which is stored as text.
     pub fn is_of_numerics(&self, columns: &Columns) -> bool {
         self.function != Function::Count && columns.kind_of(&self.argument) == Some(NUMERIC)
@@ -158,7 +168,7 @@ impl Rollup {
     pub fn answering(region: &Region, columns: &Columns) -> Result<Rollup, String> {
         let rollup =
             Rollup { filters: region.conditions.clone(), keys: vec![], measures: vec![Measure::rows()] };
-        let mut builder = Builder { rollup, scanned: region.scanned(), region, columns };
+        let mut builder = Builder { rollup, scanned: region.own.clone(), region, columns };
         region.looked_at().into_iter().for_each(|expr| builder.add_keys(expr));
         for (_, call) in &region.aggregate.calls {
             let unfit = |name| format!("{name} cannot be computed from the results for parts of a table");

@@ -19,9 +19,9 @@ use datafusion::logical_expr::{Case, Expr, lit, when};
 
 use super::hazards::tells_zeros_apart;
 use super::period::{Period, truncated_date};
-use super::region::is_strict;
+use super::region::{Region, Step, is_strict};
 use super::rollup::{Call, Function, Key, Measure, Rollup, sum_kind};
-use crate::tree::{Col, ColSet, Columns};
+use crate::tree::{Aggregate, Col, ColSet, Columns, Join};
 
 /// Holds any count, for arithmetic with decimals.
 const COUNT: DataType = DataType::Decimal128(20, 0);
@@ -45,6 +45,42 @@ pub struct Matcher<'a> {
 /// DataFusion holds two constant timestamps equal even if only one has a zone, but prints them apart.
 pub fn is_same(a: &Expr, b: &Expr) -> bool {
     a == b && (Col::of(a).is_some() || a.to_string() == b.to_string())
+}
+
+/// The region with its groups and steps over the rollup's keys.
+pub fn with_keys(region: &Region, matcher: &Matcher) -> Result<Region, Lack> {
+    let groups = region.groups.iter().map(|(group, value)| Ok((*group, matcher.over_keys(value)?)));
+    let groups = groups.collect::<Result<Vec<_>, Lack>>()?;
+    let steps = region.steps.iter().map(|step| over_keys(step, matcher)).collect::<Result<Vec<_>, _>>()?;
+    Ok(Region { steps, groups, ..region.clone() })
+}
+
+/// Puts calls over the rollup's rows in the place of the aggregate's, and gives the values of those from these.
+pub fn with_measures(aggregate: &mut Aggregate, matcher: &mut Matcher) -> Result<Vec<(Col, Expr)>, Lack> {
+    let result = |(column, call): (Col, Expr), calls: &mut _, matcher: &mut Matcher| {
+        let kind = matcher.columns.kind(column).clone();
+        Ok((column, matcher.call(&call, &kind, calls)?))
+    };
+    std::mem::take(&mut aggregate.calls)
+        .into_iter()
+        .map(|call| result(call, &mut aggregate.calls, matcher))
+        .collect()
+}
+
+fn over_keys(step: &Step, matcher: &Matcher) -> Result<Step, Lack> {
+    let each =
+        |exprs: &[Expr]| exprs.iter().map(|expr| matcher.over_keys(expr)).collect::<Result<Vec<_>, _>>();
+    Ok(match step {
+        Step::Filter(conditions) => Step::Filter(each(conditions)?),
+        Step::Join { join, side, other } => {
+            let keys = join
+                .keys
+                .iter()
+                .map(|(left, right)| Ok((matcher.over_keys(left)?, matcher.over_keys(right)?)));
+            let (keys, conditions) = (keys.collect::<Result<_, Lack>>()?, each(&join.conditions)?);
+            Step::Join { join: Join { keys, conditions, ..join.clone() }, side: *side, other: other.clone() }
+        }
+    })
 }
 
 impl Matcher<'_> {

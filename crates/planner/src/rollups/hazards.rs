@@ -2,14 +2,17 @@
 //!
 //! Both lists name what is safe, so that a new function is taken not to be.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use berth_sql::functions::keys::CANONICAL;
 use berth_sql::numeric::Numeric;
+use berth_types::NUMERIC;
 use datafusion::common::ScalarValue;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::utils::split_binary;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 
 use super::region::children;
+use crate::tree::estimate::Estimate;
 use crate::tree::{Col, ColSet, Columns};
 
 /// They fail only by an overflow, and give equal results for 0 and -0.
@@ -39,6 +42,62 @@ const WITH_CONSTANTS: [(&str, usize); 11] = [
 /// Whether it may fail for some rows, as a division may. An overflow does not count, or no arithmetic could be stored.
 pub fn may_fail(expr: &Expr, columns: &Columns) -> bool {
     !is_total(expr, &[], columns)
+}
+
+/// Whether its type may be too narrow for some row's value, or for a sum. A float's is taken not to be while the table
+/// has held no value within 10^270 of that.
+pub fn may_overflow(expr: &Expr, rows: &Estimate, columns: &Columns) -> bool {
+    const FLOAT_MAX: f64 = 1e30;
+    const NEVER: &str =
+        "coalesce nullif nullif_by_key greatest least greatest_by_key least_by_key isnan signum ceil floor";
+    let is_modest = |part: &Expr| match part {
+        Expr::Column(_) => {
+            rows.value(part).range.is_some_and(|(low, high)| low.abs().max(high.abs()) < FLOAT_MAX)
+        }
+        Expr::Literal(ScalarValue::Float64(Some(number)), _) => number.abs() < FLOAT_MAX,
+        _ => true,
+    };
+    let width = |operand: &Expr| match operand.as_literal().map(|it| it.cast_to(&DataType::Int16)) {
+        Some(Ok(_)) => 2,
+        _ => {
+            columns.kind_of(columns.unwidened(operand)).and_then(|kind| kind.primitive_width()).unwrap_or(16)
+        }
+    };
+    let has_room = || match columns.kind_of(expr) {
+        Some(DataType::Decimal128(digits, _)) => digits < DECIMAL128_MAX_PRECISION,
+        Some(NUMERIC) => true,
+        // A product may also be too small.
+        Some(DataType::Float64) => {
+            !matches!(expr, Expr::ScalarFunction(call) if is_among("* /", call.name()))
+                && expr.exists(|part| Ok(!is_modest(part))).is_ok_and(|found| !found)
+        }
+        Some(kind) if kind.is_integer() => {
+            children(expr).into_iter().all(|it| Some(2 * width(it)) <= kind.primitive_width())
+        }
+        _ => false,
+    };
+    let overflows_itself = match expr {
+        Expr::Cast(cast) => {
+            let is_cut =
+                matches!(columns.kind_of(&cast.expr), Some(DataType::Timestamp(..) | DataType::Boolean));
+            !is_cut && !cast.field.data_type().is_string() && std::ptr::eq(columns.unwidened(expr), expr)
+        }
+        Expr::BinaryExpr(binary) => binary.op.is_numerical_operators() && !has_room(),
+        Expr::Negative(_) => !has_room(),
+        Expr::AggregateFunction(call) => match call.params.args.first().and_then(|it| columns.kind_of(it)) {
+            _ if call.func.name() != "sum" => false,
+            Some(DataType::Decimal128(digits, _)) => digits > DECIMAL128_MAX_PRECISION - 10,
+            Some(NUMERIC) => false,
+            _ => !has_room(),
+        },
+        Expr::ScalarFunction(call) => match call.name() {
+            "to_numeric" | "%" => false,
+            "date_pli" | "interval_mul" | "age" | "round_timestamp" => true,
+            name => (name == "/" || is_among(ARITHMETIC, name)) && !is_among(NEVER, name) && !has_room(),
+        },
+        _ => false,
+    };
+    overflows_itself || children(expr).into_iter().any(|part| may_overflow(part, rows, columns))
 }
 
 /// Whether it may give another result if one of `keys` is 0 in place of -0, other than in the sign of a zero.

@@ -1,0 +1,119 @@
+//! Aggregates that take more rows, or make more groups, than their answer needs.
+
+use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::utils::{conjunction, disjunction};
+use datafusion::logical_expr::{Case, Expr, lit, when};
+
+use super::conditions::plain;
+use super::{Rewriter, computed, written_out};
+use crate::tree::{Aggregate, Col, Node, Op, Tree};
+
+/// A filter that keeps more of the rows costs more than the calls save.
+const KEPT_MAX: f64 = 0.5;
+
+impl Rewriter<'_> {
+    pub(super) fn aggregate(&mut self, aggregate: &Aggregate, input: &Tree) -> Option<Tree> {
+        if aggregate.sets.is_some() || aggregate.calls.iter().any(|(_, call)| call.is_volatile()) {
+            return None;
+        }
+        self.in_one_grouping(aggregate, input).or_else(|| self.over_counted_rows(aggregate, input))
+    }
+
+    /// A total, which has its one row anyway, needs only the rows that some call does not pass over.
+    fn over_counted_rows(&mut self, aggregate: &Aggregate, input: &Tree) -> Option<Tree> {
+        if !aggregate.groups.is_empty() {
+            return None;
+        }
+        let (values, below) = computed(input);
+        let mut each: Vec<Vec<Expr>> = Vec::new();
+        for (_, call) in &aggregate.calls {
+            let condition =
+                Some(written_out(counted(call)?, values)).filter(|it| self.is_total(it, below))?;
+            let terms = plain(&condition, self.columns);
+            if !each.contains(&terms) {
+                each.push(terms);
+            }
+        }
+        let mut common = each.first()?.clone();
+        common.retain(|term| each.iter().all(|terms| terms.contains(term)));
+        let rest = each
+            .into_iter()
+            .map(|terms| conjunction(terms.into_iter().filter(|term| !common.contains(term))));
+        let rest = rest.collect::<Option<Vec<_>>>().and_then(disjunction);
+        let fewer = self.filtered(below, common.into_iter().chain(rest).collect());
+        (self.is_forced || fewer.rows() <= KEPT_MAX * below.rows())
+            .then(|| Node::new(Op::Aggregate(aggregate.clone()), vec![Node::compute(fewer, values.to_vec())]))
+    }
+
+    /// Sums of sums, and the like, need no finer groups first.
+    fn in_one_grouping(&mut self, upper: &Aggregate, input: &Tree) -> Option<Tree> {
+        let (values, below) = computed(input);
+        let Op::Aggregate(lower @ Aggregate { sets: None, .. }) = &below.op else { return None };
+        // A group shows only one of the two zeros.
+        let is_key =
+            |column: &Col| lower.groups.contains(column) && !self.columns.kind(*column).is_floating();
+        let keys =
+            Vec::from_iter(upper.groups.iter().map(|group| (*group, written_out(&group.expr(), values))));
+        if lower.groups.is_empty()
+            || !keys.iter().all(|(_, key)| self.columns.unchanged(key).is_some_and(|it| is_key(&it)))
+        {
+            return None;
+        }
+        let (mut calls, mut results) = (Vec::new(), Vec::new());
+        for (column, call) in &upper.calls {
+            let call = written_out(call, values);
+            let outer = plain_call(&call).filter(|call| call.params.filter.is_none())?;
+            let part = Col::of(self.columns.unwidened(&outer.params.args[0]))?;
+            let (_, inner) = lower.calls.iter().find(|(own, _)| *own == part)?;
+            let kind = self.columns.kind(*column).clone();
+            let whole = self.columns.holding(inner.clone(), &mut calls).expr();
+            let value = match (outer.func.name(), plain_call(inner)?.func.name()) {
+                ("sum", "count") => when(whole.clone().gt(lit(0i64)), whole).end().ok()?,
+                ("sum", "sum") if self.is_total_sum(inner, &kind, &below.inputs[0]) => whole,
+                (name @ ("min" | "max" | "bool_and" | "bool_or"), same) if name == same => whole,
+                _ => return None,
+            };
+            results.push((*column, self.columns.cast(value, &kind)));
+        }
+        let copies = keys.into_iter().filter(|(group, key)| Col::of(key) != Some(*group)).collect();
+        let rows = Node::compute(below.inputs[0].clone(), copies);
+        Some(Node::compute(
+            Node::new(Op::Aggregate(Aggregate::new(upper.groups.clone(), calls)), vec![rows]),
+            results,
+        ))
+    }
+
+    /// Whether the lower sum's type holds whatever the upper one's `kind` does.
+    fn is_total_sum(&self, sum: &Expr, kind: &arrow::datatypes::DataType, rows: &Node) -> bool {
+        self.columns.kind_of(sum).is_some_and(|own| {
+            own == *kind
+                || !own.is_floating()
+                    && !crate::rollups::hazards::may_overflow(sum, &rows.estimate, self.columns)
+        })
+    }
+}
+
+/// One of a single argument, to which every row counts, in any order.
+fn plain_call(call: &Expr) -> Option<&AggregateFunction> {
+    let Expr::AggregateFunction(call) = call else { return None };
+    (call.params.args.len() == 1 && !call.params.distinct && call.params.order_by.is_empty()).then_some(call)
+}
+
+/// A condition that is true for all the rows that make a difference to `call`.
+fn counted(call: &Expr) -> Option<&Expr> {
+    let Expr::AggregateFunction(AggregateFunction { func, params }) = call else { return None };
+    let skips_nulls = matches!(func.name(), "count" | "sum" | "avg" | "min" | "max");
+    params.filter.as_deref().or_else(|| params.args.first().filter(|_| skips_nulls).and_then(null_unless))
+}
+
+fn null_unless(value: &Expr) -> Option<&Expr> {
+    match value {
+        Expr::Cast(cast) => null_unless(&cast.expr),
+        Expr::Case(Case { expr: None, when_then_expr, else_expr })
+            if let [(when, _)] = &when_then_expr[..] =>
+        {
+            else_expr.iter().all(|other| other.as_literal().is_some_and(|it| it.is_null())).then_some(when)
+        }
+        _ => None,
+    }
+}
