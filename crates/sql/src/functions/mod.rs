@@ -101,6 +101,7 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     templates::PARSE,
     templates::TO_CHAR,
     text::bit_strings::AS_INTEGER,
+    text::md5::MD5,
     text::to_number::DIGITS,
     time::FROM_EPOCH,
     time::ROUND,

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::fmt;
 
 use berth_types::{Code, Error, Result};
-use serde::de::{Deserializer, MapAccess, Visitor};
+use serde::de::{DeserializeSeed, Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 /// Each level reads the text below it once more.
@@ -52,6 +52,51 @@ pub fn parts(text: &str) -> Result<Parts<'_>> {
     .map_err(invalid)
 }
 
+/// The value of the last member with this key, if `text` is an object that has one. Nothing is copied.
+pub fn member<'a>(text: &'a str, key: &str) -> Result<Option<&'a str>> {
+    #[derive(Clone, Copy)]
+    struct IsKey<'k>(&'k str);
+    impl<'a> DeserializeSeed<'a> for IsKey<'_> {
+        type Value = bool;
+
+        fn deserialize<D: Deserializer<'a>>(self, key: D) -> Result<bool, D::Error> {
+            key.deserialize_str(self)
+        }
+    }
+    impl Visitor<'_> for IsKey<'_> {
+        type Value = bool;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+            formatter.write_str("a key")
+        }
+
+        fn visit_str<E>(self, key: &str) -> Result<bool, E> {
+            Ok(key == self.0)
+        }
+    }
+    struct Member<'k>(IsKey<'k>);
+    impl<'a> Visitor<'a> for Member<'_> {
+        type Value = Option<&'a str>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+            formatter.write_str("an object")
+        }
+
+        fn visit_map<M: MapAccess<'a>>(self, mut map: M) -> Result<Self::Value, M::Error> {
+            let mut found = None;
+            while let Some(is_key) = map.next_key_seed(self.0)? {
+                let value: &RawValue = map.next_value()?;
+                found = is_key.then(|| value.get()).or(found);
+            }
+            Ok(found)
+        }
+    }
+    if !text.trim_ascii_start().starts_with('{') {
+        return Ok(None);
+    }
+    serde_json::Deserializer::from_str(text).deserialize_map(Member(IsKey(key))).map_err(invalid)
+}
+
 pub fn quoted(text: &str) -> String {
     serde_json::Value::from(text).to_string()
 }
@@ -60,6 +105,9 @@ pub fn quoted(text: &str) -> String {
 pub fn unquoted(value: &str) -> Result<Option<Cow<'_, str>>> {
     if !value.starts_with('"') {
         return Ok((value != "null").then_some(value.into()));
+    }
+    if let Some(plain) = value[1..].strip_suffix('"').filter(|text| !text.contains('\\')) {
+        return Ok(Some(plain.into()));
     }
     let text: String = serde_json::from_str(value).map_err(invalid)?;
     match text.contains('\0') {
@@ -219,29 +267,59 @@ fn number(text: &str, trims: bool) -> Result<String> {
     Ok([sign, if whole.is_empty() { "0" } else { whole }, point, fraction].concat())
 }
 
-/// `@>`, of two texts that were normalised with `trims`. Only at the top does an array contain a bare scalar.
-pub fn contains(whole: &str, part: &str, is_top: bool) -> Result<bool> {
-    Ok(match (parts(whole)?, parts(part)?) {
-        (Parts::Object(held), Parts::Object(sought)) => {
-            for (key, part) in sought {
-                match held.iter().find(|(own, _)| *own == key) {
-                    Some((_, whole)) if contains(whole, part, false)? => {}
-                    _ => return Ok(false),
-                }
+/// The right side of `@>`, taken apart once for all the rows that have it.
+pub enum Sought {
+    Object(Vec<(String, Sought)>),
+    Array(Vec<Sought>),
+    /// Normalised, with `trims`.
+    Scalar(String),
+}
+
+impl Sought {
+    pub fn new(text: &str) -> Result<Sought> {
+        Sought::of_normalised(&normalised(text, true)?)
+    }
+
+    fn of_normalised(text: &str) -> Result<Sought> {
+        Ok(match parts(text)? {
+            Parts::Object(members) => {
+                let each = |(key, value)| Ok((key, Sought::of_normalised(value)?));
+                Sought::Object(members.into_iter().map(each).collect::<Result<_>>()?)
             }
-            true
-        }
-        (Parts::Array(held), Parts::Array(sought)) => {
-            for part in sought {
-                let mut found = held.iter().map(|whole| contains(whole, part, false));
-                if found.find(|found| *found != Ok(false)).transpose()?.is_none() {
-                    return Ok(false);
-                }
+            Parts::Array(items) => {
+                Sought::Array(items.into_iter().map(Sought::of_normalised).collect::<Result<_>>()?)
             }
-            true
+            Parts::Scalar(text) => Sought::Scalar(text.into()),
+        })
+    }
+
+    /// `whole` is [`normalised`]. Only at the top does an array contain a bare scalar.
+    pub fn is_in(&self, whole: &str, is_top: bool) -> Result<bool> {
+        let whole = whole.trim_ascii();
+        let items = match (self, whole.as_bytes().first()) {
+            (Sought::Object(members), Some(b'{')) => {
+                for (key, part) in members {
+                    if !member(whole, key)?.map_or(Ok(false), |held| part.is_in(held, false))? {
+                        return Ok(false);
+                    }
+                }
+                return Ok(true);
+            }
+            (Sought::Array(items), Some(b'[')) => &items[..],
+            (Sought::Scalar(_), Some(b'[')) if is_top => std::slice::from_ref(self),
+            (Sought::Scalar(text), Some(b'-' | b'0'..=b'9')) if whole.contains('.') => {
+                return Ok(whole.trim_end_matches('0').trim_end_matches('.') == text);
+            }
+            (Sought::Scalar(text), _) => return Ok(whole == text),
+            _ => return Ok(false),
+        };
+        let Parts::Array(held) = parts(whole)? else { return Ok(false) };
+        for part in items {
+            let mut found = held.iter().map(|whole| part.is_in(whole, false));
+            if found.find(|found| *found != Ok(false)).transpose()?.is_none() {
+                return Ok(false);
+            }
         }
-        (Parts::Array(held), Parts::Scalar(part)) => is_top && held.contains(&part),
-        (Parts::Scalar(whole), Parts::Scalar(part)) => whole == part,
-        _ => false,
-    })
+        Ok(true)
+    }
 }

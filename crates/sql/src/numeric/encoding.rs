@@ -10,9 +10,10 @@
 //! Keys are equal, and in order, as their numbers are, so they are what is compared, grouped and sorted. A key is also
 //! a numeric itself, with no zeros at its end. NaN and the infinities are always keys.
 
+use arrow::datatypes::i256;
 use num_bigint::BigInt;
 
-use super::{Finite, Number, SCALE_MAX, Small, WHOLE_DIGITS_MAX, power_of_ten, ten_to};
+use super::{Finite, Number, SCALE_MAX, Small, WHOLE_DIGITS_MAX, Wide, power_of_ten, ten_to};
 
 const INLINE_BYTES: usize = 12;
 /// A view has its length and the scale below the units.
@@ -90,12 +91,51 @@ impl Small {
         Some(Small { units: i128::from_le_bytes(all), scale })
     }
 
+    #[inline]
     pub fn encode(self, out: &mut Vec<u8>) {
         if self.fits_view() {
             return out.extend(&self.view().to_le_bytes()[4..]);
         }
-        out.extend([LONG, self.scale, 0]);
-        out.extend(self.units.to_le_bytes());
+        out.extend_from_slice(&[LONG, self.scale, 0]);
+        out.extend_from_slice(&self.units.to_le_bytes());
+    }
+}
+
+impl Wide {
+    /// `None` for a key, and for a number that is too long.
+    #[inline(always)]
+    pub fn decode(bytes: &[u8]) -> Option<Wide> {
+        let [LONG, scale @ ..LONG, 0, ref units @ ..] = *bytes else {
+            return Small::decode(bytes).map(Wide::from);
+        };
+        let (low, rest) = units.split_first_chunk().filter(|(_, rest)| rest.len() <= 16)?;
+        let sign = i128::from(*units.last()? as i8 >> 7);
+        let high = rest.iter().rev().fold(sign, |high, byte| high << 8 | i128::from(*byte));
+        Some(Wide { units: i256::from_parts(u128::from_le_bytes(*low), high), scale })
+    }
+
+    #[inline(always)]
+    pub fn encode(self, out: &mut Vec<u8>) {
+        if let Some(small) = self.small() {
+            return small.encode(out);
+        }
+        let high = self.units.to_parts().1;
+        let spare_bytes = ((high ^ high >> 127).leading_zeros() - 1) / 8;
+        out.extend_from_slice(&[LONG, self.scale, 0]);
+        out.extend_from_slice(&self.units.to_le_bytes());
+        out.truncate(out.len() - spare_bytes as usize);
+    }
+
+    /// Arrow's view of it, with any bytes that it needs added to the first buffer.
+    #[inline(always)]
+    pub fn view(self, buffer: &mut Vec<u8>) -> u128 {
+        if let Some(small) = self.small().filter(|small| small.fits_view()) {
+            return small.view();
+        }
+        let start = buffer.len();
+        self.encode(buffer);
+        let prefix = u32::from_le_bytes([LONG, self.scale, 0, self.units.as_i128() as u8]);
+        (start as u128) << 96 | u128::from(prefix) << 32 | (buffer.len() - start) as u128
     }
 }
 

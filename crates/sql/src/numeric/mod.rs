@@ -3,8 +3,8 @@
 //! In a plan a numeric has one of two forms. It is *fixed*, a `Decimal128`, if all its values are known to have one scale
 //! and at most 38 digits. Otherwise it is *variable*, a [`NUMERIC`](berth_types::NUMERIC), whose bytes `encoding` describes.
 //!
-//! An operation is tried on [`Small`] values first, and made with [`Number`]s if those overflow. Both give the value and
-//! the scale that PostgreSQL 15 gives.
+//! An operation is tried on [`Small`] values first, the common ones then on [`Wide`] values, and it is made with [`Number`]s
+//! if those overflow. All give the value and the scale that PostgreSQL 15 gives.
 
 mod arithmetic;
 pub mod encoding;
@@ -13,6 +13,7 @@ mod powers;
 mod small;
 mod text;
 mod value;
+mod wide;
 
 use std::cmp::Ordering;
 
@@ -22,6 +23,7 @@ use num_bigint::{BigInt, Sign};
 pub use arithmetic::Rounding;
 pub use small::{Small, short_ten_to, ten_to};
 pub use value::Numeric;
+pub use wide::Wide;
 
 /// PostgreSQL's limits, before the point and after it.
 pub const WHOLE_DIGITS_MAX: i64 = 131_072;
@@ -96,6 +98,13 @@ impl Number {
 impl From<Small> for Number {
     fn from(value: Small) -> Number {
         Number::Finite(Finite { units: value.units.into(), scale: value.scale.into() })
+    }
+}
+
+impl From<Wide> for Number {
+    fn from(value: Wide) -> Number {
+        let units = BigInt::from_signed_bytes_le(&value.units.to_le_bytes());
+        Number::Finite(Finite { units, scale: value.scale.into() })
     }
 }
 

@@ -139,7 +139,14 @@ impl Small {
     }
 
     /// Without zeros at the end of its fraction.
+    #[inline]
     pub fn trimmed(mut self) -> Small {
+        if let (mut units, true) = self.short() {
+            while self.scale > 0 && units % 10 == 0 {
+                (units, self.scale) = (units / 10, self.scale - 1);
+            }
+            return Small { units: units.into(), ..self };
+        }
         while self.scale > 0 && self.units % 10 == 0 {
             self = Small { units: self.units / 10, scale: self.scale - 1 };
         }

@@ -102,6 +102,43 @@ fn small_numbers_give_the_value_and_the_scale_that_any_do() {
 }
 
 #[test]
+fn wide_numbers_give_the_bytes_that_any_do() {
+    let bytes = |number: Numeric| {
+        let mut bytes = Vec::new();
+        number.encode(&mut bytes);
+        bytes
+    };
+    let mut random = StdRng::seed_from_u64(9);
+    let near_a_power = (80..260).map(|bits| {
+        let units =
+            ((BigInt::from(1) << bits) + random.random_range(-1..2)) * [1, -1][random.random_range(0..2)];
+        Number::Finite(Finite { units, scale: [0, 0, 2, 70][random.random_range(0..4)] })
+    });
+    let all = numbers().into_iter().step_by(3).chain(near_a_power);
+    let all = Vec::from_iter(all.filter_map(|it| Some((Wide::decode(&bytes(it.clone().into()))?, it))));
+    assert!(all.len() > 250);
+    let same = |quick: Option<Wide>, general: Result<Number>| {
+        let Some(quick) = quick else { return };
+        let expected = bytes(general.unwrap().into());
+        assert_eq!(bytes(Numeric::Wide(quick)), expected);
+        assert_eq!(quick.view(&mut vec![0; 5]), arrow::array::make_view(&expected, 0, 5));
+    };
+    for (a, x) in &all {
+        same(Some(*a), Ok(x.clone()));
+        same(Some(*a), Ok((*a).into()));
+        for precision in [1, 20, 39, 65, 76, 77, 90] {
+            (-2..12).for_each(|scale| same(a.fitted(precision, scale), x.fitted(precision, scale)));
+        }
+        for (b, y) in &all {
+            same(a.plus(*b), x.plus(y));
+            same(a.minus(*b), x.minus(y));
+            same(a.times(*b), x.times(y));
+            assert!(a.compare(*b).is_none_or(|order| order == x.cmp(y)));
+        }
+    }
+}
+
+#[test]
 fn any_bytes_are_some_number() {
     let mut random = StdRng::seed_from_u64(8);
     for length in (0..40).cycle().take(2000) {

@@ -4,12 +4,13 @@ use std::cmp::Ordering;
 
 use datafusion::scalar::ScalarValue;
 
-use super::{Number, Rounding, Small, ten_to};
+use super::{Number, Rounding, Small, Wide, ten_to};
 
 /// It is small if it can be.
 #[derive(Debug, Clone)]
 pub enum Numeric {
     Small(Small),
+    Wide(Wide),
     Large(Box<Number>),
 }
 
@@ -19,14 +20,22 @@ impl From<Number> for Numeric {
     }
 }
 
+impl From<Wide> for Numeric {
+    #[inline]
+    fn from(wide: Wide) -> Numeric {
+        wide.small().map_or(Numeric::Wide(wide), Numeric::Small)
+    }
+}
+
 impl Numeric {
     pub fn decode(bytes: &[u8]) -> Numeric {
-        Small::decode(bytes).map_or_else(|| Number::decode(bytes).into(), Numeric::Small)
+        Wide::decode(bytes).map_or_else(|| Number::decode(bytes).into(), Numeric::from)
     }
 
     pub fn number(&self) -> Number {
         match self {
             Numeric::Small(small) => (*small).into(),
+            Numeric::Wide(wide) => (*wide).into(),
             Numeric::Large(number) => (**number).clone(),
         }
     }
@@ -37,14 +46,30 @@ impl Numeric {
     }
 
     #[inline]
+    pub fn wide(&self) -> Option<Wide> {
+        match self {
+            Numeric::Small(small) => Some((*small).into()),
+            Numeric::Wide(wide) => Some(*wide),
+            Numeric::Large(_) => None,
+        }
+    }
+
+    /// What it holds on the heap.
+    pub fn heap_bytes(&self) -> usize {
+        if let Numeric::Large(number) = self { number.bytes() } else { 0 }
+    }
+
+    #[inline]
     pub fn compare(&self, other: &Numeric) -> Ordering {
         let quickly = self.small().zip(other.small()).and_then(|(a, b)| a.compare(b));
+        let quickly = quickly.or_else(|| self.wide()?.compare(other.wide()?));
         quickly.unwrap_or_else(|| self.number().cmp(&other.number()))
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
         match self {
             Numeric::Small(small) => small.write(out),
+            Numeric::Wide(_) => self.number().write(out),
             Numeric::Large(number) => number.write(out),
         }
     }
@@ -53,6 +78,7 @@ impl Numeric {
     pub fn scale(&self) -> Option<i64> {
         match self {
             Numeric::Small(small) => Some(small.scale.into()),
+            Numeric::Wide(wide) => Some(wide.scale.into()),
             Numeric::Large(number) => number.finite().map(|value| value.scale),
         }
     }
@@ -83,13 +109,18 @@ impl Numeric {
         }
     }
 
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        match self {
+            Numeric::Small(small) => small.encode(out),
+            Numeric::Wide(wide) => wide.encode(out),
+            Numeric::Large(number) => number.encode(out),
+        }
+    }
+
     /// In the variable form.
     pub fn constant(&self) -> ScalarValue {
         let mut bytes = Vec::new();
-        match self {
-            Numeric::Small(small) => small.encode(&mut bytes),
-            Numeric::Large(number) => number.encode(&mut bytes),
-        }
+        self.encode(&mut bytes);
         ScalarValue::BinaryView(Some(bytes))
     }
 

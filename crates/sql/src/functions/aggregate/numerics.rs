@@ -129,7 +129,7 @@ struct Total {
     has_values: bool,
     /// Whether a column has had values of several scales.
     is_mixed: bool,
-    rest: Option<Box<Number>>,
+    rest: Option<Box<Numeric>>,
 }
 
 impl Fold for Total {
@@ -182,8 +182,8 @@ impl Fold for Total {
         match value.small().and_then(|value| own.plus(value)) {
             Some(sum) => (self.units, self.scale) = (sum.units, sum.scale),
             None => {
-                let rest = self.rest.take().map_or(0.into(), |rest| *rest);
-                self.rest = Some(Box::new(slowly(|| rest.plus(&own.into())?.plus(&value.number()))?));
+                let rest = self.rest.get_or_insert_with(|| Box::new(Numeric::Small(Small::default())));
+                **rest = sum(&sum(rest, &Numeric::Small(own))?, &value)?;
                 self.units = 0;
             }
         }
@@ -194,13 +194,21 @@ impl Fold for Total {
     fn result(&self) -> Result<Option<Numeric>> {
         let own = Small { units: self.units, scale: self.scale };
         match &self.rest {
-            Some(rest) => slowly(|| Ok(Some(rest.plus(&own.into())?.into()))),
+            Some(rest) => sum(rest, &Numeric::Small(own)).map(Some),
             None => Ok(self.has_values.then_some(Numeric::Small(own))),
         }
     }
 
     fn bytes(&self) -> usize {
-        self.rest.as_deref().map_or(0, Number::bytes)
+        self.rest.as_deref().map_or(0, |rest| size_of::<Numeric>() + rest.heap_bytes())
+    }
+}
+
+#[inline]
+fn sum(a: &Numeric, b: &Numeric) -> Result<Numeric> {
+    match a.wide().zip(b.wide()).and_then(|(a, b)| a.plus(b)) {
+        Some(sum) => Ok(sum.into()),
+        None => slowly(|| a.number().plus(&b.number()).map(Numeric::from)),
     }
 }
 
@@ -260,7 +268,7 @@ impl<const IS_MAX: bool> Fold for Extreme<IS_MAX> {
     }
 
     fn bytes(&self) -> usize {
-        if let Some(Numeric::Large(number)) = &self.0 { number.bytes() } else { 0 }
+        self.0.as_ref().map_or(0, Numeric::heap_bytes)
     }
 }
 

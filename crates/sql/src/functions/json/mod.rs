@@ -5,6 +5,8 @@
 pub(super) mod editing;
 mod from_sql;
 
+use std::borrow::Cow;
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int32Array, StringViewArray, StringViewBuilder};
@@ -16,7 +18,7 @@ use berth_types::{Code, JSON, JSONB, Result};
 use super::items::lists;
 use super::scalar::{Scalar, is_untyped};
 use crate::error::wrap;
-use crate::literals::json::{self, Parts, contains, joined, normalised, parts, unquoted};
+use crate::literals::json::{self, Parts, Sought, joined, member, parts, unquoted};
 pub use from_sql::{AS_JSON, AS_KEY};
 
 pub const FUNCTIONS: [Scalar; 17] = [
@@ -48,18 +50,16 @@ pub const GET: Scalar = Scalar {
     name: "json_get",
     takes: with_steps,
     gives: |kinds| kinds[0].clone(),
-    compute: |arguments| Ok(cast(&found(arguments)?, arguments[0].data_type())?),
+    compute: |arguments| {
+        Ok(cast(&found(arguments, |value| Ok(Some(value.into())))?, arguments[0].data_type())?)
+    },
 };
 
 pub const GET_TEXT: Scalar = Scalar {
     name: "json_get_text",
     takes: with_steps,
     gives: |_| Utf8View,
-    compute: |arguments| {
-        each::<_, StringViewArray>(&(Arc::new(found(arguments)?) as _), |_, value| {
-            Ok(unquoted(value)?.map(String::from))
-        })
-    },
+    compute: |arguments| Ok(Arc::new(found(arguments, unquoted)?)),
 };
 
 pub const HAS_ANY: Scalar = Scalar {
@@ -80,11 +80,16 @@ pub const CONTAINS: Scalar = Scalar {
     takes: |kinds| only_jsonb(kinds, 2),
     gives: |_| Boolean,
     compute: |arguments| {
-        let others = texts(&arguments[1])?;
-        let test =
-            |whole: &str, part: &str| contains(&normalised(whole, true)?, &normalised(part, true)?, true);
+        let (others, last) = (texts(&arguments[1])?, RefCell::new(("null", Sought::Scalar("null".into()))));
+        let test = |whole: &str, row| {
+            let (text, sought) = &mut *last.borrow_mut();
+            if *text != others.value(row) {
+                (*text, *sought) = (others.value(row), Sought::new(others.value(row))?);
+            }
+            sought.is_in(whole, true)
+        };
         each::<_, BooleanArray>(&arguments[0], |row, whole| {
-            others.is_valid(row).then(|| test(whole, others.value(row))).transpose()
+            others.is_valid(row).then(|| test(whole, row)).transpose()
         })
     },
 };
@@ -274,54 +279,60 @@ fn listed(
     Ok(lists(OffsetBuffer::from_lengths(lengths), cast(&items.finish(), item)?, documents))
 }
 
-fn found(arguments: &[ArrayRef]) -> datafusion::error::Result<StringViewArray> {
+/// The value that the steps lead to in each document, as `shown`.
+fn found(
+    arguments: &[ArrayRef],
+    shown: fn(&str) -> Result<Option<Cow<'_, str>>>,
+) -> datafusion::error::Result<StringViewArray> {
     let (by_key, by_position) = (*arguments[1].data_type() != Int32, *arguments[1].data_type() != Utf8View);
     // A `jsonb` keeps a scalar as an array of one.
     let scalar_is_item = *arguments[0].data_type() == JSONB && !by_key;
-    let values = each::<_, StringViewArray>(&arguments[0], |row, mut value| {
-        let Some(steps) = steps(&arguments[1], row) else { return Ok(None) };
-        for step in steps {
-            let Some(step) = step else { return Ok(None) };
+    let (documents, paths) = (texts(&arguments[0])?, arguments[1].as_list_opt::<i32>());
+    let steps = texts(paths.map_or(&arguments[1], |paths| paths.values()))?;
+    let find = |row: usize| {
+        let mut value = documents.value(row);
+        for at in paths.map_or(row..row + 1, |it| it.offsets()[row] as usize..it.offsets()[row + 1] as usize)
+        {
+            let step = steps.value(at);
             let nth = |items: &[_]| {
                 let position: isize = step.trim_start().parse().ok()?;
-                items
-                    .get(if position < 0 {
-                        items.len().checked_add_signed(position)?
-                    } else {
-                        position as usize
-                    })
-                    .copied()
+                let start = if position < 0 { items.len() } else { 0 };
+                items.get(start.checked_add_signed(position)?).copied()
             };
-            let inner = match parts(value)? {
-                Parts::Object(members) if by_key => {
-                    members.into_iter().rfind(|(key, _)| *key == step).map(|(_, value)| value)
-                }
-                Parts::Array(items) if by_position => nth(&items),
-                Parts::Scalar(only) if scalar_is_item => nth(&[only]),
+            let inner = match kind_of(value) {
+                _ if steps.is_null(at) => None,
+                "object" if by_key => member(value, step)?,
+                "object" => None,
+                "array" if by_position => nth(&items_of(value)?),
+                _ if scalar_is_item => nth(&[value]),
                 _ => None,
             };
             let Some(inner) = inner else { return Ok(None) };
             value = inner;
         }
-        Ok(Some(value.trim_ascii().to_owned()))
-    })?;
-    Ok(values.as_string_view().clone())
+        shown(value.trim_ascii())
+    };
+    let mut values = StringViewBuilder::with_capacity(documents.len());
+    for row in 0..documents.len() {
+        let is_given = documents.is_valid(row) && arguments[1].is_valid(row);
+        values.append_option(if is_given { find(row).map_err(wrap)? } else { None });
+    }
+    Ok(values.finish())
 }
 
 /// `judge` gets how many of the keys were found, and of how many.
 fn has(arguments: &[ArrayRef], judge: fn(usize, usize) -> bool) -> datafusion::error::Result<ArrayRef> {
     each::<_, BooleanArray>(&arguments[0], |row, value| {
         let Some(keys) = steps(&arguments[1], row) else { return Ok(None) };
-        let held: Vec<String> = match parts(value)? {
-            Parts::Object(members) => members.iter().map(|(key, _)| json::quoted(key)).collect(),
-            Parts::Array(items) => items.into_iter().map(String::from).collect(),
-            Parts::Scalar(only) => vec![only.to_owned()],
-        };
-        let sought = keys.iter().flatten();
-        Ok(Some(judge(
-            sought.clone().filter(|key| held.contains(&json::quoted(key))).count(),
-            sought.count(),
-        )))
+        let (mut found, sought) = (0, keys.iter().flatten());
+        let held = if kind_of(value) == "array" { items_of(value)? } else { vec![value] };
+        for key in sought.clone() {
+            found += usize::from(match kind_of(value) {
+                "object" => member(value, key)?.is_some(),
+                _ => held.contains(&&*json::quoted(key)),
+            });
+        }
+        Ok(Some(judge(found, sought.count())))
     })
 }
 

@@ -14,7 +14,7 @@ use datafusion::error::Result;
 use crate::bounds::meter;
 use crate::error::wrap;
 use crate::numeric::encoding::is_inline;
-use crate::numeric::{Number, Numeric, Small};
+use crate::numeric::{Number, Numeric, Small, Wide};
 
 /// For the long values of one batch.
 const BYTES_MAX: usize = 256 << 20;
@@ -73,6 +73,16 @@ impl<'a> Numerics<'a> {
         }
     }
 
+    /// Its value, if that takes no big integer.
+    #[inline(always)]
+    pub fn wide(self, row: usize) -> Option<Wide> {
+        match self {
+            _ if let Some(small) = self.small(row) => Some(small.into()),
+            Numerics::Variable(values) => Wide::decode(values.value(row)),
+            _ => self.get(row)?.wide(),
+        }
+    }
+
     #[inline]
     pub fn get(self, row: usize) -> Option<Numeric> {
         match self {
@@ -114,8 +124,7 @@ impl Builder {
     pub fn push(&mut self, value: Option<&Numeric>) -> Result<()> {
         match value {
             Some(Numeric::Small(small)) if small.fits_view() => self.push_view(small.view()),
-            Some(Numeric::Small(small)) => self.push_bytes(|out| small.encode(out))?,
-            Some(Numeric::Large(number)) => self.push_bytes(|out| number.encode(out))?,
+            Some(long) => self.push_bytes(|out| long.encode(out))?,
             None => {
                 self.views.push(0);
                 self.nulls.append_null();
@@ -166,13 +175,24 @@ pub fn of_views(
 
 /// Zero where there is none. A flag that this loop set for those would make it twice as slow.
 #[inline(always)]
-fn quick_views(views: impl Iterator<Item = (u128, bool)>) -> Vec<u128> {
+pub fn quick_views(views: impl Iterator<Item = (u128, bool)>) -> Vec<u128> {
     views.map(|(view, is_right)| if is_right { view } else { 0 }).collect()
 }
 
 fn filled_in(
+    views: Vec<u128>,
+    nulls: Option<NullBuffer>,
+    slow: &dyn Fn(usize, &mut Builder) -> Result<()>,
+) -> Result<ArrayRef> {
+    filled_in_widely(views, nulls, |_| None, slow)
+}
+
+/// `slow` is asked only for the rows that `wide` has no value for.
+#[inline(never)]
+fn filled_in_widely(
     mut views: Vec<u128>,
     nulls: Option<NullBuffer>,
+    wide: impl Fn(usize) -> Option<Wide>,
     slow: &dyn Fn(usize, &mut Builder) -> Result<()>,
 ) -> Result<ArrayRef> {
     let mut rest = Builder::new(0);
@@ -181,8 +201,10 @@ fn filled_in(
             **view == 0 && nulls.as_ref().is_none_or(|it| it.is_valid(*row))
         };
         for (row, view) in views.iter_mut().enumerate().filter(is_missing) {
-            slow(row, &mut rest)?;
-            *view = rest.views.pop().unwrap_or(0);
+            *view = match wide(row) {
+                Some(value) if rest.bytes.len() < BYTES_MAX => value.view(&mut rest.bytes),
+                _ => slow(row, &mut rest).map(|()| rest.views.pop().unwrap_or(0))?,
+            };
         }
     }
     finished(views, rest.bytes, nulls)
@@ -227,7 +249,23 @@ pub fn map(
     })
 }
 
-/// The same for pairs.
+/// Keeps the short values that `stays` is true of. To the others it applies `wide`, and `large` where that gives nothing.
+pub fn map_some(
+    column: &dyn Array,
+    stays: impl Fn(Small) -> bool,
+    wide: impl Fn(Wide) -> Option<Wide>,
+    large: impl Fn(&Number) -> berth_types::Result<Number>,
+) -> Result<ArrayRef> {
+    let values = Numerics::of(column);
+    let view = |(value, is_read): (Small, bool)| (value.view(), is_read & value.fits_view() & stays(value));
+    let views = with_smalls!(values, |values| quick_views(values.map(view)));
+    let each = |value: Numeric| slowly(|| large(&value.number()).map(Numeric::from));
+    filled_in_widely(views, column.nulls().cloned(), |row| wide(values.wide(row)?), &|row, out| {
+        out.push(values.get(row).map(each).transpose()?.as_ref())
+    })
+}
+
+/// As [`map`], for pairs.
 pub fn zip(
     left: &dyn Datum,
     right: &dyn Datum,
@@ -236,7 +274,8 @@ pub fn zip(
 ) -> Result<ArrayRef> {
     let pairs = Pairs::of(left, right);
     let each = |row| small(pairs.left.small(row * pairs.steps[0])?, pairs.right.small(row * pairs.steps[1])?);
-    pairs.finish((0..pairs.count).map(|row| view_of(each(row))), &small, &large)
+    let views = quick_views((0..pairs.count).map(|row| view_of(each(row))));
+    pairs.finish(views, |a, b| small(a.small()?, b.small()?).map(Wide::from), &large)
 }
 
 /// The operands of a call, either of which may be a constant.
@@ -262,20 +301,17 @@ impl<'a> Pairs<'a> {
         Pairs { left, right, steps, count, nulls: NullBuffer::union(a.as_ref(), b.as_ref()) }
     }
 
-    /// `views` are as [`of_views`] takes them.
-    #[inline(always)]
+    /// `views` are from [`quick_views`].
     pub fn finish(
         &self,
-        views: impl Iterator<Item = (u128, bool)>,
-        small: &dyn Fn(Small, Small) -> Option<Small>,
+        views: Vec<u128>,
+        wide: impl Fn(Wide, Wide) -> Option<Wide>,
         large: &dyn Fn(&Number, &Number) -> berth_types::Result<Number>,
     ) -> Result<ArrayRef> {
-        let each = |(a, b): (Numeric, Numeric)| match a.small().zip(b.small()).and_then(|(a, b)| small(a, b))
-        {
-            Some(result) => Ok(Numeric::Small(result)),
-            None => slowly(|| large(&a.number(), &b.number()).map(Numeric::from)),
-        };
-        of_views(views, self.nulls.clone(), &|row, out| {
+        let Pairs { left, right, steps, .. } = *self;
+        let each = |(a, b): (Numeric, Numeric)| slowly(|| large(&a.number(), &b.number()).map(Numeric::from));
+        let wide = move |row| wide(left.wide(row * steps[0])?, right.wide(row * steps[1])?);
+        filled_in_widely(views, self.nulls.clone(), wide, &|row, out| {
             let pair = self.left.get(row * self.steps[0]).zip(self.right.get(row * self.steps[1]));
             out.push(pair.map(each).transpose()?.as_ref())
         })

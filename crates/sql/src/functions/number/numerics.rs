@@ -10,12 +10,12 @@ use arrow::datatypes::{DataType, Field, Int32Type, Int64Type};
 use berth_types::{Code, NUMERIC};
 use datafusion::error::Result;
 
-use super::column::{Builder, Numerics, collect, map, rows, slowly, zip};
+use super::column::{Builder, Numerics, collect, map, map_some, rows, slowly, zip};
 use crate::bounds::meter;
 use crate::error::wrap;
 use crate::functions::items::{Items, lists};
 use crate::functions::scalar::Scalar;
-use crate::numeric::{Number, Numeric, Rounding, Small};
+use crate::numeric::{Number, Numeric, Rounding, Small, ten_to};
 
 pub const FUNCTIONS: [Scalar; 20] = [
     of_one("numeric_abs", |all| {
@@ -145,6 +145,13 @@ const fn to_places(name: &'static str, compute: Compute) -> Scalar {
 }
 
 fn rounded(arguments: &[ArrayRef], rounding: Rounding) -> Result<ArrayRef> {
+    let all_places = arguments[1].as_primitive::<Int32Type>();
+    if let Some(&places) = all_places.values().first().filter(|_| arguments[1].null_count() == 0)
+        && all_places.values().iter().fold(true, |all, other| all & (*other == places))
+    {
+        let places = i64::from(places);
+        return map(&arguments[0], |it| it.rounded(places, rounding), |it| it.rounded(places, rounding));
+    }
     let each = |(value, places): (Numeric, i32)| match value
         .small()
         .and_then(|it| it.rounded(places.into(), rounding))
@@ -152,7 +159,7 @@ fn rounded(arguments: &[ArrayRef], rounding: Rounding) -> Result<ArrayRef> {
         Some(small) => Ok(Numeric::Small(small)),
         None => slowly(|| value.number().rounded(places.into(), rounding).map(Numeric::from)),
     };
-    let pairs = rows(&arguments[0]).zip(arguments[1].as_primitive::<Int32Type>());
+    let pairs = rows(&arguments[0]).zip(all_places);
     collect(pairs.map(|(value, places)| value.zip(places).map(each).transpose()))
 }
 
@@ -166,11 +173,16 @@ pub fn fitted(values: &ArrayRef, precision: i64, scale: i64, or_null: bool) -> R
         let items = Items::of(values);
         return Ok(lists(items.offsets, fitted(&items.values, precision, scale, or_null)?, values));
     }
-    let each = |value: Numeric| match value.number().fitted(precision, scale) {
-        Err(_) if or_null => Ok(None),
-        outcome => outcome.map(|number| Some(number.into())),
+    if !or_null {
+        let limit = ten_to(precision).map_or(u128::MAX, i128::unsigned_abs);
+        let fits = |value: Small| (i64::from(value.scale) == scale) & (value.units.unsigned_abs() < limit);
+        return map_some(values, fits, |it| it.fitted(precision, scale), |it| it.fitted(precision, scale));
+    }
+    let each = |value: Numeric| match value.wide().and_then(|value| value.fitted(precision, scale)) {
+        Some(fitted) => Ok(Some(fitted.into())),
+        None => slowly(|| Ok(value.number().fitted(precision, scale).ok().map(Numeric::from))),
     };
-    collect(rows(values).map(|value| value.map_or(Ok(None), |value| slowly(|| each(value)))))
+    collect(rows(values).map(|value| value.map_or(Ok(None), each)))
 }
 
 /// `generate_series` of a start, an end and a step, as an array.

@@ -4,6 +4,7 @@ pub mod array_text;
 pub mod bit_strings;
 pub mod bytea;
 pub mod concatenation;
+pub mod md5;
 pub mod patterns;
 pub mod print;
 pub mod quoting;

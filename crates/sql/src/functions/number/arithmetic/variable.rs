@@ -7,14 +7,14 @@ use arrow::array::{ArrayRef, Datum};
 use datafusion::error::Result;
 
 use super::Arithmetic;
-use crate::functions::number::column::{Numerics, Pairs, map, with_smalls, zip};
-use crate::numeric::{Number, Small, short_ten_to};
+use crate::functions::number::column::{Numerics, Pairs, map, quick_views, with_smalls, zip};
+use crate::numeric::{Number, Small, Wide, short_ten_to};
 
 pub(super) fn compute(operation: Arithmetic, left: &dyn Datum, right: &dyn Datum) -> Result<ArrayRef> {
     match operation {
-        Arithmetic::Add => quickly(left, right, sum::<1>, Small::plus, Number::plus),
-        Arithmetic::Subtract => quickly(left, right, sum::<-1>, |a, b| a.plus(b.negated()?), Number::minus),
-        Arithmetic::Multiply => quickly(left, right, product, Small::times, Number::times),
+        Arithmetic::Add => quickly(left, right, sum::<1>, Wide::plus, Number::plus),
+        Arithmetic::Subtract => quickly(left, right, sum::<-1>, Wide::minus, Number::minus),
+        Arithmetic::Multiply => quickly(left, right, product, Wide::times, Number::times),
         Arithmetic::Divide => zip(left, right, Small::over, Number::over),
         Arithmetic::Remainder => zip(left, right, Small::remainder, Number::remainder),
         Arithmetic::Negate | Arithmetic::RoundToEven => {
@@ -49,7 +49,7 @@ fn quickly(
     left: &dyn Datum,
     right: &dyn Datum,
     short: impl Fn(Short, Short) -> (Small, bool) + Copy,
-    small: fn(Small, Small) -> Option<Small>,
+    wide: impl Fn(Wide, Wide) -> Option<Wide>,
     large: fn(&Number, &Number) -> berth_types::Result<Number>,
 ) -> Result<ArrayRef> {
     let pairs = Pairs::of(left, right);
@@ -59,21 +59,18 @@ fn quickly(
         (result.view(), a_is_read & b_is_read & x_fits & y_fits & is_right & result.fits_view())
     };
     let constant = |side: Numerics| with_smalls!(side, |values| { values }.next().unwrap_or_default());
-    match pairs.steps {
+    let views = match pairs.steps {
         [0, _] => {
             let a = constant(pairs.left);
-            with_smalls!(pairs.right, |right| pairs.finish(right.map(move |b| view(a, b)), &small, &large))
+            with_smalls!(pairs.right, |right| quick_views(right.map(move |b| view(a, b))))
         }
         [_, 0] => {
             let b = constant(pairs.right);
-            with_smalls!(pairs.left, |left| pairs.finish(left.map(move |a| view(a, b)), &small, &large))
+            with_smalls!(pairs.left, |left| quick_views(left.map(move |a| view(a, b))))
         }
         _ => with_smalls!(pairs.left, |left| {
-            with_smalls!(pairs.right, |right| pairs.finish(
-                left.zip(right).map(move |(a, b)| view(a, b)),
-                &small,
-                &large
-            ))
+            with_smalls!(pairs.right, |right| quick_views(left.zip(right).map(move |(a, b)| view(a, b))))
         }),
-    }
+    };
+    pairs.finish(views, wide, &large)
 }
