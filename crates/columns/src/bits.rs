@@ -40,6 +40,16 @@ pub fn words(mask: &BooleanBuffer) -> Vec<u64> {
     mask.bit_chunks().iter_padded().collect()
 }
 
+/// A byte for each row, which is zero where its bit is clear. Loops over these are vectorised.
+pub fn bytes(mask: &BooleanBuffer) -> Vec<u8> {
+    let (bits, mut bytes) = (mask.sliced(), vec![0; mask.len().next_multiple_of(8)]);
+    crate::simd!(for (eight, bits) in bytes.as_chunks_mut().0.iter_mut().zip(&bits[..]) {
+        *eight = (u64::from(*bits).wrapping_mul(0x0101_0101_0101_0101) & 0x8040_2010_0804_0201).to_le_bytes();
+    });
+    bytes.truncate(mask.len());
+    bytes
+}
+
 /// The rows whose bits are set.
 pub fn positions(mask: &BooleanBuffer) -> Vec<u32> {
     /// For each byte, the positions of its bits.

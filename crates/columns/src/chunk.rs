@@ -1,9 +1,14 @@
 //! Some rows, with each column in a form of its own.
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
+use std::cell::LazyCell;
+
+use arrow::array::{RecordBatch, RecordBatchOptions, UInt32Array};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::FilterBuilder;
 use arrow::datatypes::SchemaRef;
 use arrow::error::ArrowError;
 
+use crate::bits;
 use crate::column::Column;
 
 /// It has no schema: its reader knows the types. It may have any number of rows, though under a few hundred, what is
@@ -28,6 +33,21 @@ impl Chunk {
         let options = RecordBatchOptions::new().with_row_count(Some(self.rows)).with_match_field_names(false);
         let columns = self.columns.iter().map(Column::to_arrow).collect();
         RecordBatch::try_new_with_options(schema.clone(), columns, &options)
+    }
+
+    /// `None` if no row is `wanted`.
+    pub fn filter(self, wanted: &BooleanBuffer) -> Result<Option<Chunk>, ArrowError> {
+        let rows = wanted.count_set_bits();
+        if rows == 0 || rows == self.rows {
+            return Ok((rows > 0).then_some(self));
+        }
+        let for_arrow = LazyCell::new(|| FilterBuilder::new(&wanted.clone().into()).optimize().build());
+        let picked = LazyCell::new(|| UInt32Array::from(bits::positions(wanted)));
+        let columns = self.columns.iter().map(|column| match column {
+            Column::Plain(array) => for_arrow.filter(array).map(Column::Plain),
+            narrow => narrow.take(&picked),
+        });
+        Ok(Some(Chunk { columns: columns.collect::<Result<_, _>>()?, rows }))
     }
 
     pub fn slice(&self, start: usize, rows: usize) -> Chunk {

@@ -7,7 +7,6 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::task::{Poll, ready};
 
-use arrow::array::RecordBatch;
 use berth_sql::bounds::meter;
 use berth_types::{Code, Error};
 use datafusion::error::{DataFusionError, Result};
@@ -17,16 +16,17 @@ use futures::{Stream, StreamExt, stream};
 
 use crate::bounds::expansion::PORTION_BYTES_MAX;
 use crate::quantum::quantum_is_over;
+use crate::rows::Rows;
 
 /// For the results of one slice. A single row may take all the query's memory.
 const RESULTS_BYTES_MAX: usize = PORTION_BYTES_MAX;
 
 /// What `compute` gives for each batch, or for each slice of it.
-pub(crate) fn in_slices<T>(
-    mut batches: impl Stream<Item = Result<RecordBatch>> + Unpin,
-    compute: impl Fn(&RecordBatch) -> Result<T>,
+pub(crate) fn in_slices<R: Rows, T>(
+    mut batches: impl Stream<Item = Result<R>> + Unpin,
+    mut compute: impl FnMut(&R) -> Result<T>,
 ) -> impl Stream<Item = Result<T>> {
-    let (mut rest, mut rows_max, mut has_yielded) = (None::<RecordBatch>, usize::MAX, false);
+    let (mut rest, mut rows_max, mut has_yielded) = (None::<R>, usize::MAX, false);
     stream::poll_fn(move |context| {
         let rows = match rest.take() {
             Some(rows) if quantum_is_over() && !std::mem::replace(&mut has_yielded, true) => {
@@ -47,13 +47,13 @@ pub(crate) fn in_slices<T>(
         };
         has_yielded = false;
         loop {
-            let count = rows.num_rows().min(rows_max);
-            let slice = (count < rows.num_rows()).then(|| rows.slice(0, count));
+            let count = rows.count().min(rows_max);
+            let slice = (count < rows.count()).then(|| rows.part(0, count));
             let room_bytes = if count > 1 { RESULTS_BYTES_MAX } else { usize::MAX };
             match meter::within(room_bytes, || compute(slice.as_ref().unwrap_or(&rows))) {
-                Err(cause) if count > 1 && is_out_of_memory(&cause) => rows_max = count / 2,
+                Err(cause) if count > 1 && code_of(&cause) == Some(Code::OutOfMemory) => rows_max = count / 2,
                 result => {
-                    rest = slice.map(|_| rows.slice(count, rows.num_rows() - count));
+                    rest = slice.map(|_| rows.part(count, rows.count() - count));
                     return Poll::Ready(Some(result));
                 }
             }
@@ -61,9 +61,9 @@ pub(crate) fn in_slices<T>(
     })
 }
 
-fn is_out_of_memory(cause: &DataFusionError) -> bool {
-    let DataFusionError::External(cause) = cause.find_root() else { return false };
-    cause.downcast_ref::<Error>().is_some_and(|cause| cause.code == Code::OutOfMemory)
+pub(crate) fn code_of(cause: &DataFusionError) -> Option<Code> {
+    let DataFusionError::External(cause) = cause.find_root() else { return None };
+    cause.downcast_ref::<Error>().map(|cause| cause.code)
 }
 
 /// A column that is selected many times costs nothing, until a reader copies it as many times.

@@ -77,16 +77,25 @@ pub fn chunk_bytes(chunk: &Chunk) -> usize {
 /// What `columns` keep alive and `input` does not. A few short views may keep a long text.
 pub(crate) fn computed_bytes<'a>(
     columns: impl Iterator<Item = &'a ArrayRef> + Clone,
-    input: &'a RecordBatch,
+    input: impl Iterator<Item = &'a ArrayRef>,
 ) -> usize {
     let texts = |column: &'a ArrayRef| column.as_string_view_opt().map_or(&[][..], |it| it.data_buffers());
     let own = || columns.clone().flat_map(texts);
     let mut text_bytes: usize = own().map(|text| text.len()).sum();
     if text_bytes > LITTLE_TEXT_BYTES {
-        let mut seen: HashSet<_> = input.columns().iter().flat_map(texts).map(|it| it.data_ptr()).collect();
+        let mut seen: HashSet<_> = input.flat_map(texts).map(|it| it.data_ptr()).collect();
         text_bytes = own().filter(|text| seen.insert(text.data_ptr())).map(|text| text.len()).sum();
     }
     text_bytes + columns.map(bytes_beside_text).sum::<usize>()
+}
+
+/// What a column takes beside the text or the entries that it shares with those it was picked from.
+pub(crate) fn picked_bytes(column: &Column) -> usize {
+    match column {
+        Column::Plain(array) => bytes_beside_text(array),
+        Column::Coded(coded) => coded.codes.bytes(),
+        other => other.bytes(),
+    }
 }
 
 fn bytes_beside_text(column: &ArrayRef) -> usize {

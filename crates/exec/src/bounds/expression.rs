@@ -23,7 +23,7 @@ use datafusion_proto::protobuf::physical_expr_node::ExprType;
 
 /// A batch of these is as small as one of ordinary text. DataFusion needs some arguments to be plain literals, such
 /// as the separator of `string_agg`, whose memory it does not count. So this limits those as well.
-pub(super) const SHORT_BYTES_MAX: usize = 128;
+pub(crate) const SHORT_BYTES_MAX: usize = 128;
 /// So many columns of a batch need no reservation.
 const FEW_VALUES_MAX: usize = 32;
 
@@ -71,13 +71,18 @@ pub(crate) fn charged(
     }
 }
 
+/// What `expr` charges for, or `expr` itself.
+pub(crate) fn uncharged(expr: &Arc<dyn PhysicalExpr>) -> &Arc<dyn PhysicalExpr> {
+    expr.downcast_ref::<Charged>().map_or(expr, |charged| &charged.expr[0])
+}
+
 /// Asks for room for so many computed columns. It is theirs as long as what this gives is kept.
-pub(crate) fn room_for(values: usize, rows: &RecordBatch) -> Result<Option<ArrayRef>> {
+pub(crate) fn room_for(values: usize, rows: usize) -> Result<Option<ArrayRef>> {
     if values <= FEW_VALUES_MAX {
         return Ok(None);
     }
     let room = new_empty_array(&DataType::Null);
-    meter::hold(Some(&room), values * rows.num_rows().saturating_sub(1) * sizes::SLOT_BYTES, 0)?;
+    meter::hold(Some(&room), values * rows.saturating_sub(1) * sizes::SLOT_BYTES, 0)?;
     Ok(Some(room))
 }
 
@@ -94,7 +99,7 @@ fn broadcast(value: &ScalarValue, rows: usize) -> Result<ArrayRef> {
 
 impl PhysicalExpr for Charged {
     fn evaluate(&self, rows: &RecordBatch) -> Result<ColumnarValue> {
-        let _room = room_for(self.arguments, rows)?;
+        let _room = room_for(self.arguments, rows.num_rows())?;
         match self.expr[0].evaluate(rows)? {
             ColumnarValue::Scalar(value)
                 if self.is_broadcast

@@ -26,6 +26,7 @@ use datafusion::scalar::ScalarValue;
 use super::like::Words;
 use super::memoize::MemoKey;
 use super::{Expr, evaluate};
+use crate::bounds::expression::uncharged;
 
 /// Every branch of a CASE is computed for every row, so there must not be many.
 const BRANCHES_MAX: usize = 8;
@@ -78,6 +79,19 @@ pub(super) fn original(expr: &Expr) -> &Expr {
     expr.downcast_ref::<FastPath>().map_or(expr, |FastPath([original], _)| original)
 }
 
+/// The expression inside any fast paths and charges.
+pub(super) fn bare(expr: &Expr) -> &Expr {
+    match expr.downcast_ref::<FastPath>() {
+        Some(FastPath([inner], _)) => bare(inner),
+        None => Some(uncharged(expr)).filter(|inner| !Arc::ptr_eq(inner, expr)).map_or(expr, bare),
+    }
+}
+
+/// For values that are distinct already.
+pub(super) fn unmemoized(expr: &Expr) -> &Expr {
+    if let Some(FastPath([inner], Method::OncePerValue(_))) = expr.downcast_ref() { inner } else { expr }
+}
+
 /// The operand, if `value` only gives it a numeric's variable form.
 fn fixed(value: &Expr) -> Option<&Expr> {
     value.downcast_ref::<ScalarFunctionExpr>().filter(|call| call.name() == TO_NUMERIC.name)?.args().first()
@@ -108,7 +122,7 @@ fn can_pick(expr: &Expr) -> bool {
 }
 
 /// Whether it costs a few nanoseconds a row, and seldom fails.
-fn is_cheap(expr: &Expr) -> bool {
+pub(super) fn is_cheap(expr: &Expr) -> bool {
     let is_costly = match (expr.downcast_ref::<ScalarFunctionExpr>(), expr.downcast_ref::<BinaryExpr>()) {
         (Some(call), _) => !["+", "-", "*", "negate", TO_NUMERIC.name].contains(&call.name()),
         (_, Some(binary)) => matches!(binary.op(), Operator::Divide | Operator::Modulo),

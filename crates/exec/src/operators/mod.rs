@@ -28,6 +28,7 @@ mod leaves;
 mod like;
 mod memoize;
 mod morsels;
+mod narrow;
 mod negative_zeros;
 mod partitioner;
 mod profiled;
@@ -53,7 +54,7 @@ use futures::{StreamExt, TryStreamExt};
 
 pub(crate) use self::streams::{BatchStream, ChunkStream};
 use crate::bounds::expression::room_for;
-use crate::encoding::{EncodedExpr, Functions};
+use crate::encoding::{EncodedExpr, Functions, column_of_type};
 use crate::run::Run;
 use crate::steps::{SortKey, Step};
 
@@ -70,7 +71,6 @@ pub(crate) trait Operator: Send + Sync {
     fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> BatchStream;
 
     /// The same rows, for a reader that works on stored forms. `grains` says how finely it reads each column.
-    #[allow(dead_code)]
     fn start_chunks(
         self: Arc<Self>,
         run: &Run,
@@ -131,9 +131,28 @@ fn evaluate(expr: &Expr, rows: &RecordBatch) -> Result<ArrayRef> {
     expr.evaluate(rows)?.into_array_of_size(rows.num_rows())
 }
 
-fn evaluate_all(exprs: &[Expr], rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
-    let _room = room_for(exprs.iter().filter(|expr| !expr.is::<Column>()).count(), rows)?;
-    exprs.iter().map(|expr| evaluate(expr, rows)).collect()
+fn evaluate_all<'a>(
+    exprs: impl IntoIterator<Item = &'a Expr> + Clone,
+    rows: &RecordBatch,
+) -> Result<Vec<ArrayRef>> {
+    let _room =
+        room_for(exprs.clone().into_iter().filter(|expr| !expr.is::<Column>()).count(), rows.num_rows())?;
+    exprs.into_iter().map(|expr| evaluate(expr, rows)).collect()
+}
+
+/// `read` are the columns that it reads, by their ascending positions.
+fn evaluate_over(
+    expr: &Expr,
+    read: impl IntoIterator<Item = (usize, ArrayRef)>,
+    rows: usize,
+) -> Result<ArrayRef> {
+    let (mut fields, mut columns) = (Vec::new(), Vec::new());
+    for (position, values) in read {
+        // The columns before it are never read, but must be there.
+        fields.resize(position + 1, column_of_type(values.data_type().clone()));
+        columns.resize(position + 1, values);
+    }
+    evaluate(expr, &batch(&Arc::new(Schema::new(fields)), columns, rows)?)
 }
 
 /// The column whose values `expr` gives unchanged, but for their width.

@@ -3,29 +3,30 @@
 use std::future::ready;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
-use arrow::compute::filter_record_batch;
+use arrow::array::ArrayRef;
 use arrow::datatypes::{Schema, SchemaRef};
+use berth_columns::{Chunk, Column, Grain};
 use berth_types::RuntimeFilter;
-use datafusion::common::cast::as_boolean_array;
 use datafusion::error::Result;
-use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_expr::expressions;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::fast_paths::with_fast_paths;
+use super::narrow::{Memos, Program, ROWS_MIN, refine, truths_of};
 use super::streams::generate;
 use super::{
-    BatchStream, Expr, Operator, Run, batch, column_of, decode_all, evaluate, evaluate_all, push_down,
+    BatchStream, ChunkStream, Operator, Run, column_of, decode_all, evaluate, evaluate_all, push_down,
     renamed, runtime_filters,
 };
 use crate::bounds::expansion::portions;
+use crate::bounds::expression::room_for;
 use crate::encoding::{EncodedExpr, Functions, nameless};
 use crate::slicing::{in_slices, repeats_columns};
-use crate::waiting::computed_bytes;
+use crate::waiting::{computed_bytes, picked_bytes};
 
 struct Filter {
     input: Arc<dyn Operator>,
-    condition: Expr,
+    condition: Program,
     runtime_filters: Vec<RuntimeFilter>,
     kept: Vec<usize>,
     schema: SchemaRef,
@@ -33,7 +34,7 @@ struct Filter {
 
 struct Projection {
     input: Arc<dyn Operator>,
-    values: Vec<Expr>,
+    values: Vec<Program>,
     repeats_columns: bool,
     schema: SchemaRef,
 }
@@ -59,16 +60,63 @@ pub(super) fn filter(
     let runtime_filters = runtime_filters::of(&condition, input.schema());
     let (condition, schema) =
         (with_fast_paths(condition, input.schema())?, Arc::new(input.schema().project(kept)?));
+    let condition = Program::new(condition, input.schema());
     Ok(Arc::new(Filter { input, condition, runtime_filters, kept: kept.to_vec(), schema }))
 }
 
+/// `None` asks for batches, which are large and plain.
+fn read(
+    input: &Arc<dyn Operator>,
+    run: &Run,
+    runtime_filters: Vec<RuntimeFilter>,
+    grains: Option<Vec<Grain>>,
+) -> ChunkStream {
+    match grains {
+        Some(grains) => input.clone().start_chunks(run, runtime_filters, grains),
+        None => input.clone().start(run, runtime_filters).map_ok(Chunk::from).boxed(),
+    }
+}
+
+fn batches(chunks: ChunkStream, schema: SchemaRef) -> BatchStream {
+    chunks.map(move |chunk| Ok(chunk?.to_batch(&schema)?)).boxed()
+}
+
 impl Filter {
-    fn apply(&self, rows: &RecordBatch) -> Result<Option<RecordBatch>> {
-        let wanted = evaluate(&self.condition, rows)?;
-        let wanted = if wanted.data_type().is_null() { return Ok(None) } else { as_boolean_array(&wanted)? };
-        let columns = self.kept.iter().map(|column| rows.column(*column).clone()).collect();
-        let rows = filter_record_batch(&batch(&self.schema, columns, rows.num_rows())?, wanted)?;
-        Ok((rows.num_rows() > 0).then_some(rows))
+    fn apply(&self, chunk: &Chunk, memos: &mut Memos) -> Result<Option<(Chunk, usize)>> {
+        let wanted = match chunk.columns.iter().all(|column| matches!(column, Column::Plain(_))) {
+            true => truths_of(&Column::Plain(evaluate(
+                &self.condition.expr,
+                &chunk.to_batch(self.input.schema())?,
+            )?)),
+            false => self.condition.truths(chunk, memos),
+        };
+        let columns = self.kept.iter().map(|column| chunk.columns[*column].clone()).collect();
+        let Some(kept) = Chunk { columns, rows: chunk.rows }.filter(&wanted?)? else { return Ok(None) };
+        let bytes = kept.columns.iter().map(picked_bytes).sum::<usize>() + memos.bytes();
+        Ok(Some((kept, bytes)))
+    }
+
+    fn chunks(
+        self: Arc<Self>,
+        run: &Run,
+        runtime_filters: Vec<RuntimeFilter>,
+        wanted: Option<Vec<Grain>>,
+    ) -> ChunkStream {
+        let runtime_filters =
+            [self.runtime_filters.clone(), push_down(&runtime_filters, |column| Some(self.kept[column]))]
+                .concat();
+        let grains = wanted.map(|wanted| {
+            let mut grains = vec![Grain::Presence; self.input.schema().fields().len()];
+            self.kept
+                .iter()
+                .zip(wanted)
+                .for_each(|(column, grain)| grains[*column] = grain.min(grains[*column]));
+            refine(&mut grains, &self.condition.expr, Grain::Exact, self.input.schema());
+            grains
+        });
+        let (input, mut memos) = (read(&self.input, run, runtime_filters, grains), Memos::default());
+        let kept = in_slices(input, move |chunk| self.apply(chunk, &mut memos));
+        run.waiting.count(kept.try_filter_map(|chunk| ready(Ok(chunk)))).boxed()
     }
 }
 
@@ -82,12 +130,16 @@ impl Operator for Filter {
     }
 
     fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> BatchStream {
-        let runtime_filters =
-            [self.runtime_filters.clone(), push_down(&runtime_filters, |column| Some(self.kept[column]))]
-                .concat();
-        let input = self.input.clone().start(run, runtime_filters);
-        let kept = in_slices(input, move |rows| self.apply(rows)).try_filter_map(|rows| ready(Ok(rows)));
-        run.waiting.count_picked(kept).boxed()
+        batches(self.clone().chunks(run, runtime_filters, None), self.schema.clone())
+    }
+
+    fn start_chunks(
+        self: Arc<Self>,
+        run: &Run,
+        runtime_filters: Vec<RuntimeFilter>,
+        grains: Vec<Grain>,
+    ) -> ChunkStream {
+        self.chunks(run, runtime_filters, Some(grains))
     }
 }
 
@@ -99,7 +151,9 @@ pub(super) fn project(
     let values = decode_all(values, input.schema(), functions)?;
     let fields = values.iter().map(|value| Ok(nameless(&*value.return_field(input.schema())?)));
     let schema = Arc::new(Schema::new(fields.collect::<Result<Vec<_>>>()?));
-    Ok(Arc::new(Projection { input, repeats_columns: repeats_columns(values.iter()), values, schema }))
+    let repeats_columns = repeats_columns(values.iter());
+    let values = values.into_iter().map(|value| Program::new(value, input.schema())).collect();
+    Ok(Arc::new(Projection { input, repeats_columns, values, schema }))
 }
 
 impl Operator for Projection {
@@ -112,15 +166,72 @@ impl Operator for Projection {
     }
 
     fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> BatchStream {
+        batches(self.clone().chunks(run, runtime_filters, None), self.schema.clone())
+    }
+
+    fn start_chunks(
+        self: Arc<Self>,
+        run: &Run,
+        runtime_filters: Vec<RuntimeFilter>,
+        grains: Vec<Grain>,
+    ) -> ChunkStream {
+        self.chunks(run, runtime_filters, Some(grains))
+    }
+}
+
+impl Projection {
+    /// For a reader that will widen the columns anyway, and for a few rows.
+    fn apply_plainly(&self, chunk: &Chunk) -> Result<(Chunk, usize)> {
+        let rows = chunk.to_batch(self.input.schema())?;
+        let columns = evaluate_all(self.values.iter().map(|value| &value.expr), &rows)?;
+        let bytes = computed_bytes(self.computed(&columns), rows.columns().iter());
+        Ok((Chunk { columns: columns.into_iter().map(Column::Plain).collect(), rows: chunk.rows }, bytes))
+    }
+
+    fn apply(&self, chunk: &Chunk, memos: &mut Memos) -> Result<(Chunk, usize)> {
+        fn plain(column: &Column) -> Option<&ArrayRef> {
+            if let Column::Plain(array) = column { Some(array) } else { None }
+        }
+        let _room = room_for(self.computed(&self.values).count(), chunk.rows)?;
+        let columns = self.values.iter().map(|value| value.evaluate(chunk, None, memos));
+        let columns = columns.collect::<Result<Vec<_>>>()?;
+        let narrow = self.computed(&columns).filter(|column| plain(column).is_none());
+        let bytes =
+            computed_bytes(self.computed(&columns).filter_map(plain), chunk.columns.iter().filter_map(plain))
+                + narrow.map(picked_bytes).sum::<usize>();
+        Ok((Chunk { columns, rows: chunk.rows }, bytes + memos.bytes()))
+    }
+
+    /// Of one item for each column, those of the columns that it does not just pass on.
+    fn computed<'a, T>(&'a self, items: &'a [T]) -> impl Iterator<Item = &'a T> + Clone {
+        let computed =
+            items.iter().zip(&self.values).filter(|(_, value)| !value.expr.is::<expressions::Column>());
+        computed.map(|(item, _)| item)
+    }
+
+    fn chunks(
+        self: Arc<Self>,
+        run: &Run,
+        runtime_filters: Vec<RuntimeFilter>,
+        wanted: Option<Vec<Grain>>,
+    ) -> ChunkStream {
+        let schema = self.input.schema();
         let runtime_filters =
-            push_down(&runtime_filters, |column| column_of(&self.values[column], self.input.schema()));
-        let input = self.input.clone().start(run, runtime_filters);
-        let repeats_columns = self.repeats_columns;
-        let apply = move |rows: &RecordBatch| {
-            let columns = evaluate_all(&self.values, rows)?;
-            let computed = columns.iter().zip(&self.values).filter(|(_, value)| !value.is::<Column>());
-            let bytes = computed_bytes(computed.map(|(column, _)| column), rows);
-            Ok((batch(&self.schema, columns, rows.num_rows())?, bytes))
+            push_down(&runtime_filters, |column| column_of(&self.values[column].expr, schema));
+        let grains = wanted.map(|wanted| {
+            let mut grains = vec![Grain::Presence; schema.fields().len()];
+            self.values
+                .iter()
+                .zip(wanted)
+                .for_each(|(value, grain)| refine(&mut grains, &value.expr, grain, schema));
+            grains
+        });
+        let (keeps_forms, repeats_columns, mut memos) =
+            (grains.is_some(), self.repeats_columns, Memos::default());
+        let input = read(&self.input, run, runtime_filters, grains);
+        let apply = move |chunk: &Chunk| match keeps_forms && chunk.rows >= ROWS_MIN {
+            true => self.apply(chunk, &mut memos),
+            false => self.apply_plainly(chunk),
         };
         let output = run.waiting.count(in_slices(input, apply));
         if repeats_columns { portions(output).boxed() } else { output.boxed() }

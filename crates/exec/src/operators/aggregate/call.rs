@@ -4,8 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, new_null_array};
+use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::SchemaRef;
+use berth_columns::{Chunk, Column, Grain};
 use berth_sql::functions::number::casts::TO_NUMERIC;
 use berth_sql::functions::text::reading::STORED;
 use berth_types::NUMERIC;
@@ -16,8 +18,11 @@ use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFuncti
 use datafusion::physical_expr::{GroupsAccumulatorAdapter, ScalarFunctionExpr};
 
 use super::distinct;
+use super::subtotals::Fold;
 use crate::bounds::accumulators::Limits;
+use crate::bounds::expression::room_for;
 use crate::encoding::Functions;
+use crate::operators::narrow::{Memos, Program, refine};
 use crate::operators::{Expr, decode, decode_all, evaluate, evaluate_all, sort_expr};
 use crate::steps::AggregateCall;
 
@@ -27,8 +32,12 @@ const READ_ANY_NUMERIC: [&str; 8] = ["sum", "avg", "min", "max", "var", "var_pop
 pub(super) struct Call {
     pub function: Arc<AggregateFunctionExpr>,
     /// Its arguments, and then the keys of its ORDER BY.
-    values: Vec<Expr>,
-    filter: Option<Expr>,
+    values: Arc<[Program]>,
+    filter: Option<Arc<Program>>,
+    /// If it can have subtotals.
+    pub fold: Option<Fold>,
+    /// Whether it has one argument, and a value that its group has had makes no difference.
+    pub ignores_repeats: bool,
     /// Its columns in a batch of states.
     pub states: Range<usize>,
     pub limits: Option<Limits>,
@@ -78,12 +87,43 @@ impl Call {
                 .into_iter()
                 .map(|argument| as_it_was(argument, &function))
                 .chain(function.order_bys().iter().map(|key| key.expr.clone()))
+                .map(|value| Program::new(value, raw))
                 .collect(),
-            filter: filter.as_ref().map(|filter| decode(filter, raw, functions)).transpose()?,
+            filter: filter
+                .as_ref()
+                .map(|filter| decode(filter, raw, functions))
+                .transpose()?
+                .map(|filter| Program::new(filter, raw).into()),
+            fold: Fold::of(&function),
+            ignores_repeats: call.arguments.len() == 1
+                && order.is_empty()
+                && match call.function.as_str() {
+                    "count" | "sum" | "avg" => call.is_distinct,
+                    other => ["min", "max", "bool_and", "bool_or"].contains(&other),
+                },
             states: first_state..first_state + function.state_fields()?.len(),
             limits: None,
             function,
         })
+    }
+
+    /// Makes the `grains` of its input's columns as fine as it needs.
+    pub fn refine(&self, grains: &mut [Grain], input: &SchemaRef) {
+        let wanted = if self.fold == Some(Fold::Count) { Grain::Presence } else { Grain::Exact };
+        self.values.iter().for_each(|value| refine(grains, &value.expr, wanted, input));
+        self.filter.iter().for_each(|filter| refine(grains, &filter.expr, Grain::Exact, input));
+    }
+
+    /// With the rows that its FILTER passes, if it has one.
+    pub fn arguments_in(
+        &self,
+        chunk: &Chunk,
+        memos: &mut Memos,
+    ) -> Result<(Vec<Column>, Option<BooleanBuffer>)> {
+        let _room = room_for(self.values.len(), chunk.rows)?;
+        let wanted = self.filter.as_ref().map(|filter| filter.truths(chunk, memos)).transpose()?;
+        let values = self.values.iter().map(|value| value.evaluate(chunk, wanted.as_ref(), memos));
+        Ok((values.collect::<Result<_>>()?, wanted))
     }
 
     pub fn groups_accumulator(&self) -> Result<Box<dyn GroupsAccumulator>> {
@@ -97,7 +137,7 @@ impl Call {
     /// An accumulator learns of `groups` only from rows, so each gets one that a filter rejects.
     pub fn over_no_rows(&self, groups: &[usize], input: &SchemaRef) -> Result<Box<dyn GroupsAccumulator>> {
         let values =
-            self.values.iter().map(|value| Ok(new_null_array(&value.data_type(input)?, groups.len())));
+            self.values.iter().map(|value| Ok(new_null_array(&value.expr.data_type(input)?, groups.len())));
         let (mut accumulator, none) =
             (self.groups_accumulator()?, BooleanArray::from(vec![false; groups.len()]));
         accumulator.update_batch(&values.collect::<Result<Vec<_>>>()?, groups, Some(&none), groups.len())?;
@@ -133,7 +173,7 @@ impl Call {
     }
 
     fn values_in(&self, rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
-        let values = evaluate_all(&self.values, rows)?;
+        let values = evaluate_all(self.values.iter().map(|value| &value.expr), rows)?;
         self.limits.map_or(Ok(()), |limits| limits.admit_arguments(&values)).map(|()| values)
     }
 
@@ -143,6 +183,6 @@ impl Call {
     }
 
     fn wanted(&self, rows: &RecordBatch) -> Result<Option<ArrayRef>> {
-        self.filter.as_ref().map(|filter| evaluate(filter, rows)).transpose()
+        self.filter.as_ref().map(|filter| evaluate(&filter.expr, rows)).transpose()
     }
 }

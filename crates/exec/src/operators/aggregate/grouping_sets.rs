@@ -1,4 +1,4 @@
-//! Gives each batch once for each grouping set, with that set's keys after its columns. Nothing is copied.
+//! Gives each chunk once for each grouping set, with that set's keys after its columns. Nothing is copied.
 //!
 //! ```text
 //!  ROLLUP (a, b)     a b v  │  a    b     0
@@ -12,9 +12,11 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, UInt64Array, new_null_array};
+use arrow::array::{ArrayRef, UInt64Array, new_null_array};
+use arrow::buffer::NullBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
+use berth_columns::{Chunk, Coded, Column, Grain};
 use berth_types::RuntimeFilter;
 use datafusion::common::not_impl_err;
 use datafusion::error::Result;
@@ -22,7 +24,7 @@ use futures::TryStreamExt;
 
 use crate::encoding::column_of_type;
 use crate::operators::streams::generate;
-use crate::operators::{BatchStream, Operator, Run, batch};
+use crate::operators::{BatchStream, ChunkStream, Operator, Run};
 
 pub(super) struct GroupingSets {
     input: Arc<dyn Operator>,
@@ -81,18 +83,23 @@ impl GroupingSets {
             .collect()
     }
 
-    fn in_set(
-        &self,
-        rows: &RecordBatch,
-        nulls: &[ArrayRef],
-        (nulled, number): &(Vec<bool>, u64),
-    ) -> Result<RecordBatch> {
-        let mut columns = rows.columns().to_vec();
+    fn in_set(&self, chunk: &Chunk, nulls: &[Column], nulled: &[bool], number: &ArrayRef) -> Chunk {
+        let mut columns = chunk.columns.clone();
         for ((key, nulls), is_null) in self.keys.iter().zip(nulls).zip(nulled) {
-            columns.push(if *is_null { nulls } else { rows.column(*key) }.clone());
+            columns.push(if *is_null { nulls } else { &chunk.columns[*key] }.clone());
         }
-        columns.push(cast(&UInt64Array::from_value(*number, rows.num_rows()), &self.number_type)?);
-        batch(&self.schema, columns, rows.num_rows())
+        columns.push(Column::Coded(Coded::constant(number.clone(), chunk.rows)));
+        Chunk { columns, rows: chunk.rows }
+    }
+}
+
+fn repeated_null(null: &ArrayRef, rows: usize) -> Column {
+    match Coded::holds(null.data_type()) {
+        true => Column::Coded(Coded {
+            nulls: Some(NullBuffer::new_null(rows)),
+            ..Coded::constant(null.clone(), rows)
+        }),
+        false => Column::Plain(new_null_array(null.data_type(), rows)),
     }
 }
 
@@ -106,13 +113,28 @@ impl Operator for GroupingSets {
         false
     }
 
-    fn start(self: Arc<Self>, run: &Run, _: Vec<RuntimeFilter>) -> BatchStream {
-        let mut input = self.input.clone().start(run, Vec::new());
+    fn start(self: Arc<Self>, _: &Run, _: Vec<RuntimeFilter>) -> BatchStream {
+        unreachable!("its aggregate reads chunks")
+    }
+
+    fn start_chunks(
+        self: Arc<Self>,
+        run: &Run,
+        _: Vec<RuntimeFilter>,
+        mut grains: Vec<Grain>,
+    ) -> ChunkStream {
+        grains.truncate(self.input.schema().fields().len());
+        self.keys.iter().for_each(|key| grains[*key] = Grain::Exact);
+        let mut input = self.input.clone().start_chunks(run, Vec::new(), grains);
         generate(async move |output| {
-            while let Some(rows) = input.try_next().await? {
-                let nulls = self.nulls(rows.num_rows());
-                for set in &self.sets {
-                    output.give(self.in_set(&rows, &nulls, set)?).await;
+            let number =
+                |(_, number): &(_, u64)| cast(&UInt64Array::from_value(*number, 1), &self.number_type);
+            let (numbers, nulls) =
+                (self.sets.iter().map(number).collect::<Result<Vec<_>, _>>()?, self.nulls(1));
+            while let Some(chunk) = input.try_next().await? {
+                let nulls = Vec::from_iter(nulls.iter().map(|null| repeated_null(null, chunk.rows)));
+                for ((nulled, _), number) in self.sets.iter().zip(&numbers) {
+                    output.give(self.in_set(&chunk, &nulls, nulled, number)).await;
                 }
             }
             Ok(())

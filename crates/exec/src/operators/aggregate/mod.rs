@@ -6,7 +6,8 @@
 //! | partial | rows | each group's *states*, such as a sum and a count for `avg` |
 //! | final | states | each group's final values |
 //!
-//! [`Groups`] gives each distinct key a number, and DataFusion's accumulators keep a state under each number.
+//! [`Groups`] gives each distinct key a number, and DataFusion's accumulators keep a state under each number. Rows
+//! come in their stored forms, and most reach neither of the two: see [`shortcuts`] and [`subtotals`].
 //!
 //! Invariant: the whole and final phases emit a group exactly once. The partial phase may emit it many times, since
 //! the final phase merges states. So when the table is full they differ:
@@ -18,27 +19,35 @@
 //!
 //! A single group cannot be divided, so its state must fit in the query's memory.
 
+mod accumulation;
 mod call;
 mod decomposed;
 mod distinct;
+mod grouping;
 mod grouping_sets;
+mod ids;
+mod shortcuts;
+mod subtotals;
+mod table;
 
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{FieldRef, Schema, SchemaRef};
+use berth_columns::{Chunk, Grain};
 use berth_types::RuntimeFilter;
 use datafusion::error::Result;
-use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use futures::{StreamExt, TryStreamExt};
 
+use self::accumulation::{Accumulation, States};
 use self::call::{Call, Form};
 use self::decomposed::Decomposed;
+use self::grouping::Grouping;
 use self::grouping_sets::GroupingSets;
-use super::groups::Groups;
+use self::table::Table;
 use super::partitioner::Partitioner;
 use super::streams::{BATCH_ROWS, Output, Reader, generate, slices};
-use super::{BatchStream, Operator, Run, batch, morsels, push_down};
+use super::{BatchStream, ChunkStream, Operator, Run, batch, morsels, push_down};
 use crate::bounds::aggregates::Keeps;
 use crate::bounds::expansion::{Expansion, portions};
 use crate::encoding::{Functions, nameless};
@@ -65,12 +74,6 @@ struct Aggregate {
     expansion: Arc<Expansion>,
     of_values: SchemaRef,
     of_states: SchemaRef,
-}
-
-struct Table {
-    groups: Groups,
-    accumulators: Vec<Box<dyn GroupsAccumulator>>,
-    rows_read: usize,
 }
 
 pub(super) fn compile(
@@ -127,7 +130,11 @@ impl Operator for Aggregate {
             return morsels;
         }
         let runtime_filters = push_down(&runtime_filters, |column| self.keys.get(column).copied());
-        let input = self.expansion.clone().portions(self.input.clone().start(run, runtime_filters)).boxed();
+        let input = match self.reads {
+            Form::Values => self.input.clone().start_chunks(run, runtime_filters, self.grains()),
+            Form::States => self.input.clone().start(run, runtime_filters).map_ok(Chunk::from).boxed(),
+        };
+        let input = self.expansion.clone().portions(input).boxed();
         let run = run.clone();
         match self.keys.is_empty() {
             true => generate(async move |output| self.ungrouped(input, run.share(), output).await),
@@ -136,14 +143,8 @@ impl Operator for Aggregate {
     }
 }
 
-impl Table {
-    fn bytes(&self) -> usize {
-        self.groups.bytes() + self.accumulators.iter().map(|each| each.size()).sum::<usize>()
-    }
-
-    fn is_futile(&self) -> bool {
-        self.groups.count() >= PARTIAL_FLUSH_GROUPS.max(self.rows_read / 10 * 9)
-    }
+fn is_futile(table: &Table) -> bool {
+    table.count() >= PARTIAL_FLUSH_GROUPS.max(table.rows_read / 10 * 9)
 }
 
 impl Aggregate {
@@ -151,29 +152,29 @@ impl Aggregate {
         if form == Form::States { &self.of_states } else { &self.of_values }
     }
 
-    async fn ungrouped(&self, mut input: BatchStream, mut share: Share, output: Output) -> Result<()> {
-        let accumulators = self.calls.iter().map(|call| call.function.create_accumulator());
-        let mut accumulators = accumulators.collect::<Result<Vec<_>>>()?;
-        while let Some(rows) = input.try_next().await? {
-            for (call, accumulator) in self.calls.iter().zip(&mut accumulators) {
-                call.add(accumulator.as_mut(), (&rows, self.reads))?;
-            }
-            share.require(accumulators.iter().map(|accumulator| accumulator.size()).sum())?;
+    fn grains(&self) -> Vec<Grain> {
+        let mut grains = vec![Grain::Presence; self.input.schema().fields().len()];
+        self.keys.iter().for_each(|key| grains[*key] = Grain::Exact);
+        self.calls.iter().for_each(|call| call.refine(&mut grains, self.input.schema()));
+        grains
+    }
+
+    fn table(&self) -> Result<Table<'_>> {
+        Table::new(&self.of_states.fields()[..self.keys.len()], &self.calls)
+    }
+
+    async fn ungrouped(&self, mut input: ChunkStream, mut share: Share, output: Output) -> Result<()> {
+        let mut table = self.table()?;
+        while let Some(chunk) = input.try_next().await? {
+            table.add(&chunk, self.input.schema(), &[], self.reads)?;
+            table.yield_to(|bytes| share.fits(bytes));
+            share.require(table.bytes())?;
         }
-        let mut columns = Vec::new();
-        for (call, mut accumulator) in self.calls.iter().zip(accumulators) {
-            call.limits.map_or(Ok(()), |limits| limits.admit_result(accumulator.size()))?;
-            for value in
-                if self.gives == Form::States { accumulator.state()? } else { vec![accumulator.evaluate()?] }
-            {
-                columns.push(value.to_array()?);
-            }
-        }
-        output.give(batch(self.schema(), columns, 1)?).await;
+        output.give(self.finish(table, self.gives)?).await;
         Ok(())
     }
 
-    async fn grouped(&self, input: BatchStream, run: &Run, output: Output) -> Result<()> {
+    async fn grouped(&self, input: ChunkStream, run: &Run, output: Output) -> Result<()> {
         let (mut input, mut share) = (Reader::new(input), run.share());
         if let Some(keys) = &self.empty_sets
             && !input.has_more().await?
@@ -187,7 +188,7 @@ impl Aggregate {
                 let table = self.fill(&mut input, form, level, &mut share).await?;
                 let overrun = share.overrun(table.bytes())?;
                 if self.gives == Form::States || spilled.is_none() && !input.has_more().await? {
-                    let bypasses = self.gives == Form::States && table.is_futile();
+                    let bypasses = self.gives == Form::States && is_futile(&table);
                     let rows_to_bypass = if bypasses { BYPASSED_FOR_EACH_ROW * table.rows_read } else { 0 };
                     output.give(self.finish(table, self.gives)?).await;
                     drop(overrun);
@@ -208,23 +209,25 @@ impl Aggregate {
                 }
             }
             for partition in spilled.map(|spilled| spilled.finish()).transpose()?.into_iter().flatten() {
-                let states = self.expansion.of_states().portions(partition.read()).boxed();
+                let states =
+                    self.expansion.of_states().portions(partition.read()).map_ok(Chunk::from).boxed();
                 pending.push((Reader::new(states), Form::States, level + 1));
             }
         }
         Ok(())
     }
 
-    async fn bypass(&self, input: &mut Reader, mut rows_left: usize, output: &Output) -> Result<()> {
+    async fn bypass(&self, input: &mut Reader<Chunk>, mut rows_left: usize, output: &Output) -> Result<()> {
         while rows_left > 0
-            && let Some(rows) = input.next().await?
+            && let Some(chunk) = input.next().await?
         {
-            let (count, numbers) = (rows.num_rows(), Vec::from_iter(0..rows.num_rows()));
+            let (rows, count) = (chunk.to_batch(self.input.schema())?, chunk.rows);
+            let each_alone = Grouping::hashed(Vec::from_iter(0..count), count);
             let mut columns: Vec<_> = self.keys.iter().map(|key| rows.column(*key).clone()).collect();
             for call in &self.calls {
-                let mut accumulator = call.groups_accumulator()?;
-                call.add_to_groups(accumulator.as_mut(), (&rows, self.reads), &numbers, count)?;
-                columns.extend(accumulator.state(EmitTo::All)?);
+                let mut states = Accumulation::new(call, States::Grouped(call.groups_accumulator()?));
+                states.add_batch((&rows, self.reads), &each_alone)?;
+                columns.extend(states.finish(count, Form::States)?);
             }
             output.give(batch(&self.of_states, columns, count)?).await;
             rows_left = rows_left.saturating_sub(count);
@@ -233,31 +236,35 @@ impl Aggregate {
     }
 
     fn without_rows(&self, keys: &[ArrayRef]) -> Result<RecordBatch> {
-        let (mut groups, mut numbers) = (Groups::new(&self.of_states.fields()[..keys.len()])?, Vec::new());
-        groups.number(keys, &mut numbers)?;
-        let accumulators = self.calls.iter().map(|call| call.over_no_rows(&numbers, self.input.schema()));
-        let accumulators = accumulators.collect::<Result<_>>()?;
-        self.finish(Table { groups, accumulators, rows_read: 0 }, self.gives)
+        let (mut columns, numbers) = (keys.to_vec(), Vec::from_iter(0..keys[0].len()));
+        for call in &self.calls {
+            let states = States::Grouped(call.over_no_rows(&numbers, self.input.schema())?);
+            columns.extend(Accumulation::new(call, states).finish(numbers.len(), self.gives)?);
+        }
+        batch(self.schema(), columns, numbers.len())
     }
 
-    /// Groups at least one batch, and goes on until the input ends or the table is full.
-    async fn fill(&self, input: &mut Reader, form: Form, level: usize, share: &mut Share) -> Result<Table> {
-        let groups = Groups::new(&self.of_states.fields()[..self.keys.len()])?;
-        let accumulators = self.calls.iter().map(Call::groups_accumulator).collect::<Result<Vec<_>>>()?;
-        let (mut table, mut numbers) = (Table { groups, accumulators, rows_read: 0 }, Vec::new());
-        while let Some(rows) = input.next().await? {
-            let Table { groups, accumulators, rows_read } = &mut table;
-            let key = |(at, key): (usize, &usize)| rows.column(if level > 0 { at } else { *key }).clone();
-            groups.number(&self.keys.iter().enumerate().map(key).collect::<Vec<_>>(), &mut numbers)?;
-            for (call, accumulator) in self.calls.iter().zip(&mut *accumulators) {
-                call.add_to_groups(accumulator.as_mut(), (&rows, form), &numbers, groups.count())?;
-            }
-            *rows_read += rows.num_rows();
+    /// Groups at least one chunk, and goes on until the input ends or the table is full.
+    async fn fill(
+        &self,
+        input: &mut Reader<Chunk>,
+        form: Form,
+        level: usize,
+        share: &mut Share,
+    ) -> Result<Table<'_>> {
+        let mut table = self.table()?;
+        let (schema, keys) = match level {
+            0 => (self.input.schema(), self.keys.clone()),
+            _ => (&self.of_states, Vec::from_iter(0..self.keys.len())),
+        };
+        while let Some(chunk) = input.next().await? {
+            table.add(&chunk, schema, &keys, form)?;
             // The table is copied when it grows, and when it is emitted.
+            table.yield_to(|bytes| share.fits(2 * bytes));
             let bytes = 2 * table.bytes();
             let is_full = if self.gives == Form::States {
-                !share.fits(bytes).unwrap_or(false) || table.is_futile()
-            } else if level == LEVELS_MAX || level > 0 && table.groups.count() == 1 {
+                !share.fits(bytes).unwrap_or(false) || is_futile(&table)
+            } else if level == LEVELS_MAX || level > 0 && table.count() == 1 {
                 share.require(bytes).map(|()| false)?
             } else {
                 !share.fits(bytes)?
@@ -269,15 +276,8 @@ impl Aggregate {
         Ok(table)
     }
 
-    fn finish(&self, Table { groups, accumulators, .. }: Table, form: Form) -> Result<RecordBatch> {
-        let count = groups.count();
-        let mut columns = groups.into_keys()?;
-        for mut accumulator in accumulators {
-            match form {
-                Form::States => columns.extend(accumulator.state(EmitTo::All)?),
-                Form::Values => columns.push(accumulator.evaluate(EmitTo::All)?),
-            }
-        }
-        batch(self.schema_of(form), columns, count)
+    fn finish(&self, table: Table, form: Form) -> Result<RecordBatch> {
+        let count = table.count();
+        batch(self.schema_of(form), table.finish(form)?, count)
     }
 }

@@ -20,6 +20,7 @@ use crate::error::wrap;
 use crate::functions::datetime::{long_times, zone};
 use crate::functions::number::arithmetic::decimal;
 use crate::functions::scalar::{Scalar, is_untyped};
+use crate::literals::Unit;
 
 /// It bounds a result too, which no memory pool sees.
 const TEMPLATE_BYTES_MAX: usize = 1000;
@@ -62,6 +63,11 @@ pub const PARSE: Scalar = Scalar {
         Ok(Arc::new(rows.map(parse).collect::<Result<TimestampMicrosecondArray>>()?))
     },
 };
+
+/// A period within which `to_char` of a timestamp never changes, if it shows no time of day.
+pub fn period_of_template(text: &str) -> Option<Unit> {
+    Templates::new(time::Template::new).get(text).ok()?.period()
+}
 
 /// Keeps the last template that it has read, since all rows nearly always have the same.
 struct Templates<'a, T> {

@@ -9,7 +9,7 @@ use datafusion::common::not_impl_err;
 use datafusion::error::Result;
 
 use crate::error::wrap;
-use crate::literals::Zone;
+use crate::literals::{Unit, Zone};
 
 const DAYS: [&str; 7] = ["Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday", "Sunday"];
 /// That of the longest month and the longest day.
@@ -139,6 +139,18 @@ fn strip<'a>(text: &'a str, pattern: &str, is_name: bool) -> Option<(&'a str, &'
 }
 
 impl Template {
+    pub fn period(&self) -> Option<Unit> {
+        self.0.iter().try_fold(Unit::Year, |period, item| {
+            let Item::Field { name, .. } = item else { return Some(period) };
+            Some(period.min(match *name {
+                "YYYY" | "YY" => Unit::Year,
+                "Q" | "MONTH" | "MON" | "MM" => Unit::Month,
+                "IYYY" | "IW" | "ID" | "WW" | "W" | "DAY" | "DY" | "DDD" | "DD" | "D" | "J" => Unit::Day,
+                _ => return None,
+            }))
+        })
+    }
+
     pub fn new(text: &str) -> Result<Template> {
         let (mut items, mut rest) = (Vec::new(), text);
         while let Some(first) = rest.chars().next() {

@@ -1,0 +1,211 @@
+//! An expression as a tree of the operations that can be done on stored forms, by its types alone.
+
+use arrow::array::ArrayRef;
+use arrow::datatypes::{DataType, Schema};
+use berth_columns::{Coded, Column as Form};
+use berth_sql::bounds::sizes;
+use berth_sql::functions::number::casts::TO_NUMERIC;
+use berth_sql::numeric::Small;
+use berth_sql::numeric::encoding::is_inline;
+use berth_types::NUMERIC;
+use datafusion::common::tree_node::TreeNode;
+use datafusion::error::Result;
+use datafusion::logical_expr::Operator;
+use datafusion::physical_expr::ScalarFunctionExpr;
+use datafusion::physical_expr::expressions::{
+    BinaryExpr, CaseExpr, CastExpr, Column, IsNotNullExpr, IsNullExpr, Literal, NegativeExpr, NotExpr, lit,
+};
+use datafusion::physical_expr::utils::collect_columns;
+use datafusion::scalar::ScalarValue;
+
+use super::exact::{Exact, scale_of};
+use super::grains::is_timestamp;
+use super::per_value::Function;
+use crate::bounds::expression::SHORT_BYTES_MAX;
+use crate::operators::Expr;
+use crate::operators::fast_paths::{bare, is_cheap};
+
+/// Each branch of a CASE that any row takes costs a pass over all rows.
+const BRANCHES_MAX: usize = 24;
+
+pub(super) struct Node {
+    /// For the general way.
+    pub expr: Expr,
+    pub kind: DataType,
+    /// Those that it reads, ascending.
+    pub columns: Vec<usize>,
+    pub operation: Operation,
+    pub function: Option<Box<Function>>,
+    /// It takes less to compute for all rows than to pick those in reach.
+    pub is_cheap: bool,
+}
+
+pub(super) enum Operation {
+    Column(usize),
+    /// Its units, unless it is NULL, and their scale.
+    Number(Option<i64>, i8),
+    Constant(ArrayRef),
+    /// To a type in which it has the same value.
+    Convert(Box<Node>),
+    Arithmetic(fn(Exact, Exact) -> Option<Exact>, Box<[Node; 2]>),
+    Compare(Operator, Box<[Node; 2]>),
+    /// With false, IS NOT NULL.
+    IsNull(bool, Box<Node>),
+    Not(Box<Node>),
+    And(Box<[Node; 2]>),
+    Or(Box<[Node; 2]>),
+    Case(Vec<(Option<Node>, Node)>),
+    General,
+}
+
+impl Node {
+    pub fn root(expr: &Expr, schema: &Schema) -> Result<Node> {
+        // Any other way may compute a part twice.
+        match expr.exists(|part| Ok(part.is_volatile_node()))? {
+            true => Node::with(Operation::General, expr, expr.data_type(schema)?),
+            false => Node::new(expr, schema),
+        }
+    }
+
+    fn new(expr: &Expr, schema: &Schema) -> Result<Node> {
+        let kind = expr.data_type(schema)?;
+        let operation = Operation::of(bare(expr), &kind, schema).unwrap_or(Operation::General);
+        let mut node = Node::with(operation, expr, kind)?;
+        node.is_cheap = sizes::is_fixed(&node.kind) && is_cheap(expr);
+        let is_trivial = match &node.operation {
+            Operation::IsNull(_, operand) => matches!(operand.operation, Operation::Column(_)),
+            other => matches!(other, Operation::Column(_)),
+        };
+        if let (&[column], false, true) = (&node.columns[..], is_trivial, Coded::holds(&node.kind)) {
+            node.function = Some(Function::new(expr, column, !node.has_general_part(), schema)?.into());
+        }
+        Ok(node)
+    }
+
+    fn with(operation: Operation, expr: &Expr, kind: DataType) -> Result<Node> {
+        let mut columns: Vec<usize> = match operation.operands() {
+            none if none.is_empty() => collect_columns(expr).iter().map(Column::index).collect(),
+            operands => operands.iter().flat_map(|operand| &operand.columns).copied().collect(),
+        };
+        columns.sort_unstable();
+        columns.dedup();
+        Ok(Node { expr: expr.clone(), kind, columns, operation, function: None, is_cheap: false })
+    }
+
+    fn has_general_part(&self) -> bool {
+        matches!(self.operation, Operation::General)
+            || self.operation.operands().into_iter().any(Node::has_general_part)
+    }
+}
+
+impl Operation {
+    fn of(expr: &Expr, kind: &DataType, schema: &Schema) -> Option<Operation> {
+        let node = |expr: &Expr| Node::new(expr, schema).ok();
+        let of_type = |expr: &Expr, fits: &dyn Fn(&DataType) -> bool| {
+            fits(&expr.data_type(schema).ok()?).then(|| node(expr))?
+        };
+        // If an operand turns out too large it is computed again, and the general way's NUMERIC always is.
+        let is_narrow =
+            |it: &Node| it.is_cheap || !matches!(it.operation, Operation::General | Operation::Constant(_));
+        let number = |expr: &Expr| of_type(expr, &is_number).filter(is_narrow);
+        let truth = |expr: &Expr| of_type(expr, &|kind| *kind == DataType::Boolean);
+        let arithmetic = |name: &str, left: &Expr, right: &Expr| {
+            let compute = match name {
+                _ if !is_number(kind) => return None,
+                "+" => Exact::plus,
+                "-" => Exact::minus,
+                "*" => Exact::times,
+                _ => return None,
+            };
+            Some(Operation::Arithmetic(compute, [number(left)?, number(right)?].into()))
+        };
+        if let Some(column) = expr.downcast_ref::<Column>() {
+            Some(Operation::Column(column.index()))
+        } else if let Some(literal) = expr.downcast_ref::<Literal>() {
+            Operation::constant(literal.value(), kind)
+        } else if let Some(cast) = expr.downcast_ref::<CastExpr>() {
+            let is_fixed = |kind: &DataType| is_number(kind) && *kind != NUMERIC;
+            let are_alike = |from: &DataType| {
+                is_fixed(from) && is_fixed(kind) || is_timestamp(from) && is_timestamp(kind)
+            };
+            Some(Operation::Convert(of_type(cast.expr(), &are_alike).filter(is_narrow)?.into()))
+        } else if let Some(call) = expr.downcast_ref::<ScalarFunctionExpr>() {
+            match (call.name(), call.args()) {
+                (name, [operand]) if name == TO_NUMERIC.name => {
+                    Some(Operation::Convert(number(operand)?.into()))
+                }
+                ("negate", [operand]) => arithmetic("-", &lit(0), operand),
+                (name, [left, right]) => arithmetic(name, left, right),
+                _ => None,
+            }
+        } else if let Some(negative) = expr.downcast_ref::<NegativeExpr>() {
+            arithmetic("-", &lit(0), negative.arg())
+        } else if let Some(binary) = expr.downcast_ref::<BinaryExpr>() {
+            use Operator::*;
+            let (left, right) = (binary.left(), binary.right());
+            match *binary.op() {
+                And => Some(Operation::And([truth(left)?, truth(right)?].into())),
+                Or => Some(Operation::Or([truth(left)?, truth(right)?].into())),
+                how @ (Eq | NotEq | Lt | LtEq | Gt | GtEq) => {
+                    let left = of_type(left, &berth_columns::Numbers::holds).filter(is_narrow)?;
+                    let right = of_type(right, &|kind| *kind == left.kind).filter(is_narrow)?;
+                    Some(Operation::Compare(how, [left, right].into()))
+                }
+                other => arithmetic(&other.to_string(), left, right),
+            }
+        } else if let Some(test) = expr.downcast_ref::<IsNullExpr>() {
+            Some(Operation::IsNull(true, node(test.arg())?.into()))
+        } else if let Some(test) = expr.downcast_ref::<IsNotNullExpr>() {
+            Some(Operation::IsNull(false, node(test.arg())?.into()))
+        } else if let Some(not) = expr.downcast_ref::<NotExpr>() {
+            Some(Operation::Not(truth(not.arg())?.into()))
+        } else {
+            let case = expr.downcast_ref::<CaseExpr>().filter(|case| {
+                case.expr().is_none() && case.when_then_expr().len() <= BRANCHES_MAX && Coded::holds(kind)
+            })?;
+            let value = |expr: &Expr| {
+                of_type(expr, &|own| own == kind).filter(|it| match Exact::holds(kind) {
+                    true => is_narrow(it),
+                    false => sizes::is_fixed(kind) || !matches!(it.operation, Operation::General),
+                })
+            };
+            let null = lit(ScalarValue::try_from(kind).ok()?);
+            let branches =
+                case.when_then_expr().iter().map(|(when, then)| Some((Some(truth(when)?), value(then)?)));
+            let otherwise = (None, value(case.else_expr().unwrap_or(&null))?);
+            Some(Operation::Case(branches.chain([Some(otherwise)]).collect::<Option<_>>()?))
+        }
+    }
+
+    fn constant(value: &ScalarValue, kind: &DataType) -> Option<Operation> {
+        let is_short = Coded::holds(kind) && sizes::scalar_bytes(value) <= SHORT_BYTES_MAX;
+        let array = is_short.then(|| value.to_array().ok())??;
+        let number = || match arrow::array::AsArray::as_binary_view_opt(&array) {
+            _ if value.is_null() => Exact::holds(kind).then_some(Operation::Number(None, scale_of(kind))),
+            Some(numerics) => {
+                let small = Small::of_view(Some(numerics.views()[0]).filter(|view| is_inline(*view))?);
+                Some(Operation::Number(Some(small.units.try_into().ok()?), small.scale.try_into().ok()?))
+            }
+            None => Exact::of(Form::Plain(array.clone()))
+                .map(|it| Operation::Number(Some(it.units.values()[0]), it.scale)),
+        };
+        number().or(Some(Operation::Constant(array.clone())))
+    }
+
+    fn operands(&self) -> Vec<&Node> {
+        use Operation::*;
+        match self {
+            Column(_) | Number(..) | Constant(_) | General => Vec::new(),
+            Convert(operand) | IsNull(_, operand) | Not(operand) => vec![operand],
+            Arithmetic(_, both) | Compare(_, both) | And(both) | Or(both) => both.iter().collect(),
+            Case(branches) => branches.iter().flat_map(|(when, then)| when.iter().chain([then])).collect(),
+        }
+    }
+}
+
+fn is_number(kind: &DataType) -> bool {
+    matches!(
+        *kind,
+        DataType::Int16 | DataType::Int32 | DataType::Int64 | DataType::Decimal128(_, 0..) | NUMERIC
+    )
+}

@@ -1,0 +1,275 @@
+//! Computes a function of one column once for each *entry*, and gives the results as a coded column.
+//!
+//! | The column has | Its entries are |
+//! |---|---|
+//! | a dictionary | that |
+//! | a small range | all the numbers in it |
+//! | times, of which the function reads only the day, say | one of each day in its range |
+//!
+//! Some entries may belong to no row, or to none in reach. So if the function fails for any, it goes another way.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+
+use arrow::array::{Array, ArrayRef, new_null_array};
+use arrow::compute::concat;
+use arrow::datatypes::{DataType, Schema};
+use berth_columns::{Chunk, Coded, Column, Grain, Numbers, Offsets};
+use berth_sql::bounds::sizes;
+use berth_sql::functions::datetime::zone::{AT_ZONE, is_instant};
+use berth_sql::literals::Zone;
+use berth_types::{Code, ColumnType};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::error::Result;
+use datafusion::physical_expr::ScalarFunctionExpr;
+use datafusion::physical_expr::expressions::{self, CastExpr};
+
+use super::exact::choose;
+use super::grains::{is_timestamp, refine, text};
+use super::numbers_of;
+use crate::bounds::expression::SHORT_BYTES_MAX;
+use crate::operators::fast_paths::{bare, unmemoized};
+use crate::operators::{Expr, evaluate_over};
+use crate::slicing::code_of;
+
+/// What one operator keeps of results, for chunks that come with the same entries.
+const MEMOS_BYTES_MAX: usize = 4 << 20;
+const SECOND_US: i64 = 1_000_000;
+const DAY_US: i64 = 86_400 * SECOND_US;
+
+pub(super) struct Function {
+    expr: Expr,
+    column: usize,
+    grain: Grain,
+    /// If `expr` takes the column's local time there, in place of its instant.
+    zone: Option<Zone>,
+    /// Numbers have a quicker way.
+    is_only_for_codes: bool,
+}
+
+/// The last results of each function, in one run of an operator.
+#[derive(Default)]
+pub(in crate::operators) struct Memos {
+    /// By the function's address.
+    all: HashMap<usize, Memo>,
+    bytes: usize,
+}
+
+#[derive(Default)]
+struct Memo {
+    /// A dictionary, or the first and the last of some periods.
+    entries: (Option<Weak<dyn Array>>, [i64; 2]),
+    /// That came with those entries.
+    rows: usize,
+    results: Option<ArrayRef>,
+    /// Those, and then that of NULL.
+    with_null: Option<ArrayRef>,
+    of_null: Option<ArrayRef>,
+    bytes: usize,
+    has_failed: bool,
+}
+
+impl Memos {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+}
+
+impl Function {
+    pub fn new(expr: &Expr, column: usize, is_only_for_codes: bool, schema: &Schema) -> Result<Function> {
+        let (mut expr, mut zone, mut grains) =
+            (unmemoized(expr).clone(), None, vec![Grain::Presence; column + 1]);
+        if !is_only_for_codes
+            && is_timestamp(schema.field(column).data_type())
+            && let Some((local, own)) = of_local_time(&expr, schema)?
+        {
+            (expr, zone) = (local, Some(own));
+        }
+        refine(&mut grains, &expr, Grain::Exact, schema);
+        Ok(Function { expr, column, grain: grains[column], zone, is_only_for_codes })
+    }
+
+    pub fn apply(&self, chunk: &Chunk, memos: &mut Memos) -> Result<Option<Column>> {
+        let numbers = match (&chunk.columns[self.column], &self.zone) {
+            (Column::Coded(Coded { codes, entries, nulls }), None) => {
+                let name = (Some(Arc::downgrade(entries)), [0, entries.len() as i64 - 1]);
+                return self.coded(
+                    name,
+                    || entries.clone(),
+                    || codes.clone(),
+                    (entries.data_type(), nulls, chunk.rows),
+                    memos,
+                );
+            }
+            _ if self.is_only_for_codes => None,
+            (Column::Plain(values), _) if !values.data_type().is_temporal() => None,
+            (column, None) => numbers_of(column.clone()),
+            (column, Some(zone)) => {
+                numbers_of(column.clone()).and_then(|instants| local_times(instants, zone))
+            }
+        };
+        let Some(numbers) = numbers else { return Ok(None) };
+        if self.expr.is::<expressions::Column>() {
+            return Ok(Some(Column::Numbers(numbers)));
+        }
+        let Numbers { ref kind, least, greatest, .. } = numbers;
+        let length = self.grain.length(kind).unwrap_or(1);
+        let first = least.div_euclid(length);
+        let last =
+            if self.grain.are_alike(kind, least, greatest) { first } else { greatest.div_euclid(length) };
+        if last.abs_diff(first) >= chunk.rows as u64 / 2 {
+            return Ok(None);
+        }
+        let entries = || {
+            let starts =
+                Vec::from_iter((first..=last).map(|period| period.saturating_mul(length).max(least) as u64));
+            Numbers { kind: kind.clone(), base: 0, offsets: starts.into(), least, greatest, nulls: None }
+                .to_arrow()
+        };
+        let codes = || periods(&numbers, length, (last - first) as u32);
+        self.coded((None, [first, last]), entries, codes, (kind, &numbers.nulls, chunk.rows), memos)
+    }
+
+    fn coded(
+        &self,
+        name: (Option<Weak<dyn Array>>, [i64; 2]),
+        entries: impl FnOnce() -> ArrayRef,
+        codes: impl FnOnce() -> Offsets,
+        (kind, nulls, rows): (&DataType, &Option<arrow::buffer::NullBuffer>, usize),
+        memos: &mut Memos,
+    ) -> Result<Option<Column>> {
+        let memo = memos.all.entry(std::ptr::from_ref(self).addr()).or_default();
+        let address = |entries: &Option<Weak<dyn Array>>| entries.as_ref().map(|it| it.as_ptr().addr());
+        let count = (name.1[1] - name.1[0] + 1) as usize;
+        if (address(&name.0), name.1) != (address(&memo.entries.0), memo.entries.1) {
+            memos.bytes -= std::mem::take(&mut memo.bytes);
+            (memo.entries, memo.rows, memo.results, memo.with_null) = (name, 0, None, None);
+        }
+        memo.rows += rows;
+        if memo.has_failed || memo.rows < count {
+            return Ok(None);
+        }
+        let nulls = nulls.clone().filter(|nulls| nulls.null_count() > 0);
+        if memo.results.is_none() {
+            memo.results = self.results(entries())?;
+            memo.bytes = memo.results.as_ref().map_or(0, |results| 2 * results.get_buffer_memory_size());
+            memos.bytes += memo.bytes;
+        }
+        if nulls.is_some() && memo.of_null.is_none() {
+            memo.of_null = self.results(new_null_array(kind, 1))?;
+        }
+        let coded = match (memo.results.clone(), nulls, &memo.of_null) {
+            (None, ..) | (_, Some(_), None) => None,
+            (Some(results), Some(nulls), Some(of_null)) if of_null.is_valid(0) => {
+                let entries = memo.with_null.take().map_or_else(|| concat(&[&results, of_null]), Ok)?;
+                let last = Numbers::constant(DataType::Int64, count as i64, rows);
+                let codes = Numbers { base: 0, offsets: codes(), least: 0, ..last.clone() };
+                let codes = choose(nulls.inner(), codes, last).offsets;
+                Some(Coded { codes, entries: memo.with_null.insert(entries).clone(), nulls: None })
+            }
+            (Some(entries), nulls, _) => Some(Coded { codes: codes(), entries, nulls }),
+        };
+        memo.has_failed = coded.is_none();
+        if memos.bytes > MEMOS_BYTES_MAX {
+            memos.bytes -= std::mem::take(memo).bytes;
+        }
+        Ok(coded.map(Column::Coded))
+    }
+
+    /// `None` if it fails for any, or gives values that are too long to repeat.
+    fn results(&self, entries: ArrayRef) -> Result<Option<ArrayRef>> {
+        let count = entries.len();
+        match evaluate_over(&self.expr, [(self.column, entries)], count) {
+            Err(cause) if matches!(code_of(&cause), Some(Code::Cancelled | Code::Busy)) => Err(cause),
+            results => Ok(results.ok().filter(|results| sizes::widest_bytes(results) <= SHORT_BYTES_MAX)),
+        }
+    }
+}
+
+/// Each row's period, counted from that of the least. None is past `last`, not even a NULL's.
+fn periods(numbers: &Numbers, length: i64, last: u32) -> Offsets {
+    /// A float of this size has a whole number in its low bits.
+    const WHOLE: f64 = (1u64 << 52) as f64;
+    let start = numbers.least.wrapping_sub(numbers.least.rem_euclid(length));
+    let passed = move |value: i64| value.wrapping_sub(start) as u64;
+    if last == 0 {
+        Offsets::zeros(numbers.rows())
+    } else if length == 1 {
+        numbers.map(move |value| (passed(value) as u32).min(last)).into()
+    } else if passed(numbers.greatest) < 1 << 48 {
+        // No processor divides vectors of integers. The middle of a microsecond is further from a period's end than
+        // floats of this size can err.
+        let inverse = 1.0 / length as f64;
+        let middle = move |value| f64::from_bits(WHOLE.to_bits() | passed(value)) - (WHOLE - 0.5);
+        numbers
+            .map(move |value| ((middle(value) * inverse - 0.5 + 1.5 * WHOLE).to_bits() as u32).min(last))
+            .into()
+    } else {
+        Vec::from_iter(numbers.values().into_iter().map(|it| ((passed(it) / length as u64) as u32).min(last)))
+            .into()
+    }
+}
+
+/// If `expr` reads its column only `AT TIME ZONE` one zone: the same over the local time itself, and that zone.
+fn of_local_time(expr: &Expr, schema: &Schema) -> Result<Option<(Expr, Zone)>> {
+    let local = |part: &Expr| {
+        let call =
+            bare(part).downcast_ref::<ScalarFunctionExpr>().filter(|call| call.name() == AT_ZONE.name)?;
+        let [zone, instant] = call.args() else { return None };
+        instant.data_type(schema).ok().filter(|kind| is_instant(kind) && is_timestamp(kind))?;
+        let column = instant.downcast_ref::<CastExpr>().map_or(instant, CastExpr::expr);
+        column.is::<expressions::Column>().then_some((text(zone)?.to_owned(), column.clone()))
+    };
+    let mut zones = Vec::new();
+    let rewritten = expr.clone().transform_down(|part| {
+        let Some((zone, column)) = local(&part) else {
+            zones.extend(part.is::<expressions::Column>().then_some(None));
+            return Ok(Transformed::no(part));
+        };
+        zones.push(Some(zone));
+        Ok(Transformed::new(column, true, TreeNodeRecursion::Jump))
+    })?;
+    zones.dedup();
+    let [Some(zone)] = &zones[..] else { return Ok(None) };
+    Ok(Zone::named(zone).ok().map(|zone| (rewritten.data, zone)))
+}
+
+/// It asks the zone about each day of the range, and not about each row. No zone changes its clocks twice in a day.
+fn local_times(instants: Numbers, zone: &Zone) -> Option<Numbers> {
+    const CHANGES_MAX: usize = 16;
+    let Numbers { least, greatest, .. } = instants;
+    if greatest.abs_diff(least) / DAY_US as u64 >= instants.rows() as u64 / 2 {
+        return None;
+    }
+    let east_us = |instant| zone.east_s(instant) * SECOND_US;
+    // From each of these instants on, the clocks are so far ahead.
+    let (mut spans, mut before) = (vec![(least, east_us(least))], least);
+    while before < greatest {
+        let (mut after, east) = (before.saturating_add(DAY_US).min(greatest), spans[spans.len() - 1].1);
+        if east_us(after) != east {
+            while after - before > 1 {
+                let middle = before.midpoint(after);
+                *(if east_us(middle) == east { &mut before } else { &mut after }) = middle;
+            }
+            spans.push((after, east_us(after)));
+        }
+        before = after;
+    }
+    let easts = || spans.iter().map(|(_, east)| *east);
+    let (least, greatest) = (least.checked_add(easts().min()?)?, greatest.checked_add(easts().max()?)?);
+    let (mut offsets, base) = (instants.offsets, instants.base);
+    if spans.len() > CHANGES_MAX {
+        return None;
+    } else if spans.len() > 1 {
+        let mut moved = offsets.map(|offset| offset);
+        for pair in spans.windows(2) {
+            let (from, step) = (pair[1].0, pair[1].1 - pair[0].1);
+            offsets.update(&mut moved, move |moved, offset| {
+                moved.wrapping_add_signed(if base.wrapping_add_unsigned(offset) >= from { step } else { 0 })
+            });
+        }
+        offsets = moved.into();
+    }
+    let (kind, base) = (ColumnType::Timestamp.arrow(), base.wrapping_add(spans[0].1));
+    Some(Numbers { kind, base, offsets, least, greatest, nulls: instants.nulls })
+}

@@ -1,0 +1,176 @@
+//! Filters, projections and aggregates give the same answer, or the same error, whatever forms their columns come in.
+//!
+//! `BERTH_SEED` says the first seed.
+
+mod chunks;
+#[allow(dead_code)]
+#[path = "../common/mod.rs"]
+mod common;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::util::display::array_value_to_string;
+use berth_columns::{Chunk, Grain};
+use berth_exec::{FragmentPlan, Memory, Plan, Request, RunContext, session};
+use berth_sql::functions::text::print::printed;
+use berth_types::{Code, NUMERIC};
+use datafusion::logical_expr::LogicalPlan;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio_util::sync::CancellationToken;
+
+use crate::chunks::{Draws, disguised, in_small_batches, schema, table};
+
+const CASES: u64 = 1500;
+
+/// `{name}` is one of the choices of that name, which `;` separates.
+const PARTS: &[(&str, &str)] = &[
+    (
+        "query",
+        "SELECT {call}, {call}, {call} FROM t {where}; SELECT {key}, {call}, {call} FROM t {where} GROUP BY 1; \
+         SELECT {key}, {call} FROM t GROUP BY 1; SELECT {key}, {key}, {call} FROM t {where} GROUP BY 1, 2; \
+         SELECT {key}, {key}, {key}, count(*) FROM t {where} GROUP BY 1, 2, 3; \
+         SELECT s, h, {call} FROM t {where} GROUP BY CUBE (s, h)",
+    ),
+    ("where", " ; WHERE {test}; WHERE {test} OR {test}"),
+    ("call", "{total}; {total}; {total} FILTER (WHERE {test})"),
+    (
+        "total",
+        "count(*); count({any}); count(DISTINCT {key}); sum({number}); sum({number}); sum({exact}); avg({number}); \
+         min({any}); max({any}); min({number}); max({time}); sum(f); avg(f); sum(DISTINCT {exact}); bool_or({test}); \
+         sum(CASE WHEN {test} THEN f ELSE 0 END); count(CASE WHEN {test} THEN 1 END)",
+    ),
+    ("exact", "h; k; v; p; p; q"),
+    ("any", "{exact}; f; s; d; ts; tz"),
+    (
+        "number",
+        "{exact}; {exact}; {exact}; {exact} + 1; (1 - p); -{exact}; coalesce({exact}, 0); coalesce({number}, 0.125); \
+         ({number} + {exact}); ({exact} - ({number})); (({number}) * {exact}); (({number}) * 1.5); \
+         CASE WHEN {test} THEN {number} END; CASE WHEN {test} THEN {number} ELSE 0 END; \
+         CASE WHEN {test} THEN 1.0 WHEN {test} THEN p ELSE 2 END; CASE WHEN h <> 0 THEN 100 / h END; \
+         CASE WHEN k > 0 THEN v / k ELSE 7 END; {exact}::numeric(9, 3); {exact}::smallint; length(s); \
+         CASE WHEN s <> '0' THEN 100 / s::numeric END",
+    ),
+    ("time", "d; ts; tz; tz; d::timestamp; ts::date; (tz AT TIME ZONE '{zone}'); (ts AT TIME ZONE '{zone}')"),
+    ("zone", "America/New_York; America/New_York; Asia/Kathmandu; Africa/Monrovia"),
+    ("unit", "second; minute; hour; day; week; month; quarter; year; century"),
+    (
+        "key",
+        "{any}; {any}; s; u; b; h; {number}; ({test}); date_trunc('{unit}', {time}); date_trunc('{unit}', {time})::date; \
+         {time}::date; extract({part} FROM {time}); to_char({time}, '{template}'); coalesce(s, '1'); left(s, 1); \
+         CASE WHEN {test} THEN 'low' WHEN {test} THEN 'not quite so low as that' END; CASE WHEN b THEN s ELSE u END; k % 3",
+    ),
+    ("part", "year; isoyear; month; week; dow; day; epoch"),
+    ("template", "YYYY; YYYY-MM; IYYY-IW; Dy DD; HH24"),
+    ("how", "=; <>; <; <=; >; >="),
+    (
+        "test",
+        "b; NOT b; {any} IS NULL; {any} IS NOT NULL; {exact} {how} 1; {number} {how} {number}; s {how} '01'; s {how} u; \
+         f {how} 0; h IN (0, 1, -2, 50, NULL); s NOT IN ('0', '01', '-1', '-2'); u LIKE '%1%'; \
+         {time} {how} '2024-03-10'; ({test} OR {test}); ({test} AND {test}); NOT ({test} AND {test}); \
+         (k <> 0 AND 10 / k > 1); ({test}) IS NOT TRUE",
+    ),
+];
+
+fn expanded(text: &str, draws: &mut Draws) -> String {
+    let Some((before, rest)) = text.split_once('{') else { return text.into() };
+    let (name, after) = rest.split_once('}').unwrap();
+    let choices = Vec::from_iter(PARTS.iter().find(|(own, _)| *own == name).unwrap().1.split(';'));
+    format!("{before}{}{}", expanded(draws.pick(&choices).trim(), draws), expanded(after, draws))
+}
+
+/// Sorted.
+async fn answer(
+    plan: &FragmentPlan,
+    memory_bytes: usize,
+    chunks: impl Fn(Request) -> Vec<Chunk> + Send + Sync + 'static,
+) -> Result<Vec<String>, Code> {
+    let folder = tempfile::tempdir().unwrap();
+    let memory = Memory::new(usize::MAX, folder.path().into()).unwrap().query(memory_bytes);
+    let context = RunContext { memory, cancel: CancellationToken::new() };
+    let open = move |request| stream::iter(chunks(request).into_iter().map(Ok)).boxed();
+    let batches =
+        plan.run_with(open, None, &context, None, None).unwrap().try_collect::<Vec<RecordBatch>>().await;
+    let mut rows = Vec::new();
+    for batch in batches
+        .inspect_err(|error| assert_ne!(error.code, Code::Internal, "{error}"))
+        .map_err(|it| it.code)?
+    {
+        let readable = |column: &ArrayRef| match column.data_type() {
+            &NUMERIC => printed(std::slice::from_ref(column)).unwrap(),
+            _ => column.clone(),
+        };
+        let columns = Vec::from_iter(batch.columns().iter().map(readable));
+        let row =
+            |row| Vec::from_iter(columns.iter().map(|it| array_value_to_string(it, row).unwrap())).join(",");
+        rows.extend((0..batch.num_rows()).map(row));
+    }
+    assert_eq!(context.memory.used_bytes(), 0);
+    rows.sort();
+    Ok(rows)
+}
+
+#[tokio::test]
+async fn forms_make_no_difference() {
+    let first = std::env::var("BERTH_SEED").map_or(0, |seed| seed.parse().unwrap());
+    let (mut answered, mut wrong) = (0, Vec::new());
+    for seed in first..first + CASES {
+        let mut draws = Draws(seed << 32);
+        let sql = expanded("{query}", &mut draws);
+        println!("{seed}: {sql}");
+        let (logical, mut read) = (common::lowered(&sql, "t", schema()).unwrap(), Vec::new());
+        let plan = Plan::of_logical(&session().optimize(&logical).unwrap(), &mut |leaf| {
+            let LogicalPlan::TableScan(scan) = leaf else { return None };
+            read.push(scan.projection.clone().unwrap());
+            Some(Plan::input(read.len() - 1, leaf.schema().inner()))
+        });
+        let (plan, table) = (FragmentPlan::decode(&plan.unwrap().encode()).unwrap(), table(&mut draws));
+        let columns_of = |read: &[usize], chunk: &Chunk| Chunk {
+            columns: read.iter().map(|at| chunk.columns[*at].clone()).collect(),
+            rows: chunk.rows,
+        };
+        let (own_table, own_read) = (table.clone(), read.clone());
+        let plain = move |Request { index, .. }| {
+            let schema = schema().project(&own_read[index]).unwrap().into();
+            let batches = own_table
+                .iter()
+                .flat_map(|chunk| in_small_batches(&columns_of(&own_read[index], chunk), &schema));
+            batches.map(Chunk::from).collect()
+        };
+        let stored = move |Request { index, grains, .. }| {
+            let mut draws = Draws(!seed << 32);
+            let mut chunks = Vec::from_iter(table.iter().map(|chunk| columns_of(&read[index], chunk)));
+            for (at, column) in chunks.iter_mut().flat_map(|chunk| chunk.columns.iter_mut().enumerate()) {
+                *column =
+                    disguised(column, grains.as_ref().map_or(Grain::Exact, |grains| grains[at]), &mut draws);
+            }
+            // So that masks begin inside a byte.
+            chunks
+                .iter()
+                .flat_map(|chunk| {
+                    [
+                        chunk.slice(0, seed as usize % 3),
+                        chunk.slice(seed as usize % 3, chunk.rows - seed as usize % 3),
+                    ]
+                })
+                .collect()
+        };
+        let expected = answer(&plan, 1 << 30, plain).await;
+        let actual = answer(&plan, draws.pick(&[1 << 30, 1 << 30, 1 << 20]), stored).await;
+        answered += u64::from(expected.is_ok());
+        // The general way also computes some values that no row needs, such as the right side of an AND.
+        let is_lazier =
+            expected.is_err() && [" AND ", " OR ", "FILTER"].iter().any(|word| sql.contains(word));
+        if actual != expected && !is_lazier {
+            let lacking = |own: &Result<Vec<String>, Code>, other: &Result<Vec<String>, Code>| {
+                own.clone()
+                    .map(|rows| rows.into_iter().find(|row| !other.iter().flatten().any(|it| it == row)))
+            };
+            wrong.push(format!(
+                "{seed}: {sql}\n  {:?}, but {:?}",
+                lacking(&expected, &actual),
+                lacking(&actual, &expected)
+            ));
+        }
+    }
+    assert!(wrong.is_empty(), "\n{}", wrong.join("\n"));
+    assert!(answered > CASES * 3 / 4, "only {answered} have an answer");
+}
