@@ -142,3 +142,17 @@ def test_a_query_of_the_day_is_planned_once(cluster, db):
     # A quarter of an hour may have ended meanwhile.
     assert cluster.coordinators[0].metric("berth_plans_total") - before <= 2
     assert len({db.execute("SELECT now(), current_date FROM daily").fetchone() for _ in range(3)}) == 3
+
+
+def test_a_description_follows_what_its_names_mean(db):
+    def described():
+        db.pgconn.prepare(b"", b"SELECT k FROM told WHERE k = $1")
+        description = db.pgconn.describe_prepared(b"")
+        return [db.adapters.types[oid].name for oid in (description.param_type(0), description.ftype(0))]
+
+    db.execute("CREATE TABLE told (k INT); CREATE SCHEMA sooner; SET search_path = sooner, public")
+    assert described() == described() == ["int4"] * 2
+    db.execute("DROP TABLE told; CREATE TABLE public.told (k DATE)")
+    assert described() == described() == ["date"] * 2
+    db.execute("CREATE TABLE sooner.told (k TEXT)")
+    assert described() == ["text"] * 2

@@ -24,6 +24,7 @@ use crate::client_memory::{Quota, Quotas};
 use crate::coalescing::Flights;
 use crate::compilations::Compilations;
 use crate::dashboards::Dashboards;
+use crate::descriptions::Descriptions;
 use crate::fleet::Fleet;
 use crate::health_check::HealthCheck;
 use crate::history::History;
@@ -41,6 +42,7 @@ const MEMORY_OVER_VIEWS: usize = 16;
 /// And so may kept plans.
 const MEMORY_OVER_PLANS: usize = 16;
 const PLANS_BYTES_MAX: usize = 256 << 20;
+const PLANS_OVER_DESCRIPTIONS: usize = 16;
 
 pub struct Config {
     pub name: String,
@@ -91,6 +93,7 @@ pub struct Coordinator {
     pub(crate) limits: Limits,
     pub(crate) planners: Arc<Planners>,
     pub(crate) plans: Plans,
+    pub(crate) descriptions: Descriptions,
     pub(crate) compilations: Arc<Compilations>,
     pub(crate) repeats: Repeats,
     pub(crate) flights: Flights,
@@ -166,11 +169,12 @@ impl Coordinator {
             repeats: Repeats::new(),
             flights,
             dashboards: Dashboards::default(),
+            descriptions: Descriptions::new(plans_bytes / PLANS_OVER_DESCRIPTIONS),
             plans: Plans::new(
                 planners.clone(),
                 compilations.clone(),
                 compute.clone(),
-                plans_bytes,
+                plans_bytes - plans_bytes / PLANS_OVER_DESCRIPTIONS,
                 &mut registry,
             ),
             health_check: HealthCheck::start(planners.clone(), compute.clone()),

@@ -5,7 +5,6 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use berth_binder::parse::skim::{self, Lexeme};
 use berth_protocol::coordinators::{Dashboard, ListDashboards};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -27,19 +26,6 @@ struct Seen {
     dashboard: Dashboard,
     sample_cpu_us: u64,
     last_at: Instant,
-}
-
-/// A digest of a query without its constants, or the commas between them.
-pub fn shape(sql: &str) -> u64 {
-    let mut shape = DefaultHasher::new();
-    for (lexeme, _) in skim::lexemes(sql) {
-        match lexeme {
-            Lexeme::Word(word) | Lexeme::Quoted(word) => word.hash(&mut shape),
-            Lexeme::Symbol(b',' | b'-') | Lexeme::Literal | Lexeme::Parameter(_) => {}
-            Lexeme::Symbol(symbol) => symbol.hash(&mut shape),
-        }
-    }
-    shape.finish()
 }
 
 impl Dashboards {
@@ -105,17 +91,4 @@ pub fn costliest<T>(mut all: Vec<T>, cpu_us: impl Fn(&T) -> u64) -> Vec<T> {
     all.sort_by_key(|each| std::cmp::Reverse(cpu_us(each)));
     all.truncate(LISTED_MAX);
     all
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_constants_may_differ_within_a_dashboard() {
-        let first = shape("SELECT sum(c1) FROM t WHERE k IN (1, 2) AND s = 'a'");
-        assert_eq!(first, shape("SELECT sum(c1) FROM t WHERE k IN (-3) AND s = $1 -- today"));
-        assert_ne!(first, shape("SELECT sum(c2) FROM t WHERE k IN (1, 2) AND s = 'a'"));
-        assert_ne!(first, shape("SELECT sum(c1) FROM t WHERE k IN (1, 2) AND s > 'a'"));
-    }
 }

@@ -24,9 +24,9 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::Source;
 use crate::compilations::{Compilation, Compilations, Offered};
 use crate::costs::{Costs, QueryShapes};
-use crate::dashboards::shape;
 use crate::planners::{Job, Planners, Reply};
 use crate::repeats::Fingerprint;
+use crate::shape::shape;
 use crate::writing::WritePlan;
 
 /// A decoded plan is about this many times the size of its encoding.

@@ -216,9 +216,8 @@ impl Coordinator {
         edits: &[Edit],
         version: Option<&Pinned>,
     ) -> Result<Description> {
-        let job = &Job::Describe { sql: sql.to_owned(), options: settings.planner.clone() };
         let describe = |snapshot: Arc<Snapshot>| async move {
-            self.planners.run(user, job, &snapshot.tables).await?.decode()
+            self.descriptions.get(&self.planners, user, (sql, &settings.planner), &snapshot.tables).await
         };
         match version {
             Some(version) => describe(version.snapshot().as_edited(edits)?).await,

@@ -10,7 +10,7 @@ use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Volatili
 
 use crate::functions::text::reading::is_relative_time;
 use crate::literals::{Unit, Zone};
-use crate::search::any_operator;
+use crate::search::{any_expression, any_operator};
 use crate::times::{PERIOD_US, Times};
 
 /// Long ago, zones had other offsets than whole periods.
@@ -27,12 +27,18 @@ pub fn is_folded_too_early(plan: &LogicalPlan, lasting: impl Fn(&Expr) -> bool) 
     any_operator(plan, |operator| {
         // VALUES are evaluated as they are planned, even `random()`.
         let is_values = matches!(operator, LogicalPlan::Values(_));
-        let step = |part: &Expr| match is_stable(part) || is_values && part.is_volatile_node() {
-            true => Ok(TreeNodeRecursion::Stop),
-            false if lasting(part) => Ok(TreeNodeRecursion::Jump),
-            false => Ok(TreeNodeRecursion::Continue),
-        };
-        Ok(operator.apply_expressions(|expr| expr.apply(step))? == TreeNodeRecursion::Stop)
+        let is_drawn = is_values && any_expression(operator, Expr::is_volatile_node)?;
+        Ok(is_drawn
+            || operator.apply_expressions(|expr| find_stable(expr, &lasting))? == TreeNodeRecursion::Stop)
+    })
+}
+
+/// Stops at a part that [`is_stable`], outside those that are `lasting`.
+pub fn find_stable(expr: &Expr, lasting: impl Fn(&Expr) -> bool) -> Result<TreeNodeRecursion> {
+    expr.apply(|part| match is_stable(part) {
+        true => Ok(TreeNodeRecursion::Stop),
+        false if lasting(part) => Ok(TreeNodeRecursion::Jump),
+        false => Ok(TreeNodeRecursion::Continue),
     })
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use berth_types::Code;
-use datafusion::common::tree_node::TreeNode;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::simplify::SimplifyContext;
@@ -11,7 +11,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use datafusion::optimizer::OptimizerContext;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 
-use crate::clock::{is_coarse, is_folded_too_early, is_stable};
+use crate::clock::{find_stable, is_coarse, is_folded_too_early, is_stable};
 use crate::error::wrap;
 use crate::functions::number::arithmetic::chain;
 use crate::literals::Zone;
@@ -81,6 +81,12 @@ impl Optimiser {
         check_size(plan)?;
         let varies = is_folded_too_early(plan, |part| is_coarse(part, &self.zone, self.times))?;
         Ok(self.times.period().filter(|_| !varies))
+    }
+
+    /// The same for one value.
+    pub fn period_of_value(&self, value: &Expr) -> Option<i64> {
+        let found = find_stable(value, |part| is_coarse(part, &self.zone, self.times)).ok()?;
+        self.times.period().filter(|_| found != TreeNodeRecursion::Stop)
     }
 
     /// For a submitted plan that the binder has not made.

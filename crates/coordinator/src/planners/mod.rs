@@ -26,9 +26,11 @@ use berth_exec::Memory;
 use berth_planner::Tables;
 use berth_types::{Code, Error, Result};
 use parking_lot::Mutex;
+use quick_cache::sync::Cache;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::client_memory::{Quotas, crowded_out};
+use crate::shape::shape;
 
 pub use child::serve;
 pub use job::{Introspector, Job, Reply, encode_parameters};
@@ -50,6 +52,7 @@ const MEMORY_OVER_POOL: usize = 4;
 /// A planner that takes 2 GB a second overshoots by 20 MB.
 const WATCH_EVERY: Duration = Duration::from_millis(10);
 const IDLE_MAX: Duration = Duration::from_secs(60);
+const HOMES_MAX: usize = 16_384;
 
 pub struct Planners {
     program: PathBuf,
@@ -66,6 +69,8 @@ pub struct Planners {
     /// Each with the time since which it has been idle. The last is used first, so that those in excess stay idle
     /// and are ended.
     idle: Mutex<Vec<(Process, Instant)>>,
+    /// For the [`shape`] of a text, the process that is likely to keep its plan.
+    homes: Cache<u64, u32>,
 }
 
 /// A statement that is being planned, with its slot.
@@ -108,6 +113,7 @@ impl Planners {
             quotas,
             wait_max,
             idle: Mutex::default(),
+            homes: Cache::new(HOMES_MAX),
         })
     }
 
@@ -116,6 +122,7 @@ impl Planners {
         let (text_bytes, mut deadline) = (job.text().len(), Instant::now() + self.wait_max);
         let (mut is_slow, mut was_lost, is_background) =
             (false, false, matches!(job, Job::CompileView { .. }));
+        let shape = matches!(job, Job::Plan { .. }).then(|| shape(job.text()));
         loop {
             let mut _turn = None;
             if is_background {
@@ -128,8 +135,9 @@ impl Planners {
             })?;
             let mut statement =
                 Statement { user, text_bytes, is_slow, is_background, peak_bytes: 0, _slot: slot };
-            let mut process = self.process()?;
+            let mut process = self.process(shape.and_then(|shape| self.homes.get(&shape)))?;
             let pid = process.pid();
+            shape.inspect(|shape| self.homes.insert(*shape, pid));
             let outcome = tokio::select! {
                 outcome = process.ask(job, tables) => outcome,
                 stop = self.watch(pid, &mut statement, slow_cpu(job)) => Err(stop),
@@ -158,8 +166,12 @@ impl Planners {
         self.idle.lock().retain(|(_, since)| since.elapsed() < IDLE_MAX);
     }
 
-    fn process(&self) -> Result<Process> {
-        let next = || self.idle.lock().pop().map(|(process, _)| process);
+    fn process(&self, preferred: Option<u32>) -> Result<Process> {
+        let next = || {
+            let mut idle = self.idle.lock();
+            let at = idle.iter().position(|(process, _)| Some(process.pid()) == preferred);
+            at.or(idle.len().checked_sub(1)).map(|at| idle.remove(at).0)
+        };
         match std::iter::from_fn(next).find_map(Process::if_alive) {
             Some(process) => Ok(process),
             // The child's own limit is for when this process is paused, and so cannot watch it.

@@ -10,6 +10,7 @@ use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conj
 use datafusion::logical_expr::{Expr, LogicalPlan, ScalarUDF};
 use datafusion::optimizer::OptimizerContext;
 
+use super::folds::Folds;
 use super::slot::{Slot, Test};
 use crate::once::SubqueryCall;
 use crate::optimise::{Optimised, Optimiser};
@@ -26,15 +27,10 @@ pub struct Filler {
 }
 
 impl Filler {
-    pub fn new(tests: Vec<Test>, optimiser: &Optimiser) -> Result<Filler> {
-        let mut reads_clock = false;
-        let mut fold = |value: &Expr| {
-            let (constant, is_of_clock) = optimiser.fold(value)?;
-            reads_clock |= is_of_clock;
-            Ok(constant)
-        };
-        let tests = tests.into_iter().map(|test| test.folded(&mut fold)).collect::<Result<_>>()?;
-        Ok(Filler { tests, reads_clock })
+    pub fn new(tests: Vec<Test>, optimiser: &Optimiser, folds: &Folds) -> Result<Filler> {
+        let folded = tests.into_iter().map(|test| folds.folded(test, optimiser));
+        let (tests, read_clock): (_, Vec<_>) = folded.collect::<Result<_>>()?;
+        Ok(Filler { tests, reads_clock: read_clock.contains(&true) })
     }
 
     pub fn fill(&self, template: &Optimised) -> Result<Optimised> {

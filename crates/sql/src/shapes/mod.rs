@@ -12,6 +12,7 @@
 //! whatever they decide there is in the shape. The planner gets them too, to prune, estimate and match views by.
 
 mod fill;
+mod folds;
 mod lift;
 mod slot;
 
@@ -23,6 +24,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
 use self::fill::{Filler, digest, outline};
+use self::folds::Folds;
 use self::lift::{Shape, bytes_of};
 use self::slot::Test;
 use crate::optimise::{Optimised, Optimiser};
@@ -35,6 +37,7 @@ pub struct Shapes {
     /// By the digest of the shape.
     entries: Cache<u64, Arc<Entry>, ByBytes>,
     plan_bytes_max: usize,
+    folds: Folds,
 }
 
 enum Entry {
@@ -63,7 +66,7 @@ impl Shapes {
             .build()
             .expect("both capacities are given");
         let entries = Cache::with_options(options, ByBytes, Default::default(), Default::default());
-        Shapes { entries, plan_bytes_max: bytes / PLANS_MIN }
+        Shapes { entries, plan_bytes_max: bytes / PLANS_MIN, folds: Folds::new() }
     }
 
     /// What `optimiser` makes of a whole statement's plan, and whether that came from a kept one.
@@ -74,7 +77,7 @@ impl Shapes {
         let key = digest(&shape);
         let mut entry = self.entries.get(&key);
         if let Some(Entry::Seen { sample: Some(sample), .. }) = entry.as_deref()
-            && let Ok(Some(kept)) = keep(&shape, sample)
+            && let Ok(Some(kept)) = keep(&shape, sample, &self.folds)
         {
             self.entries.insert(key, entry.insert(Arc::new(kept)).clone());
         }
@@ -84,7 +87,9 @@ impl Shapes {
             Some(Entry::Seen { times, .. }) => times.wrapping_add(1),
             Some(Entry::Kept { template, .. }) => {
                 // A constant that is NULL or that fails fits no slot.
-                return match Filler::new(tests, optimiser).and_then(|filler| filler.fill(template)) {
+                return match Filler::new(tests, optimiser, &self.folds)
+                    .and_then(|filler| filler.fill(template))
+                {
                     Ok(filled) => Ok((filled, true)),
                     Err(_) => Ok((optimiser.optimise(plan, false)?, false)),
                 };
@@ -100,9 +105,9 @@ impl Shapes {
     }
 }
 
-fn keep(shape: &Shape, sample: &Sample) -> Result<Option<Entry>> {
+fn keep(shape: &Shape, sample: &Sample, folds: &Folds) -> Result<Option<Entry>> {
     let shape = shape.without_statistics()?;
-    let filler = Filler::new(sample.tests.clone(), &sample.optimiser)?;
+    let filler = Filler::new(sample.tests.clone(), &sample.optimiser, folds)?;
     // The optimiser puts cheap terms first, and takes a slot for a dear one.
     let template =
         filler.in_order(sample.optimiser.optimise(shape.plan.clone(), false)?, &sample.outline.0)?;

@@ -13,7 +13,7 @@ use crate::once::SubqueryCall;
 
 /// A comparison, an IN list or a LIKE, without its *subject*: the value that it tests. Unless a constant is NULL, it is
 /// NULL just where the subject is.
-#[derive(Clone, PartialEq)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Test {
     expr: Expr,
     /// That of the subject, and of each constant.
@@ -70,6 +70,12 @@ impl Test {
             }
         }
         Ok(self)
+    }
+
+    /// The whole of it, if it compares with one constant that is no literal.
+    pub fn computed(&self) -> Option<&Expr> {
+        matches!(&self.expr, Expr::BinaryExpr(test) if test.right.as_literal().is_none())
+            .then_some(&self.expr)
     }
 
     pub fn of(&self, subject: Expr) -> Expr {
