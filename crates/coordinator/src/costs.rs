@@ -14,7 +14,8 @@ const SHAPES_MAX: usize = 16_384;
 /// How much one run moves a correction toward what was observed.
 const LEARNING_RATE: f64 = 0.3;
 const LEAST_OF_A_GUESS: f64 = 0.25;
-const NS_PER_ROW_MIN: f64 = 0.1;
+/// For each row that is stored. A lookup reads almost none of them.
+const NS_PER_ROW_MIN: f64 = 1e-4;
 
 /// For each fragment, its observed cost over the planner's guess, once a run has shown it.
 struct Corrections(Mutex<Vec<Option<f64>>>);

@@ -62,6 +62,21 @@ impl Buffer {
         self.spill.as_ref().map_or((0, 0), SpillFile::written_and_read_bytes)
     }
 
+    /// Whether the selected rows are all in memory, and come to `bytes_max` at most if each block's partitions are alike.
+    pub fn likely_fits(&self, selection: Option<&Selection>, bytes_max: usize) -> bool {
+        /// One partition may have nearly all of a block, as with a very long row.
+        const BLOCK_OVER_MAX: usize = 8;
+        let likely_bytes = |block: &Block| match selection.zip(block.partitions) {
+            Some((selection, (first, last))) if block.bytes <= BLOCK_OVER_MAX * bytes_max => {
+                let wanted: usize = selection.between(first, last).map(|span| span.len()).sum();
+                block.bytes * wanted / (last + 1 - first) as usize
+            }
+            _ => block.bytes,
+        };
+        self.spill.is_none()
+            && self.blocks.iter().map(likely_bytes).try_fold(bytes_max, usize::checked_sub).is_some()
+    }
+
     /// Where each page of all its rows begins, so that a reader can ask for several at once.
     pub fn cursors(&self, bytes_max: usize) -> Vec<u32> {
         let mut cursors = Vec::new();
@@ -103,7 +118,7 @@ impl Buffer {
         for (index, block) in self.blocks.iter().enumerate().skip(cursor as usize) {
             if let Some(selection) = selection {
                 let (first, last) = block.partitions.expect("only routed rows are selected from");
-                if selection.between(first, last).is_empty() {
+                if selection.between(first, last).next().is_none() {
                     continue;
                 }
             }

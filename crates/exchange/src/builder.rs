@@ -221,8 +221,15 @@ impl Builder {
 
     fn note_heavy(&mut self, sorted: &[Partition]) {
         let least = HEAVY_ROWS_MIN.max(sorted.len() / HEAVY_ONE_IN);
-        for same in sorted.chunk_by(|a, b| a == b).filter(|same| same.len() >= least) {
-            *self.heavy.entry(same[0]).or_default() += same.len() as u64;
+        // A heavy partition has one of every `least` rows, so the others need no look.
+        let mut candidates = Vec::from_iter(sorted.iter().copied().skip(least - 1).step_by(least));
+        candidates.dedup();
+        for partition in candidates {
+            let count =
+                sorted.partition_point(|it| *it <= partition) - sorted.partition_point(|it| *it < partition);
+            if count >= least {
+                *self.heavy.entry(partition).or_default() += count as u64;
+            }
         }
     }
 }

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, ListArray, RecordBatch, RecordBatchOptions, UInt32Array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, ListArray, RecordBatch, RecordBatchOptions, StringViewArray, UInt32Array,
+};
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, Decimal128Type, Field, Int64Type, Schema, UInt32Type};
 use berth_types::{Error, Partition, Result, hash};
@@ -56,7 +58,7 @@ pub(crate) fn compact(batch: &RecordBatch) -> Result<RecordBatch> {
 
 fn compact_column(column: &ArrayRef) -> ArrayRef {
     match column.data_type() {
-        DataType::Utf8View => Arc::new(column.as_string_view().gc()),
+        DataType::Utf8View if !is_dense(column.as_string_view()) => Arc::new(column.as_string_view().gc()),
         DataType::BinaryView => Arc::new(column.as_binary_view().gc()),
         // Such as the values that a `count(DISTINCT ...)` has seen.
         DataType::List(item) => {
@@ -68,6 +70,13 @@ fn compact_column(column: &ArrayRef) -> ArrayRef {
         }
         _ => column.clone(),
     }
+}
+
+/// Whether it keeps alive no more than a copy would take, as when it has just come from another node.
+fn is_dense(strings: &StringViewArray) -> bool {
+    let alive_bytes: usize = strings.data_buffers().iter().map(|it| it.capacity().max(it.len())).sum();
+    alive_bytes <= strings.total_buffer_bytes_used()
+        && strings.views().inner().capacity() <= size_of_val(&strings.views()[..]).next_multiple_of(64)
 }
 
 /// What [`compact`] would let go of, if nothing else refers to it.

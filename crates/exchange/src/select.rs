@@ -1,14 +1,19 @@
 //! Which rows belong to an assignment.
 
+use std::ops::Range;
+
 use arrow::array::RecordBatch;
-use berth_types::{Assignment, Partition, Result, SkewSplit, SplitBy, hash};
+use berth_types::{Assignment, Error, Partition, Result, SkewSplit, SplitBy, hash};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::rows;
 
 /// The rows of one input that one reader wants.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Selection {
-    partitions: Vec<Partition>,
+    /// Ascending. A reader mostly has neighbouring partitions, and a relay thousands. One with skew splits is by itself.
+    spans: Vec<Range<Partition>>,
     /// Empty if the input is repeated for every skew split.
     skew_splits: Vec<SkewSplit>,
     by: Vec<usize>,
@@ -18,47 +23,52 @@ pub struct Selection {
 
 impl Selection {
     pub fn new(assignment: &Assignment, split_by: &SplitBy) -> Selection {
-        match split_by {
-            SplitBy::Repeat => Selection {
-                partitions: assignment.partitions(),
-                skew_splits: Vec::new(),
-                by: Vec::new(),
-                is_by_rows: false,
-            },
-            SplitBy::By(by) | SplitBy::Rows(by) => Selection {
-                partitions: assignment.partitions(),
-                skew_splits: assignment.skew_splits.clone(),
-                by: by.clone(),
-                is_by_rows: matches!(split_by, SplitBy::Rows(_)),
-            },
-        }
+        let (skew_splits, by) = match split_by {
+            SplitBy::Repeat => Default::default(),
+            SplitBy::By(by) | SplitBy::Rows(by) => (assignment.skew_splits.clone(), by.clone()),
+        };
+        let are_joined = |a: &Partition, b: &Partition| {
+            a + 1 == *b && skew_splits.iter().all(|it: &SkewSplit| ![*a, *b].contains(&it.partition))
+        };
+        let span = |joined: &[Partition]| joined[0]..joined[0] + joined.len() as Partition;
+        let spans = assignment.partitions().chunk_by(are_joined).map(span).collect();
+        Selection { spans, skew_splits, by, is_by_rows: matches!(split_by, SplitBy::Rows(_)) }
+    }
+
+    pub fn encode(&self) -> Bytes {
+        postcard::to_extend(self, Vec::new()).expect("it is plain data").into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Selection> {
+        postcard::from_bytes(bytes).map_err(Error::internal)
     }
 
     /// Its partitions from `first` to `last`.
-    pub(crate) fn between(&self, first: Partition, last: Partition) -> &[Partition] {
-        let from = self.partitions.partition_point(|partition| *partition < first);
-        &self.partitions[from..self.partitions.partition_point(|partition| *partition <= last)]
+    pub(crate) fn between(
+        &self,
+        first: Partition,
+        last: Partition,
+    ) -> impl Iterator<Item = Range<Partition>> {
+        let later = &self.spans[self.spans.partition_point(|span| span.end <= first)..];
+        let met = later.iter().take_while(move |span| span.start <= last);
+        met.map(move |span| span.start.max(first)..span.end.min(last + 1))
     }
 
     /// `block` is routed, and sorted by partition.
     pub(crate) fn apply(&self, block: &RecordBatch) -> Result<RecordBatch> {
         let partitions = rows::partitions(block);
-        let wanted = self.between(partitions[0], partitions[partitions.len() - 1]);
-        if let (Some(&first), Some(&last)) = (wanted.first(), wanted.last())
-            && (last - first) as usize + 1 == wanted.len()
-            && self.skew_splits.iter().all(|skew_split| !(first..=last).contains(&skew_split.partition))
-        {
-            let start = partitions.partition_point(|partition| *partition < first);
-            return Ok(block.slice(start, partitions.partition_point(|partition| *partition <= last) - start));
-        }
+        let mut spans = self.between(partitions[0], partitions[partitions.len() - 1]).peekable();
         let mut picked: Vec<u32> = Vec::new();
         let mut end = 0;
-        for &partition in wanted {
-            let start = end + count_while(&partitions[end..], |other| other < partition);
-            end = start + count_while(&partitions[start..], |other| other == partition);
+        while let Some(span) = spans.next() {
+            let start = end + count_while(&partitions[end..], |other| other < span.start);
+            end = start + count_while(&partitions[start..], |other| other < span.end);
             let mut skew_splits =
-                self.skew_splits.iter().filter(|skew_split| skew_split.partition == partition).peekable();
+                self.skew_splits.iter().filter(|skew_split| skew_split.partition == span.start).peekable();
             if start == end || skew_splits.peek().is_none() {
+                if picked.is_empty() && spans.peek().is_none() {
+                    return Ok(block.slice(start, end - start));
+                }
                 picked.extend(start as u32..end as u32);
                 continue;
             }

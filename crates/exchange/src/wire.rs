@@ -36,7 +36,7 @@ pub fn encode(batch: &RecordBatch) -> Result<Bytes> {
     let describe = |column: &ArrayRef| Kind::of(column.data_type());
     let Some(columns) = batch.columns().iter().map(describe).collect() else { return encode_ipc(batch) };
     let header = Header { format: PACKED, rows: batch.num_rows(), columns };
-    let bytes = Vec::with_capacity(batch_bytes(batch) / 2 + 256);
+    let bytes = Vec::with_capacity(batch_bytes(batch) + 256);
     let mut bytes = postcard::to_extend(&header, bytes).map_err(Error::internal)?;
     for column in batch.columns() {
         berth_packing::write(column, &mut bytes);

@@ -69,6 +69,17 @@ proptest! {
 }
 
 #[test]
+fn a_page_is_likely_to_fit_if_it_is_a_small_part_of_rows_in_memory() {
+    let output = Output::BucketsOf { group: GroupId(0), buckets: 1000, by: vec![0] };
+    let few = Selection::new(&Assignment::of([3, 4, 500]), &SplitBy::Repeat);
+    let few = Selection::decode(&few.encode()).unwrap();
+    let (kept, spilled) = (fill(100_000, 7, &output, usize::MAX), fill(100_000, 7, &output, 0));
+    assert!(kept.likely_fits(Some(&few), 256 << 10));
+    assert!(!kept.likely_fits(None, 256 << 10));
+    assert!(!spilled.likely_fits(Some(&few), 256 << 10));
+}
+
+#[test]
 fn a_result_keeps_its_order_through_a_spill() {
     assert!(ids(&fill(150_000, 7, &Output::Result, 3 << 20), None).into_iter().eq(0..150_000));
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use berth_types::{
     Assignment, AttemptId, Bucket, Caching, ClusterId, Error, FragmentId, Head, Incarnation, OperatorStats,
-    PartialCounts, Partition, QueryId, Seals, SplitBy, WorkerId,
+    PartialCounts, Partition, QueryId, Seals, WorkerId,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -173,8 +173,8 @@ pub struct WorkerLoad {
 pub struct Fetch {
     pub query: QueryId,
     pub attempt: AttemptId,
-    /// All rows, if none.
-    pub part: Option<(Assignment, SplitBy)>,
+    /// An encoded selection. All rows, if none.
+    pub part: Option<Bytes>,
     pub cursor: u32,
     /// The reader has reserved this much. Of a larger page it is told only the size.
     pub room_bytes: u32,

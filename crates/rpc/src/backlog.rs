@@ -1,6 +1,8 @@
 //! Keeps a caller that has stopped reading from filling a node with its replies.
 
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::Poll;
 
 use tokio::sync::watch;
 
@@ -24,15 +26,16 @@ impl Backlog {
         _ = self.0.subscribe().wait_for(|bytes| *bytes < BYTES_MAX).await;
     }
 
-    /// Returns when it has a reply.
+    /// Returns when it has a reply. It needs no waker, since the end of a handler wakes its connection's task. By then
+    /// most replies have been written, and need no watching.
     pub(crate) async fn begun(&self) {
-        _ = self.0.subscribe().wait_for(|bytes| *bytes > 0).await;
+        poll_fn(|_| if *self.0.borrow() > 0 { Poll::Ready(()) } else { Poll::Pending }).await
     }
 
     pub fn add(&self, bytes: usize, held: impl Send + 'static) -> Unsent {
         self.0.send_if_modified(|all| {
             *all += bytes;
-            *all == bytes
+            false
         });
         Unsent { backlog: self.clone(), bytes, _held: Box::new(held) }
     }

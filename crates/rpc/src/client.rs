@@ -90,13 +90,16 @@ impl Peer {
 
     /// Sends with no reply, and no word if it is lost.
     pub fn notify<C: Call>(&self, call: &C) {
-        self.channel(C::CHANNEL).notify(frame::encode(
-            Kind::Notice,
-            self.encoding::<C>(),
-            C::NUMBER,
-            0,
-            call,
-        ));
+        self.channel(C::CHANNEL).notify(self.notice(call));
+    }
+
+    /// Likewise, but only with the next message of its channel, so that it wakes nobody.
+    pub fn notify_later<C: Call>(&self, call: &C) {
+        self.channel(C::CHANNEL).notify_later(self.notice(call));
+    }
+
+    fn notice<C: Call>(&self, call: &C) -> Vec<u8> {
+        frame::encode(Kind::Notice, self.encoding::<C>(), C::NUMBER, 0, call)
     }
 
     /// How long the control channel has waited for any sign of life. Zero for a peer that is only busy, or

@@ -11,11 +11,13 @@
 //! Invariant: a call is sent at most once. When a connection breaks, its waiting calls fail, and the next call
 //! dials a new one. Exact cover depends on this: two runs under one attempt's id could give different rows.
 
+use std::future::poll_fn;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -38,6 +40,7 @@ const SILENCE_OF_A_PROCESS_BEFORE_HANGING_UP: Duration = Duration::from_secs(20)
 /// Two workers may share a shuffle only once in minutes, and a handshake costs more than their stream does.
 const IDLE_BEFORE_HANGING_UP: Duration = Duration::from_secs(600);
 const QUEUED_BYTES_MAX: usize = 1 << 30;
+const DEFERRED_MAX: usize = 64;
 
 /// A reply says whether it is a worker's.
 type Outcome = Result<(Frame, bool), (Symptom, String)>;
@@ -68,6 +71,8 @@ struct State {
     /// Present while a task serves the connection.
     queue: Option<mpsc::UnboundedSender<Vec<u8>>>,
     waiting: FxHashMap<u64, Waiting>,
+    /// Notices that go before the next frame.
+    deferred: Vec<Vec<u8>>,
 }
 
 struct Waiting {
@@ -121,17 +126,27 @@ impl Connection {
         self.enqueue(&mut self.state.lock(), frame);
     }
 
+    pub fn notify_later(self: &Arc<Self>, frame: Vec<u8>) {
+        let mut state = self.state.lock();
+        match state.deferred.len() < DEFERRED_MAX {
+            true => state.deferred.push(frame),
+            false => _ = self.enqueue(&mut state, frame),
+        }
+    }
+
     fn enqueue(self: &Arc<Self>, state: &mut State, frame: Vec<u8>) -> bool {
         if self.queued_bytes.load(Relaxed) > QUEUED_BYTES_MAX {
             return false;
         }
-        self.queued_bytes.fetch_add(frame.len(), Relaxed);
         let queue = state.queue.get_or_insert_with(|| {
             let (queue, frames) = mpsc::unbounded_channel();
             self.dialler.runtime.spawn(self.clone().serve(frames));
             queue
         });
-        queue.send(frame).is_ok()
+        state.deferred.drain(..).chain([frame]).all(|frame| {
+            self.queued_bytes.fetch_add(frame.len(), Relaxed);
+            queue.send(frame).is_ok()
+        })
     }
 
     async fn serve(self: Arc<Self>, mut frames: mpsc::UnboundedReceiver<Vec<u8>>) {
@@ -202,7 +217,12 @@ impl Connection {
         loop {
             let is_idle = self.state.lock().waiting.is_empty()
                 && tokio::time::timeout(IDLE_BEFORE_HANGING_UP, self.called.notified()).await.is_err();
-            tokio::time::sleep(TICK).await;
+            // Most calls end within a tick. Their timer would wake the process once more, for nothing.
+            tokio::select! {
+                biased;
+                () = self.all_answered(), if !is_idle  => {}
+                () = tokio::time::sleep(TICK) => {}
+            }
             let mut state = self.state.lock();
             if self.heard.swap(false, Relaxed) && !is_idle {
                 silent_ticks = 0;
@@ -224,6 +244,12 @@ impl Connection {
                 silent_ticks = 0;
             }
         }
+    }
+
+    /// It needs no waker: the task that polls it is the one that reads the replies.
+    async fn all_answered(&self) {
+        let is_answered = || self.heard.load(Relaxed) && self.state.lock().waiting.is_empty();
+        poll_fn(|_| if is_answered() { Poll::Ready(()) } else { Poll::Pending }).await
     }
 
     fn is_worth_keeping(&self, socket: &OnceLock<RawFd>) -> bool {

@@ -81,6 +81,20 @@ async fn replies_find_their_calls_whatever_their_size_and_order() {
 }
 
 #[tokio::test]
+async fn a_deferred_notice_arrives_once_and_before_the_next_call() {
+    let server = Server::bind((LOCAL, 0).into(), Security::plain("a")).unwrap();
+    let peer = Network::new(LOCAL.into(), Security::plain("a")).peer(server.address());
+    let (mut router, (heard, lefts)) = (Router::default(), std::sync::mpsc::channel());
+    router.on(move |add: Add| std::future::ready(heard.send(add.left).map_or(0, |()| add.right)));
+    tokio::spawn(server.serve(router));
+    (0..200).for_each(|left| peer.notify_later(&Add { left, right: 0 }));
+    for left in 200..202 {
+        peer.call(&Add { left, right: 0 }, PATIENT).await.unwrap();
+    }
+    assert!(lefts.try_iter().eq(0..202));
+}
+
+#[tokio::test]
 async fn a_busy_peer_outlasts_any_timeout() {
     let (peer, _server) = start("a");
     assert!(peer.call(&echo(1500, 1), Duration::from_millis(300)).await.is_ok());

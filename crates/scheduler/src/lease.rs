@@ -81,6 +81,11 @@ impl<T> Leases<T> {
         expired.flat_map(|(_, lease)| lease.queries.into_values()).collect()
     }
 
+    /// How long it is at least until a lease runs out, even one that has yet to begin.
+    pub fn next_expiry(&self, now: Duration) -> Duration {
+        self.by_coordinator.values().map(|lease| lease.expires.saturating_sub(now)).fold(TERM, Duration::min)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (QueryId, &T)> {
         self.by_coordinator.iter().flat_map(|(&coordinator, lease)| {
             lease
@@ -120,6 +125,15 @@ mod tests {
 
     fn query(sequence: u64) -> QueryId {
         QueryId { coordinator: Incarnation(1), sequence }
+    }
+
+    #[test]
+    fn no_lease_runs_out_before_the_next_expiry() {
+        let mut leases = Leases::default();
+        assert_eq!(leases.next_expiry(NOW), TERM);
+        leases.enter(NOW, query(0), || ());
+        assert_eq!(leases.next_expiry(RENEW_EVERY), TERM - RENEW_EVERY);
+        assert_eq!(leases.next_expiry(2 * TERM), Duration::ZERO);
     }
 
     fn renewal(next_sequence: u64, live: &[u64]) -> Renew {

@@ -199,6 +199,8 @@ pub(crate) mod exchange {
     /// for a site that is overworked, but each site needs connections of its own to the whole row.
     pub const SITES_IN_A_ROW: usize = 16;
     pub const SITES_AT_A_CROSSING_MIN: usize = 2;
+    /// Each has enough sites in every row for a choice between them.
+    pub const LANES: usize = SITES_IN_A_ROW / SITES_AT_A_CROSSING_MIN;
     /// Enough bytes to be worth a relay, and few enough to pass through one quickly.
     pub const RELAY_BYTES: u64 = 2 << 20;
     pub const BROADCAST_BYTES_FROM_ONE_RELAY: u64 = 16 << 20;

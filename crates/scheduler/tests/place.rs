@@ -253,6 +253,15 @@ fn with_no_queue_to_see_recent_work_decides() {
 }
 
 #[test]
+fn in_a_busy_zone_a_few_milliseconds_do_not_pay_for_relieving_a_worker() {
+    let mut case = Case::even(600, 8192, 10.0);
+    for (id, view) in case.workers.iter_mut().enumerate() {
+        view.backlog_us = if id < 12 { 12_000 } else { 3_000 };
+    }
+    assert_eq!(case.place().len(), 200);
+}
+
+#[test]
 fn noisy_loads_do_not_widen_a_query() {
     let mut case = Case::even(600, 8192, 10.0);
     for (id, view) in (0..).zip(&mut case.workers) {

@@ -9,19 +9,20 @@
 
 use std::net::SocketAddr;
 use std::pin::pin;
-use std::sync::Weak;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use berth_exchange::{Buffer, Builder, Selection};
 use berth_exec::{QueryMemory, Transit, Turn};
 use berth_protocol::query::{Failure, Fetch, Page, ProxyFetch, Source};
 use berth_rpc::{Backlog, Unsent};
-use berth_types::{Assignment, QueryId, Result, SplitBy, batch_bytes};
+use berth_types::{QueryId, Result, batch_bytes};
 use bytes::Bytes;
 use futures::future::{Either, select};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
+use crate::cpu::Cpu;
 use crate::queries::Materialized;
 use crate::resources::Resources;
 
@@ -37,6 +38,8 @@ const ROOM_STEP_BYTES: usize = 256 << 10;
 const UNRESERVED_ROOM_BYTES: usize = 32 << 10;
 /// A page that is served is held in two forms at once: as Arrow, encoded, or in a frame.
 const PAGE_COPIES: usize = 2;
+/// The I/O thread makes a page of this size in about the time that it takes to wake another thread and be woken by it.
+const SERVED_AT_ONCE_BYTES_MAX: usize = 256 << 10;
 /// When a producer has not answered for this long, the coordinator is asked as well. The first to bring the page wins.
 const PROXY_FETCH_AFTER: Duration = Duration::from_millis(600);
 /// After so many sources needed a proxy fetch, the trouble is at this end: it is cut off, or too starved to dial.
@@ -47,7 +50,8 @@ pub struct ReadRequest<'a> {
     pub query: QueryId,
     pub memory: &'a QueryMemory,
     pub coordinator: SocketAddr,
-    pub part: Option<(Assignment, SplitBy)>,
+    /// An encoded [`Selection`].
+    pub part: Option<Bytes>,
     pub materialized: &'a [Source],
     /// Readers start at different sources, or all would queue at the first.
     pub first_source: usize,
@@ -197,7 +201,24 @@ impl<'a> Reader<'a> {
 
 /// `None` if the output is gone. The page keeps its memory until it has been sent.
 pub async fn serve(
+    cpu: &Arc<Cpu>,
+    output: Arc<Materialized>,
+    fetch: Fetch,
+    memory: QueryMemory,
+    backlog: Backlog,
+) -> Result<Option<(Page, Unsent)>> {
+    let selection = fetch.part.as_deref().map(Selection::decode).transpose()?;
+    let is_small = output.buffer.likely_fits(selection.as_ref(), SERVED_AT_ONCE_BYTES_MAX);
+    let serving = serve_in_turn(Arc::downgrade(&output), selection, fetch, memory, backlog);
+    let account = output.account.clone();
+    // A page that waits must not keep the output of a query that has ended.
+    drop(output);
+    if is_small { serving.await } else { cpu.spawn(account, serving).await.flatten() }
+}
+
+async fn serve_in_turn(
     output: Weak<Materialized>,
+    selection: Option<Selection>,
     fetch: Fetch,
     memory: QueryMemory,
     backlog: Backlog,
@@ -216,7 +237,7 @@ pub async fn serve(
             is_refused = !held.try_resize(wanted_bytes);
             if is_refused { Err(held.refusal(wanted_bytes)) } else { Ok(()) }
         };
-        match page(&output.buffer, &fetch, hold) {
+        match page(&output.buffer, selection.as_ref(), &fetch, hold) {
             Err(_) if is_refused => held.shrink_to(0),
             page => {
                 let page = page?;
@@ -228,9 +249,13 @@ pub async fn serve(
     }
 }
 
-fn page(buffer: &Buffer, fetch: &Fetch, mut hold: impl FnMut(usize) -> Result<()>) -> Result<Page> {
-    let selection = fetch.part.as_ref().map(|(assignment, split_by)| Selection::new(assignment, split_by));
-    let page = buffer.page_within(selection.as_ref(), fetch.cursor, PAGE_BYTES, &mut hold)?;
+fn page(
+    buffer: &Buffer,
+    selection: Option<&Selection>,
+    fetch: &Fetch,
+    mut hold: impl FnMut(usize) -> Result<()>,
+) -> Result<Page> {
+    let page = buffer.page_within(selection, fetch.cursor, PAGE_BYTES, &mut hold)?;
     let bytes = page.rows.as_ref().map_or(0, batch_bytes) as u32;
     if bytes > fetch.room_bytes {
         return Ok(Page { next: Some(fetch.cursor), bytes, rows: None });

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use berth_exchange::Buffer;
 use berth_exec::QueryMemory;
@@ -113,6 +113,10 @@ impl Queries {
 
     pub fn renew(&self, renew: Renew) {
         let _ended = self.leases.lock().renew(self.began.elapsed(), renew);
+    }
+
+    pub fn next_expiry(&self) -> Duration {
+        self.leases.lock().next_expiry(self.began.elapsed())
     }
 
     /// How many queries were freed.

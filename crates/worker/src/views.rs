@@ -129,9 +129,10 @@ impl Views {
                     });
                     builds.push(tokio::spawn(self.clone().build(job, cancel)).map(move |_| key));
                 }
+                let rest = PAUSE_BETWEEN_PASSES.saturating_sub(began.elapsed());
                 tokio::select! {
                     Some(ended) = builds.next() => running.retain(|it| it.key != ended),
-                    () = sleep(LOOK_EVERY) => {}
+                    () = sleep(if running.is_empty() && pass.jobs.is_empty()  { rest } else { LOOK_EVERY }) => {}
                 }
             }
         }

@@ -321,11 +321,8 @@ impl Worker {
         let Some(materialized) = self.queries.materialized(fetch.query, fetch.attempt) else {
             return (None, None);
         };
-        // A page that waits must not keep the output of a query that has ended.
-        let (account, output) = (materialized.account.clone(), Arc::downgrade(&materialized));
-        drop(materialized);
-        let serving = fetch::serve(output, fetch, self.memory.query(0), backlog);
-        let served = self.resources.cpu.spawn(account, serving).await.flatten();
+        let served =
+            fetch::serve(&self.resources.cpu, materialized, fetch, self.memory.query(0), backlog).await;
         let served =
             served.inspect_err(|error| tracing::warn!(%error, "a materialized output cannot be read"));
         served.ok().flatten().unzip()
@@ -349,9 +346,9 @@ impl Worker {
 
     async fn expire_leases(self: Arc<Self>) {
         loop {
-            let began = Instant::now();
-            tokio::time::sleep(EXPIRE_EVERY).await;
-            if began.elapsed() > EXPIRE_EVERY.mul_f32(1.5) {
+            let (began, pause) = (Instant::now(), self.queries.next_expiry().max(EXPIRE_EVERY));
+            tokio::time::sleep(pause).await;
+            if began.elapsed() > pause + EXPIRE_EVERY / 2 {
                 // This process was starved or paused, and renewals may be waiting in its sockets.
                 tokio::time::sleep(EXPIRE_EVERY).await;
             }

@@ -57,6 +57,10 @@ const TIMEOUT: Duration = Duration::from_millis(2500);
 const TIMEOUT_MAX: Duration = Duration::from_secs(8);
 /// For a worker that has closed its connection to refuse another, which its kernel does at once unless it is starved.
 const REDIAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A query that has outputs on more workers than this does not wake each one to free a small output. That goes with the
+/// worker's next message, which is at the latest a renewal.
+const RELEASED_AT_ONCE_MAX: usize = 16;
+const LINGERING_BYTES_MAX: u64 = 512 << 10;
 
 /// An attempt that got no reply.
 struct Lost {
@@ -491,11 +495,16 @@ fn advise_on_caching(workers: &Workers, planned: &Planned, sizes: &mut Sizes) ->
 
 impl Drop for QueryExecution {
     fn drop(&mut self) {
-        let mut workers: Vec<WorkerId> = self.on_workers.values().copied().collect();
-        workers.sort_unstable();
-        workers.dedup();
-        for worker in workers {
-            self.workers.coordinator.fleet.peer(worker).notify(&Release { query: self.live.id });
+        let mut may_wait = FxHashMap::<WorkerId, bool>::default();
+        for (attempt, worker) in &self.on_workers {
+            let record = &self.live.record().attempts[attempt.0 as usize];
+            *may_wait.entry(*worker).or_insert(true) &=
+                record.state == AttemptState::Done && record.bytes <= LINGERING_BYTES_MAX;
+        }
+        let (release, is_wide) = (Release { query: self.live.id }, may_wait.len() > RELEASED_AT_ONCE_MAX);
+        for (worker, may_wait) in may_wait {
+            let peer = self.workers.coordinator.fleet.peer(worker);
+            if is_wide && may_wait { peer.notify_later(&release) } else { peer.notify(&release) }
         }
         let ended_us = self.live.elapsed_us();
         for attempt in

@@ -21,7 +21,7 @@ use crate::placement::{
     Affinity, Choice, Health, Problem, Reason, Solution, Unplaceable, Width, Work, WorkerView,
 };
 use crate::tuning::placement::{
-    HOME_LEAD, LARGE_FOR_A_READ_REPLICA, OUTLIER, OVERLOAD, PAYBACK, RELIEVED_ONE_IN, SICK_SLOWDOWN,
+    COPYSETS, HOME_LEAD, LARGE_FOR_A_READ_REPLICA, OUTLIER, OVERLOAD, PAYBACK, RELIEVED_ONE_IN, SICK_SLOWDOWN,
 };
 use crate::tuning::skew::LATE_COPY;
 
@@ -167,7 +167,10 @@ impl Solver<'_> {
         let (middle_us, upper_us) = (finishes[last / 2].0, finishes[last * 3 / 4].0);
         // Where loads scatter widely, a late worker is not an outlier.
         let usual_us = (OVERLOAD * middle_us).max(middle_us + 4.0 * (upper_us - middle_us));
-        let limit_us = usual_us + PAYBACK * self.problem.fixed_cost_us;
+        // Its buckets go to their other voters. Each is one more instance, which matters as far as there are queues.
+        let instance_us = PAYBACK * self.problem.fixed_cost_us;
+        let instances_us = instance_us * COPYSETS.min(finishes.len()) as f32;
+        let limit_us = usual_us + (PAYBACK * usual_us).clamp(instance_us, instances_us);
         // A sick worker is always among the latest, and must not use up the relief of those with a queue.
         let sick = self.schedule.planned().iter().filter(|planned| {
             planned.parts > 0 && self.problem.workers[planned.worker.index()].slowdown >= SICK_SLOWDOWN

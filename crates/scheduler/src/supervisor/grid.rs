@@ -16,6 +16,8 @@
 //!
 //! A worker's row and column follow from its id, and not from the query. So it keeps talking to the same
 //! few peers, over connections that are already open, and the cluster never needs all pairs of them.
+//!
+//! So does its *lane*. In a large cluster a stage with few readers keeps them, and their relays, to one lane.
 
 use std::collections::BTreeMap;
 
@@ -23,7 +25,7 @@ use berth_types::WorkerId;
 
 use crate::supervisor::{Routing, Sources};
 use crate::tuning::exchange::{
-    BROADCAST_BYTES_FROM_ONE_RELAY, BYTE_US, COORDINATOR_BYTE_US, DIAL_US, RELAY_BYTES, RELAY_US,
+    BROADCAST_BYTES_FROM_ONE_RELAY, BYTE_US, COORDINATOR_BYTE_US, DIAL_US, LANES, RELAY_BYTES, RELAY_US,
     SITES_AT_A_CROSSING_MIN, SITES_IN_A_ROW, STREAM_US, STREAMS_MAX, WORKERS_ALL_CONNECTED_MAX,
 };
 
@@ -106,6 +108,10 @@ impl Exchange<'_> {
             }
         }
     }
+}
+
+pub(crate) fn lane_of(worker: WorkerId) -> usize {
+    worker.index() % LANES
 }
 
 impl Grid {

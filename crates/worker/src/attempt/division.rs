@@ -5,12 +5,17 @@ use berth_types::{Assignment, Partition};
 
 /// A driver's fixed cost is a fraction of a millisecond.
 const DRIVER_COST_US_MIN: u64 = 8_000;
+/// No operator that holds its rows takes them in faster. So an attempt's cost, which follows the rows that ranges, indexes and
+/// joins' filters leave, bounds what it can hold.
+const HELD_BYTES_A_US_MAX: u64 = 4_000;
 
 /// What is known of an attempt when its drivers are chosen.
 pub struct Estimates {
     pub cost_us: u64,
-    /// Of the inputs that drivers divide among them.
-    pub partitioned_bytes: u64,
+    /// Of the inputs that drivers divide among them: what the buckets hold, however little of it the scans will read,
+    /// and what has come over exchanges.
+    pub stored_bytes: u64,
+    pub shuffled_bytes: u64,
     /// Of the inputs that every driver reads whole, and may build a hash table of.
     pub repeated_bytes: u64,
     pub driver_bytes_max: u64,
@@ -19,9 +24,11 @@ pub struct Estimates {
 
 impl Estimates {
     fn drivers(&self) -> u64 {
-        let worth_repeating = self.partitioned_bytes / (2 * self.repeated_bytes).max(1);
+        let read_bytes =
+            self.stored_bytes.min(self.cost_us.saturating_mul(HELD_BYTES_A_US_MAX)) + self.shuffled_bytes;
+        let worth_repeating = read_bytes / (2 * self.repeated_bytes).max(1);
         let for_speed = (self.cost_us / DRIVER_COST_US_MIN).min(self.threads as u64);
-        let for_memory = self.partitioned_bytes.div_ceil(self.driver_bytes_max);
+        let for_memory = read_bytes.div_ceil(self.driver_bytes_max);
         for_speed.max(for_memory).min(worth_repeating).max(1)
     }
 }
@@ -68,7 +75,8 @@ mod tests {
 
     const LIGHT: Estimates = Estimates {
         cost_us: 900,
-        partitioned_bytes: 1000,
+        stored_bytes: 1000,
+        shuffled_bytes: 0,
         repeated_bytes: 0,
         driver_bytes_max: 1000,
         threads: 4,
@@ -85,6 +93,13 @@ mod tests {
         assert_eq!(sizes(&assignment, Estimates { cost_us: 1_000_000, ..LIGHT }), [5; 4]);
         assert_eq!(sizes(&assignment, Estimates { driver_bytes_max: 100, ..LIGHT }), [2; 10]);
         assert_eq!(sizes(&assignment, Estimates { cost_us: 1_000_000, repeated_bytes: 900, ..LIGHT }), [20]);
+    }
+
+    #[test]
+    fn rows_that_a_cheap_scan_will_skip_need_no_drivers_but_shuffled_ones_do() {
+        let (assignment, roomy) = (Assignment::of(0..20), Estimates { driver_bytes_max: 64 << 20, ..LIGHT });
+        assert_eq!(sizes(&assignment, Estimates { stored_bytes: 1 << 40, ..roomy }), [20]);
+        assert_eq!(sizes(&assignment, Estimates { shuffled_bytes: 1 << 40, ..roomy }), [1; 20]);
     }
 
     #[test]

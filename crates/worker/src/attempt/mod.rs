@@ -12,7 +12,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use berth_exchange::{Budget, Buffer, Builder, Storage};
+use berth_exchange::{Budget, Buffer, Builder, Selection, Storage};
 use berth_exec::{Profile, QueryMemory, Reservation, Transit};
 use berth_protocol::query::{Failure, InputSource, Job, OutputStats, Run};
 use berth_storage::{Contents, DiskAccount, Scanner};
@@ -243,7 +243,7 @@ impl Attempt {
         }
         if !materialized.is_empty() {
             self.worker.metrics.streams.inc_by(materialized.len() as u64);
-            let part = split_by.map(|split_by| (self.run.assignment.clone(), split_by.clone()));
+            let part = split_by.map(|split_by| Selection::new(&self.run.assignment, split_by).encode());
             let wanted = fetch::ReadRequest {
                 query: self.run.query,
                 memory: &self.memory,
@@ -319,9 +319,12 @@ impl Attempt {
             return vec![self.run.assignment.clone()];
         }
         let cpu = &self.worker.cpu;
+        let stored_bytes =
+            input_bytes(inputs, ready, |input| input.is_partitioned() && matches!(input, Input::Scan(_)));
         let estimates = Estimates {
             cost_us: self.run.cost_us,
-            partitioned_bytes: input_bytes(inputs, ready, Input::is_partitioned),
+            stored_bytes,
+            shuffled_bytes: input_bytes(inputs, ready, Input::is_partitioned) - stored_bytes,
             repeated_bytes: input_bytes(inputs, ready, |input| !input.is_partitioned()),
             driver_bytes_max: (self.memory_bytes_max / 8 / self.drivers_at_once() as u64)
                 .clamp(1 << 20, DRIVER_BYTES_MAX),

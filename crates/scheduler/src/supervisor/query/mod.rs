@@ -167,7 +167,9 @@ impl Supervisor {
         let Stage { former_workers, work, .. } = &self.stages[stage];
         let first_choice = if former_workers.is_empty() { &prefer } else { former_workers };
         let solution = match self.place_work(id, work, first_choice, &[], cluster) {
-            Ok(solution) => solution,
+            Ok(solution) => {
+                self.place_in_one_lane(stage, &solution, first_choice, cluster).unwrap_or(solution)
+            }
             Err(unplaceable) => return self.wait_for_workers(id, unplaceable),
         };
         let mut summary = Summary {

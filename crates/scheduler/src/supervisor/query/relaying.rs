@@ -11,15 +11,38 @@ use std::sync::Arc;
 
 use berth_types::{Assignment, AttemptId, FragmentId, WorkerId};
 
-use crate::placement::Instance;
-use crate::supervisor::grid::Grid;
+use crate::placement::{Instance, Reason, Solution};
+use crate::supervisor::grid::{Grid, lane_of};
 use crate::supervisor::stage::Progress;
 use crate::supervisor::{Cause, Cluster, InputSources, PlacementRequest, Role, Sources, Supervisor, Task};
+use crate::tuning::exchange::WORKERS_ALL_CONNECTED_MAX;
 
 /// What each column of a grid has collected, for the columns that have readers.
 pub(super) type Columns = BTreeMap<usize, Arc<Sources>>;
 
 impl Supervisor {
+    /// Places a few readers again, in the lane of the one that was given most. Chosen from all workers, nearly every
+    /// reader would have to dial every one of its relays.
+    pub(super) fn place_in_one_lane(
+        &self,
+        stage: usize,
+        solution: &Solution,
+        candidates: &[WorkerId],
+        cluster: &mut dyn Cluster,
+    ) -> Option<Solution> {
+        if cluster.workers() <= WORKERS_ALL_CONNECTED_MAX || !matches!(solution.reason, Reason::ByCost { .. })
+        {
+            return None;
+        }
+        let idlest = solution.instances.iter().max_by_key(|instance| instance.cost_us)?.worker;
+        let lane = Vec::from_iter(candidates.iter().copied().filter(|it| lane_of(*it) == lane_of(idlest)));
+        if lane.len() < solution.instances.len() {
+            return None;
+        }
+        let placed = self.place_work(self.fragment_of(stage), &self.stages[stage].work, &lane, &[], cluster);
+        Some(Solution { reason: solution.reason, ..placed.ok()? })
+    }
+
     /// Returns false if no input needs relays.
     pub(super) fn start_relays(
         &mut self,
@@ -29,6 +52,9 @@ impl Supervisor {
         cluster: &mut dyn Cluster,
     ) -> bool {
         let (id, grids) = (self.fragment_of(index), self.stages[index].summary.grids.clone());
+        let is_large = cluster.workers() > WORKERS_ALL_CONNECTED_MAX;
+        let is_in_lane =
+            |site: &WorkerId| readers.iter().any(|reader| lane_of(reader.worker) == lane_of(*site));
         let mut relays = Vec::new();
         for (input, grid) in grids.into_iter().enumerate().filter_map(|(input, grid)| Some((input, grid?))) {
             let sources = input_sources[input].as_ref().expect("only an exchange has a grid");
@@ -44,9 +70,11 @@ impl Supervisor {
             for (column, members) in columns {
                 let assignment = if partitioned { partitions_of(&members) } else { Assignment::default() };
                 for (row, input_sources) in &rows {
-                    let worker = self
-                        .relay_site(id, &grid.crossing(*row, column), cluster)
-                        .unwrap_or(members[0].worker);
+                    let mut sites = grid.crossing(*row, column);
+                    if is_large && sites.iter().filter(|site| is_in_lane(site)).count() > 1 {
+                        sites.retain(is_in_lane);
+                    }
+                    let worker = self.relay_site(id, &sites, cluster).unwrap_or(members[0].worker);
                     let role = Role::Relay { input, row: *row, column, partitioned };
                     let task = Task {
                         fragment: id,
