@@ -40,6 +40,8 @@ RULES = {
         f.{a|b|q}::text {=|<>} '{3|03|-1|x}'
         f.a::text IN ('1', '+2', '5', NULL)
         coalesce(f.{a|q}, {-1|2}) {= 2|IN (1, 2, 3, 4)|< 3}
+        {strpos(f.s, '1')|strpos(f.s, '')|strpos(f.s, '_')|strpos(lower(f.s), 'n2')} {>|>=|<>|=} {0|1}
+        {lower|upper}(f.s) {|NOT} LIKE '{n1|N_}'
         f.s {IS NULL|LIKE '%1%'}""",
     "of_dimension": """
         {a|b}.name {=|<>} 'n{0|1}'
@@ -80,6 +82,8 @@ RULES = {
         {count|sum}(DISTINCT {f.a|f.q|a.w})
         {count|sum|max}(f.x) FILTER (WHERE <test>)
         {count|sum|avg}(CASE WHEN <test> THEN f.{q|x} {|ELSE 0} END)
+        sum({f.x + coalesce(b.w, 0)|coalesce(f.x, 0.125)|f.q * b.w|f.x * b.w|b.w * coalesce(f.x, 0) - f.x})
+        sum(CASE WHEN <test> THEN {f.x|0|b.w} ELSE {0.000|f.x|1} END)
         {bool_or(f.q > 2)|min(f.s)|var_pop(f.q)}""",
     "order": "f.{ts|q|x} {|DESC} NULLS {FIRST|LAST}",
     "query": """

@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 
 import psycopg
 import pytest
@@ -12,6 +13,7 @@ import reference
 
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("BERTH_TEST_SEEDS", "0-2").split("-"))
 QUERIES = 400
+SALES = 600_000
 
 
 @pytest.mark.parametrize("seed", range(FIRST_SEED, LAST_SEED + 1))
@@ -39,3 +41,107 @@ def test_random_queries_give_duckdbs_answers(db, seed):
         found += not reference.is_empty(expected)
     assert not failures, "\n".join([f"{len(failures)} queries differ", *failures[:5]])
     assert found > QUERIES / 2
+
+
+@pytest.fixture(scope="module")
+def shop(cluster):
+    """Nine sales in ten have the state 0, and as many cost less than 100."""
+    cluster.sql(
+        f"""CREATE TABLE sales WITH (bucket_by = 'id', buckets = 8) AS
+            SELECT n AS id, n % 200 AS item, n % 30 AS store, CASE WHEN n % 10 = 0 THEN n ELSE 0 END AS state,
+                   CASE WHEN n % 10 = 1 THEN n ELSE n % 100 END::numeric(12, 2) AS total,
+                   TIMESTAMP '2023-01-01' + n * INTERVAL '1 minute' AS at FROM generate_series(1, {SALES}) g(n);
+        CREATE TABLE items (item int PRIMARY KEY, name text, price numeric(6, 2));
+        CREATE TABLE stores (store int PRIMARY KEY, region text) WITH (replicated = true);
+        INSERT INTO items SELECT n, 'item ' || n, n FROM generate_series(0, 199) g(n);
+        INSERT INTO stores SELECT n, 'region ' || n % 3 FROM generate_series(0, 29) g(n)"""
+    )
+
+
+def plan(db, sql, how=""):
+    return "\n".join(line for (line,) in db.execute(f"EXPLAIN {how} {sql}"))
+
+
+MARCH = r"scan sales.* where at >= 2023-03-01T00:00:00 AND at < 2023-04-01T00:00:00"
+PLANS = {
+    "SELECT name, sum(total) FROM sales JOIN items USING (item) GROUP BY 1": r"by item .*\n *scan sales",
+    "SELECT region, avg(total) FROM sales LEFT JOIN stores USING (store) GROUP BY 1": r"early aggr.*\n *scan sales",
+    "SELECT sum(total * price) FROM sales JOIN items USING (item)": r"sum\(total\) by item .*\n *scan sales",
+    "SELECT sum(total) FROM sales LEFT JOIN items USING (item)": r"partial aggregate.*\n *scan sales",
+    "SELECT id FROM sales LEFT JOIN items USING (item) WHERE upper(name) = 'ITEM 1'": "inner join",
+    "SELECT id FROM sales WHERE to_char(at, 'YYYY-MM') = '2023-03'": MARCH,
+    "SELECT id FROM sales WHERE extract(year FROM at) * 100 + extract(month FROM at) = 202303": MARCH,
+    "WITH p AS (SELECT DATE '2023-03-01' AS d) SELECT id FROM sales, p WHERE at >= d AND at < d + 31": MARCH,
+    "SELECT total FROM sales WHERE CASE WHEN id::text = '7' THEN 1 ELSE 0 END = 1": "1 of 8 buckets",
+    "SELECT id, name FROM sales LEFT JOIN items USING (item) ORDER BY at LIMIT 5": r"top 5 .*\n *scan sales",
+    "SELECT id FROM (SELECT id, row_number() OVER (ORDER BY at) n FROM sales) t WHERE n < 6": r"top 5 .*\n *scan",
+    "SELECT DISTINCT ON (item) id FROM sales ORDER BY item, at": r"min\(at\) by item",
+    "SELECT sum(CASE WHEN store = 1 THEN total ELSE 0 END) FROM sales": r"sum\(total\) FILTER",
+}
+ESTIMATED = [
+    "sales WHERE state = 0",
+    "sales WHERE state <> 0",
+    "sales WHERE total < 5000",
+    "(SELECT lag(store) OVER (PARTITION BY item ORDER BY at) AS store FROM sales) s JOIN stores USING (store)",
+]
+
+
+@pytest.mark.parametrize("sql", PLANS)
+def test_a_form_gets_its_plan(db, shop, sql):
+    assert re.search(PLANS[sql], plan(db, sql)), plan(db, sql)
+
+
+@pytest.mark.parametrize("rows", ESTIMATED)
+def test_an_estimate_is_within_thirty_times(db, shop, rows):
+    [(count,)] = db.execute(f"SELECT count(*) FROM {rows}")
+    last = plan(db, f"SELECT * FROM {rows}").split("Fragment ")[-1]
+    assert count / 30 < int(re.search(r"~(\d+) rows", last)[1]) < count * 30
+
+
+def test_a_broadcast_that_turns_out_large_becomes_a_shuffle(db, shop):
+    for step, is_large in [(1, True), (1000, False)]:
+        misleading = f"b.id % {step} = 0 AND (b.id + {step}) % {step} = 0"
+        sql = f"SELECT count(*), count(b.id) FROM sales a LEFT JOIN sales b ON -a.id = -b.id AND {misleading}"
+        assert "broadcast" in plan(db, sql)
+        assert ("its broadcast turned out large" in plan(db, sql, "ANALYZE")) == is_large
+        assert [db.execute(sql).fetchall() for _ in range(3)] == [[(SALES, SALES // step)]] * 3
+
+
+def test_a_sum_has_the_places_of_the_terms_that_it_took(db, shop):
+    for test, other, total in [("id < 0", "0", "0"), ("id = 2", "0", "2.00"), ("id = 2", "0.000", "2.000")]:
+        sql = f"SELECT sum(CASE WHEN {test} THEN total ELSE {other} END)::text FROM sales WHERE id < "
+        assert [db.execute(sql + last).fetchone() for last in "90"] == [(total,), (None,)]
+
+
+@pytest.mark.parametrize("zone", ["UTC", "America/Havana", "Asia/Kolkata"])
+def test_a_range_has_the_rows_of_its_function(db, zone):
+    """Also before the year 1, after 9999, and where the clocks change at midnight."""
+    db.execute(
+        f"""SET TIME ZONE '{zone}'; CREATE TEMPORARY TABLE times AS
+        SELECT t::timestamptz AS z, t::timestamp, t::date AS d FROM (
+            SELECT start::timestamptz + n * INTERVAL '30 minutes' FROM generate_series(-99, 99) g(n), (VALUES
+            ('2020-11-01'), ('2020-11-01 BC'), ('20201-11-01'), ('2021-01-01'), ('0001-01-01'), (NULL)) v(start)) s(t)"""
+    )
+    tests = [
+        "to_char({0}, 'YYYY-MM') {1} '2020-11'",
+        "to_char({0}, 'YYYYMMDD') IN ('20201031', '20201102', '2020')",
+        "extract(year FROM {0}) = 2020 AND extract(month FROM {0}) = 11 AND extract(day FROM {0}) {1} 1",
+        "extract(year FROM {0}) * 12 + extract(month FROM {0}) {1} 2021 * 12 + 1",
+        "2020 - extract(isoyear FROM {0})::int {1} 0",
+        "({0} - INTERVAL '1 day')::date {1} '2020-10-31'",
+        "floor(extract(epoch FROM {0}) / 3600) {1} 445612",
+    ]
+    for test in (test.format(time, op) for test in tests for time in "ztd" for op in ["=", "<", ">="]):
+        passed = sum(passes is True for (passes,) in db.execute(f"SELECT {test} FROM times"))
+        assert db.execute(f"SELECT count(*) FROM times WHERE {test}").fetchone() == (passed,), test
+
+
+def test_facts_that_a_join_drops_overflow_nothing(db):
+    db.execute(
+        """CREATE TEMPORARY TABLE kinds AS SELECT 1 AS k, 'kept' AS name; CREATE TEMPORARY TABLE large AS
+        SELECT k, i, r::float8 FROM (VALUES (1, 2, 2), (2, 2000000000, 1e308), (2, 2000000000, 1e308)) v(k, i, r);
+        SET berth.always_split = on"""
+    )
+    for call, total in [("sum(i * i)", 4), ("max(i + i)", 4), ("sum(r)", 2), ("sum(r::real)", 2), ("min(i::int2)", 2)]:
+        sql = f"SELECT name, {call} FROM large JOIN kinds ON large.k IS NOT DISTINCT FROM kinds.k GROUP BY 1"
+        assert db.execute(sql).fetchall() == [("kept", total)]

@@ -49,6 +49,7 @@ mod purges;
 mod recycle_bin;
 mod rights;
 mod room;
+mod sample;
 mod schemas;
 mod seals;
 mod sessions;

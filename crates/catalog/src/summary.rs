@@ -3,6 +3,8 @@
 use berth_types::ColumnStats;
 use serde::{Deserialize, Serialize};
 
+use crate::sample::{self, Sample};
+
 /// 512 registers: a standard error of 4.6%, for half a kilobyte in each commit.
 const REGISTER_BITS: u32 = 9;
 const REGISTERS: usize = 1 << REGISTER_BITS;
@@ -13,15 +15,32 @@ pub struct ColumnSummary {
     pub nulls: u64,
     /// A HyperLogLog sketch of the values' hashes.
     registers: Vec<u8>,
+    #[serde(default)]
+    sample: Sample,
 }
 
 impl Default for ColumnSummary {
     fn default() -> Self {
-        ColumnSummary { range: None, nulls: 0, registers: vec![0; REGISTERS] }
+        ColumnSummary { range: None, nulls: 0, registers: vec![0; REGISTERS], sample: Sample::default() }
     }
 }
 
 impl ColumnSummary {
+    pub const SAMPLED_SINCE_FEATURE_VERSION: u32 = 6;
+
+    /// Draws a sample of `rows`, once the range is set. `value` gives a row's hash and its number, unless it is NULL.
+    pub fn draw(&mut self, rows: usize, value: impl Fn(usize) -> Option<(u64, Option<f64>)>) {
+        let gap = || (rand::random::<f64>().ln() / (-1.0 / sample::ROWS_FOR_EACH_DRAWN).ln_1p()) as usize;
+        let drawn = std::iter::successors(Some(gap()), |row| row.checked_add(gap())?.checked_add(1));
+        for (hash, number) in drawn.take_while(|row| *row < rows).filter_map(value) {
+            self.sample.add(rand::random::<f64>() as f32, hash, number, self.range);
+        }
+    }
+
+    pub fn drop_sample(&mut self) {
+        self.sample = Sample::default();
+    }
+
     #[inline]
     pub fn add_hash(&mut self, hash: u64) {
         let register = &mut self.registers[hash as usize % REGISTERS];
@@ -34,9 +53,11 @@ impl ColumnSummary {
     }
 
     pub fn merge(&mut self, other: &ColumnSummary) {
+        let own_range = self.range;
         if let Some(range) = other.range {
             self.add_range(range);
         }
+        self.sample.merge(&other.sample, [own_range, other.range, self.range]);
         self.nulls += other.nulls;
         for (mine, theirs) in self.registers.iter_mut().zip(&other.registers) {
             *mine = (*mine).max(*theirs);
@@ -46,6 +67,7 @@ impl ColumnSummary {
     /// Clears the registers that would not raise those of `known`. Merging it into `known`, or into anything that
     /// `known` becomes, gives the same as before, and zeros compress to next to nothing.
     pub fn omit_known(&mut self, known: &ColumnSummary) {
+        self.sample.omit_known(&known.sample);
         for (mine, theirs) in self.registers.iter_mut().zip(&known.registers) {
             *mine = if *mine > *theirs { *mine } else { 0 };
         }
@@ -53,7 +75,12 @@ impl ColumnSummary {
 
     pub fn stats(&self, rows: u64) -> ColumnStats {
         let distinct = (self.distinct().round() as u64).min(rows.saturating_sub(self.nulls));
-        ColumnStats { range: self.range, distinct, nulls: self.nulls }
+        ColumnStats {
+            range: self.range,
+            distinct,
+            nulls: self.nulls,
+            spread: self.sample.spread(self.range, distinct),
+        }
     }
 
     fn distinct(&self) -> f64 {

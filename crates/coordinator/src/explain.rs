@@ -19,7 +19,7 @@ use crate::records::Live;
 use crate::workers::Workers;
 use crate::{Answer, Caller, Quota};
 
-const ON_DEMAND: &str = "no instances, unless a join that reads its input turns out to have a hot key";
+const ON_DEMAND: &str = "no instances, unless a join turns out to have a hot key or a large broadcast";
 const WORKERS_NAMED_MAX: usize = 12;
 const MERGED: &str = "1 instance, on the coordinator: it only merges, and its input is small";
 
@@ -123,6 +123,7 @@ pub fn note_placement(live: &Live, fragment: FragmentId, supervisor: &Supervisor
     noted.placement += match supervisor.variant_taken(fragment) {
         None => "",
         Some(Purpose::Swap) => "; the join's sides are swapped, by the rows that they turned out to have",
+        Some(Purpose::Shuffle { .. }) => "; the join is a shuffle, since its broadcast turned out large",
         Some(Purpose::Spread { .. }) => "; the join's hot key is spread, and unmatched rows are found apart",
     };
     for grid in summary.grids.iter().flatten() {

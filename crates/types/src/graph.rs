@@ -93,6 +93,8 @@ pub enum Purpose {
     Swap,
     /// Its skew splits divide this side of an outer join by rows, at the price of reading both sides twice.
     Spread { side: usize },
+    /// It shuffles both sides, in place of a broadcast that has at least so many rows. Both `sides` name that broadcast.
+    Shuffle { rows_min: u64 },
 }
 
 /// What the partitions of a fragment's assignments are.
@@ -272,7 +274,9 @@ impl Graph {
         let require = |holds: bool, broken| if holds { Ok(()) } else { Err(broken) };
         require((*output == Output::Result) == (index + 1 == self.fragments.len()), "is out of order")?;
         let planned = &self.fragments[index];
-        let is_alike = *output == planned.program.output && fragment.partitioning == planned.partitioning;
+        let is_alike = *output == planned.program.output
+            && (fragment.partitioning == planned.partitioning
+                || fragment.partitioning == Partitioning::Hash && *output != Output::Result);
         require(is_alike, "has a variant that sends its rows elsewhere")?;
         let is_sorted = *output == Output::Result && self.assembly.is_sorted;
         require(!is_sorted || split.is_none(), "would be split out of order")?;

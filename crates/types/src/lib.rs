@@ -57,7 +57,7 @@ pub use table::name::{DATABASE, Name, PUBLIC, SearchPath, TEMPORARY};
 pub use table::plain_view::{Binding, PlainSource, PlainView, RelationKind, SeenColumn};
 pub use table::stored_sql::StoredSql;
 pub use table::view::{RollupId, View, ViewSource};
-pub use table::{BucketState, ColumnStats, Index, Layout, Table, TableState};
+pub use table::{BucketState, ColumnStats, Index, Layout, Spread, Table, TableState};
 pub use text::{fingerprint, same_bytes, text_hash, text_hashes};
 
 /// The highest *feature version* that this build knows. A cluster has one too, which is raised when all its nodes run a

@@ -95,6 +95,23 @@ pub struct ColumnStats {
     pub range: Option<(f64, f64)>,
     pub distinct: u64,
     pub nulls: u64,
+    #[serde(default)]
+    pub spread: Spread,
+}
+
+/// How a column's values, apart from NULL, are uneven. It is empty if they are not known to be.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Spread {
+    /// The fingerprints of the commonest, each with its fraction of the rows.
+    pub common: Vec<(u16, f32)>,
+    /// A histogram, with equally many rows between each two neighbours. In the units of [`ColumnStats::range`].
+    pub quantiles: Vec<f64>,
+}
+
+impl Spread {
+    pub fn fingerprint(hash: u64) -> u16 {
+        hash as u16
+    }
 }
 
 impl Table {

@@ -266,8 +266,12 @@ fn compact(batch: &RecordBatch) -> Result<RecordBatch> {
 fn summarise(column: &ArrayRef) -> Result<ColumnSummary> {
     let mut summary = ColumnSummary::default();
     summary.nulls = column.null_count() as u64;
-    let column = &without_most_repeats(column)?;
+    let (all, column) = (column, &without_most_repeats(column)?);
     summary.range = range(column).filter(|(least, greatest)| least.is_finite() && greatest.is_finite());
+    summary.draw(all.len(), |row| {
+        let value = all.is_valid(row).then(|| all.slice(row, 1))?;
+        Some((hash::rows(std::slice::from_ref(&value), 1).ok()?[0], range(&value).map(|(number, _)| number)))
+    });
     let nulls = column.nulls();
     for (row, hash) in hash::rows(std::slice::from_ref(column), column.len())?.into_iter().enumerate() {
         if nulls.is_none_or(|nulls| nulls.is_valid(row)) {

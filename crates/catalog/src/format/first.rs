@@ -6,9 +6,9 @@ use berth_types::{ClusterId, CommitId, GroupId, Head, TableId, Version, WriterId
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use super::second::{self, BucketDelta, Member, TableDelta, TableState};
+use super::second::{self, BucketDelta, ColumnSummary, Member, TableDelta, TableState};
 use crate::history::History;
-use crate::{ColumnSummary, Group, LockRequest, Registration};
+use crate::{Group, LockRequest, Registration};
 
 /// A commit and a session have each gained a list as their last field. A zero is an empty list, and any other
 /// change leaves it unread.

@@ -12,9 +12,7 @@ use berth_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::history::History;
-use crate::{
-    ColumnSummary, Group, LockRequest, MemberState, NewGroup, PendingMove, Registration, SessionId, WaiterId,
-};
+use crate::{Group, LockRequest, MemberState, NewGroup, PendingMove, Registration, SessionId, WaiterId};
 
 #[derive(Serialize, Deserialize)]
 pub enum Change {
@@ -109,6 +107,13 @@ struct BucketState {
     head: Head,
     rows: u64,
     bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ColumnSummary {
+    range: Option<(f64, f64)>,
+    nulls: u64,
+    registers: Vec<u8>,
 }
 
 #[derive(Serialize, Deserialize)]

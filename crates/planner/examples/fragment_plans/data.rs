@@ -146,7 +146,7 @@ fn stats(column: &ArrayRef) -> ColumnStats {
         Some((min(values)? as f64, max(values)? as f64))
     });
     let distinct = if sampled.len() < 8 { first.len() } else { sampled.len() * 64 };
-    ColumnStats { range, distinct: distinct as u64, nulls: column.null_count() as u64 }
+    ColumnStats { range, distinct: distinct as u64, nulls: column.null_count() as u64, ..Default::default() }
 }
 
 fn numbers(column: &ArrayRef) -> Option<ArrayRef> {

@@ -94,6 +94,13 @@ impl Costs {
         }
     }
 
+    /// From how many rows of `sent` a broadcast to `reader` costs twice as much as a shuffle of the side that would stay.
+    pub fn rows_to_shuffle(&self, sent: &Node, staying: &Node, reader: &Distribution) -> f64 {
+        let each =
+            self.runs(reader) * BUILD_ROW_NS + self.instances(reader) * sent.row_bytes() * SEND_BYTE_NS;
+        2.0 * staying.rows() * (SEND_ROW_NS + staying.row_bytes() * SEND_BYTE_NS) / each
+    }
+
     pub fn join(&self, sides: [Volume; 2], output: Volume) -> f64 {
         let (build, probe) = (sides[0].rows.min(sides[1].rows), sides[0].rows.max(sides[1].rows));
         build * BUILD_ROW_NS

@@ -48,7 +48,8 @@ use arrow::datatypes::DataType;
 use berth_types::Assembly;
 use datafusion::logical_expr::{Expr, lit};
 
-use cost::{Costs, Volume};
+pub use cost::Costs;
+use cost::Volume;
 use positions::Page;
 pub use ranges::has_ranges;
 

@@ -3,6 +3,7 @@
 mod decomposable;
 mod lower;
 mod outline;
+mod shuffled;
 mod variants;
 
 use std::collections::BTreeSet;
@@ -15,7 +16,7 @@ use arrow::datatypes::{Field, Schema, SchemaRef};
 use berth_sql::error;
 use berth_types::{
     Assembly, BucketSet, Code, Fragment, FragmentId, Graph, HASH_PARTITIONS, Input, Layout, Output,
-    Partitioning, Program, Result, SortColumn, Split, SplitBy, Variant, ViewScan,
+    Partitioning, Program, Purpose, Result, SortColumn, Split, SplitBy, Variant, ViewScan,
 };
 
 use crate::Options;
@@ -27,6 +28,8 @@ use crate::tree::{
 };
 
 pub const FRAGMENTS_MAX: usize = 1000;
+/// So many of a query's broadcasts get a shuffle as a variant, each of which takes two more fragments to plan.
+const SHUFFLED_MAX: usize = 4;
 
 /// `result` is the answer's columns, with their names.
 pub fn graph(
@@ -36,7 +39,8 @@ pub fn graph(
     columns: &Columns,
     options: &Options,
 ) -> Result<Graph> {
-    let mut fragmenter = Fragmenter { columns, options, fragments: Vec::new(), done: Vec::new() };
+    let mut fragmenter =
+        Fragmenter { columns, options, fragments: Vec::new(), done: Vec::new(), shuffles_left: SHUFFLED_MAX };
     fragmenter.fragment(&root.tree, &root.distribution, Destination::Client(result))?;
     let mut fragments = fragmenter.fragments;
     let read: BTreeSet<FragmentId> = fragments.iter().flat_map(Fragment::sources).collect();
@@ -108,6 +112,7 @@ struct Fragmenter<'a> {
     fragments: Vec<Fragment>,
     /// The exchanges that have their fragment already. One that is read twice is made once.
     done: Vec<(Tree, Route, FragmentId)>,
+    shuffles_left: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -132,13 +137,22 @@ impl Fragmenter<'_> {
         if let Some(same) = self.fragments.iter().position(is_same).filter(|_| !fragment.is_volatile) {
             return Ok(FragmentId(same as u16));
         }
-        for Draft { sides, purpose, root, as_if } in variants::of(root, self.columns, self.options) {
+        let mut drafts = variants::of(root, self.columns, self.options);
+        let may_shuffle = matches!(destination, Destination::Exchange(_, None)) && self.shuffles_left > 0;
+        if may_shuffle && drafts.is_empty() {
+            drafts.extend(shuffled::of(root, distribution, self.options));
+            self.shuffles_left -= drafts.len();
+        }
+        for Draft { sides, purpose, root, as_if } in drafts {
             let [Input::Exchange { from: build, .. }, Input::Exchange { from: probe, .. }] = [
                 self.input(&sides[0], &fragment.partitioning)?,
                 self.input(&sides[1], &fragment.partitioning)?,
             ] else {
                 unreachable!("both sides are exchanges")
             };
+            let hashed = Route::Partitions { space: Space::Hash, by: Vec::new() }.arrival();
+            let distribution =
+                if matches!(purpose, Purpose::Shuffle { .. }) { &hashed } else { distribution };
             let variant = self.build(&root, &as_if, distribution, destination)?;
             fragment.variants.push(Variant { sides: [build, probe], purpose, fragment: variant });
         }

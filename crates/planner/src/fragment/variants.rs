@@ -57,7 +57,7 @@ pub fn of(root: &Tree, columns: &Columns, options: &Options) -> Vec<Draft> {
                 (sides[1 - divided].clone(), if divided == 0 { join.swapped() } else { join.clone() });
             let joined = match purpose {
                 Purpose::Swap => Node::new(Op::Join(join), vec![build, probe]),
-                Purpose::Spread { .. } => spread(&join, build, probe, &node.output, columns)?,
+                _ => spread(&join, build, probe, &node.output, columns)?,
             };
             let joined =
                 Node { output: node.output.clone(), estimate: node.estimate.clone(), ..Node::clone(&joined) };
@@ -99,7 +99,7 @@ fn enlarged(side: &Tree) -> Tree {
 }
 
 /// The fragment at `tree`, with `new` in the place of `old`.
-fn replaced(tree: &Tree, old: &Node, new: &Tree) -> Tree {
+pub fn replaced(tree: &Tree, old: &Node, new: &Tree) -> Tree {
     match tree.op {
         _ if std::ptr::eq(&**tree, old) => new.clone(),
         Op::Exchange { .. } => tree.clone(),

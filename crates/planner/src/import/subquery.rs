@@ -142,6 +142,14 @@ impl Importer<'_> {
         if !correlated.contains(&tree) {
             self.attach(scope, JoinType::Inner, None, Decorrelated { tree, conditions: vec![] });
         } else if let Some((grouped, above)) = decorrelate::group_by_keys(&tree, correlated, self.columns)? {
+            // A lookup by a unique key needs no check, which would keep a condition on its value above the join.
+            if let (Expr::ScalarFunction(check), Op::Aggregate(by_keys)) = (&value, &grouped.tree.op)
+                && grouped.tree.inputs[0]
+                    .is_unique_by(&by_keys.groups.iter().copied().collect(), self.columns)
+                && self.tables.is_some()
+            {
+                value = check.args[1].clone();
+            }
             self.attach(scope, JoinType::Left, None, grouped);
             value = above.iter().rev().fold(value, |value, step| decorrelate::inline(&value, step));
         } else {

@@ -1,10 +1,11 @@
 //! Takes off what tools wrap a condition in. Only whether it is true matters here, so false and NULL are alike.
 
 use arrow::datatypes::DataType;
+use berth_sql::bounds::like_functions;
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::utils::{conjunction, split_binary, split_conjunction};
-use datafusion::logical_expr::{BinaryExpr, Case, Expr, Operator, binary_expr, lit};
+use datafusion::logical_expr::{BinaryExpr, Case, Expr, Like, Operator, binary_expr, lit};
 
 use super::evaluate::rejects_nulls;
 use crate::tree::conditions::{comparison, membership};
@@ -47,7 +48,9 @@ fn unwrapped(condition: &Expr, columns: &Columns) -> Option<Expr> {
                 new.iter().ne(old).then(|| new.into_iter().reduce(Expr::or))?
             })
         }
-        _ => without_default(condition, columns).or_else(|| as_integers(condition, columns)),
+        _ => without_default(condition, columns)
+            .or_else(|| as_integers(condition, columns))
+            .or_else(|| as_pattern(condition, columns)),
     }
 }
 
@@ -79,6 +82,32 @@ fn without_default(condition: &Expr, columns: &Columns) -> Option<Expr> {
     });
     let bare = bare.ok().filter(|_| coalesced.len() == 1 && coalesced == Col::used_by([condition]))?.data;
     (rejects_nulls(condition, columns) && rejects_nulls(&bare, columns)).then_some(bare)
+}
+
+/// A search by `strpos`, or in the text's lower case, as the LIKE or ILIKE that makes no new text.
+fn as_pattern(condition: &Expr, columns: &Columns) -> Option<Expr> {
+    let called = |value: &Expr, name: &str| match value {
+        Expr::ScalarFunction(call) if call.name() == name => Some(call.args.clone()),
+        _ => None,
+    };
+    if let Expr::Like(Like { negated: false, expr, pattern, escape_char: None, case_insensitive: false }) =
+        condition
+    {
+        let words = pattern.as_literal()?.try_as_str()??;
+        let [_, ignoring_case] = like_functions();
+        return (words.is_ascii() && words == words.to_ascii_lowercase())
+            .then(|| Some(ignoring_case.call(vec![called(expr, "lower")?.pop()?, *pattern.clone()])))?;
+    }
+    let (position, operator, bound) = comparison(condition)?;
+    let [text, word] = <[Expr; 2]>::try_from(called(position, "strpos")?).ok()?;
+    let word = word.as_literal()?.try_as_str()?.filter(|word| !word.contains(['%', '_', '\\']))?;
+    let is_found = matches!(
+        (operator, bound),
+        (Operator::Gt | Operator::NotEq, ScalarValue::Int32(Some(0)))
+            | (Operator::GtEq, ScalarValue::Int32(Some(1)))
+    );
+    (is_found && columns.kind_of(&text)? == DataType::Utf8View)
+        .then(|| text.like(lit(ScalarValue::Utf8View(Some(format!("%{word}%"))))))
 }
 
 /// `id::text IN ('1', '02')` is `id IN (1)`.

@@ -30,11 +30,29 @@ impl Rewriter<'_> {
     }
 
     pub(super) fn join(&mut self, join: &Join, inputs: &[Tree]) -> Option<Tree> {
-        let conditions: Vec<Expr> = join.conditions.iter().flat_map(|it| plain(it, self.columns)).collect();
-        (conditions != join.conditions).then(|| {
-            let all = Join { conditions, ..join.clone() }.all_conditions();
-            Node::new(Op::Join(Join::new(join.kind, join.mark, all, &inputs[0], &inputs[1])), inputs.to_vec())
-        })
+        let is_never_null = |value: &Expr| {
+            self.columns
+                .unchanged(value)
+                .is_some_and(|column| inputs.iter().any(|side| side.is_never_null(column)))
+        };
+        // Only the keys of `=` become filters on the other side.
+        let strict = |condition| match condition {
+            Expr::BinaryExpr(BinaryExpr { left, op: Operator::IsNotDistinctFrom, right })
+                if is_never_null(&left) || is_never_null(&right) =>
+            {
+                Expr::eq(*left, *right)
+            }
+            other => other,
+        };
+        let old = join.all_conditions();
+        let new: Vec<Expr> = old.iter().flat_map(|condition| plain(condition, self.columns)).collect();
+        let stricter: Vec<Expr> = new.iter().cloned().map(strict).collect();
+        if new == old && stricter == old {
+            return None;
+        }
+        // A join has keys of one kind.
+        let joins = [new, stricter].map(|all| Join::new(join.kind, join.mark, all, &inputs[0], &inputs[1]));
+        Some(Node::new(Op::Join(joins.into_iter().max_by_key(|join| join.keys.len())?), inputs.to_vec()))
     }
 
     /// The rows of `input` that pass `conditions`, none of which is volatile.

@@ -25,6 +25,7 @@ impl Rewriter<'_> {
 
     fn joined_to_first(&mut self, order: &[SortKey], fetch: usize, input: &Tree) -> Option<Tree> {
         let (values, joined) = computed(input);
+        let joined = &outer_join_last(joined).unwrap_or_else(|| joined.clone());
         let (keys, others): (Vec<_>, Vec<_>) =
             values.iter().cloned().partition(|(column, _)| order.iter().any(|key| key.column == *column));
         let side = match &joined.op {
@@ -118,4 +119,26 @@ impl Rewriter<'_> {
         let join = Join::new(JoinType::LeftSemi, None, conditions, input, &firsts);
         Some(Node::new(Op::Join(join), vec![input.clone(), firsts]))
     }
+}
+
+/// `(a LEFT JOIN b) JOIN c` as `(a JOIN c) LEFT JOIN b`, where the inner join reads nothing of `b`.
+fn outer_join_last(tree: &Tree) -> Option<Tree> {
+    let Op::Join(join) = &tree.op else { return None };
+    let sides = match join.kind {
+        _ if join.conditions.iter().any(Expr::is_volatile) => return None,
+        JoinType::Left => return Some(tree.clone()),
+        JoinType::Inner => 0..2,
+        JoinType::LeftSemi | JoinType::LeftAnti => 0..1,
+        _ => return None,
+    };
+    sides.into_iter().find_map(|side| {
+        let outer = outer_join_last(&tree.inputs[side])?;
+        let (mut inputs, used) = (tree.inputs.clone(), join.uses());
+        inputs[side] = outer.inputs[0].clone();
+        outer.inputs[1].output.iter().all(|column| !used.contains(column)).then(|| {
+            let inner = Node::new(tree.op.clone(), inputs);
+            Node::new(outer.op.clone(), vec![inner, outer.inputs[1].clone()])
+                .keep(&tree.output.iter().copied().collect())
+        })
+    })
 }

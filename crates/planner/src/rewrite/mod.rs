@@ -6,6 +6,7 @@
 //! | `time` | a comparison of a monotonic function of a time | a range of that time |
 //! | `filters` | an outer join under a filter that no unmatched row passes | an inner join, over the filter |
 //! | `totals` | calls that all pass over the same rows; an aggregate of an aggregate | a filter; one aggregate |
+//! | `numerics` | a sum of numerics of varying scale | sums of decimals |
 //! | `first_rows` | a top N of an outer join; a filter on a rank | a top N, or a join, further down |
 //! | here | an outer join to a unique key whose columns nobody reads | its preserved side |
 //!
@@ -15,6 +16,7 @@ mod conditions;
 mod evaluate;
 mod filters;
 mod first_rows;
+mod numerics;
 mod time;
 mod totals;
 

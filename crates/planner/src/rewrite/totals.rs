@@ -13,7 +13,18 @@ const KEPT_MAX: f64 = 0.5;
 
 impl Rewriter<'_> {
     pub(super) fn aggregate(&mut self, aggregate: &Aggregate, input: &Tree) -> Option<Tree> {
-        if aggregate.sets.is_some() || aggregate.calls.iter().any(|(_, call)| call.is_volatile()) {
+        if aggregate.calls.iter().any(|(_, call)| call.is_volatile()) {
+            return None;
+        }
+        let Some((aggregate, input, results)) = self.sums_of_decimals(aggregate, input) else {
+            return self.with_less_work(aggregate, input);
+        };
+        let sums = self.with_less_work(&aggregate, &input);
+        Some(Node::compute(sums.unwrap_or_else(|| Node::new(Op::Aggregate(aggregate), vec![input])), results))
+    }
+
+    fn with_less_work(&mut self, aggregate: &Aggregate, input: &Tree) -> Option<Tree> {
+        if aggregate.sets.is_some() {
             return None;
         }
         self.in_one_grouping(aggregate, input).or_else(|| self.over_counted_rows(aggregate, input))
@@ -94,7 +105,7 @@ impl Rewriter<'_> {
 }
 
 /// One of a single argument, to which every row counts, in any order.
-fn plain_call(call: &Expr) -> Option<&AggregateFunction> {
+pub fn plain_call(call: &Expr) -> Option<&AggregateFunction> {
     let Expr::AggregateFunction(call) = call else { return None };
     (call.params.args.len() == 1 && !call.params.distinct && call.params.order_by.is_empty()).then_some(call)
 }

@@ -23,7 +23,7 @@ pub fn grouped_first(
     columns: &mut Columns,
     accept: impl FnOnce(Aggregate, Tree) -> Option<Tree>,
 ) -> Option<Tree> {
-    let rollup = Rollup::answering(region, columns).ok()?;
+    let rollup = Rollup::with_factors(region, columns).ok()?;
     // Without keys there would be a group even of no rows.
     if rollup.keys.is_empty() || !region.conditions.is_empty() {
         return None;

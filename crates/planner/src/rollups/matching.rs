@@ -7,11 +7,14 @@
 //! | `count(*)` | | `coalesce(sum(rows), 0)` |
 //! | `avg(total)` | `sum(total)`, `count(total)` | `sum(sums) / sum(counts)` |
 //! | `sum(products.weight)` | the join's key | `sum(products.weight * rows)` |
+//! | `sum(total * rates.rate)` | the join's key, `sum(total)` | `sum(sums * rates.rate)` |
 //! | `sum(CASE WHEN status = 'paid' THEN total END)` | `status`, `sum(total)` | `sum(CASE WHEN status = 'paid' THEN sums END)` |
 //! | `count(DISTINCT city)` | the key `city` | `count(DISTINCT city)` |
 
 use arrow::datatypes::DataType;
 use berth_sql::functions::QUOTIENT_SCALE;
+use berth_sql::functions::number::arithmetic::decimal::holding;
+use berth_sql::numeric::forms::digits;
 use berth_sql::session::SESSION;
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
@@ -20,7 +23,7 @@ use datafusion::logical_expr::{Case, Expr, lit, when};
 use super::hazards::tells_zeros_apart;
 use super::period::{Period, truncated_date};
 use super::region::{Region, Step, is_strict};
-use super::rollup::{Call, Function, Key, Measure, Rollup, sum_kind};
+use super::rollup::{Call, Function, Key, Measure, Rollup, factors, sum_kind};
 use crate::tree::{Aggregate, Col, ColSet, Columns, Join};
 
 /// Holds any count, for arithmetic with decimals.
@@ -239,6 +242,20 @@ impl Matcher<'_> {
                 Function::Sum => return Err(format!("no view can answer a sum of {kind}")),
                 _ => self.check_zeros(&function.call(value.clone())).map(|()| value)?,
             });
+        }
+        for [factor, other] in factors(&measure, self.columns) {
+            let (factor, places) = (Measure { function, argument: factor }, |it: &Expr| {
+                Some(digits(&self.columns.kind_of(it)?)?.1)
+            });
+            if let Some(index) = self.rollup.measures.iter().position(|known| *known == factor)
+                && self.stands_for(&factor.argument, &factor.argument)
+                && let Ok(other) = self.over_keys(&other)
+                && let Some(sums) = holding(self.columns.kind(stored[index]))
+                && let product = arithmetic("*", self.columns.cast(stored[index].expr(), &sums), other)
+                && places(&product) == places(&measure.argument)
+            {
+                return Ok(product);
+            }
         }
         let lack = || format!("it has no {}", measure.show(self.columns));
         let Expr::Case(choice) = &measure.argument else { return Err(lack()) };

@@ -6,7 +6,7 @@ use berth_sql::session::SESSION;
 use berth_types::{Column, ColumnType, NUMERIC};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::expr::AggregateFunction;
-use datafusion::logical_expr::{Expr, lit, when};
+use datafusion::logical_expr::{Case, Expr, lit, when};
 use serde::{Deserialize, Serialize};
 
 use super::hazards::may_fail;
@@ -114,6 +114,16 @@ impl Measure {
 
     /// The aggregate call that computes it.
     pub fn call(&self, columns: &Columns) -> Option<Expr> {
+        // A FILTER costs less than the CASE that was made of it.
+        if let Expr::Case(Case { expr: None, when_then_expr, else_expr: None }) = &self.argument
+            && let [(filter, value)] = &when_then_expr[..]
+            && matches!(**value, Expr::Column(_) | Expr::Literal(..))
+            && let Expr::AggregateFunction(mut call) =
+                (Measure { argument: *value.clone(), ..*self }).call(columns)?
+        {
+            call.params.filter = Some(filter.clone());
+            return Some(Expr::AggregateFunction(call));
+        }
         let kind = match (self.function, columns.kind_of(&self.argument)?) {
             (Function::Sum, DataType::Int64) => DataType::Decimal128(20, 0),
             (Function::Sum, kind) if !kind.is_decimal() => sum_kind(&kind)?,
@@ -166,9 +176,18 @@ impl Key {
 impl Rollup {
     /// The least that answers `region`, for its own conditions alone. Fails with the reason why none can.
     pub fn answering(region: &Region, columns: &Columns) -> Result<Rollup, String> {
+        Rollup::built(region, false, columns)
+    }
+
+    /// The same, but for `sum(total * rates.rate)` it has the sum of `total`, where a stored view has that as a key.
+    pub fn with_factors(region: &Region, columns: &Columns) -> Result<Rollup, String> {
+        Rollup::built(region, true, columns)
+    }
+
+    fn built(region: &Region, sums_factors: bool, columns: &Columns) -> Result<Rollup, String> {
         let rollup =
             Rollup { filters: region.conditions.clone(), keys: vec![], measures: vec![Measure::rows()] };
-        let mut builder = Builder { rollup, scanned: region.own.clone(), region, columns };
+        let mut builder = Builder { rollup, scanned: region.own.clone(), region, sums_factors, columns };
         region.looked_at().into_iter().for_each(|expr| builder.add_keys(expr));
         for (_, call) in &region.aggregate.calls {
             let unfit = |name| format!("{name} cannot be computed from the results for parts of a table");
@@ -254,6 +273,7 @@ struct Builder<'a> {
     rollup: Rollup,
     scanned: ColSet,
     region: &'a Region,
+    sums_factors: bool,
     columns: &'a Columns,
 }
 
@@ -303,6 +323,12 @@ impl Builder<'_> {
             if !self.rollup.measures.contains(&measure) {
                 self.rollup.measures.push(measure);
             }
+        } else if self.sums_factors
+            && let Some([factor, other]) =
+                factors(&measure, self.columns).iter().find(|[it, _]| self.is_own(it))
+        {
+            self.add_measure(function, factor)?;
+            self.add_keys(other);
         } else if let Expr::Case(case) = &measure.argument {
             let conditions = case.when_then_expr.iter().map(|(condition, _)| condition);
             case.expr.iter().chain(conditions).for_each(|condition| self.add_keys(condition));
@@ -313,6 +339,18 @@ impl Builder<'_> {
             self.add_keys(argument);
         }
         Ok(())
+    }
+}
+
+/// For a sum of products of decimals, their two factors, each way round.
+pub fn factors(measure: &Measure, columns: &Columns) -> Vec<[Expr; 2]> {
+    match (&measure.argument, columns.kind_of(&measure.argument)) {
+        (Expr::ScalarFunction(call), Some(DataType::Decimal128(..=28, _)))
+            if let (Function::Sum, "*", [a, b]) = (measure.function, call.name(), &call.args[..]) =>
+        {
+            Vec::from([[a, b], [b, a]].map(|[one, other]| [columns.unwidened(one).clone(), other.clone()]))
+        }
+        _ => Vec::new(),
     }
 }
 

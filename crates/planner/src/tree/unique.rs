@@ -51,6 +51,7 @@ impl Node {
 
     pub fn is_never_null(&self, column: Col) -> bool {
         match &self.op {
+            _ if !self.output.contains(&column) => false,
             Op::Scan(scan) => {
                 scan.columns.iter().any(|(own, at)| *own == column && !scan.state.table.columns[*at].nullable)
             }

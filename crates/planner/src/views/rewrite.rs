@@ -186,7 +186,7 @@ pub fn rollup_size(rollup: &Rollup, scan: &Scan, columns: &Columns) -> (Vec<Colu
         ColumnStats {
             range: values.range.map(|(low, high)| (low * scale, high * scale)),
             distinct: distinct as u64,
-            nulls: 0,
+            ..ColumnStats::default()
         }
     };
     let keys: Vec<ColumnStats> = rollup.keys.iter().map(stats).collect();

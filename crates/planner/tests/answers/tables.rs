@@ -64,6 +64,7 @@ impl Data {
             let buckets: Vec<BucketState> = (0..table.buckets()).map(bucket).collect();
             let rows = buckets.iter().map(|bucket| bucket.rows).sum();
             let stats = |_| ColumnStats {
+                spread: Default::default(),
                 range: Some((0.0, 20.0)),
                 distinct: *[3, 1000, rows].choose(rng).unwrap(),
                 nulls: *[0, rows / 10].choose(rng).unwrap(),

@@ -50,6 +50,7 @@ fn column(line: &str, rows: u64) -> (Column, ColumnStats) {
         _ => (ColumnType::Text, 1.0),
     };
     let stats = ColumnStats {
+        spread: Default::default(),
         range: matches!(words[1], "date" | "timestamp")
             .then_some((20_089.0 * partition, 20_818.0 * partition)),
         distinct: words[2].parse::<f64>().unwrap() as u64,

@@ -15,6 +15,7 @@ const PATTERN: f64 = 0.1;
 /// The fraction of the rows of `input` that pass.
 pub fn selectivity(condition: &Expr, input: &Estimate) -> f64 {
     let fraction = match condition {
+        _ if let Some(fraction) = of_common_values(condition, input) => fraction,
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => {
             let mut narrowed = input.clone();
             narrowed.narrow(left) * narrowed.narrow(right)
@@ -52,6 +53,22 @@ pub fn selectivity(condition: &Expr, input: &Estimate) -> f64 {
     fraction.clamp(1e-12, 1.0)
 }
 
+/// For a test of equality with constants, or its opposite, on a column that has common values.
+fn of_common_values(condition: &Expr, input: &Estimate) -> Option<f64> {
+    let (subject, values, is_negated) = match (condition, comparison(condition)) {
+        (Expr::InList(test), _) => {
+            (&*test.expr, test.list.iter().filter_map(Expr::as_literal).collect(), test.negated)
+        }
+        (_, Some((subject, op @ (Operator::Eq | Operator::NotEq), value))) => {
+            (subject, vec![value], op == Operator::NotEq)
+        }
+        _ => return None,
+    };
+    let (uneven, known) = (input.uneven(subject)?, input.value(subject));
+    let among = uneven.among(&values, 1.0 / known.distinct).filter(|_| known.kept == 1.0)?;
+    Some((1.0 - known.null_fraction) * if is_negated { (1.0 - among).max(COMPUTED_VALUE) } else { among })
+}
+
 /// The fraction of the rows in which `subject` has some one value.
 fn one_value(subject: &Expr, input: &Estimate) -> f64 {
     let values = input.value(subject);
@@ -76,7 +93,7 @@ impl Estimate {
         let kept = if matches!(condition, Expr::IsNotNull(_)) { 1.0 } else { fraction };
         let (distinct, domain) = ((old.distinct * kept).max(1.0), (old.domain * kept).max(1.0));
         let null_fraction = if matches!(condition, Expr::IsNull(_)) { 1.0 } else { 0.0 };
-        self.set(column, Values { distinct, domain, range, null_fraction, ..old });
+        self.set(column, Values { distinct, domain, kept: old.kept * kept, range, null_fraction, ..old });
         fraction
     }
 }
@@ -94,7 +111,11 @@ fn within_range(condition: &Expr, input: &Estimate) -> Option<(f64, (f64, f64))>
         Operator::GtEq => (low.max(bound), high),
         _ => return None,
     };
-    let fraction = ((new_high - new_low).max(0.0) + step) / (high - low + step);
+    let rows = |low: f64, high: f64| {
+        let by_histogram = input.uneven(subject).and_then(|it| Some(it.below(high + step)? - it.below(low)?));
+        by_histogram.unwrap_or(high - low + step)
+    };
+    let fraction = rows(new_low.min(high), new_high.max(new_low)) / rows(low, high);
     Some((if fraction.is_finite() { fraction } else { 1.0 }, (new_low, new_high.max(new_low))))
 }
 

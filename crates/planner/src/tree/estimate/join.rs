@@ -17,20 +17,26 @@ pub fn matches(keys: &[KeyPair]) -> f64 {
         origins: [Option<(Col, f64)>; 2],
         product: f64,
         largest: f64,
+        /// Conditions on a key that both sides have leave them the same values.
+        kept: f64,
     }
     let mut links: Vec<Link> = Vec::new();
     for (left, right) in keys {
         let values = left.domain.min(right.domain).max(left.distinct).max(right.distinct).max(1.0);
         let origins = [left.origin, right.origin];
+        let kept = left.kept.max(right.kept);
         match links.iter_mut().find(|link| link.origins == origins) {
-            Some(link) => (link.product, link.largest) = (link.product * values, link.largest.max(values)),
-            None => links.push(Link { origins, product: values, largest: values }),
+            Some(link) => {
+                (link.product, link.largest, link.kept) =
+                    (link.product * values, link.largest.max(values), link.kept * kept)
+            }
+            None => links.push(Link { origins, product: values, largest: values, kept }),
         }
     }
     // Several keys between two tables are seldom independent: mostly they are the smaller one's own key.
     let combinations = |link: &Link| match link.origins {
         [Some((_, left_rows)), Some((_, right_rows))] => {
-            link.product.min(left_rows.min(right_rows)).max(link.largest)
+            link.product.min(left_rows.min(right_rows) * link.kept).max(link.largest)
         }
         _ => link.largest,
     };
@@ -40,7 +46,7 @@ pub fn matches(keys: &[KeyPair]) -> f64 {
 impl Estimate {
     /// The columns of both, for judging conditions on pairs of their rows.
     pub fn beside<'a>(sides: impl IntoIterator<Item = &'a Estimate>) -> Estimate {
-        let mut both = Estimate { rows: 1.0, columns: Vec::new() };
+        let mut both = Estimate { rows: 1.0, uneven: Vec::new(), columns: Vec::new() };
         for side in sides {
             both.rows = (both.rows * side.rows).min(1e30);
             both.columns.extend(side.settled());

@@ -2,18 +2,22 @@
 
 mod filter;
 mod join;
+mod spread;
 
 use std::ops::Bound;
+use std::rc::Rc;
 
 use arrow::datatypes::DataType;
 use berth_sql::rules::compares;
-use berth_types::{BucketSet, ColumnRange, ColumnType, Layout, Value};
+use berth_types::{BucketSet, ColumnRange, ColumnType, Layout, Spread, Value};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 
 pub use filter::selectivity;
 pub use join::{KeyPair, matches};
 
+use self::spread::Uneven;
 use crate::tree::{Aggregate, Col, Op, Scan, Tree, Window};
 
 /// For table functions and recursive queries, of which nothing is known.
@@ -25,6 +29,8 @@ pub struct Estimate {
     /// At least one.
     pub rows: f64,
     columns: Vec<(Col, Values)>,
+    /// Only of a table's own rows.
+    uneven: Vec<(Col, Rc<Uneven>)>,
 }
 
 /// What is known of one column's values.
@@ -33,6 +39,8 @@ pub struct Values {
     pub distinct: f64,
     /// How many values these are drawn from. Unlike `distinct`, it does not shrink with the rows.
     pub domain: f64,
+    /// The part of its table's rows that conditions on this column have left.
+    pub kept: f64,
     /// Dates and timestamps are in days.
     pub range: Option<(f64, f64)>,
     pub null_fraction: f64,
@@ -49,7 +57,15 @@ impl Values {
     }
 
     fn unknown(distinct: f64) -> Values {
-        Values { distinct, domain: distinct, range: None, null_fraction: 0.0, bytes: 12.0, origin: None }
+        Values {
+            distinct,
+            domain: distinct,
+            kept: 1.0,
+            range: None,
+            null_fraction: 0.0,
+            bytes: 12.0,
+            origin: None,
+        }
     }
 }
 
@@ -73,14 +89,16 @@ impl Estimate {
             Op::Window(window) => inputs[0].estimate.windowed(window),
             Op::Sort { .. } | Op::Limit { .. } | Op::Exchange { .. } => input(),
             Op::Union => Estimate::of_union(inputs),
-            Op::Unnest { .. } => Estimate { rows: inputs[0].rows() * 4.0, columns: vec![] },
+            Op::Unnest { .. } => {
+                Estimate { uneven: Vec::new(), rows: inputs[0].rows() * 4.0, columns: vec![] }
+            }
             Op::Opaque { plan, .. } => {
                 let rows = match plan {
                     LogicalPlan::Values(values) => values.values.len() as f64,
                     LogicalPlan::EmptyRelation(_) => 1.0,
                     _ => UNKNOWN_ROWS,
                 };
-                Estimate { rows, columns: vec![] }
+                Estimate { uneven: Vec::new(), rows, columns: vec![] }
             }
             Op::Shared(pairs) => inputs[0].estimate.renamed(pairs.iter().copied()),
         };
@@ -96,6 +114,15 @@ impl Estimate {
         let known = self.columns.iter().find(|(other, _)| *other == column).map(|(_, values)| *values);
         let values = known.unwrap_or(Values::unknown(self.rows));
         Values { distinct: values.distinct.clamp(1.0, self.rows.max(1.0)), ..values }
+    }
+
+    fn uneven(&self, subject: &Expr) -> Option<&Uneven> {
+        match subject {
+            Expr::Cast(cast) if !cast.field.data_type().is_string() => self.uneven(&cast.expr),
+            _ => {
+                self.uneven.iter().find(|(column, _)| Col::of(subject) == Some(*column)).map(|(_, it)| &**it)
+            }
+        }
     }
 
     pub fn value(&self, expr: &Expr) -> Values {
@@ -123,13 +150,49 @@ impl Estimate {
             _ => match Col::of(expr) {
                 Some(column) => self.column(column),
                 None if expr.is_volatile() => Values::unknown(self.rows),
-                None => Values::unknown(self.groups(&Vec::from_iter(Col::used_by([expr])))),
+                None => Values::unknown(self.combinations(expr)),
             },
         }
     }
 
+    /// A function has no more values than its operands together, or than its columns.
+    fn combinations(&self, function: &Expr) -> f64 {
+        let mut of_parts = 1.0;
+        let _ = function.apply(|part| {
+            let is_known = !std::ptr::eq(part, function)
+                && match part {
+                    Expr::ScalarFunction(call) => {
+                        matches!(call.name(), "date_part" | "date_trunc" | "to_char")
+                    }
+                    Expr::BinaryExpr(test) => compares(test.op),
+                    _ => matches!(
+                        part,
+                        Expr::Column(_) | Expr::IsNull(_) | Expr::IsNotNull(_) | Expr::InList(_)
+                    ),
+                };
+            of_parts *= if is_known { self.value(part).distinct } else { 1.0 };
+            Ok(if is_known { TreeNodeRecursion::Jump } else { TreeNodeRecursion::Continue })
+        });
+        self.groups(&Vec::from_iter(Col::used_by([function]))).min(of_parts)
+    }
+
     /// Dashboards group by these, and there are far fewer months than instants.
     fn calendar_value(&self, call: &ScalarFunction) -> Option<Values> {
+        if let ("to_char", [instant, Expr::Literal(template, _)]) = (call.name(), &call.args[..]) {
+            let template = template.try_as_str()??.to_ascii_uppercase();
+            let fields = [
+                ("SS", 1.0 / 86_400.0),
+                ("MI", 1.0 / 1440.0),
+                ("HH", 1.0 / 24.0),
+                ("D", 1.0),
+                ("W", 7.0),
+                ("M", 30.0),
+                ("Q", 91.0),
+                ("Y", 365.0),
+            ];
+            let (_, days) = fields.into_iter().find(|(field, _)| template.contains(field))?;
+            return Some(Values::unknown(self.value(instant).in_steps(days).distinct));
+        }
         let [Expr::Literal(partition, _), instant] = call.args.as_slice() else { return None };
         let (days, in_cycle) = match partition.try_as_str()??.to_ascii_lowercase().as_str() {
             "minute" => (1.0 / 1440.0, 60.0),
@@ -176,7 +239,11 @@ impl Estimate {
     }
 
     fn renamed(&self, pairs: impl Iterator<Item = (Col, Col)>) -> Estimate {
-        Estimate { rows: self.rows, columns: pairs.map(|(new, old)| (new, self.column(old))).collect() }
+        Estimate {
+            uneven: Vec::new(),
+            rows: self.rows,
+            columns: pairs.map(|(new, old)| (new, self.column(old))).collect(),
+        }
     }
 
     fn of_scan(scan: &Scan) -> Estimate {
@@ -196,14 +263,11 @@ impl Estimate {
                 let excess = (rows - all * read / f64::from(*buckets)).max(0.0);
                 distinct = (rows / (all / distinct + excess / read)).max(1.0);
             }
-            let partition = match kind {
-                ColumnType::Timestamp | ColumnType::TimestampTz => MICROSECONDS_IN_DAY,
-                _ => 1.0,
-            };
             let values = Values {
                 distinct,
                 domain: distinct,
-                range: stats.range.map(|(low, high)| (low / partition, high / partition)),
+                kept: 1.0,
+                range: stats.range.map(|(low, high)| (low / unit(kind), high / unit(kind))),
                 null_fraction: (stats.nulls as f64 / all).min(1.0),
                 bytes: kind.arrow().primitive_width().unwrap_or(if kind == ColumnType::Text { 24 } else { 1 })
                     as f64,
@@ -211,7 +275,21 @@ impl Estimate {
             };
             (*column, values)
         };
-        Estimate { rows, columns: scan.columns.iter().map(values).collect() }
+        let uneven = |(column, position): &(Col, usize)| {
+            let spread = state
+                .columns
+                .get(*position)
+                .map(|stats| &stats.spread)
+                .filter(|it| **it != Spread::default())?;
+            let concentration = if scan.is_bucketed_within(&[*column]) { all / rows.max(1.0) } else { 1.0 };
+            let unit = unit(state.table.columns[*position].kind);
+            Some((*column, Rc::new(Uneven { spread: spread.clone(), unit, concentration })))
+        };
+        Estimate {
+            uneven: scan.columns.iter().filter_map(uneven).collect(),
+            rows,
+            columns: scan.columns.iter().map(values).collect(),
+        }
     }
 
     fn aggregated(&self, aggregate: &Aggregate) -> Estimate {
@@ -232,6 +310,7 @@ impl Estimate {
             _ => None,
         });
         Estimate {
+            uneven: Vec::new(),
             rows,
             columns: aggregate
                 .groups
@@ -284,6 +363,7 @@ impl Estimate {
                 range: a.range.zip(b.range).map(|(a, b)| (a.0.min(b.0), a.1.max(b.1))),
                 null_fraction: a.null_fraction.max(b.null_fraction),
                 bytes: a.bytes,
+                kept: 1.0,
                 origin: None,
             }
         };
@@ -291,8 +371,13 @@ impl Estimate {
             Some((*column, arms.iter().map(|arm| arm.estimate.column(*column)).reduce(merge)?))
         };
         let columns = arms[0].output.iter().filter_map(column).collect();
-        Estimate { rows: arms.iter().map(|arm| arm.rows()).sum(), columns }
+        Estimate { uneven: Vec::new(), rows: arms.iter().map(|arm| arm.rows()).sum(), columns }
     }
+}
+
+/// How many of the statistics' numbers make one of a range's.
+fn unit(kind: ColumnType) -> f64 {
+    if matches!(kind, ColumnType::Timestamp | ColumnType::TimestampTz) { MICROSECONDS_IN_DAY } else { 1.0 }
 }
 
 impl Scan {

@@ -6,7 +6,8 @@
 //! |---|---|
 //! | a side is hot | spreads that side if it has to, and otherwise probes with it |
 //! | the build side is much the larger | swapped |
-//! | neither | as planned |
+//! | a broadcast is large | shuffled |
+//! | none of those | as planned |
 //!
 //! Invariant: a fragment's plan changes at most once, and before any of it has run.
 
@@ -45,12 +46,20 @@ impl Supervisor {
         let with = |purpose| variants.iter().find(|variant| variant.purpose == purpose);
         let chosen = match self.options.always_vary {
             true => variants.get((build.rows + probe.rows) as usize % variants.len()),
+            false if let Purpose::Shuffle { rows_min } = variants[0].purpose => {
+                variants.first().filter(|_| build.rows >= rows_min)
+            }
             false => with(Purpose::Spread { side: hotter })
                 .filter(|_| is_hot)
                 .or(with(Purpose::Swap).filter(|_| is_backwards)),
         };
         self.decided.insert(id, chosen.map(|variant| variant.purpose));
         let Some(chosen) = chosen.map(|variant| variant.fragment.clone()) else { return false };
+        if chosen.partitioning != self.graph.fragment(id).partitioning {
+            // What is known of the planned fragment is of other partitions.
+            self.sizes.ns_per_row[id.index()] = chosen.cost_ns_per_row;
+        }
+        self.sizes.affinities.remove(&id);
         let fragments = &mut Arc::make_mut(&mut self.graph).fragments;
         chosen.sources().for_each(|source| fragments[source.index()].is_on_demand = false);
         fragments[id.index()] = chosen;
