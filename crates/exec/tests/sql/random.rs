@@ -26,6 +26,8 @@ const OPERATORS: &[&str] = &[
     "SELECT b.k, b.v, b.s FROM $ a RIGHT {alone} JOIN $ b ON {on}",
     "SELECT k, v, s FROM $ a ORDER BY {key} {way}, k, v, s LIMIT {few} OFFSET {few}",
     "SELECT k, ({rank} OVER (PARTITION BY {key} ORDER BY v {way}, k, s))::bigint AS v, s FROM $ a",
+    "SELECT k, (sum(k) OVER (PARTITION BY s ORDER BY v {way}))::bigint AS v, s FROM $ a",
+    "SELECT k, (sum(k::numeric(12, 2)) OVER (ORDER BY v {way}, k, s ROWS UNBOUNDED PRECEDING))::bigint AS v, s FROM $ a",
     "SELECT k, ({whole} OVER (PARTITION BY {key}))::bigint AS v, s FROM $ a",
 ];
 

@@ -18,6 +18,7 @@
 
 mod merge;
 mod order;
+mod packed;
 
 use std::sync::Arc;
 

@@ -1,4 +1,4 @@
-//! Sorts one batch.
+//! Sorts one batch. Keys that are all numbers are [packed].
 //!
 //! Arrow's row format turns a row's keys into bytes that compare as the keys do. Most of those bytes are the same in
 //! all rows: the marks for NULL, the high bytes of numbers, the start of a URL. So the first twelve that differ go
@@ -11,6 +11,7 @@ use arrow::row::{RowConverter, Rows, SortField};
 use datafusion::common::utils::normalize_float_zero;
 use datafusion::error::Result;
 
+use super::packed;
 use crate::steps::SortKey;
 
 /// So few rows are compared column by column, which takes less to set up.
@@ -44,7 +45,12 @@ impl Order {
                 |key: &SortKey| SortColumn { values: key_column(rows, key), options: Some(key.options()) };
             return Ok(lexsort_to_indices(&self.keys.iter().map(column).collect::<Vec<_>>(), Some(fetch))?);
         }
-        let keys = self.encode(rows)?;
+        let columns = Vec::from_iter(self.keys.iter().map(|key| key_column(rows, key)));
+        if let Some(mut sorted) = packed::positions(&columns, &self.keys) {
+            sorted.truncate(fetch);
+            return Ok(sorted.into());
+        }
+        let keys = self.converter.convert_columns(&columns)?;
         let (places, is_whole) = differing_bytes(&keys);
         let prefix =
             |row: &[u8]| places.iter().fold(0, |prefix, place| prefix << 8 | u128::from(row[*place]));

@@ -37,7 +37,16 @@ pub(super) enum Method {
     Shift(Expr, i64),
     /// An aggregate whose frame is the whole partition.
     Total(Arc<AggregateFunctionExpr>),
+    Running(Running),
     RowByRow,
+}
+
+/// A sum or a count from the start of the partition to the row.
+pub(super) struct Running {
+    pub value: Expr,
+    pub counts: bool,
+    /// Whether the frame goes on to the row's last peer.
+    pub has_peers: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -66,6 +75,8 @@ impl Call {
         let is_whole = frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded();
         let may_end_with_peers = frame.units == WindowFrameUnits::Range
             && matches!(frame.end_bound, WindowFrameBound::Preceding(_));
+        let is_running = frame.start_bound.is_unbounded() && frame.end_bound == WindowFrameBound::CurrentRow;
+        let (has_peers, counts) = (frame.units != WindowFrameUnits::Rows, call.function == "count");
         let function = create_window_expr(
             &definition,
             call.function.clone(),
@@ -78,17 +89,24 @@ impl Call {
             call.is_distinct,
             None,
         )?;
+        let kind = function.field()?.data_type().clone();
+        let adds_exactly = |value: &Expr| match (value.data_type(input), &kind) {
+            (Ok(DataType::Decimal128(_, own)), DataType::Decimal128(_, scale)) => own == *scale,
+            (own, _) => matches!((own, &kind), (Ok(DataType::Int64), DataType::Int64)),
+        };
         let method = match function.as_any().downcast_ref::<PlainAggregateWindowExpr>() {
             Some(plain) if is_whole => Method::Total(Arc::new(plain.get_aggregate_expr().clone())),
+            _ if let [value] = &arguments[..]
+                && is_running
+                && !call.is_distinct
+                && (counts || call.function == "sum" && adds_exactly(value)) =>
+            {
+                Method::Running(Running { value: value.clone(), counts, has_peers })
+            }
             _ if *is_aggregate => Method::RowByRow,
             _ => Method::of(&call.function, &arguments),
         };
-        Ok(Call {
-            kind: function.field()?.data_type().clone(),
-            function: charged(&function, input.clone())?,
-            method,
-            may_end_with_peers,
-        })
+        Ok(Call { kind, function: charged(&function, input.clone())?, method, may_end_with_peers })
     }
 }
 

@@ -19,19 +19,21 @@ use datafusion::scalar::ScalarValue;
 
 use super::call::{Call, Method};
 use super::positions::Positions;
+use super::running::Totals;
 use crate::bounds::repetition::take;
 use crate::operators::{buffered_bytes, compact_views, compacted, evaluate, evaluate_all};
 
 pub(super) struct Evaluator<'a> {
     call: &'a Call,
-    state: State,
+    state: State<'a>,
     values: VecDeque<ArrayRef>,
     /// Of `values`.
     pub ready_rows: usize,
     ready_bytes: usize,
 }
 
-enum State {
+enum State<'a> {
+    Running(Totals<'a>),
     Position(Positions),
     /// How many values a `lead` has yet to pass over.
     Shift(usize),
@@ -58,6 +60,7 @@ impl<'a> Evaluator<'a> {
             Method::Position(function) => State::Position(Positions::new(*function)),
             Method::Shift(_, distance) => State::Shift(usize::try_from(*distance).unwrap_or(0)),
             Method::Total(aggregate) => State::Total(aggregate.create_accumulator()?, None),
+            Method::Running(running) => State::Running(Totals::new(running, &call.kind)),
             Method::RowByRow => State::RowByRow(Box::default()),
         };
         let mut evaluator = Evaluator { call, state, values: VecDeque::new(), ready_rows: 0, ready_bytes: 0 };
@@ -103,6 +106,16 @@ impl<'a> Evaluator<'a> {
                 }
                 positions.take()
             }
+            (State::Running(totals), Method::Running(running)) => {
+                let (terms, mut end) = (totals.terms(&evaluate(&running.value, rows)?), peers[0]);
+                totals.push(&terms, 0..end)?;
+                for size in &peers[1..] {
+                    totals.end_peers();
+                    totals.push(&terms, end..end + size)?;
+                    end += size;
+                }
+                totals.take()?
+            }
             (State::Shift(to_skip), Method::Shift(value, _)) => {
                 let skipped = rows.num_rows().min(*to_skip);
                 *to_skip -= skipped;
@@ -122,6 +135,10 @@ impl<'a> Evaluator<'a> {
             (State::Position(positions), _) => {
                 positions.end_peers();
                 positions.take()
+            }
+            (State::Running(totals), _) => {
+                totals.end_peers();
+                totals.take()?
             }
             (State::RowByRow(frames), _) => frames.evaluate(self.call, true)?,
             (_, Method::Shift(_, distance @ 1..)) => new_null_array(&self.call.kind, *distance as usize),
@@ -154,6 +171,7 @@ impl<'a> Evaluator<'a> {
                 // Its value is made as a scalar, and then as an array.
                 State::Total(total, _) => 3 * total.size(),
                 State::RowByRow(frames) => frames.bytes,
+                State::Running(totals) => totals.bytes(),
                 State::Position(_) | State::Shift(_) => 0,
             }
     }

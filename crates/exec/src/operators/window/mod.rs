@@ -15,6 +15,7 @@
 mod call;
 mod large;
 mod positions;
+mod running;
 mod small;
 
 use std::collections::VecDeque;
@@ -61,7 +62,9 @@ pub(super) fn compile(
     let results = calls.iter().map(|call| column_of_type(call.kind.clone()));
     let fields: Vec<_> = input.schema().fields().iter().cloned().chain(results).collect();
     let needs_peers = calls.iter().any(|call| {
-        call.may_end_with_peers || matches!(call.method, Method::Position(function) if function.needs_peers())
+        call.may_end_with_peers
+            || matches!(&call.method, Method::Running(running) if running.has_peers)
+            || matches!(call.method, Method::Position(function) if function.needs_peers())
     });
     let peers = step.partition.iter().copied().chain(step.order.iter().map(|key| key.column));
     Ok(Arc::new(Window {

@@ -9,8 +9,9 @@ use datafusion::error::Result;
 use datafusion::logical_expr::EmitTo;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 
-use super::call::{Call, Method, Position};
+use super::call::{Call, Method, Position, Running};
 use super::positions::Positions;
+use super::running::Totals;
 use crate::memory::Share;
 use crate::operators::{evaluate, evaluate_all};
 use crate::quantum::pause;
@@ -29,6 +30,7 @@ impl Partitions<'_> {
         match &call.method {
             Method::Position(function) => Ok(self.positions(*function)),
             Method::Shift(value, distance) => self.shift(&evaluate(value, self.rows)?, *distance),
+            Method::Running(running) => self.running(running, Totals::new(running, &call.kind)),
             Method::Total(aggregate)
                 if call.kind.is_primitive() && aggregate.groups_accumulator_supported() =>
             {
@@ -49,6 +51,19 @@ impl Partitions<'_> {
             positions.end_peers();
         }
         positions.take()
+    }
+
+    fn running(&self, call: &Running, mut totals: Totals) -> Result<ArrayRef> {
+        let terms = totals.terms(&evaluate(&call.value, self.rows)?);
+        let mut partitions = self.ranges.iter().peekable();
+        for set in if call.has_peers { &self.peers[..] } else { self.ranges } {
+            if partitions.next_if(|partition| partition.start == set.start).is_some() {
+                totals.start_partition();
+            }
+            totals.push(&terms, set.clone())?;
+            totals.end_peers();
+        }
+        totals.take()
     }
 
     fn shift(&self, values: &ArrayRef, distance: i64) -> Result<ArrayRef> {

@@ -1,0 +1,155 @@
+//! Sorts a batch whose keys are all numbers, with hardly a comparison.
+//!
+//! Each key takes the bits that its range in the batch needs. As many of those as fit go into one word with the row's
+//! position, and the words are sorted by their digits.
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::{Float64Type, Int64Type};
+use berth_columns::{Numbers, simd};
+
+use crate::steps::SortKey;
+
+/// Its counters, and the ends of its buckets, stay in a core's first caches.
+const DIGIT_BITS_MAX: u32 = 11;
+/// Rows that still tie after so many are few, or have little to sort by.
+const DIGITS_MAX: u32 = 3;
+const RADIX_ROWS_MIN: usize = 1024;
+
+/// For each row a number that ascends with the order, and how many bits those take.
+type Ranks = (Vec<u64>, u32);
+
+/// In order, and equal rows as they came. `None` if a key is of another type.
+pub(super) fn positions(columns: &[ArrayRef], keys: &[SortKey]) -> Option<Vec<u32>> {
+    let is_number = |column: &ArrayRef| {
+        Numbers::holds(column.data_type()) || column.as_primitive_opt::<Float64Type>().is_some()
+    };
+    let rows = columns.first().filter(|_| columns.iter().all(is_number))?.len();
+    let mut all = Vec::new();
+    for (column, key) in columns.iter().zip(keys) {
+        add_ranks(column, key, &mut all)?;
+    }
+    let position_bits = bits_for(rows as u64);
+    let (mut words, mut free_bits, mut rest) =
+        (Vec::from_iter(0..rows as u64), u64::BITS - position_bits, Vec::new());
+    for (ranks, bits) in &all {
+        let taken = free_bits.min(*bits);
+        free_bits -= taken;
+        if taken > 0 {
+            simd!({
+                let (dropped, place) = (bits - taken, free_bits + position_bits);
+                for (word, rank) in words.iter_mut().zip(ranks) {
+                    *word |= rank.wrapping_shr(dropped).wrapping_shl(place);
+                }
+            });
+        }
+        rest.extend((taken < *bits).then_some(ranks));
+    }
+    sort(&mut words, u64::BITS - position_bits - free_bits);
+    let row = |word: &u64| (word & !(u64::MAX << position_bits)) as usize;
+    if !rest.is_empty() {
+        let further = |word: u64| rest.iter().map(move |ranks| ranks[row(&word)]);
+        for ties in words.chunk_by_mut(|a, b| (a ^ b) >> position_bits == 0).filter(|ties| ties.len() > 1) {
+            ties.sort_by(|a, b| further(*a).cmp(further(*b)));
+        }
+    }
+    Some(words.iter().map(|word| row(word) as u32).collect())
+}
+
+fn bits_for(greatest: u64) -> u32 {
+    u64::BITS - greatest.leading_zeros()
+}
+
+/// A key that has NULLs is two: whether it is one, and then its value.
+fn add_ranks(column: &ArrayRef, key: &SortKey, all: &mut Vec<Ranks>) -> Option<()> {
+    let in_total_order = |value: f64| value.to_bits() as i64 ^ (value.to_bits() as i64 >> 63 & i64::MAX);
+    let numbers @ Numbers { least, greatest, .. } = match column.as_primitive_opt::<Float64Type>() {
+        Some(floats) => Numbers::of(&floats.unary::<_, Int64Type>(in_total_order))?,
+        None => Numbers::of(column)?,
+    };
+    let mut ranks = match key.descending {
+        true => numbers.map(move |value| greatest.wrapping_sub(value) as u64),
+        false => numbers.map(move |value| value.wrapping_sub(least) as u64),
+    };
+    if let Some(nulls) = &numbers.nulls {
+        (!nulls.inner()).set_indices().for_each(|row| ranks[row] = 0);
+        all.push((nulls.iter().map(|is_valid| u64::from(is_valid == key.nulls_first)).collect(), 1));
+    }
+    all.push((ranks, bits_for(greatest.abs_diff(least))));
+    Some(())
+}
+
+/// Words that agree in their top `key_bits` are in order already.
+fn sort(words: &mut Vec<u64>, key_bits: u32) {
+    if words.len() < RADIX_ROWS_MIN || key_bits == 0 {
+        return words.sort_unstable();
+    }
+    let digits = key_bits.div_ceil(DIGIT_BITS_MAX).min(DIGITS_MAX);
+    let digit_bits = key_bits.div_ceil(digits).min(DIGIT_BITS_MAX);
+    let (below, mut sorted) = (u64::BITS - digits * digit_bits, vec![0; words.len()]);
+    for shift in (below..u64::BITS).step_by(digit_bits as usize) {
+        let mask = ((1 << digit_bits) - 1) % (1 << DIGIT_BITS_MAX);
+        let (digit, mut starts) =
+            (|word: u64| word.wrapping_shr(shift) as usize & mask, [0u32; 1 << DIGIT_BITS_MAX]);
+        words.iter().for_each(|word| starts[digit(*word)] = starts[digit(*word)].wrapping_add(1));
+        starts[..=mask].iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+        let places = &mut sorted[..];
+        for word in words.iter() {
+            let place = &mut starts[digit(*word)];
+            places[*place as usize] = *word;
+            *place = place.wrapping_add(1);
+        }
+        std::mem::swap(words, &mut sorted);
+    }
+    if digits * digit_bits < key_bits {
+        words.chunk_by_mut(|a, b| (a ^ b) >> below == 0).for_each(<[u64]>::sort_unstable);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::Int64Array;
+    use arrow::row::{RowConverter, SortField};
+    use berth_types::hash::mix;
+
+    use super::*;
+
+    #[test]
+    fn rows_come_in_the_order_of_a_stable_sort_by_their_bytes() {
+        for seed in 0..300u64 {
+            let mut drawn = seed << 32;
+            let mut below = |count: u64| {
+                drawn += 1;
+                mix(drawn) % count
+            };
+            let (rows, mut columns, mut keys) =
+                ([2, 200, 3000][below(3) as usize], Vec::<ArrayRef>::new(), Vec::new());
+            for column in 0..=below(4) as usize {
+                let (count, stride) =
+                    ([1, 3, 500, u64::MAX][below(4) as usize], [1, 1, 1 << 20, 1 << 54][below(4) as usize]);
+                let values =
+                    (0..rows).map(|_| (below(count).wrapping_mul(stride) as i64).wrapping_sub(7)).collect();
+                let values = Int64Array::new(
+                    values,
+                    (below(3) == 0).then(|| (0..rows).map(|_| below(4) > 0).collect()),
+                );
+                columns.push(match below(4) {
+                    0 => Arc::new(values.unary::<_, Float64Type>(|bits| f64::from_bits(bits as u64))),
+                    _ => Arc::new(values),
+                });
+                keys.push(SortKey { column, descending: below(2) == 0, nulls_first: below(2) == 0 });
+            }
+            let field = |key: &SortKey| {
+                SortField::new_with_options(columns[key.column].data_type().clone(), key.options())
+            };
+            let bytes = RowConverter::new(keys.iter().map(field).collect())
+                .unwrap()
+                .convert_columns(&columns)
+                .unwrap();
+            let mut expected = Vec::from_iter(0..rows);
+            expected.sort_by_key(|row| bytes.row(*row as usize));
+            assert_eq!(positions(&columns, &keys), Some(expected), "seed {seed}");
+        }
+    }
+}
