@@ -6,6 +6,7 @@ use arrow::array::{ArrayRef, AsArray, Int32Array, RecordBatch, UInt32Array};
 use arrow::compute::SortOptions;
 use arrow::datatypes::{DataType, Float32Type, Float64Type};
 use arrow::row::{RowConverter, Rows, SortField};
+use berth_columns::{Numbers, bits, simd};
 use berth_types::{Error, HASH_PARTITIONS, Output, Partition, Result, SortColumn, hash};
 
 use crate::rows;
@@ -15,6 +16,8 @@ const WORD_BYTES: usize = size_of::<u64>();
 pub struct Router {
     output: Output,
     bounds: Bounds,
+    /// The [`ranks`] of the bounds, if they have any, and then the greatest number up to a power of two.
+    first_keys: Vec<i64>,
 }
 
 /// The least key of each range but the first, as a trie of bytes that compare as the keys do. Equal bounds leave empty
@@ -32,11 +35,54 @@ struct Bounds {
 impl Router {
     /// `sample` is read only for [`Output::Ranges`]. Its columns are the keys, and its order does not matter.
     pub fn new(output: &Output, sample: impl Iterator<Item = Result<RecordBatch>>) -> Result<Router> {
-        let bounds = match output {
-            Output::Ranges { order, .. } => Bounds::of(order, sample)?,
-            _ => Bounds::default(),
+        let mut sampled: Vec<(Box<[u8]>, Option<i64>)> = Vec::new();
+        if let Output::Ranges { order, .. } = output {
+            for batch in sample {
+                let batch = batch?;
+                let ranks = order.first().and_then(|key| ranks(key, batch.column(0))).unwrap_or_default();
+                let keys = comparable(order, batch.columns().iter())?;
+                sampled.extend(
+                    keys.iter().enumerate().map(|(at, key)| (key.data().into(), ranks.get(at).copied())),
+                );
+            }
+        }
+        sampled.sort_unstable();
+        let ranges = if sampled.is_empty() { 1 } else { HASH_PARTITIONS as usize };
+        let chosen = (1..ranges).map(|range| &sampled[range * sampled.len() / ranges]);
+        let bounds = Bounds::new(&Vec::from_iter(chosen.clone().map(|(key, _)| &**key)));
+        let mut first_keys = chosen.map(|(_, rank)| *rank).collect::<Option<Vec<_>>>().unwrap_or_default();
+        if !first_keys.is_empty() {
+            first_keys.resize(ranges.next_power_of_two(), i64::MAX);
+        }
+        Ok(Router { output: output.clone(), bounds, first_keys })
+    }
+
+    /// The first key decides, unless it ties with a bound's.
+    fn ranges(&self, order: &[SortColumn], batch: &RecordBatch) -> Result<Vec<Partition>> {
+        let keys = Vec::from_iter(order.iter().map(|key| batch.column(key.column).clone()));
+        let exactly = |keys: &[ArrayRef]| -> Result<Vec<Partition>> {
+            Ok(comparable(order, keys.iter())?.iter().map(|key| self.bounds.range_of(key.data())).collect())
         };
-        Ok(Router { output: output.clone(), bounds })
+        let Some(last) = self.first_keys.len().checked_sub(1) else { return exactly(&keys) };
+        let Some(ranks) = ranks(&order[0], &keys[0]) else { return exactly(&keys) };
+        let (mut ranges, mut ties) = (vec![0u32; ranks.len()], vec![false; ranks.len()]);
+        // A binary search, of which all rows take each step together.
+        simd!({
+            let bounds = &self.first_keys[..=last];
+            let bound = |at: u32| bounds[(at as usize).min(bounds.len() - 1)];
+            for step in (0..bounds.len().ilog2()).rev().map(|bit| 1 << bit) {
+                for (range, rank) in ranges.iter_mut().zip(&ranks) {
+                    *range |= std::hint::select_unpredictable(bound(*range | (step - 1)) < *rank, step, 0);
+                }
+            }
+            for ((ties, range), rank) in ties.iter_mut().zip(&ranges).zip(&ranks) {
+                *ties = bound(*range) == *rank;
+            }
+        });
+        let tied = UInt32Array::from(bits::positions(&bits::test(&ties, |ties| ties)));
+        let found = exactly(&arrow::compute::take_arrays(&keys, &tied, None).map_err(Error::internal)?)?;
+        tied.values().iter().zip(found).for_each(|(row, range)| ranges[*row as usize] = range);
+        Ok(ranges)
     }
 
     /// Makes a fragment plan's batch ready for its exchange.
@@ -48,9 +94,7 @@ impl Router {
                 Some(rows::hashes(batch, by)?.into_iter().map(|hash| hash::bucket(hash, *buckets)).collect())
             }
             Output::Ranges { order, number } => {
-                let keys = comparable(order, order.iter().map(|key| batch.column(key.column)))?;
-                let ranges: Vec<Partition> =
-                    keys.iter().map(|key| self.bounds.range_of(key.data())).collect();
+                let ranges = self.ranges(order, batch)?;
                 columns[*number] =
                     Arc::new(Int32Array::from_iter_values(ranges.iter().map(|range| *range as i32)));
                 Some(ranges)
@@ -63,17 +107,6 @@ impl Router {
 }
 
 impl Bounds {
-    fn of(order: &[SortColumn], sample: impl Iterator<Item = Result<RecordBatch>>) -> Result<Bounds> {
-        let mut sampled: Vec<Box<[u8]>> = Vec::new();
-        for batch in sample {
-            sampled.extend(comparable(order, batch?.columns().iter())?.iter().map(|key| key.data().into()));
-        }
-        sampled.sort_unstable();
-        let ranges = if sampled.is_empty() { 1 } else { HASH_PARTITIONS as usize };
-        let keys: Vec<&[u8]> = (1..ranges).map(|range| &*sampled[range * sampled.len() / ranges]).collect();
-        Ok(Bounds::new(&keys))
-    }
-
     /// `keys` are ascending, and none begins with another unless they are equal.
     fn new(keys: &[&[u8]]) -> Bounds {
         let (Some(least), Some(greatest)) = (keys.first(), keys.last()) else { return Bounds::default() };
@@ -104,6 +137,17 @@ impl Bounds {
             },
         }
     }
+}
+
+/// Numbers that never descend in the order of `key`, if it is an integer, a decimal or a time.
+fn ranks(key: &SortColumn, column: &ArrayRef) -> Option<Vec<i64>> {
+    let (numbers, flip) = (Numbers::of(column)?, -i64::from(key.is_descending));
+    let mut ranks = numbers.map(move |value| value ^ flip);
+    if let Some(nulls) = &numbers.nulls {
+        let of_null = if key.has_nulls_first { i64::MIN } else { i64::MAX };
+        (!nulls.inner()).set_indices().for_each(|row| ranks[row] = of_null);
+    }
+    Some(ranks)
 }
 
 fn word(bytes: &[u8]) -> u64 {
@@ -141,5 +185,39 @@ fn canonical(column: &ArrayRef) -> ArrayRef {
             Arc::new(column.as_primitive::<Float64Type>().unary::<_, Float64Type>(same))
         }
         _ => column.clone(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::Int64Array;
+
+    use super::*;
+
+    #[test]
+    fn the_first_key_leads_to_the_range_that_all_keys_do() {
+        for seed in 0..16u64 {
+            let batch = |salt: u64| {
+                let column = |salt: u64, count: u64| {
+                    let value = |row: u64| match hash::mix(seed << 32 | salt << 16 | row) {
+                        drawn if drawn % 100 < 3 => {
+                            [None, Some(i64::MIN), Some(i64::MAX)][drawn as usize % 100]
+                        }
+                        drawn => Some(((drawn >> 8) % count) as i64 - 9),
+                    };
+                    Arc::new(Int64Array::from_iter((0..5000).map(value))) as ArrayRef
+                };
+                let count = [1, 40, 9000, 1 << 50][seed as usize / 4];
+                rows::nameless(vec![column(salt, count), column(salt + 1, 50)], 5000).unwrap()
+            };
+            let key =
+                |column| SortColumn { column, is_descending: seed & 1 > 0, has_nulls_first: seed & 2 > 0 };
+            let order = vec![key(0), key(1)];
+            let output = Output::Ranges { order: order.clone(), number: 0 };
+            let mut router = Router::new(&output, [Ok(batch(0))].into_iter()).unwrap();
+            let quick = router.ranges(&order, &batch(2)).unwrap();
+            assert!(!std::mem::take(&mut router.first_keys).is_empty());
+            assert_eq!(quick, router.ranges(&order, &batch(2)).unwrap(), "seed {seed}");
+        }
     }
 }
