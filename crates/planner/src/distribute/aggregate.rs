@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use berth_sql::functions::aggregate::distinct_numerics::is_of_distinct;
 use datafusion::logical_expr::expr::AggregateFunctionParams;
 use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan};
 
@@ -62,6 +63,10 @@ impl Distributor<'_> {
             let added = self.in_phases(upper.clone(), joined, by);
             return self.compute(added, results);
         }
+        if let Some((finer, levels)) = self.arguments_once(&aggregate, &loose) {
+            let added = self.in_phases(Aggregate { calls: levels.above, ..aggregate }, finer, by);
+            return self.compute(added, &levels.results);
+        }
         self.in_phases(aggregate, loose, by)
     }
 
@@ -116,7 +121,8 @@ impl Distributor<'_> {
 
     pub(super) fn in_two_phases(&mut self, aggregate: Aggregate, input: Placed, by: Vec<Col>) -> Placed {
         let whole = Node::new(Op::Aggregate(aggregate.clone()), vec![input.tree.clone()]);
-        let lists = aggregate.calls.iter().filter(|(_, call)| listed(call).is_some()).count();
+        let lists =
+            aggregate.calls.iter().filter(|(_, call)| listed(call).is_some() || is_of_distinct(call)).count();
         let values = distinct_values(&aggregate, &input.tree) + lists as f64 * input.tree.rows();
         let combinations =
             aggregate.groups.iter().map(|group| input.tree.estimate.column(*group).domain).product::<f64>();

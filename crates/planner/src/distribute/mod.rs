@@ -21,6 +21,7 @@
 
 mod aggregate;
 mod cost;
+mod costly_distinct;
 mod distinct;
 mod eager;
 mod hot_side;

@@ -2,6 +2,8 @@
 
 use std::cmp::Ordering;
 
+use arrow::datatypes::i256;
+
 use super::{Rounding, first_group, quotient_scale, rounded_scale};
 
 /// It counts units of its last place.
@@ -51,6 +53,14 @@ fn divided(dividend: i128, divisor: i128, rounding: Rounding) -> Option<i128> {
         ((dividend - quotient.wrapping_mul(divisor)).unsigned_abs(), dividend.signum() * divisor.signum());
     let is_half = rest >= divisor.unsigned_abs() - rest;
     Some(quotient + if rest != 0 && rounding.goes_out(signum < 0, is_half) { signum } else { 0 })
+}
+
+/// The nearest whole number, where only the product needs 256 bits. `power` is positive.
+#[inline(never)]
+fn product_over(units: i128, power: i128, divisor: i128) -> Option<i128> {
+    let [size, power, by] = [units.checked_abs()?, power, divisor.checked_abs()?].map(i256::from_i128);
+    let nearest = size.wrapping_mul(power).wrapping_add(by >> 1u8).checked_div(by)?.to_i128()?;
+    Some(nearest * units.signum() * divisor.signum())
 }
 
 impl Small {
@@ -118,8 +128,12 @@ impl Small {
     pub fn over(self, divisor: Small) -> Option<Small> {
         let (own, others) = (i64::from(self.scale), i64::from(divisor.scale));
         let scale = quotient_scale(self.first_group(), divisor.first_group(), own.max(others));
-        let dividend = times(self.units, ten_to(scale - own + others)?)?;
-        Small::new(divided(dividend, divisor.units, Rounding::Nearest)?, scale)
+        let power = ten_to(scale - own + others)?;
+        let units = match times(self.units, power) {
+            Some(dividend) => divided(dividend, divisor.units, Rounding::Nearest),
+            None => product_over(self.units, power, divisor.units),
+        };
+        Small::new(units?, scale)
     }
 
     pub fn remainder(self, divisor: Small) -> Option<Small> {
@@ -155,9 +169,36 @@ impl Small {
 
     pub fn sqrt(self) -> Option<Small> {
         let scale = rounded_scale(2 * self.first_group().0 + 1, self.scale.into());
-        let square = self.units.checked_mul(ten_to(2 * scale - i64::from(self.scale))?)?;
-        let root = square.checked_isqrt()?;
-        Small::new(root + i128::from(square - root * root > root), scale)
+        self.sqrt_at(scale)
+    }
+
+    fn sqrt_at(self, scale: i64) -> Option<Small> {
+        let power = ten_to(2 * scale - i64::from(self.scale))?;
+        let square = i256::from_i128(self.units).wrapping_mul(i256::from_i128(power));
+        let mut root = Some((self.units as f64 * power as f64).sqrt()).filter(|root| *root < 1e26)? as i128;
+        // A float has the first 52 bits, and a step or two of Newton's method finds the others.
+        for _ in 0..4 {
+            let rest =
+                square.wrapping_sub(i256::from_i128(root).wrapping_mul(i256::from_i128(root))).to_i128()?;
+            if (0..=2 * root).contains(&rest) {
+                return Small::new(root + i128::from(rest > root), scale);
+            }
+            root += (rest as f64 / (2 * root) as f64).floor() as i128;
+        }
+        None
+    }
+
+    /// As [`Number::variance`](super::Number::variance).
+    pub fn variance(
+        count: Small,
+        sum: Small,
+        squares: Small,
+        is_of_sample: bool,
+        is_root: bool,
+    ) -> Option<Small> {
+        let spread = count.times(squares)?.plus(sum.times(sum)?.negated()?).filter(|it| it.units > 0)?;
+        let variance = spread.over(count.times(Small::whole(count.units - i128::from(is_of_sample)))?)?;
+        if is_root { variance.sqrt_at(variance.scale.into()) } else { Some(variance) }
     }
 
     #[inline]

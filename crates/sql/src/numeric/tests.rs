@@ -95,6 +95,10 @@ fn small_numbers_give_the_value_and_the_scale_that_any_do() {
             same(a.plus(b), x.plus(&y));
             same(a.times(b), x.times(&y));
             same(a.over(b), x.over(&y));
+            for (count, is_root) in [(1, true), (4, false), (7, true)] {
+                let quick = Small::variance(Small::whole(count), a, b, true, is_root);
+                quick.inspect(|_| same(quick, Ok(Number::variance(count, &x, &y, true, is_root).unwrap())));
+            }
             same(a.remainder(b), x.remainder(&y));
             assert!(a.compare(b).is_none_or(|order| order == x.cmp(&y)));
         }

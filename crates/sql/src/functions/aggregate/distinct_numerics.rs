@@ -13,7 +13,7 @@ use datafusion::error::Result;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::{AggregateOrderSensitivity, format_state_name};
 use datafusion::logical_expr::{
-    Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, GroupsAccumulator, Signature, Volatility,
+    Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, Expr, GroupsAccumulator, Signature, Volatility,
 };
 use datafusion::scalar::ScalarValue;
 use hashbrown::hash_table::{Entry, HashTable};
@@ -40,6 +40,11 @@ pub fn functions() -> impl Iterator<Item = Arc<AggregateUDF>> {
 /// What stands for the aggregate with this name, and DISTINCT.
 pub fn in_place_of(name: &str) -> Option<Arc<AggregateUDF>> {
     functions().find(|function| function.name().strip_suffix("_of_distinct") == Some(name))
+}
+
+/// Whether it calls one of these.
+pub fn is_of_distinct(call: &Expr) -> bool {
+    matches!(call, Expr::AggregateFunction(call) if call.func.inner().is::<OfDistinct>())
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -104,6 +109,7 @@ struct Sets {
     bytes: Vec<u8>,
 }
 
+const PIECE_ROWS: usize = 4096;
 const INLINE_BYTES_MAX: u32 = arrow::array::MAX_INLINE_VIEW_LEN;
 
 fn spread(hash: u32) -> u64 {
@@ -239,7 +245,6 @@ fn in_pieces(
     groups: impl Iterator<Item = usize>,
     mut each: impl FnMut(ArrayRef, &[usize]) -> Result<()>,
 ) -> Result<()> {
-    const PIECE_ROWS: usize = 4096;
     let lengths = groups.zip(lists.offsets().lengths());
     let mut groups = lengths.flat_map(|(group, length)| std::iter::repeat_n(group, length));
     for start in (lists.offsets()[0]..lists.offsets()[lists.len()]).step_by(PIECE_ROWS) {
@@ -282,9 +287,19 @@ impl GroupsAccumulator for Sets {
     }
 
     fn evaluate(&mut self, emit: EmitTo) -> Result<ArrayRef> {
-        let (lists, mut all) = (self.take_lists(emit)?, self.formula.groups_accumulator());
-        all.update_batch(&[lists.values().slice(0, 0)], &[], None, lists.len())?;
-        in_pieces(&lists, 0.., |values, groups| all.update_batch(&[values], groups, None, lists.len()))?;
+        if let EmitTo::First(count) = emit {
+            let (lists, mut first) = (Arc::new(self.take_lists(emit)?), Sets::new(self.formula));
+            GroupsAccumulator::merge_batch(&mut first, &[lists], &Vec::from_iter(0..count), count)?;
+            return GroupsAccumulator::evaluate(&mut first, EmitTo::All);
+        }
+        let (count, mut all) = (self.scales.len(), self.formula.groups_accumulator());
+        let (views, bytes, groups) = self.take_all()?;
+        let values = BinaryViewArray::try_new(views.into(), vec![bytes.into()], None)?;
+        for start in (0..=groups.len()).step_by(PIECE_ROWS) {
+            crate::bounds::meter::check()?;
+            let groups = Vec::from_iter(groups[start..].iter().take(PIECE_ROWS).map(|group| *group as usize));
+            all.update_batch(&[Arc::new(values.slice(start, groups.len()))], &groups, None, count)?;
+        }
         all.evaluate(EmitTo::All)
     }
 

@@ -96,6 +96,11 @@ impl Formula {
             else {
                 return Ok(None);
             };
+            let smalls = sum.small().zip(squares.small());
+            if let Some(found) = smalls.and_then(|(a, b)| Small::variance(count, a, b, is_of_sample, is_root))
+            {
+                return Ok(Some(Numeric::Small(found)));
+            }
             let variance = || {
                 Number::variance(count.units as u64, &sum.number(), &squares.number(), is_of_sample, is_root)
             };
@@ -183,7 +188,10 @@ impl Fold for Total {
             Some(sum) => (self.units, self.scale) = (sum.units, sum.scale),
             None => {
                 let rest = self.rest.get_or_insert_with(|| Box::new(Numeric::Small(Small::default())));
-                **rest = sum(&sum(rest, &Numeric::Small(own))?, &value)?;
+                **rest = match rest.wide().and_then(|rest| rest.plus(own.into())?.plus(value.wide()?)) {
+                    Some(sum) => sum.into(),
+                    None => sum(&sum(rest, &Numeric::Small(own))?, &value)?,
+                };
                 self.units = 0;
             }
         }
