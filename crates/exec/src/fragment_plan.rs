@@ -18,6 +18,7 @@ use crate::encoding::{DECODED_PARTS, FUNCTIONS, MESSAGES_SEEN};
 use crate::operators::{self, BatchStream, Operator};
 use crate::quantum::Quantum;
 use crate::run::{Batches, Partitions, Request, Run, StateSource};
+use crate::shared::Shared;
 use crate::steps::Step;
 use crate::waiting::Waiting;
 use crate::{Profile, QueryMemory};
@@ -37,12 +38,13 @@ pub struct RunContext {
 pub struct FragmentPlan {
     pub(crate) root: Arc<dyn Operator>,
     pub(crate) parts: usize,
+    pub(crate) shared: Option<Arc<Shared>>,
 }
 
 /// For the process that has built it.
 impl From<crate::Plan> for FragmentPlan {
     fn from(plan: crate::Plan) -> FragmentPlan {
-        FragmentPlan { root: plan.into_operator(), parts: 0 }
+        FragmentPlan { root: plan.into_operator(), parts: 0, shared: None }
     }
 }
 
@@ -63,7 +65,7 @@ impl FragmentPlan {
                 operators.push(operators::compile(step, inputs, &FUNCTIONS).map_err(error)?);
             }
             let root = operators.pop().expect("a plan has a step");
-            Ok(FragmentPlan { root, parts: steps.len() + DECODED_PARTS.get() - parts_before })
+            Ok(FragmentPlan { root, parts: steps.len() + DECODED_PARTS.get() - parts_before, shared: None })
         };
         contain(|| meter::folding(decode))
     }
@@ -71,6 +73,13 @@ impl FragmentPlan {
     /// About what it takes, without the values of its constants.
     pub fn structure_bytes(&self) -> usize {
         self.parts * PART_BYTES
+    }
+
+    /// The same plan, for runs of one query that are each given all the rows of the inputs that are `same`. A join's
+    /// table of those is built by the first run that needs it, and stays reserved until the copy is dropped.
+    pub fn sharing(&self, same: Vec<bool>) -> FragmentPlan {
+        let shared = same.contains(&true).then(|| Arc::new(Shared::new(same)));
+        FragmentPlan { root: self.root.clone(), parts: self.parts, shared }
     }
 
     /// The batches that `open` gives must have the right types; names and nullability are put on here.
@@ -100,6 +109,7 @@ impl FragmentPlan {
             open: Arc::new(move |request| open(request).map_ok(Rows::into).boxed()),
             partitions: partitions.map(Arc::new),
             states,
+            shared: self.shared.clone(),
             memory: context.memory.clone(),
             waiting: Waiting::default(),
             line: profile.map(Profile::first_line),

@@ -19,6 +19,7 @@ mod quantum;
 mod rows;
 mod run;
 mod session;
+mod shared;
 mod slicing;
 mod spill;
 mod steps;

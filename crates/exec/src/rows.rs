@@ -1,7 +1,7 @@
 //! What batches and chunks have in common, for the code that only cuts them to size and passes them on.
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
-use berth_columns::{Chunk, Coded, Column};
+use berth_columns::{Chunk, Coded, Column, Width, each_width};
 use berth_sql::bounds::sizes;
 
 /// A coded column with no longer entry is taken to have that one in every row.
@@ -52,11 +52,19 @@ impl Rows for Chunk {
             Column::Coded(coded @ Coded { entries, .. }) if !is_short(entries) => {
                 let widest = (entries.len() <= self.rows).then(|| sizes::widest_bytes(entries));
                 let short = widest.filter(|bytes| *bytes <= SHORT_ENTRY_BYTES_MAX);
-                short.map_or_else(|| long_bytes(&coded.to_arrow()), |bytes| bytes * self.rows)
+                short.map_or_else(|| coded_bytes(coded), |bytes| bytes * self.rows)
             }
             _ => 0,
         }
     }
+}
+
+/// Of text or bytes. A NULL may count as its entry.
+fn coded_bytes(Coded { codes, entries, .. }: &Coded) -> usize {
+    let views =
+        &entries.as_string_view_opt().map_or_else(|| entries.as_binary_view().views(), |it| it.views())[..];
+    let length = |code: u64| views[code as usize] as u32 as usize;
+    each_width!(codes, codes => codes.iter().map(|code| length(code.wide())).fold(0, usize::wrapping_add))
 }
 
 fn is_short(column: &ArrayRef) -> bool {

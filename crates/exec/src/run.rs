@@ -12,6 +12,7 @@ use futures::stream::BoxStream;
 
 use crate::memory::{QueryMemory, Share};
 use crate::profile::Line;
+use crate::shared::Shared;
 use crate::spill::SpillFile;
 use crate::waiting::Waiting;
 
@@ -63,6 +64,7 @@ pub(crate) struct Run {
     /// `None` if the inputs cannot be read in morsels.
     pub partitions: Option<Arc<Partitions>>,
     pub states: Option<Arc<StateSource>>,
+    pub shared: Option<Arc<Shared>>,
     pub memory: QueryMemory,
     pub waiting: Waiting,
     /// Where the operator that is given this is profiled, if it is.

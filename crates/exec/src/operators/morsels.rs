@@ -22,13 +22,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::datatypes::SchemaRef;
-use berth_columns::Chunk;
+use berth_columns::{Chunk, Grain};
 use berth_types::RuntimeFilter;
+use datafusion::error::Result;
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 
 use super::streams::generate;
-use super::{BatchStream, Operator, Run};
+use super::{BatchStream, ChunkStream, Operator, Run};
 use crate::Request;
+use crate::rows::Rows;
 
 /// The target for a morsel, over all its inputs. Starting the operator then takes little of its time.
 const MORSEL_ROWS: usize = 16 << 10;
@@ -50,6 +53,15 @@ impl Operator for Undivided {
     fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> BatchStream {
         self.0.clone().start(&Run { partitions: None, ..run.clone() }, runtime_filters)
     }
+
+    fn start_chunks(
+        self: Arc<Self>,
+        run: &Run,
+        filters: Vec<RuntimeFilter>,
+        grains: Vec<Grain>,
+    ) -> ChunkStream {
+        self.0.clone().start_chunks(&Run { partitions: None, ..run.clone() }, filters, grains)
+    }
 }
 
 /// `None` unless every input of `operator` is partitioned, and they are too large for one morsel.
@@ -58,18 +70,27 @@ pub(super) fn start(
     run: &Run,
     runtime_filters: &[RuntimeFilter],
 ) -> Option<BatchStream> {
+    let (own, runtime_filters) = (operator.clone(), runtime_filters.to_vec());
+    start_each(&**operator, run, move |run| own.clone().start(run, runtime_filters.clone()))
+}
+
+/// The same, for any way to `start` it.
+pub(super) fn start_each<R: Rows>(
+    operator: &dyn Operator,
+    run: &Run,
+    start: impl Fn(&Run) -> BoxStream<'static, Result<R>> + Send + 'static,
+) -> Option<BoxStream<'static, Result<R>>> {
     let partitions =
         run.partitions.as_ref().filter(|partitions| operator.reads_only(&partitions.partitioned))?;
     let (count, mut morsel) = (partitions.count, 0..partitions.in_first_morsel.max(1));
     if morsel.end >= count {
         return None;
     }
-    let (operator, run, runtime_filters) = (operator.clone(), run.clone(), runtime_filters.to_vec());
+    let run = run.clone();
     Some(generate(async move |output| {
         while !morsel.is_empty() {
             let rows_read = Arc::new(AtomicUsize::new(0));
-            let mut batches =
-                operator.clone().start(&over(&run, morsel.clone(), &rows_read), runtime_filters.clone());
+            let mut batches = start(&over(&run, morsel.clone(), &rows_read));
             while let Some(rows) = batches.try_next().await? {
                 output.give(rows).await;
             }

@@ -1,4 +1,4 @@
-//! Filters, projections and aggregates give the same answer, or the same error, whatever forms their columns come in.
+//! Filters, projections, joins and aggregates give the same answer, or the same error, whatever forms their columns come in.
 //!
 //! `BERTH_SEED` says the first seed.
 
@@ -30,6 +30,29 @@ const PARTS: &[(&str, &str)] = &[
          SELECT {key}, {key}, {key}, count(*) FROM t {where} GROUP BY 1, 2, 3; \
          SELECT s, h, {call} FROM t {where} GROUP BY CUBE (s, h)",
     ),
+    (
+        "joined",
+        "SELECT {label}, count(*), sum(amount), max(ratio), count({any}), min({any}) FROM {join} GROUP BY 1; \
+         SELECT {label}, date_trunc('{unit}', ts), count(j), count(f), sum(amount * h) FROM {join} GROUP BY 1, 2; \
+         SELECT u, count(f) FROM t WHERE {maybe_not} EXISTS (SELECT FROM t x WHERE x.b AND {same}) GROUP BY 1",
+    ),
+    (
+        "join",
+        "(SELECT k AS j, {dimension} j = h {also}; (SELECT v AS j, {dimension} j = v {also}; \
+         (SELECT s AS j, {dimension} j = u {also}; (SELECT p AS j, {dimension} j = p {also}; \
+         (SELECT d AS j, {dimension} j = d {also}; (SELECT ts AS j, {dimension} j = ts {also}",
+    ),
+    (
+        "dimension",
+        "min(u) AS label, max(p) AS amount, max(f) + 1 AS ratio FROM t {some} {repeats}) x {way} JOIN t ON",
+    ),
+    ("some", " ; WHERE h > 0; WHERE k = 1 AND v = 2"),
+    ("repeats", "GROUP BY 1; GROUP BY 1; GROUP BY 1, b"),
+    ("way", "INNER; LEFT; RIGHT; RIGHT; FULL"),
+    ("also", " ; ; AND amount > p; AND label = s"),
+    ("label", "label; label; amount; j; s; left(label, 2)"),
+    ("maybe_not", " ; NOT"),
+    ("same", "x.k = t.h; x.s = t.u; x.v = t.v AND x.s = t.s"),
     ("where", " ; WHERE {test}; WHERE {test} OR {test}"),
     ("call", "{total}; {total}; {total} FILTER (WHERE {test})"),
     (
@@ -110,11 +133,20 @@ async fn answer(
 
 #[tokio::test]
 async fn forms_make_no_difference() {
+    compare("{query}", CASES).await
+}
+
+#[tokio::test]
+async fn nor_do_they_to_a_join() {
+    compare("{joined}", CASES / 3).await
+}
+
+async fn compare(template: &str, cases: u64) {
     let first = std::env::var("BERTH_SEED").map_or(0, |seed| seed.parse().unwrap());
     let (mut answered, mut wrong) = (0, Vec::new());
-    for seed in first..first + CASES {
+    for seed in first..first + cases {
         let mut draws = Draws(seed << 32);
-        let sql = expanded("{query}", &mut draws);
+        let sql = expanded(template, &mut draws);
         println!("{seed}: {sql}");
         let (logical, mut read) = (common::lowered(&sql, "t", schema()).unwrap(), Vec::new());
         let plan = Plan::of_logical(&session().optimize(&logical).unwrap(), &mut |leaf| {
@@ -172,5 +204,5 @@ async fn forms_make_no_difference() {
         }
     }
     assert!(wrong.is_empty(), "\n{}", wrong.join("\n"));
-    assert!(answered > CASES * 3 / 4, "only {answered} have an answer");
+    assert!(answered > cases * 3 / 4, "only {answered} have an answer");
 }

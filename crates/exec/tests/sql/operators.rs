@@ -273,3 +273,23 @@ async fn grouping_sets_and_unnest() {
         agree(sql, &[SIZES, &[[20_000, 0, 900]]].concat()).await;
     }
 }
+
+#[tokio::test]
+async fn runs_that_share_a_build_side_read_it_once_and_free_it_together() {
+    let (context, _dir) = limited(1 << 30);
+    for (way, same, reads) in
+        [("RIGHT", [true, false], 4), ("LEFT", [true, false], 6), ("RIGHT", [false, true], 6)]
+    {
+        let sql =
+            format!("SELECT a.v, b.s FROM t a {way} JOIN t b ON a.k::float8 = b.k::float8 ORDER BY 1, 2");
+        let mut query = Query::plan(&sql).await.unwrap();
+        let expected = query.answer(&context).await;
+        (query.decoded, query.given) = (query.decoded.sharing(same.into()), Default::default());
+        for rows in futures::future::join_all([(); 3].map(|()| query.rows(&context, true))).await {
+            assert_eq!(rows.map(|rows| rows.join("; ")), expected);
+        }
+        assert_eq!(query.given.load(std::sync::atomic::Ordering::Relaxed), 4 * reads, "{sql}");
+        drop(query);
+        assert_eq!(context.memory.used_bytes(), 0);
+    }
+}

@@ -49,6 +49,8 @@ pub(super) struct Drivers {
     pub attempt: Arc<Attempt>,
     pub prepared: Arc<Prepared>,
     pub inputs: Arc<[LocalInput]>,
+    /// With the tables of joins that they have in common.
+    plan: berth_exec::FragmentPlan,
     is_only_driver: bool,
     partitions_in_first_morsel: usize,
     router: Arc<Router>,
@@ -78,11 +80,18 @@ pub(super) async fn run(
     let sample =
         inputs.last().into_iter().filter_map(LocalInput::rows).flat_map(|rows| rows.clone().read(None));
     let router = Arc::new(Router::new(&program.output, sample)?);
-    let drivers = |_beside_others| {
+    let runs_often = assignments.len() > 1 || !program.decomposable.is_empty();
+    let is_same = |(at, input): (usize, &Input)| {
+        runs_often && !input.is_partitioned() && program.decomposable.iter().all(|it| it.scan != at)
+    };
+    let drivers = |_beside_others: Option<_>| {
+        // Drivers that are short of memory free each table as soon as they can.
+        let same = program.inputs.iter().enumerate().map(|input| _beside_others.is_some() && is_same(input));
         Arc::new(Drivers {
             attempt: attempt.clone(),
             prepared: prepared.clone(),
             inputs: inputs.clone(),
+            plan: prepared.plan.sharing(same.collect()),
             is_only_driver: assignments.len() == 1,
             partitions_in_first_morsel,
             router: router.clone(),
@@ -149,7 +158,7 @@ impl Drivers {
     }
 
     async fn run(self: Arc<Self>, assignment: Assignment, sink: Option<Arc<Sink>>) -> Result<()> {
-        let Prepared { program, plan } = &*self.prepared;
+        let (program, plan) = (&self.prepared.program, &self.plan);
         let read_bytes = Arc::new(AtomicU64::new(0));
         let partitions = (assignment.skew_splits.is_empty()
             && assignment.whole.len() > self.partitions_in_first_morsel)

@@ -18,6 +18,7 @@ use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Int16Type, Int32Type, Int64Type, TimeUnit, TimestampMicrosecondType,
 };
 use arrow::row::{RowConverter, SortField};
+use berth_columns::{Column, simd};
 use berth_sql::bounds::sizes::{self, SLOT_BYTES};
 use berth_sql::functions::with_one_nan;
 use berth_types::{hash, same_bytes, text_hashes};
@@ -48,13 +49,18 @@ impl Keys {
         rows.num_rows() * size_of::<u64>() + keys.iter().map(|key| of_key(rows.column(*key))).sum::<usize>()
     }
 
-    pub fn of(rows: &RecordBatch, keys: &[usize], nulls_match: bool) -> Result<Keys> {
+    pub fn of(keys: impl IntoIterator<Item = Column>, rows: usize, nulls_match: bool) -> Result<Keys> {
         let (mut columns, mut further, mut texts, mut nulls) = (Vec::new(), Vec::new(), Vec::new(), None);
-        for key in keys.iter().map(|key| rows.column(*key)) {
-            let (mut word, mut high, mut text) = words(key)?;
-            let key_nulls = key.logical_nulls();
+        for key in keys {
+            let ((mut word, mut high, mut text), key_nulls) = match key {
+                Column::Numbers(key) if is_whole(&key.kind) => ((key.values().into(), None, None), key.nulls),
+                other => {
+                    let key = other.to_arrow();
+                    (words(&key)?, key.logical_nulls())
+                }
+            };
             if nulls_match {
-                let is_valid = key_nulls.unwrap_or_else(|| NullBuffer::new_valid(key.len()));
+                let is_valid = key_nulls.unwrap_or_else(|| NullBuffer::new_valid(rows));
                 for words in [Some(&mut word), high.as_mut()].into_iter().flatten() {
                     *words = words
                         .iter()
@@ -72,33 +78,42 @@ impl Keys {
             texts.extend(text);
         }
         columns.extend(further);
-        let seed = hash::seed();
-        let mut hashes: Vec<u64> = match columns.first() {
-            Some(first) => {
-                first.iter().map(|value| (*value as u64 ^ seed).wrapping_mul(MULTIPLIER)).collect()
-            }
-            None => vec![0; rows.num_rows()],
-        };
-        for column in columns.iter().skip(1) {
-            for (hash, value) in hashes.iter_mut().zip(column.iter()) {
+        let mut hashes = vec![hash::seed(); rows];
+        for column in &columns {
+            simd!(for (hash, value) in hashes.iter_mut().zip(&column[..]) {
                 *hash = (hash.rotate_left(32) ^ *value as u64).wrapping_mul(MULTIPLIER);
-            }
+            });
         }
         Ok(Keys { columns, texts, hashes, nulls })
     }
 
-    /// The greatest key less the least, if the key is one column.
-    pub fn span(&self) -> Option<u64> {
-        let [column] = &self.columns[..] else { return None };
-        Some(column.iter().max()?.abs_diff(*column.iter().min()?))
+    /// The least key and the greatest, if the key is one number.
+    pub fn ends(&self) -> Option<[i64; 2]> {
+        let ([column], []) = (&self.columns[..], &self.texts[..]) else { return None };
+        let first = *column.first()?;
+        Some(simd!({
+            let [mut least, mut greatest] = [first; 2];
+            for key in &column[..] {
+                (least, greatest) = (least.min(*key), greatest.max(*key));
+            }
+            [least, greatest]
+        }))
+    }
+
+    /// Whether keys with equal hashes are equal.
+    pub fn hashes_are_exact(&self) -> bool {
+        self.columns.len() <= 1 && self.texts.is_empty()
     }
 
     /// Keys that lie close together, as a dimension's do, then each have a slot to themselves. So a batch
     /// takes one round, and its rows stay in their order.
     pub fn hash_by_low_bits(&mut self, slots: usize) {
-        for (hash, key) in self.hashes.iter_mut().zip(self.columns[0].iter()) {
-            *hash = (*key as u64).rotate_right(slots.trailing_zeros());
-        }
+        simd!({
+            let bits = slots.trailing_zeros();
+            for (hash, key) in self.hashes.iter_mut().zip(&self.columns[0][..]) {
+                *hash = (*key as u64).rotate_right(bits);
+            }
+        })
     }
 }
 

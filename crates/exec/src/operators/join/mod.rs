@@ -36,46 +36,47 @@
 //!
 //! Where a key has many build rows, inequalities between the sides narrow them by a [sorted lookup](sorted).
 //!
+//! A build side that is the same for all the runs of an attempt is built by one of them, and [shared](crate::shared).
+//!
 //! The output is in no particular order.
 
+mod columns;
 mod keys;
+mod probe;
 mod sorted;
 mod spilled;
 mod table;
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch, UInt32Array, new_null_array};
-use arrow::buffer::BooleanBuffer;
+use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
-use arrow::datatypes::{DataType, Schema, SchemaRef};
+use arrow::datatypes::{DataType, SchemaRef};
+use berth_columns::{Chunk, Grain};
 use berth_sql::bounds::sizes::{self, SLOT_BYTES};
 use berth_types::{KeySet, RuntimeFilter, Test};
-use datafusion::common::cast::as_boolean_array;
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator as Comparison;
 use datafusion::physical_expr::expressions::BinaryExpr;
 use datafusion::physical_expr::split_conjunction;
 use futures::{StreamExt, TryStreamExt};
 
+use self::columns::{BUILD, BuildRows, Columns, PROBE};
 use self::keys::{Keys, whole_numbers};
-use self::sorted::{Bound, Limits, Sorted};
-use self::table::{JoinTable, Pairs, ProbeCursor, retain};
+use self::probe::Prober;
+use self::sorted::Bound;
+use self::table::JoinTable;
 use super::streams::{BATCH_ROWS, Output, Reader, generate};
 use super::{
-    BatchStream, Expr, Operator, Run, batch, buffered_bytes, column_of, compacted, decode, morsels, push_down,
+    BatchStream, ChunkStream, Expr, Operator, Run, buffered_bytes, column_of, compacted, decode, morsels,
+    push_down,
 };
 use crate::bounds::expansion::{batch_rows, portions};
-use crate::bounds::repetition::{take, test_pairs};
-use crate::encoding::{Functions, column_of_type};
+use crate::encoding::Functions;
 use crate::memory::Share;
-use crate::quantum::pause;
-use crate::steps::{self, JoinColumn, Preserved};
+use crate::steps::{self, Preserved};
+use crate::waiting::picked_bytes;
 
-const BUILD: usize = 0;
-const PROBE: usize = 1;
-/// In place of a side, for the column that says whether a row has a match.
-const MARK: usize = 2;
 /// Arrow's offsets and the table's links have 32 bits.
 const BUILD_BYTES_MAX: usize = i32::MAX as usize;
 
@@ -98,27 +99,18 @@ struct Side {
     preserves: Option<Preserved>,
 }
 
-/// Columns of both sides.
-struct Columns {
-    schema: SchemaRef,
-    /// A side, and a position in it.
-    sources: Vec<(usize, usize)>,
-}
-
 /// Rows of the build side, ready to be probed.
-struct Indexed<'a> {
-    join: &'a Join,
-    build: MarkedRows,
+struct Built {
+    rows: BuildRows,
     table: JoinTable,
-    sorted: Option<Sorted<'a>>,
+    /// For the probe side.
+    runtime_filters: Vec<RuntimeFilter>,
+    _held: Vec<Share>,
 }
 
-struct MarkedRows {
-    rows: RecordBatch,
-    /// Empty if the join has no use for it. Where a semi, anti or mark join preserves its build side, a probe row's
-    /// entry says instead that its search can stop.
-    has_match: Vec<bool>,
-}
+/// The first build side that any run has held whole, with the runtime filters that it was read through. The lock is
+/// held while one is built.
+type Shared = tokio::sync::Mutex<Option<(Vec<RuntimeFilter>, Option<Arc<Built>>)>>;
 
 pub(super) fn compile(
     step: &steps::Join,
@@ -159,33 +151,110 @@ impl Operator for Join {
     }
 
     fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> BatchStream {
-        morsels::start(&self, run, &runtime_filters).unwrap_or_else(|| {
-            let own = run.clone();
-            let rows = generate(async move |output| self.join(&own, &runtime_filters, &output).await);
-            portions(run.waiting.count_picked(rows)).boxed()
-        })
+        let schema = self.output.schema.clone();
+        portions(self.chunks(run, runtime_filters, None).map(move |rows| Ok(rows?.to_batch(&schema)?)))
+            .boxed()
+    }
+
+    fn start_chunks(
+        self: Arc<Self>,
+        run: &Run,
+        filters: Vec<RuntimeFilter>,
+        grains: Vec<Grain>,
+    ) -> ChunkStream {
+        portions(self.chunks(run, filters, Some(grains))).boxed()
     }
 }
 
 impl Join {
-    async fn join(&self, run: &Run, from_above: &[RuntimeFilter], output: &Output) -> Result<()> {
+    /// Without `grains`, the reader wants Arrow's form.
+    fn chunks(
+        self: Arc<Self>,
+        run: &Run,
+        filters: Vec<RuntimeFilter>,
+        grains: Option<Vec<Grain>>,
+    ) -> ChunkStream {
+        let join = self.clone();
+        let start = move |run: &Run| {
+            let (join, own, filters, grains) = (join.clone(), run.clone(), filters.clone(), grains.clone());
+            let rows =
+                generate(async move |output| join.join(&own, &filters, grains.as_deref(), &output).await);
+            let with_bytes = |rows: Chunk| {
+                let bytes = rows.columns.iter().map(picked_bytes).sum();
+                (rows, bytes)
+            };
+            run.waiting.count(rows.map_ok(with_bytes)).boxed()
+        };
+        morsels::start_each(&*self, run, start.clone()).unwrap_or_else(|| start(run))
+    }
+
+    async fn join(
+        &self,
+        run: &Run,
+        from_above: &[RuntimeFilter],
+        grains: Option<&[Grain]>,
+        output: &Output<Chunk>,
+    ) -> Result<()> {
         let [build, probe] = &self.sides;
-        let (mut input, mut share) = (
-            Reader::new(build.input.clone().start(run, self.runtime_filters_for(BUILD, from_above))),
-            run.share(),
-        );
-        let (rows, mut runtime_filters) =
-            (self.buffer(&mut input, &mut share).await?, self.runtime_filters_for(PROBE, from_above));
-        if input.has_more().await? {
-            return Box::pin(self.spill((rows, input), (run, runtime_filters), share, output)).await;
+        let [for_build, mut for_probe] =
+            [BUILD, PROBE].map(|side| self.runtime_filters_for(side, from_above));
+        let is_same = |all: &&Arc<crate::shared::Shared>| build.input.reads_only(&all.same_inputs);
+        let shared = run.shared.as_ref().filter(|_| build.preserves.is_none()).filter(is_same);
+        let mut shared = match shared {
+            Some(all) => Some(all.of::<Shared>(self).lock_owned().await),
+            None => None,
+        };
+        let found = shared.take_if(|shared| shared.is_some()).and_then(|shared| shared.clone());
+        let built = match found.filter(|(read_through, _)| are_same(read_through, &for_build)) {
+            Some((_, built)) => built,
+            None => {
+                let (mut input, mut share) =
+                    (Reader::new(build.input.clone().start(run, for_build.clone())), run.share());
+                let rows = self.buffer(&mut input, &mut share).await?;
+                if input.has_more().await? {
+                    drop(shared);
+                    return Box::pin(self.spill((rows, input), (run, for_probe), share, output)).await;
+                }
+                let built = self.index(rows, grains.is_some()).await?;
+                let built = built.map(|built| Arc::new(self.with_runtime_filters(built, share, run)));
+                shared.into_iter().for_each(|mut shared| *shared = Some((for_build.clone(), built.clone())));
+                built
+            }
+        };
+        let Some(built) = built else { return Ok(()) };
+        for_probe.extend(built.runtime_filters.iter().cloned());
+        let mut prober = Prober::new(self, built).await?;
+        prober
+            .probe_all(
+                probe.input.clone().start_chunks(run, for_probe, self.probe_grains(grains)),
+                None,
+                output,
+            )
+            .await
+    }
+
+    fn probe_grains(&self, of_output: Option<&[Grain]>) -> Vec<Grain> {
+        let Side { input, keys, .. } = &self.sides[PROBE];
+        let mut grains = vec![Grain::Presence; input.schema().fields().len()];
+        for (at, (_, column)) in
+            self.output.sources.iter().enumerate().filter(|(_, source)| source.0 == PROBE)
+        {
+            grains[*column] = grains[*column].min(of_output.map_or(Grain::Exact, |wanted| wanted[at]));
         }
-        let Some(mut indexed) = self.index(rows).await? else { return Ok(()) };
-        let mut filters_share = run.share();
+        let tested = self.condition.iter().flat_map(|(_, columns)| &columns.sources);
+        let tested = tested.filter(|(side, _)| *side == PROBE).map(|(_, column)| column);
+        keys.iter().chain(tested).for_each(|column| grains[*column] = Grain::Exact);
+        grains
+    }
+
+    /// `share` has its rows and its table.
+    fn with_runtime_filters(&self, built: Built, share: Share, run: &Run) -> Built {
+        let (mut runtime_filters, mut filters_share) = (Vec::new(), run.share());
         if self.needs_match() {
-            runtime_filters.extend(self.key_filters(&indexed.table.keys, &mut filters_share));
-            runtime_filters.extend(self.range_filters(&indexed.build.rows));
+            runtime_filters.extend(self.key_filters(&built.table.keys, &mut filters_share));
+            runtime_filters.extend(self.range_filters(&built.rows.rows));
         }
-        indexed.probe_all(probe.input.clone().start(run, runtime_filters), None, output).await
+        Built { runtime_filters, _held: vec![share, filters_share], ..built }
     }
 
     /// Whether a probe row without a match leaves no trace.
@@ -236,27 +305,17 @@ impl Join {
     }
 
     /// `None` if the join can give nothing with these build rows.
-    async fn index(&self, mut batches: Vec<RecordBatch>) -> Result<Option<Indexed<'_>>> {
+    async fn index(&self, mut batches: Vec<RecordBatch>, keeps_forms: bool) -> Result<Option<Built>> {
         let rows = match batches.len() {
             0 if self.needs_match() => return Ok(None),
             1 => batches.swap_remove(0),
             _ => concat_batches(self.sides[BUILD].input.schema(), &std::mem::take(&mut batches))?,
         };
-        let table = JoinTable::build(self.keys_of(BUILD, &rows)?).await;
-        let sorted = match &self.condition {
-            Some((_, columns)) => Sorted::new(&self.bounds, columns, &rows, &table).await?,
-            None => None,
-        };
-        Ok(Some(Indexed {
-            sorted,
-            join: self,
-            build: MarkedRows::new(rows, self.sides[BUILD].preserves.is_some()),
-            table,
-        }))
-    }
-
-    fn keys_of(&self, side: usize, rows: &RecordBatch) -> Result<Keys> {
-        Keys::of(rows, &self.sides[side].keys, self.nulls_match)
+        let keys =
+            self.sides[BUILD].keys.iter().map(|key| berth_columns::Column::Plain(rows.column(*key).clone()));
+        let table = JoinTable::build(Keys::of(keys, rows.num_rows(), self.nulls_match)?).await;
+        let rows = BuildRows::new(rows, keeps_forms);
+        Ok(Some(Built { rows, table, runtime_filters: Vec::new(), _held: Vec::new() }))
     }
 
     /// For each key of a plain type, a filter that passes the `build` side's values, if memory allows.
@@ -307,193 +366,15 @@ impl Join {
             (source == side && self.sides[1 - side].preserves.is_none()).then_some(column)
         })
     }
-
-    /// The output for the preserved rows of `side` in `range`, if there are any.
-    fn preserved(
-        &self,
-        side: usize,
-        matched: &MarkedRows,
-        range: std::ops::Range<usize>,
-    ) -> Result<Option<RecordBatch>> {
-        let Some(wanted) = self.sides[side].preserves else { return Ok(None) };
-        let (mut rows, mut count) = (vec![0; range.len()], 0);
-        let marks = &matched.has_match[range.clone()];
-        let (is_all, wanted) = (wanted == Preserved::AllMarked, wanted == Preserved::Matched);
-        for row in range {
-            rows[count] = row as u32;
-            count += usize::from(is_all | (matched.has_match[row] == wanted));
-        }
-        rows.truncate(count);
-        let mut picks = [None, None];
-        picks[side] = Some((&matched.rows, rows));
-        (count > 0).then(|| self.output.gather(picks, marks, count)).transpose()
-    }
 }
 
-impl MarkedRows {
-    fn new(rows: RecordBatch, is_marked: bool) -> MarkedRows {
-        MarkedRows { has_match: vec![false; if is_marked { rows.num_rows() } else { 0 }], rows }
-    }
-
-    fn mark(&mut self, rows: &[u32]) {
-        if !self.has_match.is_empty() {
-            let has_match = &mut self.has_match[..];
-            rows.iter().for_each(|row| has_match[*row as usize] = true);
-        }
-    }
-}
-
-impl Columns {
-    fn new(columns: &[JoinColumn], inputs: &[Arc<dyn Operator>; 2]) -> Columns {
-        let source = |column: &JoinColumn| match *column {
-            JoinColumn::Build(at) => (BUILD, at),
-            JoinColumn::Probe(at) => (PROBE, at),
-            JoinColumn::Mark => (MARK, 0),
-        };
-        let sources: Vec<_> = columns.iter().map(source).collect();
-        let field = |(side, at): &(usize, usize)| match inputs.get(*side) {
-            Some(input) => input.schema().fields()[*at].clone(),
-            None => column_of_type(DataType::Boolean),
-        };
-        Columns { schema: Arc::new(Schema::new(sources.iter().map(field).collect::<Vec<_>>())), sources }
-    }
-
-    fn swapped(&self) -> Columns {
-        let sources = self.sources.iter().map(|(side, at)| ([PROBE, BUILD, MARK][*side], *at));
-        Columns { schema: self.schema.clone(), sources: sources.collect() }
-    }
-
-    /// `count` picked rows of each side. A side without any is all NULL.
-    fn gather(
-        &self,
-        picks: [Option<(&RecordBatch, Vec<u32>)>; 2],
-        marks: &[bool],
-        count: usize,
-    ) -> Result<RecordBatch> {
-        let picks = picks.map(|side| {
-            let (rows, picked) = side?;
-            let is_whole =
-                picked.len() == rows.num_rows() && picked.iter().zip(0..).all(|(row, place)| *row == place);
-            Some((rows, (!is_whole).then(|| UInt32Array::from(picked))))
-        });
-        let columns =
-            self.sources.iter().zip(self.schema.fields()).map(|((side, column), field)| {
-                match picks.get(*side) {
-                    Some(Some((rows, None))) => Ok(rows.column(*column).clone()),
-                    Some(Some((rows, Some(picked)))) => take(rows.column(*column), picked),
-                    Some(None) => Ok(new_null_array(field.data_type(), count)),
-                    None => Ok(Arc::new(BooleanArray::from(marks.to_vec())) as _),
-                }
-            });
-        batch(&self.schema, columns.collect::<Result<Vec<ArrayRef>>>()?, count)
-    }
-
-    fn of_pairs(&self, sides: [&MarkedRows; 2], [build, probe]: Pairs) -> Result<RecordBatch> {
-        let count = build.len();
-        self.gather([Some((&sides[BUILD].rows, build)), Some((&sides[PROBE].rows, probe))], &[], count)
-    }
-}
-
-impl Indexed<'_> {
-    /// Where the build side comes in chunks, `chunked` has the marks that earlier ones left on each probe batch, and
-    /// whether this is the last.
-    async fn probe_all(
-        &mut self,
-        mut input: BatchStream,
-        mut chunked: Option<(&mut Vec<BooleanBuffer>, bool)>,
-        output: &Output,
-    ) -> Result<()> {
-        let (join, mut position) = (self.join, 0);
-        let is_preserved = join.sides[PROBE].preserves.is_some();
-        while let Some(rows) = input.try_next().await? {
-            let mut cursor = self.table.probe(join.keys_of(PROBE, &rows)?);
-            let limits = match &self.sorted {
-                Some(sorted) => sorted.search(&self.table, &rows, &mut cursor)?,
-                None => None,
-            };
-            let mut probe = MarkedRows::new(rows, is_preserved || !join.emits_pairs);
-            let earlier = chunked.as_ref().and_then(|(marks, _)| marks.get(position));
-            earlier
-                .into_iter()
-                .flat_map(BooleanBuffer::set_indices)
-                .for_each(|row| probe.has_match[row] = true);
-            while !cursor.is_over() {
-                match self.advance(&mut probe, &mut cursor, limits.as_ref())? {
-                    Some(pairs) => output.give(pairs).await,
-                    None => pause().await,
-                }
-            }
-            match &mut chunked {
-                Some((marks, false)) if is_preserved && position == marks.len() => {
-                    marks.push(probe.has_match.into())
-                }
-                Some((marks, false)) if is_preserved => marks[position] = probe.has_match.into(),
-                _ if let Some(rows) = join.preserved(PROBE, &probe, 0..probe.has_match.len())? => {
-                    output.give(rows).await
-                }
-                _ => {}
-            }
-            position += 1;
-        }
-        drop(input);
-        for start in (0..self.build.has_match.len()).step_by(BATCH_ROWS) {
-            match join.preserved(
-                BUILD,
-                &self.build,
-                start..self.build.has_match.len().min(start + BATCH_ROWS),
-            )? {
-                Some(rows) => output.give(rows).await,
-                None => pause().await,
-            }
-        }
-        Ok(())
-    }
-
-    /// A bounded amount of work on the batch that is being probed.
-    fn advance(
-        &mut self,
-        probe: &mut MarkedRows,
-        cursor: &mut ProbeCursor,
-        limits: Option<&Limits>,
-    ) -> Result<Option<RecordBatch>> {
-        let only_marks_build = !self.join.emits_pairs && self.join.sides[BUILD].preserves.is_some();
-        let mut pairs = match only_marks_build && self.join.condition.is_some() {
-            _ if let Some((sorted, limits)) = self.sorted.as_mut().zip(limits) => {
-                let done = if only_marks_build { &self.build.has_match[..] } else { &[] };
-                sorted.advance((&self.table, done), (cursor, limits), self.join.pairs_max)
-            }
-            true => self.table.advance_past(&self.build.has_match, cursor, self.join.pairs_max),
-            false => self.table.advance(cursor, self.join.pairs_max),
-        };
-        if let Some((condition, columns)) = self.join.condition.as_ref().filter(|_| !pairs[BUILD].is_empty())
-        {
-            let passes =
-                test_pairs(condition.as_ref(), &columns.of_pairs([&self.build, probe], pairs.clone())?)?;
-            let passes =
-                if passes.data_type().is_null() { return Ok(None) } else { as_boolean_array(&passes)? };
-            retain(&mut pairs, |pair, _, _| passes.is_valid(pair) && passes.value(pair));
-        }
-        if self.join.emits_pairs {
-            self.build.mark(&pairs[BUILD]);
-            probe.mark(&pairs[PROBE]);
-            return (!pairs[BUILD].is_empty())
-                .then(|| self.join.output.of_pairs([&self.build, probe], pairs))
-                .transpose();
-        }
-        // A semi or anti join need not find every pair, of which a repeated key has very many.
-        if !only_marks_build {
-            probe.mark(&pairs[PROBE]);
-        } else if self.join.condition.is_some() {
-            self.build.mark(&pairs[BUILD]);
-            return Ok(None);
-        } else {
-            // A probe row that finds a marked build row can stop: an earlier one with its key marks them all.
-            let (has_match, is_done) = (&mut self.build.has_match[..], &mut probe.has_match[..]);
-            for (build_row, probe_row) in pairs[BUILD].iter().zip(&pairs[PROBE]) {
-                is_done[*probe_row as usize] |= std::mem::replace(&mut has_match[*build_row as usize], true);
-            }
-        }
-        cursor.retire(&probe.has_match);
-        Ok(None)
-    }
+/// Whether they surely pass the same rows. Those of a shared build side do.
+fn are_same(a: &[RuntimeFilter], b: &[RuntimeFilter]) -> bool {
+    let is_same = |(a, b): (&RuntimeFilter, &RuntimeFilter)| match (&a.test, &b.test) {
+        _ if a.column != b.column => false,
+        (Test::Among(a), Test::Among(b)) => Arc::ptr_eq(a, b),
+        (Test::Between(a), Test::Between(b)) => a == b,
+        _ => false,
+    };
+    a.len() == b.len() && a.iter().zip(b).all(is_same)
 }

@@ -19,6 +19,7 @@
 use arrow::array::{Array, ArrayRef, RecordBatch};
 use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, Rows, SortField};
+use berth_columns::Chunk;
 use berth_sql::functions::with_one_nan;
 use datafusion::common::utils::normalize_float_zero;
 use datafusion::error::Result;
@@ -28,9 +29,9 @@ use datafusion::physical_expr::split_conjunction;
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 
+use super::columns::{BUILD, Columns, PROBE};
 use super::keys::{is_whole, whole_numbers};
 use super::table::{JoinTable, Pairs, ProbeCursor, ROWS_BETWEEN_PAUSES};
-use super::{BUILD, Columns, PROBE};
 use crate::operators::{Expr, buffered_bytes, evaluate};
 use crate::quantum::pause;
 
@@ -127,11 +128,9 @@ impl Bound {
     }
 
     /// `None` if the operand fails for some row. That may be one that is in no pair, so it is for the condition to say.
-    fn values(&self, side: usize, rows: &RecordBatch, columns: &Columns) -> Option<ArrayRef> {
-        let mut picks = [None, None];
-        picks[side] = Some((rows, Vec::from_iter(0..rows.num_rows() as u32)));
-        let values =
-            evaluate(&self.operands[side], &columns.gather(picks, &[], rows.num_rows()).ok()?).ok()?;
+    fn values(&self, side: usize, rows: &Chunk, columns: &Columns) -> Option<ArrayRef> {
+        let rows = columns.of_side(side, rows.rows, |at| rows.columns[at].to_arrow()).ok()?;
+        let values = evaluate(&self.operands[side], &rows).ok()?;
         Some(with_one_nan(normalize_float_zero(&values)))
     }
 }
@@ -188,7 +187,7 @@ impl<'a> Sorted<'a> {
         }
         let (mut scales, mut ranks) = (Vec::new(), [Vec::new(), Vec::new()]);
         for (bound, ranks) in bounds.iter().zip(&mut ranks) {
-            let Some(values) = bound.values(BUILD, build, columns) else { return Ok(None) };
+            let Some(values) = bound.values(BUILD, &build.clone().into(), columns) else { return Ok(None) };
             let scale = Scale::new(bound, &values).await?;
             for start in (0..values.len()).step_by(ROWS_BETWEEN_PAUSES) {
                 let some = values.slice(start, ROWS_BETWEEN_PAUSES.min(values.len() - start));
@@ -221,7 +220,7 @@ impl<'a> Sorted<'a> {
     pub fn search(
         &self,
         table: &JoinTable,
-        probe: &RecordBatch,
+        probe: &Chunk,
         cursor: &mut ProbeCursor,
     ) -> Result<Option<Limits>> {
         let mut limits = Vec::new();
@@ -229,7 +228,7 @@ impl<'a> Sorted<'a> {
             let Some(values) = scale.bound.values(PROBE, probe, self.columns) else { return Ok(None) };
             limits.push(scale.numbers(PROBE, &values)?);
         }
-        let mut found = vec![(0, 0); probe.num_rows()];
+        let mut found = vec![(0, 0); probe.rows];
         for (row, end) in &mut cursor.walking {
             let (row, slot) = (*row as usize, table.slot(cursor.keys.hashes[*row as usize]));
             let (start, first) = (self.starts[slot], limits[0][row]);

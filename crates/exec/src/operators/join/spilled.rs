@@ -4,7 +4,7 @@
 //! itself. Their sizes are known by now, so the smaller of the two is the build side.
 //!
 //! If even that does not fit, the pair is partitioned again. But all rows of one key stay together. So a pair that has
-//! hardly shrunk is *hot*: its build side is taken a chunk at a time, and its probe side is read once for each chunk.
+//! hardly shrunk is *hot*: its build side is taken a part at a time, and its probe side is read once for each part.
 //!
 //! ```text
 //!  build   ███████████████████ 7 7 7 7 7 7 7 7         a hot key on one side only: the sides change places
@@ -12,10 +12,14 @@
 //! ```
 
 use arrow::array::RecordBatch;
+use berth_columns::Chunk;
 use berth_types::RuntimeFilter;
 use datafusion::error::Result;
+use futures::{StreamExt, TryStreamExt};
 
-use super::{BUILD, Join, PROBE};
+use super::Join;
+use super::columns::{BUILD, PROBE};
+use super::probe::Prober;
 use crate::memory::Share;
 use crate::operators::Run;
 use crate::operators::partitioner::Partitioner;
@@ -36,7 +40,7 @@ impl Join {
         (first, mut rest): (Vec<RecordBatch>, Reader),
         (run, runtime_filters): (&Run, Vec<RuntimeFilter>),
         mut share: Share,
-        output: &Output,
+        output: &Output<Chunk>,
     ) -> Result<()> {
         let build = self.partition(BUILD, (first, &mut rest), 0, run, &mut share).await?;
         let mut probe = Reader::new(self.sides[PROBE].input.clone().start(run, runtime_filters));
@@ -47,9 +51,9 @@ impl Join {
             let (join, [build, probe]) =
                 if is_swapped { (&swapped, [&sides[1], &sides[0]]) } else { (self, sides.each_ref()) };
             let (mut rest, mut marks) = (Reader::new(build.read()), Vec::new());
-            let mut chunk = join.buffer(&mut rest, &mut share).await?;
+            let mut part = join.buffer(&mut rest, &mut share).await?;
             if rest.has_more().await? && !is_hot {
-                let build = join.partition(BUILD, (chunk, &mut rest), level, run, &mut share).await?;
+                let build = join.partition(BUILD, (part, &mut rest), level, run, &mut share).await?;
                 let probe = join
                     .partition(PROBE, (Vec::new(), &mut Reader::new(probe.read())), level, run, &mut share)
                     .await?;
@@ -58,13 +62,15 @@ impl Join {
             }
             loop {
                 let is_last = !rest.has_more().await?;
-                if let Some(mut table) = join.index(chunk).await? {
-                    table.probe_all(probe.read(), Some((&mut marks, is_last)), output).await?;
+                if let Some(built) = join.index(part, false).await? {
+                    let (mut prober, rows) =
+                        (Prober::new(join, built.into()).await?, probe.read().map_ok(Chunk::from));
+                    prober.probe_all(rows.boxed(), Some((&mut marks, is_last)), output).await?;
                 }
                 if is_last {
                     break;
                 }
-                chunk = join.buffer(&mut rest, &mut share).await?;
+                part = join.buffer(&mut rest, &mut share).await?;
             }
         }
         Ok(())

@@ -13,9 +13,16 @@
 //! depends on another or branches on the data, so the processor overlaps their cache misses, and a round finds no
 //! more pairs than the batch has rows. Rounds compare only hashes, and the pairs' keys are compared afterwards.
 //!
+//! Where one partner is all that a row can have or needs, it is *looked up* instead: it stops at its first match, and the
+//! links of a whole batch are fetched in vectors. If the keys are *dense*, a key's low bits are its slot, and one that is
+//! within their range needs no comparison.
+//!
 //! Invariant: a row with a NULL key is in no chain and follows none, so it matches nothing.
 
-use super::keys::{Keys, same_text};
+use arrow::buffer::NullBuffer;
+use berth_columns::{Numbers, bits, simd};
+
+use super::keys::{Keys, is_whole, same_text};
 use crate::quantum::pause;
 
 /// Mostly empty, so that a row without a match is seldom compared with anything.
@@ -27,7 +34,10 @@ pub(super) struct JoinTable {
     pub keys: Keys,
     first: Vec<u32>,
     next: Vec<u32>,
-    is_dense: bool,
+    /// The least key and the greatest, if they are dense.
+    dense: Option<[i64; 2]>,
+    /// Whether no two rows have one hash.
+    is_unique: bool,
 }
 
 /// How far one probe batch has got along its chains.
@@ -50,13 +60,16 @@ impl JoinTable {
     /// There must be fewer than `u32::MAX` rows. Those with a NULL key are in no chain.
     pub async fn build(mut keys: Keys) -> JoinTable {
         let rows = keys.hashes.len();
-        let is_dense = keys.span().is_some_and(|span| span < slots(rows) as u64);
-        if is_dense {
+        let dense = keys.ends().filter(|[least, greatest]| greatest.abs_diff(*least) < slots(rows) as u64);
+        if dense.is_some() {
             keys.hash_by_low_bits(slots(rows));
         }
-        let mut table = JoinTable { keys, first: vec![0; slots(rows)], next: vec![0; rows], is_dense };
+        let mut table =
+            JoinTable { keys, first: vec![0; slots(rows)], next: vec![0; rows], dense, is_unique: true };
         for start in (0..rows).step_by(ROWS_BETWEEN_PAUSES) {
-            table.link(start..rows.min(start + ROWS_BETWEEN_PAUSES));
+            let rows = start..rows.min(start + ROWS_BETWEEN_PAUSES);
+            table.link(rows.clone());
+            table.is_unique = table.is_unique && table.are_new(rows);
             pause().await;
         }
         table
@@ -70,6 +83,96 @@ impl JoinTable {
         }
     }
 
+    /// Whether it is quick to see that none of `rows` has the hash of an earlier row.
+    fn are_new(&self, rows: std::ops::Range<usize>) -> bool {
+        let hashes = &self.keys.hashes;
+        bits::test(&self.next[rows.clone()], |link| link != 0).set_indices().all(|at| {
+            let row = rows.start + at;
+            let mut earlier = self.chain(self.next[row]).enumerate();
+            earlier.all(|(steps, other)| steps < LONG_CHAIN && hashes[other as usize] != hashes[row])
+        })
+    }
+
+    fn chain(&self, link: u32) -> impl Iterator<Item = u32> + Send {
+        std::iter::successors(link.checked_sub(1), |row| self.next[*row as usize].checked_sub(1))
+    }
+
+    pub fn can_look_up(&self, any_match_will_do: bool) -> bool {
+        self.is_unique || any_match_will_do && self.keys.hashes_are_exact()
+    }
+
+    /// For each of `keys`, the link of a row that has it, or zero. See [`Self::can_look_up`].
+    pub fn look_up(&self, keys: Keys) -> Vec<u32> {
+        let mut links = vec![0; keys.hashes.len()];
+        let Some(last_row) = self.next.len().checked_sub(1) else { return links };
+        if let Some(link_of) = self.dense_links() {
+            simd!({
+                let link_of = { link_of };
+                for (link, key) in links.iter_mut().zip(&keys.columns[0][..]) {
+                    *link = link_of(*key);
+                }
+            });
+            return without_nulls(links, &keys.nulls);
+        }
+        let mut differs = vec![false; links.len()];
+        simd!({
+            let (first, hashes, shift) = (&self.first[..], &self.keys.hashes[..=last_row], self.shift());
+            let last_slot = first.len().checked_sub(1).expect("it has slots");
+            for (link, hash) in links.iter_mut().zip(&keys.hashes) {
+                *link = first[(hash.wrapping_shr(shift) as usize).min(last_slot)];
+            }
+            for ((differs, link), hash) in differs.iter_mut().zip(&links).zip(&keys.hashes) {
+                *differs = (*link != 0) & (hashes[(link.wrapping_sub(1) as usize).min(last_row)] != *hash);
+            }
+        });
+        let mut walking = bits::positions(&bits::test(&differs, |differs| differs));
+        while !walking.is_empty() {
+            let mut still = 0usize;
+            for at in 0..walking.len() {
+                let row = walking[at] as usize;
+                let link = self.next[links[row] as usize - 1];
+                let hash = self.keys.hashes[(link.wrapping_sub(1) as usize).min(last_row)];
+                (links[row], walking[still]) = (link, row as u32);
+                still += usize::from((link != 0) & (hash != keys.hashes[row]));
+            }
+            walking.truncate(still);
+        }
+        // The hash is one-to-one in the last column, so if hashes and all other columns are equal, it is too.
+        for (build, probing) in self.keys.columns.iter().zip(&keys.columns).rev().skip(1) {
+            simd!({
+                let build = &build[..=last_row];
+                for (link, word) in links.iter_mut().zip(&probing[..]) {
+                    let is_equal = build[(link.wrapping_sub(1) as usize).min(build.len() - 1)] == *word;
+                    *link = std::hint::select_unpredictable(is_equal, *link, 0);
+                }
+            });
+        }
+        for (build, probing) in self.keys.texts.iter().zip(&keys.texts) {
+            for (row, link) in links.iter_mut().enumerate() {
+                if *link != 0 && !same_text(build, *link as usize - 1, probing, row) {
+                    *link = 0;
+                }
+            }
+        }
+        without_nulls(links, &keys.nulls)
+    }
+
+    /// The same without widening or hashing them, if the keys are dense.
+    pub fn look_up_narrow(&self, keys: &Numbers) -> Option<Vec<u32>> {
+        let link_of = self.dense_links().filter(|_| is_whole(&keys.kind))?;
+        Some(without_nulls(keys.map(link_of), &keys.nulls))
+    }
+
+    #[inline(always)]
+    fn dense_links(&self) -> Option<impl Fn(i64) -> u32 + Copy> {
+        let ([least, greatest], first) = (self.dense?, &self.first[..]);
+        let span = greatest.abs_diff(least);
+        Some(move |key: i64| {
+            let link = first.get(key as usize & first.len().wrapping_sub(1)).copied().unwrap_or(0);
+            std::hint::select_unpredictable(key.wrapping_sub(least) as u64 <= span, link, 0)
+        })
+    }
+
     fn shift(&self) -> u32 {
         u64::BITS - self.first.len().trailing_zeros()
     }
@@ -80,12 +183,11 @@ impl JoinTable {
 
     /// The rows of each slot.
     pub fn chains(&self) -> impl Iterator<Item = impl Iterator<Item = u32> + Send> + Send {
-        let after = |row: &u32| self.next[*row as usize].checked_sub(1);
-        self.first.iter().map(move |link| std::iter::successors(link.checked_sub(1), after))
+        self.first.iter().map(|link| self.chain(*link))
     }
 
     pub fn probe(&self, mut keys: Keys) -> ProbeCursor {
-        if self.is_dense {
+        if self.dense.is_some() {
             keys.hash_by_low_bits(self.first.len());
         }
         let (mut walking, mut count, shift) = (vec![(0, 0); keys.hashes.len()], 0, self.shift());
@@ -182,6 +284,13 @@ impl ProbeCursor {
     }
 }
 
+pub(super) fn without_nulls(mut links: Vec<u32>, nulls: &Option<NullBuffer>) -> Vec<u32> {
+    if let Some(nulls) = nulls {
+        (!nulls.inner()).set_indices().for_each(|row| links[row] = 0);
+    }
+    links
+}
+
 fn slots(rows: usize) -> usize {
     (rows * SLOTS_FOR_EACH_ROW).next_power_of_two().max(2)
 }
@@ -202,13 +311,52 @@ pub(super) fn retain(pairs: &mut Pairs, keep: impl Fn(usize, u32, u32) -> bool) 
 mod tests {
     use std::sync::Arc;
 
-    use arrow::array::{ArrayRef, BinaryViewArray, Int64Array, RecordBatch};
+    use arrow::array::{BinaryViewArray, Int64Array};
+    use berth_columns::Column;
+    use berth_types::hash::mix;
 
     use super::*;
 
     fn keys<const N: usize>(columns: [Vec<i64>; N]) -> Keys {
-        let columns = columns.map(|values| ("", Arc::new(Int64Array::from(values)) as ArrayRef));
-        Keys::of(&RecordBatch::try_from_iter(columns).unwrap(), &Vec::from_iter(0..N), false).unwrap()
+        let rows = columns[0].len();
+        Keys::of(columns.map(|values| Column::Plain(Arc::new(Int64Array::from(values)))), rows, false)
+            .unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_lookup_finds_a_pair_of_every_row_that_has_any() {
+        for seed in 0..600u64 {
+            let draw = |salt: u64, count: u64| mix(seed << 32 | salt) % count;
+            let (base, stride) =
+                ([0, -40, i64::MAX - 90][draw(0, 3) as usize], [1, 2, 1 << 40][draw(1, 3) as usize]);
+            let column = |numbers: Vec<u64>, salt: u64| {
+                let nulls =
+                    (0..numbers.len() as u64).map(|row| draw(salt + row, 9) > 0 || seed % 2 == 0).collect();
+                let values = numbers.into_iter().map(|number| base.wrapping_add(number as i64 * stride));
+                Int64Array::new(values.collect(), Some(nulls))
+            };
+            let keys = |column: &Int64Array| {
+                Keys::of(
+                    vec![Column::Plain(Arc::new(column.clone())); 1 + draw(2, 2) as usize],
+                    column.len(),
+                    false,
+                )
+            };
+            let build = column(Vec::from_iter((0..draw(3, 200)).map(|row| row / (1 + draw(4, 2)) + 9)), 1000);
+            let probe = column(Vec::from_iter((0..300).map(|row| draw(2000 + row, 1100))), 3000);
+            let table = JoinTable::build(keys(&build).unwrap()).await;
+            let [partners, rows] = table.advance(&mut table.probe(keys(&probe).unwrap()), 1 << 20);
+            let narrow = table.look_up_narrow(&Numbers::of(&probe).unwrap());
+            for links in narrow.into_iter().chain([table.look_up(keys(&probe).unwrap())]) {
+                for (link, row) in links.into_iter().zip(0..) {
+                    let own = Vec::from_iter(
+                        partners.iter().zip(&rows).filter(|it| *it.1 == row).map(|it| it.0 + 1),
+                    );
+                    assert!(own.contains(&link) || own.is_empty() && link == 0, "seed {seed}");
+                    assert!(own.len() <= 1 || !table.can_look_up(false), "seed {seed}");
+                }
+            }
+        }
     }
 
     #[tokio::test]
@@ -220,6 +368,7 @@ mod tests {
         let table = JoinTable::build(keys([0, 0])).await;
         let matches = |row| table.advance(&mut table.probe(keys(row)), 8)[0].len();
         assert_eq!((matches([0, 0]), matches(twin)), (1, 0));
+        assert_eq!([[0, 0], twin].map(|row| table.look_up(keys(row))[0]), [1, 0]);
     }
 
     #[tokio::test]
@@ -230,5 +379,7 @@ mod tests {
         let table = JoinTable::build(colliding()).await;
         let [build, probing] = table.advance(&mut table.probe(colliding()), 64);
         assert_eq!((build.len(), &build), (4, &probing));
+        let last = Keys { texts: vec![BinaryViewArray::from_iter_values(&texts[3..])], ..keys([vec![7]]) };
+        assert_eq!(JoinTable::build(last).await.look_up(colliding()), [0, 0, 0, 1]);
     }
 }
