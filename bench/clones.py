@@ -17,7 +17,7 @@ PORTS = range(10_000, 16_000)
 PORTS_A_CLUSTER = 6
 
 
-def once(folder: Path, make: Callable[[Path], None]) -> Path:
+def once(folder: Path, make: Callable[[Path], object]) -> Path:
     """Has `make` fill the folder, unless it has done so before."""
     folder.parent.mkdir(parents=True, exist_ok=True)
     with open(f"{folder}.lock", "w") as lock:

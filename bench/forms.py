@@ -9,6 +9,7 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
 import duckdb
 import psycopg
@@ -85,7 +86,9 @@ def load(cluster: programs.Cluster, db: duckdb.DuckDBPyConnection, rows: int) ->
         time.sleep(1)
 
 
-def measure(connection: psycopg.Connection, sql: str, expected: list[tuple], rounds: int) -> tuple[float, str]:
+def measure(
+    connection: psycopg.Connection, sql: str, expected: list[tuple[Any, ...]], rounds: int
+) -> tuple[float, str]:
     """The least milliseconds of CPU, and what went wrong."""
     try:
         got = connection.execute(sql).fetchall()
@@ -93,7 +96,7 @@ def measure(connection: psycopg.Connection, sql: str, expected: list[tuple], rou
     except psycopg.Error as error:
         return float("inf"), f"FAILED {error.sqlstate}"
     is_right = heavy.is_same(*(sorted(rows, key=lambda row: list(map(str, row))) for rows in (expected, got)))
-    return min(float(re.search(r"([\d.]+) ms of CPU", total)[1]) for total in totals), "" if is_right else "WRONG"
+    return min(float(re.findall(r"([\d.]+) ms of CPU", total)[0]) for total in totals), "" if is_right else "WRONG"
 
 
 def main() -> None:
@@ -102,7 +105,8 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0, help="draws the questions' constants")
     parser.add_argument("--rounds", type=int, default=2)
     parser.add_argument("--timeout", default="20s", help="for one form")
-    options, rows = parser.parse_args(), []
+    options = parser.parse_args()
+    rows: list[dict[str, Any]] = []
     with lab.cluster(options, 4, 1, ["threads=1", "cache=1GiB"]) as cluster, cluster.connect() as connection:
         db = duckdb.connect(cluster.dir / "forms.duckdb", config={"threads": 4})
         db.execute("SET TimeZone = 'UTC'")

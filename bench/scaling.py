@@ -76,7 +76,9 @@ class Mix:
             return np.array([1000 * instance_s, *counts])
 
         def cpu_ms() -> np.ndarray:
-            return 1000 * np.array([cluster.cpu_s(), programs.cpu_s(node.pid for node in cluster.coordinators)])
+            return np.array(
+                [1000 * cluster.cpu_s(), 1000 * programs.cpu_s(node.pid for node in cluster.coordinators if node.pid)]
+            )
 
         self.send(clients, names, self.options.warm_up)
         before, before_ms, began = spent(), cpu_ms(), time.monotonic()

@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import duckdb
 
@@ -48,7 +49,7 @@ class History:
         self.folder = folder / f"scale-{scale:g}-seed-{seed}"
         self.rows = clones.once(self.folder / "rows", lambda rows: berth_bench("generate", *self.flags, "--dir", rows))
         workload = json.loads((self.rows / "workload.json").read_text())
-        self.shapes: list[dict] = workload["queries"]
+        self.shapes: list[dict[str, Any]] = workload["queries"]
         self.tables: dict[str, dict[str, str]] = {
             table["name"]: dict(column.split(" ", 1) for column in re.split(r", (?=[a-z_])", table["columns"]))
             for table in workload["tables"]
@@ -134,7 +135,7 @@ def on_duckdb(history: History, scratch: Path, cores: int) -> Iterator[list[Side
     def query(sql: str) -> Rows:
         return [[None if cell is None else str(cell) for cell in row] for row in db.execute(sql).fetchall()]
 
-    config = {"threads": cores, "memory_limit": "8GiB", "temp_directory": str(scratch / "duckdb")}
+    config: dict[str, Any] = {"threads": cores, "memory_limit": "8GiB", "temp_directory": str(scratch / "duckdb")}
     config["default_null_order"] = "nulls_last_on_asc_first_on_desc"
     loaded = clones.once(history.folder / "duckdb", load)
     with duckdb.connect(loaded / "history.db", read_only=True, config=config) as db:

@@ -15,6 +15,7 @@ import tempfile
 import time
 from decimal import Decimal, InvalidOperation
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -73,7 +74,9 @@ def is_right(engine: str, expected: Rows, got: Rows) -> bool:
     return len(expected) == len(got) and all(map(is_same_row, expected, got))
 
 
-def measure(all_sides: list[Side], shapes: list[dict], options: argparse.Namespace) -> tuple[np.ndarray, set[str]]:
+def measure(
+    all_sides: list[Side], shapes: list[dict[str, Any]], options: argparse.Namespace
+) -> tuple[np.ndarray, set[str]]:
     """CPU ms by side, shape, variant and pass; and the wrong answers."""
     variants = min(options.variants, len(shapes[0]["variants"]))
     cpu_ms, wrong = np.zeros((len(all_sides), len(shapes), variants, options.passes)), set()
@@ -94,7 +97,7 @@ def measure(all_sides: list[Side], shapes: list[dict], options: argparse.Namespa
     return cpu_ms, wrong
 
 
-def report(all_sides: list[Side], newest: str, shapes: list[dict], cpu_ms: np.ndarray) -> None:
+def report(all_sides: list[Side], newest: str, shapes: list[dict[str, Any]], cpu_ms: np.ndarray) -> None:
     names = np.array([side.engine for side in all_sides])
     by_engine = {engine: cpu_ms[names == engine] for engine in names}
     by_shape = {engine: np.median(own, axis=3).mean(axis=2).min(axis=0) for engine, own in by_engine.items()}
@@ -121,7 +124,9 @@ def report(all_sides: list[Side], newest: str, shapes: list[dict], cpu_ms: np.nd
         print(f"The mix in each pass, {engine}:", *(f"{ms:.2f}" for ms in passes))
 
 
-def shapes_of(history: History, loaded: Path, oldest: Side, scratch: Path, options: argparse.Namespace) -> list[dict]:
+def shapes_of(
+    history: History, loaded: Path, oldest: Side, scratch: Path, options: argparse.Namespace
+) -> list[dict[str, Any]]:
     if options.sql:
         with sides.on_duckdb(history, scratch, options.cores) as [judge]:
             return [

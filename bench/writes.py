@@ -9,6 +9,7 @@ import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -22,12 +23,14 @@ KEYS = {"in place": "merchant_id", "moved": "order_id"}
 CHECKSUM = "SELECT count(*), sum(order_id), sum(total), sum(length(city)), max(order_uuid) FROM {}"
 
 
-def measured(cluster: Cluster, name: str, work: Callable[[], object]) -> dict:
-    used = lambda: np.array([programs.cpu_s([node.pid]) for node in cluster.coordinators + cluster.workers])
+def measured(cluster: Cluster, name: str, work: Callable[[], object]) -> dict[str, Any]:
+    used = lambda: np.array(
+        [programs.cpu_s([node.pid] if node.pid else []) for node in cluster.coordinators + cluster.workers]
+    )
     before, began = used(), time.monotonic()
     work()
     seconds, (coordinator_s, *workers_s) = time.monotonic() - began, used() - before
-    [(rows,)], cpu_s = cluster.sql("SELECT count(*) FROM orders"), coordinator_s + sum(workers_s)
+    [(rows,)], cpu_s = cluster.sql("SELECT count(*) FROM orders") or [], coordinator_s + sum(workers_s)
     return {
         "write": name,
         "workers": len(cluster.workers),
@@ -38,7 +41,7 @@ def measured(cluster: Cluster, name: str, work: Callable[[], object]) -> dict:
     }
 
 
-def load(cluster: Cluster, options: argparse.Namespace) -> dict:
+def load(cluster: Cluster, options: argparse.Namespace) -> dict[str, Any]:
     data = ["--cluster", cluster.dir, "--workload", "history", "--scale", options.scale, "--seed", options.seed]
     data += ["--buckets", options.buckets]
     berth_bench("create", *data, "--partitioned", "--indexed")
@@ -51,7 +54,7 @@ def load(cluster: Cluster, options: argparse.Namespace) -> dict:
     return measured(cluster, "load, sealed", work)
 
 
-def copy(cluster: Cluster, way: str, options: argparse.Namespace) -> dict:
+def copy(cluster: Cluster, way: str, options: argparse.Namespace) -> dict[str, Any]:
     layout = f"bucket_by = '{KEYS[way]}', buckets = {options.buckets}, replicas = {options.replicas}"
     with cluster.connect() as db:
         db.execute(f"SET statement_timeout = 0; SET berth.writes = {options.site}")
