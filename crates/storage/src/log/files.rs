@@ -19,9 +19,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use berth_types::{Link, ReplicaKey, Result, SealedFile, SegmentId, TableId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use rustix::fs::{Advice, fadvise, fstatvfs};
+use rustix::fs::fstatvfs;
 
 use super::disk_error;
+pub(crate) use super::own_file::OwnFile;
 
 /// A file is synced as it grows, or a commit's sync could have to wait for all of it.
 const UNSYNCED_BYTES_MAX: u64 = 8 << 20;
@@ -31,11 +32,6 @@ const HASHED_AT_ONCE_BYTES: usize = 1 << 20;
 pub(crate) const OWN_FILE_BYTES_MIN: u32 = 128 << 10;
 
 pub(crate) type FileName = (ReplicaKey, SegmentId);
-
-/// A file that holds one segment and nothing else.
-pub(crate) struct OwnFile {
-    path: Box<Path>,
-}
 
 pub(crate) struct Files {
     directory: PathBuf,
@@ -79,15 +75,6 @@ pub(crate) fn twins(hash: SegmentId) -> impl Iterator<Item = SegmentId> {
 }
 
 impl OwnFile {
-    pub fn at(path: PathBuf) -> OwnFile {
-        OwnFile { path: path.into() }
-    }
-
-    /// The kernel reads no more of it than it is asked for. Scans know better what they will need next.
-    pub fn open(&self) -> io::Result<File> {
-        File::open(&self.path).inspect(|file| _ = fadvise(file, 0, None, Advice::Random))
-    }
-
     /// Reads all of it.
     pub fn hashes_to(&self, id: SegmentId) -> bool {
         self.open().and_then(|file| hashes_to(&file, id)).unwrap_or(false)
@@ -138,6 +125,7 @@ impl Files {
             known.entry(name).or_insert_with(new).claim(length)
         };
         fs::rename(&temporary.path, path)?;
+        file.close();
         File::open(&self.directory)?.sync_all()?;
         Ok(file)
     }

@@ -4,6 +4,7 @@
 pub(crate) mod files;
 mod first;
 pub(crate) mod frame;
+mod own_file;
 pub(crate) mod owner;
 
 use std::fs::{self, File};
@@ -64,9 +65,9 @@ pub(crate) enum Place {
     Memory(Bytes),
 }
 
-/// Spares a reader opening one file again and again.
+/// Spares a reader asking for one file again and again.
 #[derive(Default)]
-pub(crate) struct LastOpened(Option<(Arc<OwnFile>, File)>);
+pub(crate) struct LastOpened(Option<(Arc<OwnFile>, Arc<File>)>);
 
 pub(crate) struct Log {
     pub directory: PathBuf,
@@ -209,7 +210,7 @@ impl Place {
             Place::Pack { pack, offset } => Ok((&pack.file, *offset)),
             Place::File(own) => {
                 let kept = last.0.take().filter(|(opened, _)| Arc::ptr_eq(opened, own));
-                let opened = kept.map_or_else(|| own.open().map(|file| (own.clone(), file)), Ok)?;
+                let opened = kept.map_or_else(|| own.keep_open().map(|file| (own.clone(), file)), Ok)?;
                 Ok((&last.0.insert(opened).1, 0))
             }
             Place::Memory(_) => Err(io::ErrorKind::Unsupported.into()),
