@@ -1,23 +1,33 @@
-//! What a scan asks of one column's values, which it tests in the cache before it copies a row.
+//! What a scan asks of a row group's rows before it reads their other columns, and in which order.
 
 use std::ops::Bound::{self, Included};
 use std::ops::{RangeBounds, RangeInclusive};
 use std::sync::Arc;
 
 use arrow::array::StringViewArray;
-use arrow::util::bit_util::get_bit;
-use berth_types::{ColumnRange, Cutoff, KeySet, TextTest, Value, same_bytes, text_hashes};
+use berth_columns::bits;
+use berth_types::{
+    ColumnRange, ColumnType, Condition, Cutoff, KeySet, TextTest, Value, same_bytes, text_hashes,
+};
 use smallvec::{SmallVec, smallvec};
 
-use crate::decoded::{Decoded, Offsets, Values, each_width, entry, number, string};
+use crate::decoded::{Decoded, presence_of};
 use crate::segment::directory::Chunk;
-use crate::select::{Rows, Selection};
+use crate::select::{Rows, Selection, and_compared};
+use crate::stored::slots::Columns;
 use crate::zone::Zone;
+use crate::{keep, lanes};
 
 /// A runtime filter is tried on this many rows, and given up once it has kept over three in four.
 const TRIAL_ROWS: usize = 512;
 /// With more, a Bloom filter would seldom rule out every key.
 const FEW_KEYS_MAX: usize = 32;
+/// A condition is given up once it has failed for so many row groups.
+const FAILURES_MAX: usize = 3;
+/// To begin evaluating a condition costs about as much as to copy so many values.
+const CONDITION_VALUES_MIN: usize = 1024;
+/// To test a string, or a row for a condition, costs about as much as to decode so many bytes.
+const SLOW_TEST_BYTES: usize = 8;
 
 pub(crate) struct Check {
     pub column: usize,
@@ -28,23 +38,49 @@ pub(crate) struct Check {
     is_required: bool,
     seen: usize,
     kept: usize,
+    /// Of its columns, as they were last decoded.
+    pub row_bytes: usize,
+    failures: usize,
 }
 
-/// NULL never does, except a cutoff.
+/// NULL passes none of the first three.
 pub(crate) enum Passes {
     Within(Zone),
     Among(Arc<KeySet>),
     Text(TextTest),
-    Cutoff(Arc<Cutoff>),
+    Cutoff(Arc<Cutoff>, ColumnType),
+    /// Only NULLs, or only the others.
+    Nulls(bool),
+    /// With its columns' positions in the table.
+    Condition(Condition, Vec<(usize, ColumnType)>),
 }
 
 impl Check {
     pub fn required(column: usize, passes: Passes) -> Check {
-        Check { column, number: 0, passes, is_required: true, seen: 0, kept: 0 }
+        Check { column, number: 0, passes, is_required: true, seen: 0, kept: 0, row_bytes: 1, failures: 0 }
     }
 
     pub fn runtime_filter(column: usize, passes: Passes) -> Check {
         Check { is_required: false, ..Check::required(column, passes) }
+    }
+
+    /// For a scan that signs a receipt.
+    pub fn require(&mut self) {
+        self.is_required = true;
+    }
+
+    /// What it reads: positions in the table, or their presence.
+    pub fn columns(&self) -> impl Iterator<Item = usize> + Clone {
+        let (first, others) = match &self.passes {
+            Passes::Nulls(_) => (presence_of(self.column), &[][..]),
+            Passes::Condition(_, columns) => (self.column, &columns[1..]),
+            _ => (self.column, &[][..]),
+        };
+        [first].into_iter().chain(others.iter().map(|(column, _)| *column))
+    }
+
+    pub fn is_condition(&self) -> bool {
+        matches!(self.passes, Passes::Condition(..))
     }
 
     pub fn numbered(self, number: usize) -> Check {
@@ -102,15 +138,28 @@ impl Check {
         self.is_required || self.seen < TRIAL_ROWS || self.kept * 4 <= self.seen * 3
     }
 
-    /// Those that read whole strings come last, and otherwise those that have kept the fewest rows first.
-    pub fn turn(&self) -> (bool, usize) {
-        (matches!(self.passes, Passes::Text(_)), self.kept * 16 / self.seen.max(1))
+    /// Whether so many rows are better left to the filter above, which gets those of many row groups at once. If none
+    /// passed, that would spare copying `values`, and maybe reading them.
+    pub fn is_left_out(&self, rows: usize, values: usize, spares_reads: bool) -> bool {
+        let may_leave_none = || self.seen < TRIAL_ROWS || self.kept * rows < self.seen;
+        self.is_condition()
+            && (self.failures >= FAILURES_MAX
+                || values < CONDITION_VALUES_MIN && !(spares_reads && may_leave_none()))
     }
 
-    pub fn prefetch(&self, column: &Decoded, rows: &Rows) {
+    /// Those that read whole strings or evaluate SQL come late, and after them one that has failed, since another may
+    /// guard it. Otherwise those come first that cost the least for each row that they drop.
+    pub fn turn(&self) -> (usize, usize) {
+        let is_slow = usize::from(matches!(self.passes, Passes::Text(_) | Passes::Condition(..)));
+        let dropped_of_64 = (self.seen - self.kept + 1) * 64 / (self.seen + 2);
+        (is_slow + self.failures, 1024 * (self.row_bytes + is_slow * SLOW_TEST_BYTES) / (dropped_of_64 + 1))
+    }
+
+    pub fn prefetch(&self, columns: &Columns, rows: &Rows) {
         match self.passes {
-            Passes::Among(_) => column.prefetch_keys(rows),
-            _ => column.prefetch(rows),
+            Passes::Among(_) => columns.get(self.column).prefetch_keys(rows),
+            Passes::Nulls(_) => columns.get(presence_of(self.column)).prefetch_nulls(rows),
+            _ => columns.get(self.column).prefetch(rows),
         }
     }
 
@@ -118,113 +167,113 @@ impl Check {
     pub fn keeps_all(&self, chunk: &Chunk) -> bool {
         match &self.passes {
             Passes::Within(wanted) => !chunk.may_have_nulls && wanted.covers(&chunk.zone),
-            Passes::Cutoff(cutoff) => zone_of(cutoff).covers(&chunk.zone),
-            Passes::Among(_) | Passes::Text(_) => false,
+            Passes::Cutoff(cutoff, ColumnType::Text) => cutoff.range().is_none(),
+            Passes::Cutoff(cutoff, kind) => zone_of(cutoff, *kind).covers(&chunk.zone),
+            Passes::Nulls(are_wanted) => !are_wanted && !chunk.may_have_nulls,
+            Passes::Among(_) | Passes::Text(_) | Passes::Condition(..) => false,
         }
     }
 
-    /// `chunk` is what `column` was decoded from, if that is known.
+    /// `chunk` is what its column was decoded from, if that is known. Returns false if a condition failed.
+    #[inline]
     pub fn apply(
         &mut self,
-        column: &Decoded,
+        columns: &Columns,
         chunk: Option<&Chunk>,
         rows: &mut Selection,
         picks: &mut Vec<u32>,
-    ) {
-        self.seen += rows.len();
-        match column.rows.start {
-            _ if rows.len() == 0 || chunk.is_some_and(|chunk| self.keeps_all(chunk)) => {}
-            0 => self.keep(column, rows, picks),
-            first => {
-                rows.renumber(picks, first, 0);
-                self.keep(column, rows, picks);
-                rows.renumber(picks, 0, first);
+    ) -> bool {
+        let before = rows.len();
+        match &self.passes {
+            _ if before == 0 || chunk.is_some_and(|chunk| self.keeps_all(chunk)) => {}
+            Passes::Condition(condition, own) => {
+                if keep_true(condition, own, columns, rows, picks).is_none() {
+                    self.failures += 1;
+                    return false;
+                }
             }
+            Passes::Nulls(_) => self.passes.keep(columns.get(presence_of(self.column)), rows, picks),
+            passes => passes.keep(columns.get(self.column), rows, picks),
         }
-        self.kept += rows.len();
+        (self.seen, self.kept) = (self.seen + before, self.kept + rows.len());
+        true
     }
+}
 
-    /// `rows` are counted from the first that `column` holds.
-    fn keep(&self, column: &Decoded, rows: &mut Selection, picks: &mut Vec<u32>) {
-        match (&self.passes, &column.values) {
-            (Passes::Cutoff(cutoff), _) => return keep_within_or_null(&zone_of(cutoff), column, rows, picks),
-            (Passes::Within(wanted), values) => keep_within(wanted, values, rows, picks),
-            (Passes::Among(keys), Values::Numbers { base, offsets }) => each_width!(offsets, offsets => {
-                let (base, offsets, may_hold) = (*base, &offsets[..], keys.tester());
-                rows.keep(picks, move |row| may_hold(number(base, offsets[row])))
-            }),
-            (Passes::Among(keys), _)
-                if keys.least() == keys.greatest()
-                    && let Some((None, fingerprints)) = column.fingerprints() =>
-            {
-                let only = keys.least() as u32;
-                rows.keep_compared(picks, fingerprints, move |each| *each == only)
-            }
-            (Passes::Among(keys), _) if let Some((codes, fingerprints)) = column.fingerprints() => {
-                let may_hold = keys.tester();
-                keep_text(rows, picks, codes, fingerprints, move |each| may_hold(i64::from(*each)))
-            }
-            (Passes::Text(test), Values::Text { codes, views, data, .. }) => {
-                keep_text(rows, picks, codes.as_ref(), views, |view| test.passes(string(view, data)))
-            }
-            _ => unreachable!("a check is made for its column's type"),
+impl Passes {
+    /// For any but a condition.
+    pub fn keep(&self, column: &Decoded, rows: &mut Selection, picks: &mut Vec<u32>) {
+        let first = column.rows.start;
+        if first > 0 {
+            rows.renumber(picks, first, 0);
         }
-        if let Some(nulls) = &column.nulls {
-            rows.keep(picks, |row| get_bit(&nulls.valid, row));
+        match self {
+            Passes::Within(wanted) => {
+                keep::within(wanted, &column.values, rows, picks);
+                keep::nulls(false, column, rows, picks)
+            }
+            Passes::Among(keys) => {
+                keep::among(keys, column, rows, picks);
+                keep::nulls(false, column, rows, picks)
+            }
+            Passes::Text(test) => {
+                keep::nulls(false, column, rows, picks);
+                keep::text(test, &column.values, rows, picks)
+            }
+            Passes::Cutoff(cutoff, _) if cutoff.range().is_none() => {}
+            Passes::Cutoff(cutoff, kind) => {
+                keep::not_cut_off((cutoff, zone_of(cutoff, *kind)), (column, *kind), rows, picks)
+            }
+            Passes::Nulls(are_wanted) => keep::nulls(*are_wanted, column, rows, picks),
+            Passes::Condition(..) => unreachable!("a condition has columns of its own"),
+        }
+        if first > 0 {
+            rows.renumber(picks, 0, first);
         }
     }
 }
 
 /// An open end also lets in the decimals that do not fit 64 bits.
-pub(crate) fn zone_of(cutoff: &Cutoff) -> Zone {
+pub(crate) fn zone_of(cutoff: &Cutoff, kind: ColumnType) -> Zone {
     let (least, greatest) = cutoff.range().map_or((i64::MIN, i64::MAX), RangeInclusive::into_inner);
+    if kind == ColumnType::Text {
+        return Zone {
+            least: i128::from(least) << 64,
+            greatest: i128::from(greatest) << 64 | i128::from(u64::MAX),
+        };
+    }
     Zone {
         least: if least == i64::MIN { i128::MIN } else { least.into() },
         greatest: if greatest == i64::MAX { i128::MAX } else { greatest.into() },
     }
 }
 
-fn keep_within(wanted: &Zone, values: &Values, rows: &mut Selection, picks: &mut Vec<u32>) {
-    match values {
-        Values::Numbers { base, offsets } => each_width!(offsets, offsets => {
-            let (least, greatest) = wanted.offsets_from(*base).unwrap_or((1, 0));
-            rows.keep_compared(picks, offsets, move |offset| (least <= *offset) & (*offset <= greatest))
-        }),
-        Values::Wide(values) => rows.keep(picks, |row| wanted.holds(values[row])),
-        Values::Text { .. } => unreachable!("a check is made for its column's type"),
-    }
-}
-
-fn keep_within_or_null(wanted: &Zone, column: &Decoded, rows: &mut Selection, picks: &mut Vec<u32>) {
-    let Some(nulls) = &column.nulls else { return keep_within(wanted, &column.values, rows, picks) };
-    let value = |row: usize| match &column.values {
-        Values::Numbers { base, offsets } => {
-            each_width!(offsets, offsets => number(*base, offsets[row]).into())
-        }
-        Values::Wide(values) => values[row],
-        Values::Text { .. } => unreachable!("a check is made for its column's type"),
-    };
-    rows.keep(picks, |row| !get_bit(&nulls.valid, row) || wanted.holds(value(row)))
-}
-
-/// There is one of `items` for each row, or with `codes` for each distinct string.
-#[inline(always)]
-fn keep_text<T>(
+fn keep_true(
+    condition: &Condition,
+    own: &[(usize, ColumnType)],
+    columns: &Columns,
     rows: &mut Selection,
     picks: &mut Vec<u32>,
-    codes: Option<&Offsets>,
-    items: &[T],
-    passes: impl Fn(&T) -> bool,
-) {
-    match codes {
-        None => rows.keep(picks, move |row| passes(&items[row])),
-        Some(codes) if rows.len() <= items.len() => {
-            each_width!(codes, codes => rows.keep(picks, move |row| passes(&items[entry(codes[row])])))
-        }
-        Some(codes) => {
-            let passing: SmallVec<[bool; 256]> = items.iter().map(passes).collect();
-            let passing = &passing[..];
-            each_width!(codes, codes => rows.keep(picks, |row| passing[entry(codes[row])]))
-        }
+) -> Option<()> {
+    let columns =
+        own.iter().map(|&(column, kind)| columns.get(column).to_column(kind, rows, picks)).collect();
+    let truths = (condition.evaluate)(berth_columns::Chunk { columns, rows: rows.len() })?;
+    assert_eq!(truths.len(), rows.len(), "a condition answers for each row");
+    if rows.is_dense() {
+        rows.keep_masked(picks, |_, mask| and_in_order(mask, bits::words(&truths)));
+    } else {
+        let mut truths = truths.iter();
+        rows.keep(picks, |_| truths.next() == Some(true));
     }
+    Some(())
+}
+
+/// `truths` has a bit for each row that is in `mask`.
+fn and_in_order(mask: &mut [u64], truths: Vec<u64>) {
+    // By way of a byte for each row, which a processor can move 64 at a time.
+    let packed = Vec::from_iter(truths.into_iter().map(u64::to_le_bytes));
+    let (mut dense, mut spread) = (vec![0u8; 64 * packed.len()], vec![0; 64 * mask.len()]);
+    lanes::unpack(packed.as_flattened(), 1, &mut dense);
+    lanes::spread(&dense, mask, &mut spread);
+    and_compared(mask, &spread, |truth| *truth != 0);
 }

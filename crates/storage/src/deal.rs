@@ -100,8 +100,12 @@ impl Deal {
 
     /// Those that [`Deal::select`] reads.
     pub fn columns(&self, part: &Part) -> impl Iterator<Item = usize> + use<'_> {
-        let dealer = self.dealer.as_ref().filter(|_| !self.is_positional(part));
-        dealer.into_iter().flat_map(|dealer| &dealer.by).map(|(column, _)| *column)
+        self.all_columns().take(if self.is_positional(part) { 0 } else { usize::MAX })
+    }
+
+    /// In any part.
+    pub fn all_columns(&self) -> impl Iterator<Item = usize> {
+        self.dealer.iter().flat_map(|dealer| &dealer.by).map(|(column, _)| *column)
     }
 
     /// The split's rows among `run`, in a row group of `rows` that it takes.

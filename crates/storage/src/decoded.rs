@@ -3,14 +3,18 @@
 use std::ops::Range;
 
 use arrow::array::{Array, AsArray, MAX_INLINE_VIEW_LEN, StringViewArray, make_view};
-use arrow::buffer::NullBuffer;
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::*;
-use arrow::util::bit_chunk_iterator::UnalignedBitChunk;
+use arrow::util::bit_chunk_iterator::{BitChunks, UnalignedBitChunk};
+use arrow::util::bit_util::get_bit;
 use berth_types::{ColumnType, fingerprint, text_hash};
 
 use crate::dictionary::Dictionary;
 use crate::prefetch::{prefetch, prefetch_rows};
 use crate::select::Rows;
+
+/// Far above any position in a table.
+const PRESENCE: usize = 1 << 31;
 
 pub(crate) struct Decoded {
     pub values: Values,
@@ -73,6 +77,21 @@ macro_rules! narrowest {
 }
 pub(crate) use narrowest;
 
+/// A column's *presence* is which of its rows are NULL. It is read, decoded and cached like a column of its own, at
+/// this position. It has no values.
+pub(crate) fn presence_of(column: usize) -> usize {
+    column | PRESENCE
+}
+
+pub(crate) fn is_presence(position: usize) -> bool {
+    position >= PRESENCE
+}
+
+/// The position of a column, from that or from the position of its presence.
+pub(crate) fn in_table(position: usize) -> usize {
+    position % PRESENCE
+}
+
 /// The position in a dictionary that a code names.
 #[inline(always)]
 pub(crate) fn entry(code: impl Into<u64>) -> usize {
@@ -93,6 +112,28 @@ impl Nulls {
         Nulls { valid: nulls.inner().sliced()[..nulls.len().div_ceil(8)].into(), count: nulls.null_count() }
     }
 
+    /// `count` of the `rows` are NULL.
+    pub fn of_mask(valid: &[u64], rows: usize, count: usize) -> Nulls {
+        let words = Vec::from_iter(valid[..rows.div_ceil(64)].iter().map(|word| word.to_le_bytes()));
+        Nulls { valid: words.into_flattened().into(), count }
+    }
+
+    #[inline(always)]
+    pub fn is_valid(&self, row: usize) -> bool {
+        get_bit(&self.valid, row)
+    }
+
+    /// Of those of `rows` that are valid.
+    pub fn mask(&self, rows: Range<usize>) -> impl Iterator<Item = u64> {
+        let words = BitChunks::new(&self.valid, rows.start, rows.len());
+        words.iter().chain([words.remainder_bits()])
+    }
+
+    pub fn to_arrow(&self, rows: Range<usize>) -> NullBuffer {
+        let bytes = self.valid[rows.start / 8..rows.end.div_ceil(8)].to_vec();
+        BooleanBuffer::new(bytes.into(), rows.start % 8, rows.len()).into()
+    }
+
     /// None if every one of the `rows` is valid.
     pub fn of_bitmap(valid: &[u8], rows: usize) -> Option<Nulls> {
         let count = rows - UnalignedBitChunk::new(valid, 0, rows).count_ones();
@@ -110,7 +151,7 @@ impl Offsets {
     }
 
     fn prefetch(&self, rows: &Rows) {
-        each_width!(self, slice => prefetch_rows(slice, size_of_val(&slice[0]), rows))
+        each_width!(self, slice => prefetch_rows(slice, slice.first().map_or(0, size_of_val), rows))
     }
 }
 
@@ -137,6 +178,12 @@ impl Values {
 impl Decoded {
     pub fn new(kind: ColumnType, values: Values, nulls: Option<Nulls>, rows: Range<usize>) -> Decoded {
         Decoded { values, nulls, rows, has_gaps: false, is_real: kind == ColumnType::Real }
+    }
+
+    /// See [`presence_of`].
+    pub fn presence(nulls: Option<Nulls>, rows: Range<usize>) -> Decoded {
+        let none = Values::Numbers { base: 0, offsets: Offsets::U8(Box::default()) };
+        Decoded::new(ColumnType::Boolean, none, nulls, rows)
     }
 
     pub fn of(kind: ColumnType, array: &dyn Array) -> Decoded {
@@ -252,7 +299,7 @@ impl Decoded {
         self.prefetch_nulls(rows);
     }
 
-    fn prefetch_nulls(&self, rows: &Rows) {
+    pub fn prefetch_nulls(&self, rows: &Rows) {
         match (&self.nulls, rows) {
             (None, _) => {}
             (Some(nulls), Rows::Run(run)) => prefetch(&nulls.valid[run.start / 8..run.end.div_ceil(8)]),

@@ -12,14 +12,13 @@ use berth_types::hash::mix;
 use berth_types::{Error, Result};
 use bytes::Bytes;
 use roaring::RoaringBitmap;
+use smallvec::{SmallVec, smallvec};
 
 use crate::select::Selection;
 
 /// One of Roaring's containers, of 8 KiB at most.
 const BLOCK_ROWS: u32 = 1 << 16;
 const BLOCK_OVERHEAD: usize = 128;
-/// The live rows between two deleted ones are listed so many at a time, so that their number is seldom a branch.
-const LISTED_AT_ONCE: usize = 32;
 
 /// Positions in the very bytes that it was derived for. Another replica's copy of a merged segment may have its rows in
 /// another order, so only that of a sealed file may be stored or sent.
@@ -130,38 +129,21 @@ impl Deleted {
         if selection.len() < count / 4 {
             return selection.keep(picks, |row| !self.contains(first_row + row as u32));
         }
-        let deleted = self.among(range).map(|row| row - first_row);
-        if selection.len() == run.len() {
-            *selection = Selection::picked(run.clone(), picks, |picks| list_others(run, deleted, picks));
-            return;
+        let clear = |mask: &mut [u64]| {
+            let offsets = self.among(range.clone()).map(|row| row.wrapping_sub(range.start) as usize);
+            offsets.for_each(|offset| mask[offset / 64] &= !(1 << (offset % 64)))
+        };
+        if selection.is_dense() {
+            return selection.keep_masked(picks, |_, mask| clear(mask));
         }
-        let mut words = vec![0u64; run.len().div_ceil(64)];
-        deleted
-            .map(|row| row as usize - run.start)
-            .for_each(|offset| words[offset / 64] |= 1 << (offset % 64));
+        let mut live: SmallVec<[u64; 8]> = smallvec![u64::MAX; run.len().div_ceil(64)];
+        clear(&mut live);
+        let live = &live[..];
         selection.keep(picks, |row| {
             let offset = row.wrapping_sub(run.start);
-            words[offset / 64] >> (offset % 64) & 1 == 0
+            live[offset / 64] >> (offset % 64) & 1 == 1
         });
     }
-}
-
-/// Appends the rows of `run` that are not `deleted`.
-fn list_others(run: Range<usize>, deleted: impl Iterator<Item = u32>, picks: &mut Vec<u32>) {
-    let (mut listed, mut next) = (picks.len(), run.start as u32);
-    picks.resize(listed + run.len() + LISTED_AT_ONCE, 0);
-    deleted.chain([run.end as u32]).for_each(|end| {
-        loop {
-            let room = picks[listed..].first_chunk_mut().expect("there is room to spare");
-            *room = std::array::from_fn::<_, LISTED_AT_ONCE, _>(|offset| next.wrapping_add(offset as u32));
-            let count = (end - next).min(LISTED_AT_ONCE as u32);
-            (listed, next) = (listed + count as usize, next + count);
-            if next == end {
-                break next += 1;
-            }
-        }
-    });
-    picks.truncate(listed);
 }
 
 #[cfg(test)]
@@ -181,6 +163,7 @@ mod tests {
             let (mut selection, mut picks) = (Selection::of(7..40_000), vec![99]);
             selection.keep(&mut picks, |row| row % step == 0);
             decoded.filter(first_row, &mut selection, &mut picks);
+            selection.list(&mut picks);
             let (rows, wanted) = (selection.rows(&picks), (7..40_000).filter(|row| row % step == 0));
             let live = wanted.filter(|row| !is_deleted(&(first_row + *row as u32)));
             assert!((0..rows.len()).map(|index| rows.nth(index)).eq(live));

@@ -8,10 +8,11 @@ use arrow::array::{
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::*;
-use arrow::util::bit_util::get_bit;
 use berth_types::ColumnType;
 
-use crate::decoded::{Decoded, Values, each_width, entry, long_string, moved, number, real_as_double};
+use crate::decoded::{
+    Decoded, Offsets, Values, each_width, entry, long_string, moved, number, real_as_double,
+};
 use crate::select::Rows;
 
 const FEW_STRINGS: usize = 16;
@@ -19,9 +20,11 @@ const FEW_STRINGS: usize = 16;
 pub(crate) struct Gather {
     kind: ColumnType,
     values: Gathered,
-    /// Only as far as the last row group that had a NULL.
-    valid: BooleanBufferBuilder,
+    valid: Validity,
 }
+
+/// Only as far as the last row group that had a NULL.
+pub(crate) struct Validity(BooleanBufferBuilder);
 
 enum Gathered {
     I8(Vec<i8>),
@@ -50,7 +53,7 @@ impl Gather {
             ColumnType::Decimal { .. } => Gathered::I128(Vec::with_capacity(rows)),
             ColumnType::Text => Gathered::Text { views: Vec::with_capacity(rows), data: Vec::new() },
         };
-        Gather { kind, values, valid: BooleanBufferBuilder::new(0) }
+        Gather { kind, values, valid: Validity::new() }
     }
 
     pub fn text_bytes(&self) -> usize {
@@ -59,20 +62,12 @@ impl Gather {
 
     /// `rows` are counted from the first that `column` holds. Its type must widen to the one that is gathered.
     pub fn push(&mut self, column: &Decoded, rows: &Rows, rows_before: usize) {
-        if let Some(nulls) = &column.nulls {
-            self.valid.append_n(rows_before - self.valid.len(), true);
-            match rows {
-                Rows::Run(run) => self.valid.append_packed_range(run.clone(), &nulls.valid),
-                Rows::Picked(picked) => {
-                    picked.iter().for_each(|&row| self.valid.append(get_bit(&nulls.valid, row as usize)))
-                }
-            }
-        }
+        self.valid.push(column, rows, rows_before);
         macro_rules! widen {
             ($out:ident, $base:ident, $offsets:ident) => {
                 each_width!($offsets, slice => {
                     let base = *$base;
-                    widen($out, slice, rows, |offset| number(base, offset) as _)
+                    widen($out, slice, rows, move |offset| number(base, offset) as _)
                 })
             };
         }
@@ -87,34 +82,14 @@ impl Gather {
             (Gathered::I128(out), Values::Numbers { base, offsets }) => widen!(out, base, offsets),
             (Gathered::I128(out), Values::Wide(values)) => widen(out, values, rows, |value| value),
             (Gathered::Text { views: out, data: out_data }, Values::Text { codes, views, data, .. }) => {
-                let start = out.len();
-                match codes {
-                    // A few strings are copied once, whether these rows have them all or not.
-                    Some(codes) if !data.is_empty() && views.len() <= FEW_STRINGS.min(rows.len() / 2) => {
-                        let mut few = [0; FEW_STRINGS];
-                        few[..views.len()].copy_from_slice(views);
-                        copy_strings(&mut few[..views.len()], data, out_data);
-                        return each_width!(codes, codes => widen(out, codes, rows, |code| few[entry(code) % FEW_STRINGS]));
-                    }
-                    Some(codes) => {
-                        each_width!(codes, codes => widen(out, codes, rows, |code| views[entry(code)]))
-                    }
-                    None => widen(out, views, rows, |view| view),
-                }
-                if !data.is_empty() {
-                    copy_strings(&mut out[start..], data, out_data);
-                }
+                push_text((codes.as_ref(), views, data), rows, out, out_data)
             }
             _ => unreachable!("a column is only ever widened"),
         }
     }
 
     pub fn finish(mut self, rows: usize) -> ArrayRef {
-        let nulls = (!self.valid.is_empty()).then(|| {
-            self.valid.append_n(rows - self.valid.len(), true);
-            NullBuffer::new(self.valid.finish())
-        });
-        let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
+        let nulls = self.valid.finish(rows);
         let values = match &mut self.values {
             Gathered::I8(values) => {
                 let bits = BooleanBuffer::collect_bool(values.len(), |row| values[row] != 0);
@@ -141,6 +116,36 @@ impl Gather {
     }
 }
 
+impl Validity {
+    pub fn new() -> Validity {
+        Validity(BooleanBufferBuilder::new(0))
+    }
+
+    #[inline]
+    pub fn push(&mut self, column: &Decoded, rows: &Rows, rows_before: usize) {
+        let (Validity(valid), Some(nulls)) = (self, &column.nulls) else { return };
+        valid.append_n(rows_before - valid.len(), true);
+        match rows {
+            Rows::Run(run) => valid.append_packed_range(run.clone(), &nulls.valid),
+            Rows::Picked(picked) => picked.chunks(64).for_each(|rows| {
+                let word = rows
+                    .iter()
+                    .rev()
+                    .fold(0, |word, row| word << 1 | u64::from(nulls.is_valid(*row as usize)));
+                valid.append_packed_range(0..rows.len(), &word.to_le_bytes())
+            }),
+        }
+    }
+
+    pub fn finish(mut self, rows: usize) -> Option<NullBuffer> {
+        let nulls = (!self.0.is_empty()).then(|| {
+            self.0.append_n(rows - self.0.len(), true);
+            NullBuffer::new(self.0.finish())
+        });
+        nulls.filter(|nulls| nulls.null_count() > 0)
+    }
+}
+
 impl Decoded {
     /// `rows` are counted from the start of the row group. If they are all of some text, that is not copied.
     pub fn into_arrow(self, kind: ColumnType, rows: &Rows) -> ArrayRef {
@@ -159,15 +164,40 @@ impl Decoded {
     }
 }
 
-fn widen<T: Copy, U>(out: &mut Vec<U>, values: &[T], rows: &Rows, convert: impl Fn(T) -> U) {
+pub(crate) fn widen<T: Copy, U>(out: &mut Vec<U>, values: &[T], rows: &Rows, convert: impl Fn(T) -> U) {
     match rows {
-        Rows::Run(run) => out.extend(values[run.clone()].iter().map(|&value| convert(value))),
-        Rows::Picked(picked) => out.extend(picked.iter().map(|&row| convert(values[row as usize]))),
+        Rows::Run(run) => out.extend(values[run.clone()].iter().map(move |&value| convert(value))),
+        Rows::Picked(picked) => out.extend(picked.iter().map(move |&row| convert(values[row as usize]))),
     }
 }
 
+/// Appends a view for each of `rows` to `out`, and their long strings to `out_data`.
+pub(crate) fn push_text(
+    (codes, views, data): (Option<&Offsets>, &[u128], &[u8]),
+    rows: &Rows,
+    out: &mut Vec<u128>,
+    out_data: &mut Vec<u8>,
+) {
+    let start = out.len();
+    match codes {
+        // A few strings are copied once, whether these rows have them all or not.
+        Some(codes) if !data.is_empty() && views.len() <= FEW_STRINGS.min(rows.len() / 2) => {
+            let mut few = [0; FEW_STRINGS];
+            few[..views.len()].copy_from_slice(views);
+            copy_strings(&mut few[..views.len()], data, out_data);
+            return each_width!(codes, codes => widen(out, codes, rows, |code| few[entry(code) % FEW_STRINGS]));
+        }
+        Some(codes) => each_width!(codes, codes => widen(out, codes, rows, move |code| views[entry(code)])),
+        None => widen(out, views, rows, |view| view),
+    }
+    copy_strings(&mut out[start..], data, out_data);
+}
+
 /// Copies the long strings of `views` from `data` to `out`, and points the views there.
-fn copy_strings(views: &mut [u128], data: &[u8], out: &mut Vec<u8>) {
+pub(crate) fn copy_strings(views: &mut [u128], data: &[u8], out: &mut Vec<u8>) {
+    if data.is_empty() {
+        return;
+    }
     let is_long = |view: u128| view as u32 > MAX_INLINE_VIEW_LEN;
     let (mut start, mut end, mut bytes) = (data.len(), 0, 0);
     for &view in views.iter().filter(|view| is_long(**view)) {
@@ -200,7 +230,7 @@ fn primitive<T: ArrowPrimitiveType>(kind: ColumnType, values: Buffer, nulls: Opt
 
 /// Unchecked, because checking the UTF-8 again takes longer than all the rest of a scan.
 #[allow(unsafe_code)]
-fn text(views: Buffer, data: Buffer, nulls: Option<NullBuffer>) -> ArrayRef {
+pub(crate) fn text(views: Buffer, data: Buffer, nulls: Option<NullBuffer>) -> ArrayRef {
     let buffers = if data.is_empty() { Vec::new() } else { vec![data] };
     // SAFETY: each view is zero, or is of a string that was valid when it was stored and has passed its
     // checksum since. Decoding or `copy_strings` has pointed every long one at its own string in `data`.

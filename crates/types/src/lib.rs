@@ -50,7 +50,9 @@ pub use operator_stats::OperatorStats;
 pub use partials::{Caching, PartialCounts, UNIT_ROWS_MIN};
 pub use partitioning::{PartitionInterval, Retention, TimePartitions};
 pub use recipe::Recipe;
-pub use runtime_filter::{Cutoff, KeySet, RuntimeFilter, Test, TextTest};
+pub use runtime_filter::{
+    Condition, Cutoff, KeySet, Receipt, RuntimeFilter, Test, TextTest, Word, float_rank,
+};
 pub use segment_id::SegmentId;
 pub use survivor::{Remains, Survivor};
 pub use table::name::{DATABASE, Name, PUBLIC, SearchPath, TEMPORARY};

@@ -2,10 +2,14 @@
 
 use std::fmt;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
-use arrow::array::Int64Array;
+use arrow::array::{Array, AsArray, Int64Array};
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type};
+use berth_columns::{Chunk, Numbers};
+use memchr::memmem::Finder;
 
 use crate::{Bucket, fingerprint, hash};
 
@@ -18,26 +22,60 @@ const LISTED_KEYS_MAX: usize = 2048;
 /// Rows whose value in `column` fails `test` are of no use, and an input may leave them out.
 #[derive(Debug, Clone)]
 pub struct RuntimeFilter {
-    /// A position in the input's batches. It holds whole numbers, days, microseconds or text.
+    /// A position in the input's batches.
     pub column: usize,
     pub test: Test,
 }
 
 #[derive(Debug, Clone)]
 pub enum Test {
-    /// The keys of a join or an IN list, or for text their fingerprints. NULL fails.
+    /// The keys of a join or an IN list: whole numbers, days, microseconds, or the fingerprints of text. NULL fails.
     Among(Arc<KeySet>),
-    /// What a join's comparison allows. NULL fails.
+    /// What a comparison allows of whole numbers, days or microseconds. NULL fails.
     Between(RangeInclusive<i64>),
-    /// What can still get into a top N. NULL passes, and so does every value of another type.
+    /// What can still get into a top N.
     Cutoff(Arc<Cutoff>),
     /// NULL fails.
     Text(TextTest),
+    IsNull,
+    IsNotNull,
+    /// These three name their own columns, if any, and the filter's means nothing.
+    Condition(Condition),
+    /// All the filters of at least one arm.
+    Either(Arc<[Vec<RuntimeFilter>]>),
+    Receipt(Arc<Receipt>),
 }
+
+/// Any expression of SQL.
+#[derive(Clone)]
+pub struct Condition {
+    /// Positions in the input's batches.
+    pub columns: Arc<[usize]>,
+    /// Given just those columns, it says which rows pass. `None` if it failed for any: they all stay, since the query
+    /// may never reach that row, and if it does, the filter that made the condition meets the error itself.
+    pub evaluate: Arc<OnChunk>,
+}
+
+type OnChunk = dyn Fn(Chunk) -> Option<BooleanBuffer> + Send + Sync;
+
+/// By this an input says, of the last batch that it gave, that every row passed all the runtime filters that were listed
+/// before the receipt. The filter that made them then need not test that batch again.
+#[derive(Debug, Default)]
+pub struct Receipt(AtomicBool);
 
 /// A condition on the bytes of a string.
 #[derive(Clone)]
-pub struct TextTest(Arc<OnBytes>);
+pub struct TextTest {
+    passes: Arc<OnBytes>,
+    word: Option<Arc<Word>>,
+}
+
+/// What a string must have in it to pass a [`TextTest`]. A scan looks for that in many strings at once.
+pub struct Word {
+    pub finder: Finder<'static>,
+    /// It is then in lower case, and says nothing of strings that are not ASCII.
+    pub ignores_case: bool,
+}
 
 type OnBytes = dyn Fn(&[u8]) -> bool + Send + Sync;
 
@@ -50,6 +88,8 @@ pub struct Cutoff {
     pub nulls_first: bool,
     least: AtomicI64,
     greatest: AtomicI64,
+    /// Of text, those two are only the first eight bytes, and this is all of the last string that gets in.
+    text: Mutex<Option<Arc<[u8]>>>,
 }
 
 impl RuntimeFilter {
@@ -66,14 +106,45 @@ impl RuntimeFilter {
     }
 }
 
+impl Test {
+    /// Whether it still holds of another operator's rows, in the column that has the same values or narrower ones.
+    pub fn can_move(&self) -> bool {
+        !matches!(self, Test::IsNull | Test::Condition(_) | Test::Either(_) | Test::Receipt(_))
+    }
+}
+
+impl Receipt {
+    pub fn set(&self, is_signed: bool) {
+        self.0.store(is_signed, Relaxed);
+    }
+
+    pub fn is_signed(&self) -> bool {
+        self.0.load(Relaxed)
+    }
+}
+
+impl fmt::Debug for Condition {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Condition").field(&self.columns).finish()
+    }
+}
+
 impl TextTest {
     pub fn new(passes: impl Fn(&[u8]) -> bool + Send + Sync + 'static) -> TextTest {
-        TextTest(Arc::new(passes))
+        TextTest { passes: Arc::new(passes), word: None }
+    }
+
+    pub fn with_word(self, word: Option<Word>) -> TextTest {
+        TextTest { word: word.map(Arc::new), ..self }
+    }
+
+    pub fn word(&self) -> Option<&Word> {
+        self.word.as_deref()
     }
 
     #[inline]
     pub fn passes(&self, text: &[u8]) -> bool {
-        self.0(text)
+        (self.passes)(text)
     }
 }
 
@@ -85,7 +156,41 @@ impl fmt::Debug for TextTest {
 
 impl Cutoff {
     pub fn new(is_descending: bool, nulls_first: bool) -> Cutoff {
-        Cutoff { is_descending, nulls_first, least: i64::MIN.into(), greatest: i64::MAX.into() }
+        Cutoff {
+            is_descending,
+            nulls_first,
+            least: i64::MIN.into(),
+            greatest: i64::MAX.into(),
+            text: Mutex::default(),
+        }
+    }
+
+    /// Leaves out what sorts after the one value of `last`, if that has a type that tables can store.
+    pub fn narrow_to(&self, last: &dyn Array) {
+        let rank = match last.data_type() {
+            // Only another NULL ties with it.
+            _ if last.is_null(0) && self.nulls_first => {
+                return self.narrow(RangeInclusive::new(i64::MAX, i64::MIN));
+            }
+            _ if last.is_null(0) => return,
+            DataType::Float32 => float_rank(last.as_primitive::<Float32Type>().value(0).into()),
+            DataType::Float64 => float_rank(last.as_primitive::<Float64Type>().value(0)),
+            DataType::Decimal128(..) => {
+                last.as_primitive::<Decimal128Type>().value(0).clamp(i64::MIN.into(), i64::MAX.into()) as i64
+            }
+            DataType::Utf8View => {
+                let text = last.as_string_view().value(0).as_bytes();
+                *self.text.lock().expect("no holder panics") = Some(text.into());
+                i64::from_be_bytes(std::array::from_fn(|at| text.get(at).copied().unwrap_or(0))) ^ i64::MIN
+            }
+            _ if let Some(number) = Numbers::of(last) => number.values()[0],
+            _ => return,
+        };
+        self.narrow(if self.is_descending { rank..=i64::MAX } else { i64::MIN..=rank });
+    }
+
+    pub fn text(&self) -> Option<Arc<[u8]>> {
+        self.text.lock().expect("no holder panics").clone()
     }
 
     pub fn narrow(&self, to: RangeInclusive<i64>) {
@@ -100,6 +205,13 @@ impl Cutoff {
     }
 }
 
+/// A float as a [`Cutoff`] compares it. Both zeros are one.
+#[inline]
+pub fn float_rank(value: f64) -> i64 {
+    let bits = (value + 0.0).to_bits() as i64;
+    bits ^ (bits >> 63 & i64::MAX)
+}
+
 /// Holds all its keys, and maybe others between them. Keys that lie close together are held exactly.
 #[derive(Debug)]
 pub struct KeySet {
@@ -109,6 +221,8 @@ pub struct KeySet {
     words: Box<[u64]>,
     /// The keys themselves, unless there are many.
     listed: Option<Box<[i64]>>,
+    /// See [`KeySet::to_confirm`].
+    sorted: Option<Box<[i64]>>,
 }
 
 impl KeySet {
@@ -120,14 +234,36 @@ impl KeySet {
         let span = greatest.abs_diff(least);
         let bits = span.saturating_add(1).min(keys.len() as u64 * BITS_FOR_EACH_KEY).clamp(64, BITS_MAX);
         let listed = (keys.len() <= LISTED_KEYS_MAX).then(|| keys.into());
-        let mut set =
-            KeySet { least, span, listed, words: vec![0; bits.next_power_of_two() as usize / 64].into() };
+        let mut set = KeySet {
+            least,
+            span,
+            listed,
+            sorted: None,
+            words: vec![0; bits.next_power_of_two() as usize / 64].into(),
+        };
         let place = set.placer();
         for key in keys {
             let (word, bit) = place(key.wrapping_sub(least) as u64);
             set.words[word] |= 1 << bit;
         }
         Some(set)
+    }
+
+    /// One that a scan applies exactly.
+    pub fn exactly(mut keys: Vec<i64>) -> Option<KeySet> {
+        let set = KeySet::of(&keys)?;
+        keys.sort_unstable();
+        Some(KeySet { sorted: (set.span / 64 >= set.words.len() as u64).then(|| keys.into()), ..set })
+    }
+
+    /// If it is to be applied exactly, and its [tester](KeySet::tester) lets others through: its keys, ascending.
+    pub fn to_confirm(&self) -> Option<&[i64]> {
+        self.sorted.as_deref()
+    }
+
+    /// Those two together.
+    pub fn holds(&self, key: i64) -> bool {
+        self.tester()(key) && self.to_confirm().is_none_or(|all| all.binary_search(&key).is_ok())
     }
 
     pub fn of_texts(text_hashes: impl Iterator<Item = u64>) -> Option<KeySet> {
@@ -153,7 +289,7 @@ impl KeySet {
 
     /// Says whether it may hold a key. The function has all it needs by value, so a loop keeps that in registers.
     #[inline]
-    pub fn tester(&self) -> impl Fn(i64) -> bool {
+    pub fn tester(&self) -> impl Fn(i64) -> bool + Copy {
         let (least, span, words, place) = (self.least, self.span, &*self.words, self.placer());
         move |key| {
             let offset = key.wrapping_sub(least) as u64;
@@ -164,7 +300,7 @@ impl KeySet {
 
     /// The bits that do not fit are folded in, or keys with a round stride would share a few places.
     #[inline]
-    fn placer(&self) -> impl Fn(u64) -> (usize, u64) + use<> {
+    fn placer(&self) -> impl Fn(u64) -> (usize, u64) + Copy + use<> {
         let (mask, fitting) = (self.words.len() - 1, self.words.len().ilog2() + 6);
         move |offset| {
             let place = offset ^ offset.wrapping_shr(fitting);

@@ -88,7 +88,7 @@ impl Input {
     }
 }
 
-fn make_nans_alike(column: &mut Column) {
+pub(super) fn make_nans_alike(column: &mut Column) {
     if let Column::Plain(values) | Column::Coded(Coded { entries: values, .. }) = column
         && values.data_type().is_floating()
     {

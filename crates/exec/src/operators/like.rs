@@ -1,6 +1,6 @@
 //! LIKE for patterns that are only words and `%` signs, where Arrow would compile a regex for every batch.
 
-use berth_types::same_bytes;
+use berth_types::{TextTest, Word, same_bytes};
 use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::{LikeExpr, Literal, NotExpr};
 use memchr::memmem::Finder;
@@ -11,7 +11,7 @@ pub(super) struct Words {
     first: Vec<u8>,
     between: Vec<Finder<'static>>,
     last: Vec<u8>,
-    ignores_case: bool,
+    pub ignores_case: bool,
     is_negated: bool,
 }
 
@@ -36,6 +36,23 @@ impl Words {
         let between = between.iter().map(|word| Finder::new(word).into_owned()).collect();
         let [first, last] = [first, last].map(|word| word.as_bytes().to_vec());
         Some((text, Words { first, between, last, ignores_case, is_negated }))
+    }
+
+    /// Words that are true of a text if these are of it in some case.
+    pub fn in_any_case(self) -> Option<Words> {
+        let lowered = |word: &[u8]| (word.is_ascii() && !self.is_negated).then(|| word.to_ascii_lowercase());
+        let between =
+            self.between.iter().map(|word| Some(Finder::new(&lowered(word.needle())?).into_owned()));
+        let (first, between, last) =
+            (lowered(&self.first)?, between.collect::<Option<_>>()?, lowered(&self.last)?);
+        Some(Words { first, between, last, ignores_case: true, is_negated: false })
+    }
+
+    /// It also passes the texts of which [`Words::is_true_of`] cannot tell.
+    pub fn into_test(self) -> TextTest {
+        let longest = self.between.iter().max_by_key(|word| word.needle().len()).filter(|_| !self.is_negated);
+        let word = longest.map(|finder| Word { finder: finder.clone(), ignores_case: self.ignores_case });
+        TextTest::new(move |text| self.is_true_of(text) != Some(false)).with_word(word)
     }
 
     /// Whether Arrow has no quick way of its own.

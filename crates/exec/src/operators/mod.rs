@@ -173,7 +173,7 @@ fn push_down(
     let moved = |runtime_filter: &RuntimeFilter| {
         Some(RuntimeFilter { column: source(runtime_filter.column)?, test: runtime_filter.test.clone() })
     };
-    runtime_filters.iter().filter_map(moved).collect()
+    runtime_filters.iter().filter(|it| it.test.can_move()).filter_map(moved).collect()
 }
 
 /// An integer, date or timestamp as the 64 bits that a runtime filter compares.

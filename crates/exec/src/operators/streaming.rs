@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::{Schema, SchemaRef};
-use berth_columns::{Chunk, Column, Grain};
+use berth_columns::{Chunk, Column, Grain, bits};
 use berth_types::RuntimeFilter;
 use datafusion::error::Result;
 use datafusion::physical_expr::expressions;
@@ -13,10 +13,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::fast_paths::with_fast_paths;
 use super::narrow::{Memos, Program, ROWS_MIN, refine, truths_of};
+use super::runtime_filters::Pushdown;
 use super::streams::generate;
 use super::{
     BatchStream, ChunkStream, Operator, Run, column_of, decode_all, evaluate, evaluate_all, push_down,
-    renamed, runtime_filters,
+    renamed,
 };
 use crate::bounds::expansion::portions;
 use crate::bounds::expression::room_for;
@@ -27,7 +28,7 @@ use crate::waiting::{computed_bytes, picked_bytes};
 struct Filter {
     input: Arc<dyn Operator>,
     condition: Program,
-    runtime_filters: Vec<RuntimeFilter>,
+    pushdown: Pushdown,
     kept: Vec<usize>,
     schema: SchemaRef,
 }
@@ -57,11 +58,11 @@ pub(super) fn filter(
     functions: &Functions,
 ) -> Result<Arc<dyn Operator>> {
     let condition = condition.decode(input.schema(), functions)?;
-    let runtime_filters = runtime_filters::of(&condition, input.schema());
+    let pushdown = Pushdown::of(&condition, input.schema())?;
     let (condition, schema) =
         (with_fast_paths(condition, input.schema())?, Arc::new(input.schema().project(kept)?));
     let condition = Program::new(condition, input.schema());
-    Ok(Arc::new(Filter { input, condition, runtime_filters, kept: kept.to_vec(), schema }))
+    Ok(Arc::new(Filter { input, condition, pushdown, kept: kept.to_vec(), schema }))
 }
 
 /// `None` asks for batches, which are large and plain.
@@ -82,8 +83,9 @@ fn batches(chunks: ChunkStream, schema: SchemaRef) -> BatchStream {
 }
 
 impl Filter {
-    fn apply(&self, chunk: &Chunk, memos: &mut Memos) -> Result<Option<(Chunk, usize)>> {
+    fn apply(&self, chunk: &Chunk, has_passed: bool, memos: &mut Memos) -> Result<Option<(Chunk, usize)>> {
         let wanted = match chunk.columns.iter().all(|column| matches!(column, Column::Plain(_))) {
+            _ if has_passed => Ok(bits::all(true, chunk.rows)),
             true => truths_of(&Column::Plain(evaluate(
                 &self.condition.expr,
                 &chunk.to_batch(self.input.schema())?,
@@ -102,9 +104,8 @@ impl Filter {
         runtime_filters: Vec<RuntimeFilter>,
         wanted: Option<Vec<Grain>>,
     ) -> ChunkStream {
-        let runtime_filters =
-            [self.runtime_filters.clone(), push_down(&runtime_filters, |column| Some(self.kept[column]))]
-                .concat();
+        let (own, receipt) = self.pushdown.start();
+        let runtime_filters = [own, push_down(&runtime_filters, |column| Some(self.kept[column]))].concat();
         let grains = wanted.map(|wanted| {
             let mut grains = vec![Grain::Presence; self.input.schema().fields().len()];
             self.kept
@@ -115,7 +116,7 @@ impl Filter {
             grains
         });
         let (input, mut memos) = (read(&self.input, run, runtime_filters, grains), Memos::default());
-        let kept = in_slices(input, move |chunk| self.apply(chunk, &mut memos));
+        let kept = in_slices(input, move |chunk| self.apply(chunk, receipt.is_signed(), &mut memos));
         run.waiting.count(kept.try_filter_map(|chunk| ready(Ok(chunk)))).boxed()
     }
 }

@@ -106,7 +106,9 @@ impl Query {
             let batches =
                 (0..=count).step_by(step).map(move |start| rows.slice(start, step.min(count - start)));
             let batches = batches.map(move |rows| {
-                let kept = runtime_filters.iter().fold(rows.clone(), filtered);
+                let mut is_exact = true;
+                let kept =
+                    runtime_filters.iter().fold(rows.clone(), |rows, it| filtered(rows, it, &mut is_exact));
                 given.fetch_sub(rows.num_rows() - kept.num_rows(), Relaxed);
                 kept
             });
@@ -160,7 +162,7 @@ fn position(inputs: &[TableScan], leaf: &LogicalPlan) -> Option<usize> {
     inputs.iter().position(|input| Arc::ptr_eq(&input.source, &scan.source))
 }
 
-fn filtered(rows: RecordBatch, runtime_filter: &RuntimeFilter) -> RecordBatch {
+fn filtered(rows: RecordBatch, runtime_filter: &RuntimeFilter, is_exact: &mut bool) -> RecordBatch {
     let keys = || {
         cast(rows.column(runtime_filter.column), &DataType::Int64)
             .unwrap()
@@ -179,8 +181,30 @@ fn filtered(rows: RecordBatch, runtime_filter: &RuntimeFilter) -> RecordBatch {
         }
         Test::Among(set) => BooleanArray::from_unary(&keys(), set.tester()),
         Test::Between(range) => BooleanArray::from_unary(&keys(), |key| range.contains(&key)),
+        Test::IsNull => arrow::compute::is_null(rows.column(runtime_filter.column)).unwrap(),
+        Test::IsNotNull => arrow::compute::is_not_null(rows.column(runtime_filter.column)).unwrap(),
+        Test::Condition(condition) => {
+            let Some(truths) = (condition.evaluate)(rows.project(&condition.columns).unwrap().into()) else {
+                *is_exact = false;
+                return rows;
+            };
+            truths.into()
+        }
+        Test::Either(arms) => {
+            let passes = |row: usize, arm: &Vec<RuntimeFilter>| {
+                arm.iter().all(|term| filtered(rows.slice(row, 1), term, &mut true).num_rows() == 1)
+            };
+            (0..rows.num_rows()).map(|row| Some(arms.iter().any(|arm| passes(row, arm)))).collect()
+        }
+        Test::Receipt(receipt) => {
+            receipt.set(*is_exact);
+            return rows;
+        }
         Test::Cutoff(cutoff) => {
-            let Some(range) = cutoff.range() else { return rows };
+            let kind = rows.column(runtime_filter.column).data_type();
+            let Some(range) = cutoff.range().filter(|_| kind.is_integer() || kind.is_temporal()) else {
+                return rows;
+            };
             keys()
                 .iter()
                 .map(|key| Some(key.map_or(cutoff.nulls_first, |key| range.contains(&key))))

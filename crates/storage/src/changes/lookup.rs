@@ -24,7 +24,7 @@ use berth_types::{
 };
 
 use crate::Store;
-use crate::check::{Check, Passes};
+use crate::check::Passes;
 use crate::gate::Pass;
 use crate::key_cache::{Cached, Match, Name};
 use crate::keys::{Comparison, Keys, Probe};
@@ -212,7 +212,8 @@ impl<'a> Lookup<'a> {
             let Some(values) = self.values(ranked).filter(|_| rows.len() > FEW_ROWS) else { continue };
             let decoded = picking.decode(column, &rows.rows(picks))?;
             decoded.add_fingerprints();
-            Check::required(column, Passes::Among(values.clone())).apply(decoded, None, &mut rows, picks);
+            Passes::Among(values.clone()).keep(decoded, &mut rows, picks);
+            rows.list(picks);
         }
         Ok(rows)
     }

@@ -3,23 +3,21 @@
 //! A dashboard wants a few dozen rows of each bucket, so the time goes in waiting for memory. Row groups
 //! are therefore read a window at a time, in passes: each asks for what the next one will touch.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
-use berth_types::{Column, ColumnType, Constant, Error, Result, Scan, Test};
+use berth_types::{ColumnType, Result, RuntimeFilter, Scan, Test};
 use smallvec::SmallVec;
 
+use super::definitions::Definitions;
+use super::either::{Either, Term};
 use super::top::Top;
 use super::{WINDOW_GROUPS, Window};
 use crate::Part;
-use crate::batches::Batches;
+use crate::batches::{Batches, Selected};
 use crate::check::{Check, Passes};
 use crate::deal::Deal;
-use crate::decoded::Decoded;
 use crate::prefetch::prefetch;
 use crate::search::guess;
-use crate::segment::Shape;
 use crate::segment::directory::Directory;
 use crate::select::{Rows, Selection, overlap};
 use crate::stored::slots::{Columns, Wanted};
@@ -29,13 +27,13 @@ use crate::zone::Zone;
 
 /// The search looks this far to each side of its guess first.
 const GUESS_MARGIN_ROWS: usize = 33;
+/// To look at the zones of fewer rows is not worth a miss in the processor's cache.
+const ZONED_ROWS_MIN: usize = 256;
 
 pub(super) struct Filter {
+    /// Empty until [`Filter::want`].
     wanted: Wanted,
-    /// Of the wanted columns, as the query knows them. A segment may have them narrower, or not at all.
-    definitions: BTreeMap<usize, Column>,
-    /// The last that was found to fit them. A table's segments share theirs.
-    checked_shape: Option<Arc<Shape>>,
+    pub definitions: Definitions,
     /// The first column that segments are sorted by. The odd one that is not is checked row by row.
     sorted_by: Option<usize>,
     /// That column, if the scan restricts it.
@@ -46,6 +44,7 @@ pub(super) struct Filter {
     ranged: SmallVec<[usize; 4]>,
     /// Like `limits`, from the least to the greatest of a join's keys.
     spans: Vec<(usize, Zone)>,
+    pub alternatives: Vec<Either>,
     /// In the order in which they are made.
     pub checks: Vec<Check>,
     checks_added: usize,
@@ -56,37 +55,43 @@ pub(super) struct Filter {
     pub picks: Vec<u32>,
 }
 
-/// A row group that is being read, and the rows of it that are still wanted.
+/// A row group that is being read.
 pub(super) struct Visit<'a> {
     pub part: &'a Part,
     pub group: &'a Group,
-    pub columns: Columns<'a>,
-    pub rows: Selection,
+    pub selected: Selected<'a>,
 }
 
-impl Visit<'_> {
-    /// After the checks, which are faster on a run of rows than on picked ones.
+impl<'a> Visit<'a> {
+    pub fn new(part: &'a Part, group: &'a Group, columns: Columns<'a>, rows: Selection) -> Visit<'a> {
+        Visit { part, group, selected: Selected { columns, rows, is_exact: true } }
+    }
+
     #[inline]
     pub fn drop_deleted(&mut self, picks: &mut Vec<u32>) {
-        if let Some(deleted) = self.part.deleted.as_ref().filter(|_| self.rows.len() > 0) {
-            deleted.filter(self.group.first_row as u32, &mut self.rows, picks);
+        if let Some(deleted) = self.part.deleted.as_ref().filter(|_| self.rows() > 0) {
+            deleted.filter(self.group.first_row as u32, &mut self.selected.rows, picks);
         }
+    }
+
+    /// How many are still wanted.
+    #[inline]
+    pub fn rows(&self) -> usize {
+        self.selected.rows.len()
     }
 }
 
 impl Filter {
     pub fn new(sorted_by: Option<usize>, scan: &Scan) -> Filter {
         let mut filter = Filter {
-            wanted: Wanted::new(
-                scan.columns.iter().copied().chain(scan.ranges.iter().map(|range| range.column)),
-            ),
-            definitions: scan.definitions.clone(),
-            checked_shape: None,
+            wanted: Wanted::default(),
+            definitions: Definitions::of(scan),
             sorted_by,
             search: None,
             limits: Vec::new(),
             ranged: scan.ranges.iter().map(|range| range.column).collect(),
             spans: Vec::new(),
+            alternatives: Vec::new(),
             checks: Vec::new(),
             checks_added: 0,
             top: None,
@@ -95,7 +100,7 @@ impl Filter {
         };
         for range in &scan.ranges {
             let (column, zone) = (range.column, Zone::around(range));
-            match filter.definition(column).kind {
+            match filter.definitions.get(column).kind {
                 kind if !Zone::ranks(kind) => continue,
                 ColumnType::Text => Check::of_text(range).for_each(|check| filter.add_check(check)),
                 _ if sorted_by == Some(column) => {}
@@ -106,14 +111,33 @@ impl Filter {
         filter
     }
 
-    pub fn add(&mut self, (column, kind): (usize, ColumnType), test: Test) {
-        let passes = match test {
-            Test::Cutoff(_) if kind == ColumnType::Text || !Zone::ranks(kind) => return,
-            Test::Cutoff(cutoff) => {
-                let may_give_nulls = self.definition(column).nullable && !self.ranged.contains(&column);
-                self.top = Some(Top::new(column, cutoff.clone(), may_give_nulls));
-                return self.add_check(Check::required(column, Passes::Cutoff(cutoff)));
+    /// Its columns are those of `batches`.
+    pub fn add(&mut self, RuntimeFilter { column, test }: RuntimeFilter, batches: &Batches) {
+        match test {
+            Test::Receipt(_) => self.checks.iter_mut().for_each(Check::require),
+            Test::Either(arms) => {
+                let term = |own: &RuntimeFilter| Term::of(batches.column(own.column), &own.test);
+                let arms = arms.iter().map(|arm| arm.iter().filter_map(term).collect()).collect();
+                self.alternatives.push(Either { arms })
             }
+            Test::Condition(condition) => {
+                let columns = Vec::from_iter(condition.columns.iter().map(|at| batches.column(*at)));
+                self.add_check(Check::runtime_filter(columns[0].0, Passes::Condition(condition, columns)))
+            }
+            test => self.add_on_column(batches.column(column), test),
+        }
+    }
+
+    fn add_on_column(&mut self, (column, kind): (usize, ColumnType), test: Test) {
+        let passes = match test {
+            Test::Receipt(_) | Test::Either(_) | Test::Condition(_) => unreachable!("it is of no one column"),
+            Test::Cutoff(cutoff) => {
+                let may_give_nulls = self.definitions.get(column).nullable && !self.ranged.contains(&column);
+                self.top = Some(Top::new((column, kind), cutoff.clone(), may_give_nulls));
+                return self.add_check(Check::required(column, Passes::Cutoff(cutoff, kind)));
+            }
+            Test::IsNull => Passes::Nulls(true),
+            Test::IsNotNull => Passes::Nulls(false),
             Test::Text(test) => Passes::Text(test),
             Test::Among(keys) => {
                 let span = Zone::from(keys.least()..=keys.greatest());
@@ -145,38 +169,15 @@ impl Filter {
         }
     }
 
-    pub fn definition(&self, column: usize) -> &Column {
-        &self.definitions[&column]
+    /// Once it has all its checks.
+    pub fn want(&mut self, batches: &Batches) {
+        let tested = self.checks.iter().flat_map(Check::columns).chain(self.searched_column());
+        self.wanted =
+            Wanted::new(tested.chain(self.deal.iter().flat_map(Deal::all_columns)).chain(batches.wanted()));
     }
 
-    /// Fails if the segment has a wanted column in a type that the query's cannot hold.
-    #[inline]
-    pub fn check_types(&mut self, segment: &Segment) -> Result<()> {
-        if self.checked_shape.as_ref().is_some_and(|checked| Arc::ptr_eq(checked, &segment.shape)) {
-            return Ok(());
-        }
-        for (&column, Column { kind: asked, .. }) in &self.definitions {
-            if let Some(stored) = segment.shape.kinds.get(column).filter(|stored| !stored.widens_to(*asked)) {
-                let key = segment.label.key;
-                return Err(Error::internal(format!(
-                    "column {column} of {key} is {stored:?}, not {asked:?}"
-                )));
-            }
-        }
-        self.checked_shape = Some(segment.shape.clone());
-        Ok(())
-    }
-
-    /// Some rows of a column that is newer than their segment.
-    pub fn missing(&self, column: usize, rows: Range<usize>) -> Result<Decoded> {
-        let definition = self.definition(column);
-        if let Some(Constant::Text(text)) = &definition.missing {
-            return Ok(Decoded::of_one_text(text, rows));
-        }
-        Ok(Decoded {
-            rows: rows.clone(),
-            ..Decoded::of(definition.kind, &definition.conform(None, rows.len())?)
-        })
+    pub fn has_conditions(&self) -> bool {
+        self.checks.iter().any(Check::is_condition)
     }
 
     /// About how much of a segment's `bytes` the wanted columns of one row group are.
@@ -209,10 +210,14 @@ impl Filter {
     #[inline]
     pub fn may_have_dates(&self, part: &Part) -> bool {
         const ROWS_MIN: u32 = 2048;
-        let overlaps = |(column, zone): &(usize, Zone)| {
-            part.segment.date_zone(*column).is_none_or(|own| zone.overlaps(&own))
+        let zone_of = |column| {
+            if part.is_sorted_by(column) { Some(part.sort_zone) } else { part.segment.date_zone(column) }
         };
-        part.rows < ROWS_MIN || self.limits.iter().all(overlaps)
+        let overlaps =
+            |(column, zone): &(usize, Zone)| zone_of(*column).is_none_or(|own| zone.overlaps(&own));
+        part.rows < ROWS_MIN
+            || self.limits.iter().all(overlaps)
+                && self.alternatives.iter().all(|either| either.may_match(zone_of))
     }
 
     /// About how many of a part's row groups the search leaves. It depends on nothing that may have to be read.
@@ -234,6 +239,10 @@ impl Filter {
         };
         self.limits.iter().all(overlaps)
             && (!looks_at_spans || self.spans.iter().all(overlaps))
+            && self
+                .alternatives
+                .iter()
+                .all(|either| either.may_match(|column| Some(directory.chunks.get(column)?.zone)))
             && !self.top.as_ref().is_some_and(is_cut_off)
     }
 
@@ -252,7 +261,9 @@ impl Filter {
     /// The rows that the fences leave to the search.
     pub fn fenced(&self, part: &Part, group: &Group, directory: &Directory) -> Range<usize> {
         match self.search_in(part) {
-            Some((column, zone)) => directory.fences.around(self.definition(*column).kind, zone, group.rows),
+            Some((column, zone)) => {
+                directory.fences.around(self.definitions.get(*column).kind, zone, group.rows)
+            }
             None => 0..group.rows,
         }
     }
@@ -313,14 +324,14 @@ impl Filter {
     /// Its rows are a guess until they are narrowed.
     fn visit<'a>(&self, part: &'a Part, group: &'a Group, columns: Columns<'a>) -> Visit<'a> {
         let Some((column, zone)) = self.search_in(part) else {
-            return Visit { part, group, columns, rows: Selection::of(0..group.rows) };
+            return Visit::new(part, group, columns, Selection::of(0..group.rows));
         };
         let rows = guess(group.rows, &group.sort_zone, zone);
         for end in [rows.start, rows.end] {
             let around = end.saturating_sub(GUESS_MARGIN_ROWS)..group.rows.min(end + GUESS_MARGIN_ROWS);
             columns.get(*column).prefetch(&Rows::Run(around));
         }
-        Visit { part, group, columns, rows: Selection::of(rows) }
+        Visit::new(part, group, columns, Selection::of(rows))
     }
 
     pub fn begin_window(&mut self) {
@@ -331,36 +342,50 @@ impl Filter {
 
     fn gather(&mut self, visits: &mut [Visit], batches: &mut Batches, tally: &mut Tally) -> Result<()> {
         self.begin_window();
+        let has_conditions = self.has_conditions();
         for visit in visits.iter_mut() {
             self.narrow(visit, Some(0..visit.group.rows));
+            // A condition may fail for a deleted row. The other checks are faster without gaps in a short run.
+            if has_conditions {
+                visit.drop_deleted(&mut self.picks);
+            }
             self.prefetch(visit, 0, batches);
         }
         for turn in 0..self.checks.len() {
-            for visit in visits.iter_mut().filter(|visit| visit.rows.len() > 0) {
-                let check = &mut self.checks[turn];
-                let directory = visit.group.resident_directory().or(visit.columns.directory());
+            for visit in visits.iter_mut().filter(|visit| visit.rows() > 0) {
+                let (check, Selected { columns, rows, is_exact }) =
+                    (&mut self.checks[turn], &mut visit.selected);
+                let directory = visit.group.resident_directory().or(columns.directory());
                 let chunk = directory.map(|directory| &directory.chunks[check.column]);
-                check.apply(visit.columns.get(check.column), chunk, &mut visit.rows, &mut self.picks);
+                *is_exact &= !check.is_left_out(rows.len(), rows.len() * batches.wanted().len(), false)
+                    && check.apply(columns, chunk, rows, &mut self.picks);
                 self.prefetch(visit, turn + 1, batches);
             }
         }
-        visits.iter_mut().for_each(|visit| visit.drop_deleted(&mut self.picks));
-        visits.iter().try_for_each(|visit| batches.push(&visit.columns, visit.rows.rows(&self.picks), tally))
+        for visit in visits.iter_mut().filter(|visit| visit.rows() > 0) {
+            if !has_conditions {
+                visit.drop_deleted(&mut self.picks);
+            }
+            let directory = visit.group.resident_directory().filter(|_| visit.rows() >= ZONED_ROWS_MIN);
+            batches.push(&mut visit.selected, directory, &mut self.picks, tally)?;
+        }
+        Ok(())
     }
 
     /// What the check whose turn it is will read, or after the last one, what is copied.
-    fn prefetch(&self, visit: &Visit, turn: usize, batches: &Batches) {
-        let rows = visit.rows.rows(&self.picks);
+    fn prefetch(&self, Visit { selected, .. }: &Visit, turn: usize, batches: &Batches) {
+        let rows = selected.rows.hull(&self.picks);
         match self.checks.get(turn) {
             _ if rows.len() == 0 => {}
-            Some(check) => check.prefetch(visit.columns.get(check.column), &rows),
-            None => batches.prefetch(&visit.columns, &rows),
+            Some(check) => check.prefetch(&selected.columns, &rows),
+            None => batches.prefetch(&selected.columns, &rows),
         }
     }
 
     /// To the rows that are in the searched range, and in the wanted skew splits. The search is `within` these
     /// rows, or is left out.
-    pub fn narrow(&mut self, Visit { part, group, columns, rows }: &mut Visit, within: Option<Range<usize>>) {
+    pub fn narrow(&mut self, visit: &mut Visit, within: Option<Range<usize>>) {
+        let Visit { part, group, selected: Selected { columns, rows, .. } } = visit;
         let (search, mut run) = (self.search.filter(|_| within.is_some()), rows.run());
         if let Some((column, zone)) = search.filter(|(column, _)| part.is_sorted_by(*column)) {
             run = within.into_iter().fold(columns.get(column).search(&zone, run), overlap);
@@ -371,14 +396,9 @@ impl Filter {
         };
         // A range of text has a check of its own anyway.
         if let Some((column, zone)) = search.filter(|(column, _)| !part.is_sorted_by(*column))
-            && self.definition(column).kind != ColumnType::Text
+            && self.definitions.get(column).kind != ColumnType::Text
         {
-            Check::required(column, Passes::Within(zone)).apply(
-                columns.get(column),
-                None,
-                rows,
-                &mut self.picks,
-            );
+            Passes::Within(zone).keep(columns.get(column), rows, &mut self.picks);
         }
     }
 }

@@ -32,8 +32,11 @@ pub(super) struct Lookup {
     replies: Vec<(usize, Reply)>,
 }
 
+/// A wanted row has a key of at least one of these. There are several for an OR across columns.
+pub(super) struct United(pub Vec<Lookup>);
+
 /// The stripes of one part that a lookup leaves.
-pub(super) struct Hits<'a> {
+struct Hits<'a> {
     hits: &'a [(u32, u16)],
     first_ordinal: u16,
 }
@@ -92,7 +95,7 @@ impl Lookup {
     }
 
     /// None if the index cannot say.
-    pub fn hits_in(&self, part: &Part) -> Option<Hits<'_>> {
+    fn hits_in(&self, part: &Part) -> Option<Hits<'_>> {
         let (run, first_ordinal) =
             self.index.covering(&part.segment).filter(|(run, _)| self.is_trusted[*run as usize])?;
         let before =
@@ -106,12 +109,8 @@ impl Lookup {
 }
 
 impl Hits<'_> {
-    pub fn is_empty(&self) -> bool {
-        self.hits.is_empty()
-    }
-
     /// From the first to the last of a row group's rows that may have a key.
-    pub fn rows_in(&self, group: &Group) -> Range<usize> {
+    fn rows_in(&self, group: &Group) -> Range<usize> {
         let start_of =
             |(_, ordinal): &(u32, u16)| usize::from(ordinal - self.first_ordinal) * STRIPE_ROWS as usize;
         let own = |row: usize| row.saturating_sub(group.first_row).min(group.rows);
@@ -127,8 +126,24 @@ impl Hits<'_> {
     }
 }
 
+impl United {
+    pub fn rules_out(&self, part: &Part) -> bool {
+        self.0.iter().all(|lookup| lookup.hits_in(part).is_some_and(|own| own.hits.is_empty()))
+    }
+
+    /// None if an index cannot say.
+    fn rows_in(&self, part: &Part, group: &Group) -> Option<Range<usize>> {
+        self.0.iter().try_fold(0..0, |all, lookup| {
+            Some(match lookup.hits_in(part)?.rows_in(group) {
+                own if own.is_empty() => all,
+                own if all.is_empty() => own,
+                own => all.start.min(own.start)..all.end.max(own.end),
+            })
+        })
+    }
+}
+
 /// The rows of a row group that all of `lookups` leave.
-pub(super) fn rows_left(lookups: &[Lookup], part: &Part, group: &Group) -> Range<usize> {
-    let each = lookups.iter().filter_map(|lookup| lookup.hits_in(part)).map(|hits| hits.rows_in(group));
-    each.fold(0..group.rows, overlap)
+pub(super) fn rows_left(lookups: &[United], part: &Part, group: &Group) -> Range<usize> {
+    lookups.iter().filter_map(|united| united.rows_in(part, group)).fold(0..group.rows, overlap)
 }

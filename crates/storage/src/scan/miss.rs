@@ -25,13 +25,13 @@ use smallvec::SmallVec;
 
 use super::filter::{Filter, Visit};
 use crate::Part;
-use crate::batches::Batches;
+use crate::batches::{Batches, Selected};
 use crate::bloom::Bloom;
-use crate::decoded::Decoded;
+use crate::decoded::{Decoded, in_table};
 use crate::disk::{DiskAccount, Reply};
 use crate::log::{LastOpened, Place};
-use crate::segment::Located;
 use crate::segment::directory::Directory;
+use crate::segment::{Form, Located};
 use crate::select::{Rows, Selection, overlap};
 use crate::stored::Segment;
 use crate::stored::cache::{Cache, Draws};
@@ -75,6 +75,7 @@ pub(super) struct Miss {
 
 struct Progress {
     rows: Selection,
+    is_exact: bool,
     /// Its columns go into the cache, and so are decoded whole.
     is_admitted: bool,
     is_narrowed: bool,
@@ -192,6 +193,7 @@ impl Miss {
                     reader.cache.admits(segment, (rows.len(), group.rows), bytes, &mut reader.draws);
                 Progress {
                     rows: Selection::of(rows),
+                    is_exact: true,
                     is_admitted,
                     is_narrowed: false,
                     checks_made: SmallVec::new(),
@@ -206,26 +208,26 @@ impl Miss {
             None => take(&mut reader.spare_columns),
         };
 
-        let mut visit = Visit { part, group, columns: columns.with_own(own), rows: progress.rows.clone() };
+        let mut visit = Visit::new(part, group, columns.with_own(own), progress.rows.clone());
         let (pages, replies, is_admitted) = (&mut self.pages, &mut self.replies, progress.is_admitted);
         let mut step = Step { reader, segment, directory, pages, replies, is_admitted };
         let Poll::Ready(lacked_keys) = step.select_and_copy(&mut visit, &mut progress, filter, batches)?
         else {
-            self.progress = Some(Progress { rows: visit.rows, ..progress });
-            self.paused = Some((visit.columns.into_own(), take(&mut filter.picks)));
+            self.progress = Some(Progress { rows: visit.selected.rows, ..progress });
+            self.paused = Some((visit.selected.columns.into_own(), take(&mut filter.picks)));
             return Poll::Pending;
         };
 
         let Reader { cache, spare_columns, spare_bytes, .. } = reader;
         // While the cache has room, the column itself is better: it also serves the lookups that find something.
-        let wants_bloom = || !is_admitted || !cache.has_room(visit.columns.own_bytes());
+        let wants_bloom = || !is_admitted || !cache.has_room(visit.selected.columns.own_bytes());
         let bloom = lacked_keys.filter(|_| wants_bloom()).and_then(|column| new_bloom(&visit, column));
-        let mut decoded = visit.columns.into_own();
+        let mut decoded = visit.selected.columns.into_own();
         match (bloom, is_admitted) {
             (Some((column, bloom)), _) => cache.insert_bloom(segment, self.group, column, bloom),
             (None, true) => {
                 // What an added column has in older rows depends on a definition that may yet be rolled back.
-                decoded.retain(|(column, _)| *column < directory.chunks.len());
+                decoded.retain(|(column, _)| in_table(*column) < directory.chunks.len());
                 cache.insert(segment, self.group, take(&mut decoded))
             }
             (None, false) => {}
@@ -247,39 +249,64 @@ impl Step<'_> {
     ) -> Poll<Result<Option<usize>>> {
         // Unless its column is wanted in the cache, a test that every row passes needs none.
         let skips = !self.is_admitted;
-        if !progress.is_narrowed && visit.rows.len() > 0 {
+        if !progress.is_narrowed && visit.rows() > 0 {
             let searched =
                 filter.searched_column().filter(|_| !(skips && filter.search_keeps_all(self.directory)));
             let first: SmallVec<[usize; 4]> =
                 searched.into_iter().chain(filter.dealt_by(visit.part)).collect();
             ready!(self.load(visit, filter, first.iter().copied()))?;
-            filter.narrow(visit, searched.map(|_| visit.rows.run()));
+            filter.narrow(visit, searched.map(|_| visit.selected.rows.run()));
+            // A condition may fail for a deleted row.
+            if filter.has_conditions() {
+                visit.drop_deleted(&mut filter.picks);
+            }
             progress.is_narrowed = true;
         }
         for turn in 0..filter.checks.len() {
             let (check, column) = (&filter.checks[turn], filter.checks[turn].column);
             let chunk = self.directory.chunks.get(column);
-            if visit.rows.len() == 0
+            if visit.rows() == 0
                 || progress.checks_made.contains(&check.number)
                 || skips && chunk.is_some_and(|chunk| check.keeps_all(chunk))
             {
                 continue;
             }
-            ready!(self.load(visit, filter, [column].into_iter()))?;
-            let check = &mut filter.checks[turn];
-            if check.reads_fingerprints() {
-                visit.columns.add_fingerprints(column);
+            let spares_reads = self.segment.form == Form::Parquet;
+            if check.is_left_out(visit.rows(), visit.rows() * batches.wanted().len(), spares_reads) {
+                progress.is_exact = false;
+                continue;
             }
-            check.apply(visit.columns.get(column), chunk, &mut visit.rows, &mut filter.picks);
+            ready!(self.load(visit, filter, check.columns()))?;
+            let (check, Selected { columns, rows, .. }) = (&mut filter.checks[turn], &mut visit.selected);
+            if check.reads_fingerprints() {
+                columns.add_fingerprints(column);
+            }
+            let decoded = check.columns().map(|column| columns.get(column));
+            check.row_bytes = decoded.map(|own| own.bytes().div_ceil(own.rows.len())).sum();
+            // A condition is given a copy of its rows.
+            self.reader.tally.add(if check.is_condition() { check.row_bytes * rows.len() } else { 0 })?;
+            progress.is_exact &= check.apply(columns, chunk, rows, &mut filter.picks);
             progress.checks_made.push(check.number);
-            if visit.rows.len() == 0 && check.few_keys().is_some() {
+            if rows.len() == 0 && check.few_keys().is_some() {
                 return Poll::Ready(Ok(Some(column)));
             }
         }
-        visit.drop_deleted(&mut filter.picks);
-        if visit.rows.len() > 0 {
-            ready!(self.load(visit, filter, batches.columns()))?;
-            batches.push(&visit.columns, visit.rows.rows(&filter.picks), &mut self.reader.tally)?;
+        if !filter.has_conditions() {
+            visit.drop_deleted(&mut filter.picks);
+        }
+        if visit.rows() > 0 {
+            let wanted: SmallVec<[usize; 16]> = match skips {
+                true => batches.wanted_in(self.directory).collect(),
+                false => batches.wanted().collect(),
+            };
+            ready!(self.load(visit, filter, wanted.iter().copied()))?;
+            visit.selected.is_exact = progress.is_exact;
+            batches.push(
+                &mut visit.selected,
+                Some(self.directory),
+                &mut filter.picks,
+                &mut self.reader.tally,
+            )?;
         }
         Poll::Ready(Ok(None))
     }
@@ -292,11 +319,15 @@ impl Step<'_> {
         columns: impl Iterator<Item = usize> + Clone,
     ) -> Poll<Result<()>> {
         let Step { segment, directory, .. } = *self;
-        let rows =
-            if self.is_admitted { Rows::Run(0..visit.group.rows) } else { visit.rows.rows(&filter.picks) };
-        let is_stored = |column: usize| column < directory.chunks.len();
-        let lacking =
-            columns.clone().filter(|column| is_stored(*column) && visit.columns.find(*column).is_none());
+        let rows = if self.is_admitted {
+            Rows::Run(0..visit.group.rows)
+        } else {
+            visit.selected.rows.hull(&filter.picks)
+        };
+        let is_stored = |column: usize| in_table(column) < directory.chunks.len();
+        let lacking = columns
+            .clone()
+            .filter(|column| is_stored(*column) && visit.selected.columns.find(*column).is_none());
         for run in self.pages.lacking(segment.form, directory, lacking, &rows) {
             let range = directory.bytes_of(run.clone());
             self.reader.tally.add((range.end - range.start) as usize)?;
@@ -310,7 +341,7 @@ impl Step<'_> {
             return Poll::Pending;
         }
         for column in columns {
-            if visit.columns.find(column).is_none() {
+            if visit.selected.columns.find(column).is_none() {
                 self.reader.decoded_columns += u64::from(is_stored(column));
                 let text_bytes = if is_stored(column) {
                     self.pages.text_bytes(segment, directory, column, &rows)
@@ -320,12 +351,12 @@ impl Step<'_> {
                 self.reader.tally.add(text_bytes)?;
                 let decoded = match is_stored(column) {
                     true => self.pages.decode(segment, directory, column, &rows)?,
-                    false => filter.missing(column, rows.span())?,
+                    false => filter.definitions.missing(in_table(column), rows.span())?,
                 };
                 self.reader.tally.add(decoded.bytes().saturating_sub(text_bytes))?;
-                visit.columns.add(column, decoded);
+                visit.selected.columns.add(column, decoded);
             }
-            if self.is_admitted || visit.columns.is_cached(column) {
+            if self.is_admitted || visit.selected.columns.is_cached(column) {
                 visit.group.slots.touch(column);
             }
         }
@@ -333,7 +364,8 @@ impl Step<'_> {
     }
 }
 
-fn new_bloom(Visit { part, group, columns, .. }: &Visit, column: usize) -> Option<(usize, Bloom)> {
+fn new_bloom(Visit { part, group, selected }: &Visit, column: usize) -> Option<(usize, Bloom)> {
+    let columns = &selected.columns;
     let is_stored = column < part.segment.shape.kinds.len();
     let values = Some(columns.get(column)).filter(|values| is_stored && values.is_whole(group.rows));
     values.filter(|_| columns.bloom(column).is_none()).and_then(Bloom::of).map(|bloom| (column, bloom))

@@ -4,6 +4,8 @@
 //! [miss]. A miss that must wait for the disk is put by, and the scan goes on: so its reads are ahead of its decoding,
 //! by as many as may wait.
 
+mod definitions;
+mod either;
 mod filter;
 mod listing;
 mod lookup;
@@ -13,15 +15,17 @@ mod top;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use berth_columns::{Chunk, Grain};
-use berth_types::{Code, Result, RuntimeFilter, Scan, SkewSplit, TableId};
+use berth_types::{Code, Receipt, Result, RuntimeFilter, Scan, SkewSplit, TableId, Test};
 use smallvec::SmallVec;
 
+use self::either::{Either, Term};
 use self::filter::Filter;
 use self::listing::Listing;
-use self::lookup::{Lookup, rows_left};
+use self::lookup::{Lookup, United, rows_left};
 use self::miss::{Miss, Reader};
 use crate::batches::Batches;
 use crate::check::Check;
@@ -32,8 +36,8 @@ use crate::{Contents, DiskAccount, Part, Store};
 const WINDOW_GROUPS: usize = 16;
 /// A window of large row groups ends early.
 const WINDOW_BYTES: u64 = 3 << 20;
-/// Until a top N has a cutoff, all that is read is copied out.
-const FIRST_WINDOW_BYTES: u64 = 64 << 10;
+/// Until a top N has a cutoff, all that is read is copied out. And a condition is evaluated for a window without a pause.
+const SHORT_WINDOW_BYTES: u64 = 64 << 10;
 /// No window is begun while this much waits for the disk.
 const WAITING_GROUPS_MAX: usize = 32;
 const WAITING_BYTES_MAX: u64 = 4 << 20;
@@ -43,6 +47,8 @@ const HELD_BYTES_MAX: usize = 12 << 20;
 const LOOKUP_KEYS_MAX: usize = 1024;
 /// A scan that finds no rows gives its thread back after it has decoded from this many.
 const ROWS_BETWEEN_YIELDS: usize = 1 << 19;
+/// A condition may take any time for a row, so a scan that has one also looks at the clock.
+const TIME_BETWEEN_YIELDS: Duration = Duration::from_millis(2);
 
 /// The rows of some buckets, in no order. After an error it yields nothing more.
 ///
@@ -52,7 +58,8 @@ pub struct Scanner {
     buckets: Buckets,
     position: Position,
     /// None if there are no rows.
-    reading: Option<Reading>,
+    reading: Option<Box<Reading>>,
+    receipts: Vec<Arc<Receipt>>,
 }
 
 struct Reading {
@@ -61,14 +68,14 @@ struct Reading {
     reader: Reader,
     table: TableId,
     /// None until the first poll, when the runtime filters are all there.
-    lookups: Option<Vec<Lookup>>,
+    lookups: Option<Vec<United>>,
     is_looked_up: bool,
     /// The next window waits for all of them.
     listings: Vec<Listing>,
     /// Oldest first, each with about what it reads.
     waiting: VecDeque<(Part, Miss, u64)>,
-    /// Those of the last window that have not been begun.
-    deferred: VecDeque<(Part, Miss)>,
+    /// The row groups of the last window that have not been begun.
+    deferred: VecDeque<(Part, usize)>,
 }
 
 /// Those to read, of a list that scans share: counting a reference to each would be a cache miss for each.
@@ -100,9 +107,9 @@ impl Store {
         let rows_hint = contents.iter().take(WINDOW_GROUPS).map(Contents::rows).sum::<u64>() as usize;
         let reading = largest.map(|Part { segment, .. }| {
             let filter = Filter::new(segment.shape.sort_by.first().copied(), scan);
-            let columns = scan.columns.iter().map(|&column| (column, filter.definition(column).kind));
-            let batches = Batches::new(columns.collect(), rows_hint);
-            Reading {
+            let columns = scan.columns.iter().map(|&column| (column, filter.definitions.get(column).kind));
+            let batches = Batches::new(columns, rows_hint);
+            Box::new(Reading {
                 filter,
                 batches,
                 reader: Reader::new(self.cache.clone()),
@@ -112,13 +119,14 @@ impl Store {
                 listings: Vec::new(),
                 waiting: VecDeque::new(),
                 deferred: VecDeque::new(),
-            }
+            })
         });
         Scanner {
             store: self.clone(),
             buckets: Buckets { contents, only: None, groups_before: Vec::new() },
             position: Position::default(),
             reading,
+            receipts: Vec::new(),
         }
     }
 }
@@ -154,7 +162,7 @@ impl Scanner {
     pub fn skew_split(mut self, own: SkewSplit, siblings: &[SkewSplit], by: &[usize]) -> Scanner {
         assert!(self.buckets.get(1).is_none(), "a skew split is of one bucket");
         if let (Some(Reading { filter, batches, .. }), Some(bucket)) =
-            (&mut self.reading, self.buckets.get(0))
+            (self.reading.as_deref_mut(), self.buckets.get(0))
         {
             let by = by.iter().map(|at| batches.column(*at)).collect();
             filter.deal = Some(Deal::new(own, siblings, bucket, by, |part| filter.groups_searched(part)));
@@ -164,10 +172,13 @@ impl Scanner {
 
     /// Leaves out the rows that `runtime_filters` reject, as far as that pays. Call it last.
     pub fn through(mut self, runtime_filters: Vec<RuntimeFilter>) -> Scanner {
-        if let Some(Reading { filter, batches, .. }) = &mut self.reading {
-            runtime_filters.into_iter().for_each(|runtime_filter| {
-                filter.add(batches.column(runtime_filter.column), runtime_filter.test)
-            });
+        if let Some(Reading { filter, batches, .. }) = self.reading.as_deref_mut() {
+            for runtime_filter in runtime_filters {
+                if let Test::Receipt(receipt) = &runtime_filter.test {
+                    self.receipts.push(receipt.clone());
+                }
+                filter.add(runtime_filter, batches);
+            }
             let mean_rows = || {
                 let first = Vec::from_iter(self.buckets.parts().take(WINDOW_GROUPS).map(Part::stored_rows));
                 first.iter().sum::<u64>() / first.len().max(1) as u64
@@ -184,26 +195,26 @@ impl Scanner {
     }
 
     /// With `grains`, one for each of its columns, [`Scanner::poll_chunk`] may give stored forms.
-    pub fn for_grains(self, _grains: Option<Vec<Grain>>) -> Scanner {
+    pub fn for_grains(mut self, grains: Option<Vec<Grain>>) -> Scanner {
+        if let Some((reading, grains)) = self.reading.as_mut().zip(grains) {
+            reading.batches.give_stored_forms(&grains);
+        }
         self
     }
 
     pub fn poll_chunk(&mut self, context: &mut Context) -> Poll<Option<Result<Chunk>>> {
-        self.poll_next(context).map_ok(Chunk::from)
-    }
-
-    pub fn poll_next(&mut self, context: &mut Context) -> Poll<Option<Result<RecordBatch>>> {
         let Some(reading) = &mut self.reading else { return Poll::Ready(None) };
         let filled = reading.fill(&self.store, &self.buckets, &mut self.position, context);
         reading.reader.pause();
-        match filled {
-            Poll::Ready(Ok(())) => Poll::Ready(reading.batches.take()),
-            Poll::Ready(Err(error)) => {
-                self.reading = None;
-                Poll::Ready(Some(Err(error)))
-            }
-            Poll::Pending => Poll::Pending,
-        }
+        let taken = ready!(filled).map(|()| reading.batches.take()).inspect_err(|_| self.reading = None);
+        // Also at the end, since rows from elsewhere may follow.
+        self.receipts.iter().for_each(|receipt| receipt.set(matches!(taken, Ok(Some((_, true))))));
+        Poll::Ready(taken.transpose()).map_ok(|(chunk, _)| chunk)
+    }
+
+    pub fn poll_next(&mut self, context: &mut Context) -> Poll<Option<Result<RecordBatch>>> {
+        let chunk = ready!(self.poll_chunk(context)?);
+        Poll::Ready(chunk.zip(self.reading.as_mut()).map(|(chunk, reading)| reading.batches.batch_of(&chunk)))
     }
 }
 
@@ -231,16 +242,20 @@ impl Reading {
         // The sooner a top N sees rows, the sooner it narrows its cutoff.
         let rows_enough = if self.filter.top.is_some() { 1 } else { usize::MAX };
         let mut rows_decoded = 0;
+        let mut began = None::<Instant>;
         while !self.batches.is_ready(rows_enough) {
-            if rows_decoded >= ROWS_BETWEEN_YIELDS {
+            if rows_decoded >= ROWS_BETWEEN_YIELDS
+                || began.is_some_and(|at| at.elapsed() > TIME_BETWEEN_YIELDS)
+            {
                 context.waker().wake_by_ref();
                 return Poll::Pending;
             }
+            began = began.or_else(|| self.filter.has_conditions().then(Instant::now));
             let waiting_bytes: u64 = self.waiting.iter().map(|(.., bytes)| bytes).sum();
             let may_go_ahead = self.waiting.len() < WAITING_GROUPS_MAX && waiting_bytes < WAITING_BYTES_MAX;
             let may_begin = self.reader.tally.bytes() <= HELD_BYTES_MAX || self.waiting.is_empty();
-            if may_begin && let Some((part, miss)) = self.deferred.pop_front() {
-                self.run(store, &part, miss)?;
+            if may_begin && let Some((part, group)) = self.deferred.pop_front() {
+                self.begin(store, &part, group)?;
                 rows_decoded += (part.rows / part.groups) as usize;
             } else if may_begin && may_go_ahead && buckets.get(position.bucket).is_some() {
                 ready!(self.poll_listings(store, context))?;
@@ -252,17 +267,16 @@ impl Reading {
                     self.listings = listings.collect();
                     continue;
                 };
-                window.iter().try_for_each(|(part, _)| self.filter.check_types(&part.segment))?;
+                window.iter().try_for_each(|(part, _)| self.filter.definitions.check_types(&part.segment))?;
                 let misses = self.filter.read_cached(window, &mut self.batches, &mut self.reader.tally)?;
                 self.settle()?;
                 for (part, group) in misses {
-                    let lookups = self.lookups.as_deref().unwrap_or_default();
-                    let miss = Miss::new(group, rows_left(lookups, part, part.segment.group(group)));
-                    if self.reader.tally.bytes() > HELD_BYTES_MAX {
-                        self.deferred.push_back((part.clone(), miss));
+                    // A chunk is given out while it is still in the processor's cache.
+                    if self.batches.is_ready(rows_enough) || self.reader.tally.bytes() > HELD_BYTES_MAX {
+                        self.deferred.push_back((part.clone(), group));
                         continue;
                     }
-                    self.run(store, part, miss)?;
+                    self.begin(store, part, group)?;
                     rows_decoded += (part.rows / part.groups) as usize;
                 }
             } else if self.waiting.is_empty() {
@@ -277,18 +291,34 @@ impl Reading {
     }
 
     fn look_up(&mut self, store: &Store, buckets: &Buckets, context: &mut Context) -> Poll<()> {
-        let lookup = |check: &Check| {
-            let keys = check.keys_up_to(LOOKUP_KEYS_MAX)?;
-            let parts = buckets.parts().filter(|part| self.filter.may_search(part, &part.sort_zone));
-            Some(Lookup::new(store.indexes.get((self.table, check.column))?, keys.into_vec(), parts))
-        };
-        for lookup in
-            self.lookups.get_or_insert_with(|| self.filter.checks.iter().filter_map(lookup).collect())
-        {
+        if self.lookups.is_none() {
+            self.filter.want(&self.batches);
+            self.lookups = Some(self.new_lookups(store, buckets));
+        }
+        for lookup in self.lookups.iter_mut().flatten().flat_map(|United(all)| all) {
             ready!(lookup.poll_answers(&mut self.reader, context));
         }
         self.is_looked_up = true;
         Poll::Ready(())
+    }
+
+    fn new_lookups(&self, store: &Store, buckets: &Buckets) -> Vec<United> {
+        let lookup = |column: usize, keys: &[i64]| {
+            let index = store.indexes.get((self.table, column)).filter(|_| keys.len() <= LOOKUP_KEYS_MAX)?;
+            let parts = buckets.parts().filter(|part| self.filter.may_search(part, &part.sort_zone));
+            Some(Lookup::new(index, keys.to_vec(), parts))
+        };
+        let of_check = |check: &Check| Some(vec![lookup(check.column, &check.keys_up_to(LOOKUP_KEYS_MAX)?)?]);
+        let of_term = |term: &Term| lookup(term.column, term.keys.as_ref()?.listed()?);
+        let of_either =
+            |either: &Either| either.arms.iter().map(|arm| arm.iter().find_map(of_term)).collect();
+        let Filter { checks, alternatives, .. } = &self.filter;
+        checks
+            .iter()
+            .filter_map(of_check)
+            .chain(alternatives.iter().filter_map(of_either))
+            .map(United)
+            .collect()
     }
 
     fn poll_listings(&mut self, store: &Store, context: &mut Context) -> Poll<Result<()>> {
@@ -306,11 +336,15 @@ impl Reading {
     /// By what is known of a part before any of it is read.
     #[inline]
     fn may_read(&self, part: &Part) -> bool {
-        let has_no_key = |lookup: &Lookup| lookup.hits_in(part).is_some_and(|hits| hits.is_empty());
         self.filter.may_search(part, &part.sort_zone)
             && self.filter.may_have_dates(part)
             && !self.filter.top.as_ref().is_some_and(|top| top.cuts_off_part(part))
-            && !self.lookups.iter().flatten().any(has_no_key)
+            && !self.lookups.iter().flatten().any(|united| united.rules_out(part))
+    }
+
+    fn begin(&mut self, store: &Store, part: &Part, group: usize) -> Result<()> {
+        let rows = rows_left(self.lookups.as_deref().unwrap_or_default(), part, part.segment.group(group));
+        self.run(store, part, Miss::new(group, rows))
     }
 
     fn run(&mut self, store: &Store, part: &Part, mut miss: Miss) -> Result<()> {
@@ -366,7 +400,8 @@ impl Position {
         let (Reading { filter, batches, lookups, .. }, before) = (reading, *self);
         let (lookups, mut window, mut bytes) = (lookups.as_deref().unwrap_or_default(), Window::new(), 0);
         let is_cutoff_open = filter.top.as_ref().is_some_and(|top| !top.is_narrowed());
-        let bytes_max = if is_cutoff_open { FIRST_WINDOW_BYTES } else { WINDOW_BYTES };
+        let bytes_max =
+            if is_cutoff_open || filter.has_conditions() { SHORT_WINDOW_BYTES } else { WINDOW_BYTES };
         'window: while let Some(bucket) = contents.get(self.bucket) {
             let ahead = |buckets| contents.get(self.bucket + buckets).and_then(Contents::top);
             ahead(2 * WINDOW_GROUPS).map(prefetch);

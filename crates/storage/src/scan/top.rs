@@ -4,7 +4,7 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use berth_types::Cutoff;
+use berth_types::{ColumnType, Cutoff};
 
 use crate::Part;
 use crate::check::zone_of;
@@ -15,14 +15,15 @@ const PART_ROWS_MIN: u64 = 2048;
 
 pub(super) struct Top {
     pub column: usize,
+    kind: ColumnType,
     cutoff: Arc<Cutoff>,
     /// Whether the scan may give a NULL that gets in.
     takes_nulls: bool,
 }
 
 impl Top {
-    pub fn new(column: usize, cutoff: Arc<Cutoff>, may_give_nulls: bool) -> Top {
-        Top { column, takes_nulls: may_give_nulls && cutoff.nulls_first, cutoff }
+    pub fn new((column, kind): (usize, ColumnType), cutoff: Arc<Cutoff>, may_give_nulls: bool) -> Top {
+        Top { column, kind, takes_nulls: may_give_nulls && cutoff.nulls_first, cutoff }
     }
 
     pub fn is_narrowed(&self) -> bool {
@@ -31,7 +32,9 @@ impl Top {
 
     /// Whether none of some rows can get in any more.
     pub fn cuts_off(&self, zone: &Zone, may_have_nulls: bool) -> bool {
-        !(may_have_nulls && self.takes_nulls) && self.is_narrowed() && !zone_of(&self.cutoff).overlaps(zone)
+        !(may_have_nulls && self.takes_nulls)
+            && self.is_narrowed()
+            && !zone_of(&self.cutoff, self.kind).overlaps(zone)
     }
 
     pub fn cuts_off_part(&self, part: &Part) -> bool {

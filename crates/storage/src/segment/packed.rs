@@ -17,10 +17,11 @@ use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanBufferBuilder, StringViewArray};
 use arrow::datatypes::Decimal128Type;
+use berth_columns::Width;
 use berth_types::{ColumnType, Effect};
 use smallvec::SmallVec;
 
-use super::bits::{Narrow, pack, put_signed, put_varint, signed, varint, width_of};
+use super::bits::{pack, put_signed, put_varint, signed, varint, width_of};
 use super::codec::{Codec, compress};
 use super::directory::{Chunk, Directory, Fences, Page};
 use super::summary::PACKED_MAGIC;
@@ -181,11 +182,7 @@ pub(crate) fn decode<'a>(
     zone: &Zone,
     rows: Range<usize>,
 ) -> Option<Decoded> {
-    let mut pieces = SmallVec::<[Piece; 4]>::new();
-    for (page, own) in pages {
-        let wanted = rows.start.max(own.start) - own.start..rows.end.min(own.end) - own.start;
-        pieces.push(Piece::of(page, column, own.len(), wanted)?);
-    }
+    let pieces = Piece::all(pages, column, &rows)?;
     let values = match (kind, zone.frame(kind)) {
         (ColumnType::Text, _) => few_strings(&pieces, rows.len()).or_else(|| text(&pieces, rows.len()))?,
         (_, Some((base, span))) => {
@@ -199,7 +196,30 @@ pub(crate) fn decode<'a>(
     Some(Decoded::new(kind, values, nulls(&pieces, rows.len()), rows))
 }
 
+/// As [`decode`], but only which rows are NULL.
+pub(crate) fn presence<'a>(
+    pages: impl Iterator<Item = (&'a [u8], Range<usize>)>,
+    column: usize,
+    rows: Range<usize>,
+) -> Option<Decoded> {
+    Some(Decoded::presence(nulls(&Piece::all(pages, column, &rows)?, rows.len()), rows))
+}
+
 impl<'a> Piece<'a> {
+    #[inline(always)]
+    fn all(
+        pages: impl Iterator<Item = (&'a [u8], Range<usize>)>,
+        column: usize,
+        rows: &Range<usize>,
+    ) -> Option<SmallVec<[Piece<'a>; 4]>> {
+        let mut pieces = SmallVec::new();
+        for (page, own) in pages {
+            let wanted = rows.start.max(own.start) - own.start..rows.end.min(own.end) - own.start;
+            pieces.push(Piece::of(page, column, own.len(), wanted)?);
+        }
+        Some(pieces)
+    }
+
     fn of(mut page: &'a [u8], column: usize, rows: usize, wanted: Range<usize>) -> Option<Piece<'a>> {
         for _ in 0..column {
             let length = varint(&mut page)?;
@@ -234,11 +254,11 @@ impl<'a> Numbers<'a> {
     }
 }
 
-fn offsets<T: Narrow>(pieces: &[Piece], base: i64, rows: usize) -> Option<Box<[T]>> {
+fn offsets<T: Width>(pieces: &[Piece], base: i64, rows: usize) -> Option<Box<[T]>> {
     let mut offsets = Vec::with_capacity(rows);
     for piece in pieces {
         let values = Numbers::take(&mut &*piece.values, piece.rows)?.get(piece.wanted.clone());
-        offsets.extend(values.map(|value| T::truncate(value.wrapping_sub(base as u64))));
+        offsets.extend(values.map(|value| T::of(value.wrapping_sub(base as u64))));
     }
     Some(offsets.into())
 }

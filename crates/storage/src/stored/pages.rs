@@ -9,7 +9,7 @@ use berth_types::{ColumnType, Error, Result};
 use smallvec::SmallVec;
 
 use super::Segment;
-use crate::decoded::Decoded;
+use crate::decoded::{Decoded, in_table, is_presence};
 use crate::segment::directory::Directory;
 use crate::segment::parquet::decode::Piece;
 use crate::segment::{Form, packed, parquet};
@@ -27,7 +27,7 @@ pub(crate) type Runs = SmallVec<[Range<usize>; 4]>;
 pub(crate) struct Pages(SmallVec<[(Range<usize>, Vec<u8>); 2]>);
 
 impl Pages {
-    /// What to read before `rows` of these columns can be decoded.
+    /// What to read before `rows` of these columns, or of their presence, can be decoded.
     pub fn lacking(
         &self,
         form: Form,
@@ -37,13 +37,16 @@ impl Pages {
     ) -> Runs {
         let mut pages = SmallVec::<[usize; 16]>::new();
         // A packed page has every column.
-        for column in columns.take(if form == Form::Packed { 1 } else { usize::MAX }) {
+        let columns = columns.filter(|column| !is_known(directory, *column));
+        for position in columns.take(if form == Form::Packed { 1 } else { usize::MAX }) {
+            let column = in_table(position);
             let data = directory.data_pages(column, rows.span());
             let data =
                 data.filter(|(_, own)| form == Form::Packed || rows.has_any_of(own)).map(|(page, _)| page);
             pages.extend(
                 directory
                     .dictionary_page(column)
+                    .filter(|_| !is_presence(position))
                     .into_iter()
                     .chain(data)
                     .filter(|page| self.find(directory, *page).is_none()),
@@ -95,6 +98,10 @@ impl Pages {
         column: usize,
         rows: &Rows,
     ) -> Result<Decoded> {
+        if is_known(directory, column) {
+            return Ok(Decoded::presence(None, rows.span()));
+        }
+        let (is_presence, column) = (is_presence(column), in_table(column));
         let (kind, chunk) = (segment.shape.kinds[column], &directory.chunks[column]);
         let pages = directory.data_pages(column, rows.span());
         let whole =
@@ -103,15 +110,22 @@ impl Pages {
         let decoded = match segment.form {
             Form::Packed => {
                 let pages = pages.map(|(page, own)| (get(page), own));
-                packed::decode(pages, (column, kind), &chunk.zone, rows.span())
+                match is_presence {
+                    true => packed::presence(pages, column, rows.span()),
+                    false => packed::decode(pages, (column, kind), &chunk.zone, rows.span()),
+                }
             }
             Form::Parquet => {
-                let dictionary = directory.dictionary_page(column).map(|page| Piece::Pages(get(page)));
+                let dictionary =
+                    directory.dictionary_page(column).into_iter().map(|page| Piece::Pages(get(page)));
                 let data = pages.clone().map(|(page, own)| match rows.has_any_of(&own) {
                     true => Piece::Pages(get(page)),
                     false => Piece::Skipped(own.len()),
                 });
-                parquet::decode::decode(dictionary.into_iter().chain(data), kind, chunk, whole())
+                match is_presence {
+                    true => parquet::decode::presence(data, chunk, whole()),
+                    false => parquet::decode::decode(dictionary.chain(data), kind, chunk, whole()),
+                }
             }
             Form::FirstPacked => {
                 let mut bytes = get(chunk.pages.start as usize);
@@ -123,7 +137,10 @@ impl Pages {
 
     /// The text that [`Pages::decode`] will make. Only a Parquet file can have much.
     pub fn text_bytes(&self, segment: &Segment, directory: &Directory, column: usize, rows: &Rows) -> usize {
-        if segment.form != Form::Parquet || segment.shape.kinds[column] != ColumnType::Text {
+        if is_presence(column)
+            || segment.form != Form::Parquet
+            || segment.shape.kinds[column] != ColumnType::Text
+        {
             return 0;
         }
         let data = directory.data_pages(column, rows.span()).filter(|(_, own)| rows.has_any_of(own));
@@ -158,4 +175,9 @@ impl Pages {
         let (start, own) = (directory.bytes_of(run.clone()).start, directory.bytes_of(page..page + 1));
         Some(&bytes[(own.start - start) as usize..(own.end - start) as usize])
     }
+}
+
+/// Whether it is the presence of a column that has no NULL, and so needs no page.
+fn is_known(directory: &Directory, position: usize) -> bool {
+    is_presence(position) && !directory.chunks[in_table(position)].may_have_nulls
 }

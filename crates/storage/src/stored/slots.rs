@@ -7,7 +7,7 @@ use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use smallvec::SmallVec;
 
 use crate::bloom::Bloom;
-use crate::decoded::Decoded;
+use crate::decoded::{Decoded, in_table, is_presence};
 use crate::prefetch::prefetch;
 use crate::segment::directory::Directory;
 
@@ -46,6 +46,7 @@ pub(crate) struct Columns<'a> {
 }
 
 /// The columns that a scan may read.
+#[derive(Default)]
 pub(crate) struct Wanted {
     ascending: SmallVec<[usize; 8]>,
     mask: u64,
@@ -120,15 +121,22 @@ impl Columns<'_> {
         self.find(column).expect("a column is decoded before it is read")
     }
 
+    /// A column serves for its presence too.
     #[inline]
     pub fn find(&self, column: usize) -> Option<&Decoded> {
+        self.find_at(in_table(column)).or_else(|| is_presence(column).then(|| self.find_at(column))?)
+    }
+
+    #[inline]
+    fn find_at(&self, column: usize) -> Option<&Decoded> {
         self.cached
             .column(column)
             .or_else(|| self.own.iter().find(|(own, _)| *own == column).map(|(_, own)| own))
     }
 
     pub fn is_cached(&self, column: usize) -> bool {
-        self.cached.column(column).is_some()
+        self.cached.column(in_table(column)).is_some()
+            || is_presence(column) && self.cached.column(column).is_some()
     }
 
     pub fn bloom(&self, column: usize) -> Option<&Bloom> {

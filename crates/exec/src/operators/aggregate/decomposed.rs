@@ -71,7 +71,9 @@ impl Operator for Decomposed {
 
     fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> BatchStream {
         // The keys of a join above may leave far less to read than the states of all groups are.
-        let is_filtered = runtime_filters.iter().any(|filter| !matches!(filter.test, Test::Cutoff(_)));
+        let is_filtered = runtime_filters
+            .iter()
+            .any(|filter| matches!(filter.test, Test::Among(_) | Test::Between(_) | Test::Text(_)));
         let Some(source) = run.states.as_ref().filter(|_| !is_filtered) else {
             return self.plain.clone().start(run, runtime_filters);
         };

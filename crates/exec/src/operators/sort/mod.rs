@@ -5,7 +5,7 @@
 //! of such runs at once. Only if there are more are some of them merged first, and read twice.
 //!
 //! A top N sorts whenever it has 2N rows, and keeps the best N. The first sort key of the last of those is the
-//! *cutoff*, and later rows that sort after it are dropped on arrival. If that key is an integer, date or timestamp
+//! *cutoff*, and later rows that sort after it are dropped on arrival. If that key is a table's
 //! column, the cutoff is also pushed down as a runtime filter, which tightens while the scan runs.
 //!
 //! ```text
@@ -28,13 +28,12 @@ use arrow::compute::{concat_batches, filter_record_batch, is_null, or_kleene, ta
 use arrow::datatypes::SchemaRef;
 use berth_types::{Cutoff, RuntimeFilter, Test};
 use datafusion::error::Result;
-use datafusion::scalar::ScalarValue;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use self::merge::Merge;
 use self::order::{Order, key_column};
 use super::streams::{BATCH_ROWS, Output, generate};
-use super::{BatchStream, Operator, Run, buffered_bytes, compacted, whole_number};
+use super::{BatchStream, Operator, Run, buffered_bytes, compacted};
 use crate::bounds::expansion::portions;
 use crate::memory::Share;
 use crate::quantum::pause;
@@ -216,15 +215,11 @@ impl Sort {
 
     /// The first key of the last of the `best` rows, if others can be compared with it. It also goes into `cutoff`.
     fn last_key(&self, best: &RecordBatch, cutoff: &Cutoff) -> Result<Option<Scalar<ArrayRef>>> {
-        let first @ SortKey { descending, .. } = &self.order.keys[0];
+        let first = &self.order.keys[0];
         let key = key_column(&best.slice(best.num_rows() - 1, 1), first);
+        cutoff.narrow_to(&key);
         if key.is_null(0) || !(key.data_type().is_primitive() || key.data_type().is_string()) {
             return Ok(None);
-        }
-        match whole_number(&ScalarValue::try_from_array(&key, 0)?) {
-            Some(last) if *descending => cutoff.narrow(last..=i64::MAX),
-            Some(last) => cutoff.narrow(i64::MIN..=last),
-            None => {}
         }
         Ok(Some(Scalar::new(key)))
     }

@@ -13,16 +13,14 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use arrow::array::BooleanBufferBuilder;
-use arrow::buffer::NullBuffer;
-use arrow::util::bit_chunk_iterator::UnalignedBitChunk;
-use arrow::util::bit_util::get_bit;
+use berth_columns::Width;
 use berth_types::ColumnType;
 
-use super::encodings::{self, Run};
+use super::encodings;
 use super::header::{DELTA_BINARY_PACKED, DELTA_LENGTH_BYTE_ARRAY, Header, Kind, PLAIN, RLE_DICTIONARY};
-use crate::decoded::{Decoded, Nulls, Offsets, Values, narrowest, view_of};
-use crate::segment::bits::Narrow;
+use super::levels::Validity;
+use crate::decoded::{Decoded, Offsets, Values, narrowest, view_of};
+use crate::lanes;
 use crate::segment::codec::Codec;
 use crate::segment::directory::Chunk;
 
@@ -35,8 +33,7 @@ pub(crate) enum Piece<'a> {
 }
 
 struct Pages<'a> {
-    rows: usize,
-    valid: BooleanBufferBuilder,
+    valid: Validity,
     dictionary: Option<Page<'a>>,
     data: Vec<Page<'a>>,
 }
@@ -58,29 +55,31 @@ pub(crate) fn decode<'a>(
     chunk: &Chunk,
     rows: Range<usize>,
 ) -> Option<Decoded> {
-    let valid = BooleanBufferBuilder::new(rows.len());
-    let mut pages = Pages { rows: rows.len(), valid, dictionary: None, data: Vec::new() };
-    for piece in pieces {
-        pages.add(piece, chunk.codec)?;
-    }
-    if pages.valid.len() != rows.len() {
-        return None;
-    }
-    let nulls = Nulls::of_bitmap(pages.valid.as_slice(), rows.len());
+    let pages = Pages::of(pieces, chunk.codec, rows.len())?;
+    let nulls = pages.valid.nulls();
     let values = match kind {
         ColumnType::Text => pages.text()?,
         ColumnType::Boolean => pages.booleans()?,
-        ColumnType::Decimal { precision: 19.., .. } => {
-            let values = pages.wide_decimals()?;
-            Values::of_decimals(&values, Some(&NullBuffer::new(pages.valid.finish())))
-        }
+        ColumnType::Decimal { precision: 19.., .. } => Values::of_decimals(
+            &pages.wide_decimals()?,
+            nulls.as_ref().map(|nulls| nulls.to_arrow(0..rows.len())).as_ref(),
+        ),
         _ => {
             let (base, span) = chunk.zone.frame(kind)?;
             Values::Numbers { base, offsets: narrowest!(span, pages.numbers(base)?) }
         }
     };
-    let has_gaps = pages.data.iter().any(|page| page.encoding.is_none());
-    Some(Decoded { has_gaps, ..Decoded::new(kind, values, nulls, rows) })
+    Some(Decoded { has_gaps: pages.has_gaps(), ..Decoded::new(kind, values, nulls, rows) })
+}
+
+/// As [`decode`], but only which rows are NULL. It needs no dictionary, and decompresses no value.
+pub(crate) fn presence<'a>(
+    pieces: impl Iterator<Item = Piece<'a>>,
+    chunk: &Chunk,
+    rows: Range<usize>,
+) -> Option<Decoded> {
+    let pages = Pages::of(pieces, chunk.codec, rows.len())?;
+    Some(Decoded { has_gaps: pages.has_gaps(), ..Decoded::presence(pages.valid.nulls(), rows) })
 }
 
 /// About what these whole pages take once they are decoded.
@@ -93,6 +92,18 @@ pub(crate) fn uncompressed_bytes(mut pages: &[u8]) -> u64 {
 }
 
 impl<'a> Pages<'a> {
+    fn of(pieces: impl Iterator<Item = Piece<'a>>, codec: Codec, rows: usize) -> Option<Pages<'a>> {
+        let mut pages = Pages { valid: Validity::for_rows(rows), dictionary: None, data: Vec::new() };
+        for piece in pieces {
+            pages.add(piece, codec)?;
+        }
+        (pages.valid.rows == rows).then_some(pages)
+    }
+
+    fn has_gaps(&self) -> bool {
+        self.data.iter().any(|page| page.encoding.is_none())
+    }
+
     fn add(&mut self, piece: Piece<'a>, codec: Codec) -> Option<()> {
         match piece {
             Piece::Pages(mut bytes) => {
@@ -102,7 +113,7 @@ impl<'a> Pages<'a> {
                 }
             }
             Piece::Skipped(count) => {
-                self.valid.append_n(count, true);
+                self.valid.add_values(count)?;
                 let stored = Cow::default();
                 self.data.push(Page {
                     encoding: None,
@@ -126,7 +137,7 @@ impl<'a> Pages<'a> {
                 let whole = page.bytes()?;
                 let (length, rest) = whole.split_first_chunk()?;
                 let (levels, values) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-                let (count, values) = (append_validity(levels, count, &mut self.valid)?, values.to_vec());
+                let (count, values) = (self.valid.add_levels(levels, count)?, values.to_vec());
                 page = Page {
                     count,
                     uncompressed_bytes: values.len(),
@@ -138,8 +149,8 @@ impl<'a> Pages<'a> {
             Kind::Data { nulls, level_bytes, is_compressed } => {
                 let (levels, values) = stored.split_at_checked(level_bytes)?;
                 match nulls {
-                    0 => self.valid.append_n(count, true),
-                    _ => page.count = append_validity(levels, count, &mut self.valid)?,
+                    0 => self.valid.add_values(count)?,
+                    _ => page.count = self.valid.add_levels(levels, count)?,
                 }
                 page.stored = values.into();
                 page.codec = if is_compressed { codec } else { Codec::None };
@@ -150,64 +161,53 @@ impl<'a> Pages<'a> {
         Some(())
     }
 
-    /// Has `decode` append each page's values, and then moves them to their rows. The other rows get `filler`.
-    fn each_page<T: Copy>(
+    /// Has `decode` fill in each page's values, and `spread` move them to their rows. The other rows get zero.
+    fn each_page<T: Copy + Default>(
         &self,
-        filler: T,
-        mut decode: impl FnMut(u8, &Page, &mut Vec<T>) -> Option<()>,
+        spread: fn(&[T], &[u64], &mut [T]),
+        mut decode: impl FnMut(u8, &Page, &mut [T]) -> Option<()>,
     ) -> Option<Box<[T]>> {
-        let mut values = Vec::with_capacity(self.rows);
+        let mut values = vec![T::default(); self.valid.values];
+        let mut rest = &mut values[..];
         for page in &self.data {
-            let end = values.len() + page.count;
-            match page.encoding {
-                Some(encoding) => decode(encoding, page, &mut values).filter(|()| values.len() == end)?,
-                None => values.resize(end, filler),
-            }
+            let own = rest.split_off_mut(..page.count)?;
+            page.encoding.map_or(Some(()), |encoding| decode(encoding, page, own))?;
         }
-        if values.len() == self.rows {
-            return Some(values.into());
-        }
-        let (mut rows, mut rest) = (vec![filler; self.rows], &values[..]);
-        for (rows, valid) in rows.chunks_mut(64).zip(self.valid.as_slice().chunks(8)) {
-            let mut valid = valid.iter().rev().fold(0u64, |word, byte| word << 8 | u64::from(*byte));
-            for value in rest.split_off(..valid.count_ones() as usize)? {
-                rows[valid.trailing_zeros() as usize] = *value;
-                valid &= valid.wrapping_sub(1);
-            }
-        }
+        let Some(mask) = self.valid.mask() else { return Some(values.into()) };
+        let mut rows = vec![T::default(); self.valid.rows];
+        spread(&values, mask, &mut rows);
         Some(rows.into())
     }
 
-    fn numbers<T: Narrow>(&self, base: i64) -> Option<Box<[T]>> {
-        let mut entries = Vec::new();
+    fn numbers<T: Width>(&self, base: i64) -> Option<Box<[T]>> {
+        let mut entries = vec![T::default(); self.entries()];
         self.dictionary.iter().try_for_each(|dictionary| dictionary.plain_numbers(base, &mut entries))?;
-        let entries = &entries[..];
-        self.each_page(T::default(), |encoding, page, out| match encoding {
+        self.each_page(lanes::spread, |encoding, page, out| match encoding {
             DELTA_BINARY_PACKED => encodings::deltas(&mut &*page.bytes()?, base, out),
-            RLE_DICTIONARY => page.indexes(|index| entries[index as usize], out),
+            // Entries differ, so their codes are no wider than they are.
+            RLE_DICTIONARY => page.codes(out).map(|()| lanes::look_up(out, &entries)),
             PLAIN => page.plain_numbers(base, out),
             _ => None,
         })
     }
 
     fn booleans(&self) -> Option<Values> {
-        let values = self.each_page(0, |encoding, page, out| {
-            let bits = page.bytes().filter(|bits| encoding == PLAIN && 8 * bits.len() >= page.count)?;
-            out.extend((0..page.count).map(|row| u8::from(get_bit(&bits, row))));
-            Some(())
+        let values = self.each_page(lanes::spread, |encoding, page, out| {
+            let bits = page.bytes().filter(|bits| encoding == PLAIN && 8 * bits.len() >= page.count);
+            bits.map(|bits| lanes::unpack(&bits, 1, out))
         });
         Some(Values::Numbers { base: 0, offsets: Offsets::U8(values?) })
     }
 
     /// Each has the same number of bytes, big-endian.
     fn wide_decimals(&self) -> Option<Box<[i128]>> {
-        self.each_page(0, |encoding, page, out| {
+        self.each_page(lanes::spread_any, |encoding, page, out| {
             let bytes = page.bytes().filter(|_| encoding == PLAIN)?;
             let Some(width) = bytes.len().checked_div(page.count) else { return Some(()) };
-            let sign = |bytes: &[u8]| i128::from(bytes[0] as i8 >> 7);
-            let value =
-                |bytes: &[u8]| bytes.iter().fold(sign(bytes), |value, byte| value << 8 | i128::from(*byte));
-            out.extend(bytes.chunks_exact(width.max(1)).map(value));
+            for (out, bytes) in out.iter_mut().zip(bytes.chunks_exact(width.max(1))) {
+                let sign = i128::from(bytes[0] as i8 >> 7);
+                *out = bytes.iter().fold(sign, |value, byte| value << 8 | i128::from(*byte));
+            }
             Some(())
         })
     }
@@ -217,17 +217,23 @@ impl<'a> Pages<'a> {
         let with_text =
             self.dictionary.iter().chain(&self.data).filter(|page| page.encoding != Some(RLE_DICTIONARY));
         let mut data = Vec::with_capacity(with_text.map(|page| page.uncompressed_bytes).sum());
-        let mut entries = Vec::new();
+        let mut entries = vec![0; self.entries()];
         self.dictionary
             .iter()
             .try_for_each(|dictionary| dictionary.plain_strings(&mut data, &mut entries))?;
-        let is_all_indexes = self.data.iter().all(|page| page.encoding.is_none_or(|it| it == RLE_DICTIONARY));
-        if is_all_indexes && !entries.is_empty() && entries.len() <= self.rows / 2 {
+        let is_all_codes = self.data.iter().all(|page| page.encoding.is_none_or(|it| it == RLE_DICTIONARY));
+        if is_all_codes && !entries.is_empty() {
             let codes = narrowest!(entries.len() as u64 - 1, self.codes()?);
             return Some(Values::text(Some(codes), entries.into(), data));
         }
-        let views = self.each_page(0, |encoding, page, out| match encoding {
-            RLE_DICTIONARY => page.indexes(|index| entries[index as usize], out),
+        let views = self.each_page(lanes::spread_any, |encoding, page, out| match encoding {
+            RLE_DICTIONARY => {
+                let mut codes = vec![0u32; out.len()];
+                page.codes(&mut codes)?;
+                out.iter_mut()
+                    .zip(codes)
+                    .try_for_each(|(out, code)| entries.get(code as usize).map(|it| *out = *it))
+            }
             DELTA_LENGTH_BYTE_ARRAY => page.strings_after_lengths(&mut data, out),
             PLAIN => page.plain_strings(&mut data, out),
             _ => None,
@@ -235,8 +241,12 @@ impl<'a> Pages<'a> {
         Some(Values::text(None, views?, data))
     }
 
-    fn codes<T: Narrow>(&self) -> Option<Box<[T]>> {
-        self.each_page(T::default(), |_, page, out| page.indexes(T::truncate, out))
+    fn codes<T: Width>(&self) -> Option<Box<[T]>> {
+        self.each_page(lanes::spread, |_, page, out| page.codes(out))
+    }
+
+    fn entries(&self) -> usize {
+        self.dictionary.as_ref().map_or(0, |dictionary| dictionary.count)
     }
 }
 
@@ -255,89 +265,45 @@ impl Page<'_> {
         self.codec.decompress(&self.stored, self.uncompressed_bytes, out).map(|()| start)
     }
 
-    #[inline]
-    fn indexes<T: Copy>(&self, convert: impl Fn(u64) -> T, out: &mut Vec<T>) -> Option<()> {
+    fn codes<T: Width>(&self, out: &mut [T]) -> Option<()> {
         let bytes = self.bytes()?;
         let (&width, runs) = bytes.split_first()?;
-        encodings::hybrid(runs, width, self.count, convert, out)
+        encodings::hybrid(runs, width, out)
     }
 
     /// Integers or floats of either size.
-    fn plain_numbers<T: Narrow>(&self, base: i64, out: &mut Vec<T>) -> Option<()> {
-        let (bytes, offset) = (self.bytes()?, |value: i64| T::truncate(value.wrapping_sub(base) as u64));
-        match bytes.len() == self.count * size_of::<i32>() {
-            true => out.extend(bytes.as_chunks().0.iter().map(|own| offset(i32::from_le_bytes(*own).into()))),
-            false => out.extend(bytes.as_chunks().0.iter().map(|own| offset(i64::from_le_bytes(*own)))),
+    fn plain_numbers<T: Width>(&self, base: i64, out: &mut [T]) -> Option<()> {
+        let (bytes, offset) = (self.bytes()?, |value: i64| T::of(value.wrapping_sub(base) as u64));
+        if bytes.len() == out.len() * size_of::<i32>() {
+            let values = bytes.as_chunks().0.iter().map(|own| i32::from_le_bytes(*own));
+            out.iter_mut().zip(values).for_each(|(out, value)| *out = offset(value.into()));
+            return Some(());
         }
+        let values = bytes.as_chunks().0.get(..out.len())?.iter().map(|own| i64::from_le_bytes(*own));
+        out.iter_mut().zip(values).for_each(|(out, value)| *out = offset(value));
         Some(())
     }
 
     /// Each follows its length.
-    fn plain_strings(&self, data: &mut Vec<u8>, views: &mut Vec<u128>) -> Option<()> {
-        let mut at = self.append_bytes(data)?;
-        views.reserve(self.count);
-        for _ in 0..self.count {
+    fn plain_strings(&self, data: &mut Vec<u8>, views: &mut [u128]) -> Option<()> {
+        let (mut at, data) = (self.append_bytes(data)?, &data[..]);
+        for view in views {
             let length = u32::from_le_bytes(*data.get(at..)?.first_chunk()?) as usize;
-            views.push(view_of(data, at + size_of::<u32>(), length)?);
+            *view = view_of(data, at + size_of::<u32>(), length)?;
             at += size_of::<u32>() + length;
         }
         Some(())
     }
 
-    fn strings_after_lengths(&self, data: &mut Vec<u8>, views: &mut Vec<u128>) -> Option<()> {
-        let start = self.append_bytes(data)?;
-        let (mut text, mut lengths) = (&data[start..], Vec::<u32>::with_capacity(self.count));
+    fn strings_after_lengths(&self, data: &mut Vec<u8>, views: &mut [u128]) -> Option<()> {
+        let (start, data) = (self.append_bytes(data)?, &data[..]);
+        let (mut text, mut lengths) = (&data[start..], vec![0u32; views.len()]);
         encodings::deltas(&mut text, 0, &mut lengths)?;
         let mut at = data.len() - text.len();
-        for length in lengths {
-            views.push(view_of(data, at, length as usize)?);
+        for (view, length) in views.iter_mut().zip(lengths) {
+            *view = view_of(data, at, length as usize)?;
             at += length as usize;
         }
         Some(())
     }
-}
-
-/// Returns how many of the `rows` are not NULL. Their levels are one bit wide, so a packed run is a bitmap already.
-fn append_validity(mut levels: &[u8], rows: usize, valid: &mut BooleanBufferBuilder) -> Option<usize> {
-    // A run is often a byte or two, which Arrow's builder takes slowly.
-    let mut bitmap = Vec::with_capacity(rows.div_ceil(8));
-    let mut bits = 0;
-    while bits < rows {
-        let count = match encodings::run(&mut levels, 1)? {
-            Run::Repeated { value, count } => {
-                append_repeated(&mut bitmap, bits, value == 1, count.min(rows - bits))
-            }
-            Run::Packed { from, count } => append_packed(&mut bitmap, bits, &from[..count / 8]),
-        };
-        bits += count;
-    }
-    valid.append_packed_range(0..rows, &bitmap);
-    Some(UnalignedBitChunk::new(&bitmap, 0, rows).count_ones())
-}
-
-/// `bitmap` has `bits`, and zeros after them. Both return how many they add.
-fn append_repeated(bitmap: &mut Vec<u8>, bits: usize, is_set: bool, count: usize) -> usize {
-    let (fill, end) = (if is_set { u8::MAX } else { 0 }, bits + count);
-    if let Some(partial) = bitmap.get_mut(bits / 8) {
-        *partial |= fill << (bits % 8);
-    }
-    bitmap.resize(end.div_ceil(8), fill);
-    if let Some(partial) = bitmap.get_mut(end / 8) {
-        *partial &= !(u8::MAX << (end % 8));
-    }
-    count
-}
-
-fn append_packed(bitmap: &mut Vec<u8>, bits: usize, packed: &[u8]) -> usize {
-    match bits % 8 {
-        0 => bitmap.extend_from_slice(packed),
-        shift => {
-            let mut carry = bitmap.pop().expect("it has a partial byte");
-            bitmap.extend(
-                packed.iter().map(|byte| std::mem::replace(&mut carry, byte >> (8 - shift)) | byte << shift),
-            );
-            bitmap.push(carry);
-        }
-    }
-    8 * packed.len()
 }

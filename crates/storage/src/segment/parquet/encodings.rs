@@ -2,7 +2,10 @@
 //!
 //! The `parquet` crate decodes them too, but only into 32 or 64 bits, and dictionary indexes not at all.
 
-use crate::segment::bits::{LANES, Narrow, pack, put_signed, put_varint, signed, unpack, varint, width_of};
+use berth_columns::Width;
+
+use crate::lanes;
+use crate::segment::bits::{pack, put_signed, put_varint, signed, varint, width_of};
 
 /// A shorter run of equal values stays among the packed ones, which decode faster than many runs.
 const RUN_VALUES_MIN: usize = 32;
@@ -52,28 +55,13 @@ pub fn put_repeated(value: u32, count: usize, width: u8, out: &mut Vec<u8>) {
     out.extend_from_slice(&value.to_le_bytes()[..width.div_ceil(8).into()]);
 }
 
-/// Appends `count` values of the hybrid, each through `convert`. None if the bytes end too soon.
-#[inline]
-pub fn hybrid<T: Copy>(
-    mut bytes: &[u8],
-    width: u8,
-    count: usize,
-    convert: impl Fn(u64) -> T,
-    out: &mut Vec<T>,
-) -> Option<()> {
-    let (end, mut lanes) = (out.len() + count, [0; LANES]);
-    while out.len() < end {
-        match run(&mut bytes, width)? {
-            Run::Repeated { value, count } => out.resize(end.min(out.len() + count), convert(value)),
+/// Fills `out` from the hybrid. None if the bytes end too soon.
+pub fn hybrid<T: Width>(mut bytes: &[u8], width: u8, mut out: &mut [T]) -> Option<()> {
+    while !out.is_empty() {
+        match run(&mut bytes, width).filter(|_| width <= 64)? {
+            Run::Repeated { value, count } => out.split_off_mut(..count.min(out.len()))?.fill(T::of(value)),
             Run::Packed { from, count } => {
-                let count = count.min(end - out.len());
-                for first in (0..count).step_by(LANES) {
-                    unpack(&from[first / 8 * usize::from(width)..], width, &mut lanes)?;
-                    match count - first {
-                        LANES.. => out.extend(lanes.iter().map(|value| convert(*value))),
-                        left => out.extend(lanes[..left].iter().map(|value| convert(*value))),
-                    }
-                }
+                lanes::unpack(from, width, out.split_off_mut(..count.min(out.len()))?)
             }
         }
     }
@@ -81,6 +69,7 @@ pub fn hybrid<T: Copy>(
 }
 
 /// The next run of the hybrid.
+#[inline]
 pub fn run<'a>(bytes: &mut &'a [u8], width: u8) -> Option<Run<'a>> {
     let header = usize::try_from(varint(bytes)?).ok()?;
     if header & 1 == 0 {
@@ -116,35 +105,24 @@ pub fn put_deltas(values: &[i64], bits: u32, out: &mut Vec<u8>) {
     }
 }
 
-/// Appends the values of DELTA_BINARY_PACKED, each less `base`, and leaves `bytes` after them. All arithmetic wraps.
-pub fn deltas<T: Narrow>(bytes: &mut &[u8], base: i64, out: &mut Vec<T>) -> Option<()> {
+/// Fills `out` with all the values of DELTA_BINARY_PACKED, each less `base`, and leaves `bytes` after them. All
+/// arithmetic wraps.
+pub fn deltas<T: Width>(bytes: &mut &[u8], base: i64, out: &mut [T]) -> Option<()> {
     let [block_values, miniblocks, count] =
         [varint(bytes)?, varint(bytes)?, varint(bytes)?].map(|n| n as usize);
-    let miniblock_values = block_values.checked_div(miniblocks).filter(|n| *n > 0 && n % LANES == 0)?;
-    let (end, mut lanes) = (out.len().checked_add(count)?, [0; LANES]);
-    let mut value = signed(bytes)?.wrapping_sub(base) as u64;
-    out.extend((count > 0).then_some(T::truncate(value)));
-    while out.len() < end {
+    let miniblock_values = block_values.checked_div(miniblocks).filter(|n| *n > 0 && count == out.len())?;
+    let mut value = T::of(signed(bytes)?.wrapping_sub(base) as u64);
+    let Some((first, mut out)) = out.split_first_mut() else { return Some(()) };
+    *first = value;
+    while !out.is_empty() {
         let least_delta = signed(bytes)? as u64;
         for &width in bytes.split_off(..miniblocks)? {
-            if out.len() == end {
+            if out.is_empty() {
                 break;
             }
-            let (from, count) = (*bytes, miniblock_values.min(end - out.len()));
-            bytes.split_off(..miniblock_values / 8 * usize::from(width))?;
-            for first in (0..count).step_by(LANES) {
-                unpack(&from[first / 8 * usize::from(width)..], width, &mut lanes)?;
-                let mut values = [T::default(); LANES];
-                for (out, delta) in values.iter_mut().zip(&lanes) {
-                    value = value.wrapping_add(delta.wrapping_add(least_delta));
-                    *out = T::truncate(value);
-                }
-                // A copy of a known size is a few instructions.
-                match count - first {
-                    LANES.. => out.extend_from_slice(&values),
-                    left => out.extend_from_slice(&values[..left]),
-                }
-            }
+            let (from, own) = (*bytes, out.split_off_mut(..miniblock_values.min(out.len()))?);
+            bytes.split_off(..miniblock_values / 8 * usize::from(width)).filter(|_| width <= 64)?;
+            value = lanes::add_up(from, width, least_delta, value, own);
         }
     }
     Some(())

@@ -7,6 +7,7 @@ pub(crate) mod decode;
 mod encode;
 mod encodings;
 mod header;
+mod levels;
 pub(crate) mod overlong;
 
 use std::io::Write;

@@ -1,0 +1,151 @@
+//! Makes a column of a chunk out of the selected rows of one row group, in the form in which it is stored.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{Float32Array, Float64Array, StringViewArray};
+use arrow::buffer::{Buffer, NullBuffer};
+use berth_columns::{Coded, Column, Numbers, Width, bits, simd};
+use berth_types::ColumnType;
+
+use crate::decoded::{Decoded, Nulls, Values, each_width, number};
+use crate::gather::{Gather, text};
+use crate::lanes;
+use crate::select::{Rows, Selection, list};
+
+/// A selection, counted from the first row that some column holds.
+enum Taken<'a> {
+    Rows(Rows<'a>),
+    Masked { run: Range<usize>, mask: &'a [u64], count: usize },
+}
+
+impl Decoded {
+    /// Its type must widen to `kind`. The result shares nothing with it, so a chunk never pins what the cache evicts.
+    pub fn to_column(&self, kind: ColumnType, rows: &Selection, picks: &[u32]) -> Column {
+        let mut scratch = Vec::new();
+        let taken = Taken::of(rows, picks, self.rows.start, &mut scratch);
+        let nulls = || taken.nulls(self.nulls.as_ref()?);
+        match &self.values {
+            &Values::Numbers { base, ref offsets } => {
+                let offsets: berth_columns::Offsets = each_width!(offsets, all => taken.values(all).into());
+                let real = move |offset: u64| f32::from_bits(number(base, offset) as u32);
+                let doubles =
+                    |values: Vec<f64>| Column::Plain(Arc::new(Float64Array::new(values.into(), nulls())));
+                match kind {
+                    ColumnType::Real => {
+                        Column::Plain(Arc::new(Float32Array::new(offsets.map(real).into(), nulls())))
+                    }
+                    ColumnType::Double if self.is_real => {
+                        doubles(offsets.map(move |offset| real(offset).into()))
+                    }
+                    ColumnType::Double => {
+                        doubles(offsets.map(move |offset| f64::from_bits(number(base, offset) as u64)))
+                    }
+                    _ => {
+                        let ends = berth_columns::each_width!(&offsets, all => ends(all).map(Width::wide));
+                        let [least, greatest] = ends.map(|offset| number(base, offset));
+                        Column::Numbers(Numbers {
+                            kind: kind.arrow(),
+                            base,
+                            offsets,
+                            least,
+                            greatest,
+                            nulls: nulls(),
+                        })
+                    }
+                }
+            }
+            Values::Text { codes: Some(codes), views, data, .. } if views.len() <= rows.len() => {
+                Column::Coded(Coded {
+                    codes: each_width!(codes, all => taken.values(all).into()),
+                    entries: text(Buffer::from_vec(views.to_vec()), Buffer::from_vec(data.to_vec()), None),
+                    nulls: nulls(),
+                })
+            }
+            _ => {
+                let (mut gather, mut listed) = (Gather::new(kind, rows.len()), Vec::new());
+                gather.push(self, &taken.listed(&mut listed), 0);
+                Column::Plain(gather.finish(rows.len()))
+            }
+        }
+    }
+
+    /// Of the selected rows.
+    pub fn nulls_among(&self, rows: &Selection, picks: &[u32]) -> Option<NullBuffer> {
+        let nulls = self.nulls.as_ref()?;
+        Taken::of(rows, picks, self.rows.start, &mut Vec::new()).nulls(nulls)
+    }
+}
+
+/// A column whose readers cannot tell its values from `value`. That of text or floats is always zero.
+pub(crate) fn stand_in(kind: ColumnType, value: i64, rows: usize, nulls: Option<NullBuffer>) -> Column {
+    let coded = |entry, nulls| Column::Coded(Coded { nulls, ..Coded::constant(entry, rows) });
+    match kind {
+        ColumnType::Text => coded(Arc::new(StringViewArray::from_iter_values([""])), nulls),
+        ColumnType::Real => coded(Arc::new(Float32Array::from(vec![0.0])), nulls),
+        ColumnType::Double => coded(Arc::new(Float64Array::from(vec![0.0])), nulls),
+        _ => Column::Numbers(Numbers { nulls, ..Numbers::constant(kind.arrow(), value, rows) }),
+    }
+}
+
+/// The least and the greatest.
+pub(crate) fn ends<T: Copy + Ord>(values: &[T]) -> [T; 2] {
+    simd!({
+        let [mut least, mut greatest] = [values[0]; 2];
+        for value in values {
+            (least, greatest) = (least.min(*value), greatest.max(*value));
+        }
+        [least, greatest]
+    })
+}
+
+impl<'a> Taken<'a> {
+    fn of(rows: &'a Selection, picks: &'a [u32], first: usize, scratch: &'a mut Vec<u32>) -> Taken<'a> {
+        match (rows.mask(), rows.run()) {
+            (Some(mask), run) => {
+                Taken::Masked { run: run.start - first..run.end - first, mask, count: rows.len() }
+            }
+            _ if first == 0 => Taken::Rows(rows.rows(picks)),
+            _ => Taken::Rows(rows.rows(picks).counted_from(first, scratch)),
+        }
+    }
+
+    fn listed(&self, picks: &'a mut Vec<u32>) -> Rows<'a> {
+        match self {
+            Taken::Rows(rows) => rows.clone(),
+            Taken::Masked { run, mask, .. } => {
+                list(run.start, mask, picks);
+                Rows::Picked(picks)
+            }
+        }
+    }
+
+    fn values<T: Width>(&self, all: &[T]) -> Vec<T> {
+        match self {
+            Taken::Rows(Rows::Run(run)) => all[run.clone()].to_vec(),
+            Taken::Rows(Rows::Picked(picked)) => picked.iter().map(move |row| all[*row as usize]).collect(),
+            Taken::Masked { run, mask, count } => {
+                let mut kept = vec![T::default(); *count];
+                lanes::compress(&all[run.clone()], mask, &mut kept);
+                kept
+            }
+        }
+    }
+
+    fn nulls(&self, all: &Nulls) -> Option<NullBuffer> {
+        let nulls = match self {
+            Taken::Rows(Rows::Run(run)) => all.to_arrow(run.clone()),
+            Taken::Rows(Rows::Picked(picked)) => bits::test(picked, |row| all.is_valid(row as usize)).into(),
+            Taken::Masked { run, mask, count } => {
+                all.mask(run.clone()).zip(*mask).find(|(valid, wanted)| *wanted & !valid != 0)?;
+                // By way of a byte for each row, which a processor can pick 64 at a time.
+                let valid = Vec::from_iter(all.mask(run.clone()).map(u64::to_le_bytes));
+                let (mut bytes, mut kept) = (vec![0u8; run.len()], vec![0; *count]);
+                lanes::unpack(valid.as_flattened(), 1, &mut bytes);
+                lanes::compress(&bytes, mask, &mut kept);
+                bits::test(&kept, |byte| byte != 0).into()
+            }
+        };
+        (nulls.null_count() > 0).then_some(nulls)
+    }
+}

@@ -1,0 +1,246 @@
+//! For processors with AVX-512 and its instructions on bytes: Intel's since Ice Lake, and AMD's since Zen 4.
+//!
+//! Parquet's values lie side by side. Three instructions unpack a vector of them, whatever their width:
+//!
+//! ```text
+//! packed                aaabbbcccddd...
+//! each word's bytes     aaabbbcc......  bbcccddd......     a permutation
+//! each lane's bits      aaabbbc bbbcc.. cccddd. ddd....    a shift for each byte
+//! its own bits          aaa0000 bbb0000 ccc0000 ddd0000    a mask
+//! ```
+#![allow(unsafe_code)]
+
+use std::arch::x86_64::*;
+use std::sync::LazyLock;
+
+use berth_columns::Width;
+
+use super::portable;
+
+const VECTOR_BYTES: usize = 64;
+
+#[inline]
+pub fn is_there() -> bool {
+    static IS_THERE: LazyLock<bool> = LazyLock::new(|| {
+        is_x86_feature_detected!("avx512bw")
+            && is_x86_feature_detected!("avx512vbmi")
+            && is_x86_feature_detected!("avx512vbmi2")
+            && is_x86_feature_detected!("bmi2")
+            && is_x86_feature_detected!("popcnt")
+    });
+    *IS_THERE
+}
+
+/// The operands of those three instructions.
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+struct Unpacking([[u8; VECTOR_BYTES]; 3]);
+
+/// For lanes of 1, 2, 4 and 8 bytes, by width. None if a word's values would not lie within eight bytes.
+static UNPACKINGS: [[Option<Unpacking>; 65]; 4] = {
+    let (mut all, mut at) = ([[None; 65]; 4], 0);
+    while at < 4 * 65 {
+        all[at / 65][at % 65] = Unpacking::of(1 << (at / 65), at % 65);
+        at += 1;
+    }
+    all
+};
+
+impl Unpacking {
+    const fn of(lane_bytes: usize, width: usize) -> Option<Unpacking> {
+        let ([mut bytes, mut shifts, mut masks], mut at) = ([[0; VECTOR_BYTES]; 3], 0);
+        let word_bits = 8 / lane_bytes * width;
+        while at < VECTOR_BYTES {
+            let (first_bit, lane, bits_below) =
+                (at / 8 * word_bits, at % 8 / lane_bytes, at % lane_bytes * 8);
+            if first_bit % 8 + word_bits > 64 {
+                return None;
+            }
+            bytes[at] = (first_bit / 8 + at % 8) as u8;
+            shifts[at] = (first_bit % 8 + lane * width + bits_below) as u8;
+            masks[at] = !u8::MAX.unbounded_shl(width.saturating_sub(bits_below) as u32);
+            at += 1;
+        }
+        Some(Unpacking([bytes, shifts, masks]))
+    }
+
+    #[inline]
+    fn get<T>(width: u8) -> Option<&'static Unpacking> {
+        UNPACKINGS[size_of::<T>().ilog2() as usize][usize::from(width)].as_ref()
+    }
+}
+
+/// The permutation that keeps the low `to` bytes of each lane of `from`.
+const fn narrowing(from: usize, to: usize) -> [u8; VECTOR_BYTES] {
+    let (mut bytes, mut at) = ([0; VECTOR_BYTES], 0);
+    while at < VECTOR_BYTES {
+        bytes[at] = (at / to * from + at % to) as u8;
+        at += 1;
+    }
+    bytes
+}
+
+/// Runs `$body` for each vector's worth of `$all`. It is compiled apart for the last, which alone may be short.
+macro_rules! each_vector {
+    ($part:ident of $lane:ident in $all:expr => $body:expr) => {
+        let mut whole = $all.chunks_exact_mut(VECTOR_BYTES / size_of::<$lane>());
+        for $part in &mut whole {
+            $body
+        }
+        let $part = whole.into_remainder();
+        if !$part.is_empty() {
+            $body
+        }
+    };
+}
+
+/// Calls the one of four instructions that is for lanes of this type.
+macro_rules! by_lane {
+    ($lane:ty: $one:ident $two:ident $four:ident $eight:ident, $($operand:expr),*) => {
+        match size_of::<$lane>() {
+            1 => $one($($operand),*),
+            2 => $two($($operand),*),
+            4 => $four($($operand),*),
+            _ => $eight($($operand),*),
+        }
+    };
+}
+
+#[target_feature(enable = "avx512bw,avx512vbmi,bmi2")]
+pub fn unpack<T: Width>(mut bytes: &[u8], width: u8, out: &mut [T]) {
+    let Some(unpacking) = Unpacking::get::<T>(width) else { return portable::unpack(bytes, width, out) };
+    each_vector!(out of T in out => store(unpack_next::<T>(&mut bytes, width, unpacking), out));
+}
+
+#[target_feature(enable = "avx512bw,avx512vbmi,bmi2")]
+pub fn add_up<T: Width>(bytes: &[u8], width: u8, least: u64, sum: T, out: &mut [T]) -> T {
+    match Unpacking::get::<u32>(width).filter(|_| size_of::<T>() <= 4) {
+        Some(unpacking) => add_up_in::<u32, T>(bytes, (width, unpacking), least, sum, out),
+        None => match Unpacking::get::<u64>(width) {
+            Some(unpacking) => add_up_in::<u64, T>(bytes, (width, unpacking), least, sum, out),
+            None => portable::add_up(bytes, width, least, sum, out),
+        },
+    }
+}
+
+/// In lanes of `L`, which has four bytes or eight.
+#[inline]
+#[target_feature(enable = "avx512bw,avx512vbmi,bmi2")]
+fn add_up_in<L, T: Width>(
+    mut bytes: &[u8],
+    (width, unpacking): (u8, &Unpacking),
+    least: u64,
+    sum: T,
+    out: &mut [T],
+) -> T {
+    let (is_narrow, zero) = (size_of::<L>() == 4, _mm512_setzero_si512());
+    let add = |a, b| if is_narrow { _mm512_add_epi32(a, b) } else { _mm512_add_epi64(a, b) };
+    let in_all =
+        |it: u64| if is_narrow { _mm512_set1_epi32(it as i32) } else { _mm512_set1_epi64(it as i64) };
+    let narrowing = load(&const { narrowing(size_of::<L>(), size_of::<T>()) });
+    let (least, mut before) = (in_all(least), in_all(sum.wide()));
+    each_vector!(out of L in out => {
+        // Each step adds the lanes that are twice as far back as the last one's.
+        let mut sums = add(unpack_next::<L>(&mut bytes, width, unpacking), least);
+        if is_narrow {
+            sums = add(sums, _mm512_alignr_epi32::<15>(sums, zero));
+        }
+        sums = add(sums, _mm512_alignr_epi64::<7>(sums, zero));
+        sums = add(sums, _mm512_alignr_epi64::<6>(sums, zero));
+        sums = add(sums, _mm512_alignr_epi64::<4>(sums, zero));
+        let (values, last) = (add(sums, before), in_all(out.len() as u64 - 1));
+        store(if size_of::<L>() == size_of::<T>() { values } else { _mm512_permutexvar_epi8(narrowing, values) }, out);
+        let all = if is_narrow { _mm512_permutexvar_epi32(last, sums) } else { _mm512_permutexvar_epi64(last, sums) };
+        before = add(before, all);
+    });
+    T::of(_mm_cvtsi128_si64(_mm512_castsi512_si128(before)) as u64)
+}
+
+#[target_feature(enable = "avx512bw,avx512vbmi,bmi2")]
+pub fn look_up<T: Width>(codes: &mut [T], entries: &[T]) {
+    if size_of_val(entries) > 2 * VECTOR_BYTES {
+        return portable::look_up(codes, entries);
+    }
+    let (low, high) = (load(entries), load(entries.get(VECTOR_BYTES / size_of::<T>()..).unwrap_or_default()));
+    each_vector!(codes of T in codes => {
+        let values = by_lane!(
+            T: _mm512_permutex2var_epi8 _mm512_permutex2var_epi16 _mm512_permutex2var_epi32 _mm512_permutex2var_epi64,
+            low, load(codes), high
+        );
+        store(values, codes)
+    });
+}
+
+#[target_feature(enable = "avx512bw,avx512vbmi2,bmi2,popcnt")]
+pub fn spread<T: Width>(mut values: &[T], mask: &[u64], out: &mut [T]) {
+    let mut row = 0;
+    each_vector!(out of T in out => {
+        let rows = next_bits::<T>(mask, &mut row);
+        let spread = by_lane!(
+            T: _mm512_maskz_expand_epi8 _mm512_maskz_expand_epi16 _mm512_maskz_expand_epi32 _mm512_maskz_expand_epi64,
+            rows as _, load(values)
+        );
+        store(spread, out);
+        values.split_off(..rows.count_ones() as usize).expect("each row has a value");
+    });
+}
+
+#[target_feature(enable = "avx512bw,avx512vbmi2,bmi2,popcnt")]
+pub fn compress<T: Width>(values: &[T], mask: &[u64], mut out: &mut [T]) {
+    let mut row = 0;
+    for values in values.chunks(VECTOR_BYTES / size_of::<T>()) {
+        let rows = next_bits::<T>(mask, &mut row);
+        let kept = by_lane!(
+            T: _mm512_maskz_compress_epi8 _mm512_maskz_compress_epi16 _mm512_maskz_compress_epi32
+                _mm512_maskz_compress_epi64,
+            rows as _, load(values)
+        );
+        // The next one overwrites what is too much.
+        store(kept, out);
+        out.split_off_mut(..rows.count_ones() as usize).expect("each row has a place");
+    }
+}
+
+/// Those of a vector of `T`.
+#[inline]
+fn next_bits<T>(mask: &[u64], row: &mut usize) -> u64 {
+    let (first, lanes) = (*row, VECTOR_BYTES / size_of::<T>());
+    *row = first.wrapping_add(lanes);
+    mask[first / 64] >> (first % 64) & u64::MAX >> (64 - lanes)
+}
+
+#[inline]
+#[target_feature(enable = "avx512bw,avx512vbmi,bmi2")]
+fn unpack_next<T>(packed: &mut &[u8], width: u8, Unpacking([bytes, shifts, masks]): &Unpacking) -> __m512i {
+    let words = _mm512_permutexvar_epi8(load(bytes), load(packed));
+    *packed = &packed[packed.len().min(8 / size_of::<T>() * usize::from(width))..];
+    _mm512_and_si512(_mm512_multishift_epi64_epi8(load(shifts), words), load(masks))
+}
+
+/// As many as fit, and then zeros.
+#[inline]
+#[target_feature(enable = "avx512bw,bmi2")]
+fn load<T: Width>(from: &[T]) -> __m512i {
+    // SAFETY: both read only bytes of `from`, and neither needs them aligned.
+    unsafe {
+        match size_of_val(from) {
+            VECTOR_BYTES.. => _mm512_loadu_si512(from.as_ptr().cast()),
+            bytes => _mm512_maskz_loadu_epi8(_bzhi_u64(u64::MAX, bytes as u32), from.as_ptr().cast()),
+        }
+    }
+}
+
+/// As many as fit.
+#[inline]
+#[target_feature(enable = "avx512bw,bmi2")]
+fn store<T: Width>(vector: __m512i, to: &mut [T]) {
+    // SAFETY: both write only bytes of `to`, and neither needs them aligned. Any bytes are an integer.
+    unsafe {
+        match size_of_val(to) {
+            VECTOR_BYTES.. => _mm512_storeu_si512(to.as_mut_ptr().cast(), vector),
+            bytes => {
+                _mm512_mask_storeu_epi8(to.as_mut_ptr().cast(), _bzhi_u64(u64::MAX, bytes as u32), vector)
+            }
+        }
+    }
+}

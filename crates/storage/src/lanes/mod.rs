@@ -1,0 +1,115 @@
+//! The inner loops of decoding and selecting, which no compiler vectorises by itself (journal/decoding.md).
+//!
+//! Each is written twice: for any processor, and for those that have AVX-512. A test holds the two equal.
+//!
+//! A *mask* has a bit for each row, of which the first is the lowest of the first word. Bits past the last row are clear.
+
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+mod portable;
+
+use berth_columns::Width;
+
+macro_rules! dispatch {
+    ($($(#[$doc:meta])* fn $name:ident($($argument:ident: $kind:ty),*) $(-> $result:ty)?;)*) => {$(
+        $(#[$doc])*
+        #[inline]
+        #[allow(unsafe_code)]
+        pub(crate) fn $name<T: Width>($($argument: $kind),*) $(-> $result)? {
+            #[cfg(target_arch = "x86_64")]
+            if avx512::is_there() {
+                // SAFETY: the processor has every feature that the function was compiled for.
+                return unsafe { avx512::$name($($argument),*) };
+            }
+            portable::$name($($argument),*)
+        }
+    )*};
+}
+
+dispatch! {
+    /// Fills `out` from values of `width` bits, which is 64 at most. Those past the end of `bytes` are zero.
+    fn unpack(bytes: &[u8], width: u8, out: &mut [T]);
+    /// The same for deltas, to each of which `least` is added: `out` gets their running sum, from `sum` on. It wraps.
+    fn add_up(bytes: &[u8], width: u8, least: u64, sum: T, out: &mut [T]) -> T;
+    /// Replaces each of `codes` by its entry.
+    fn look_up(codes: &mut [T], entries: &[T]);
+    /// Puts `values` at the rows of a mask. The other rows of `out` are zero, and stay so.
+    fn spread(values: &[T], mask: &[u64], out: &mut [T]);
+    /// Fills `out` with the `values` at the rows of a mask.
+    fn compress(values: &[T], mask: &[u64], out: &mut [T]);
+}
+
+pub(crate) use portable::spread as spread_any;
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    /// Bit by bit.
+    fn value(bytes: &[u8], width: u8, index: usize) -> u64 {
+        let bit = |at: usize| u64::from(bytes[at / 8] >> (at % 8) & 1);
+        (0..usize::from(width)).fold(0, |value, own| value | bit(index * usize::from(width) + own) << own)
+    }
+
+    fn check<T: Width>(random: &mut SmallRng) {
+        for (width, _) in (0..=64u8).flat_map(|width| (0..20).map(move |turn| (width, turn))) {
+            let count: usize = [64, random.random_range(1..300)][random.random_range(0..2)];
+            let length = (count * usize::from(width)).div_ceil(8) + [0, 100][random.random_range(0..2)];
+            let bytes = Vec::from_iter((0..length).map(|_| random.random::<u8>()));
+            let values = Vec::from_iter((0..count).map(|index| T::of(value(&bytes, width, index))));
+            let zeros = |count: usize| vec![T::default(); count];
+
+            for unpack in [unpack, portable::unpack] {
+                let mut out = zeros(count);
+                unpack(&bytes, width, &mut out);
+                assert_eq!(out, values, "width {width}");
+            }
+
+            let (least, first) = (random.random(), T::of(random.random()));
+            let sums = Vec::from_iter(values.iter().scan(first.wide(), |sum, delta| {
+                *sum = sum.wrapping_add(delta.wide()).wrapping_add(least);
+                Some(T::of(*sum))
+            }));
+            for add_up in [add_up, portable::add_up] {
+                let mut out = zeros(count);
+                assert_eq!(add_up(&bytes, width, least, first, &mut out), sums[count - 1]);
+                assert_eq!(out, sums, "width {width}");
+            }
+
+            let entries = &values[..1 + (random.random_range(0..count) >> random.random_range(0..5))];
+            let codes = Vec::from_iter((0..count).map(|_| random.random_range(0..entries.len().min(256))));
+            for look_up in [look_up, portable::look_up] {
+                let mut out = Vec::from_iter(codes.iter().map(|code| T::of(*code as u64)));
+                look_up(&mut out, entries);
+                assert!(out.iter().eq(codes.iter().map(|code| &entries[*code])));
+            }
+
+            let share = [0.0, 0.1, 0.9, 1.0][random.random_range(0..4)];
+            let rows = Vec::from_iter((0..count).filter(|_| random.random_bool(share)));
+            let (mut mask, mut sparse) = (vec![0u64; count.div_ceil(64)], zeros(count));
+            rows.iter().for_each(|&row| {
+                (mask[row / 64], sparse[row]) = (mask[row / 64] | 1 << (row % 64), values[row])
+            });
+            let dense = Vec::from_iter(rows.iter().map(|row| values[*row]));
+            for compress in [compress, portable::compress] {
+                let mut out = zeros(rows.len());
+                compress(&values, &mask, &mut out);
+                assert_eq!(out, dense);
+            }
+            for spread in [spread, portable::spread] {
+                let mut out = zeros(count);
+                spread(&dense, &mask, &mut out);
+                assert_eq!(out, sparse);
+            }
+        }
+    }
+
+    #[test]
+    fn both_versions_of_each_loop_agree_with_its_definition() {
+        let random = &mut SmallRng::seed_from_u64(1);
+        [check::<u8>, check::<u16>, check::<u32>, check::<u64>].iter().for_each(|check| check(random));
+    }
+}
