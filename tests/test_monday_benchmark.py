@@ -12,7 +12,6 @@ from collections import Counter
 import pytest
 
 from cluster import ROOT, ask
-from known_bugs import expect, known_bug
 
 sys.path.append(str(ROOT / "bench"))
 from monday import background, score, traffic
@@ -132,8 +131,7 @@ def test_every_answer_of_a_tiny_run_with_faults_is_right(tmp_path):
         assert record[part] and all(math.isfinite(sample["took_s"]) for sample in record[part]), done.stdout
 
 
-@known_bug("a percentile over about three million values in one group fails with 53200")
 def test_a_median_of_millions_of_values(start_cluster):
     sql = "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY x) FROM generate_series(1, 3000000) g(x)"
     with start_cluster(workers=1).connect() as db:
-        expect(ask(db, sql) == [(1500000.5,)])
+        assert ask(db, sql) == [(1500000.5,)]

@@ -182,6 +182,8 @@ class Table:
 
     def aggregate(self):
         rng, ordered = self.rng, self.column(*NUMBERS, *FLOATS, "TEXT", "DATE", "TIMESTAMP")
+        measure = f"CAST({self.column(*NUMBERS, *FLOATS, is_tame=True)} AS DOUBLE PRECISION)"
+        fraction = rng.choice([0, 0.25, 0.5, 0.875, 1])
         forms = [
             lambda: "count(*)",
             lambda: f"count({self.column()})",
@@ -192,7 +194,8 @@ class Table:
             lambda: f"sum({self.number()})",
             lambda: f"{rng.choice(['min', 'max'])}({ordered})",
             lambda: f"{rng.choice(['bool_and', 'bool_or'])}({self.condition(0)})",
-            lambda: f"percentile_disc(0.5) WITHIN GROUP (ORDER BY {self.column(*NUMBERS)})",
+            lambda: f"percentile_disc({fraction}) WITHIN GROUP (ORDER BY {ordered})",
+            lambda: f"percentile_cont({fraction}) WITHIN GROUP (ORDER BY {measure} {rng.choice(['ASC', 'DESC'])})",
         ]
         return rng.choice(forms)() + (f" FILTER (WHERE {self.condition(1)})" if rng.random() < 0.25 else "")
 

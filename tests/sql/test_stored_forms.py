@@ -1,5 +1,7 @@
 """Filters, keys and aggregates give DuckDB's answers, in whatever form their columns are stored."""
 
+import re
+
 import pytest
 
 import stored_forms
@@ -17,3 +19,27 @@ def test_random_aggregates_over_every_stored_form(start_cluster, seed):
 
     with cluster.connect() as db:
         assert not "\n".join(stored_forms.failures(db, seed, await_seals))
+
+
+def rows_scanned(db, sql):
+    plan = "\n".join(line for (line,) in db.execute(f"EXPLAIN ANALYZE {sql}"))
+    return sum(map(int, re.findall(r"rows scanned (\d+)", plan)))
+
+
+def test_a_percentile_of_few_different_values_reads_its_rows_once(db):
+    db.execute("CREATE TABLE waits AS SELECT n, (n % 1000)::int AS minutes FROM generate_series(1, 1500000) g (n)")
+    sql = """SELECT percentile_cont(ARRAY[0.5, 0.9995]) WITHIN GROUP (ORDER BY minutes),
+                    percentile_disc(0.25) WITHIN GROUP (ORDER BY minutes DESC) FROM waits"""
+    assert rows_scanned(db, sql) == 1_500_000
+    assert db.execute(sql).fetchall() == [([499.5, 999.0], 750)]
+
+
+def test_a_join_on_the_date_of_a_timestamp_reads_only_those_days(db):
+    minutes = "SELECT n, TIMESTAMP '1969-12-01' + n * INTERVAL '1 minute' AS at FROM generate_series(0, 143999) g (n)"
+    db.execute(f"CREATE TABLE visits WITH (buckets = 4, sort_by = 'at') AS {minutes}")
+    db.execute(
+        "CREATE TABLE days AS SELECT DATE '1969-12-01' + n AS day, n / 7 AS week FROM generate_series(0, 99) g (n)"
+    )
+    sql = "SELECT count(*), max(n + week) FROM visits JOIN days ON day = at::date WHERE week = 4"
+    assert rows_scanned(db, sql) < 20_000
+    assert db.execute(sql).fetchall() == [(7 * 1440, 35 * 1440 + 3)]

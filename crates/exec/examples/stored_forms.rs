@@ -49,7 +49,6 @@ const QUERIES: &[&str] = &[
     "city, count(DISTINCT customer), count(*) FROM t GROUP BY 1",
     "city, customer FROM t GROUP BY 1, 2",
     "status, percentile_cont(0.5) WITHIN GROUP (ORDER BY price) FROM t GROUP BY 1",
-    "status, percentile_disc(0.9) WITHIN GROUP (ORDER BY price) FROM t GROUP BY 1",
 ];
 
 /// Of three days. Small values are far more common than large ones.

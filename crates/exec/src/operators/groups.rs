@@ -105,6 +105,17 @@ impl Groups {
         }
     }
 
+    /// Likewise, for only some `rows`.
+    pub fn number_rows(
+        &mut self,
+        keys: &[&berth_columns::Column],
+        rows: &UInt32Array,
+        numbers: &mut Vec<usize>,
+    ) -> Result<()> {
+        let keys = keys.iter().map(|key| Ok(key.take(rows)?.to_arrow()));
+        self.number(&keys.collect::<Result<Vec<_>>>()?, numbers)
+    }
+
     pub fn count(&self) -> usize {
         match self {
             Groups::Packed(packed) => packed.table.count(),

@@ -4,15 +4,15 @@ use std::future::ready;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
 use berth_columns::{Chunk, Column, Grain, bits};
-use berth_types::RuntimeFilter;
+use berth_types::{RuntimeFilter, Test};
 use datafusion::error::Result;
 use datafusion::physical_expr::expressions;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::fast_paths::with_fast_paths;
-use super::narrow::{Memos, Program, ROWS_MIN, refine, truths_of};
+use super::fast_paths::{bare, with_fast_paths};
+use super::narrow::{Memos, Program, ROWS_MIN, is_timestamp, refine, truths_of};
 use super::runtime_filters::Pushdown;
 use super::streams::generate;
 use super::{
@@ -203,6 +203,23 @@ impl Projection {
         Ok((Chunk { columns, rows: chunk.rows }, bytes + memos.bytes()))
     }
 
+    /// The range of a timestamp that a runtime filter on its date allows.
+    fn under_date(&self, runtime_filter: &RuntimeFilter) -> Option<RuntimeFilter> {
+        let (first, last) = match &runtime_filter.test {
+            Test::Among(days) => (days.least(), days.greatest()),
+            Test::Between(days) => days.clone().into_inner(),
+            _ => return None,
+        };
+        let cast = bare(&self.values[runtime_filter.column].expr).downcast_ref::<expressions::CastExpr>()?;
+        let column = cast.expr().downcast_ref::<expressions::Column>()?.index();
+        let kind = self.input.schema().field(column).data_type();
+        let day = Grain::Day
+            .length(kind)
+            .filter(|_| is_timestamp(kind) && *cast.cast_type() == DataType::Date32)?;
+        let times = first.saturating_mul(day)..=last.saturating_add(1).saturating_mul(day);
+        Some(RuntimeFilter { column, test: Test::Between(times) })
+    }
+
     /// Of one item for each column, those of the columns that it does not just pass on.
     fn computed<'a, T>(&'a self, items: &'a [T]) -> impl Iterator<Item = &'a T> + Clone {
         let computed =
@@ -217,8 +234,9 @@ impl Projection {
         wanted: Option<Vec<Grain>>,
     ) -> ChunkStream {
         let schema = self.input.schema();
-        let runtime_filters =
-            push_down(&runtime_filters, |column| column_of(&self.values[column].expr, schema));
+        let of_days = runtime_filters.iter().filter_map(|runtime_filter| self.under_date(runtime_filter));
+        let moved = push_down(&runtime_filters, |column| column_of(&self.values[column].expr, schema));
+        let runtime_filters = moved.into_iter().chain(of_days).collect();
         let grains = wanted.map(|wanted| {
             let mut grains = vec![Grain::Presence; schema.fields().len()];
             self.values

@@ -142,6 +142,8 @@ fn every_scalar_function_keeps_to_its_bound() {
         ("row_is_not_null", "row_is_not_null(ROW(c0_5, c4_1))"),
         ("row_with_chars", "ROW(c0_5::bpchar, c4_1)"),
         // These take more types, or more arguments, than are tried.
+        ("counted_percentile_cont", "counted_percentile_cont(c10_1, true, c2_0, c1_7)"),
+        ("counted_percentile_disc", "counted_percentile_disc(c10_1, false, c2_0, c11_0)"),
         ("jsonb_insert", "jsonb_insert(c14_0, '{2,g,-2147483648}', c14_1, true)"),
         ("jsonb_set", "jsonb_set(c14_3, array_repeat('0'::text, 60), c14_1)"),
         ("units_between", "date_diff('month', c7_2, TIMESTAMP '200000-01-01')"),

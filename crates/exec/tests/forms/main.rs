@@ -58,7 +58,7 @@ const PARTS: &[(&str, &str)] = &[
     (
         "total",
         "count(*); count({any}); count(DISTINCT {key}); sum({number}); sum({number}); sum({exact}); avg({number}); \
-         min({any}); max({any}); min({number}); max({time}); sum(f); avg(f); sum(DISTINCT {exact}); bool_or({test}); \
+         min({any}); max({any}); min({number}); max({time}); sum(f); avg(f); max(({number})::float8); sum(DISTINCT {exact}); bool_or({test}); \
          sum(CASE WHEN {test} THEN f ELSE 0 END); count(CASE WHEN {test} THEN 1 END)",
     ),
     ("exact", "h; k; v; p; p; q"),
@@ -69,7 +69,7 @@ const PARTS: &[(&str, &str)] = &[
          ({number} + {exact}); ({exact} - ({number})); (({number}) * {exact}); (({number}) * 1.5); \
          CASE WHEN {test} THEN {number} END; CASE WHEN {test} THEN {number} ELSE 0 END; \
          CASE WHEN {test} THEN 1.0 WHEN {test} THEN p ELSE 2 END; CASE WHEN h <> 0 THEN 100 / h END; \
-         CASE WHEN k > 0 THEN v / k ELSE 7 END; {exact}::numeric(9, 3); {exact}::smallint; length(s); \
+         CASE WHEN k > 0 THEN v / k ELSE 7 END; {exact}::numeric(9, 3); {exact}::smallint; length(s); v / 7; k / 50; \
          CASE WHEN s <> '0' THEN 100 / s::numeric END",
     ),
     ("time", "d; ts; tz; tz; d::timestamp; ts::date; (tz AT TIME ZONE '{zone}'); (ts AT TIME ZONE '{zone}')"),

@@ -121,8 +121,8 @@ impl Distributor<'_> {
 
     pub(super) fn in_two_phases(&mut self, aggregate: Aggregate, input: Placed, by: Vec<Col>) -> Placed {
         let whole = Node::new(Op::Aggregate(aggregate.clone()), vec![input.tree.clone()]);
-        let lists =
-            aggregate.calls.iter().filter(|(_, call)| listed(call).is_some() || is_of_distinct(call)).count();
+        let keeps_values = |call| listed(call).is_some() || is_of_distinct(call) || counts_by_value(call);
+        let lists = aggregate.calls.iter().filter(|(_, call)| keeps_values(call)).count();
         let values = distinct_values(&aggregate, &input.tree) + lists as f64 * input.tree.rows();
         let combinations =
             aggregate.groups.iter().map(|group| input.tree.estimate.column(*group).domain).product::<f64>();
@@ -180,6 +180,10 @@ impl Distributor<'_> {
 fn listed(call: &Expr) -> Option<&AggregateFunctionParams> {
     let Expr::AggregateFunction(call) = call else { return None };
     (call.func.name() == "array_agg" && !call.params.distinct).then_some(&call.params)
+}
+
+fn counts_by_value(call: &Expr) -> bool {
+    matches!(call, Expr::AggregateFunction(call) if call.func.name() == "counts_by_value")
 }
 
 fn needs_sorted_rows(call: &Expr) -> bool {

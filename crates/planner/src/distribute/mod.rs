@@ -216,7 +216,7 @@ impl Distributor<'_> {
             }
             Op::Compute(values) => {
                 let (values, used) = needed_values(values, needed);
-                self.percentiles_by_ranges(&values, &tree.inputs[0], needed).unwrap_or_else(|| {
+                self.percentiles(&values, &tree.inputs[0], needed).unwrap_or_else(|| {
                     let input = self.place_loosely(&tree.inputs[0], &used, wanted);
                     self.compute(input, &values)
                 })

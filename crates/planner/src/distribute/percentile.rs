@@ -1,6 +1,7 @@
-//! Exact percentiles of large groups, without a list of each group's values.
+//! Exact percentiles without a list of each group's values.
 //!
-//! The dialect writes a percentile as a function of `array_agg`. Only one or two items of that list decide it, and
+//! The dialect writes a percentile as a function of `array_agg`. Numbers and times are counted by value instead, in
+//! one pass. That leaves large groups of many different values. Only one or two of those decide a percentile, and
 //! their positions follow from the group's size. So those items are [picked out](super::positions),
 //! and the same function is applied to them alone:
 //!
@@ -11,6 +12,8 @@
 
 use arrow::compute::SortOptions;
 use arrow::datatypes::DataType;
+use berth_sql::functions::aggregate::counts_by_value::{COUNTS_BY_VALUE, INTERPOLATE, PERCENTILE, can_count};
+use berth_sql::functions::number::casts::CAST;
 use berth_sql::session::SESSION;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{JoinType, ScalarValue};
@@ -21,6 +24,9 @@ use super::positions::{Positioned, Selection};
 use super::ranges::{choose, has_ranges, key_has_ranges};
 use super::{Distributor, Placed};
 use crate::tree::{Aggregate, Col, ColSet, Join, Node, Op, SortKey, Tree};
+
+/// However large a group is, so many different values are merged in less time than reading its rows again takes.
+const COUNTED_VALUES_MAX: f64 = 20_000.0;
 
 /// One call of a percentile function on a list.
 #[derive(Clone, Copy)]
@@ -34,9 +40,101 @@ struct Percentile {
     part: Col,
 }
 
+type Counted = (Col, Expr, Vec<(Col, Expr)>);
+
 impl Distributor<'_> {
+    /// `values` over `input`, if that is an aggregate with lists that serve only percentiles.
+    pub(super) fn percentiles(
+        &mut self,
+        values: &[(Col, Expr)],
+        input: &Tree,
+        needed: &ColSet,
+    ) -> Option<Placed> {
+        let Op::Aggregate(aggregate) = &input.op else { return None };
+        let are_few = |list: &AggregateFunction| {
+            let read = Vec::from_iter(Col::used_by(&list.params.args));
+            self.columns.kind_of(&list.params.args[0]).is_some_and(|kind| can_count(&kind))
+                && read.iter().map(|it| input.inputs[0].estimate.column(*it).domain).product::<f64>()
+                    <= COUNTED_VALUES_MAX
+        };
+        let prefers_counts = !self.options.always_split
+            && aggregate.calls.iter().filter_map(|(_, call)| self.listed(call)).all(are_few);
+        let by_ranges = if prefers_counts { None } else { self.percentiles_by_ranges(values, input, needed) };
+        by_ranges.or_else(|| self.percentiles_by_counts(values, aggregate.clone(), input, needed))
+    }
+
+    fn percentiles_by_counts(
+        &mut self,
+        values: &[(Col, Expr)],
+        mut aggregate: Aggregate,
+        input: &Tree,
+        needed: &ColSet,
+    ) -> Option<Placed> {
+        let mut counted = None::<Vec<(Col, Expr)>>;
+        for (column, call) in aggregate.calls.iter_mut() {
+            let list = self.listed(call).filter(|_| !needed.contains(column) && !self.options.for_export);
+            if let Some((counts, own, values)) =
+                list.and_then(|list| self.on_counts(counted.as_deref().unwrap_or(values), *column, list))
+            {
+                (*column, *call, counted) = (counts, own, Some(values));
+            }
+        }
+        let values = counted?;
+        let used = needed | &Col::used_by(values.iter().map(|(_, value)| value));
+        let placed = self.place(&Node::new(Op::Aggregate(aggregate), input.inputs.clone()), &used, &[]);
+        Some(self.compute(placed, &values))
+    }
+
+    /// A column and a call that count what `list` collects in `column`, and `values` in terms of those.
+    fn on_counts(
+        &mut self,
+        values: &[(Col, Expr)],
+        column: Col,
+        list: &AggregateFunction,
+    ) -> Option<Counted> {
+        let mut list = AggregateFunction { func: COUNTS_BY_VALUE.clone(), ..list.clone() };
+        let mut kind = self.columns.kind_of(&list.params.args[0]).filter(can_count)?;
+        // Integers and decimals are counted faster than the floats that `percentile_cont` makes of them.
+        let uncast = match &list.params.args[0] {
+            Expr::Cast(cast) => Some(&*cast.expr),
+            Expr::ScalarFunction(call) if call.name() == CAST.name => call.args.first(),
+            _ => None,
+        };
+        let picks = |part: &Expr| {
+            Ok(matches!(part, Expr::ScalarFunction(call) if call.name() == "array_percentile_disc"))
+        };
+        if let Some(exact) = uncast.filter(|_| kind == DataType::Float64)
+            && let Some(own) = self.columns.kind_of(exact).filter(|own| own.is_numeric() && can_count(own))
+            && !values.iter().any(|(_, value)| value.exists(picks).unwrap_or(true))
+        {
+            (list.params.args, kind) = (vec![exact.clone()], own);
+        }
+        let (counts, null) =
+            (self.columns.add("counts", &DataType::Binary), lit(ScalarValue::try_from(kind).ok()?));
+        let replace = |part: Expr| {
+            let Expr::ScalarFunction(call) = &part else { return Ok(Transformed::no(part)) };
+            let function = match call.name() {
+                _ if call.args.first().and_then(Col::of) != Some(column) => return Ok(Transformed::no(part)),
+                "array_percentile_cont" => INTERPOLATE,
+                "array_percentile_disc" => PERCENTILE,
+                _ => return Ok(Transformed::no(part)),
+            };
+            Ok(Transformed::yes(function.call(vec![
+                counts.expr(),
+                call.args[1].clone(),
+                call.args[2].clone(),
+                null.clone(),
+            ])))
+        };
+        let values =
+            values.iter().map(|(own, value)| Some((*own, value.clone().transform_up(replace).data().ok()?)));
+        let values = values.collect::<Option<Vec<_>>>()?;
+        let is_still_used = Col::used_by(values.iter().map(|(_, value)| value)).contains(&column);
+        (!is_still_used).then_some((counts, Expr::AggregateFunction(list), values))
+    }
+
     /// `values` over `input`, if that is an aggregate of large groups whose lists serve only percentiles.
-    pub(super) fn percentiles_by_ranges(
+    fn percentiles_by_ranges(
         &mut self,
         values: &[(Col, Expr)],
         input: &Tree,

@@ -56,6 +56,8 @@ pub use only_row::only_row;
 const LEFT_OUT: [&str; 6] =
     ["arrow_cast", "arrow_try_cast", "array_dims", "array_remove", "array_replace", "to_char"];
 const OWN_SCALARS: &[scalar::Scalar] = &[
+    aggregate::counts_by_value::INTERPOLATE,
+    aggregate::counts_by_value::PERCENTILE,
     arrays::CONTAINS,
     arrays::DIMENSIONS,
     arrays::ELEMENTS,
@@ -172,6 +174,7 @@ pub fn aggregate_functions() -> Vec<Arc<AggregateUDF>> {
     let checked = SessionStateDefaults::default_aggregate_functions().into_iter().map(aggregate::checked);
     checked
         .chain([aggregate::zoned_frame::function(), aggregate::in_order::function()])
+        .chain([aggregate::counts_by_value::COUNTS_BY_VALUE.clone()])
         .chain(aggregate::distinct_numerics::functions())
         .collect()
 }

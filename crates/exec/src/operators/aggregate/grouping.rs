@@ -3,19 +3,37 @@
 use std::cell::OnceCell;
 use std::ops::Range;
 
+use arrow::array::UInt32Array;
+use berth_columns::{Column, Width, bits, simd};
+use datafusion::error::Result;
+
 use super::ids::Numbered;
 
 /// Shorter runs are not worth a loop each.
 const RUN_ROWS_MIN: usize = 32;
+/// With fewer for each slot, a chunk's own slots save nothing.
+const SLOT_ROWS_MIN: usize = 8;
+pub(super) const FEW_SLOTS: usize = 256;
 
+type Runs = Vec<(usize, Range<usize>)>;
+
+#[derive(Default)]
 pub(super) struct Grouping {
     pub rows: usize,
     /// Of the groups so far.
     pub count: usize,
     /// If groups come in long runs of rows, as periods of the sort column do.
-    pub runs: Option<Vec<(usize, Range<usize>)>>,
+    pub runs: Option<Runs>,
+    few: OnceCell<Few>,
     narrow: OnceCell<Vec<u32>>,
     wide: OnceCell<Vec<usize>>,
+}
+
+/// A byte for each row, its *slot*, which decides its group. A table of all slots needs no check of its bounds.
+pub(super) struct Few {
+    pub slots: Vec<u8>,
+    /// Each slot that has rows, with its group and how many they are.
+    pub used: Vec<(usize, usize, i64)>,
 }
 
 impl Grouping {
@@ -24,16 +42,64 @@ impl Grouping {
             Numbered::Same(group) => (Some(vec![(group as usize, 0..rows)]), OnceCell::new()),
             Numbered::Each(groups) => (runs_of(&groups), groups.into()),
         };
-        Grouping { rows, count, runs, narrow, wide: OnceCell::new() }
+        Grouping { rows, count, runs, narrow, ..Grouping::default() }
     }
 
     pub fn hashed(groups: Vec<usize>, count: usize) -> Grouping {
-        Grouping { rows: groups.len(), count, runs: None, narrow: OnceCell::new(), wide: groups.into() }
+        Grouping { rows: groups.len(), count, wide: groups.into(), ..Grouping::default() }
+    }
+
+    /// If the codes and ranges of `keys` have few combinations. `number` is given the first row of each that occurs, puts
+    /// their groups in a list, and says how many groups there then are.
+    pub fn of_few(
+        keys: &[&Column],
+        number: impl FnOnce(&UInt32Array, &mut Vec<usize>) -> Result<usize>,
+    ) -> Result<Option<Grouping>> {
+        let Some((slots, count)) = slots_of(keys) else { return Ok(None) };
+        let (mut grouping, mut groups) = (Grouping { rows: slots.len(), ..Grouping::default() }, Vec::new());
+        if let Some(runs) = runs_of(&slots) {
+            grouping.count = number(
+                &UInt32Array::from_iter_values(runs.iter().map(|run| run.1.start as u32)),
+                &mut groups,
+            )?;
+            grouping.runs =
+                Some(groups.into_iter().zip(runs).map(|(group, (_, rows))| (group, rows)).collect());
+            return Ok(Some(grouping));
+        }
+        let Few { slots, used } = Few::new(slots, count);
+        let first = |slot: usize| memchr::memchr(slot as u8, &slots).expect("it has rows") as u32;
+        let mut firsts = Vec::from_iter(used.into_iter().map(|(slot, _, rows)| (first(slot), slot, rows)));
+        firsts.sort_unstable();
+        grouping.count =
+            number(&UInt32Array::from_iter_values(firsts.iter().map(|(row, ..)| *row)), &mut groups)?;
+        let used =
+            firsts.into_iter().zip(groups).map(|((_, slot, rows), group)| (slot, group, rows)).collect();
+        Ok(Some(Grouping { few: Few { slots, used }.into(), ..grouping }))
+    }
+
+    pub fn few(&self) -> Option<&Few> {
+        if self.count > FEW_SLOTS.min(self.rows / SLOT_ROWS_MIN) {
+            return self.few.get();
+        }
+        Some(
+            self.few.get_or_init(|| {
+                Few::new(self.narrow().iter().map(|group| *group as u8).collect(), self.count)
+            }),
+        )
     }
 
     pub fn narrow(&self) -> &[u32] {
-        self.narrow.get_or_init(|| match self.runs.as_deref() {
-            Some([(group, _)]) => vec![*group as u32; self.rows],
+        self.narrow.get_or_init(|| match (&self.runs, self.few.get()) {
+            (Some(runs), _) => {
+                let mut groups = Vec::with_capacity(self.rows);
+                runs.iter().for_each(|(group, rows)| groups.resize(rows.end, *group as u32));
+                groups
+            }
+            (_, Some(Few { slots, used })) => {
+                let mut groups = [0; FEW_SLOTS];
+                used.iter().for_each(|(slot, group, _)| groups[*slot] = *group as u32);
+                slots.iter().map(|slot| groups[usize::from(*slot)]).collect()
+            }
             _ => self.wide.get().expect("it has one form").iter().map(|group| *group as u32).collect(),
         })
     }
@@ -43,17 +109,89 @@ impl Grouping {
     }
 }
 
+impl Few {
+    /// Each of so many slots is its own group.
+    fn new(slots: Vec<u8>, count: usize) -> Few {
+        let lanes = in_lanes(&slots, &slots, 0u32, |rows, _| rows.wrapping_add(1));
+        let each =
+            (0..count).map(|slot| (slot, slot, lanes.iter().map(|lane| i64::from(lane[slot])).sum::<i64>()));
+        let used = Vec::from_iter(each.filter(|(.., rows)| *rows > 0));
+        assert_eq!(
+            used.iter().map(|(.., rows)| rows).sum::<i64>(),
+            slots.len() as i64,
+            "a value is out of its range"
+        );
+        Few { used, slots }
+    }
+}
+
+/// Folds each slot's items. Neighbouring rows go to different tables, so that none waits for the store of the one before.
+#[inline(never)]
+pub(super) fn in_lanes<T: Copy, U: Copy>(
+    slots: &[u8],
+    items: &[T],
+    start: U,
+    fold: impl Fn(U, T) -> U,
+) -> [[U; FEW_SLOTS + 8]; 4] {
+    // The 8 keep a slot's places from lying 4 KiB apart, which a processor takes for the same place at first.
+    let mut lanes = [[start; FEW_SLOTS + 8]; 4];
+    let mut add = |slots: &[u8], items: &[T]| {
+        for ((lane, slot), item) in lanes.iter_mut().zip(slots).zip(items) {
+            lane[usize::from(*slot)] = fold(lane[usize::from(*slot)], *item);
+        }
+    };
+    let (slots, items) = (slots.as_chunks::<4>(), items.as_chunks::<4>());
+    slots.0.iter().zip(items.0).for_each(|(slots, items)| add(slots, items));
+    add(slots.1, items.1);
+    lanes
+}
+
+/// Each row's combination of the keys' codes, and how many there are.
+fn slots_of(keys: &[&Column]) -> Option<(Vec<u8>, usize)> {
+    let (rows, mut count, mut digits) = (keys[0].rows(), 1, Vec::new());
+    for key in keys {
+        let (offsets, step, last, nulls) = match key {
+            Column::Coded(coded) => (&coded.codes, 0, coded.entries.len() as u64 - 1, &coded.nulls),
+            Column::Numbers(it) => {
+                (&it.offsets, it.base.wrapping_sub(it.least), it.greatest.abs_diff(it.least), &it.nulls)
+            }
+            _ => return None,
+        };
+        digits.push((offsets, step as u8, last as u8, nulls, count as u8));
+        count *= last.min(FEW_SLOTS as u64) as usize + 1 + usize::from(nulls.is_some());
+        if count > FEW_SLOTS.min(rows / SLOT_ROWS_MIN) {
+            return None;
+        }
+    }
+    let mut slots = vec![0u8; rows];
+    for (offsets, step, last, nulls, stride) in digits {
+        let own = move |offset: u64| (offset as u8).wrapping_add(step).wrapping_mul(stride);
+        if let Some(nulls) = nulls {
+            let (each, valid) = (offsets.map(own), bits::bytes(nulls.inner()));
+            simd!({
+                let of_null = last.wrapping_add(1).wrapping_mul(stride);
+                for ((slot, own), is_valid) in slots.iter_mut().zip(&each).zip(&valid) {
+                    *slot = slot.wrapping_add(std::hint::select_unpredictable(*is_valid != 0, *own, of_null));
+                }
+            });
+        } else if last > 0 {
+            offsets.update(&mut slots, move |slot, offset| slot.wrapping_add(own(offset)));
+        }
+    }
+    Some((slots, count))
+}
+
 /// It gives up as soon as they are short.
-fn runs_of(groups: &[u32]) -> Option<Vec<(usize, Range<usize>)>> {
+fn runs_of<W: Width>(groups: &[W]) -> Option<Runs> {
     let (mut runs, mut start) = (Vec::new(), 0);
     while let Some(&group) = groups.get(start) {
         if runs.len() > 2 + start / RUN_ROWS_MIN {
             return None;
         }
-        let is_same = |block: &&[u32; 16]| block.iter().fold(0, |bits, other| bits | (other ^ group)) == 0;
-        let mut end = start + 16 * groups[start..].as_chunks().0.iter().take_while(is_same).count();
+        let is_same = |block: &&[W; 32]| block.iter().fold(true, |all, other| all & (*other == group));
+        let mut end = start + 32 * groups[start..].as_chunks().0.iter().take_while(is_same).count();
         end += groups[end..].iter().take_while(|other| **other == group).count();
-        runs.push((group as usize, start..end));
+        runs.push((group.wide() as usize, start..end));
         start = end;
     }
     Some(runs)

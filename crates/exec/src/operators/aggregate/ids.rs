@@ -190,11 +190,15 @@ impl Slots {
     fn firsts(&mut self, slots: &[u32]) -> Vec<u32> {
         let (numbers, unknown) = (&mut self.numbers[..], self.unknown);
         let (mut firsts, mut count) = (vec![0; unknown.min(slots.len())], 0usize);
-        // Each row is written, and counted only if its slot is new: a branch would be mispredicted.
+        let are_few = unknown < slots.len() / 8;
         for (row, slot) in slots.iter().enumerate() {
             let Some(first) = firsts.get_mut(count) else { break };
             let number = &mut numbers[*slot as usize];
             let is_new = *number == UNKNOWN;
+            if are_few && !is_new {
+                continue;
+            }
+            // Otherwise a branch would be mispredicted. So each row is written, and counted only if its slot is new.
             (*first, *number) = (row as u32, number.wrapping_add(is_new.into()));
             count = count.wrapping_add(is_new.into());
         }

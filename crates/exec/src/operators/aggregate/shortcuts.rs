@@ -70,11 +70,7 @@ impl KnownGroups {
             self.slots.clear();
             self.slots.grow(count);
         }
-        let number = |rows: &UInt32Array, numbers: &mut Vec<usize>| {
-            let keys = keys.iter().map(|key| Ok(key.take(rows)?.to_arrow()));
-            groups.number(&keys.collect::<Result<Vec<_>>>()?, numbers)
-        };
-        self.slots.number(slots, number).map(Some)
+        self.slots.number(slots, |rows, numbers| groups.number_rows(keys, rows, numbers)).map(Some)
     }
 
     pub fn bytes(&self) -> usize {

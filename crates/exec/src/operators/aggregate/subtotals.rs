@@ -10,14 +10,17 @@ use arrow::array::{ArrayRef, AsArray, Float64Array, Int64Array, UInt64Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{DataType, Float64Type};
 use berth_columns::{Column, Numbers, Offsets, Width, bits, each_width, simd};
+use berth_sql::functions::aggregate::counts_by_value::in_order;
 use berth_types::NUMERIC;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 
-use super::grouping::Grouping;
+use super::grouping::{FEW_SLOTS, Few, Grouping, in_lanes};
 use crate::operators::narrow::{Exact, within};
 
 /// However many smaller floats are added, their sum is finite.
 const FLOAT_MAX: f64 = 1e280;
+/// The sum of none. Only -0 leaves every float as it is.
+const NO_FLOATS: i64 = (-0f64).to_bits() as i64;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Fold {
@@ -98,8 +101,7 @@ impl Subtotals {
                 let floats = floats.as_primitive_opt::<Float64Type>()?.values();
                 (bits::test(floats, |float| float.abs() < FLOAT_MAX).count_set_bits() == floats.len())
                     .then_some(())?;
-                // Only -0 leaves every float as it is.
-                counted.add_floats(self.cells(grouping, (-0f64).to_bits() as i64), floats);
+                counted.add_floats(self.cells(grouping, NO_FLOATS), floats);
             }
             Fold::Min => {
                 let values = self.ordered(values)?;
@@ -202,24 +204,21 @@ impl Subtotals {
     }
 }
 
-/// From a float's bits to an integer that is ordered as the float is, and back.
-#[inline(always)]
-fn in_order(bits: i64) -> i64 {
-    bits ^ ((bits >> 63) as u64 >> 1) as i64
-}
-
 impl Counted<'_> {
     fn count(self, cells: &mut [Cell]) {
         match &self.0.runs {
             Some(runs) => runs.iter().for_each(|(group, rows)| cells[*group].rows += self.rows_in(rows)),
-            None => self.scatter(cells, self.0.narrow(), |value, _| value),
+            None if let (None, Some(few)) = (self.1, self.0.few()) => {
+                few.used.iter().for_each(|(_, group, rows)| cells[*group].rows += rows)
+            }
+            None => self.scatter(cells, (&vec![(); self.0.rows], |()| 0), (0, |kept, _| kept)),
         }
     }
 
     fn add(self, cells: &mut [Cell], numbers: &Numbers) {
         let base = numbers.base;
         each_width!(&numbers.offsets, offsets => match self.0.runs {
-            None => self.scatter(cells, offsets, move |sum, it| sum.wrapping_add(base.wrapping_add_unsigned(it.wide()))),
+            None => self.scatter(cells, (offsets, move |it| base.wrapping_add_unsigned(it.wide())), (0, i64::wrapping_add)),
             Some(_) => self.each_run(cells, offsets, |sum, offsets, mask, rows| {
                 let own = reduce(offsets, mask, 0, Width::wide, u64::wrapping_add);
                 sum.wrapping_add(base.wrapping_mul(rows)).wrapping_add_unsigned(own)
@@ -234,7 +233,7 @@ impl Counted<'_> {
         each_width!(&numbers.offsets, offsets => {
             let value = move |offset| base.wrapping_add_unsigned(Width::wide(offset));
             match self.0.runs {
-                None => self.scatter(cells, offsets, move |kept, offset| better(kept, value(offset))),
+                None => self.scatter(cells, (offsets, value), (worst, better)),
                 Some(_) => self.each_run(cells, offsets, |kept, offsets, mask, _| match better(kept, best) == kept {
                     true => kept,
                     false => better(kept, reduce(offsets, mask, worst, value, better)),
@@ -246,7 +245,10 @@ impl Counted<'_> {
     fn add_floats(self, cells: &mut [Cell], floats: &[f64]) {
         let add = |sum: i64, float: f64| (f64::from_bits(sum as u64) + float).to_bits() as i64;
         match self.0.runs {
-            None => self.scatter(cells, floats, add),
+            None => {
+                let merge = move |sum, other| add(sum, f64::from_bits(other as u64));
+                self.scatter(cells, (floats, |float| float.to_bits() as i64), (NO_FLOATS, merge))
+            }
             Some(_) => self.each_run(cells, floats, |sum, floats, mask, _| add(sum, float_sum(floats, mask))),
         }
     }
@@ -273,24 +275,55 @@ impl Counted<'_> {
         }
     }
 
-    #[inline(never)]
-    fn scatter<T: Copy>(self, cells: &mut [Cell], items: &[T], fold: impl Fn(i64, T) -> i64) {
-        let groups = self.0.narrow();
-        let mut add = |group: u32, item: T| {
-            let cell = &mut cells[group as usize];
-            *cell = Cell { value: fold(cell.value, item), rows: cell.rows.wrapping_add(1) };
+    /// `merge` makes one value of two, and `neutral` changes none.
+    fn scatter<T: Copy>(
+        self,
+        cells: &mut [Cell],
+        (items, value): (&[T], impl Fn(T) -> i64 + Copy),
+        (neutral, merge): (i64, impl Fn(i64, i64) -> i64 + Copy),
+    ) {
+        let fold = move |kept, item| merge(kept, value(item));
+        let Some(Few { slots, used }) = self.0.few() else {
+            return scatter(cells, self.0.narrow(), items, self.1, fold);
         };
-        let Some(mask) = self.1 else {
-            return groups.iter().zip(items).for_each(|(group, item)| add(*group, *item));
+        let mut add = |group: usize, value, rows| {
+            cells[group] = Cell { value: merge(cells[group].value, value), rows: cells[group].rows + rows }
         };
-        for ((mut word, groups), items) in
-            bits::words(mask).into_iter().zip(groups.chunks(64)).zip(items.chunks(64))
-        {
-            while word != 0 {
-                let row = word.trailing_zeros() as usize;
-                add(groups[row], items[row]);
-                word &= word.wrapping_sub(1);
+        if self.1.is_some() {
+            let mut own = [Cell { value: neutral, rows: 0 }; FEW_SLOTS];
+            scatter(&mut own, slots, items, self.1, fold);
+            used.iter().for_each(|(slot, group, _)| add(*group, own[*slot].value, own[*slot].rows));
+        } else {
+            let lanes = in_lanes(slots, items, neutral, fold);
+            for (slot, group, rows) in used {
+                add(*group, lanes.iter().map(|lane| lane[*slot]).fold(neutral, merge), *rows);
             }
+        }
+    }
+}
+
+#[inline(never)]
+fn scatter<G: Width, T: Copy>(
+    cells: &mut [Cell],
+    groups: &[G],
+    items: &[T],
+    mask: Option<&BooleanBuffer>,
+    fold: impl Fn(i64, T) -> i64,
+) {
+    let mut add = |group: G, item: T| {
+        let cell = &mut cells[group.wide() as usize];
+        *cell = Cell { value: fold(cell.value, item), rows: cell.rows.wrapping_add(1) };
+    };
+    let Some(mask) = mask else {
+        return groups.iter().zip(items).for_each(|(group, item)| add(*group, *item));
+    };
+    for ((mut word, groups), items) in
+        bits::words(mask).into_iter().zip(groups.chunks(64)).zip(items.chunks(64))
+    {
+        while word != 0 {
+            let row = word.trailing_zeros() as usize;
+            add(groups[row], items[row]);
+            word &= word.wrapping_sub(1);
         }
     }
 }

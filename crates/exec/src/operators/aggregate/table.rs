@@ -100,6 +100,11 @@ impl<'a> Table<'a> {
             return Ok(Grouping::new(Numbered::Same(0), chunk.rows, 1));
         };
         let keys = Vec::from_iter(keys.iter().map(|key| &chunk.columns[*key]));
+        let number =
+            |rows: &_, numbers: &mut _| groups.number_rows(&keys, rows, numbers).map(|()| groups.count());
+        if let Some(grouping) = Grouping::of_few(&keys, number)? {
+            return Ok(grouping);
+        }
         if let Some(known) = self.known.as_mut().filter(|_| chunk.rows >= ROWS_MIN)
             && let Some(numbers) = known.number(&keys, groups)?
         {

@@ -3,7 +3,9 @@
 //! A result's range is computed first, with checks. The rows then need none, and may wrap in any width that holds the
 //! range's span.
 
-use arrow::array::{ArrayRef, BooleanArray};
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BooleanArray, Float64Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::DataType;
 use berth_columns::{Column, Numbers, Numerics, Offsets, Width, bits, each_width, simd};
@@ -95,6 +97,38 @@ impl Exact {
             units: multiply(&self.units, &other.units)?,
             scales,
         })
+    }
+
+    /// Of integers, by a positive constant. No processor divides vectors of those, but floats this small never round a
+    /// quotient up to a whole number.
+    pub fn over(self, divisor: Exact) -> Option<Exact> {
+        let by =
+            divisor.units.only_value().filter(|by| *by > 0 && self.fits_floats() && divisor.fits_floats())?;
+        let offsets = self.units.map(move |value| {
+            const WHOLE: f64 = 1.5 * (1u64 << 52) as f64;
+            ((value as f64 / by as f64).trunc() + WHOLE).to_bits().wrapping_sub(WHOLE.to_bits())
+        });
+        let (least, greatest, nulls) =
+            (self.units.least / by, self.units.greatest / by, either_null(&self.units, &divisor.units));
+        Some(Exact {
+            units: Numbers { base: 0, offsets: offsets.into(), least, greatest, nulls, ..self.units },
+            ..self
+        })
+    }
+
+    /// The nearest, by one division.
+    pub fn to_floats(&self) -> Option<ArrayRef> {
+        let divisor =
+            (self.fits_floats() && self.scale <= 15).then(|| 10i64.pow(self.scale as u32) as f64)?;
+        let floats = match self.scale {
+            0 => self.units.map(|units| units as f64),
+            _ => self.units.map(move |units| units as f64 / divisor),
+        };
+        Some(Arc::new(Float64Array::new(floats.into(), self.units.nulls.clone())))
+    }
+
+    fn fits_floats(&self) -> bool {
+        self.units.least.unsigned_abs().max(self.units.greatest.unsigned_abs()) < 1 << 50
     }
 
     pub fn compare(self, how: Operator, other: Exact) -> Option<BooleanArray> {

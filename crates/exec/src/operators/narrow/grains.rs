@@ -63,6 +63,6 @@ pub(super) fn text(constant: &Expr) -> Option<&str> {
 }
 
 /// In UTC or in no zone, so that a cast between two keeps the number.
-pub(super) fn is_timestamp(kind: &DataType) -> bool {
+pub(in crate::operators) fn is_timestamp(kind: &DataType) -> bool {
     matches!(kind, DataType::Timestamp(TimeUnit::Microsecond, zone) if zone.as_deref().is_none_or(|zone| zone == UTC))
 }

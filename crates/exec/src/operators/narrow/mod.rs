@@ -26,7 +26,7 @@ use datafusion::common::cast::as_boolean_array;
 use datafusion::error::Result;
 
 pub(super) use self::exact::Exact;
-pub(super) use self::grains::refine;
+pub(super) use self::grains::{is_timestamp, refine};
 use self::node::{Node, Operation};
 pub(super) use self::per_value::Memos;
 use super::{Expr, evaluate_over};
@@ -104,6 +104,9 @@ impl Evaluation<'_> {
             Operation::Constant(value) => Some(Column::Coded(Coded::constant(value.clone(), rows))),
             Operation::Convert(operand) => {
                 self.exact(operand, reach)?.and_then(|it| it.into_column(&node.kind))
+            }
+            Operation::ToFloat(operand) => {
+                self.exact(operand, reach)?.and_then(|it| it.to_floats()).map(Column::Plain)
             }
             Operation::Arithmetic(compute, operands) => {
                 self.both(operands, reach)?.and_then(|(a, b)| compute(a, b)?.into_column(&node.kind))

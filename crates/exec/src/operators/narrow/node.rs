@@ -4,7 +4,7 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, Schema};
 use berth_columns::{Coded, Column as Form};
 use berth_sql::bounds::sizes;
-use berth_sql::functions::number::casts::TO_NUMERIC;
+use berth_sql::functions::number::casts::{CAST, TO_NUMERIC};
 use berth_sql::numeric::Small;
 use berth_sql::numeric::encoding::is_inline;
 use berth_types::NUMERIC;
@@ -47,6 +47,7 @@ pub(super) enum Operation {
     Constant(ArrayRef),
     /// To a type in which it has the same value.
     Convert(Box<Node>),
+    ToFloat(Box<Node>),
     Arithmetic(fn(Exact, Exact) -> Option<Exact>, Box<[Node; 2]>),
     Compare(Operator, Box<[Node; 2]>),
     /// With false, IS NOT NULL.
@@ -115,6 +116,7 @@ impl Operation {
                 "+" => Exact::plus,
                 "-" => Exact::minus,
                 "*" => Exact::times,
+                "/" if kind.is_integer() && right.is::<Literal>() => Exact::over,
                 _ => return None,
             };
             Some(Operation::Arithmetic(compute, [number(left)?, number(right)?].into()))
@@ -123,6 +125,11 @@ impl Operation {
             Some(Operation::Column(column.index()))
         } else if let Some(literal) = expr.downcast_ref::<Literal>() {
             Operation::constant(literal.value(), kind)
+        } else if *kind == DataType::Float64
+            && (expr.is::<CastExpr>()
+                || expr.downcast_ref::<ScalarFunctionExpr>().is_some_and(|it| it.name() == CAST.name))
+        {
+            Some(Operation::ToFloat(number(expr.children()[0])?.into()))
         } else if let Some(cast) = expr.downcast_ref::<CastExpr>() {
             let is_fixed = |kind: &DataType| is_number(kind) && *kind != NUMERIC;
             let are_alike = |from: &DataType| {
@@ -196,7 +203,7 @@ impl Operation {
         use Operation::*;
         match self {
             Column(_) | Number(..) | Constant(_) | General => Vec::new(),
-            Convert(operand) | IsNull(_, operand) | Not(operand) => vec![operand],
+            Convert(operand) | ToFloat(operand) | IsNull(_, operand) | Not(operand) => vec![operand],
             Arithmetic(_, both) | Compare(_, both) | And(both) | Or(both) => both.iter().collect(),
             Case(branches) => branches.iter().flat_map(|(when, then)| when.iter().chain([then])).collect(),
         }

@@ -81,7 +81,7 @@ SELECT count(*) FROM shipments WHERE date_trunc('month', booked_on) = DATE '2026
 -- Grouping sets are made from the groups of all their columns.
 SELECT status, carrier_id, sum(containers) FROM shipments GROUP BY ROLLUP (status, carrier_id)
 
--- The values of a percentile travel as lists.
+-- The values of a percentile travel as counts.
 SELECT booked_on, percentile_cont(0.9) WITHIN GROUP (ORDER BY containers) FROM shipments WHERE booked_on > DATE '2026-12-20' GROUP BY 1
 
 -- A run looks its few rows up in a large replicated table, and not the other way round.

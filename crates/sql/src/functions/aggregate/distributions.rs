@@ -36,9 +36,7 @@ pub const PERCENTILE: Scalar = Scalar {
     },
     gives: item_type,
     compute: |arguments| {
-        pick(arguments, sortable, |row, sorted| {
-            Ok(((fraction(arguments, row)? * sorted.len() as f64).ceil() as usize).max(1) - 1)
-        })
+        pick(arguments, sortable, |row, sorted| Ok(position_of(fraction(arguments, row)?, sorted.len())))
     },
 };
 
@@ -91,7 +89,16 @@ pub const WIDTH_BUCKET: Scalar = Scalar {
     },
 };
 
-fn fraction(arguments: &[ArrayRef], row: usize) -> Result<f64> {
+/// Of `percentile_disc` among so many values.
+pub(super) fn position_of(fraction: f64, values: usize) -> usize {
+    ((fraction * values as f64).ceil() as usize).max(1) - 1
+}
+
+pub(super) fn between(before: f64, after: f64, part: f64) -> f64 {
+    if part > 0.0 { before + (after - before) * part } else { before }
+}
+
+pub(super) fn fraction(arguments: &[ArrayRef], row: usize) -> Result<f64> {
     let fractions = arguments[2].as_primitive::<Float64Type>();
     if fractions.is_null(row) {
         return not_impl_err!("NULL as a percentile");
@@ -113,8 +120,8 @@ fn interpolate(arguments: &[ArrayRef]) -> Result<ArrayRef> {
         let order = |a: &f64, b: &f64| if is_descending { b.total_cmp(a) } else { a.total_cmp(b) };
         let place = fraction(arguments, row)? * (numbers.len() - 1) as f64;
         let (_, &mut before, rest) = numbers.select_nth_unstable_by(place as usize, order);
-        let after = rest.iter().copied().min_by(order).filter(|_| place.fract() > 0.0);
-        Ok(Some(after.map_or(before, |after| before + (after - before) * place.fract())))
+        let after = rest.iter().copied().min_by(order);
+        Ok(Some(between(before, after.unwrap_or(before), place.fract())))
     };
     Ok(Arc::new(lists.iter().enumerate().map(each).collect::<Result<Float64Array>>()?))
 }

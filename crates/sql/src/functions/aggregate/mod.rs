@@ -2,6 +2,7 @@
 //!
 //! Upstream bug: a sum of integers wraps around.
 
+pub mod counts_by_value;
 pub mod distinct_numerics;
 pub mod distributions;
 mod finishing;
