@@ -39,11 +39,17 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of queries fail. system.queries says why."
       - alert: BerthQueueNeverEmpty
-        expr: sum(berth_queries_waiting) > 0
+        expr: sum by (group) (berth_group_queries_waiting) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: Queries keep waiting for admission. The cluster needs more workers.
+          summary: "Queries of resource group {{ $labels.group }} keep waiting for admission. It needs more workers, or a larger share."
+      - alert: BerthGroupRefused
+        expr: sum by (group) (rate(berth_group_queries_refused_total[5m])) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Queries of resource group {{ $labels.group }} are refused as busy. system.queries names their roles."
       - alert: BerthReplicasLagging
         expr: max(berth_replicas_lagging) > 0
         for: 30m

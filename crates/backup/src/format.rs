@@ -24,6 +24,10 @@ pub(crate) struct Manifest {
     #[serde(default)]
     pub roles: BTreeMap<String, Role>,
     #[serde(default)]
+    pub resource_groups: BTreeMap<String, berth_types::ShareLimits>,
+    #[serde(default)]
+    pub role_settings: berth_catalog::RoleSettings,
+    #[serde(default)]
     pub database_acl: Acl,
     /// Oldest first.
     #[serde(default)]

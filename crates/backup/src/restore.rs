@@ -141,7 +141,7 @@ impl Restoration<'_> {
     }
 }
 
-/// The edits that make the backup's roles, schemas and labels. One that is `present` already stays as it is, except that
+/// The edits that make the backup's roles, resource groups, schemas and labels. One that is `present` already stays as it is, except that
 /// `public` and the database get the backup's grants if they have none of their own.
 fn surroundings(manifest: &Manifest, present: &Snapshot, notices: &mut Vec<String>) -> Vec<Edit> {
     let (kept, new): (Vec<_>, Vec<_>) =
@@ -160,6 +160,20 @@ fn surroundings(manifest: &Manifest, present: &Snapshot, notices: &mut Vec<Strin
             is_granted: true,
         };
         edits.extend(member_of.iter().map(joins).map(Edit::Access));
+    }
+    for (name, limits) in &manifest.resource_groups {
+        if present.access.resource_groups.contains_key(name) {
+            notices.push(format!("resource group \"{name}\" already exists, and is left as it is"));
+        } else {
+            edits.push(Edit::Access(AccessEdit::CreateResourceGroup(name.clone())));
+            edits.push(Edit::Access(AccessEdit::AlterResourceGroup(name.clone(), limits.each().into())));
+        }
+    }
+    let is_new =
+        |role: &str| !present.access.roles.contains_key(role) && !present.access.settings.contains_key(role);
+    for (role, settings) in manifest.role_settings.iter().filter(|(role, _)| is_new(role)) {
+        let set = |(name, value)| AccessEdit::RoleSetting { role: role.clone(), name, value: Some(value) };
+        edits.extend(settings.clone().into_iter().map(set).map(Edit::Access));
     }
     let mut acls = vec![(Object::Database, &manifest.database_acl)];
     for SavedSchema { name, comment, acl } in &manifest.schemas {

@@ -67,6 +67,8 @@ fn manifest(snapshot: &Snapshot, tables: Vec<SavedTable>) -> Manifest {
         tables,
         schemas: schemas.map(saved).collect(),
         roles: snapshot.access.roles.clone(),
+        resource_groups: snapshot.access.resource_groups.clone(),
+        role_settings: snapshot.access.settings.clone(),
         database_acl: snapshot.access.acl(&Object::Database).clone(),
         labels: snapshot.labels(),
     }

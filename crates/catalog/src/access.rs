@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::BitOr;
 
-use berth_types::{PUBLIC, TableId};
+use berth_types::{PUBLIC, ShareLimit, ShareLimits, TableId};
 use serde::{Deserialize, Serialize};
 
 /// As a grantee, every role.
@@ -33,7 +33,14 @@ pub struct Access {
     pub(crate) schemas: BTreeMap<String, Acl>,
     pub(crate) tables: BTreeMap<TableId, Acl>,
     pub(crate) roles_made: u32,
+    #[serde(default)]
+    pub resource_groups: BTreeMap<String, ShareLimits>,
+    #[serde(default)]
+    pub settings: RoleSettings,
 }
+
+/// What sessions start with, by role and then by setting. A user of the coordinators' file may have some too.
+pub type RoleSettings = BTreeMap<String, BTreeMap<String, String>>;
 
 /// A user, a group, or both.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,6 +118,16 @@ pub enum AccessEdit {
     Restore {
         object: Object,
         acl: Acl,
+    },
+    CreateResourceGroup(String),
+    AlterResourceGroup(String, Vec<ShareLimit>),
+    /// Refused while a role is in it.
+    DropResourceGroup(String),
+    /// Without a value, it takes the setting away.
+    RoleSetting {
+        role: String,
+        name: String,
+        value: Option<String>,
     },
 }
 

@@ -4,7 +4,7 @@
 
 use berth_types::{Code, Result, StoredSql, Textual};
 
-use crate::{Change, Edit, Member, MemberState, Snapshot};
+use crate::{AccessEdit, Change, Edit, Member, MemberState, Snapshot};
 
 /// That of the oldest release that may run beside this build.
 pub const FEATURE_VERSION_MIN: u32 = 5;
@@ -72,6 +72,12 @@ fn needed_by_edit(edit: &Edit) -> u32 {
         Edit::Labels(labels) if labels.iter().any(|label| label.3.is_some()) => {
             crate::labelled::TABLES_SINCE_FEATURE_VERSION
         }
+        Edit::Access(
+            AccessEdit::CreateResourceGroup(_)
+            | AccessEdit::AlterResourceGroup(..)
+            | AccessEdit::DropResourceGroup(_)
+            | AccessEdit::RoleSetting { .. },
+        ) => crate::resource_groups::SINCE_FEATURE_VERSION,
         Edit::Access(_) | Edit::Schema { .. } | Edit::Labels(_) => FEATURE_VERSION_MIN,
     }
 }
@@ -106,6 +112,18 @@ mod tests {
         assert!(
             !Snapshot::default().admits_old_builds() && !cluster(0, FEATURE_VERSION_MIN).admits_old_builds()
         );
+    }
+
+    #[test]
+    fn resource_groups_and_roles_settings_wait_for_the_end_of_an_upgrade() {
+        let setting = AccessEdit::RoleSetting { role: "ann".into(), name: "timezone".into(), value: None };
+        for edit in [AccessEdit::CreateResourceGroup("batch".into()), setting] {
+            let edits = [Edit::Access(edit)];
+            assert_eq!(
+                [5, 6].map(|version| cluster(version, 6).check_features_of(&edits).is_ok()),
+                [false, true]
+            );
+        }
     }
 
     #[test]

@@ -66,6 +66,14 @@ impl Snapshot {
                 restored.retain_roles(|name| name == EVERYONE || self.access.roles.contains_key(name));
                 self.change_acl(object, |acl| *acl = restored)
             }
+            AccessEdit::CreateResourceGroup(name) => self.access_mut().create_resource_group(name)?,
+            AccessEdit::AlterResourceGroup(name, limits) => {
+                self.access_mut().alter_resource_group(name, limits)?
+            }
+            AccessEdit::DropResourceGroup(name) => self.access_mut().drop_resource_group(name)?,
+            AccessEdit::RoleSetting { role, name, value } => {
+                self.access_mut().set_for_role(role, name, value.as_deref())?
+            }
         }
         Ok(())
     }
@@ -126,9 +134,10 @@ impl Snapshot {
                 && is_its(self.access.table(table.id))
         });
         let orphans = Vec::from_iter(orphans.map(|view| view.id));
-        let Access { roles, database, schemas, tables, .. } = self.access_mut();
+        let Access { roles, database, schemas, tables, settings, .. } = self.access_mut();
         orphans.iter().for_each(|view| _ = tables.remove(view));
         roles.remove(name);
+        settings.remove(name);
         roles.values_mut().for_each(|role| _ = role.member_of.remove(name));
         for acl in schemas.values_mut().chain(tables.values_mut()).chain([database]) {
             acl.retain_roles(|role| role != name);

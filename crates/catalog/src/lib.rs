@@ -47,6 +47,7 @@ mod premises;
 mod publisher;
 mod purges;
 mod recycle_bin;
+mod resource_groups;
 mod rights;
 mod room;
 mod sample;
@@ -64,6 +65,7 @@ mod zones;
 
 pub use access::{
     Access, AccessEdit, Acl, EVERYONE, Object, Principal, Privileges, READ_ALL_DATA, Role, RoleChange,
+    RoleSettings,
 };
 pub use audit::whole_version;
 pub use catalog::{Catalog, Pinned, coordinators_in};
@@ -79,6 +81,7 @@ pub use names::free_name;
 pub use pins::VersionGuard;
 pub use premises::{Fate, Premise};
 pub use publisher::CasOutcome;
+pub use resource_groups::RESOURCE_GROUP;
 pub use rights::Rights;
 pub use room::{check_definition_size, check_name_size, check_name_sizes, memory_for_edits};
 pub use sessions::{Presence, Reach, SessionId, SessionList};

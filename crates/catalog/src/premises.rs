@@ -303,7 +303,11 @@ impl<'a> Survey<'a> {
     fn add_access(&mut self, edit: &AccessEdit) {
         let acl = |object| self.seen[0].access.acl(object);
         let (object, roles) = match edit {
-            AccessEdit::CreateRole(_) => (None, [None, None]),
+            AccessEdit::CreateRole(_)
+            | AccessEdit::CreateResourceGroup(_)
+            | AccessEdit::AlterResourceGroup(..)
+            | AccessEdit::DropResourceGroup(_) => (None, [None, None]),
+            AccessEdit::RoleSetting { role, .. } => (None, [Some(role), None]),
             AccessEdit::AlterRole(name, _) | AccessEdit::DropRole(name) => (None, [Some(name), None]),
             AccessEdit::Membership { group, member, .. } => (None, [Some(group), Some(member)]),
             AccessEdit::Created { owner, .. } => (None, [owner.as_ref(), None]),

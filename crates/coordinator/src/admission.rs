@@ -8,12 +8,15 @@ use berth_protocol::query::Urgency;
 use berth_scheduler::admission::{
     AdmissionLimits, AdmissionQueue, Estimate, Occupancy, Priority, Ticket, Verdict,
 };
-use berth_types::{Incarnation, Result};
+use berth_types::{Incarnation, Result, Share, ShareId, ShareLimits};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
+use crate::group_metrics::{GroupMeter, GroupMetrics};
+
 pub struct Admission {
+    pub metrics: GroupMetrics,
     began: Instant,
     state: Mutex<State>,
 }
@@ -28,25 +31,42 @@ pub struct Permit {
     admission: Arc<Admission>,
     ticket: Ticket,
     priority: Priority,
+    limits: ShareLimits,
+    meter: GroupMeter,
     resumption: Option<oneshot::Receiver<Result<()>>>,
 }
 
 impl Admission {
-    pub fn new(limits: AdmissionLimits) -> Arc<Admission> {
-        let state = State { queue: AdmissionQueue::new(limits), waiters: FxHashMap::default() };
-        Arc::new(Admission { began: Instant::now(), state: Mutex::new(state) })
+    pub fn new(limits: AdmissionLimits, coordinator: Incarnation) -> Arc<Admission> {
+        let state = State { queue: AdmissionQueue::new(limits, coordinator), waiters: FxHashMap::default() };
+        Arc::new(Admission { metrics: GroupMetrics::new(), began: Instant::now(), state: Mutex::new(state) })
     }
 
-    pub async fn enter(self: &Arc<Self>, ticket: Ticket, user: &str, estimate: Estimate) -> Result<Permit> {
+    /// `group` is the name under which it is counted.
+    pub async fn enter(
+        self: &Arc<Self>,
+        ticket: Ticket,
+        (group, share): (&str, Share),
+        estimate: Estimate,
+    ) -> Result<Permit> {
         let (waiter, verdict) = oneshot::channel();
+        let meter = self.metrics.arrive(group);
         let mut permit = {
             let mut state = self.state.lock();
             state.waiters.insert(ticket, waiter);
-            let (priority, verdicts) = state.queue.arrive(self.began.elapsed(), ticket, user, estimate);
+            let (priority, verdicts) = state.queue.arrive(self.began.elapsed(), ticket, share, estimate);
             state.announce(verdicts);
-            Permit { admission: self.clone(), ticket, priority, resumption: None }
+            Permit {
+                admission: self.clone(),
+                ticket,
+                priority,
+                limits: share.limits,
+                meter,
+                resumption: None,
+            }
         };
-        verdict.await.expect("a waiter is kept until its verdict")?;
+        verdict.await.expect("a waiter is kept until its verdict").inspect_err(|_| permit.meter.refuse())?;
+        permit.meter.admit();
         permit.priority = self.state.lock().queue.admitted(self.began.elapsed(), permit.priority);
         Ok(permit)
     }
@@ -61,6 +81,16 @@ impl Admission {
 
     pub fn tick(&self, effective_cores: f64, workers: usize) {
         self.step(|state, now| state.queue.tick(now, effective_cores, workers));
+    }
+
+    pub fn alter(&self, groups: impl Iterator<Item = Share>) {
+        let mut state = self.state.lock();
+        groups.for_each(|share| state.queue.alter(self.began.elapsed(), share));
+    }
+
+    /// On all coordinators.
+    pub fn running_and_waiting(&self, share: ShareId) -> (usize, usize) {
+        self.state.lock().queue.running_and_waiting(share)
     }
 
     pub fn occupancy(&self) -> Occupancy {
@@ -89,6 +119,10 @@ impl Permit {
         self.priority.urgency(self.admission.began.elapsed())
     }
 
+    pub fn limits(&self) -> ShareLimits {
+        self.limits
+    }
+
     /// Takes the query out of the work in flight.
     pub fn rest(&self) {
         self.admission.step(|state, _| state.queue.rest(self.ticket));
@@ -111,9 +145,13 @@ impl Permit {
         self.resumption = None;
     }
 
-    /// Notes that this much of the query's estimated work has finished.
-    pub fn progress(&self, cost_us: u64) {
-        self.admission.step(|state, now| state.queue.progress(now, self.ticket, cost_us));
+    /// Notes that this much of the query's estimated work has finished, and what that really took.
+    pub fn progress(&mut self, cost_us: u64, cpu_us: u64) {
+        self.meter.charge(cpu_us);
+        self.admission.step(|state, now| {
+            state.queue.charge(self.ticket, cpu_us, &mut self.priority);
+            state.queue.progress(now, self.ticket, cost_us)
+        });
     }
 }
 

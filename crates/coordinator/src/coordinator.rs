@@ -149,7 +149,8 @@ impl Coordinator {
             limits.admission.wait_max,
         );
         let compilations = Compilations::new(planners.clone(), views_bytes);
-        let (fleet, admission) = (Fleet::new(network.clone()), Admission::new(limits.admission.clone()));
+        let (fleet, admission) =
+            (Fleet::new(network.clone()), Admission::new(limits.admission.clone(), incarnation));
         let flights = Flights::new(limits.admission.waiting_max, limits.result_cache_bytes);
         let controller = Controller::new(catalog.clone(), network.clone(), incarnation, controller);
         let mut registry = berth_telemetry::registry();
@@ -319,6 +320,7 @@ fn register_gauges(
     gauge(registry, "berth_read_replicas", "Further copies that popular buckets have", move || {
         fleet.read_replicas() as f64
     });
+    admission.metrics.register(registry);
     let (running, waiting, controller, catalog) =
         (admission.clone(), admission.clone(), controller.clone(), catalog.clone());
     gauge(registry, "berth_queries_running", "Admitted queries", move || running.occupancy().running as f64);

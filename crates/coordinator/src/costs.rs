@@ -2,7 +2,12 @@
 //!
 //! A dashboard sends one query with many different constants, and each is planned anew. So what is learned
 //! from a plan also corrects the first guess for the next plan of the same shape.
+//!
+//! The planner's guess goes by the rows and columns that will be read. A day's correction is mostly fixed costs, and says
+//! little of five years'. So corrections are kept by the guess's *magnitude*, and one that has no neighbour starts from
+//! the cluster's *rate*: how all large fragments have compared with their guesses.
 
+use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
@@ -13,26 +18,36 @@ use quick_cache::sync::Cache;
 const SHAPES_MAX: usize = 16_384;
 /// How much one run moves a correction toward what was observed.
 const LEARNING_RATE: f64 = 0.3;
+/// The cluster's rate follows about twenty fragments, of those that took this long and found nothing cached.
+const RATE_LEARNING_RATE: f64 = 0.05;
+const RATE_SAMPLE_US_MIN: f64 = 20_000.0;
+/// A guess that is out by more than this was wrong about the rows, and not about the cluster.
+const RATE_SAMPLE_MAX: f64 = 16.0;
 const LEAST_OF_A_GUESS: f64 = 0.25;
 /// For each row that is stored. A lookup reads almost none of them.
 const NS_PER_ROW_MIN: f64 = 1e-4;
 
-/// For each fragment, its observed cost over the planner's guess, once a run has shown it.
-struct Corrections(Mutex<Vec<Option<f64>>>);
+/// Observed cost over the planner's guess, once a run has shown it, by fragment and by the guess's magnitude.
+#[derive(Default)]
+struct Corrections(Mutex<BTreeMap<(usize, i32), f64>>);
 
 /// Corrections by the hash of a query's shape: its words without its constants, and the tables that it scans.
-pub struct QueryShapes(Cache<u64, Arc<Corrections>>);
+pub struct QueryShapes {
+    corrections: Cache<u64, Arc<Corrections>>,
+    rate: Arc<Mutex<f64>>,
+}
 
 /// One plan's costs.
 pub struct Costs {
     guessed_ns_per_row: Vec<f64>,
     own: Corrections,
     of_shape: Arc<Corrections>,
+    rate: Arc<Mutex<f64>>,
 }
 
 impl QueryShapes {
     pub fn new() -> QueryShapes {
-        QueryShapes(Cache::new(SHAPES_MAX))
+        QueryShapes { corrections: Cache::new(SHAPES_MAX), rate: Arc::new(Mutex::new(1.0)) }
     }
 
     pub fn costs(&self, text: &str, graph: &Graph) -> Costs {
@@ -51,10 +66,10 @@ impl QueryShapes {
     }
 
     fn costs_of(&self, shape: u64, guesses: Vec<f64>) -> Costs {
-        let unknown = || Corrections(Mutex::new(vec![None; guesses.len()]));
-        let of_shape = self.0.get_or_insert_with(&shape, || Ok::<_, ()>(Arc::new(unknown())));
+        let of_shape = self.corrections.get_or_insert_with(&shape, || Ok::<_, ()>(Arc::default()));
         Costs {
-            own: unknown(),
+            own: Corrections::default(),
+            rate: self.rate.clone(),
             of_shape: of_shape.expect("making one cannot fail"),
             guessed_ns_per_row: guesses.iter().map(|guess| guess.max(NS_PER_ROW_MIN)).collect(),
         }
@@ -64,42 +79,59 @@ impl QueryShapes {
 impl Costs {
     /// The best estimate for each fragment.
     pub fn ns_per_row(&self) -> Vec<f64> {
-        self.corrected(|own, of_shape| own.or(of_shape).unwrap_or(1.0))
+        let rate = *self.rate.lock();
+        self.corrected(|own, of_shape| own.or(of_shape).unwrap_or(rate))
     }
 
     /// A low estimate, for deciding who waits: no dashboard should stand aside for a wild guess, or because
     /// its last run found the caches cold.
     pub fn least_ns_per_row(&self) -> Vec<f64> {
+        let rate = self.rate.lock().min(1.0);
         self.corrected(|own, of_shape| {
-            own.into_iter().chain(of_shape).reduce(f64::min).unwrap_or(LEAST_OF_A_GUESS)
+            own.into_iter().chain(of_shape).reduce(f64::min).unwrap_or(LEAST_OF_A_GUESS * rate)
         })
     }
 
     pub fn learn(&self, fragment: FragmentId, ns_per_row: f64) {
-        let correction = ns_per_row / self.guessed_ns_per_row[fragment.index()];
-        self.own.learn(fragment.index(), correction);
-        self.of_shape.learn(fragment.index(), correction);
+        let guess = self.guessed_ns_per_row[fragment.index()];
+        self.own.learn(fragment.index(), guess, ns_per_row / guess);
+        self.of_shape.learn(fragment.index(), guess, ns_per_row / guess);
+    }
+
+    /// From a fragment that found nothing cached, and took `cpu_us`.
+    pub fn learn_rate(&self, fragment: FragmentId, ns_per_row: f64, cpu_us: f64) {
+        if cpu_us >= RATE_SAMPLE_US_MIN {
+            let observed = ns_per_row / self.guessed_ns_per_row[fragment.index()];
+            let mut rate = self.rate.lock();
+            *rate *=
+                (observed.clamp(1.0 / RATE_SAMPLE_MAX, RATE_SAMPLE_MAX) / *rate).powf(RATE_LEARNING_RATE);
+        }
     }
 
     fn corrected(&self, choose: impl Fn(Option<f64>, Option<f64>) -> f64) -> Vec<f64> {
-        let corrected = |(fragment, guess): (usize, &f64)| {
-            (guess * choose(self.own.get(fragment), self.of_shape.get(fragment))).max(NS_PER_ROW_MIN)
+        let corrected = |(fragment, &guess): (usize, &f64)| {
+            (guess * choose(self.own.get(fragment, guess), self.of_shape.get(fragment, guess)))
+                .max(NS_PER_ROW_MIN)
         };
         self.guessed_ns_per_row.iter().enumerate().map(corrected).collect()
     }
 }
 
-/// Two shapes may share a hash, and then differ in their number of fragments.
 impl Corrections {
-    fn get(&self, fragment: usize) -> Option<f64> {
-        *self.0.lock().get(fragment)?
+    fn get(&self, fragment: usize, guess: f64) -> Option<f64> {
+        let (known, magnitude) = (self.0.lock(), magnitude(guess));
+        [0, 1, -1].iter().find_map(|step| known.get(&(fragment, magnitude + step))).copied()
     }
 
-    fn learn(&self, fragment: usize, observed: f64) {
-        if let Some(known) = self.0.lock().get_mut(fragment) {
-            *known = Some(known.map_or(observed, |known| known + LEARNING_RATE * (observed - known)));
-        }
+    fn learn(&self, fragment: usize, guess: f64, observed: f64) {
+        let learned =
+            self.get(fragment, guess).map_or(observed, |known| known + LEARNING_RATE * (observed - known));
+        self.0.lock().insert((fragment, magnitude(guess)), learned);
     }
+}
+
+fn magnitude(guess: f64) -> i32 {
+    guess.log(4.0).floor() as i32
 }
 
 /// Leaves out numbers and quoted constants.
@@ -117,6 +149,26 @@ mod tests {
         let shape = |text| words(text).collect::<Vec<_>>();
         assert_eq!(shape("select x in (1, 2) and y = 'it''s'"), shape("select x in (30) and y = 'so'"));
         assert_ne!(shape("select sum(x)"), shape("select sum(y)"));
+    }
+
+    #[test]
+    fn a_day_and_five_years_in_the_same_words_do_not_correct_each_other() {
+        let shapes = QueryShapes::new();
+        let (day, years) = (|| shapes.costs_of(1, vec![0.015625]), || shapes.costs_of(1, vec![32.0]));
+        day().learn(FragmentId(0), 0.5);
+        assert_eq!(years().ns_per_row(), [32.0]);
+        years().learn(FragmentId(0), 8.0);
+        assert_eq!([day().ns_per_row(), years().ns_per_row()], [[0.5], [8.0]]);
+    }
+
+    #[test]
+    fn a_new_shape_starts_from_what_large_fragments_have_cost() {
+        let shapes = QueryShapes::new();
+        for shape in 0..100 {
+            shapes.costs_of(shape, vec![40.0]).learn_rate(FragmentId(0), 10.0, 1e6);
+            shapes.costs_of(shape, vec![1.0]).learn_rate(FragmentId(0), 100.0, 900.0);
+        }
+        assert!((2.0..2.1).contains(&shapes.costs_of(100, vec![8.0]).ns_per_row()[0]));
     }
 
     #[test]

@@ -136,6 +136,7 @@ impl Coordinator {
     pub(crate) async fn share_admission(self: Arc<Self>) {
         loop {
             let effective_cores = self.fleet.tracker().effective_cores();
+            self.admission.alter(self.catalog.cached().access.group_shares().map(|(_, share)| share));
             self.admission.tick(effective_cores, self.fleet.workers());
             let report = self.admission.report(self.incarnation);
             let others = self.others();

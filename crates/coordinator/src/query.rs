@@ -106,10 +106,11 @@ impl Coordinator {
         pause: Duration,
     ) -> Result<Answer> {
         let limits = &self.limits;
-        let timeout = match request.settings.statement_timeout.unwrap_or(limits.statement_timeout) {
-            Duration::ZERO => limits.statement_timeout_max,
-            asked => asked.min(limits.statement_timeout_max),
-        };
+        let timeout =
+            match request.settings.statement_timeout.unwrap_or_else(|| self.default_timeout(request)) {
+                Duration::ZERO => limits.statement_timeout_max,
+                asked => asked.min(limits.statement_timeout_max),
+            };
         // A child token, so that cancelling the query by its id leaves its session alone.
         let bounds = Bounds { cancel: request.cancel.child_token(), timeout, deadline: began + timeout };
         let live = Arc::new(self.records.begin(
@@ -361,7 +362,7 @@ impl Coordinator {
         };
         let is_profiled = request.mode == Mode::Analyze || estimate.likely_us >= PROFILED_COST_US_MIN;
         let planned_us = live.record().planned_us;
-        let permit = self.admission.enter(live.id.sequence, user, estimate).await;
+        let permit = self.enter(live.id.sequence, request, estimate).await;
         live.record().queued_us = live.elapsed_us() - planned_us;
         flight.inspect(|flight| flight.leaves_queue(permit.as_ref().err()));
         let permit = permit?;

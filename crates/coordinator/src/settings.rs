@@ -1,14 +1,16 @@
-//! What a session can set. All but the timeout, the memory limit and the cache's switch are baselines and overrides for tests.
+//! What a session can set. All but the timeout, the resource group, the memory limit and the cache's switch are baselines and overrides for tests.
 
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use berth_binder::SessionValues;
+use berth_catalog::RESOURCE_GROUP;
 use berth_scheduler::placement::Policy;
 use berth_scheduler::supervisor::Routing;
 use berth_sql::literals::Zone;
 use berth_sql::times::Times;
-use berth_types::{Code, Error, Result, SearchPath};
+use berth_types::{Code, DEFAULT_GROUP, Error, Result, SearchPath};
 
 use crate::Site;
 
@@ -16,6 +18,8 @@ use crate::Site;
 pub struct Settings {
     /// None means the coordinator's default, and zero the longest that it allows.
     pub statement_timeout: Option<Duration>,
+    /// None means that of the session's role.
+    pub resource_group: Option<Arc<str>>,
     pub(crate) planner: berth_planner::Options,
     pub(crate) placement: Policy,
     pub(crate) supervisor: berth_scheduler::supervisor::Options,
@@ -56,6 +60,13 @@ const ALL: &[Setting] = &[
             milliseconds if milliseconds % 1000 == 0 => format!("{}s", milliseconds / 1000),
             milliseconds => format!("{milliseconds}ms"),
         },
+    },
+    Setting {
+        name: RESOURCE_GROUP,
+        set: |all, value| {
+            berth_catalog::check_name_size(value).map(|()| all.resource_group = Some(value.into()))
+        },
+        show: |all| all.resource_group.as_deref().unwrap_or(DEFAULT_GROUP).into(),
     },
     Setting {
         name: "berth.query_memory",
@@ -201,6 +212,7 @@ impl Settings {
     pub(crate) fn let_queries_share(&self) -> bool {
         let Settings {
             statement_timeout: _,
+            resource_group: _,
             planner: _,
             always_cache: _,
             writes_on_workers: _,
@@ -211,6 +223,7 @@ impl Settings {
         } = *self;
         !without_cache
             && !never_hedge
+            && self.resource_group.is_none()
             && self.planner.memory_bytes.is_none()
             && (placement, supervisor) == Default::default()
     }

@@ -13,6 +13,7 @@ use berth_protocol::coordinators::{AttemptRecord, Dashboard, Detail, QueryRecord
 use berth_types::{BucketState, Code, RelationKind, ReplicaKey, Result, Table, TableState, UTC, WorkerId};
 
 use crate::fleet::WorkerStatus;
+use crate::shares::{GroupRow, role_setting_sql};
 use crate::views::ViewRow;
 use crate::{Advice, Coordinator, Viewer, explain};
 
@@ -31,6 +32,8 @@ pub fn system_schema(name: &str) -> Option<SchemaRef> {
         "losses" => losses(&[]),
         "grants" => grants(&Snapshot::default()),
         "roles" => roles(&Snapshot::default()),
+        "resource_groups" => resource_groups(&[]),
+        "role_settings" => role_settings(&Snapshot::default()),
         _ => return None,
     };
     Some(empty.schema())
@@ -73,6 +76,8 @@ impl Coordinator {
             "losses" => Ok(losses(&self.catalog.latest().await?.losses)),
             "grants" => Ok(grants(&*self.catalog.latest().await?)),
             "roles" => Ok(roles(&*self.catalog.latest().await?)),
+            "resource_groups" => Ok(resource_groups(&self.group_rows(&self.catalog.latest().await?.access))),
+            "role_settings" => Ok(role_settings(&*self.catalog.latest().await?)),
             "dropped_tables" => Ok(dropped_tables(&self.catalog.latest().await?.recycled_tables())),
             "views" => {
                 let statuses = self.view_statuses(&*self.catalog.latest().await?).await;
@@ -235,6 +240,32 @@ fn roles(snapshot: &Snapshot) -> RecordBatch {
             "member_of",
             texts(&rows, |(_, role)| Some(Vec::from_iter(role.member_of.iter().cloned()).join(", "))),
         ),
+    ])
+}
+
+fn resource_groups(rows: &[GroupRow]) -> RecordBatch {
+    table([
+        ("name", texts(rows, |row| Some(&row.name))),
+        ("weight", counts(rows, |row| Some(row.limits.weight.into()))),
+        ("concurrency", counts(rows, |row| row.limits.concurrency.map(u64::from))),
+        ("memory_percent", counts(rows, |row| row.limits.memory_percent.map(u64::from))),
+        ("cpu_time_ms", milliseconds(rows, |row| Some(row.limits.cpu_time?.as_micros() as u64))),
+        ("wait_ms", milliseconds(rows, |row| Some(row.limits.wait?.as_micros() as u64))),
+        ("running", counts(rows, |row| Some(row.running as u64))),
+        ("waiting", counts(rows, |row| Some(row.waiting as u64))),
+        ("sql", texts(rows, |row| Some(row.sql()))),
+    ])
+}
+
+fn role_settings(snapshot: &Snapshot) -> RecordBatch {
+    let all = snapshot.access.settings.iter();
+    let rows =
+        Vec::from_iter(all.flat_map(|(role, own)| own.iter().map(move |(name, value)| (role, name, value))));
+    table([
+        ("role_name", texts(&rows, |(role, ..)| Some(role))),
+        ("name", texts(&rows, |(_, name, _)| Some(name))),
+        ("setting", texts(&rows, |(.., value)| Some(value))),
+        ("sql", texts(&rows, |(role, name, value)| Some(role_setting_sql(role, name, value)))),
     ])
 }
 

@@ -115,6 +115,16 @@ fn describe_access(edit: &AccessEdit, table: impl Fn(&TableId) -> String) -> Opt
             format!("give {} to {}", named(object), owner.as_deref().unwrap_or("the admins"))
         }
         AccessEdit::Restore { object, .. } => format!("restore the grants on {}", named(object)),
+        AccessEdit::CreateResourceGroup(name) => format!("create resource group {name}"),
+        AccessEdit::AlterResourceGroup(name, limits) => {
+            let limits = Vec::from_iter(limits.iter().map(ToString::to_string));
+            format!("alter resource group {name} set ({})", limits.join(", "))
+        }
+        AccessEdit::DropResourceGroup(name) => format!("drop resource group {name}"),
+        AccessEdit::RoleSetting { role, name, value: Some(value) } => {
+            format!("alter role {role} set {name} to {value}")
+        }
+        AccessEdit::RoleSetting { role, name, value: None } => format!("alter role {role} reset {name}"),
         AccessEdit::Created { .. } => return None,
     })
 }

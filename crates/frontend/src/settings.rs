@@ -1,9 +1,11 @@
 //! A session's settings. The coordinator owns those that shape a query; these are the ones drivers expect.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use berth_binder::parse::skim::{self, Lexeme};
+use berth_catalog::RESOURCE_GROUP;
 use berth_coordinator::parse_duration;
 use berth_sql::literals::{Zone, boolean};
 use berth_types::{Code, Result};
@@ -104,6 +106,8 @@ const DEFINITIONS: &[Definition] = &[
 #[derive(Clone)]
 pub struct Settings {
     pub query: berth_coordinator::Settings,
+    /// The resource group of its role, as of its last statement.
+    pub roles_group: Option<Arc<str>>,
     changed: BTreeMap<&'static str, String>,
     idle_timeout: Duration,
     is_admin: bool,
@@ -164,6 +168,7 @@ impl Settings {
         }
         Settings {
             query: Default::default(),
+            roles_group: None,
             changed,
             idle_timeout: IDLE_MAX,
             is_admin,
@@ -182,6 +187,7 @@ impl Settings {
     pub fn get(&self, name: &str) -> Result<String> {
         let mut in_force = self.query.clone();
         in_force.statement_timeout.get_or_insert(self.coordinators_timeout);
+        in_force.resource_group = in_force.resource_group.or_else(|| self.roles_group.clone());
         match in_force.show(name) {
             Some(value) => Ok(value),
             None => definition(name).map(|known| self.value(known).to_owned()),
@@ -194,13 +200,27 @@ impl Settings {
             self.query.statement_timeout = defaults.query.statement_timeout;
             return Ok(());
         }
+        if name == RESOURCE_GROUP {
+            self.query.resource_group.clone_from(&defaults.query.resource_group);
+            return Ok(());
+        }
         self.set(name, &defaults.get(name)?)
     }
 
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
+        self.check_may_set(name)?;
+        self.apply(name, value)
+    }
+
+    pub fn check_may_set(&self, name: &str) -> Result<()> {
         if berth_coordinator::Settings::is_override(name) && !self.is_admin {
             return Err(Code::Forbidden.error(format!("permission denied: only an admin may set {name}")));
         }
+        Ok(())
+    }
+
+    /// For a value that was set before, by somebody who might.
+    pub fn apply(&mut self, name: &str, value: &str) -> Result<()> {
         if self.query.set(name, value)? {
             return Ok(());
         }

@@ -1,7 +1,7 @@
 //! What coordinators tell each other, so that each can show, cancel and make room for all queries.
 
 use berth_types::{
-    AttemptId, Error, FragmentId, Incarnation, OperatorStats, QueryId, ReplicaKey, Version, WorkerId,
+    AttemptId, Error, FragmentId, Incarnation, OperatorStats, QueryId, ReplicaKey, ShareId, Version, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,11 +15,21 @@ pub struct InFlight {
     pub cost_us: u64,
     /// Running or waiting.
     pub queries: usize,
-    /// The resource groups that those are of, by position in the setting. None if it has no groups.
+    /// The shares that have had queries lately. The release before names none, and passes over these.
     #[serde(default)]
-    pub groups: Option<Vec<usize>>,
+    pub shares: Vec<ShareInFlight>,
 }
 call!(10, Control, InFlight => ());
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ShareInFlight {
+    pub id: ShareId,
+    pub weight: u32,
+    pub running: usize,
+    pub waiting: usize,
+    /// If it limits its concurrency, the places in its line of the first few that wait, and of the last.
+    pub turns: Vec<u64>,
+}
 
 /// The reply has the coordinator's build, and the highest feature version that this knows.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

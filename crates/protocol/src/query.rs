@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use berth_types::{
     Assignment, AttemptId, Bucket, Caching, ClusterId, Error, FragmentId, Head, Incarnation, OperatorStats,
-    PartialCounts, Partition, QueryId, Seals, WorkerId,
+    PartialCounts, Partition, QueryId, Seals, Share, WorkerId,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -79,6 +79,7 @@ pub struct Urgency {
     pub deadline_in_us: i64,
     /// Known to be heavy, so it gives way to others from the start.
     pub is_background: bool,
+    pub share: Share,
 }
 
 /// Where one input of an attempt comes from.

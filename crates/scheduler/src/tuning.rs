@@ -9,6 +9,27 @@ use std::time::Duration;
 /// journal/cost-of-an-instance.md finds that much of it goes with the number of buckets.
 pub const FIXED_COST_US: f32 = 500.0;
 
+/// journal/shares.md
+pub mod shares {
+    use berth_types::Fairness;
+
+    use super::Duration;
+
+    /// In microseconds of CPU time. Within a few quanta for each thread, deadlines alone decide. The credit covers a
+    /// burst of dashboards, and is also the longest that one share can keep another from the cores.
+    pub fn of_cores(threads: usize) -> Fairness {
+        Fairness { tolerance: 10_000 * threads as u64, credit_max: 100_000 * threads as u64 }
+    }
+
+    /// A share keeps its part of admission for this long after its last query, since dashboards come and go.
+    pub(crate) const ACTIVE_FOR: Duration = Duration::from_secs(2);
+    /// Beside other shares, overdue queries fill at most this many pacing windows. Placement goes by the workers'
+    /// backlogs, and a flood's would hide those that the others really wait behind.
+    pub(crate) const OVERDUE_WINDOWS: u64 = 4;
+    /// By then every coordinator has heard of a waiting query, and has been heard from since.
+    pub(crate) const HEARD_OF_AFTER: Duration = Duration::from_millis(250);
+}
+
 /// journal/queueing.md
 pub(crate) mod admission {
     use super::Duration;

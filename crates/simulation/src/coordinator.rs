@@ -6,13 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use berth_protocol::query::{Failure, Renew};
-use berth_scheduler::admission::{
-    AdmissionLimits, AdmissionQueue, Estimate, Occupancy, ResourceGroup, Verdict,
-};
+use berth_scheduler::admission::{AdmissionLimits, AdmissionQueue, Estimate, Occupancy, Verdict};
 use berth_scheduler::supervisor::{
     Action, Activity, Cause, Delivery, Event, InputSources, Order, Role, Sizes, Sources, Step, Supervisor,
 };
-use berth_types::{AttemptId, FragmentId, Incarnation, Output, QueryId, WorkerId};
+use berth_types::{AttemptId, FragmentId, Incarnation, Output, QueryId, Share, ShareLimits, WorkerId};
 use rand::prelude::*;
 
 use crate::Bug;
@@ -26,8 +24,6 @@ use crate::scenario::{FaultKind, Node};
 use crate::worker::{FETCH_TIMEOUT, refusal};
 
 const TICK: Duration = Duration::from_millis(50);
-/// One is in a resource group of its own.
-const USERS: [&str; 2] = ["analyst", "dashboard"];
 
 pub struct Coordinator {
     node: Node,
@@ -60,24 +56,19 @@ struct Call {
 
 impl Coordinator {
     pub fn new(node: Node, network: &mut Network) -> Coordinator {
-        let dashboards = ResourceGroup {
-            name: "dashboards".into(),
-            users: vec![USERS[1].into()],
-            weight: 2.try_into().expect("it is not zero"),
-        };
         let limits = AdmissionLimits {
             running_max: network.scenario.running_max,
             work_in_flight: network.scenario.work_in_flight,
             waiting_max: 3,
             wait_max: Duration::from_secs(2),
-            groups: vec![dashboards],
             ..AdmissionLimits::default()
         };
+        let incarnation = Incarnation(network.random.random());
         Coordinator {
             node,
-            incarnation: Incarnation(network.random.random()),
+            incarnation,
             next_sequence: 0,
-            admission: AdmissionQueue::new(limits),
+            admission: AdmissionQueue::new(limits, incarnation),
             fleet: Fleet::new(node, network),
             queries: BTreeMap::new(),
         }
@@ -172,7 +163,9 @@ impl Coordinator {
         let least_us = [10_000, 500_000, 100_000_000][position % 3];
         let estimate =
             Estimate { least_us, likely_us: network.random.random_range(0..1_000_000), scans: true };
-        let (_, verdicts) = self.admission.arrive(network.now, id.sequence, USERS[position % 2], estimate);
+        let dashboards = Share::of_group("dashboards", ShareLimits { weight: 2, ..ShareLimits::DEFAULT });
+        let share = [Share::of_role("analyst"), dashboards][position % 2];
+        let (_, verdicts) = self.admission.arrive(network.now, id.sequence, share, estimate);
         self.obey(verdicts, network);
     }
 

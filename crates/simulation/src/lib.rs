@@ -5,6 +5,7 @@
 mod checks;
 mod client;
 mod coordinator;
+pub mod crowding;
 mod data;
 mod fleet;
 pub mod keeping;

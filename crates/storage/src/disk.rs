@@ -6,11 +6,11 @@
 //! ```
 //!
 //! A read's deadline is when it was asked for, postponed by how much its query has read from the disk already. So a
-//! dashboard passes a long scan, and yet nothing starves. Upkeep is postponed as far as any scan.
+//! dashboard passes a long scan, and yet nothing starves. Upkeep is postponed as far as any scan. A [share](Share) that has
+//! had less than its weight's part goes first, whatever the deadlines.
 //!
 //! Invariant: the disk itself is given only a few megabytes at a time. The order is ours only while the rest wait here.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, IoSliceMut};
 use std::ops::Range;
@@ -18,6 +18,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use berth_types::{FairQueue, Fairness, Share, ShareId};
 use futures::channel::oneshot;
 use futures::executor::block_on;
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -36,6 +37,10 @@ const PIECE_BYTES: u64 = 1 << 20;
 const SHORT_QUERY_BYTES: u64 = 4 << 20;
 const POSTPONED_FOR_EACH_MIB: Duration = Duration::from_millis(10);
 const POSTPONED_MAX: Duration = Duration::from_millis(200);
+/// In bytes. The credit covers a dashboard's reads.
+const FAIRNESS: Fairness = Fairness { tolerance: SHORT_QUERY_BYTES, credit_max: 4 * SHORT_QUERY_BYTES };
+/// A small read takes a disk about as long as this.
+const CHARGED_BYTES_MIN: u64 = 32 << 10;
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 
 pub(crate) type Reply = oneshot::Receiver<io::Result<Vec<u8>>>;
@@ -54,10 +59,9 @@ pub(crate) struct Disk {
     waited_reads: AtomicU64,
 }
 
-#[derive(Default)]
 struct Queue {
     /// By deadline, and then by number.
-    requests: BTreeMap<(Instant, u64), Request>,
+    requests: FairQueue<(Instant, u64), Request>,
     last_number: u64,
     in_flight_bytes: u64,
     threads: usize,
@@ -85,15 +89,27 @@ pub struct DiskLoad {
 }
 
 /// One query's claim on a worker's disk, which its scans share.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct DiskAccount {
+    share: Share,
     is_background: bool,
     waited_bytes: AtomicU64,
 }
 
+impl Default for DiskAccount {
+    fn default() -> DiskAccount {
+        DiskAccount::new(false)
+    }
+}
+
 impl DiskAccount {
+    /// For the worker's own reads.
     pub fn new(is_background: bool) -> DiskAccount {
-        DiskAccount { is_background, waited_bytes: AtomicU64::new(0) }
+        DiskAccount::of(Share::UPKEEP, is_background)
+    }
+
+    pub fn of(share: Share, is_background: bool) -> DiskAccount {
+        DiskAccount { share, is_background, waited_bytes: AtomicU64::new(0) }
     }
 
     fn postponement(&self) -> Duration {
@@ -158,7 +174,7 @@ impl Disk {
         let mut queue = self.queue.lock();
         queue.last_number += 1;
         let key = (deadline, queue.last_number);
-        queue.requests.insert(key, Request { place, range, asked_at, reply });
+        queue.requests.push(account.share, key, Request { place, range, asked_at, reply });
         self.queued_bytes.fetch_add(bytes, Relaxed);
         self.outstanding_bytes.fetch_add(bytes, Relaxed);
         self.call_a_thread(&mut queue);
@@ -215,7 +231,7 @@ impl Disk {
                     return;
                 }
             }
-            let (_, request) = queue.requests.pop_first().expect("one may begin");
+            let (_, request) = queue.next().expect("one may begin");
             let bytes = length(&request.range);
             self.queued_bytes.fetch_sub(bytes, Relaxed);
             (queue.in_flight_bytes, queue.idle_threads) =
@@ -239,7 +255,25 @@ impl Disk {
     }
 }
 
+impl Default for Queue {
+    fn default() -> Queue {
+        Queue {
+            requests: FairQueue::new(FAIRNESS),
+            last_number: 0,
+            in_flight_bytes: 0,
+            threads: 0,
+            idle_threads: 0,
+        }
+    }
+}
+
 impl Queue {
+    fn next(&mut self) -> Option<(ShareId, Request)> {
+        let (share, request) = self.requests.pop()?;
+        self.requests.charge(share, length(&request.range).max(CHARGED_BYTES_MIN));
+        Some((share, request))
+    }
+
     fn may_begin(&self) -> bool {
         !self.requests.is_empty() && self.in_flight_bytes < IN_FLIGHT_BYTES_MAX
     }
@@ -253,6 +287,19 @@ fn length(range: &Range<u64>) -> u64 {
 mod tests {
     use super::*;
     use crate::log::files::OwnFile;
+
+    #[test]
+    fn one_roles_many_short_queries_do_not_keep_another_from_the_disk() {
+        let (disk, place) = (Arc::<Disk>::default(), Place::File(Arc::new(OwnFile::at("nothing".into()))));
+        disk.queue.lock().in_flight_bytes = IN_FLIGHT_BYTES_MAX;
+        let [flood, dashboard] = ["flood", "dashboard"].map(Share::of_role);
+        for share in [flood; 300].into_iter().chain([dashboard]) {
+            drop(disk.submit(place.clone(), 0..PIECE_BYTES, &DiskAccount::of(share, false)));
+        }
+        let mut queue = disk.queue.lock();
+        let position = std::iter::from_fn(|| queue.next()).position(|(share, _)| share == dashboard.id);
+        assert_eq!(position, Some(5));
+    }
 
     #[test]
     fn a_dashboard_passes_a_long_scan_which_passes_upkeep() {

@@ -9,6 +9,7 @@ mod column;
 mod effect;
 pub mod encoded_schema;
 mod error;
+mod fair_queue;
 mod graph;
 pub mod hash;
 mod ids;
@@ -22,6 +23,7 @@ mod partitioning;
 mod recipe;
 mod runtime_filter;
 mod segment_id;
+mod share;
 mod survivor;
 mod table;
 mod text;
@@ -35,6 +37,7 @@ pub use column::textual::{JSON, JSONB, NUMERIC, Textual, UUID};
 pub use column::{Column, ColumnType, Constant, UTC};
 pub use effect::{Effect, Key, KeyColumn, Operation, Step, Unseen, Violation};
 pub use error::{Code, Error, Position, Result};
+pub use fair_queue::{FairQueue, Fairness};
 pub use graph::{
     Assembly, BucketSet, ColumnRange, Decomposable, Fragment, Graph, HASH_PARTITIONS, Input, Output,
     Partitioning, Program, Purpose, Scan, SortColumn, Split, SplitBy, Value, Variant, ViewScan,
@@ -54,6 +57,7 @@ pub use runtime_filter::{
     Condition, Cutoff, KeySet, Receipt, RuntimeFilter, Test, TextTest, Word, float_rank,
 };
 pub use segment_id::SegmentId;
+pub use share::{DEFAULT_GROUP, Share, ShareId, ShareLimit, ShareLimits};
 pub use survivor::{Remains, Survivor};
 pub use table::name::{DATABASE, Name, PUBLIC, SearchPath, TEMPORARY};
 pub use table::plain_view::{Binding, PlainSource, PlainView, RelationKind, SeenColumn};

@@ -6,6 +6,8 @@
 //! - A job's **deadline** comes from its query, so a second stage does not queue behind younger queries. It is
 //!   postponed by 30 times the CPU time that the query has used here for each thread, so that a long query
 //!   lets short ones pass.
+//! - A job's **share** is that of its query's role or resource group. In each queue, a share that has had less than its
+//!   weight's part goes first, whatever the deadlines.
 //!
 //! ```text
 //!                   ┌─ foreground queue ─► threads at niceness +3
@@ -28,12 +30,12 @@ use std::time::Instant;
 use async_task::{Runnable, Task};
 use berth_protocol::query::Urgency;
 use berth_telemetry::thread_cpu_time;
-use berth_types::{Error, Result};
+use berth_types::{Error, Result, Share};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-use crate::run_queue::{Priority, RunQueue};
+use crate::run_queue::{self, Priority, RunQueue};
 use crate::slowdown::SlowdownMeter;
 
 const FOREGROUND_US_FOR_EACH_THREAD: u64 = 150_000;
@@ -62,6 +64,7 @@ pub struct Cpu {
 pub struct CpuAccount {
     deadline_us: i64,
     is_background: bool,
+    share: Share,
     own_us: AtomicU64,
     query_us: Arc<AtomicU64>,
 }
@@ -117,6 +120,7 @@ impl Cpu {
         Arc::new(CpuAccount {
             deadline_us: self.began.elapsed().as_micros() as i64 + urgency.deadline_in_us,
             is_background: urgency.is_background,
+            share: urgency.share,
             own_us: AtomicU64::new(0),
             query_us,
         })
@@ -144,29 +148,35 @@ impl Cpu {
         self.meter.lock().quantum_waits();
         let is_crowded = Arc::strong_count(&self.begun) > BEGUN_FOR_EACH_THREAD * self.threads;
         let later_us = if is_crowded { 0 } else { used_us * DEADLINE_LATER_BY };
-        queue.push(Priority { deadline_us: account.deadline_us + later_us as i64, job }, quantum);
+        queue.push(
+            account.share,
+            Priority { deadline_us: account.deadline_us + later_us as i64, job },
+            quantum,
+        );
     }
 
     async fn metered<F: Future>(self: Arc<Self>, account: Arc<CpuAccount>, work: F) -> Result<F::Output> {
         let _begun = self.begun.clone();
         let mut work = pin!(AssertUnwindSafe(work).catch_unwind());
-        let ended = std::future::poll_fn(|context| {
+        std::future::poll_fn(|context| {
             let before = thread_cpu_time();
             let poll = work.as_mut().poll(context);
             let used = thread_cpu_time() - before;
             account.own_us.fetch_add(used.as_micros() as u64, Relaxed);
             account.query_us.fetch_add(used.as_micros() as u64, Relaxed);
             self.meter.lock().got(used);
-            poll
-        });
-        ended.await.map_err(Error::from_panic)
+            run_queue::charge(used.as_micros() as u64);
+            account.share.limits.check_cpu_time(account.query_us.load(Relaxed))?;
+            poll.map_err(Error::from_panic)
+        })
+        .await
     }
 
     /// A stopped job is freed in its next quantum, which must not wait behind work that goes on.
     fn hasten(&self, job: u64) {
         let mut queues = [self.foreground.get(), self.background.get()].into_iter().flatten();
         if let Some(quantum) = queues.find_map(|queue| queue.remove(job)) {
-            self.foreground().push(Priority { deadline_us: i64::MIN, job }, quantum);
+            self.foreground().push(Share::UPKEEP, Priority { deadline_us: i64::MIN, job }, quantum);
         }
     }
 
@@ -215,7 +225,11 @@ mod tests {
     use super::*;
 
     fn account(cpu: &Cpu, deadline_in_s: i64, used_us: u64) -> Arc<CpuAccount> {
-        let urgency = Urgency { deadline_in_us: deadline_in_s * 1_000_000, is_background: false };
+        let urgency = Urgency {
+            deadline_in_us: deadline_in_s * 1_000_000,
+            is_background: false,
+            share: Share::of_role(""),
+        };
         cpu.open_account(urgency, Arc::new(AtomicU64::new(used_us)))
     }
 
@@ -237,6 +251,26 @@ mod tests {
         drop(release);
         futures::future::try_join_all(jobs).await.unwrap();
         assert_eq!(*order.lock(), ["old", "old but greedy", "young"]);
+    }
+
+    #[tokio::test]
+    async fn one_roles_older_jobs_do_not_keep_another_from_the_core() {
+        let (cpu, flooded) = (Cpu::new(1), Arc::new(AtomicU64::new(0)));
+        let (release, _occupier) = occupy(&cpu);
+        let job = |_| {
+            let flooded = flooded.clone();
+            cpu.spawn(account(&cpu, -600, 0), async move {
+                let until = thread_cpu_time() + std::time::Duration::from_millis(2);
+                while thread_cpu_time() < until {}
+                flooded.fetch_add(1, Relaxed);
+            })
+        };
+        let _flood: Vec<_> = (0..100).map(job).collect();
+        let urgency = Urgency { deadline_in_us: 0, is_background: false, share: Share::of_role("other") };
+        let other =
+            cpu.spawn(cpu.open_account(urgency, Arc::default()), async move { flooded.load(Relaxed) });
+        drop(release);
+        assert!(other.await.unwrap() <= 6);
     }
 
     #[tokio::test]

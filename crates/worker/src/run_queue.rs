@@ -1,16 +1,17 @@
-//! A pool of threads that run the quanta of jobs, earliest deadline first.
+//! A pool of threads that run the quanta of jobs: earliest deadline first, as long as each share gets its part.
 //!
 //! A quantum should last milliseconds, but an expression cannot yield in the middle of a batch, which may take it
 //! minutes. Its thread then **steps aside**: it starts another thread in its place, goes on at a low priority, and
 //! ends with that quantum.
 
 use std::cell::{Cell, OnceCell};
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use async_task::Runnable;
-use parking_lot::{Condvar, Mutex};
+use berth_scheduler::tuning::shares::of_cores;
+use berth_types::{FairQueue, Share, ShareId};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 use tokio::runtime::Handle;
 
@@ -25,6 +26,8 @@ const STUCK_AFTER: Duration = Duration::from_secs(10);
 thread_local! {
     static SERVES: OnceCell<Arc<RunQueue>> = const { OnceCell::new() };
     static IS_ASIDE: Cell<bool> = const { Cell::new(false) };
+    /// The CPU time of its last quantum, until that is charged.
+    static USED_US: Cell<u64> = const { Cell::new(0) };
 }
 
 /// A job has at most one quantum waiting, so its number breaks ties. The least goes first.
@@ -46,7 +49,7 @@ pub struct RunQueue {
 }
 
 struct State {
-    quanta: BTreeMap<Priority, Runnable>,
+    quanta: FairQueue<Priority, Runnable>,
     idle_threads: usize,
     threads_aside: usize,
     last_taken: Instant,
@@ -61,8 +64,12 @@ impl RunQueue {
         runtime: &Handle,
         after_quantum: impl Fn() + Send + Sync + 'static,
     ) -> Arc<RunQueue> {
-        let state =
-            State { quanta: BTreeMap::new(), idle_threads: 0, threads_aside: 0, last_taken: Instant::now() };
+        let state = State {
+            quanta: FairQueue::new(of_cores(threads)),
+            idle_threads: 0,
+            threads_aside: 0,
+            last_taken: Instant::now(),
+        };
         let queue = Arc::new(RunQueue {
             state: Mutex::new(state),
             has_quanta: Condvar::new(),
@@ -78,19 +85,14 @@ impl RunQueue {
         queue
     }
 
-    pub fn push(&self, priority: Priority, quantum: Runnable) {
-        let displaced = self.state.lock().quanta.insert(priority, quantum);
+    pub fn push(&self, share: Share, priority: Priority, quantum: Runnable) {
+        let displaced = self.state.lock().quanta.push(share, priority, quantum);
         assert!(displaced.is_none(), "job {} waits twice", priority.job);
         self.has_quanta.notify_one();
     }
 
     pub fn remove(&self, job: u64) -> Option<Runnable> {
-        self.state
-            .lock()
-            .quanta
-            .extract_if(.., |priority, _| priority.job == job)
-            .next()
-            .map(|(_, quantum)| quantum)
+        self.state.lock().quanta.remove(|priority| priority.job == job)
     }
 
     /// Whether all its threads have been in one quantum each for long.
@@ -110,25 +112,40 @@ impl RunQueue {
         let _entered = self.runtime.enter();
         SERVES.with(|serves| _ = serves.set(self.clone()));
         berth_exec::on_long_poll(step_aside);
+        let mut last = None;
         while !IS_ASIDE.get() {
-            self.next().run();
+            let (share, quantum) = self.next(self.charged(last));
+            quantum.run();
             (self.after_quantum)();
+            last = Some(share);
         }
-        self.state.lock().threads_aside -= 1;
+        self.charged(last).threads_aside -= 1;
     }
 
-    fn next(&self) -> Runnable {
+    fn charged(&self, last: Option<ShareId>) -> MutexGuard<'_, State> {
         let mut state = self.state.lock();
+        if let Some(share) = last {
+            state.quanta.charge(share, USED_US.take());
+        }
+        state
+    }
+
+    fn next(&self, mut state: MutexGuard<State>) -> (ShareId, Runnable) {
         loop {
-            if let Some((_, quantum)) = state.quanta.pop_first() {
+            if let Some(next) = state.quanta.pop() {
                 state.last_taken = Instant::now();
-                return quantum;
+                return next;
             }
             state.idle_threads += 1;
             self.has_quanta.wait(&mut state);
             state.idle_threads -= 1;
         }
     }
+}
+
+/// Counts CPU time against the share of the quantum that this thread runs.
+pub fn charge(used_us: u64) {
+    USED_US.set(USED_US.get() + used_us);
 }
 
 /// False if too many threads are aside already.

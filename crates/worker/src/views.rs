@@ -13,9 +13,10 @@ use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use berth_exec::{FragmentPlan, Memory, Request, RunContext};
 use berth_protocol::members::ViewStatus;
+use berth_protocol::query::Urgency;
 use berth_replication::{HeldView, Replicas};
-use berth_storage::{Contents, Part, RollupKey, StoredName};
-use berth_types::{Code, Error, Recipe, ReplicaKey, Result, RollupId, TableId, batch_bytes};
+use berth_storage::{Contents, DiskAccount, Part, RollupKey, StoredName};
+use berth_types::{Code, Error, Recipe, ReplicaKey, Result, RollupId, Share, TableId, batch_bytes};
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -27,6 +28,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+use crate::cpu::Cpu;
 use crate::run_queue::STACK_BYTES;
 use crate::settling::Settling;
 use crate::turns::{self, Decision, Turn};
@@ -40,8 +42,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(30);
 /// A view whose builds so many runs in a row have not outlived may be what ends them. It is left alone for a while.
 const INTERRUPTIONS_MAX: u64 = 2;
 const SUSPECTED_FOR: Duration = Duration::from_secs(600);
-/// Builds take a quarter of the cores, up to this many. They have threads of their own: under overload, work without a
-/// deadline would never run on the queries', and overload is when views are needed.
+/// Builds take a quarter of the cores, up to this many. They have a share of their own, since overload is when views
+/// are needed.
 const BUILDS_AT_ONCE_MAX: usize = 4;
 /// Of the memory for queries, for all those builds together.
 const MEMORY_SHARE: usize = 4;
@@ -52,6 +54,7 @@ const KEPT_RECIPE_BYTES_MAX: usize = 32 << 10;
 pub struct Views {
     replicas: Arc<Replicas>,
     memory: Arc<Memory>,
+    cpu: Arc<Cpu>,
     build_bytes_max: usize,
     builds_at_once: usize,
     started_at: Instant,
@@ -89,12 +92,13 @@ struct Running {
 }
 
 impl Views {
-    pub fn new(replicas: Arc<Replicas>, memory: Arc<Memory>, memory_bytes: usize, threads: usize) -> Views {
-        let builds_at_once = (threads / 4).clamp(1, BUILDS_AT_ONCE_MAX);
+    pub fn new(replicas: Arc<Replicas>, memory: Arc<Memory>, memory_bytes: usize, cpu: Arc<Cpu>) -> Views {
+        let builds_at_once = (cpu.threads() / 4).clamp(1, BUILDS_AT_ONCE_MAX);
         let build_bytes_max = memory_bytes / MEMORY_SHARE / builds_at_once;
         Views {
             replicas,
             memory,
+            cpu,
             build_bytes_max,
             builds_at_once,
             started_at: Instant::now(),
@@ -244,8 +248,11 @@ impl Views {
         let work = move || {
             let rollups = views.replicas.rollups();
             let build = || {
-                let rows = futures::executor::block_on(views.rows(&recipe, part, token))?;
-                rollups.write(&key, &recipe.table, &rows)
+                let urgency = Urgency { deadline_in_us: 0, is_background: false, share: Share::SUMMARIES };
+                let (account, builder) = (views.cpu.open_account(urgency, Arc::default()), views.clone());
+                let rows = async move { (builder.rows(&recipe, part, token).await, recipe) };
+                let (rows, recipe) = futures::executor::block_on(views.cpu.spawn(account, rows))?;
+                rollups.write(&key, &recipe.table, &rows?)
             };
             let built = rollups.while_building(rollup, || catch_unwind(AssertUnwindSafe(build)));
             done.send(built.unwrap_or_else(|panic| Err(Error::from_panic(panic))))
@@ -287,8 +294,10 @@ impl Views {
         let context = RunContext { memory: self.memory.query(self.build_bytes_max), cancel };
         let (replicas, contents) = (self.replicas.clone(), Contents::of([part]));
         let scan = recipe.program.scans().next().expect("a recipe scans its table").clone();
+        let disk = Arc::new(DiskAccount::of(Share::SUMMARIES, true));
         let open = move |Request { runtime_filters, .. }| {
-            let mut scanner = replicas.scan([contents.clone()], &scan).through(runtime_filters);
+            let mut scanner =
+                replicas.scan([contents.clone()], &scan).through(runtime_filters).charged_to(disk.clone());
             stream::poll_fn(move |context| scanner.poll_next(context)).boxed()
         };
         let plan = FragmentPlan::decode(&recipe.program.plan)?;

@@ -155,7 +155,7 @@ impl Worker {
         gauge(&mut registry, "berth_slowdown", "Busy time over CPU time", move || meter.slowdown().into());
 
         let (plan_cache, spill_disk) = (PlanCache::new(), memory.disk().expect("it was given one"));
-        let views = Arc::new(Views::new(replicas.clone(), memory.clone(), memory_bytes, threads));
+        let views = Arc::new(Views::new(replicas.clone(), memory.clone(), memory_bytes, cpu.clone()));
         let resources = Resources {
             name,
             network,
@@ -220,12 +220,16 @@ impl Worker {
 
     /// Takes the attempt's slot before it returns, so that an abort that follows finds it.
     fn run(self: &Arc<Self>, run: Run) -> impl Future<Output = Report> + use<> {
-        let memory_bytes_max =
-            run.limits.memory_bytes_max.unwrap_or(self.memory_bytes / 2).min(self.memory_bytes);
+        let share = run.limits.urgency.share;
+        let memory_bytes_max = run
+            .limits
+            .memory_bytes_max
+            .unwrap_or(self.memory_bytes / 2)
+            .min(share.limits.memory_bytes(self.memory_bytes));
         let registration = match self.listing.len() < LISTED_MAX {
-            true => {
-                self.queries.enter(run.query, run.attempt, || self.memory.query(memory_bytes_max as usize))
-            }
+            true => self
+                .queries
+                .enter(run.query, run.attempt, || self.memory.query_in(share, memory_bytes_max as usize)),
             false => None,
         };
         let (worker, coordinator) = (self.clone(), run.query.coordinator);
@@ -266,7 +270,7 @@ impl Worker {
             memory_bytes_max,
             memory_lock: registration.shared.memory_lock.clone(),
             account: self.resources.cpu.open_account(run.limits.urgency, registration.shared.cpu_us.clone()),
-            disk: Arc::new(DiskAccount::new(run.limits.urgency.is_background)),
+            disk: Arc::new(DiskAccount::of(run.limits.urgency.share, run.limits.urgency.is_background)),
             cancel: registration.cancel.clone(),
             profile: run.is_profiled.then(Profile::default),
             scanned_rows: AtomicU64::new(0),

@@ -28,19 +28,16 @@ pub struct Args {
     /// Queries wait while the work already admitted, by all coordinators, would keep the workers busy this long
     #[arg(long, default_value_t = AdmissionLimits::default().work_in_flight.into())]
     work_in_flight: Span,
-    /// Queries that run at once on this coordinator
+    /// Queries that run at once on this coordinator. No one role gets the last sixteenth
     #[arg(long, default_value_t = positive(AdmissionLimits::default().running_max))]
     running_max: NonZeroUsize,
-    /// Queries that may wait here, for each class of cost and each resource group. More are refused as busy
+    /// Queries that may wait here, for each class of cost and each role or resource group. More are refused as busy
     #[arg(long, default_value_t = AdmissionLimits::default().waiting_max)]
     waiting_max: usize,
     /// How long a query waits before it is refused as busy
     #[arg(long, default_value_t = AdmissionLimits::default().wait_max.into())]
     wait_max: Span,
-    // Weights of 4 and 1 got 3.3 to 3.5 to 1 of a busy cluster's answers. Off, since only the operator knows
-    // who should yield. Set it where dashboards or loads must not wait behind analysts. See
-    // journal/bugs/resource_groups_ignore_weights.md.
-    /// Shares of a busy cluster, each as NAME:WEIGHT:USER+USER. All other users share one of weight 1
+    /// Resource groups, each as NAME:WEIGHT:USER+USER, for users whom `ALTER ROLE` has put in none
     #[arg(long, value_delimiter = ',', value_parser = resource_group)]
     resource_groups: Vec<ResourceGroup>,
     /// Memory for small results, which are used again until one of their tables changes

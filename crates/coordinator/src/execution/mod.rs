@@ -225,6 +225,9 @@ impl QueryExecution {
             Some((plan, run)) => (plan.orders(run, &self.supervisor, &task)?, plan.rows_max(&task)),
             None => (None, task.rows_max),
         };
+        let mut urgency = self.permit.urgency();
+        // Only a large write is made on the workers.
+        urgency.is_background |= self.write.is_some();
         let run = Run {
             write,
             query: self.live.id,
@@ -243,7 +246,7 @@ impl QueryExecution {
                 rows_max,
                 is_sorted: graph.assembly.is_sorted && task.fragment.index() + 1 == graph.fragments.len(),
                 memory_bytes_max: self.workers.settings.planner.memory_bytes,
-                urgency: self.permit.urgency(),
+                urgency,
                 timeout: self.fetch_timeout(),
             },
         };
@@ -366,11 +369,13 @@ impl QueryExecution {
         fleet.tracker().observe(worker, reply.as_ref().ok().map(|report| report.load));
         let outcome =
             reply.map_or_else(|lost| Err(Failure::Worker(lost.cause.into())), |report| report.outcome);
-        query.totals.cpu_us += outcome.as_ref().map_or(0, |done| done.usage.cpu_us);
+        let cpu_us = outcome.as_ref().map_or(0, |done| done.usage.cpu_us);
+        query.totals.cpu_us += cpu_us;
+        self.permit.limits().check_cpu_time(query.totals.cpu_us)?;
         query.totals.partial_hits += outcome.as_ref().map_or(0, |done| done.usage.partials.hits);
         let record = &mut query.attempts[attempt.0 as usize];
         if self.reservations.remove(&attempt).is_some() {
-            self.permit.progress(record.cost_us);
+            self.permit.progress(record.cost_us, cpu_us);
             record.ended_us = Some(self.live.elapsed_us());
             record.state = if outcome.is_ok() { AttemptState::Done } else { AttemptState::Failed };
         }
@@ -465,6 +470,9 @@ impl QueryExecution {
                 let index = fragment.index();
                 let ns_per_row = self.sizes.ns_per_row[index] * observed_us / estimated_us;
                 self.planned.costs.learn(fragment, ns_per_row);
+                if partials[index].hits == 0 {
+                    self.planned.costs.learn_rate(fragment, ns_per_row, observed_us);
+                }
                 if let Some(fingerprint) = self.planned.fingerprints[index] {
                     self.workers.coordinator.repeats.learn(
                         fingerprint,

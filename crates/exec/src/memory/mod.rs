@@ -2,16 +2,19 @@
 //! What lies outside the operators is in [transit].
 
 mod disk;
+mod tenants;
 mod transit;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Instant;
 
 use berth_exchange::SpillDisk;
 use berth_sql::error::wrap;
 use berth_types::{Code, Error, Result};
 
+use self::tenants::{Tenant, Tenants};
 pub use self::transit::{FirstInLine, MEMORY_WAIT_MAX, Transit, Turn};
 use crate::profile::Line;
 
@@ -26,6 +29,7 @@ const LEFT_BY_USERS_PARTS: usize = 8;
 #[derive(Debug, Clone)]
 pub struct Memory {
     budget: Arc<Budget>,
+    tenants: Arc<Tenants>,
     transit_bytes: Arc<AtomicUsize>,
     disk: Option<Arc<SpillDisk>>,
     is_overgrown: fn() -> bool,
@@ -61,6 +65,8 @@ struct Pool {
     query: Budget,
     /// The user's pool, which is charged too, and through which the node is.
     user: Option<Arc<Pool>>,
+    /// On a worker, its role or resource group.
+    tenant: Option<Arc<Tenant>>,
     /// What it leaves of the limit above it, unless it holds little.
     leaves_bytes: usize,
     worker: Arc<Budget>,
@@ -99,6 +105,7 @@ impl Memory {
     pub fn without_disk(limit_bytes: usize) -> Memory {
         Memory {
             budget: Arc::new(Budget::new(limit_bytes)),
+            tenants: Arc::default(),
             transit_bytes: Arc::default(),
             disk: None,
             is_overgrown: || false,
@@ -120,24 +127,37 @@ impl Memory {
     }
 
     pub fn query(&self, query_limit_bytes: usize) -> QueryMemory {
-        self.pool(query_limit_bytes, None, 0)
+        self.pool(query_limit_bytes, None, 0, None)
+    }
+
+    /// For a query on a worker, whose memory is divided among [tenants].
+    pub fn query_in(&self, share: berth_types::Share, query_limit_bytes: usize) -> QueryMemory {
+        let tenant = self.tenants.enter(Instant::now(), share, self.budget.limit_bytes);
+        self.pool(query_limit_bytes, None, 0, Some(tenant))
     }
 
     /// For all that one user holds.
     pub fn user(&self, limit_bytes: usize) -> QueryMemory {
-        self.pool(limit_bytes, None, self.budget.limit_bytes / LEFT_BY_USERS_PARTS)
+        self.pool(limit_bytes, None, self.budget.limit_bytes / LEFT_BY_USERS_PARTS, None)
     }
 
     /// For a query that counts against a [user's](Self::user) limit. Unless it is small, it is crowded out where that
     /// user would hold more than `limit_bytes` in all.
     pub fn query_of(&self, user: &QueryMemory, limit_bytes: usize) -> QueryMemory {
-        self.pool(limit_bytes, Some(user.pool.clone()), user.pool.query.limit_bytes - limit_bytes)
+        self.pool(limit_bytes, Some(user.pool.clone()), user.pool.query.limit_bytes - limit_bytes, None)
     }
 
-    fn pool(&self, limit_bytes: usize, user: Option<Arc<Pool>>, leaves_bytes: usize) -> QueryMemory {
+    fn pool(
+        &self,
+        limit_bytes: usize,
+        user: Option<Arc<Pool>>,
+        leaves_bytes: usize,
+        tenant: Option<Arc<Tenant>>,
+    ) -> QueryMemory {
         let pool = Arc::new(Pool {
             query: Budget::new(limit_bytes),
             user,
+            tenant,
             leaves_bytes,
             worker: self.budget.clone(),
             disk: self.disk.clone(),
@@ -294,12 +314,24 @@ impl Pool {
             self.is_crowded_out.store(false, Relaxed);
             return Err(self.over_limit());
         }
-        if !self.take_above(bytes) {
+        if !self.take_as_tenant(bytes) {
             self.query.used_bytes.fetch_sub(bytes, Relaxed);
             self.is_crowded_out.store(true, Relaxed);
             return Err(self.crowded_out());
         }
         Ok(())
+    }
+
+    fn take_as_tenant(&self, bytes: usize) -> bool {
+        let Some(tenant) = &self.tenant else { return self.take_above(bytes) };
+        if !tenant.take(bytes, self.worker.used_bytes.load(Relaxed)) {
+            return false;
+        }
+        let is_taken = self.take_above(bytes);
+        if !is_taken {
+            tenant.used_bytes.fetch_sub(bytes, Relaxed);
+        }
+        is_taken
     }
 
     fn take_above(&self, bytes: usize) -> bool {
@@ -321,6 +353,13 @@ impl Pool {
     }
 
     fn crowded_out(&self) -> String {
+        if let Some(limit_bytes) = self.tenant.as_ref().and_then(|tenant| tenant.limit_bytes()) {
+            let limit = Budget::new(limit_bytes).limit();
+            return format!(
+                "this query and others have used up a node's memory, of which their resource group may have {limit}: \
+                 try again when fewer are running"
+            );
+        }
         let limit = self.worker.limit();
         format!("this query and others have used up a node's {limit}: try again when fewer are running")
     }
@@ -339,16 +378,19 @@ impl Pool {
     fn can_spare(&self, bytes: usize, more: usize) -> bool {
         let limit_bytes = self.query.limit_bytes.min(self.worker.limit_bytes);
         let stays_within = |budget: &Budget, bytes_max| budget.used_bytes.load(Relaxed) + more <= bytes_max;
-        stays_within(
-            &self.worker,
-            (self.worker.limit_bytes / 4 * 3).saturating_sub(self.past_allowance_bytes()),
-        ) && self.user.as_ref().is_none_or(|user| stays_within(&user.query, limit_bytes / 8 * 7))
+        let usual_bytes = self.worker.limit_bytes / 4 * 3;
+        let spills_from_bytes = self.tenant.as_ref().map_or(usual_bytes, |it| it.spills_from_bytes(more));
+        stays_within(&self.worker, spills_from_bytes.saturating_sub(self.past_allowance_bytes()))
+            && self.user.as_ref().is_none_or(|user| stays_within(&user.query, limit_bytes / 8 * 7))
             && (stays_within(&self.query, limit_bytes / 8 * 5)
                 || bytes <= limit_bytes / 4 / self.shares.load(Relaxed).max(1))
     }
 
     fn give_back(&self, bytes: usize) {
         self.query.used_bytes.fetch_sub(bytes, Relaxed);
+        if let Some(tenant) = &self.tenant {
+            tenant.used_bytes.fetch_sub(bytes, Relaxed);
+        }
         match &self.user {
             Some(user) => user.give_back(bytes),
             None => _ = self.worker.used_bytes.fetch_sub(bytes, Relaxed),

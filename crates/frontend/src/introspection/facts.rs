@@ -40,6 +40,8 @@ const SYSTEM_TABLES: &[&str] = &[
     "roles",
     "keepers",
     "losses",
+    "resource_groups",
+    "role_settings",
 ];
 pub const SYSTEM_SCHEMAS: [(i32, &str); 3] =
     [(11, "pg_catalog"), (13_000, "information_schema"), (15_000, "system")];

@@ -82,7 +82,7 @@ impl Input {
         let mut settings = Settings::new(&login, Duration::ZERO);
         for (name, value) in shown {
             if settings.get(&name)? != value {
-                settings.set(&name, &value)?;
+                settings.apply(&name, &value)?;
             }
         }
         settings.query.search_path_mut().temporary = temporary;

@@ -21,7 +21,10 @@ impl AccessStatement {
     pub fn tag(&self) -> &'static str {
         match self {
             AccessStatement::CreateRole { .. } => "CREATE ROLE",
-            AccessStatement::AlterRole { .. } => "ALTER ROLE",
+            AccessStatement::AlterRole { .. } | AccessStatement::RoleSetting { .. } => "ALTER ROLE",
+            AccessStatement::CreateResourceGroup { .. } => "CREATE RESOURCE GROUP",
+            AccessStatement::AlterResourceGroup { .. } => "ALTER RESOURCE GROUP",
+            AccessStatement::DropResourceGroups { .. } => "DROP RESOURCE GROUP",
             AccessStatement::DropRoles { .. } => "DROP ROLE",
             AccessStatement::Membership { is_granted: true, .. } => "GRANT ROLE",
             AccessStatement::Membership { .. } => "REVOKE ROLE",
@@ -43,8 +46,11 @@ impl Session {
     /// A role may have been made an admin, or have ceased to be one, or have been dropped. Only with `is_exact` is that
     /// known at once of another coordinator's commit.
     pub(super) async fn refresh_login(&mut self, is_exact: bool) -> Result<()> {
-        let Some(principal) = &self.login.principal else { return Ok(()) };
-        let catalog = self.frontend.coordinator.catalog();
+        let coordinator = &self.frontend.coordinator;
+        self.settings.roles_group = coordinator.resource_group_of(&self.login.name);
+        let (Some(principal), catalog) = (&self.login.principal, coordinator.catalog()) else {
+            return Ok(());
+        };
         let snapshot = if is_exact { catalog.sync().await? } else { catalog.cached() };
         self.login.role = Role::of(snapshot.access.rights(principal)?.is_admin);
         self.settings.follow(&self.login);
@@ -163,7 +169,9 @@ impl Session {
         };
         let needs_admin = match statement {
             AccessStatement::AlterRole { name, change } => !is_own_password(name, change),
-            AccessStatement::Grant { .. } | AccessStatement::Owner { .. } => false,
+            AccessStatement::Grant { .. }
+            | AccessStatement::Owner { .. }
+            | AccessStatement::RoleSetting { .. } => false,
             _ => true,
         };
         if needs_admin {
@@ -225,6 +233,31 @@ impl Session {
                 let objects = self.owned_objects(of, snapshot)?;
                 self.check_gives_no_view_to_an_admin(&objects, owner.as_deref(), snapshot)?;
                 objects.into_iter().map(|object| AccessEdit::Owner { object, owner: owner.clone() }).collect()
+            }
+            AccessStatement::RoleSetting { role, name, value } => {
+                self.role_setting_edits(role, name.as_deref(), value.as_deref(), snapshot)?
+            }
+            AccessStatement::CreateResourceGroup { name, if_not_exists: true, .. }
+                if snapshot.access.resource_groups.contains_key(name) =>
+            {
+                self.notices.push(format!("resource group \"{name}\" already exists, skipping"));
+                Vec::new()
+            }
+            AccessStatement::CreateResourceGroup { name, limits, .. } => vec![
+                AccessEdit::CreateResourceGroup(name.clone()),
+                AccessEdit::AlterResourceGroup(name.clone(), limits.clone()),
+            ],
+            AccessStatement::AlterResourceGroup { name, limits } => {
+                vec![AccessEdit::AlterResourceGroup(name.clone(), limits.clone())]
+            }
+            AccessStatement::DropResourceGroups { names, if_exists } => {
+                let is_dropped =
+                    |name: &String| !if_exists || snapshot.access.resource_groups.contains_key(name);
+                let (present, absent): (Vec<_>, Vec<_>) = names.iter().cloned().partition(is_dropped);
+                self.notices.extend(
+                    absent.iter().map(|it| format!("resource group \"{it}\" does not exist, skipping")),
+                );
+                present.into_iter().map(AccessEdit::DropResourceGroup).collect()
             }
             AccessStatement::Reassign { from, to } => {
                 from.iter().try_for_each(|role| snapshot.access.check_role(role))?;

@@ -21,6 +21,7 @@ mod plain_insert;
 mod premises;
 mod prepared;
 mod recycle_bin;
+mod role_settings;
 mod schemas;
 mod set;
 mod tables;
@@ -102,7 +103,7 @@ impl Drop for Session {
 impl Session {
     pub fn new(frontend: Arc<Frontend>, login: Login) -> Result<Session> {
         frontend.check_open()?;
-        let settings = Settings::new(&login, frontend.coordinator.limits().statement_timeout);
+        let settings = role_settings::at_login(&frontend.coordinator, &login);
         Ok(Session {
             _awaited_by_drain: frontend.sessions.token(),
             quota: frontend.coordinator.quota(&login.name),

@@ -45,6 +45,12 @@ impl Session {
         if [settings::ISOLATION, settings::READ_ONLY].contains(&name) {
             self.keep_modes(self.modes_to_keep())?;
         }
+        if let (berth_catalog::RESOURCE_GROUP, Some(group)) = (name, value) {
+            self.settings.check_may_set(name)?;
+            self.frontend
+                .coordinator
+                .check_resource_group(&group.trim().to_ascii_lowercase(), self.edits())?;
+        }
         let is_isolation = name == settings::TRANSACTION_ISOLATION;
         if is_isolation
             && self.transaction.has_read

@@ -1,10 +1,12 @@
-//! Statements about roles, grants and owners.
+//! Statements about roles, grants, owners and resource groups.
 
 use berth_catalog::{Privileges, RoleChange};
-use berth_types::{Code, Name, Result};
+use berth_types::{Code, Name, Result, ShareLimit};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::reader::{Reader, unsupported};
+use super::resource_groups;
+use super::settings::{assignment, setting_name};
 use crate::passwords::Verifier;
 
 #[derive(Debug, Clone)]
@@ -43,6 +45,25 @@ pub enum AccessStatement {
         from: Vec<String>,
         to: String,
     },
+    /// Without a value it resets the setting, and without a name all of them.
+    RoleSetting {
+        role: String,
+        name: Option<String>,
+        value: Option<String>,
+    },
+    CreateResourceGroup {
+        name: String,
+        limits: Vec<ShareLimit>,
+        if_not_exists: bool,
+    },
+    AlterResourceGroup {
+        name: String,
+        limits: Vec<ShareLimit>,
+    },
+    DropResourceGroups {
+        names: Vec<String>,
+        if_exists: bool,
+    },
 }
 
 #[derive(Debug, Clone)]
@@ -68,6 +89,9 @@ pub fn statement(reader: &mut Reader) -> Result<Option<AccessStatement>> {
         AccessStatement::CreateRole { name, change, groups }
     } else if reader.eat_any(&["alter role", "alter user"]) {
         let name = reader.name()?;
+        if reader.sees("set") || reader.sees("reset") || reader.sees("in database") {
+            return role_setting(reader, name).map(Some);
+        }
         match role_options(reader)? {
             (change, groups) if groups.is_empty() => AccessStatement::AlterRole { name, change },
             _ => return Err(unsupported("IN ROLE in ALTER ROLE")),
@@ -75,6 +99,18 @@ pub fn statement(reader: &mut Reader) -> Result<Option<AccessStatement>> {
     } else if reader.eat_any(&["drop role", "drop user", "drop group"]) {
         let if_exists = reader.eat("if exists");
         AccessStatement::DropRoles { names: reader.list(Reader::name)?, if_exists }
+    } else if reader.eat("create resource group") {
+        let (if_not_exists, name) = (reader.eat("if not exists"), reader.name()?);
+        reader.eat("with");
+        AccessStatement::CreateResourceGroup { name, limits: resource_groups::limits(reader)?, if_not_exists }
+    } else if reader.eat("alter resource group") {
+        AccessStatement::AlterResourceGroup {
+            name: reader.name()?,
+            limits: resource_groups::changes(reader)?,
+        }
+    } else if reader.eat("drop resource group") {
+        let if_exists = reader.eat("if exists");
+        AccessStatement::DropResourceGroups { names: reader.list(Reader::name)?, if_exists }
     } else if reader.eat("reassign owned by") {
         let from = reader.list(Reader::name)?;
         reader.expect("to")?;
@@ -86,6 +122,22 @@ pub fn statement(reader: &mut Reader) -> Result<Option<AccessStatement>> {
     } else {
         return owner(reader);
     }))
+}
+
+fn role_setting(reader: &mut Reader, role: String) -> Result<AccessStatement> {
+    // There is only one.
+    if reader.eat("in database") {
+        reader.name()?;
+    }
+    let (name, value) = if reader.eat("reset all") {
+        (None, None)
+    } else if reader.eat("reset") {
+        (Some(setting_name(reader)?), None)
+    } else {
+        reader.expect("set")?;
+        assignment(reader).map(|(name, value)| (Some(name), value))?
+    };
+    Ok(AccessStatement::RoleSetting { role, name, value })
 }
 
 fn role_options(reader: &mut Reader) -> Result<(RoleChange, Vec<String>)> {

@@ -12,8 +12,10 @@ mod plain_insert;
 mod query;
 mod reader;
 mod relations;
+mod resource_groups;
 mod schemas;
 mod secrets;
+mod settings;
 mod views;
 
 use berth_backup::{Location, Selection};

@@ -2,13 +2,13 @@
 
 use berth_binder::parse::skim;
 use berth_coordinator::Mode;
-use berth_sql::functions::text::quoting::identifier;
 use berth_types::{Code, Result};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::change::change;
 use super::query::{query, starts_query};
 use super::reader::{Reader, boolean, unsupported};
+use super::settings::{assignment, setting_name};
 use super::{Control, Modes, Query, Reads, Statement, alter, backups, copy, create, indexes, schemas, views};
 use crate::settings::is_repeatable;
 
@@ -249,36 +249,8 @@ fn set(reader: &mut Reader) -> Result<Statement> {
         return Err(unsupported("changing a session's role"));
     }
     let local = !reader.eat("session") && reader.eat("local");
-    let name = setting_name(reader)?;
-    if !reader.eat("to") {
-        reader.eat_token(Token::Eq);
-    }
-    let value = if reader.eat("default") || name == "timezone" && reader.eat("local") {
-        None
-    } else if name == "timezone" && reader.eat("interval") {
-        let length = reader.value()?;
-        reader.eat("hour to minute");
-        Some(format!("interval '{length}'"))
-    } else if name == "search_path" {
-        Some(reader.list(|reader| Ok(identifier(&reader.value()?)))?.join(", "))
-    } else {
-        Some(reader.list(Reader::value)?.join(", "))
-    };
+    let (name, value) = assignment(reader)?;
     Ok(Statement::Set { name, value, local })
-}
-
-fn setting_name(reader: &mut Reader) -> Result<String> {
-    let spelled_out = [
-        ("time zone", "timezone"),
-        ("transaction isolation level", "transaction_isolation"),
-        ("session authorization", "session_authorization"),
-        ("names", "client_encoding"),
-        ("schema", "search_path"),
-    ];
-    match spelled_out.into_iter().find(|(words, _)| reader.eat(words)) {
-        Some((_, name)) => Ok(name.to_owned()),
-        None => Ok(reader.dotted_name()?.join(".").to_ascii_lowercase()),
-    }
 }
 
 fn declare(reader: &mut Reader) -> Result<Statement> {

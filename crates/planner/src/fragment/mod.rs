@@ -387,6 +387,8 @@ fn merges_only(op: &Op) -> bool {
 
 /// The work of all its operators, over the rows of its partitions.
 fn cost_ns_per_row(operators: &[&Node]) -> f64 {
+    /// A scan passes over whole files and row groups, by their least and greatest values.
+    const SKIPPED_NS_PER_ROW: f64 = 1e-3;
     let (mut work_ns, mut partition_rows) = (0.0, 0.0);
     for node in operators {
         let taken: f64 = node.inputs.iter().map(|input| input.rows()).sum();
@@ -397,7 +399,7 @@ fn cost_ns_per_row(operators: &[&Node]) -> f64 {
                 let rows =
                     Scan { buckets: scan.buckets.clone(), ..Scan::whole(table.clone(), vec![]) }.rows();
                 partition_rows += if table.table.layout == Layout::Replicated { 0.0 } else { rows };
-                scan.rows() * (0.1 + scan.fraction_read() * (1.0 + scan.columns.len() as f64))
+                scan.rows() * (SKIPPED_NS_PER_ROW + scan.fraction_read() * (1.0 + scan.columns.len() as f64))
             }
             Op::Exchange { route, .. } => {
                 partition_rows += if route.is_partitioned() { node.inputs[0].rows() } else { 0.0 };
@@ -415,7 +417,7 @@ fn cost_ns_per_row(operators: &[&Node]) -> f64 {
         };
     }
     let rows_in = operators.iter().map(|node| node.rows()).fold(1.0, f64::max);
-    (work_ns / if partition_rows > 0.0 { partition_rows } else { rows_in }).clamp(0.1, 1e6)
+    (work_ns / if partition_rows > 0.0 { partition_rows } else { rows_in }).clamp(SKIPPED_NS_PER_ROW, 1e6)
 }
 
 /// In the partition of the leaf that has the most rows in one, since that is the partition to be split.

@@ -1,21 +1,25 @@
 //! Which queries run now, which wait, and which are told that the cluster is busy.
 //!
 //! The cluster can have so much estimated work in flight. Each coordinator may use what the others leave,
-//! and always its equal part, or what the weights of its resource groups come to. Within that, each class has its own queue and its own ceiling, so that
-//! heavy queries leave room for dashboards, and neither holds up a lookup.
+//! and always its equal part. Within that, each class has its own ceiling, so that heavy queries leave room for
+//! dashboards, and neither holds up a lookup.
 //!
-//! Resource groups share by what they have in flight in all classes together. So while a group waits for room in one class,
-//! those that are further above their weights get little of the room in the others.
+//! Each share has a queue for each class. Room under a ceiling is lent to whoever asks, first to the share that has
+//! least in flight for its weight. What was lent cannot be taken back, so a share that is below its part is *assured*:
+//! it has as much again above the ceiling. The workers then divide their time by weight.
 //!
 //! A query that waits for its client *rests*: it keeps its place among the running, but is no work in flight. To *resume*
 //! it needs room again. Such queries have as much again above each ceiling, so that new ones never keep them out.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use berth_types::Code;
+use berth_protocol::coordinators::ShareInFlight;
+use berth_types::{Code, Incarnation, Share, ShareId, ShareLimits};
 
+use crate::admission::elsewhere::{Elsewhere, Turn};
 use crate::admission::{Ticket, Verdict};
+use crate::tuning::shares::{ACTIVE_FOR, HEARD_OF_AFTER};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
@@ -28,63 +32,76 @@ pub enum Class {
 pub struct Claim {
     pub class: Class,
     pub cost_us: u64,
-    /// A position in [`Rules::weights`].
-    pub group: usize,
+    pub share: ShareId,
 }
 
 #[derive(Debug, Clone)]
 pub struct Rules {
+    pub coordinator: Incarnation,
     pub running_max: usize,
-    /// For each class and group.
+    /// For each class and share.
     pub waiting_max: usize,
+    /// For a share that has no wait of its own.
     pub wait_max: Duration,
-    /// When several resource groups wait, what they have in flight tends to these proportions.
-    pub weights: Vec<u32>,
-}
-
-/// The room on the workers, as this coordinator last heard.
-#[derive(Debug, Clone, Default)]
-pub struct Capacity {
-    pub total_us: u64,
-    pub others_us: u64,
-    pub coordinators: u64,
-    /// For each resource group, how many other coordinators have its queries. None without groups, or if some do not say.
-    pub elsewhere: Option<Vec<u32>>,
 }
 
 pub struct CapacityQueue {
     rules: Rules,
-    capacity: Capacity,
+    /// These two are as of the last tick.
+    now: Duration,
+    total_us: u64,
+    elsewhere: Elsewhere,
+    shares: BTreeMap<ShareId, Account>,
     running: BTreeMap<Ticket, Claim>,
     resting: BTreeMap<Ticket, Claim>,
     /// Those of the resting that wait for room, oldest first.
     resuming: Vec<Ticket>,
-    in_flight_us: BTreeMap<(Class, usize), u64>,
-    waiting: BTreeMap<(Class, usize), VecDeque<Waiter>>,
+    /// By class.
+    in_flight_us: [u64; 3],
+    last_turn: u64,
+}
+
+/// One share's queries. The arrays are by class.
+struct Account {
+    limits: ShareLimits,
+    last_active: Duration,
+    running: usize,
+    resting: usize,
+    in_flight_us: [u64; 3],
+    waiting: [VecDeque<Waiter>; 3],
 }
 
 struct Waiter {
     ticket: Ticket,
     claim: Claim,
     since: Duration,
+    turn: Turn,
+}
+
+impl Account {
+    fn waiting(&self) -> usize {
+        self.waiting.iter().map(VecDeque::len).sum()
+    }
 }
 
 impl CapacityQueue {
-    pub fn new(rules: Rules, capacity: Capacity) -> CapacityQueue {
-        assert!(rules.weights.iter().all(|weight| *weight > 0));
+    pub fn new(rules: Rules) -> CapacityQueue {
         CapacityQueue {
             rules,
-            capacity,
+            now: Duration::ZERO,
+            total_us: 0,
+            elsewhere: Elsewhere::default(),
+            shares: BTreeMap::new(),
             running: BTreeMap::new(),
             resting: BTreeMap::new(),
             resuming: Vec::new(),
-            in_flight_us: BTreeMap::new(),
-            waiting: BTreeMap::new(),
+            in_flight_us: [0; 3],
+            last_turn: 0,
         }
     }
 
     pub fn in_flight_us(&self) -> u64 {
-        self.in_flight_us.values().sum()
+        self.in_flight_us.iter().sum()
     }
 
     pub fn running(&self) -> usize {
@@ -92,31 +109,83 @@ impl CapacityQueue {
     }
 
     pub fn waiting(&self) -> usize {
-        self.waiting.values().map(VecDeque::len).sum()
+        self.shares.values().map(Account::waiting).sum()
     }
 
-    /// Those with a query that runs or waits.
-    pub fn busy_groups(&self) -> BTreeSet<usize> {
-        let running = self.in_flight_us.iter().filter(|(_, used_us)| **used_us > 0).map(|(key, _)| key);
-        let waiting = self.waiting.iter().filter(|(_, queue)| !queue.is_empty()).map(|(key, _)| key);
-        running.chain(waiting).map(|(_, group)| *group).collect()
+    pub fn elsewhere(&self) -> &Elsewhere {
+        &self.elsewhere
+    }
+
+    pub fn is_active(&self, share: ShareId) -> bool {
+        self.shares.contains_key(&share)
+    }
+
+    /// Whether any other share is active, on any coordinator.
+    pub fn has_rival(&self, share: ShareId) -> bool {
+        self.shares.keys().chain(self.elsewhere.shares.keys()).any(|other| *other != share)
+    }
+
+    /// Of a share that is active.
+    pub fn report(&self, id: ShareId) -> ShareInFlight {
+        let account = &self.shares[&id];
+        let mut turns = Vec::new();
+        if let Some(limit) = account.limits.concurrency {
+            for mut queue in account.waiting.iter().map(|queue| queue.iter().map(|waiter| waiter.turn.0)) {
+                turns.extend(queue.by_ref().take(limit as usize));
+                turns.extend(queue.next_back());
+            }
+        }
+        ShareInFlight {
+            id,
+            weight: account.limits.weight,
+            running: account.running,
+            waiting: account.waiting(),
+            turns,
+        }
+    }
+
+    /// Makes a share active, with these limits.
+    pub fn activate(&mut self, now: Duration, Share { id, limits }: Share) {
+        let (running, resting, in_flight_us, waiting) = Default::default();
+        let new = Account { limits, last_active: now, running, resting, in_flight_us, waiting };
+        let account = self.shares.entry(id).or_insert(new);
+        (account.limits, account.last_active) = (limits, now);
+    }
+
+    /// For an active share whose queries have yet to arrive here.
+    pub fn keep_active(&mut self, now: Duration, share: ShareId) {
+        self.account(share).last_active = now;
     }
 
     /// Every ticket gets one verdict, from this call or a later one, unless it leaves first. Its wait
-    /// counts from `since`.
+    /// counts from `since`. Its share must be active.
     pub fn arrive(&mut self, since: Duration, ticket: Ticket, claim: Claim) -> Vec<Verdict> {
-        let queue = self.waiting.entry((claim.class, claim.group)).or_default();
-        if queue.len() >= self.rules.waiting_max {
+        self.last_turn += 1;
+        let (turn, waiting_max) = ((self.last_turn, self.rules.coordinator), self.rules.waiting_max);
+        let queue = &mut self.account(claim.share).waiting[claim.class as usize];
+        if queue.len() >= waiting_max {
             let full =
                 format!("busy: the queue is full, with {} queries waiting; try again in 1 s", queue.len());
             return vec![(ticket, Err(Code::Busy.error(full)))];
         }
-        queue.insert(queue.partition_point(|other| other.since <= since), Waiter { ticket, claim, since });
+        queue.insert(
+            queue.partition_point(|other| other.since <= since),
+            Waiter { ticket, claim, since, turn },
+        );
         self.admit()
+    }
+
+    /// A running query has turned out to cost at least this.
+    pub fn raise(&mut self, ticket: Ticket, class: Class, cost_us: u64) {
+        if let Some(claim) = self.stop(ticket) {
+            let cost_us = claim.cost_us.max(cost_us.min(self.claim_max_us()));
+            self.start(ticket, Claim { class: class.max(claim.class), cost_us, ..claim });
+        }
     }
 
     pub fn rest(&mut self, ticket: Ticket) -> Vec<Verdict> {
         if let Some(claim) = self.stop(ticket) {
+            self.account(claim.share).resting += 1;
             self.resting.insert(ticket, claim);
         }
         self.admit()
@@ -131,154 +200,168 @@ impl CapacityQueue {
 
     /// Forgets a query, whether it was running, resting, waiting or refused.
     pub fn leave(&mut self, ticket: Ticket) -> Vec<Verdict> {
-        if self.stop(ticket).is_none() {
-            self.resting.remove(&ticket);
-            self.resuming.retain(|other| *other != ticket);
-            self.waiting.values_mut().for_each(|queue| queue.retain(|waiter| waiter.ticket != ticket))
+        if self.stop(ticket).is_none() && self.end_rest(ticket).is_none() {
+            let queues = self.shares.values_mut().flat_map(|account| &mut account.waiting);
+            queues.for_each(|queue| queue.retain(|waiter| waiter.ticket != ticket))
         }
         self.admit()
     }
 
-    pub fn tick(&mut self, now: Duration, capacity: Capacity) -> Vec<Verdict> {
-        self.capacity = capacity;
+    pub fn observe(&mut self, elsewhere: Elsewhere) {
+        self.last_turn = self.last_turn.max(elsewhere.last_turn());
+        self.elsewhere = elsewhere;
+    }
+
+    /// `total_us` is the work that all coordinators together may have in flight.
+    pub fn tick(&mut self, now: Duration, total_us: u64) -> Vec<Verdict> {
+        (self.now, self.total_us) = (now, total_us);
         let mut verdicts = self.admit();
-        let wait_max = self.rules.wait_max;
-        for queue in self.waiting.values_mut() {
-            while let Some(waiter) = queue.pop_front_if(|waiter| now.saturating_sub(waiter.since) >= wait_max)
-            {
-                let late =
-                    format!("busy: the wait for admission ran out after {wait_max:?}; try again in 5 s");
-                verdicts.push((waiter.ticket, Err(Code::Busy.error(late))));
+        for account in self.shares.values_mut() {
+            if account.running + account.waiting() > 0 {
+                account.last_active = now;
+            }
+            let wait_max = account.limits.wait.unwrap_or(self.rules.wait_max);
+            for queue in &mut account.waiting {
+                while let Some(waiter) = queue.pop_front_if(|it| now.saturating_sub(it.since) >= wait_max) {
+                    let late =
+                        format!("busy: the wait for admission ran out after {wait_max:?}; try again in 5 s");
+                    verdicts.push((waiter.ticket, Err(Code::Busy.error(late))));
+                }
             }
         }
+        self.shares.retain(|_, account| account.resting > 0 || now < account.last_active + ACTIVE_FOR);
         verdicts
     }
 
     fn admit(&mut self) -> Vec<Verdict> {
         let mut verdicts = Vec::new();
-        while let Some(at) =
-            self.resuming.iter().position(|ticket| self.may_resume(self.resting[ticket].class))
-        {
-            let ticket = self.resuming.remove(at);
-            let claim = self.resting.remove(&ticket).expect("it was resting");
-            verdicts.push(self.start(ticket, claim));
+        while let Some(&ticket) = self.resuming.iter().find(|ticket| self.may_resume(self.resting[ticket])) {
+            let claim = self.end_rest(ticket).expect("it was resting");
+            self.start(ticket, claim);
+            verdicts.push((ticket, Ok(())));
         }
-        while let Some(key) = self.next_queue() {
+        while let Some(Claim { share, class, .. }) = self.next() {
             let Waiter { ticket, mut claim, .. } =
-                self.waiting.get_mut(&key).and_then(VecDeque::pop_front).expect("it has a waiter");
+                self.account(share).waiting[class as usize].pop_front().expect("it has a waiter");
             // One enormous query must not shut out its class, since workers share their time among all.
             claim.cost_us = claim.cost_us.clamp(1, self.claim_max_us());
-            verdicts.push(self.start(ticket, claim));
+            self.start(ticket, claim);
+            verdicts.push((ticket, Ok(())));
         }
         verdicts
     }
 
-    fn start(&mut self, ticket: Ticket, claim: Claim) -> Verdict {
-        *self.in_flight_us.entry((claim.class, claim.group)).or_default() += claim.cost_us;
+    fn account(&mut self, share: ShareId) -> &mut Account {
+        self.shares.get_mut(&share).expect("a share is active while it has queries")
+    }
+
+    fn start(&mut self, ticket: Ticket, claim: Claim) {
+        let account = self.account(claim.share);
+        account.running += 1;
+        account.in_flight_us[claim.class as usize] += claim.cost_us;
+        self.in_flight_us[claim.class as usize] += claim.cost_us;
         self.running.insert(ticket, claim);
-        (ticket, Ok(()))
     }
 
     fn stop(&mut self, ticket: Ticket) -> Option<Claim> {
         let claim = self.running.remove(&ticket)?;
-        *self.in_flight_us.entry((claim.class, claim.group)).or_default() -= claim.cost_us;
+        let account = self.account(claim.share);
+        account.running -= 1;
+        account.in_flight_us[claim.class as usize] -= claim.cost_us;
+        self.in_flight_us[claim.class as usize] -= claim.cost_us;
         Some(claim)
     }
 
-    /// Of the queues whose class has room, that of the group that is furthest below its weight.
-    fn next_queue(&self) -> Option<(Class, usize)> {
-        let firsts = || self.waiting.values().filter_map(VecDeque::front);
-        // Counting half of the next query rounds shares to the nearest whole query, and not in favour of small weights.
-        let half_us = firsts().map(|first| first.claim.cost_us).min()?.min(self.claim_max_us()) / 2;
-        let standing = |first: &Waiter| match self.used_us(|(_, group)| *group == first.claim.group) {
-            0 => 0,
-            used_us => ((used_us + half_us) as f64 / self.own_weight(first.claim.group)) as u64,
+    fn end_rest(&mut self, ticket: Ticket) -> Option<Claim> {
+        let claim = self.resting.remove(&ticket)?;
+        self.account(claim.share).resting -= 1;
+        self.resuming.retain(|other| *other != ticket);
+        Some(claim)
+    }
+
+    /// Of the queries that are first in their queues and may go, that of the share that is furthest below its weight.
+    fn next(&self) -> Option<Claim> {
+        let all_weights = self.all_weights();
+        let firsts = self.shares.values().flat_map(|account| &account.waiting).filter_map(VecDeque::front);
+        let may_go = |first: &&Waiter| self.has_room(first.claim, all_weights) && self.has_its_turn(first);
+        let standing = |share| {
+            let used_us: u64 = self.shares[&share].in_flight_us.iter().sum();
+            (used_us as f64 / self.own_weight(share)) as u64
         };
-        // Heavy queries give way, so nobody is held back for them.
-        let lowest = firsts().filter(|first| first.claim.class != Class::Heavy).map(standing).min();
-        let may_go = |first: &&Waiter| {
-            self.has_room(first.claim.class)
-                && (lowest.is_none_or(|lowest| standing(first) <= lowest) || self.is_assured(first.claim))
+        Some(firsts.filter(may_go).min_by_key(|first| (standing(first.claim.share), first.since))?.claim)
+    }
+
+    fn has_room(&self, Claim { class, share, .. }: Claim, all_weights: f64) -> bool {
+        let used_us = self.in_flight_us[class as usize];
+        self.has_place(share, class, all_weights)
+            && (used_us <= ceiling_us(class, self.limit_us())
+                || self.is_assured(share, class, all_weights)
+                    && used_us <= 2 * ceiling_us(class, self.total_us))
+    }
+
+    /// Among the running. An unread result keeps its place for long, so the last few are never lent.
+    fn has_place(&self, share: ShareId, class: Class, all_weights: f64) -> bool {
+        let (account, all, has_rival) = (&self.shares[&share], self.rules.running_max, self.has_rival(share));
+        let for_class = match class {
+            Class::Light => all,
+            Class::Normal => all - all / 8,
+            Class::Heavy => all.div_ceil(2),
         };
-        let next = firsts().filter(may_go).min_by_key(|first| (standing(first), first.since))?;
-        Some((next.claim.class, next.claim.group))
+        let for_lending = all - if has_rival { all / 4 } else { all / 16 };
+        let own = for_class as f64 * f64::from(account.limits.weight) / all_weights;
+        let is_below_its_part = has_rival && (account.running + account.resting + 1) as f64 <= own;
+        self.running() < if is_below_its_part { all } else { for_class.min(for_lending) }
     }
 
-    /// A group has its part of the lowest ceiling in every class, so that its scans never shut out its lookups.
-    fn is_assured(&self, Claim { class, group, .. }: Claim) -> bool {
-        let all: f64 = self.busy_groups().into_iter().map(|busy| self.own_weight(busy)).sum();
-        let assured_us = self.ceiling_us(Class::Heavy) as f64 * self.own_weight(group) / all;
-        self.used_us(|key| *key == (class, group)) as f64 <= assured_us
+    fn is_assured(&self, share: ShareId, class: Class, all_weights: f64) -> bool {
+        let own_us = self.total_us as f64 * self.own_weight(share) / all_weights;
+        self.has_rival(share)
+            && self.shares[&share].in_flight_us[class as usize] <= ceiling_us(class, own_us as u64)
     }
 
-    /// Whether another group waits for room, which this one may be ahead of or behind.
-    pub fn has_rival(&self, group: usize) -> bool {
-        let mut firsts = self.waiting.values().filter_map(VecDeque::front);
-        firsts.any(|first| first.claim.class != Class::Heavy && first.claim.group != group)
+    /// Whether its group's limit of concurrency lets it start. A coordinator takes its part of the free places at
+    /// once. For the last ones a query waits until the others have heard of it, and lets their earlier ones go first.
+    fn has_its_turn(&self, waiter: &Waiter) -> bool {
+        let (account, others) = (&self.shares[&waiter.claim.share], self.elsewhere.share(waiter.claim.share));
+        let Some(limit) = account.limits.concurrency else { return true };
+        let places = (limit as usize).saturating_sub(others.running);
+        let earlier = others.turns.iter().filter(|turn| **turn < waiter.turn).count();
+        account.running < places.saturating_sub(others.waiting) / (self.elsewhere.coordinators + 1)
+            || self.now >= waiter.since + HEARD_OF_AFTER && account.running + earlier < places
     }
 
-    fn has_room(&self, class: Class) -> bool {
-        let running_max = self.rules.running_max;
-        let running_max = match class {
-            Class::Light => running_max,
-            Class::Normal => running_max - running_max / 8,
-            Class::Heavy => running_max.div_ceil(2),
-        };
-        self.running() < running_max && self.used_us(|(other, _)| *other == class) <= self.ceiling_us(class)
-    }
-
-    /// Whether one more would have to wait, if these were in flight too.
-    pub fn is_full_with(&self, class: Class, more: impl Iterator<Item = Claim>) -> bool {
-        let claim_max_us = self.claim_max_us();
-        let more_us: u64 = more.filter(|it| it.class == class).map(|it| it.cost_us.min(claim_max_us)).sum();
-        !self.has_room(class) || self.used_us(|(other, _)| *other == class) + more_us > self.ceiling_us(class)
-    }
-
-    fn may_resume(&self, class: Class) -> bool {
-        self.used_us(|(other, _)| *other == class) <= 2 * self.ceiling_us(class)
-    }
-
-    fn ceiling_us(&self, class: Class) -> u64 {
-        match class {
-            Class::Light => self.limit_us() / 2,
-            Class::Normal => self.limit_us(),
-            Class::Heavy => self.limit_us() / 4,
-        }
-    }
-
-    fn used_us(&self, counts: impl Fn(&(Class, usize)) -> bool) -> u64 {
-        self.in_flight_us.iter().filter(|(key, _)| counts(key)).map(|(_, used_us)| used_us).sum()
+    fn may_resume(&self, Claim { class, share, .. }: Claim) -> bool {
+        self.in_flight_us[class as usize] <= 2 * ceiling_us(class, self.limit_us())
+            || self.is_assured(share, class, self.all_weights())
     }
 
     fn limit_us(&self) -> u64 {
-        let Capacity { total_us, others_us, .. } = self.capacity;
-        let own_us =
-            self.weighted_part().map_or(self.equal_part_us(), |part| (total_us as f64 * part) as u64);
-        total_us.saturating_sub(others_us).max(own_us)
+        let equal_part_us = self.total_us / (self.elsewhere.coordinators as u64 + 1);
+        self.total_us.saturating_sub(self.elsewhere.cost_us).max(equal_part_us)
     }
 
-    /// A group's weight is divided among the coordinators that have its queries.
-    fn own_weight(&self, group: usize) -> f64 {
-        let others = self.capacity.elsewhere.as_ref().map_or(0, |elsewhere| elsewhere[group]);
-        f64::from(self.rules.weights[group]) / f64::from(others + 1)
+    /// A share's weight is divided among the coordinators that have its queries.
+    fn own_weight(&self, share: ShareId) -> f64 {
+        f64::from(self.shares[&share].limits.weight) / (self.elsewhere.share(share).coordinators + 1) as f64
     }
 
-    /// What those weights come to here, of all the groups that have queries.
-    fn weighted_part(&self) -> Option<f64> {
-        let (elsewhere, own) = (self.capacity.elsewhere.as_ref()?, self.busy_groups());
-        let busy = (0..elsewhere.len()).filter(|group| elsewhere[*group] > 0 || own.contains(group));
-        let all: f64 = busy.map(|group| f64::from(self.rules.weights[group])).sum();
-        (!own.is_empty()).then(|| own.iter().map(|group| self.own_weight(*group)).sum::<f64>() / all)
+    /// Of the shares that are active on any coordinator.
+    fn all_weights(&self) -> f64 {
+        let only_elsewhere = self.elsewhere.shares.iter().filter(|(id, _)| !self.is_active(**id));
+        let here = self.shares.values().map(|account| account.limits.weight);
+        here.chain(only_elsewhere.map(|(_, share)| share.weight)).map(f64::from).sum()
     }
 
-    fn equal_part_us(&self) -> u64 {
-        self.capacity.total_us / self.capacity.coordinators.max(1)
-    }
-
-    /// Parts keep their proportions only if a query counts the same on every coordinator.
     fn claim_max_us(&self) -> u64 {
-        let of_us = if self.capacity.elsewhere.is_some() { self.equal_part_us() } else { self.limit_us() };
-        (of_us / 16).max(1)
+        (self.limit_us() / 16).max(1)
+    }
+}
+
+fn ceiling_us(class: Class, limit_us: u64) -> u64 {
+    match class {
+        Class::Light => limit_us / 2,
+        Class::Normal => limit_us,
+        Class::Heavy => limit_us / 4,
     }
 }
 
@@ -287,26 +370,36 @@ mod tests {
     use super::*;
 
     const NOW: Duration = Duration::ZERO;
-    const ALONE: Capacity = Capacity { total_us: 1600, others_us: 0, coordinators: 1, elsewhere: None };
+    const TOTAL_US: u64 = 1600;
+    const ALONE: Elsewhere = Elsewhere { coordinators: 0, cost_us: 0, queries: 0, shares: BTreeMap::new() };
 
-    fn admission(capacity: Capacity) -> CapacityQueue {
-        let rules = Rules {
+    fn admission(elsewhere: Elsewhere) -> CapacityQueue {
+        let wait_max = Duration::from_secs(5);
+        let mut queue = CapacityQueue::new(Rules {
+            coordinator: Incarnation(1),
             running_max: 1000,
             waiting_max: 50,
-            wait_max: Duration::from_secs(5),
-            weights: vec![1, 3],
-        };
-        CapacityQueue::new(rules, capacity)
+            wait_max,
+        });
+        queue.observe(elsewhere);
+        queue.tick(NOW, TOTAL_US);
+        queue
     }
 
+    /// Groups 0 and 1 have weights of 1 and 3.
     fn flood(
         admission: &mut CapacityQueue,
         tickets: std::ops::Range<u64>,
         class: Class,
-        group: usize,
+        group: u32,
     ) -> Vec<Verdict> {
+        let share = Share::of_group(
+            &group.to_string(),
+            ShareLimits { weight: 1 + 2 * group, ..ShareLimits::DEFAULT },
+        );
+        admission.activate(NOW, share);
         tickets
-            .flat_map(|ticket| admission.arrive(NOW, ticket, Claim { class, cost_us: 50, group }))
+            .flat_map(|ticket| admission.arrive(NOW, ticket, Claim { class, cost_us: 50, share: share.id }))
             .collect()
     }
 
@@ -316,7 +409,7 @@ mod tests {
         let mut verdicts = flood(&mut admission, 0..200, Class::Normal, 0);
         assert_eq!((admission.running(), admission.waiting()), (33, 50));
         assert!(verdicts.last().unwrap().1.as_ref().unwrap_err().message.contains("queue is full"));
-        verdicts.extend(admission.tick(Duration::from_secs(5), ALONE));
+        verdicts.extend(admission.tick(Duration::from_secs(5), TOTAL_US));
         assert!(verdicts.last().unwrap().1.as_ref().unwrap_err().message.contains("ran out"));
         assert_eq!(verdicts.len(), 200);
         (0..200).for_each(|ticket| _ = admission.leave(ticket));
@@ -343,7 +436,7 @@ mod tests {
         assert_eq!((0..40).flat_map(|ticket| admission.resume(ticket)).count(), 8, "new ones keep none out");
         assert!(admission.leave(8).is_empty());
         assert!(matches!(admission.rest(0)[..], [(9, Ok(()))]));
-        let refused = admission.tick(Duration::from_secs(60), ALONE);
+        let refused = admission.tick(Duration::from_secs(60), TOTAL_US);
         assert!(refused.iter().all(|(ticket, _)| *ticket >= 100), "one that has begun is never refused");
         (0..120).for_each(|ticket| _ = admission.leave(ticket));
         assert_eq!((admission.running(), admission.in_flight_us()), (0, 0));
@@ -351,30 +444,42 @@ mod tests {
 
     #[test]
     fn busy_peers_leave_a_coordinator_its_equal_part() {
-        let mut admission = admission(Capacity { others_us: 5000, coordinators: 2, ..ALONE });
+        let mut admission = admission(Elsewhere { cost_us: 5000, coordinators: 1, ..ALONE });
         flood(&mut admission, 0..40, Class::Normal, 0);
         assert_eq!(admission.running(), 17);
     }
 
     #[test]
-    fn a_group_that_waits_holds_back_its_rivals_scans_and_not_their_lookups() {
+    fn a_share_gets_its_part_at_once_though_all_the_room_was_lent() {
         let mut admission = admission(ALONE);
-        assert_eq!(flood(&mut admission, 0..40, Class::Light, 1).len(), 17);
-        assert_eq!(flood(&mut admission, 100..140, Class::Normal, 0).len(), 6);
-        assert_eq!(admission.leave(0).len(), 1);
-        let admitted =
-            (1..40).flat_map(|ticket| admission.leave(ticket)).filter(|(ticket, _)| *ticket >= 100);
-        assert_eq!(admitted.count(), 27, "room that nobody else waits for");
-        flood(&mut admission, 200..210, Class::Normal, 1);
-        assert_eq!(flood(&mut admission, 300..310, Class::Light, 0).len(), 3);
+        flood(&mut admission, 0..80, Class::Normal, 0);
+        assert_eq!(flood(&mut admission, 100..150, Class::Normal, 1).len(), 25);
+        assert_eq!(
+            flood(&mut admission, 200..210, Class::Light, 0).len(),
+            10,
+            "its scans keep no lookup out"
+        );
+        let admitted: Vec<Verdict> = (0..33).flat_map(|ticket| admission.leave(ticket)).collect();
+        assert_eq!(Vec::from_iter(admitted.iter().map(|(ticket, _)| *ticket)), Vec::from_iter(33..42));
     }
 
     #[test]
-    fn groups_that_both_wait_assignment_by_weight() {
+    fn one_shares_unread_results_do_not_take_every_place() {
         let mut admission = admission(ALONE);
-        flood(&mut admission, 0..80, Class::Normal, 0);
-        flood(&mut admission, 100..150, Class::Normal, 1);
-        let admitted: Vec<Verdict> = (0..33).flat_map(|ticket| admission.leave(ticket)).collect();
-        assert!((24..=25).contains(&admitted.iter().filter(|(ticket, _)| *ticket >= 100).count()));
+        for ticket in 0..939 {
+            flood(&mut admission, ticket..ticket + 1, Class::Light, 0);
+            admission.rest(ticket);
+        }
+        assert_eq!((admission.running(), admission.waiting()), (938, 1));
+        assert!(matches!(flood(&mut admission, 2000..2001, Class::Heavy, 1)[..], [(2000, Ok(()))]));
+    }
+
+    #[test]
+    fn any_number_of_shares_have_at_most_twice_the_room() {
+        let mut admission = admission(ALONE);
+        for group in 0..500 {
+            flood(&mut admission, group.into()..u64::from(group) + 1, Class::Normal, group);
+        }
+        assert_eq!(admission.in_flight_us(), 2 * TOTAL_US + 50);
     }
 }

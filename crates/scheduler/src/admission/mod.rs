@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! arrive ─► deadline ─► pacer ──────────────────────► capacity ──────────────────► admitted
-//!                       earliest deadline first,      by class and resource group,     or refused
+//!                       earliest deadline first,      by class and share,              or refused
 //!                       while workers have enough     while too much is in flight      as busy
 //! ```
 //!
@@ -10,30 +10,32 @@
 //! arrives gets exactly one verdict within `wait_max`, unless it leaves first. One that has rested gets another
 //! each time it resumes.
 //!
-//! Resource groups share the cluster by what they have in flight. So where there are any, nothing else may go by the time of
-//! arrival: once more is asked for than may be in flight, or another group waits, queries pass the pacer by, and a wait
-//! earns no place on the workers.
+//! Every role or resource group has a [share](Share), with a pacer and queues of its own. Admission sees to it that
+//! each has work on the workers, and they divide their time by weight.
 
 mod capacity;
 mod deadlines;
+mod elsewhere;
 mod pacing;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use berth_protocol::coordinators::InFlight;
+use berth_protocol::coordinators::{InFlight, ShareInFlight};
 use berth_protocol::query::Urgency;
-use berth_types::{Incarnation, Result};
+use berth_types::{Incarnation, Result, Share, ShareId};
 
-use self::capacity::{Capacity, CapacityQueue, Claim, Class, Rules};
+use self::capacity::{CapacityQueue, Claim, Class, Rules};
 use self::deadlines::{Concurrency, Deadlines};
+use self::elsewhere::Elsewhere;
 use self::pacing::{Pacer, PacerLimits, Window};
 use crate::tuning::FIXED_COST_US;
 use crate::tuning::admission::{
     GIVES_WAY_ONE_IN, HEAVY_CLUSTER_US, HEAVY_COST_US_MIN, INSTANCES_FOR_EACH_WORKER_MIN, LIGHT_COST_US_MAX,
     OWN_PART_MIN, REPORT_LIFE,
 };
+use crate::tuning::shares::OVERDUE_WINDOWS;
 
 /// The caller's name for a query.
 pub type Ticket = u64;
@@ -50,10 +52,10 @@ pub struct AdmissionLimits {
     pub work_in_flight: Duration,
     /// On this coordinator.
     pub running_max: usize,
-    /// On this coordinator, for each class of cost and each resource group.
+    /// On this coordinator, for each class of cost and each share.
     pub waiting_max: usize,
     pub wait_max: Duration,
-    /// Users who are in none share a group of weight 1.
+    /// Those of the coordinator's settings, for users whom the catalog puts in none.
     pub groups: Vec<ResourceGroup>,
 }
 
@@ -80,6 +82,7 @@ pub struct Estimate {
 pub struct Priority {
     deadline: Duration,
     is_background: bool,
+    share: Share,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -93,13 +96,22 @@ pub struct Occupancy {
 pub struct AdmissionQueue {
     limits: AdmissionLimits,
     deadlines: Deadlines,
-    pacer: Pacer,
+    /// One for each share that is active.
+    pacers: BTreeMap<ShareId, Pacer>,
+    /// All that have arrived and not left.
+    queries: BTreeMap<Ticket, Query>,
     /// The queries in the pacer, with the times at which they arrived.
     paced: BTreeMap<Ticket, (Duration, Claim)>,
     capacity: CapacityQueue,
     /// Other coordinators' last reports, with the times at which they came.
     others: BTreeMap<Incarnation, (Duration, InFlight)>,
     cores: f64,
+    workers: usize,
+}
+
+struct Query {
+    share: ShareId,
+    used_us: u64,
 }
 
 impl Default for AdmissionLimits {
@@ -116,28 +128,32 @@ impl Default for AdmissionLimits {
     }
 }
 
+impl Estimate {
+    /// Whether it reads no table, and computes little.
+    pub fn is_trivial(self) -> bool {
+        !self.scans && self.likely_us <= LIGHT_COST_US_MAX
+    }
+}
+
 impl Priority {
     pub fn urgency(self, now: Duration) -> Urgency {
         let deadline_in_us = self.deadline.as_micros() as i64 - now.as_micros() as i64;
-        Urgency { deadline_in_us, is_background: self.is_background }
+        Urgency { deadline_in_us, is_background: self.is_background, share: self.share }
     }
 }
 
 impl AdmissionQueue {
-    pub fn new(limits: AdmissionLimits) -> AdmissionQueue {
+    pub fn new(limits: AdmissionLimits, coordinator: Incarnation) -> AdmissionQueue {
         let AdmissionLimits { latency_goal, running_max, waiting_max, wait_max, .. } = limits;
-        let weights = limits.groups.iter().map(|group| group.weight.get()).chain([1]).collect();
-        let overdue_max = (latency_goal / 3).min(wait_max / 4);
         AdmissionQueue {
             deadlines: Deadlines::new(latency_goal, wait_max / 2),
-            pacer: Pacer::new(PacerLimits { waiting_max, overdue_max }),
+            pacers: BTreeMap::new(),
+            queries: BTreeMap::new(),
             paced: BTreeMap::new(),
-            capacity: CapacityQueue::new(
-                Rules { running_max, waiting_max, wait_max, weights },
-                Capacity::default(),
-            ),
+            capacity: CapacityQueue::new(Rules { coordinator, running_max, waiting_max, wait_max }),
             others: BTreeMap::new(),
             cores: 1.0,
+            workers: 0,
             limits,
         }
     }
@@ -146,36 +162,43 @@ impl AdmissionQueue {
         &mut self,
         now: Duration,
         ticket: Ticket,
-        user: &str,
+        share: Share,
         estimate: Estimate,
     ) -> (Priority, Vec<Verdict>) {
         let Estimate { least_us, likely_us, scans } = estimate;
-        let groups = &self.limits.groups;
-        let group = groups.iter().position(|group| group.users.iter().any(|member| member == user));
-        let (class, group) = (self.class_of(least_us), group.unwrap_or(groups.len()));
-        let slack = self.deadlines.allot(least_us, self.concurrency());
+        self.activate(now, share);
+        let class = self.class_of(least_us);
+        let slack = self.deadlines.allot(least_us, self.concurrency(share.id)).min(self.wait_max(share) / 2);
         let deadline = match class {
             Class::Heavy => now + slack,
             _ => now + slack.min(self.limits.latency_goal / GIVES_WAY_ONE_IN),
         };
-        let paced = self.paced.values().map(|(_, claim)| *claim);
-        let goes_by_weight =
-            self.has_groups() && (self.capacity.has_rival(group) || self.capacity.is_full_with(class, paced));
-        self.paced.insert(ticket, (now, Claim { class, cost_us: likely_us, group }));
+        let priority = Priority { deadline, is_background: class == Class::Heavy, share };
+        self.queries.insert(ticket, Query { share: share.id, used_us: 0 });
+        self.paced.insert(ticket, (now, Claim { class, cost_us: likely_us, share: share.id }));
+        let pacer = self.pacers.get_mut(&share.id).expect("it is active");
         let released = match (scans, class) {
             // A query that reads no table, such as the rows of an INSERT, is hardly noticed by workers.
             (false, _) => vec![ticket],
-            _ if goes_by_weight => vec![ticket],
+            // Such a group has one line over all coordinators.
+            _ if share.limits.concurrency.is_some() => vec![ticket],
             // No query waits behind work that runs in the background.
-            (true, Class::Heavy) => self.pacer.arrive(now, ticket, deadline, 0),
-            (true, _) => self.pacer.arrive(now, ticket, deadline, least_us),
+            (true, Class::Heavy) => pacer.arrive(now, ticket, deadline, 0),
+            (true, _) => pacer.arrive(now, ticket, deadline, least_us),
         };
-        (Priority { deadline, is_background: class == Class::Heavy }, self.pass_on(released))
+        (priority, self.pass_on(released))
     }
 
-    /// The place on the workers of a query that is admitted now.
+    /// A group's new limits hold for the queries that wait already, from the next tick.
+    pub fn alter(&mut self, now: Duration, share: Share) {
+        if self.capacity.is_active(share.id) && self.here(share.id).waiting > 0 {
+            self.activate(now, share);
+        }
+    }
+
+    /// The place on the workers of a query that is admitted now. A wait behind its own share earns it none before others.
     pub fn admitted(&self, now: Duration, priority: Priority) -> Priority {
-        match self.has_groups() {
+        match self.capacity.has_rival(priority.share.id) {
             true => Priority { deadline: priority.deadline.max(now), ..priority },
             false => priority,
         }
@@ -183,8 +206,19 @@ impl AdmissionQueue {
 
     /// Notes that this much of a running query's estimated work has finished.
     pub fn progress(&mut self, now: Duration, ticket: Ticket, cost_us: u64) -> Vec<Verdict> {
-        let released = self.pacer.progress(now, ticket, cost_us);
-        self.pass_on(released)
+        let released = self.pacer_of(ticket).map(|pacer| pacer.progress(now, ticket, cost_us));
+        self.pass_on(released.unwrap_or_default())
+    }
+
+    /// Notes CPU time that a running query has really used. One that outruns its estimate is *demoted*: it counts as
+    /// what it has turned out to be, and if that is heavy, the rest of it runs in the background.
+    pub fn charge(&mut self, ticket: Ticket, cpu_us: u64, priority: &mut Priority) {
+        let Some(query) = self.queries.get_mut(&ticket) else { return };
+        query.used_us += cpu_us;
+        let used_us = query.used_us;
+        let class = self.class_of(used_us);
+        self.capacity.raise(ticket, class, used_us);
+        priority.is_background |= class == Class::Heavy;
     }
 
     /// A running query has nothing for the workers to do until its client reads on.
@@ -201,34 +235,53 @@ impl AdmissionQueue {
     pub fn leave(&mut self, now: Duration, ticket: Ticket) -> Vec<Verdict> {
         self.paced.remove(&ticket);
         let mut verdicts = self.capacity.leave(ticket);
-        let released = self.pacer.leave(now, ticket);
-        verdicts.extend(self.pass_on(released));
+        let released = self.pacer_of(ticket).map(|pacer| pacer.leave(now, ticket));
+        self.queries.remove(&ticket);
+        verdicts.extend(self.pass_on(released.unwrap_or_default()));
         verdicts
     }
 
     /// Takes another coordinator's [`report`](Self::report).
     pub fn observe(&mut self, now: Duration, report: InFlight) {
         self.others.insert(report.coordinator, (now, report));
+        self.add_up_reports();
+    }
+
+    fn add_up_reports(&mut self) {
+        self.capacity.observe(Elsewhere::of(self.others.values().map(|(_, report)| report)));
     }
 
     pub fn report(&self, coordinator: Incarnation) -> InFlight {
-        let groups = self.has_groups().then(|| Vec::from_iter(self.capacity.busy_groups()));
-        InFlight { coordinator, cost_us: self.capacity.in_flight_us(), queries: self.queries(), groups }
+        let Occupancy { running, waiting, in_flight_us } = self.occupancy();
+        let shares = self.pacers.keys().map(|share| self.here(*share)).collect();
+        InFlight { coordinator, cost_us: in_flight_us, queries: running + waiting, shares }
     }
 
     pub fn tick(&mut self, now: Duration, effective_cores: f64, workers: usize) -> Vec<Verdict> {
-        self.cores = effective_cores.max(1.0);
+        (self.cores, self.workers) = (effective_cores.max(1.0), workers);
         self.others.retain(|_, (heard, _)| now.saturating_sub(*heard) < REPORT_LIFE);
-        let capacity = Capacity {
-            total_us: (self.limits.work_in_flight.as_micros() as f64 * self.cores) as u64,
-            others_us: self.others.values().map(|(_, report)| report.cost_us).sum(),
-            coordinators: self.others.len() as u64 + 1,
-            elsewhere: self.groups_elsewhere(),
-        };
-        let mut verdicts = self.capacity.tick(now, capacity);
-        let released = self.pacer.tick(now, self.window(workers));
+        for (share, _) in self.pacers.iter().filter(|(_, pacer)| pacer.waiting() > 0) {
+            self.capacity.keep_active(now, *share);
+        }
+        let total_us = (self.limits.work_in_flight.as_micros() as f64 * self.cores) as u64;
+        self.add_up_reports();
+        let mut verdicts = self.capacity.tick(now, total_us);
+        self.pacers.retain(|share, _| self.capacity.is_active(*share));
+        let windows = Vec::from_iter(self.pacers.keys().map(|share| self.window(*share)));
+        let pacers = self.pacers.values_mut().zip(windows);
+        let released = pacers.flat_map(|(pacer, window)| pacer.tick(now, window)).collect();
         verdicts.extend(self.pass_on(released));
         verdicts
+    }
+
+    /// How many of a share's queries run and how many wait, on all coordinators.
+    pub fn running_and_waiting(&self, share: ShareId) -> (usize, usize) {
+        let (here, others) = (
+            self.capacity.is_active(share).then(|| self.here(share)),
+            self.capacity.elsewhere().share(share),
+        );
+        let (running, waiting) = here.map_or((0, 0), |here| (here.running, here.waiting));
+        (running + others.running, waiting + others.waiting)
     }
 
     pub fn occupancy(&self) -> Occupancy {
@@ -239,19 +292,35 @@ impl AdmissionQueue {
         }
     }
 
-    fn has_groups(&self) -> bool {
-        !self.limits.groups.is_empty()
+    fn activate(&mut self, now: Duration, share: Share) {
+        self.capacity.activate(now, share);
+        let (AdmissionLimits { latency_goal, waiting_max, .. }, wait_max) =
+            (&self.limits, self.wait_max(share));
+        let overdue_max = (*latency_goal / 3).min(wait_max / 4);
+        let limits = PacerLimits { waiting_max: *waiting_max, overdue_max, held_max: wait_max / 2 };
+        match self.pacers.get_mut(&share.id) {
+            Some(pacer) => pacer.set_limits(limits),
+            None => {
+                let mut pacer = Pacer::new(limits);
+                pacer.tick(now, self.window(share.id));
+                self.pacers.insert(share.id, pacer);
+            }
+        }
     }
 
-    fn groups_elsewhere(&self) -> Option<Vec<u32>> {
-        let mut coordinators = self.has_groups().then(|| vec![0; self.limits.groups.len() + 1])?;
-        for (_, report) in self.others.values() {
-            let busy = report.groups.as_ref()?;
-            (0..)
-                .zip(&mut coordinators)
-                .for_each(|(group, count)| *count += u32::from(busy.contains(&group)));
-        }
-        Some(coordinators)
+    fn wait_max(&self, share: Share) -> Duration {
+        share.limits.wait.unwrap_or(self.limits.wait_max)
+    }
+
+    fn pacer_of(&mut self, ticket: Ticket) -> Option<&mut Pacer> {
+        self.pacers.get_mut(&self.queries.get(&ticket)?.share)
+    }
+
+    /// Of a share that is active.
+    fn here(&self, share: ShareId) -> ShareInFlight {
+        let mut report = self.capacity.report(share);
+        report.waiting += self.pacers.get(&share).map_or(0, Pacer::waiting);
+        report
     }
 
     fn class_of(&self, cost_us: u64) -> Class {
@@ -264,24 +333,29 @@ impl AdmissionQueue {
         }
     }
 
-    fn queries(&self) -> usize {
-        self.paced.len() + self.capacity.waiting() + self.capacity.running()
+    /// What waits in other shares' queues is not in this one's way.
+    fn concurrency(&self, share: ShareId) -> Concurrency {
+        let elsewhere = self.capacity.elsewhere();
+        let of_others = elsewhere.shares.iter().filter(|(other, _)| **other != share);
+        let elsewhere = elsewhere.queries.saturating_sub(of_others.map(|(_, other)| other.waiting).sum());
+        Concurrency {
+            queries: self.capacity.running() + self.here(share).waiting + elsewhere,
+            cores: self.cores,
+        }
     }
 
-    fn concurrency(&self) -> Concurrency {
-        let elsewhere: usize = self.others.values().map(|(_, report)| report.queries).sum();
-        Concurrency { queries: self.queries() + elsewhere, cores: self.cores }
-    }
-
-    fn window(&self, workers: usize) -> Window {
+    fn window(&self, share: ShareId) -> Window {
         // In proportion to their queries, so that clients wait as long on one coordinator as on another.
+        let (here, (running, waiting)) = (self.here(share), self.running_and_waiting(share));
         let own_part =
-            ((self.queries() + 1) as f64 / (self.concurrency().queries + 1) as f64).max(OWN_PART_MIN);
+            ((here.running + here.waiting + 1) as f64 / (running + waiting + 1) as f64).max(OWN_PART_MIN);
         let queue_us = self.limits.workers_queue.as_micros() as f64 * self.cores;
-        let batches_us = workers as f64 * INSTANCES_FOR_EACH_WORKER_MIN * f64::from(FIXED_COST_US);
+        let batches_us = self.workers as f64 * INSTANCES_FOR_EACH_WORKER_MIN * f64::from(FIXED_COST_US);
+        let full_us = (queue_us.max(batches_us) * own_part) as u64;
         Window {
-            full_us: (queue_us.max(batches_us) * own_part) as u64,
+            full_us,
             calm_us: (queue_us / 2.0 * own_part) as u64,
+            overdue_us: self.capacity.has_rival(share).then_some(full_us.saturating_mul(OVERDUE_WINDOWS)),
         }
     }
 
@@ -297,36 +371,52 @@ impl AdmissionQueue {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
+    use berth_types::{FairQueue, ShareLimits};
 
     use super::*;
+    use crate::tuning::shares::of_cores;
 
     #[test]
     fn a_dashboard_that_costs_far_more_than_the_rest_can_still_meet_the_goal() {
-        let mut queue = AdmissionQueue::new(AdmissionLimits::default());
+        let mut queue = AdmissionQueue::new(AdmissionLimits::default(), Incarnation(0));
         queue.tick(Duration::ZERO, 8.0, 4);
         let mut slack_ms = |ticket, cost_us| {
             let estimate = Estimate { least_us: cost_us, likely_us: cost_us, scans: true };
-            queue.arrive(Duration::ZERO, ticket, "", estimate).0.deadline.as_millis()
+            queue.arrive(Duration::ZERO, ticket, Share::of_role(""), estimate).0.deadline.as_millis()
         };
         (0..150).for_each(|ticket| _ = slack_ms(ticket, 10_000));
         assert_eq!([slack_ms(150, 400_000), slack_ms(151, 4_000_000)], [500, 10_000]);
     }
 
+    #[test]
+    fn a_query_that_outruns_its_estimate_is_demoted() {
+        let (mut queue, now) =
+            (AdmissionQueue::new(AdmissionLimits::default(), Incarnation(0)), Duration::ZERO);
+        queue.tick(now, 8.0, 4);
+        let estimate = Estimate { least_us: 5_000, likely_us: 5_000, scans: true };
+        let (mut priority, _) = queue.arrive(now, 0, Share::of_role(""), estimate);
+        let after = [4_000, 96_000, 5_000_000].map(|cpu_us| {
+            queue.charge(0, cpu_us, &mut priority);
+            (queue.occupancy().in_flight_us, priority.is_background)
+        });
+        assert_eq!(after, [(5_000, false), (100_000, false), (1_000_000, true)]);
+    }
+
     /// The answers of 60 clients of a group of weight 4 and of 60 others, each on the coordinator that `home` names.
-    /// Three cores take the query with the earliest deadline. `error_us` is that of a client's estimate at some step.
+    /// Three cores take queries as a worker does. `error_us` is that of a client's estimate at some step.
     fn shares(
         cost: Duration,
         work_in_flight: Duration,
         home: fn(Ticket) -> usize,
         error_us: fn(Ticket, u32) -> u64,
     ) -> f64 {
-        let group =
-            ResourceGroup { name: "a".into(), users: vec!["a".into()], weight: 4.try_into().unwrap() };
-        let limits = AdmissionLimits { groups: vec![group], work_in_flight, ..AdmissionLimits::default() };
-        let mut queues = [(); 2].map(|()| AdmissionQueue::new(limits.clone()));
+        let shares =
+            [Share::of_group("a", ShareLimits { weight: 4, ..ShareLimits::DEFAULT }), Share::of_role("b")];
+        let limits = AdmissionLimits { work_in_flight, ..AdmissionLimits::default() };
+        let mut queues = [0, 1].map(|at| AdmissionQueue::new(limits.clone(), Incarnation(at)));
         let (mut idle, mut answers) = (Vec::from_iter(0..120), [0.0; 2]);
-        let (mut priorities, mut on_workers, mut verdicts) = (BTreeMap::new(), BTreeSet::new(), Vec::new());
+        let (mut priorities, mut on_workers, mut verdicts) =
+            (BTreeMap::new(), FairQueue::new(of_cores(3)), Vec::new());
         for step in 0..3000 {
             let now = cost / 3 * step;
             for at in 0..2 {
@@ -338,15 +428,18 @@ mod tests {
                 let cost_us = cost.as_micros() as u64 + error_us(client, step);
                 let estimate = Estimate { least_us: cost_us, likely_us: cost_us, scans: true };
                 let (priority, more) =
-                    queues[home(client)].arrive(now, client, ["a", "b"][client as usize % 2], estimate);
+                    queues[home(client)].arrive(now, client, shares[client as usize % 2], estimate);
                 priorities.insert(client, priority);
                 verdicts.extend(more);
             }
             for (client, verdict) in verdicts.drain(..) {
                 verdict.unwrap();
-                on_workers.insert((queues[home(client)].admitted(now, priorities[&client]).deadline, client));
+                let Priority { deadline, share, .. } =
+                    queues[home(client)].admitted(now, priorities[&client]);
+                on_workers.push(share, (deadline, client), client);
             }
-            if let Some((_, client)) = on_workers.pop_first() {
+            if let Some((share, client)) = on_workers.pop() {
+                on_workers.charge(share, cost.as_micros() as u64);
                 verdicts.extend(queues[home(client)].leave(now, client));
                 answers[client as usize % 2] += 1.0;
                 idle.push(client);

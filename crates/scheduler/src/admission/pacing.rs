@@ -5,8 +5,10 @@
 //! fits in a *window*, much as TCP sends. With a window of 100 ms, queries of 25 ms go five at once (the fifth
 //! finds the window just full), and one more goes whenever 25 ms of work has finished.
 //!
-//! Invariant: the pacer refuses nothing, and keeps no query for more than `overdue_max` past its deadline. A wrong
-//! estimate therefore costs a bounded delay.
+//! Each share has a pacer of its own, so none waits here behind another.
+//!
+//! Invariant: the pacer refuses nothing, and keeps no query for more than `overdue_max` past its deadline, or
+//! `held_max` beside other shares. A wrong estimate therefore costs a bounded delay.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,8 +19,10 @@ use crate::tuning::admission::{COUNTS_FOR, QUERIES_AT_ONCE_MIN, SOON};
 #[derive(Debug, Clone, Copy)]
 pub struct PacerLimits {
     pub waiting_max: usize,
-    /// No query waits for longer than this after its deadline.
+    /// This long after its deadline, a query is overdue.
     pub overdue_max: Duration,
+    /// No query waits for longer than this after its deadline.
+    pub held_max: Duration,
 }
 
 /// The work that this coordinator may have queueing on the workers, for a query to go.
@@ -27,6 +31,8 @@ pub struct Window {
     pub full_us: u64,
     /// The smaller window, for a query whose deadline is far off.
     pub calm_us: u64,
+    /// The larger one, for a query that is overdue. None is without limit.
+    pub overdue_us: Option<u64>,
 }
 
 /// Each method returns the queries that may go on.
@@ -53,6 +59,14 @@ impl Pacer {
             released: BTreeMap::new(),
             unfinished_us: 0,
         }
+    }
+
+    pub fn set_limits(&mut self, limits: PacerLimits) {
+        self.limits = limits;
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.waiting.len()
     }
 
     /// `cost_us` is the work that later queries would have to wait behind.
@@ -90,6 +104,8 @@ impl Pacer {
         let window_us = if deadline <= now + SOON { self.window.full_us } else { self.window.calm_us };
         self.unfinished_us <= window_us
             || now >= deadline + self.limits.overdue_max
+                && self.window.overdue_us.is_none_or(|window_us| self.unfinished_us <= window_us)
+            || now >= deadline + self.limits.held_max
             || self.waiting.len() > self.limits.waiting_max
     }
 
@@ -115,11 +131,12 @@ mod tests {
     const NOW: Duration = Duration::ZERO;
     const OVERDUE_MAX: Duration = Duration::from_millis(100);
 
-    const WINDOW: Window = Window { full_us: 400, calm_us: 250 };
+    const WINDOW: Window = Window { full_us: 400, calm_us: 250, overdue_us: None };
 
     /// Queries 0 to 4 have filled its window.
     fn full() -> Pacer {
-        let mut pacer = Pacer::new(PacerLimits { waiting_max: 3, overdue_max: OVERDUE_MAX });
+        let mut pacer =
+            Pacer::new(PacerLimits { waiting_max: 3, overdue_max: OVERDUE_MAX, held_max: 2 * OVERDUE_MAX });
         pacer.tick(NOW, WINDOW);
         for ticket in 0..5 {
             assert_eq!(pacer.arrive(NOW, ticket, NOW, 1_000_000), [ticket]);
@@ -151,6 +168,14 @@ mod tests {
         assert_eq!(pacer.tick(OVERDUE_MAX, WINDOW), [10]);
         hold(&mut pacer, 13, 3);
         assert_eq!(pacer.arrive(NOW, 14, Duration::from_secs(4), 100), [11]);
+    }
+
+    #[test]
+    fn beside_other_shares_overdue_queries_have_a_window_too() {
+        let (mut pacer, window) = (full(), Window { overdue_us: Some(500), ..WINDOW });
+        (10..13).for_each(|ticket| hold(&mut pacer, ticket, 0));
+        assert_eq!(pacer.tick(OVERDUE_MAX, window), [10]);
+        assert_eq!(pacer.tick(2 * OVERDUE_MAX, window), [11, 12]);
     }
 
     #[test]

@@ -1,0 +1,108 @@
+//! Which share a query counts against: that of its resource group, or else its role's own.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use berth_catalog::{Access, Edit};
+use berth_scheduler::admission::{Estimate, ResourceGroup, Ticket};
+use berth_sql::functions::text::quoting::identifier;
+use berth_types::{DEFAULT_GROUP, Result, Share, ShareLimits};
+
+use crate::admission::Permit;
+use crate::{Coordinator, Request};
+
+/// A row of `system.resource_groups`.
+pub(crate) struct GroupRow {
+    pub name: String,
+    pub limits: ShareLimits,
+    pub running: usize,
+    pub waiting: usize,
+}
+
+impl Coordinator {
+    pub fn resource_group_of(&self, user: &str) -> Option<Arc<str>> {
+        self.group_name(&self.catalog.cached().access, user).map(Arc::from)
+    }
+
+    /// Fails unless a session could choose it.
+    pub fn check_resource_group(&self, name: &str, edits: &[Edit]) -> Result<()> {
+        match name {
+            DEFAULT_GROUP => Ok(()),
+            _ => self.group_share(&self.catalog.cached().as_edited(edits)?.access, name).map(drop),
+        }
+    }
+
+    /// Waits for admission.
+    pub(crate) async fn enter(
+        &self,
+        ticket: Ticket,
+        request: &Request,
+        estimate: Estimate,
+    ) -> Result<Permit> {
+        let access = self.catalog.cached().access.clone();
+        let group = self.group_for(&access, request);
+        // A pool's `SELECT 1` must not wait for its group's jobs.
+        let group = group.filter(|(_, share)| share.limits.concurrency.is_none() || !estimate.is_trivial());
+        let share = group.unwrap_or_else(|| (DEFAULT_GROUP, Share::of_role(&request.user)));
+        self.admission.enter(ticket, share, estimate).await
+    }
+
+    /// For a session that has set none. A group's own wait comes on top, or a long one could never be used.
+    pub(crate) fn default_timeout(&self, request: &Request) -> Duration {
+        let wait = self.group_for(&self.catalog.cached().access, request).and_then(|(_, it)| it.limits.wait);
+        match self.limits.statement_timeout {
+            Duration::ZERO => Duration::ZERO,
+            timeout => timeout + wait.unwrap_or_default(),
+        }
+    }
+
+    pub(crate) fn group_rows(&self, access: &Access) -> Vec<GroupRow> {
+        let of_settings =
+            self.limits.admission.groups.iter().map(|group| (group.name.as_str(), share_of(group)));
+        let row = |(name, Share { id, limits }): (&str, Share)| {
+            let (running, waiting) = self.admission.running_and_waiting(id);
+            GroupRow { name: name.to_owned(), limits, running, waiting }
+        };
+        let of_settings = of_settings.filter(|(name, _)| !access.resource_groups.contains_key(*name));
+        access.group_shares().chain(of_settings).map(row).collect()
+    }
+
+    fn group_for<'a>(&'a self, access: &'a Access, request: &'a Request) -> Option<(&'a str, Share)> {
+        let name =
+            request.settings.resource_group.as_deref().or_else(|| self.group_name(access, &request.user))?;
+        Some((name, self.group_share(access, name).ok()?))
+    }
+
+    fn group_name<'a>(&'a self, access: &'a Access, user: &str) -> Option<&'a str> {
+        let has_user = |group: &&ResourceGroup| group.users.iter().any(|member| member == user);
+        access
+            .resource_group_of(user)
+            .or_else(|| Some(&self.limits.admission.groups.iter().find(has_user)?.name))
+    }
+
+    fn group_share(&self, access: &Access, name: &str) -> Result<Share> {
+        let of_settings = || self.limits.admission.groups.iter().find(|group| group.name == name);
+        access.group_share(name).or_else(|missing| of_settings().map(share_of).ok_or(missing))
+    }
+}
+
+fn share_of(group: &ResourceGroup) -> Share {
+    Share::of_group(&group.name, ShareLimits { weight: group.weight.get(), ..ShareLimits::DEFAULT })
+}
+
+impl GroupRow {
+    pub fn sql(&self) -> String {
+        let options = self.limits.each().map(|limit| limit.to_string()).join(", ");
+        format!("CREATE RESOURCE GROUP {} WITH ({options})", identifier(&self.name))
+    }
+}
+
+pub(crate) fn role_setting_sql(role: &str, name: &str, value: &str) -> String {
+    let value = match name {
+        // It is kept as a list of quoted names.
+        "search_path" if value != "\"\"" => value.to_owned(),
+        "search_path" => "''".to_owned(),
+        _ => format!("'{}'", value.replace('\'', "''")),
+    };
+    format!("ALTER ROLE {} SET {name} TO {value}", identifier(role))
+}
