@@ -52,7 +52,9 @@ def _column(rng, name, sql_type, count, formulas):
     formula = formulas[COLUMNS[name]]
     if sql_type == "SMALLINT":
         distinct, formula = min(distinct, 30_000), "{}"
-    number = rng.choice([f"((n * {rng.randrange(1000, PRIME)} % {PRIME}) % {distinct})", f"(n * {distinct} / {count})"])
+    number = rng.choice(
+        [f"((n::BIGINT * {rng.randrange(1000, PRIME)} % {PRIME}) % {distinct})", f"(n::BIGINT * {distinct} / {count})"]
+    )
     # The last two come only in late batches.
     null = rng.choice(["false", "false", "n % 11 = 3", "n % 2 = 0", f"n = {count - 2}", f"n > {count * 3 // 4}"])
     return f"CASE WHEN {null} THEN NULL ELSE {formula.format(number)} END"

@@ -179,7 +179,7 @@ fn filtered(rows: RecordBatch, runtime_filter: &RuntimeFilter, is_exact: &mut bo
                 test.passes(text.as_bytes())
             })
         }
-        Test::Among(set) => BooleanArray::from_unary(&keys(), set.tester()),
+        Test::Among(set) => BooleanArray::from_unary(&keys(), |key| set.holds(key)),
         Test::Between(range) => BooleanArray::from_unary(&keys(), |key| range.contains(&key)),
         Test::IsNull => arrow::compute::is_null(rows.column(runtime_filter.column)).unwrap(),
         Test::IsNotNull => arrow::compute::is_not_null(rows.column(runtime_filter.column)).unwrap(),
