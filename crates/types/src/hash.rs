@@ -17,6 +17,7 @@ const NULL: u64 = 0x6e75_6c6c_6e75_6c6c;
 const NOT_A_NUMBER: u64 = 0x7ff8_0000_0000_0000;
 
 /// The finaliser of SplitMix64.
+#[inline]
 pub fn mix(value: u64) -> u64 {
     let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
     let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
@@ -40,11 +41,13 @@ pub fn rows(columns: &[ArrayRef], rows: usize) -> Result<Vec<u64>> {
     Ok(hashes)
 }
 
+#[inline]
 pub fn bucket(hash: u64, buckets: u32) -> Bucket {
     (((hash >> 32) * u64::from(buckets)) >> 32) as u32
 }
 
 /// Mixed again, or the rows of one bucket would all fall into a few partitions.
+#[inline]
 pub fn partition(hash: u64) -> Partition {
     bucket(mix(hash), HASH_PARTITIONS)
 }
@@ -58,7 +61,10 @@ pub fn skew_split(hash: u64, of: u16) -> u16 {
 pub fn bytes(bytes: &[u8]) -> u64 {
     let (words, rest) = bytes.as_chunks();
     let hash = words.iter().fold(bytes.len() as u64, |hash, word| mix(hash ^ u64::from_le_bytes(*word)));
-    let last = rest.iter().rev().fold(0, |word, byte| word << 8 | u64::from(*byte));
+    let last = match bytes.last_chunk() {
+        Some(eight) => u64::from_le_bytes(*eight).wrapping_shr(64 - 8 * rest.len() as u32),
+        None => rest.iter().rev().fold(0, |word, byte| word << 8 | u64::from(*byte)),
+    };
     if rest.is_empty() { hash } else { mix(hash ^ last) }
 }
 
@@ -66,7 +72,12 @@ fn add_column(column: &ArrayRef, hashes: &mut [u64]) -> Result<()> {
     macro_rules! each {
         ($kind:ty, $word:expr) => {{
             let values = column.as_primitive::<$kind>().values();
-            add_words(column, hashes, |row| $word(values[row]))
+            match column.null_count() {
+                0 => berth_columns::simd!(for (hash, value) in hashes.iter_mut().zip(&values[..]) {
+                    *hash = mix(*hash ^ $word(*value));
+                }),
+                _ => add_words(column, hashes, |row| $word(values[row])),
+            }
         }};
     }
     match column.data_type() {
@@ -179,7 +190,17 @@ fn float(value: f64) -> u64 {
 }
 
 /// Trailing zeros go first, so that 1.50, 1.5 and the float 1.5 all meet.
-fn decimal(mut unscaled: i128, mut scale: i8) -> u64 {
+fn decimal(unscaled: i128, scale: i8) -> u64 {
+    // A float holds both numbers, so their quotient is the same whatever zeros they end in.
+    if unscaled.unsigned_abs() >= 1 << 52 || !(0..=15).contains(&scale) {
+        return any_decimal(unscaled, scale);
+    }
+    let (units, power) = (unscaled as i64, 10i64.pow(scale as u32));
+    let value = units as f64 / power as f64;
+    if value as i64 * power == units { value as i64 as u64 } else { value.to_bits() }
+}
+
+fn any_decimal(mut unscaled: i128, mut scale: i8) -> u64 {
     while scale > 0 && unscaled % 10 == 0 {
         unscaled /= 10;
         scale -= 1;
@@ -219,6 +240,22 @@ mod tests {
 
     fn decimals(values: Vec<i128>, scale: i8) -> Decimal128Array {
         Decimal128Array::from(values).with_precision_and_scale(20, scale).unwrap()
+    }
+
+    #[test]
+    fn the_quick_ways_give_the_same_bits() {
+        for drawn in (0..200_000).map(mix) {
+            let units = (mix(drawn) as i64 >> (drawn % 64)) as i128 * 10i128.pow((drawn >> 8) as u32 % 16);
+            let (units, scale) = (units + i128::from((drawn >> 16) % 3) - 1, ((drawn >> 24) % 19) as i8 - 1);
+            assert_eq!(decimal(units, scale), any_decimal(units, scale), "{units} at {scale}");
+        }
+        for text in (0..40).map(|length| Vec::from_iter((0..length).map(|at| mix(at) as u8))) {
+            let word = |own: &[u8]| own.iter().rev().fold(0, |word, byte| word << 8 | u64::from(*byte));
+            assert_eq!(
+                bytes(&text),
+                text.chunks(8).fold(text.len() as u64, |hash, own| mix(hash ^ word(own)))
+            );
+        }
     }
 
     #[test]

@@ -17,6 +17,9 @@ use crate::{Bucket, fingerprint, hash};
 const BITS_FOR_EACH_KEY: u64 = 32;
 /// A larger set would not stay in a core's cache.
 const BITS_MAX: u64 = 1 << 23;
+/// A set that lets no other key through is worth more room.
+const EXACT_BITS_MAX: u64 = 1 << 21;
+const EXACT_BITS_FOR_EACH_KEY_MAX: u64 = 4096;
 const LISTED_KEYS_MAX: usize = 2048;
 
 /// Rows whose value in `column` fails `test` are of no use, and an input may leave them out.
@@ -232,7 +235,9 @@ impl KeySet {
         let (least, greatest) =
             keys.iter().fold((first, first), |(least, greatest), &key| (least.min(key), greatest.max(key)));
         let span = greatest.abs_diff(least);
-        let bits = span.saturating_add(1).min(keys.len() as u64 * BITS_FOR_EACH_KEY).clamp(64, BITS_MAX);
+        let can_be_exact = span < EXACT_BITS_MAX.min(keys.len() as u64 * EXACT_BITS_FOR_EACH_KEY_MAX);
+        let afforded = if can_be_exact { EXACT_BITS_MAX } else { keys.len() as u64 * BITS_FOR_EACH_KEY };
+        let bits = span.saturating_add(1).min(afforded).clamp(64, BITS_MAX);
         let listed = (keys.len() <= LISTED_KEYS_MAX).then(|| keys.into());
         let mut set = KeySet {
             least,
@@ -293,8 +298,9 @@ impl KeySet {
         let (least, span, words, place) = (self.least, self.span, &*self.words, self.placer());
         move |key| {
             let offset = key.wrapping_sub(least) as u64;
-            let (word, bit) = place(offset);
-            (offset <= span) & (words[word] >> bit & 1 == 1)
+            // A check of each index would keep the loop from being vectorised.
+            let ((word, bit), last) = (place(offset), words.len().checked_sub(1).expect("it has words"));
+            (offset <= span) & (words[word.min(last)] >> bit & 1 == 1)
         }
     }
 
