@@ -24,14 +24,17 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, RecordBatch, Scalar};
 use arrow::compute::kernels::cmp::{gt_eq, lt_eq};
-use arrow::compute::{concat_batches, filter_record_batch, is_null, or_kleene, take_record_batch};
+use arrow::compute::{concat_batches, is_null, or_kleene, take_record_batch};
 use arrow::datatypes::SchemaRef;
+use berth_columns::{Chunk, Column, Grain};
 use berth_types::{Cutoff, RuntimeFilter, Test};
+use datafusion::common::utils::normalize_float_zero;
 use datafusion::error::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use self::merge::Merge;
 use self::order::{Order, key_column};
+use super::narrow::truths_of;
 use super::streams::{BATCH_ROWS, Output, generate};
 use super::{BatchStream, Operator, Run, buffered_bytes, compacted};
 use crate::bounds::expansion::portions;
@@ -99,13 +102,21 @@ impl Sort {
         let runtime_filter = cutoff
             .clone()
             .map(|cutoff| RuntimeFilter { column: self.order.keys[0].column, test: Test::Cutoff(cutoff) });
-        let (mut input, mut share) =
-            (self.input.clone().start(run, Vec::from_iter(runtime_filter)), run.share());
+        // A top N drops most rows before their other columns are widened.
+        let mut input = match runtime_filter {
+            Some(filter) => self.input.clone().start_chunks(
+                run,
+                vec![filter],
+                vec![Grain::Exact; self.schema().fields().len()],
+            ),
+            None => self.input.clone().start(run, Vec::new()).map_ok(Chunk::from).boxed(),
+        };
+        let mut share = run.share();
         let (mut unsorted, mut runs, mut spilled, mut to_beat) =
             (Buffer::default(), Buffer::default(), Vec::new(), None);
         while let Some(rows) = input.try_next().await? {
-            unsorted
-                .push(&to_beat.as_ref().map_or(Ok(rows.clone()), |last| self.no_later_than(last, &rows))?)?;
+            let Some(rows) = self.no_later_than(to_beat.as_ref(), rows)? else { continue };
+            unsorted.push(&rows.to_batch(self.schema())?)?;
             if let Some(cutoff) = cutoff.as_ref().filter(|_| unsorted.rows / 2 >= self.fetch) {
                 let best = self.sorted(&mut unsorted)?;
                 to_beat = self.last_key(&best, cutoff)?;
@@ -224,14 +235,15 @@ impl Sort {
         Ok(Some(Scalar::new(key)))
     }
 
-    fn no_later_than(&self, last: &Scalar<ArrayRef>, rows: &RecordBatch) -> Result<RecordBatch> {
-        let first @ SortKey { descending, nulls_first, .. } = self.order.keys[0];
-        let keys = &key_column(rows, &first);
+    fn no_later_than(&self, last: Option<&Scalar<ArrayRef>>, rows: Chunk) -> Result<Option<Chunk>> {
+        let Some(last) = last else { return Ok(Some(rows)) };
+        let SortKey { column, descending, nulls_first } = self.order.keys[0];
+        let keys = &normalize_float_zero(&rows.columns[column].to_arrow());
         let mut wanted = if descending { gt_eq(keys, last)? } else { lt_eq(keys, last)? };
         if nulls_first && keys.null_count() > 0 {
             wanted = or_kleene(&wanted, &is_null(keys)?)?;
         }
-        Ok(filter_record_batch(rows, &wanted)?)
+        Ok(rows.filter(&truths_of(&Column::Plain(Arc::new(wanted)))?)?)
     }
 }
 
