@@ -66,6 +66,7 @@ impl MemoKey {
         let instants = || column.as_primitive::<TimestampMicrosecondType>().values().iter();
         let numbered = match (self, column.as_primitive_opt::<Date32Type>()) {
             (MemoKey::Value, Some(days)) => number(column, days.values().iter().map(|day| i64::from(*day))),
+            (MemoKey::Value, None) if looks_unique(column, &field)? => None,
             (MemoKey::Value, None) => {
                 let (mut groups, mut numbers) = (Groups::new(std::slice::from_ref(&field))?, Vec::new());
                 groups.number(std::slice::from_ref(column), &mut numbers)?;
@@ -89,6 +90,20 @@ impl MemoKey {
         }
         Ok(Some(repeated))
     }
+}
+
+/// Whether no value comes twice in some short runs from all over it.
+fn looks_unique(column: &ArrayRef, field: &Arc<Field>) -> Result<bool> {
+    const RUNS: u32 = 32;
+    const RUN_ROWS: u32 = 8;
+    let stride @ 32.. = column.len() as u32 / RUNS else { return Ok(false) };
+    let starts =
+        (0..RUNS).map(|run| run * stride + berth_types::hash::mix(run.into()) as u32 % (stride - RUN_ROWS));
+    let sample =
+        take(column, &UInt32Array::from_iter_values(starts.flat_map(|start| start..start + RUN_ROWS)), None)?;
+    let mut groups = Groups::new(std::slice::from_ref(field))?;
+    groups.number(&[sample], &mut Vec::new())?;
+    Ok(groups.count() as u32 == RUNS * RUN_ROWS)
 }
 
 /// One value of `column` for each of its rows' `periods` and for NULL, and each row's position among those.

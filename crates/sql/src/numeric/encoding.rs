@@ -91,17 +91,14 @@ impl Small {
         Some(Small { units: i128::from_le_bytes(all), scale })
     }
 
-    #[inline]
     pub fn encode(self, out: &mut Vec<u8>) {
-        if self.fits_view() {
-            return out.extend(&self.view().to_le_bytes()[4..]);
-        }
-        out.extend_from_slice(&[LONG, self.scale, 0]);
-        out.extend_from_slice(&self.units.to_le_bytes());
+        Wide::from(self).encode(out)
     }
 }
 
 impl Wide {
+    pub const BYTES_MAX: usize = 3 + size_of::<i256>();
+
     /// `None` for a key, and for a number that is too long.
     #[inline(always)]
     pub fn decode(bytes: &[u8]) -> Option<Wide> {
@@ -114,28 +111,28 @@ impl Wide {
         Some(Wide { units: i256::from_parts(u128::from_le_bytes(*low), high), scale })
     }
 
-    #[inline(always)]
     pub fn encode(self, out: &mut Vec<u8>) {
-        if let Some(small) = self.small() {
-            return small.encode(out);
+        let mut room = [0; Wide::BYTES_MAX];
+        match self.view(&mut room, 0) {
+            (view, 0) => out.extend(&view.to_le_bytes()[4..]),
+            (_, used) => out.extend(&room[..used]),
         }
-        let high = self.units.to_parts().1;
-        let spare_bytes = ((high ^ high >> 127).leading_zeros() - 1) / 8;
-        out.extend_from_slice(&[LONG, self.scale, 0]);
-        out.extend_from_slice(&self.units.to_le_bytes());
-        out.truncate(out.len() - spare_bytes as usize);
     }
 
-    /// Arrow's view of it, with any bytes that it needs added to the first buffer.
+    /// Arrow's view of it, and how much it has used of `room`, which lies at `start` in the first buffer.
     #[inline(always)]
-    pub fn view(self, buffer: &mut Vec<u8>) -> u128 {
-        if let Some(small) = self.small().filter(|small| small.fits_view()) {
-            return small.view();
-        }
-        let start = buffer.len();
-        self.encode(buffer);
-        let prefix = u32::from_le_bytes([LONG, self.scale, 0, self.units.as_i128() as u8]);
-        (start as u128) << 96 | u128::from(prefix) << 32 | (buffer.len() - start) as u128
+    pub fn view(self, room: &mut [u8; Wide::BYTES_MAX], start: usize) -> (u128, usize) {
+        let (low, high) = self.units.to_parts();
+        let used = match self.small() {
+            Some(small) if small.fits_view() => return (small.view(), 0),
+            Some(_) => Wide::BYTES_MAX - size_of::<i128>(),
+            None => Wide::BYTES_MAX - ((high ^ high >> 127).leading_zeros() as usize - 1) / 8,
+        };
+        let prefix = [LONG, self.scale, 0, low as u8];
+        room[..4].copy_from_slice(&prefix);
+        room[3..19].copy_from_slice(&low.to_le_bytes());
+        room[19..].copy_from_slice(&high.to_le_bytes());
+        ((start as u128) << 96 | u128::from(u32::from_le_bytes(prefix)) << 32 | used as u128, used)
     }
 }
 

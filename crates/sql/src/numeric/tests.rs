@@ -125,7 +125,7 @@ fn wide_numbers_give_the_bytes_that_any_do() {
         let Some(quick) = quick else { return };
         let expected = bytes(general.unwrap().into());
         assert_eq!(bytes(Numeric::Wide(quick)), expected);
-        assert_eq!(quick.view(&mut vec![0; 5]), arrow::array::make_view(&expected, 0, 5));
+        assert_eq!(quick.view(&mut [0; Wide::BYTES_MAX], 5).0, arrow::array::make_view(&expected, 0, 5));
     };
     for (a, x) in &all {
         same(Some(*a), Ok(x.clone()));

@@ -3,9 +3,12 @@
 //! They have names of their own, and no DISTINCT. The planner would take 1.0 and 1.00 for two values, and given their
 //! keys it would lose their scales.
 
+use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, ListArray, make_view};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, ListArray, MAX_INLINE_VIEW_LEN, make_view,
+};
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, Field, FieldRef};
 use berth_types::{Code, NUMERIC, hash, same_bytes, text_hash};
@@ -19,6 +22,7 @@ use datafusion::scalar::ScalarValue;
 use hashbrown::hash_table::{Entry, HashTable};
 
 use super::numerics::Formula;
+use crate::bounds::meter;
 use crate::error::wrap;
 use crate::functions::number::column::{Numerics, slowly};
 use crate::functions::number::numerics::limit_zeros;
@@ -92,50 +96,43 @@ impl AggregateUDFImpl for OfDistinct {
     }
 }
 
-/// The values of all groups in one table. As an [`Accumulator`] it has one group.
+/// The values of all groups in one list. As an [`Accumulator`] it has one group.
 ///
 /// A value is kept without zeros at the end of its fraction, so equal values have equal bytes. All that a result needs
-/// of their scales is the greatest.
-#[derive(Debug)]
+/// of their scales is the greatest. Repeats are dropped now and then, which misses the processor's cache far less than
+/// looking up each value as it comes.
+#[derive(Debug, Clone)]
 struct Sets {
     formula: Formula,
     /// The greatest of each group.
     scales: Vec<u16>,
-    /// The hash and the position of each value.
-    table: HashTable<(u32, u32)>,
     /// Of each value, in the order in which they came.
     groups: Vec<u32>,
     views: Vec<u128>,
     bytes: Vec<u8>,
+    /// How many were left when repeats were last dropped, and whether that was nearly all.
+    distinct: usize,
+    seldom_repeats: bool,
 }
 
 const PIECE_ROWS: usize = 4096;
-const INLINE_BYTES_MAX: u32 = arrow::array::MAX_INLINE_VIEW_LEN;
+/// Beyond twice the distinct values, so many more may be kept if they have seldom repeated.
+const UNCHECKED_VALUES_MAX: usize = 256 << 10;
 
-fn spread(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
+/// Where its bytes are, unless the view holds them.
+fn place(view: u128) -> Option<Range<usize>> {
+    let start = (view >> 96) as usize;
+    (view as u32 > MAX_INLINE_VIEW_LEN).then(|| start..start + view as u32 as usize)
 }
 
-fn long_value(view: u128, bytes: &[u8]) -> &[u8] {
-    &bytes[(view >> 96) as usize..][..view as u32 as usize]
+fn moved(view: u128, start: usize) -> u128 {
+    u128::from(view as u64) | (start as u128) << 96
 }
 
 impl Sets {
     fn new(formula: Formula) -> Sets {
-        let (scales, table, groups, views, bytes) = Default::default();
-        Sets { formula, scales, table, groups, views, bytes }
-    }
-
-    /// A copy that is only good for taking the values out.
-    fn without_table(&self) -> Sets {
-        let (scales, groups) = (self.scales.clone(), self.groups.clone());
-        Sets {
-            scales,
-            groups,
-            views: self.views.clone(),
-            bytes: self.bytes.clone(),
-            ..Sets::new(self.formula)
-        }
+        let (scales, groups, views, bytes) = Default::default();
+        Sets { formula, scales, groups, views, bytes, distinct: 0, seldom_repeats: false }
     }
 
     /// `rows` has the position and the group of each that is to be added.
@@ -150,40 +147,83 @@ impl Sets {
             }
         }
         let trimmed = if has_places { limit_zeros(column, 0)? } else { column.clone() };
-        let (values, seed) = (trimmed.as_binary_view(), hash::seed());
-        let hashed = rows.map(|(row, group)| {
-            let hash = text_hash(values.views()[row], || values.value(row));
-            (row as u32, group as u32, hash::mix(hash ^ seed ^ group as u64) as u32)
-        });
-        // A short loop lets the processor wait for several of the table's lines at once.
-        for (row, group, hash) in Vec::from_iter(hashed) {
-            self.insert(values, row as usize, group, hash);
+        let values = trimmed.as_binary_view();
+        for (row, group) in rows {
+            let mut view = values.views()[row];
+            if place(view).is_some() {
+                view = moved(view, self.bytes.len());
+                self.bytes.extend_from_slice(values.value(row));
+            }
+            self.views.push(view);
+            self.groups.push(group as u32);
         }
-        self.check_size()
+        self.check_size()?;
+        let more = if self.seldom_repeats { (14 * self.distinct).min(UNCHECKED_VALUES_MAX) } else { 0 };
+        if self.views.len() >= PIECE_ROWS.max(2 * self.distinct + more) {
+            self.drop_repeats()
+        } else {
+            Ok(())
+        }
     }
 
-    #[inline(always)]
-    fn insert(&mut self, values: &BinaryViewArray, row: usize, group: u32, hash: u32) {
-        let (Sets { table, groups, views, bytes, .. }, view) = (self, values.views()[row]);
-        let is_inline = view as u32 <= INLINE_BYTES_MAX;
-        let is_same = |&(other, at): &(u32, u32)| {
-            other == hash
-                && groups[at as usize] == group
-                && match views[at as usize] {
-                    kept if is_inline => kept == view,
-                    kept => {
-                        kept as u64 == view as u64 && same_bytes(long_value(kept, bytes), values.value(row))
-                    }
-                }
+    /// Keeps the first of each. They are divided by their hashes, so that one piece's table stays in the cache.
+    fn drop_repeats(&mut self) -> Result<()> {
+        let (Sets { groups, views, bytes, .. }, seed) = (&mut *self, hash::seed());
+        let mut ends = vec![0; views.len().div_ceil(PIECE_ROWS)];
+        let pieces = ends.len() as u32;
+        let hashed = Vec::from_iter(views.iter().zip(&*groups).zip(0..).map(|((view, group), at)| {
+            let hash = text_hash(*view, || &bytes[place(*view).unwrap_or_default()]);
+            let entry = hash::mix(hash ^ seed ^ u64::from(*group)) << 32 | at;
+            ends[hash::bucket(entry, pieces) as usize] += 1;
+            entry
+        }));
+        ends.iter_mut().fold(0, |start, size| start + std::mem::replace(size, start));
+        let mut by_piece = vec![0; hashed.len()];
+        for entry in hashed {
+            let end = &mut ends[hash::bucket(entry, pieces) as usize];
+            (by_piece[*end], *end) = (entry, *end + 1);
+        }
+        let are_same = |a: usize, b: usize| match place(views[a]).zip(place(views[b])) {
+            _ if groups[a] != groups[b] => false,
+            Some((a, b)) => same_bytes(&bytes[a], &bytes[b]),
+            None => views[a] == views[b],
         };
-        if let Entry::Vacant(slot) = table.entry(spread(hash), is_same, |(hash, _)| spread(*hash)) {
-            slot.insert((hash, views.len() as u32));
-            groups.push(group);
-            views.push(if is_inline { view } else { u128::from(view as u64) | (bytes.len() as u128) << 96 });
-            if !is_inline {
-                bytes.extend_from_slice(values.value(row));
+        let hash_of = |entry: &u64| (entry >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let mut table = HashTable::with_capacity(views.len().min(2 * PIECE_ROWS));
+        let (mut repeats, mut start) = (vec![false; views.len()], 0);
+        for end in ends {
+            meter::check()?;
+            table.clear();
+            for entry in &by_piece[std::mem::replace(&mut start, end)..end] {
+                let at = *entry as u32 as usize;
+                let is_same =
+                    |other: &u64| (other ^ entry) >> 32 == 0 && are_same(*other as u32 as usize, at);
+                match table.entry(hash_of(entry), is_same, hash_of) {
+                    Entry::Vacant(slot) => _ = slot.insert(*entry),
+                    Entry::Occupied(_) => repeats[at] = true,
+                }
             }
         }
+        if repeats.contains(&true) {
+            self.remove(&repeats);
+        }
+        (self.distinct, self.seldom_repeats) = (self.views.len(), 8 * self.views.len() > 7 * repeats.len());
+        Ok(())
+    }
+
+    fn remove(&mut self, unwanted: &[bool]) {
+        let (mut count, mut end) = (0, 0);
+        for at in (0..unwanted.len()).filter(|at| !unwanted[*at]) {
+            (self.views[count], self.groups[count]) = (self.views[at], self.groups[at]);
+            if let Some(old) = place(self.views[count]) {
+                self.bytes.copy_within(old.clone(), end);
+                (self.views[count], end) = (moved(self.views[count], end), end + old.len());
+            }
+            count += 1;
+        }
+        self.views.truncate(count);
+        self.groups.truncate(count);
+        self.bytes.truncate(end);
     }
 
     /// Arrow's offsets have 32 bits.
@@ -203,7 +243,7 @@ impl Sets {
             let places @ 1.. = i64::from(std::mem::take(&mut scales[*group as usize])) else { continue };
             let inline = view.to_le_bytes();
             let own =
-                inline[4..].get(..*view as u32 as usize).unwrap_or_else(|| long_value(*view, &self.bytes));
+                place(*view).map_or_else(|| &inline[4..][..*view as u32 as usize], |long| &self.bytes[long]);
             *view = match Small::decode(own).and_then(|value| value.rounded(places, Rounding::Nearest)) {
                 Some(padded) if padded.fits_view() => padded.view(),
                 _ => {
@@ -248,7 +288,7 @@ fn in_pieces(
     let lengths = groups.zip(lists.offsets().lengths());
     let mut groups = lengths.flat_map(|(group, length)| std::iter::repeat_n(group, length));
     for start in (lists.offsets()[0]..lists.offsets()[lists.len()]).step_by(PIECE_ROWS) {
-        crate::bounds::meter::check()?;
+        meter::check()?;
         let groups = Vec::from_iter(groups.by_ref().take(PIECE_ROWS));
         each(lists.values().slice(start as usize, groups.len()), &groups)?;
     }
@@ -277,6 +317,10 @@ impl GroupsAccumulator for Sets {
     }
 
     fn state(&mut self, emit: EmitTo) -> Result<Vec<ArrayRef>> {
+        // Whoever merges states drops repeats anyway.
+        if !self.seldom_repeats {
+            self.drop_repeats()?;
+        }
         Ok(vec![Arc::new(self.take_lists(emit)?)])
     }
 
@@ -292,11 +336,12 @@ impl GroupsAccumulator for Sets {
             GroupsAccumulator::merge_batch(&mut first, &[lists], &Vec::from_iter(0..count), count)?;
             return GroupsAccumulator::evaluate(&mut first, EmitTo::All);
         }
+        self.drop_repeats()?;
         let (count, mut all) = (self.scales.len(), self.formula.groups_accumulator());
         let (views, bytes, groups) = self.take_all()?;
         let values = BinaryViewArray::try_new(views.into(), vec![bytes.into()], None)?;
         for start in (0..=groups.len()).step_by(PIECE_ROWS) {
-            crate::bounds::meter::check()?;
+            meter::check()?;
             let groups = Vec::from_iter(groups[start..].iter().take(PIECE_ROWS).map(|group| *group as usize));
             all.update_batch(&[Arc::new(values.slice(start, groups.len()))], &groups, None, count)?;
         }
@@ -305,7 +350,8 @@ impl GroupsAccumulator for Sets {
 
     fn size(&self) -> usize {
         size_of::<Self>()
-            + self.table.allocation_size()
+            // For dropping repeats.
+            + self.views.len() * 2 * size_of::<u64>()
             + self.scales.capacity() * size_of::<u16>()
             + self.views.capacity() * (size_of::<u128>() + size_of::<u32>())
             + self.bytes.capacity()
@@ -323,11 +369,14 @@ impl Accumulator for Sets {
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        Ok(vec![ScalarValue::List(self.without_table().take_lists(EmitTo::All)?.into())])
+        Ok(vec![ScalarValue::try_from_array(
+            &GroupsAccumulator::state(&mut self.clone(), EmitTo::All)?[0],
+            0,
+        )?])
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        ScalarValue::try_from_array(&GroupsAccumulator::evaluate(&mut self.without_table(), EmitTo::All)?, 0)
+        ScalarValue::try_from_array(&GroupsAccumulator::evaluate(&mut self.clone(), EmitTo::All)?, 0)
     }
 
     fn size(&self) -> usize {
@@ -345,6 +394,20 @@ mod tests {
 
     fn column<'a>(values: impl Iterator<Item = Option<&'a Number>>) -> ArrayRef {
         collect(values.map(|value| Ok(value.map(|value| value.clone().into())))).unwrap()
+    }
+
+    #[test]
+    fn repeats_take_bounded_room_and_count_once() {
+        let (set, count): (&mut dyn Accumulator, i64) =
+            (&mut Sets { scales: vec![0], ..Sets::new(Formula::Sum) }, 9000);
+        let values = Vec::from_iter(
+            (0..count).map(|n| Number::read(&format!("{n}e{}", n % 2 * 40)).unwrap().unwrap()),
+        );
+        let rows = [column(values.iter().map(Some))];
+        (0..200).for_each(|_| set.update_batch(&rows).unwrap());
+        assert!(set.size() < 16 << 20);
+        let sum = values.iter().fold(Number::from(0), |sum, value| sum.plus(value).unwrap());
+        assert_eq!(set.evaluate().unwrap(), crate::numeric::Numeric::from(sum).constant());
     }
 
     #[test]

@@ -18,7 +18,7 @@ use datafusion::scalar::ScalarValue;
 
 use crate::functions::number::arithmetic::Arithmetic;
 use crate::functions::number::column::{Numerics, collect, rows, slowly, variable, with_smalls};
-use crate::numeric::{Number, Numeric, Small, short_ten_to};
+use crate::numeric::{Number, Numeric, Small, Wide, short_ten_to};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Formula {
@@ -120,6 +120,11 @@ trait Fold: Clone + Default + Debug + Send + Sync + 'static {
     /// Adds a value if that is quick, and takes no memory.
     fn add_quickly(&mut self, value: Small) -> bool;
 
+    /// The same for a longer one.
+    fn add_widely(&mut self, _: Wide) -> bool {
+        false
+    }
+
     /// Adds all of a column, or nothing.
     fn add_all_quickly(&mut self, _: &ArrayRef) -> bool {
         false
@@ -156,6 +161,12 @@ impl Fold for Total {
         sum.inspect(|sum| self.units = *sum).is_some()
     }
 
+    #[inline(always)]
+    fn add_widely(&mut self, value: Wide) -> bool {
+        let Some(Numeric::Wide(rest)) = self.rest.as_deref_mut() else { return false };
+        rest.plus(value).inspect(|sum| *rest = *sum).is_some()
+    }
+
     fn add_all_quickly(&mut self, column: &ArrayRef) -> bool {
         let nulls = column.nulls().filter(|nulls| nulls.null_count() > 0);
         let sum_at = |scale, is_mixed| {
@@ -188,10 +199,7 @@ impl Fold for Total {
             Some(sum) => (self.units, self.scale) = (sum.units, sum.scale),
             None => {
                 let rest = self.rest.get_or_insert_with(|| Box::new(Numeric::Small(Small::default())));
-                **rest = match rest.wide().and_then(|rest| rest.plus(own.into())?.plus(value.wide()?)) {
-                    Some(sum) => sum.into(),
-                    None => sum(&sum(rest, &Numeric::Small(own))?, &value)?,
-                };
+                **rest = sum(&sum(rest, &Numeric::Small(own))?, &value)?;
                 self.units = 0;
             }
         }
@@ -304,6 +312,9 @@ impl<F: Fold> Groups<F> {
             let (numerics, nulls) =
                 (Numerics::of(column), column.nulls().filter(|nulls| nulls.null_count() > 0));
             let mut slowly = |fold: &mut F, row| {
+                if numerics.wide(row).is_some_and(|value| fold.add_widely(value)) {
+                    return Ok(());
+                }
                 self.heap_bytes -= fold.bytes();
                 let added = numerics.get(row).map_or(Ok(()), |value| fold.add(value));
                 self.heap_bytes += fold.bytes();

@@ -195,16 +195,25 @@ fn filled_in_widely(
     wide: impl Fn(usize) -> Option<Wide>,
     slow: &dyn Fn(usize, &mut Builder) -> Result<()>,
 ) -> Result<ArrayRef> {
-    let mut rest = Builder::new(0);
-    if views.iter().fold(false, |any, view| any | (*view as u8 == 0)) {
-        let is_missing = |(row, view): &(usize, &mut u128)| {
-            **view == 0 && nulls.as_ref().is_none_or(|it| it.is_valid(*row))
-        };
+    let (mut rest, missing) = (Builder::new(0), views.iter().filter(|view| **view as u8 == 0).count());
+    let is_missing =
+        |(row, view): &(usize, &mut u128)| **view == 0 && nulls.as_ref().is_none_or(|it| it.is_valid(*row));
+    let (mut end, mut needs_slow) = (0, false);
+    if missing > 0 {
+        let mut room = vec![0; (missing * Wide::BYTES_MAX).min(BYTES_MAX)];
         for (row, view) in views.iter_mut().enumerate().filter(is_missing) {
-            *view = match wide(row) {
-                Some(value) if rest.bytes.len() < BYTES_MAX => value.view(&mut rest.bytes),
-                _ => slow(row, &mut rest).map(|()| rest.views.pop().unwrap_or(0))?,
-            };
+            let found =
+                wide(row).zip(room[end..].first_chunk_mut()).map(|(value, room)| value.view(room, end));
+            let (own, used) = found.unwrap_or_default();
+            (*view, end, needs_slow) = (own, end + used, needs_slow | found.is_none());
+        }
+        room.truncate(end);
+        rest.bytes = if 2 * end < room.capacity() { room.clone() } else { room };
+    }
+    if needs_slow {
+        for (row, view) in views.iter_mut().enumerate().filter(is_missing) {
+            slow(row, &mut rest)?;
+            *view = rest.views.pop().unwrap_or(0);
         }
     }
     finished(views, rest.bytes, nulls)
