@@ -1,4 +1,4 @@
-"""The engines that `versus` compares, each with history loaded."""
+"""The engines that `versus` compares, each with a workload loaded."""
 
 import argparse
 import contextlib
@@ -6,6 +6,7 @@ import json
 import re
 import shutil
 import time
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -24,11 +25,6 @@ WORKERS = 4
 AMPLE_CACHE_BYTES = 3 << 30
 # Sealed tails leave the disk once no pin can read them.
 RECLAIM_S = 30
-ORDERS_LAYOUT = "PARTITION BY toYYYYMM(placed_at) ORDER BY (merchant_id, placed_at)"
-ORDERS_INDEXES = [
-    "INDEX by_uuid order_uuid TYPE bloom_filter(0.001) GRANULARITY 1",
-    "INDEX by_time placed_at TYPE minmax GRANULARITY 1",
-]
 
 
 @dataclass
@@ -40,14 +36,17 @@ class Side:
     cpu_s: Callable[[], float] = time.process_time
 
 
-class History:
+class Workload(ABC):
     """The generated rows and queries, and each engine's loaded copy, under one folder."""
 
-    def __init__(self, folder: Path, scale: float, seed: int) -> None:
-        buckets = WORKERS * setups.HISTORY_BUCKETS_A_WORKER
-        self.flags = ["--workload", "history", "--scale", scale, "--seed", seed, "--buckets", buckets]
-        self.folder = folder / f"scale-{scale:g}-seed-{seed}"
-        self.rows = clones.once(self.folder / "rows", lambda rows: berth_bench("generate", *self.flags, "--dir", rows))
+    # The wide table, and how ClickHouse keeps it.
+    fact: str
+    clickhouse_layout: str
+    clickhouse_indexes: tuple[str, ...]
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.rows = clones.once(folder / "rows", self.generate)
         workload = json.loads((self.rows / "workload.json").read_text())
         self.shapes: list[dict[str, Any]] = workload["queries"]
         self.tables: dict[str, dict[str, str]] = {
@@ -55,15 +54,20 @@ class History:
             for table in workload["tables"]
         }
 
+    @abstractmethod
+    def generate(self, folder: Path) -> None:
+        """Writes workload.json, and a folder of Parquet files for each table."""
+
+    @abstractmethod
+    def fill(self, cluster: Cluster, binary: Path) -> None:
+        """Creates the tables and loads them."""
+
     def files(self, table: str) -> Path:
         return self.rows / table / "*.parquet"
 
     def load_berth(self, folder: Path, binary: Path) -> None:
         with programs.running(folder, "--workers", WORKERS, "--worker-set=cache=1GiB", binary=binary) as cluster:
-            berth_bench("create", "--cluster", folder, *self.flags, "--partitioned", "--indexed")
-            berth_bench("load", "--cluster", folder, *self.flags, "--streams", 4)
-            feed = self.rows / "orders/feed.parquet"
-            berth("load", "--url", cluster.coordinators[0].url, "--table", "orders", feed, binary=binary)
+            self.fill(cluster, binary)
             setups.settle(cluster)
             time.sleep(RECLAIM_S)
             setups.settle(cluster)
@@ -71,6 +75,29 @@ class History:
             query = berth_session(cluster)
             scanned = {it["name"]: [rows_scanned(query, sql) for sql in it["variants"]] for it in self.shapes}
             (folder / "loaded.json").write_text(json.dumps({"bytes": setups.stored_bytes(cluster), "rows": scanned}))
+
+
+class History(Workload):
+    fact = "orders"
+    clickhouse_layout = "PARTITION BY toYYYYMM(placed_at) ORDER BY (merchant_id, placed_at)"
+    clickhouse_indexes = (
+        "INDEX by_uuid order_uuid TYPE bloom_filter(0.001) GRANULARITY 1",
+        "INDEX by_time placed_at TYPE minmax GRANULARITY 1",
+    )
+
+    def __init__(self, folder: Path, scale: float, seed: int) -> None:
+        buckets = WORKERS * setups.HISTORY_BUCKETS_A_WORKER
+        self.flags = ["--workload", "history", "--scale", scale, "--seed", seed, "--buckets", buckets]
+        super().__init__(folder / f"scale-{scale:g}-seed-{seed}")
+
+    def generate(self, folder: Path) -> None:
+        berth_bench("generate", *self.flags, "--dir", folder)
+
+    def fill(self, cluster: Cluster, binary: Path) -> None:
+        berth_bench("create", "--cluster", cluster.dir, *self.flags, "--partitioned", "--indexed")
+        berth_bench("load", "--cluster", cluster.dir, *self.flags, "--streams", 4)
+        feed = self.rows / "orders/feed.parquet"
+        berth("load", "--url", cluster.coordinators[0].url, "--table", "orders", feed, binary=binary)
 
 
 def rows_scanned(query: Session, sql: str) -> int:
@@ -107,17 +134,27 @@ def stop_berth(folder: Path, binary: Path) -> None:
     shutil.rmtree(folder, ignore_errors=True)
 
 
+def for_clickhouse(sql: str) -> str:
+    sql = re.sub(r"percentile_cont(\S+) WITHIN GROUP \(ORDER BY ", r"quantileExactInclusive\1(", sql)
+    # It would take an amount of money for a float, and convert the column to match.
+    return re.sub(r">= (\d+\.\d\d)\b", r">= toDecimal64('\1', 2)", sql)
+
+
+def duckdb_session(db: duckdb.DuckDBPyConnection) -> Session:
+    return lambda sql: [[None if cell is None else str(cell) for cell in row] for row in db.execute(sql).fetchall()]
+
+
 @contextlib.contextmanager
-def on_clickhouse(history: History, scratch: Path, cores: int) -> Iterator[list[Side]]:
+def on_clickhouse(history: Workload, scratch: Path, cores: int) -> Iterator[list[Side]]:
     def load(folder: Path) -> None:
         with contextlib.closing(ClickHouse(folder)) as engine:
             for table, columns in history.tables.items():
-                layout = (ORDERS_LAYOUT, ORDERS_INDEXES) if table == "orders" else (f"ORDER BY {[*columns][0]}", [])
+                wide = (history.clickhouse_layout, history.clickhouse_indexes)
+                layout = wide if table == history.fact else (f"ORDER BY {[*columns][0]}", [])
                 clickhouse_peer.load(engine.session(cores), table, columns, history.files(table), *layout)
 
     def side(query: Session) -> Side:
-        # It would take an amount of money for a float, and convert the column to match.
-        return Side("ClickHouse", lambda sql: query(re.sub(r">= (\d+\.\d\d)\b", r">= toDecimal64('\1', 2)", sql)))
+        return Side("ClickHouse", lambda sql: query(for_clickhouse(sql)))
 
     loaded = clones.once(history.folder / "clickhouse", load)
     with contextlib.closing(ClickHouse.cloned(loaded, scratch / "clickhouse")) as engine:
@@ -125,21 +162,18 @@ def on_clickhouse(history: History, scratch: Path, cores: int) -> Iterator[list[
 
 
 @contextlib.contextmanager
-def on_duckdb(history: History, scratch: Path, cores: int) -> Iterator[list[Side]]:
+def on_duckdb(history: Workload, scratch: Path, cores: int) -> Iterator[list[Side]]:
     def load(folder: Path) -> None:
         with duckdb.connect(folder / "history.db", config=config) as db:
             for table in history.tables:
                 db.execute(f"CREATE TABLE {table} AS FROM '{history.files(table)}'")
             db.execute("CREATE INDEX by_uuid ON orders (order_uuid)")
 
-    def query(sql: str) -> Rows:
-        return [[None if cell is None else str(cell) for cell in row] for row in db.execute(sql).fetchall()]
-
     config: dict[str, Any] = {"threads": cores, "memory_limit": "8GiB", "temp_directory": str(scratch / "duckdb")}
     config["default_null_order"] = "nulls_last_on_asc_first_on_desc"
     loaded = clones.once(history.folder / "duckdb", load)
     with duckdb.connect(loaded / "history.db", read_only=True, config=config) as db:
-        yield [Side("DuckDB", query)]
+        yield [Side("DuckDB", duckdb_session(db))]
 
 
 PEERS = {"clickhouse": on_clickhouse, "duckdb": on_duckdb}

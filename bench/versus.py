@@ -21,11 +21,13 @@ import numpy as np
 
 import clones
 import sides
+from charging.workload import Charging
 from clickhouse_peer import Rows
 from comparison import FLOAT_TOLERANCE
 from programs import BERTH, WORK
-from sides import History, Side
+from sides import History, Side, Workload
 
+WORKLOADS = {"history": History, "charging": Charging}
 # These never repeat in the workload, so their text must not either.
 FRESH_CLASSES = ("drill", "lookup")
 # A thread that is still running has not been charged for its last slice.
@@ -37,6 +39,7 @@ def arguments() -> argparse.Namespace:
     path = lambda text: Path(text).resolve()
     parser.add_argument("binaries", nargs="*", type=path, default=[BERTH], help="builds of the server, the old first")
     parser.add_argument("--data", type=path, default=WORK / "history", help="keeps what is loaded; runs only clone it")
+    parser.add_argument("--workload", choices=WORKLOADS, default="history")
     parser.add_argument("--scale", type=float, default=0.3)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--only", default="", help="patterns of shapes or classes, with commas")
@@ -122,10 +125,14 @@ def report(all_sides: list[Side], newest: str, shapes: list[dict[str, Any]], cpu
     for engine, own in by_engine.items():
         passes = np.average(own.mean(axis=2).min(axis=0), axis=0, weights=weights)
         print(f"The mix in each pass, {engine}:", *(f"{ms:.2f}" for ms in passes))
+    if "ClickHouse" in by_shape:
+        mix = {engine: np.average(own, weights=weights) for engine, own in by_shape.items()}
+        ratios = (f"{engine} {ms / mix['ClickHouse']:.3f}" for engine, ms in mix.items() if engine.startswith("Berth"))
+        print("The mix's CPU over ClickHouse's:", ", ".join(ratios))
 
 
 def shapes_of(
-    history: History, loaded: Path, oldest: Side, scratch: Path, options: argparse.Namespace
+    history: Workload, loaded: Path, oldest: Side, scratch: Path, options: argparse.Namespace
 ) -> list[dict[str, Any]]:
     if options.sql:
         with sides.on_duckdb(history, scratch, options.cores) as [judge]:
@@ -145,7 +152,7 @@ def main() -> None:
     if options.down:
         return sides.stop_berth(staying, binaries[-1])
     WORK.mkdir(parents=True, exist_ok=True)
-    history = History(options.data, options.scale, options.seed)
+    history = WORKLOADS[options.workload](options.data, options.scale, options.seed)
     loads = [clones.once(history.folder / "berth", lambda it: history.load_berth(it, binaries[0]))] * len(binaries)
     if options.own_load:
         loads[-1] = clones.once(options.own_load / history.folder.name, lambda it: history.load_berth(it, binaries[-1]))
