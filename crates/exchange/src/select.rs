@@ -59,10 +59,9 @@ impl Selection {
         let partitions = rows::partitions(block);
         let mut spans = self.between(partitions[0], partitions[partitions.len() - 1]).peekable();
         let mut picked: Vec<u32> = Vec::new();
-        let mut end = 0;
         while let Some(span) = spans.next() {
-            let start = end + count_while(&partitions[end..], |other| other < span.start);
-            end = start + count_while(&partitions[start..], |other| other < span.end);
+            let start = first_row_from(partitions, span.start);
+            let end = start + count_while(&partitions[start..], |other| other < span.end);
             let mut skew_splits =
                 self.skew_splits.iter().filter(|skew_split| skew_split.partition == span.start).peekable();
             if start == end || skew_splits.peek().is_none() {
@@ -89,6 +88,18 @@ impl Selection {
             (first, _) => Ok(block.slice(first.map_or(0, |first| *first as usize), picked.len())),
         }
     }
+}
+
+/// Looks first where the row would be if partitions were alike, since a relay's blocks are in no cache of the processor.
+/// `wanted` lies between the first and the last.
+fn first_row_from(partitions: &[Partition], wanted: Partition) -> usize {
+    let (first, last) = (partitions[0], partitions[partitions.len() - 1]);
+    let (mut guess, mut step) =
+        (partitions.len() * (wanted - first) as usize / (last + 1 - first) as usize, 16);
+    while guess > 0 && partitions[guess] >= wanted {
+        (guess, step) = (guess.saturating_sub(step), 4 * step);
+    }
+    guess + count_while(&partitions[guess..], |other| other < wanted)
 }
 
 /// As `partition_point`, for a point that is likely near the start.
