@@ -40,13 +40,15 @@ def clone(source: Path, target: Path, immutable: tuple[str, ...]) -> Path:
 
 
 def clone_cluster(source: Path, target: Path) -> Path:
-    """A stopped cluster with an embedded catalog, on ports of its own."""
+    """A stopped cluster with an embedded catalog, on ports of its own. The source must stay stopped: a clone's
+    coordinator calls the old addresses until its workers have joined."""
     clone(source, target, BERTH_IMMUTABLE)
     (target / "cluster.json").unlink()
     layout = target / "config/layout.toml"
     addresses = tomllib.loads(layout.read_text())["addresses"]
     host = f"127.{addresses['block']}.0.1"
-    candidates = (range(first, first + PORTS_A_CLUSTER) for first in random.sample(PORTS, len(PORTS)))
+    firsts = [port for port in PORTS if abs(port - addresses["sql_port"]) >= PORTS_A_CLUSTER]
+    candidates = (range(first, first + PORTS_A_CLUSTER) for first in random.sample(firsts, len(firsts)))
     shift = next(ports for ports in candidates if all(_is_free(host, it) for it in ports))[0] - addresses["sql_port"]
     layout.write_text(re.sub(r"(?<=_port = )\d+", lambda port: str(int(port[0]) + shift), layout.read_text()))
     return target

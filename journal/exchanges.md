@@ -124,6 +124,7 @@ The grid's model still counts Arrow's bytes, so it now overrates the second hop.
 
 A reader meets a given relay about once a minute, and connections were closed after a minute idle. TLS handshakes were 4% of all CPU on 600 workers.
 Idle connections now stay for ten minutes. The first minutes of a cluster still pay: we saw 3.5 to 5.6%, on 12 cores.
+[Lanes](many-workers.md) now keep a stage with few readers to relays that they have met before.
 
 ## Still open
 

@@ -1,18 +1,18 @@
 //! A query that has no rows for its client yet, and loses the input of its last stage again and again.
 
+mod graphs;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::datatypes::Schema;
 use berth_protocol::query::{Failure, OutputStats};
 use berth_scheduler::placement::{Instance, Reason, Solution, Unplaceable};
 use berth_scheduler::supervisor::{
     Action, Cluster, Event, HedgeReason, Options, PlacementRequest, Routing, Sizes, Supervisor,
 };
-use berth_types::{
-    Assignment, Fragment, FragmentId, Graph, Input, Output, Partitioning, Program, Version, WorkerId, Zone,
-};
+use berth_types::{Assignment, FragmentId, Input, Output, Version, WorkerId, Zone};
+use graphs::{fragment, graph};
 
 struct OneWorker {
     restarted_at: Option<Version>,
@@ -53,36 +53,9 @@ impl Cluster for OneWorker {
     }
 }
 
-fn fragment(inputs: Vec<Input>, output: Output) -> Fragment {
-    let program = Program { plan: Default::default(), inputs, output, split: None, decomposable: Vec::new() };
-    Fragment {
-        name: String::new(),
-        partitioning: Partitioning::Single,
-        program: Arc::new(program),
-        schema: Arc::new(Schema::empty()),
-        merges_only: false,
-        is_volatile: false,
-        is_repeatable: true,
-        cost_ns_per_row: 1.0,
-        reread_ns_per_row: 1.0,
-        estimated_rows: 1.0,
-        estimated_row_bytes: 1.0,
-        variants: Vec::new(),
-        is_on_demand: false,
-        outline: String::new(),
-    }
-}
-
 fn supervisor() -> Supervisor {
     let input = Input::Exchange { from: FragmentId(0), partitioned: false };
-    let graph = Graph {
-        fragments: vec![fragment(Vec::new(), Output::Gather), fragment(vec![input], Output::Result)],
-        assembly: Default::default(),
-        hidden: 0,
-        inexact: Vec::new(),
-        tied_by: Vec::new(),
-        sorted_by: Vec::new(),
-    };
+    let graph = graph(vec![fragment(Vec::new(), Output::Gather), fragment(vec![input], Output::Result)]);
     let sizes =
         Sizes { tables: Default::default(), ns_per_row: vec![1.0; 2], affinities: Default::default() };
     let options = Options {
