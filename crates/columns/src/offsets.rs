@@ -4,7 +4,7 @@ use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::ArrowNativeType;
 
 /// A clone or a slice shares its memory. It is made `from` a `Vec` without a copy.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, PartialEq)]
 pub enum Offsets {
     U8(ScalarBuffer<u8>),
     U16(ScalarBuffer<u16>),

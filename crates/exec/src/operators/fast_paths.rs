@@ -178,7 +178,7 @@ fn pick(case: &CaseExpr, rows: &RecordBatch) -> Result<ArrayRef> {
     Ok(take(&values, &UInt32Array::from(places), None)?)
 }
 
-fn can_widen(expr: &Expr, schema: &Schema) -> bool {
+pub(super) fn can_widen(expr: &Expr, schema: &Schema) -> bool {
     let Some(cast) = expr.downcast_ref::<CastExpr>() else { return false };
     matches!(
         (cast.expr().data_type(schema), cast.cast_type()),

@@ -69,7 +69,8 @@ const PARTS: &[(&str, &str)] = &[
          ({number} + {exact}); ({exact} - ({number})); (({number}) * {exact}); (({number}) * 1.5); \
          CASE WHEN {test} THEN {number} END; CASE WHEN {test} THEN {number} ELSE 0 END; \
          CASE WHEN {test} THEN 1.0 WHEN {test} THEN p ELSE 2 END; CASE WHEN h <> 0 THEN 100 / h END; \
-         CASE WHEN k > 0 THEN v / k ELSE 7 END; {exact}::numeric(9, 3); {exact}::smallint; length(s); v / 7; k / 50; \
+         CASE WHEN k > 0 THEN v / k ELSE 7 END; {exact}::numeric(9, 3); {exact}::smallint; length(s); v / 7; round(p * {exact}, 1); round(q, 2); \
+          k / 50; \
          CASE WHEN s <> '0' THEN 100 / s::numeric END",
     ),
     ("time", "d; ts; tz; tz; d::timestamp; ts::date; (tz AT TIME ZONE '{zone}'); (ts AT TIME ZONE '{zone}')"),
@@ -78,7 +79,9 @@ const PARTS: &[(&str, &str)] = &[
     (
         "key",
         "{any}; {any}; s; u; b; h; {number}; ({test}); date_trunc('{unit}', {time}); date_trunc('{unit}', {time})::date; \
-         {time}::date; extract({part} FROM {time}); to_char({time}, '{template}'); coalesce(s, '1'); left(s, 1); \
+         {time}::date; extract({part} FROM {time}); to_char({time}, '{template}'); coalesce(s, '1'); \
+         floor({exact} / 7.0) * 7; floor(({exact} - 3) / 50.0); floor((p + 0.07) / 0.25) + floor(p / 0.25); floor((p + 0.07) / 0.3); \
+         left(s, 1); \
          CASE WHEN {test} THEN 'low' WHEN {test} THEN 'not quite so low as that' END; CASE WHEN b THEN s ELSE u END; k % 3",
     ),
     ("part", "year; isoyear; month; week; dow; day; epoch"),

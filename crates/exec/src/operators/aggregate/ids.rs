@@ -7,7 +7,7 @@
 
 use std::sync::{Arc, Weak};
 
-use arrow::array::{Array, ArrayRef, UInt32Array};
+use arrow::array::{Array, UInt32Array};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::DataType;
 use berth_columns::{Coded, Column, Numbers, bits, simd};
@@ -44,10 +44,10 @@ pub(super) struct Slots {
     unknown: usize,
 }
 
-/// A number for each entry of the last dictionary that it saw.
+/// A number for each code, for as long as the dictionaries stay the same.
 #[derive(Default)]
 pub(super) struct ByCode {
-    entries: Option<Weak<dyn Array>>,
+    entries: Vec<Weak<dyn Array>>,
     slots: Slots,
 }
 
@@ -62,7 +62,7 @@ impl Ids {
                 self.count = self.count.max(1);
                 Ok(Some(Numbered::Same(0)))
             }
-            Column::Coded(coded) => self.of_codes(coded, count_max.min(INTERNED_MAX)),
+            Column::Coded(coded) => self.of_codes(column, coded, count_max.min(INTERNED_MAX)),
             _ if self.interned.is_some() => Ok(None),
             _ => Ok(numbers_of(column.clone()).and_then(|numbers| self.of_numbers(&numbers, count_max))),
         }
@@ -93,7 +93,7 @@ impl Ids {
         })
     }
 
-    fn of_codes(&mut self, coded: &Coded, count_max: usize) -> Result<Option<Numbered>> {
+    fn of_codes(&mut self, column: &Column, coded: &Coded, count_max: usize) -> Result<Option<Numbered>> {
         // Floats are left out, since 0 and -0 would have one id.
         let kind = coded.entries.data_type();
         if !(Numbers::holds(kind)
@@ -109,8 +109,8 @@ impl Ids {
         let Some((values, by_code)) = self.interned.as_deref_mut().filter(|_| self.count <= count_max) else {
             return Ok(None);
         };
-        let ids = by_code.number(coded, |entries, ids| {
-            values.number(&[entries], ids)?;
+        let ids = by_code.number(&[coded], |rows, ids| {
+            values.number_rows(&[column], rows, ids)?;
             ids.iter_mut().for_each(|id| *id += 1);
             Ok(())
         })?;
@@ -122,25 +122,24 @@ impl Ids {
 }
 
 impl ByCode {
-    /// `number` is asked for the numbers of the values that it has not seen, in the order of their rows.
+    /// As [`Slots::number`]. All `columns` have the same codes and NULLs.
     pub fn number(
         &mut self,
-        coded: &Coded,
-        number: impl FnOnce(ArrayRef, &mut Vec<usize>) -> Result<()>,
+        columns: &[&Coded],
+        number: impl FnOnce(&UInt32Array, &mut Vec<usize>) -> Result<()>,
     ) -> Result<Numbered> {
-        let (entries, count) = (Arc::downgrade(&coded.entries), coded.entries.len());
-        if !self.entries.as_ref().is_some_and(|last| last.ptr_eq(&entries)) {
-            self.entries = Some(entries);
+        let addresses = columns.iter().map(|coded| Arc::as_ptr(&coded.entries).addr());
+        if addresses.ne(self.entries.iter().map(|last| last.as_ptr().addr())) {
+            self.entries = columns.iter().map(|coded| Arc::downgrade(&coded.entries)).collect();
             self.slots.clear();
         }
-        self.slots.grow(count + usize::from(coded.nulls.is_some()));
-        if count == 1 && coded.nulls.is_none() {
-            return self.slots.number(Numbered::Same(0), |_, numbers| number(coded.entries.clone(), numbers));
-        }
-        let slots = with_nulls_as(count as u32, coded.codes.map(|code| code as u32), &coded.nulls);
-        self.slots.number(Numbered::Each(slots), |rows, numbers| {
-            number(Column::Coded(coded.clone()).take(rows)?.to_arrow(), numbers)
-        })
+        let Coded { codes, entries, nulls } = columns[0];
+        self.slots.grow(entries.len() + usize::from(nulls.is_some()));
+        let slots = match (entries.len(), nulls) {
+            (1, None) => Numbered::Same(0),
+            (count, _) => Numbered::Each(with_nulls_as(count as u32, codes.map(|code| code as u32), nulls)),
+        };
+        self.slots.number(slots, number)
     }
 
     pub fn bytes(&self) -> usize {

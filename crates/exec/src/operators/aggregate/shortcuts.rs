@@ -25,7 +25,7 @@ pub(super) struct KnownGroups {
     /// The sum of the keys' epochs, for which the slots hold.
     epochs: Option<usize>,
     slots: Slots,
-    /// If the only key is coded, its codes lead straight to groups.
+    /// If the keys have the same codes, as columns of one dimension do, those lead straight to groups.
     by_code: ByCode,
     earned_bytes: usize,
     failures: usize,
@@ -45,12 +45,14 @@ pub(super) struct SeenValues {
 impl KnownGroups {
     /// `None` if the rows must be hashed.
     pub fn number(&mut self, keys: &[&Column], groups: &mut Groups) -> Result<Option<Numbered>> {
-        if let [Column::Coded(coded)] = keys
-            && coded.entries.len() <= SLOTS_MAX
+        let coded = keys.iter().map(|key| if let Column::Coded(coded) = key { Some(coded) } else { None });
+        if let Some(all) = coded.collect::<Option<Vec<_>>>()
+            && all[0].entries.len() <= SLOTS_MAX
+            && all[1..].iter().all(|other| other.codes == all[0].codes && other.nulls == all[0].nulls)
         {
             return self
                 .by_code
-                .number(coded, |entries, numbers| groups.number(&[entries], numbers))
+                .number(&all, |rows, numbers| groups.number_rows(keys, rows, numbers))
                 .map(Some);
         }
         self.earned_bytes += keys[0].rows() * BYTES_FOR_EACH_ROW;

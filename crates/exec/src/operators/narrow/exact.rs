@@ -99,21 +99,32 @@ impl Exact {
         })
     }
 
-    /// Of integers, by a positive constant. No processor divides vectors of those, but floats this small never round a
-    /// quotient up to a whole number.
-    pub fn over(self, divisor: Exact) -> Option<Exact> {
-        let by =
-            divisor.units.only_value().filter(|by| *by > 0 && self.fits_floats() && divisor.fits_floats())?;
-        let offsets = self.units.map(move |value| {
-            const WHOLE: f64 = 1.5 * (1u64 << 52) as f64;
-            ((value as f64 / by as f64).trunc() + WHOLE).to_bits().wrapping_sub(WHOLE.to_bits())
-        });
-        let (least, greatest, nulls) =
-            (self.units.least / by, self.units.greatest / by, either_null(&self.units, &divisor.units));
-        Some(Exact {
-            units: Numbers { base: 0, offsets: offsets.into(), least, greatest, nulls, ..self.units },
-            ..self
-        })
+    /// Of integers, by a positive constant.
+    pub fn over(mut self, divisor: Exact) -> Option<Exact> {
+        self.units.nulls = either_null(&self.units, &divisor.units);
+        self.divided(divisor.units.only_value()?, 0, 0)
+    }
+
+    /// Halves go away from zero.
+    pub fn rounded(self, scale: i8) -> Option<Exact> {
+        let Ok(dropped @ 1..) = u32::try_from(self.scale - scale) else { return Some(self) };
+        let by = 10i64.checked_pow(dropped)?;
+        self.divided(by, by / 2, scale)
+    }
+
+    /// Toward zero, after a `nudge` away from it. No processor divides vectors of integers, but floats this small never
+    /// round a quotient up to a whole number.
+    fn divided(self, by: i64, nudge: i64, scale: i8) -> Option<Exact> {
+        const WHOLE: f64 = 1.5 * (1u64 << 52) as f64;
+        (self.fits_floats() && (1..1 << 50).contains(&by)).then_some(())?;
+        let quotient = move |units: i64| {
+            let nudged = units as f64 + (nudge as f64).copysign(units as f64);
+            ((nudged / by as f64).trunc() + WHOLE).to_bits().wrapping_sub(WHOLE.to_bits())
+        };
+        let [least, greatest] = [self.units.least, self.units.greatest].map(|end| quotient(end) as i64);
+        let units =
+            Numbers { base: 0, offsets: self.units.map(quotient).into(), least, greatest, ..self.units };
+        Some(Exact { units, scale, scales: None })
     }
 
     /// The nearest, by one division.

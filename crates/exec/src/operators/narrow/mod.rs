@@ -10,6 +10,7 @@
 //!
 //! Invariant: only the general way fails, and only for a row in reach. The others give up instead.
 
+mod bins;
 mod exact;
 mod grains;
 mod node;
@@ -26,6 +27,7 @@ use datafusion::common::cast::as_boolean_array;
 use datafusion::error::Result;
 
 pub(super) use self::exact::Exact;
+use self::exact::scale_of;
 pub(super) use self::grains::{is_timestamp, refine};
 use self::node::{Node, Operation};
 pub(super) use self::per_value::Memos;
@@ -105,6 +107,9 @@ impl Evaluation<'_> {
             Operation::Convert(operand) => {
                 self.exact(operand, reach)?.and_then(|it| it.into_column(&node.kind))
             }
+            Operation::Round(operand) => self
+                .exact(operand, reach)?
+                .and_then(|it| it.rounded(scale_of(&node.kind))?.into_column(&node.kind)),
             Operation::ToFloat(operand) => {
                 self.exact(operand, reach)?.and_then(|it| it.to_floats()).map(Column::Plain)
             }

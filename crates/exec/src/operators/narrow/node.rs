@@ -48,6 +48,8 @@ pub(super) enum Operation {
     /// To a type in which it has the same value.
     Convert(Box<Node>),
     ToFloat(Box<Node>),
+    /// To a decimal with fewer places.
+    Round(Box<Node>),
     Arithmetic(fn(Exact, Exact) -> Option<Exact>, Box<[Node; 2]>),
     Compare(Operator, Box<[Node; 2]>),
     /// With false, IS NOT NULL.
@@ -141,6 +143,9 @@ impl Operation {
                 (name, [operand]) if name == TO_NUMERIC.name => {
                     Some(Operation::Convert(number(operand)?.into()))
                 }
+                (name, [operand, _]) if name == CAST.name && matches!(kind, DataType::Decimal128(_, 0..)) => {
+                    Some(Operation::Round(number(operand)?.into()))
+                }
                 ("negate", [operand]) => arithmetic("-", &lit(0), operand),
                 (name, [left, right]) => arithmetic(name, left, right),
                 _ => None,
@@ -203,7 +208,9 @@ impl Operation {
         use Operation::*;
         match self {
             Column(_) | Number(..) | Constant(_) | General => Vec::new(),
-            Convert(operand) | ToFloat(operand) | IsNull(_, operand) | Not(operand) => vec![operand],
+            Convert(operand) | ToFloat(operand) | Round(operand) | IsNull(_, operand) | Not(operand) => {
+                vec![operand]
+            }
             Arithmetic(_, both) | Compare(_, both) | And(both) | Or(both) => both.iter().collect(),
             Case(branches) => branches.iter().flat_map(|(when, then)| when.iter().chain([then])).collect(),
         }

@@ -5,10 +5,11 @@
 //! | a dictionary | that |
 //! | a small range | all the numbers in it |
 //! | times, of which the function reads only the day, say | one of each day in its range |
+//! | numbers, of which it reads only their [bins](super::bins) | one of each bin |
 //!
 //! Some entries may belong to no row, or to none in reach. So if the function fails for any, it goes another way.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use arrow::array::{Array, ArrayRef, new_null_array};
@@ -24,6 +25,7 @@ use datafusion::error::Result;
 use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::{self, CastExpr};
 
+use super::bins::Bins;
 use super::exact::choose;
 use super::grains::{is_timestamp, refine, text};
 use super::numbers_of;
@@ -34,6 +36,7 @@ use crate::slicing::code_of;
 
 /// What one operator keeps of results, for chunks that come with the same entries.
 const MEMOS_BYTES_MAX: usize = 4 << 20;
+const EARLIER_BYTES_MAX: usize = 32 << 10;
 const SECOND_US: i64 = 1_000_000;
 const DAY_US: i64 = 86_400 * SECOND_US;
 
@@ -41,6 +44,7 @@ pub(super) struct Function {
     expr: Expr,
     column: usize,
     grain: Grain,
+    bins: Option<Bins>,
     /// If `expr` takes the column's local time there, in place of its instant.
     zone: Option<Zone>,
     /// Numbers have a quicker way.
@@ -51,7 +55,7 @@ pub(super) struct Function {
 #[derive(Default)]
 pub(in crate::operators) struct Memos {
     /// By the function's address.
-    all: HashMap<usize, Memo>,
+    all: BTreeMap<usize, Memo>,
     bytes: usize,
 }
 
@@ -65,6 +69,9 @@ struct Memo {
     /// Those, and then that of NULL.
     with_null: Option<ArrayRef>,
     of_null: Option<ArrayRef>,
+    /// Results for earlier periods, which come again with each bucket.
+    earlier: BTreeMap<[i64; 2], ArrayRef>,
+    earlier_bytes: usize,
     bytes: usize,
     has_failed: bool,
 }
@@ -86,7 +93,8 @@ impl Function {
             (expr, zone) = (local, Some(own));
         }
         refine(&mut grains, &expr, Grain::Exact, schema);
-        Ok(Function { expr, column, grain: grains[column], zone, is_only_for_codes })
+        let bins = if is_only_for_codes { None } else { Bins::of(&expr, column, schema) };
+        Ok(Function { expr, bins, column, grain: grains[column], zone, is_only_for_codes })
     }
 
     pub fn apply(&self, chunk: &Chunk, memos: &mut Memos) -> Result<Option<Column>> {
@@ -113,20 +121,27 @@ impl Function {
             return Ok(Some(Column::Numbers(numbers)));
         }
         let Numbers { ref kind, least, greatest, .. } = numbers;
-        let length = self.grain.length(kind).unwrap_or(1);
-        let first = least.div_euclid(length);
-        let last =
-            if self.grain.are_alike(kind, least, greatest) { first } else { greatest.div_euclid(length) };
+        let Bins { shift, width: length } = (self.bins.filter(|_| Bins::hold(least, greatest)))
+            .unwrap_or(Bins { shift: 0, width: self.grain.length(kind).unwrap_or(1) });
+        let (period, start) = (
+            |value: i64| (value + shift).div_euclid(length),
+            |period: i64| period.wrapping_mul(length) - shift,
+        );
+        let (first, last) = (
+            period(least),
+            period(if self.grain.are_alike(kind, least, greatest) { least } else { greatest }),
+        );
         if last.abs_diff(first) >= chunk.rows as u64 / 2 {
             return Ok(None);
         }
         let entries = || {
-            let starts =
-                Vec::from_iter((first..=last).map(|period| period.saturating_mul(length).max(least) as u64));
+            let starts = Vec::from_iter(
+                (first..=last).map(|period| if period == first { least } else { start(period) } as u64),
+            );
             Numbers { kind: kind.clone(), base: 0, offsets: starts.into(), least, greatest, nulls: None }
                 .to_arrow()
         };
-        let codes = || periods(&numbers, length, (last - first) as u32);
+        let codes = || periods(&numbers, start(first), length, (last - first) as u32);
         self.coded((None, [first, last]), entries, codes, (kind, &numbers.nulls, chunk.rows), memos)
     }
 
@@ -143,7 +158,8 @@ impl Function {
         let count = (name.1[1] - name.1[0] + 1) as usize;
         if (address(&name.0), name.1) != (address(&memo.entries.0), memo.entries.1) {
             memos.bytes -= std::mem::take(&mut memo.bytes);
-            (memo.entries, memo.rows, memo.results, memo.with_null) = (name, 0, None, None);
+            memo.results = memo.earlier.get(&name.1).filter(|_| name.0.is_none()).cloned();
+            (memo.entries, memo.rows, memo.with_null) = (name, 0, None);
         }
         memo.rows += rows;
         if memo.has_failed || memo.rows < count {
@@ -154,6 +170,13 @@ impl Function {
             memo.results = self.results(entries())?;
             memo.bytes = memo.results.as_ref().map_or(0, |results| 2 * results.get_buffer_memory_size());
             memos.bytes += memo.bytes;
+            if let ((None, periods), Some(results)) = (&memo.entries, &memo.results)
+                && let bytes = results.get_array_memory_size()
+                && memo.earlier_bytes + bytes <= EARLIER_BYTES_MAX
+            {
+                memo.earlier.insert(*periods, results.clone());
+                (memo.earlier_bytes, memos.bytes) = (memo.earlier_bytes + bytes, memos.bytes + bytes);
+            }
         }
         if nulls.is_some() && memo.of_null.is_none() {
             memo.of_null = self.results(new_null_array(kind, 1))?;
@@ -171,7 +194,8 @@ impl Function {
         };
         memo.has_failed = coded.is_none();
         if memos.bytes > MEMOS_BYTES_MAX {
-            memos.bytes -= std::mem::take(memo).bytes;
+            let Memo { bytes, earlier_bytes, .. } = std::mem::take(memo);
+            memos.bytes -= bytes + earlier_bytes;
         }
         Ok(coded.map(Column::Coded))
     }
@@ -186,11 +210,10 @@ impl Function {
     }
 }
 
-/// Each row's period, counted from that of the least. None is past `last`, not even a NULL's.
-fn periods(numbers: &Numbers, length: i64, last: u32) -> Offsets {
+/// Each row's period, counted from `start`. None is past `last`, not even a NULL's.
+fn periods(numbers: &Numbers, start: i64, length: i64, last: u32) -> Offsets {
     /// A float of this size has a whole number in its low bits.
     const WHOLE: f64 = (1u64 << 52) as f64;
-    let start = numbers.least.wrapping_sub(numbers.least.rem_euclid(length));
     let passed = move |value: i64| value.wrapping_sub(start) as u64;
     if last == 0 {
         Offsets::zeros(numbers.rows())
