@@ -54,6 +54,9 @@ The floors are estimates: 0.1 ns for each byte read, 0.4 for each update of a ta
 | `count(DISTINCT)` of 20,000 integers by text, a sum and a count | 18 | 11 | 8.5 | 2 |
 | `count(DISTINCT)` of 1,500 texts by text | 19 | 9.7 | 7.6 | 1.5 |
 
+A later run, with a load of 280, was 1.3 to 2 times slower throughout. In it, a key of `floor(price / 1000) * 1000` took 8 ns by bins, where it had taken 96. A cast to a float,
+a division and a `round` together took 5, where they had taken 27. Keeping results for earlier periods, and one lookup for keys with the same codes, were not measured by themselves.
+
 ## In the whole system
 
 History at scale 0.3 with a cache of 5%, CPU ms a query, from `bench/run versus OLD NEW --variants 8 --peer clickhouse`, on a host with a load of 300. The new build has the

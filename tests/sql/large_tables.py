@@ -41,7 +41,8 @@ def _enlarged(rng, table, formulas):
     count = rng.choice([300, 20_000, 70_000, 200_000] if table.key else [300, 20_000])
     values = ", ".join(_column(rng, name, table.types[name], count, formulas) for name in COLUMNS)
     cuts = [0, *sorted(rng.sample(range(1, count), rng.randint(0, 3))), count]
-    commits = [f"SELECT {values} FROM generate_series({a}, {b - 1}) AS s (n)" for a, b in itertools.pairwise(cuts)]
+    numbers = [f"generate_series(CAST({a} AS BIGINT), {b - 1})" for a, b in itertools.pairwise(cuts)]
+    commits = [f"SELECT {values} FROM {series} AS s (n)" for series in numbers]
     return LargeTable(**dataclasses.asdict(table) | {"commits": commits, "not_null": frozenset()})
 
 
