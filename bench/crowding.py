@@ -105,7 +105,7 @@ def measure(
             busy = (programs.cpu_s(workers) - cpu_before_s) / options.seconds / len(workers)
             output = run.communicate()[0]
     assert run.returncode == 0, output
-    p95_ms = re.findall(r"recent_p95_ms=(\d+)", output)[-1]
+    p95_ms = re.findall(r"recent_p95_ms=(\S+)", output)[-1]
     return f"p95 {p95_ms:>5} ms, workers {busy:4.0%} busy, {sum(answers)} statements of the crowd"
 
 

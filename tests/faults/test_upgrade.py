@@ -217,6 +217,14 @@ def test_a_numeric_that_the_release_before_cannot_read_is_stored_only_once_the_u
     assert ask(old, "SELECT x::text, y::text FROM rates WHERE x = 2.5 AND y = 1.1") == [("2.5", "1.1")]
 
 
+def test_resource_groups_wait_for_the_upgrade_and_queries_go_on_meanwhile(half_upgraded):
+    _, old, new = half_upgraded
+    assert ask(new, "CREATE RESOURCE GROUP batch") == ask(new, "ALTER ROLE reader SET timezone = 'UTC'") == "0A000"
+    new.execute("CREATE ROLE ann")
+    assert ask(old, "SELECT name FROM system.roles") == [("ann",)]
+    assert ask(old, "TABLE t") == ask(new, "TABLE t") == [(1, 1)]
+
+
 def test_a_layout_is_changed_only_once_the_upgrade_is_finished(half_upgraded):
     cluster, _, new = half_upgraded
     assert ask(new, "ALTER TABLE t SET (buckets = 5)") == "0A000"
