@@ -137,6 +137,14 @@ impl Fixed {
             }
             Expr::Case(choice) => {
                 let mut choice = choice.clone();
+                // What is left of `coalesce`.
+                for (test, _) in &mut choice.when_then_expr {
+                    if let Expr::IsNotNull(value) = &mut **test
+                        && let Some(decimal) = under_to_numeric(value)
+                    {
+                        **value = decimal.clone();
+                    }
+                }
                 let results =
                     choice.when_then_expr.iter_mut().map(|(_, then)| then).chain(&mut choice.else_expr);
                 let results =
