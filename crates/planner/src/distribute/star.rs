@@ -18,6 +18,9 @@ const ROWS_MIN: f64 = 50_000.0;
 const KEPT_ABOVE_MIN: f64 = 0.3;
 /// A whole grouping may send this many times the rows that the query's own would.
 const FINER_MAX: f64 = 4.0;
+/// To find a row's group among more costs more than to look it up in a small dimension, and add it to one of few.
+const FEW_GROUPS_MAX: f64 = 4096.0;
+const SMALL_DIMENSION_ROWS_MAX: f64 = 50_000.0;
 /// Each takes time by the joins above it.
 const CUTS_TRIED_MAX: usize = 4;
 
@@ -40,7 +43,7 @@ impl Distributor<'_> {
         if matches!(input.distribution, Distribution::Arms(_)) {
             return None;
         }
-        self.star(aggregate, &input.tree, |grouping, rows, region, _| {
+        self.star(aggregate, &input.tree, |grouping, rows, region, dimensions| {
             let is_apart = region.scan.is_bucketed_within(&grouping.groups);
             let grouped =
                 Node::new(Op::Aggregate(Aggregate { is_early: true, ..grouping }), vec![rows.clone()]);
@@ -48,7 +51,10 @@ impl Distributor<'_> {
                 true => grouped.rows(),
                 false => costs.after_partial(&input.distribution, rows.rows(), grouped.rows()),
             };
-            (is_forced || left * ROWS_PER_GROUP_MIN <= rows.rows()).then(|| {
+            let spares_work = grouped.rows()
+                <= FEW_GROUPS_MAX.max(FINER_MAX * input.tree.estimate.groups(&aggregate.groups))
+                || dimensions.iter().any(|dimension| dimension.rows() > SMALL_DIMENSION_ROWS_MAX);
+            (is_forced || spares_work && left * ROWS_PER_GROUP_MIN <= rows.rows()).then(|| {
                 Placed { tree: grouped, distribution: Distribution::Replicated }.with_rows(left).tree
             })
         })

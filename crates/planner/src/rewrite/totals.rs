@@ -10,6 +10,7 @@ use crate::tree::{Aggregate, Col, Node, Op, Tree};
 
 /// A filter that keeps more of the rows costs more than the calls save.
 const KEPT_MAX: f64 = 0.5;
+const ROWS_PER_GROUP_MAX: f64 = 50.0;
 
 impl Rewriter<'_> {
     pub(super) fn aggregate(&mut self, aggregate: &Aggregate, input: &Tree) -> Option<Tree> {
@@ -60,6 +61,10 @@ impl Rewriter<'_> {
     fn in_one_grouping(&mut self, upper: &Aggregate, input: &Tree) -> Option<Tree> {
         let (values, below) = computed(input);
         let Op::Aggregate(lower @ Aggregate { sets: None, .. }) = &below.op else { return None };
+        // Few groups cost nothing, and another use of a WITH query may share their fragment.
+        if below.rows() * ROWS_PER_GROUP_MAX < below.inputs[0].rows() && !self.is_forced {
+            return None;
+        }
         // A group shows only one of the two zeros.
         let is_key =
             |column: &Col| lower.groups.contains(column) && !self.columns.kind(*column).is_floating();

@@ -73,6 +73,9 @@ impl Estimate {
             JoinType::Full => pairs + left.rows * (1.0 - left_matched) + right.rows * (1.0 - right_matched),
             JoinType::LeftSemi => left.rows * left_matched,
             JoinType::RightSemi => right.rows * right_matched,
+            // As `NOT IN` has, to look for a NULL that is seldom there.
+            JoinType::LeftAnti if join.uses().is_empty() => left.rows,
+            JoinType::RightAnti if join.uses().is_empty() => right.rows,
             JoinType::LeftAnti => left.rows * (1.0 - left_matched).max(UNMATCHED_MIN),
             JoinType::RightAnti => right.rows * (1.0 - right_matched).max(UNMATCHED_MIN),
             JoinType::LeftMark => left.rows,
