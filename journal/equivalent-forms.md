@@ -36,6 +36,8 @@ Two traps: adding a month is not monotonic within the last days of January, and 
 ## What failed
 
 - An outer join that became an inner one let a later pass move `100 / sum(x)` below it, where it divided by zero for a group that nobody asked for. Such a filter is now held above.
+- A sum of counts was made NULL wherever the count was 0, which is right only for `count(*)`. And a cast to a narrower decimal passed for safe, because its result has under 38 digits.
+  The random queries found neither: their groups were too large to be all NULL, and they had no such cast.
 - Merging every aggregate of an aggregate doubled TPC-DS 36, whose three uses of a `WITH` query had shared one fragment. Now only a grouping that hardly shrinks its rows is merged away.
 
 ## What is left

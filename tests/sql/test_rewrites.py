@@ -145,3 +145,14 @@ def test_facts_that_a_join_drops_overflow_nothing(db):
     for call, total in [("sum(i * i)", 4), ("max(i + i)", 4), ("sum(r)", 2), ("sum(r::real)", 2), ("min(i::int2)", 2)]:
         sql = f"SELECT name, {call} FROM large JOIN kinds ON large.k IS NOT DISTINCT FROM kinds.k GROUP BY 1"
         assert db.execute(sql).fetchall() == [("kept", total)]
+    db.execute("CREATE TEMPORARY TABLE wide AS SELECT k, i::numeric(22, 2) AS m FROM large")
+    for call in ["sum(m::numeric(4, 0))", "max(m::numeric(4, 3))", "sum(DISTINCT (m * m / 2)::numeric(9, 0))"]:
+        sql = f"SELECT name, {call} FROM wide JOIN kinds ON wide.k IS NOT DISTINCT FROM kinds.k GROUP BY 1"
+        assert db.execute(sql).fetchall() == [("kept", 2)]
+
+
+@pytest.mark.parametrize("count", ["count(nullif(store, 1))", "count(*) FILTER (WHERE store <> 1)"])
+def test_a_sum_of_counts_is_null_only_for_no_rows(db, shop, count):
+    counts = f"(SELECT store, {count} AS n FROM sales WHERE store = {{}} GROUP BY store, id) t".format
+    assert db.execute(f"SELECT store, sum(n) FROM {counts(1)} GROUP BY 1").fetchall() == [(1, 0)]
+    assert [db.execute(f"SELECT sum(n) FROM {counts(store)}").fetchone() for store in (1, -1)] == [(0,), (None,)]

@@ -6,6 +6,7 @@ use datafusion::logical_expr::{Case, Expr, lit, when};
 
 use super::conditions::plain;
 use super::{Rewriter, computed, written_out};
+use crate::rollups::rollup::Function;
 use crate::tree::{Aggregate, Col, Node, Op, Tree};
 
 /// A filter that keeps more of the rows costs more than the calls save.
@@ -84,7 +85,11 @@ impl Rewriter<'_> {
             let kind = self.columns.kind(*column).clone();
             let whole = self.columns.holding(inner.clone(), &mut calls).expr();
             let value = match (outer.func.name(), plain_call(inner)?.func.name()) {
-                ("sum", "count") => when(whole.clone().gt(lit(0i64)), whole).end().ok()?,
+                // It is NULL for no rows, but 0 for rows that the count passes over.
+                ("sum", "count") => {
+                    let rows = self.columns.holding(Function::Count.call(lit(1i64)), &mut calls);
+                    when(rows.expr().gt(lit(0i64)), whole).end().ok()?
+                }
                 ("sum", "sum") if self.is_total_sum(inner, &kind, &below.inputs[0]) => whole,
                 (name @ ("min" | "max" | "bool_and" | "bool_or"), same) if name == same => whole,
                 _ => return None,

@@ -92,6 +92,7 @@ pub fn may_overflow(expr: &Expr, rows: &Estimate, columns: &Columns) -> bool {
         },
         Expr::ScalarFunction(call) => match call.name() {
             "to_numeric" | "%" => false,
+            "cast_number" | "float_to_numeric" | "stored_as" => true,
             "date_pli" | "interval_mul" | "age" | "round_timestamp" => true,
             name => (name == "/" || is_among(ARITHMETIC, name)) && !is_among(NEVER, name) && !has_room(),
         },
