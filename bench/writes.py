@@ -41,6 +41,11 @@ def measured(cluster: Cluster, name: str, work: Callable[[], object]) -> dict[st
     }
 
 
+def seal(cluster: Cluster, table: str) -> None:
+    cluster.sql(f"SET statement_timeout = 0; VACUUM {table}")
+    setups.settle(cluster)
+
+
 def load(cluster: Cluster, options: argparse.Namespace) -> dict[str, Any]:
     data = ["--cluster", cluster.dir, "--workload", "history", "--scale", options.scale, "--seed", options.seed]
     data += ["--buckets", options.buckets]
@@ -48,8 +53,7 @@ def load(cluster: Cluster, options: argparse.Namespace) -> dict[str, Any]:
 
     def work() -> None:
         berth_bench("load", *data, "--streams", 2)
-        cluster.sql("SET statement_timeout = 0; VACUUM orders")
-        setups.settle(cluster)
+        seal(cluster, "orders")
 
     return measured(cluster, "load, sealed", work)
 
@@ -59,7 +63,13 @@ def copy(cluster: Cluster, way: str, options: argparse.Namespace) -> dict[str, A
     with cluster.connect() as db:
         db.execute(f"SET statement_timeout = 0; SET berth.writes = {options.site}")
         db.execute(f"CREATE TABLE copied WITH ({layout}, sort_by = 'placed_at') AS SELECT * FROM orders LIMIT 0")
-        figures = measured(cluster, way, lambda: db.execute("INSERT INTO copied SELECT * FROM orders"))
+
+        def work() -> None:
+            db.execute("INSERT INTO copied SELECT * FROM orders")
+            if options.sealed:
+                seal(cluster, "copied")
+
+        figures = measured(cluster, way + ", sealed" * options.sealed, work)
         assert cluster.sql(CHECKSUM.format("copied")) == cluster.sql(CHECKSUM.format("orders"))
         db.execute("DROP TABLE copied PURGE")
     setups.settle(cluster)
@@ -74,6 +84,7 @@ def main() -> None:
     parser.add_argument("--buckets", type=int, default=BUCKETS)
     parser.add_argument("--replicas", type=int, default=1, help="of the copies, so that all clusters do the same work")
     parser.add_argument("--site", choices=["auto", "coordinator"], default="auto", help="where copies are encoded")
+    parser.add_argument("--sealed", action="store_true", help="a copy too counts until its rows are sealed")
     parser.add_argument("--rounds", type=int, default=3, help="of the copies")
     parser.add_argument("--out", type=Path, default=Path("."), help="the folder for the figures")
     options, rows = parser.parse_args(), []

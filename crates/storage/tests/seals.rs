@@ -497,3 +497,26 @@ fn rows_longer_than_a_row_group_get_their_own_files_without_being_read() {
         files.flat_map(|file| ParquetRecordBatchReaderBuilder::try_new(file).unwrap().build().unwrap());
     assert_eq!(BTreeSet::from_iter(batches.flat_map(|batch| whole(&batch.unwrap()))), expected);
 }
+
+#[test]
+fn a_large_segment_of_one_partition_becomes_a_file_as_it_is() {
+    let mut bucket = Bucket::new();
+    bucket.table.primary_key = vec![0, 1];
+    // Too many for one chunk, so rows that were read would make several files.
+    let large = rows(LIMITS.chunk_bytes as usize / 10, 1, |row| Some(row as i32 % 3));
+    let columns: Vec<ArrayRef> = vec![
+        Arc::new(Date32Array::from_iter(large.iter().map(|row| row.0))),
+        Arc::new(Int64Array::from_iter_values(large.iter().map(|row| row.1))),
+    ];
+    let batch = RecordBatch::try_new(bucket.table.schema(), columns).unwrap();
+    let inserts = Effect { operation: Operation::Insert, key: Key::of(&bucket.table) };
+    bucket.link(segment::encode_change(&bucket.table, inserts, &batch).unwrap());
+    bucket.rows.extend(large);
+    bucket.commit(rows(100, 2, |_| Some(20)));
+    bucket.seal();
+    bucket.check();
+    let [(path, _)] = &bucket.files()[..] else { panic!("there should be one file of its own") };
+    assert!(fs::read(path).unwrap() == segment::encode(&bucket.table, &batch).unwrap());
+    bucket.expire(4);
+    bucket.check();
+}

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
-use arrow::compute::{concat_batches, max, min, take, take_record_batch};
+use arrow::compute::{cast, concat_batches, max, min, take, take_record_batch};
 use arrow::datatypes::*;
 use berth_catalog::ColumnSummary;
 use berth_storage::segment;
@@ -25,6 +25,8 @@ use crate::rows::{Rows, Run, Write, bytes_of};
 const STRIPE_ROWS: u64 = 32 << 10;
 /// Measured as Arrow arrays. It bounds a message, and lets one large bucket use every thread.
 const SEGMENT_BYTES_MAX: u64 = 16 << 20;
+/// A seal makes a file of its own for a partition with as much.
+const PARTITION_BYTES_MIN: u64 = 2 << 20;
 
 /// Some of one table's rows.
 pub(crate) struct Encoded {
@@ -194,10 +196,11 @@ impl<'a> Stripe<'a> {
         }
         let all = compact(&concat_batches(&ordered[0].rows.schema(), &runs).map_err(Error::internal)?)?;
         let (row_bytes, mut chunks) = (segment::row_bytes(all.columns(), all.num_rows()), Vec::new());
-        for (bucket, rows) in wanted.zip(&rows_by_bucket) {
-            let cuts =
-                segment::cut_by_bytes(rows.iter().map(|row| row_bytes[*row as usize]), SEGMENT_BYTES_MAX);
-            chunks.extend(cuts.into_iter().map(|cut| (bucket, rows[cut].to_vec())));
+        for (bucket, rows) in wanted.zip(rows_by_bucket) {
+            for rows in by_partition(run, &all, &row_bytes, rows)? {
+                let cuts = cut_evenly(rows.iter().map(|row| row_bytes[*row as usize]));
+                chunks.extend(cuts.into_iter().map(|cut| (bucket, rows[cut].to_vec())));
+            }
         }
         Ok(Stripe { run, rows: all, chunks })
     }
@@ -225,6 +228,34 @@ impl<'a> Stripe<'a> {
             columns: summarised.iter().map(summarise).collect::<Result<_>>()?,
         })
     }
+}
+
+/// Sets apart each partition that has enough of these `rows` for a sealed file, so that a seal can adopt its segments.
+/// The rows of one key stay together, and in order.
+fn by_partition(run: &Run, all: &RecordBatch, row_bytes: &[u64], rows: Vec<u32>) -> Result<Vec<Vec<u32>>> {
+    let is_enough =
+        |rows: &[u32]| rows.iter().map(|row| row_bytes[*row as usize]).sum::<u64>() >= PARTITION_BYTES_MIN;
+    let Some(partitioning) = run.table.partitioning.filter(|_| !run.is_delete() && is_enough(&rows)) else {
+        return Ok(vec![rows]);
+    };
+    let times = cast(all.column(partitioning.column), &DataType::Int64).map_err(Error::internal)?;
+    let (times, kind) = (times.as_primitive::<Int64Type>(), run.table.columns[partitioning.column].kind);
+    let mut partitions = BTreeMap::<_, Vec<u32>>::new();
+    for row in rows {
+        let number =
+            times.is_valid(row as usize).then(|| partitioning.number(kind, times.value(row as usize)));
+        partitions.entry(number).or_default().push(row);
+    }
+    let (mut apart, others): (Vec<_>, Vec<_>) = partitions.into_values().partition(|rows| is_enough(rows));
+    apart.push_mut(others.concat()).sort_unstable();
+    Ok(apart)
+}
+
+/// Into as few segments as will do, of about one size.
+fn cut_evenly(row_bytes: impl Iterator<Item = u64> + Clone) -> Vec<Range<usize>> {
+    let (total, longest) = (row_bytes.clone().sum::<u64>(), row_bytes.clone().max().unwrap_or(0));
+    let even = total / total.div_ceil(SEGMENT_BYTES_MAX).max(1) + longest;
+    segment::cut_by_bytes(row_bytes, even.min(SEGMENT_BYTES_MAX))
 }
 
 fn encode_chunk(Run { table, write, .. }: &Run, bucket: Bucket, rows: &RecordBatch) -> Result<Vec<Segment>> {
@@ -371,7 +402,7 @@ mod tests {
         let rows =
             Rows::appended(&table(Layout::Replicated), 0, &batch((0..40).collect(), Some(&body))).unwrap();
         let segments = Encoder::new(2).encode(rows).await.unwrap().remove(0).segments;
-        assert_eq!(segments.iter().map(|segment| segment.rows).collect::<Vec<_>>(), [15, 15, 10]);
+        assert_eq!(segments.iter().map(|segment| segment.rows).collect::<Vec<_>>(), [14, 14, 12]);
     }
 
     #[tokio::test]
@@ -380,7 +411,7 @@ mod tests {
         let mut rows = Rows::appended(&table, 0, &batch((0..40).collect(), Some(&body))).unwrap();
         rows.extend(Rows::appended(&table, 0, &batch((40..10_000).collect(), Some(""))).unwrap());
         let segments = Encoder::new(2).encode(rows).await.unwrap().remove(0).segments;
-        assert_eq!(segments.iter().map(|segment| segment.rows).collect::<Vec<_>>(), [15, 15, 9970]);
+        assert_eq!(segments.iter().map(|segment| segment.rows).collect::<Vec<_>>(), [14, 14, 9972]);
     }
 
     #[test]

@@ -3,7 +3,8 @@
 //! The tail is sorted a chunk at a time. Each chunk's rows are dealt to new files by partition, and those are merged
 //! on the way with the old files that [`plan`](super::plan) picks. So memory does not depend on the size of the bucket.
 //! Nor on its values: rows are read in [slices](crate::slices), and all the files of a merge share one chunk's worth.
-//! A row that is longer than a row group is not read at all: its pages become a file of their own.
+//! A row that is longer than a row group is not read at all: its pages become a file of their own. Nor is a segment
+//! that can be [adopted](super::adopt).
 //!
 //! Invariant: the files have exactly the base's live rows. They are counted, since the tail will be deleted for them.
 
@@ -27,7 +28,7 @@ use crate::log::disk_error;
 use crate::log::files::{id_of, twins};
 use crate::proof::Proof;
 use crate::replica::Replica;
-use crate::segment::{GROUP_BYTES_MAX, Outline, Writer, arrow_bytes, row_bytes};
+use crate::segment::{GROUP_BYTES_MAX, Outline, Summary, Writer, arrow_bytes, row_bytes};
 use crate::select::Rows;
 use crate::stored::Segment;
 use crate::stored::cache::Loan;
@@ -133,6 +134,7 @@ impl Store {
         if layout.is_sorted_by_time() {
             tail.sort_by_key(|part| part.sort_zone.least);
         }
+        let tail = builder.adopt(&tail)?;
         builder.add_tail(&tail)?;
         builder.purge(purges)?;
         builder.finish(seals.generation + 1, contents.rows(), markers)
@@ -234,8 +236,28 @@ impl<'a> Builder<'a> {
             };
             let (output, outline) = row.copy(&segment.shape, &directory, read, damage, Output::new(store))?;
             let bytes = outline.arrow_bytes;
-            self.add_file(output, outline, self.layout.times_of(&directory), bytes)?;
+            self.add_file(output, outline, self.layout.times_of(&directory), Some(bytes))?;
             Arc::make_mut(rest.deleted.get_or_insert_default()).insert(position);
+        }
+        Ok(rest)
+    }
+
+    /// Returns the parts that must be read after all.
+    fn adopt<'p>(&mut self, tail: &[&'p Part]) -> Result<Vec<&'p Part>> {
+        let (store, mut rest) = (self.store, Vec::new());
+        for &part in tail {
+            self.check_wanted()?;
+            let adoptable = store.adoptable(part, tail, self.layout, &self.limits)?;
+            let stays_apart =
+                |(span, _): &(Span, _)| self.limits.merged(&self.spans(), span, |_| false).is_empty();
+            let Some((_, times)) = adoptable.filter(stays_apart) else {
+                rest.push(part);
+                continue;
+            };
+            let bytes = store.checked(&part.segment, part.segment.checked_bytes())?;
+            let mut output = Output::new(store);
+            let outline = Summary::copy_without_effect(&bytes, &mut output).map_err(disk_error)?;
+            self.add_file(output, outline, times, None)?;
         }
         Ok(rest)
     }
@@ -316,7 +338,11 @@ impl<'a> Builder<'a> {
             let Some(&at) = merged.iter().find(|at| self.files[**at].longest_row_bytes.is_none()) else {
                 return Ok(self.take(merged));
             };
-            let Body::Old(part) = &self.files[at].body else { unreachable!("a new file was measured") };
+            let part = &match &self.files[at].body {
+                Body::Old(part) => part.clone(),
+                Body::Large(adopted) => Part::new(adopted.clone(), None),
+                Body::Small(_) => unreachable!("a small file was measured as it was written"),
+            };
             let bytes = self.longest_row_bytes(part)? + part.added_bytes(&self.layout.columns);
             self.files[at].longest_row_bytes = Some(bytes);
         }
@@ -416,7 +442,7 @@ impl<'a> Builder<'a> {
         })?;
         let longest_row_bytes = writer.longest_row_bytes;
         let (output, outline) = writer.finish()?;
-        self.add_file(output, outline, times, longest_row_bytes)
+        self.add_file(output, outline, times, Some(longest_row_bytes))
     }
 
     fn add_file(
@@ -424,7 +450,7 @@ impl<'a> Builder<'a> {
         output: Output,
         mut outline: Outline,
         times: Times,
-        longest_row_bytes: u64,
+        longest_row_bytes: Option<u64>,
     ) -> Result<()> {
         self.layout.note_times(&mut outline, times);
         let (written, hash, length) = output.finish().map_err(disk_error)?;
@@ -437,12 +463,12 @@ impl<'a> Builder<'a> {
             Written::Small(bytes) => Body::Small(bytes),
             Written::Large(file) => {
                 let segment = self.store.keep_file(self.key, self.base.commit, &described, &file)?;
-                segment.longest_row_bytes.get_or_init(|| longest_row_bytes);
+                longest_row_bytes.into_iter().for_each(|bytes| _ = segment.longest_row_bytes.set(bytes));
                 Body::Large(segment)
             }
         };
         let span = Span { partitions: self.layout.partitions_of(&outline), bytes: outline.arrow_bytes };
-        let (live_bytes, live_rows, longest_row_bytes) = (span.bytes, outline.rows, Some(longest_row_bytes));
+        let (live_bytes, live_rows) = (span.bytes, outline.rows);
         self.files.push(File { described, span, live_bytes, live_rows, longest_row_bytes, body });
         Ok(())
     }

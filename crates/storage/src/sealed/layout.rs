@@ -12,6 +12,7 @@ use super::merge::ORDER;
 use super::plan::NO_TIME;
 use crate::segment::directory::Directory;
 use crate::segment::{Outline, Shape};
+use crate::stored::Segment;
 use crate::zone::Zone;
 
 pub(super) struct Layout {
@@ -31,6 +32,10 @@ pub(super) struct Times {
 
 impl Times {
     pub const NONE: Times = Times { zone: Zone::NONE, has_null: false };
+
+    pub fn join(self, other: Times) -> Times {
+        Times { zone: self.zone.join(other.zone), has_null: self.has_null || other.has_null }
+    }
 }
 
 impl Layout {
@@ -140,6 +145,26 @@ impl Layout {
         match zone.filter(|(_, zone)| *zone != Zone::NONE) {
             Some((_, zone)) => self.partition(zone.least as i64)..=self.partition(zone.greatest as i64),
             None => NO_TIME..=NO_TIME,
+        }
+    }
+
+    /// Unless they are of several.
+    pub fn only_partition(&self, Times { zone, has_null }: &Times) -> Option<i64> {
+        if *zone == Zone::NONE {
+            return Some(NO_TIME);
+        }
+        let first = self.partition(zone.least as i64);
+        (!has_null && self.partition(zone.greatest as i64) == first).then_some(first)
+    }
+
+    /// By what is known without reading it.
+    pub fn may_have(&self, segment: &Segment, partition: i64) -> bool {
+        let Some(partitioning) = self.partitioning.filter(|_| partition != NO_TIME) else { return true };
+        match segment.known_zone(partitioning.column) {
+            Zone::ALL => true,
+            Zone::NONE => false,
+            zone => (self.partition(zone.least as i64)..=self.partition(zone.greatest as i64))
+                .contains(&partition),
         }
     }
 

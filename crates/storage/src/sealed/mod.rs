@@ -14,6 +14,7 @@
 //! Invariant: no shortcut passes over a base. The catalog takes a bucket's newest head for the base, so whoever has
 //! heard of a later head has heard of the base too. And a replica gives up its own segments only when it has the files.
 
+mod adopt;
 mod build;
 mod download;
 mod layout;

@@ -8,6 +8,7 @@
 //! The *stamp* is the summary's length and checksum. The summary has the checksums of the directories and of the
 //! footer, and a directory has those of its pages. So every byte is checked, and damage is known by its range.
 
+use std::io::{self, Write};
 use std::ops::Range;
 
 use berth_types::Effect;
@@ -193,6 +194,22 @@ impl Summary {
             }
         }
         digest.finalize()
+    }
+
+    /// Copies a sound Parquet segment as one that only adds its rows.
+    pub fn copy_without_effect(segment: &[u8], out: &mut impl Write) -> io::Result<Outline> {
+        let summary = Summary::read(segment.len() as u64, |range| slice(segment, range));
+        let footer = summary.as_ref().and_then(|summary| summary.footer);
+        let (summary, footer) = summary.zip(footer).ok_or(io::ErrorKind::InvalidData)?;
+        let (front, footer) = segment.split_at(footer.start as usize);
+        let (front, stamp) = front.split_at(front.len() - STAMP_BYTES as usize);
+        let old = Extent::stamped(stamp, |length| (front.len() as u64).checked_sub(length));
+        let pages = &front[..old.ok_or(io::ErrorKind::InvalidData)?.start as usize];
+        // As it is first written, the footer's extent has no start.
+        let summary = Summary { effect: None, footer: Some(Extent::of(0, footer)), ..summary };
+        let (bytes, stamp) = summary.stamped();
+        [pages, &bytes, &stamp, footer].into_iter().try_for_each(|piece| out.write_all(piece))?;
+        Ok(summary.outline())
     }
 
     /// Its bytes, and their stamp.
