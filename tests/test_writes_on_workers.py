@@ -50,7 +50,9 @@ def segments(cluster):
 
 
 @pytest.mark.parametrize("layout", LAYOUTS)
-@pytest.mark.parametrize("override", ["hedging = 'always'", "skew_splitting = 'always'", "routing = 'relayed'"])
+@pytest.mark.parametrize(
+    "override", ["hedging = 'always'", "skew_splitting = 'always'", "routing = 'relayed'", "always_split = on"]
+)
 def test_changes_give_the_same_counts_and_rows(cluster, db, layout, override):
     db.execute(f"SET timezone = 'Europe/Oslo'; SET berth.inline_bytes = 0; SET berth.{override}")
     seen = {}
@@ -79,6 +81,21 @@ def test_a_large_write_makes_a_segment_or_two_for_each_bucket(cluster, db, optio
     assert ask(db, "SELECT count(*) FROM t JOIN source USING (id, k, body)") == [(ROWS,)]
     listed = "SELECT state, rows FROM system.queries WHERE sql LIKE 'CREATE TABLE%' ORDER BY started_at DESC LIMIT 1"
     assert ask(db, listed) == [("finished", ROWS)]
+
+
+@pytest.mark.parametrize("key", ["", ", PRIMARY KEY (id, day)"])
+def test_large_partitions_get_segments_of_their_own_which_seals_keep(cluster, db, key):
+    db.execute(f"CREATE TABLE t (id BIGINT, day DATE, body TEXT{key}) WITH (buckets = 1, partition_by = 'day')")
+    db.execute("SET berth.hedging = off; SET berth.skew_splitting = off")
+    before = segments(cluster)
+    db.execute(
+        "INSERT INTO t SELECT id, DATE '2026-01-01' + CASE k WHEN 0 THEN id ELSE id % 90 END::int, body FROM source"
+    )
+    assert segments(cluster) - before == 4
+    for left in [ROWS, ROWS // 2]:
+        db.execute(f"DELETE FROM t WHERE id > {left}")
+        db.execute("VACUUM t")
+        assert ask(db, "SELECT count(*) FROM t JOIN source USING (id, body)") == [(left,)]
 
 
 def test_a_write_that_was_taken_for_small_moves_to_the_workers(cluster, db):
@@ -199,6 +216,10 @@ def test_a_new_table_is_not_its_own_source(db, isolation):
     assert db.execute("CREATE TEMP TABLE source WITH (buckets = 3) AS SELECT * FROM source").rowcount == ROWS + 1
     assert ask(db, "SELECT count(*) FROM pg_temp.source") == [(ROWS + 1,)]
     db.execute("ROLLBACK")
+
+
+def test_a_new_table_cannot_be_made_of_a_change(db):
+    assert ask(db, "CREATE TABLE t AS SELECT * FROM source FOR UPDATE") == "0A000"
 
 
 def test_it_needs_the_same_rights(cluster, db):

@@ -276,6 +276,7 @@ impl Session {
             let rows = self.rows(query, parameters, cancel).await?;
             (rows.schema.clone(), Filling::Rows(rows))
         } else {
+            self.writes();
             // Made now, so that the query's names never mean the new table.
             let request = self.request(query, parameters, site, cancel).await?;
             match self.frontend.coordinator.columns_for_workers(&request).await {
