@@ -5,7 +5,7 @@
 //! first put in bucket order, and then stripes of neighbouring buckets are copied out in runs.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
@@ -22,7 +22,9 @@ use tokio::task::yield_now;
 use crate::feed;
 use crate::rows::{Rows, Run, Write, bytes_of};
 
-const STRIPE_ROWS: u64 = 32 << 10;
+/// With fewer rows from each batch, slicing them out would cost more than picking a bucket's rows out of a stripe.
+const STRIPE_ROWS_OF_A_BATCH: u64 = 64;
+const STRIPE_ROWS: RangeInclusive<u64> = 2 << 10..=32 << 10;
 /// Measured as Arrow arrays. It bounds a message, and lets one large bucket use every thread.
 const SEGMENT_BYTES_MAX: u64 = 16 << 20;
 /// A seal makes a file of its own for a partition with as much.
@@ -145,7 +147,9 @@ fn stripes(ordered: &[Ordered]) -> Vec<Range<Bucket>> {
         *counts.entry(same[0]).or_default() += same.len() as u64;
     }
     let buckets = Vec::from_iter(counts.keys().copied());
-    let cuts = segment::cut_by_bytes(counts.into_values(), STRIPE_ROWS);
+    let rows_max =
+        (STRIPE_ROWS_OF_A_BATCH * ordered.len() as u64).clamp(*STRIPE_ROWS.start(), *STRIPE_ROWS.end());
+    let cuts = segment::cut_by_bytes(counts.into_values(), rows_max);
     cuts.into_iter().map(|cut| buckets[cut.start]..buckets[cut.end - 1] + 1).collect()
 }
 
@@ -319,11 +323,11 @@ fn without_most_repeats(column: &ArrayRef) -> Result<ArrayRef> {
         DataType::Utf8View => column.as_string_view().views(),
         _ => return Ok(column.clone()),
     };
-    let mut seen = [None; 256];
+    let (mut seen, nulls) = ([None; 256], column.nulls());
     let is_new = |row: &u32| {
         let word = words[*row as usize];
         let slot = &mut seen[hash::mix(word as u64 ^ (word >> 64) as u64) as u8 as usize];
-        column.is_valid(*row as usize) && slot.replace(word) != Some(word)
+        nulls.is_none_or(|nulls| nulls.is_valid(*row as usize)) && slot.replace(word) != Some(word)
     };
     let rows = UInt32Array::from_iter_values((0..column.len() as u32).filter(is_new));
     take(column, &rows, None).map_err(Error::internal)

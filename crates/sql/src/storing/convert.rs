@@ -5,7 +5,9 @@ use std::sync::Arc;
 use crate::functions::text::print::printed;
 use crate::literals::{PLAIN_NUMERIC, Zone, excerpt, is_date, is_timestamp, rounded_decimal};
 use crate::values::{check_unrounded, fitted, foreign, pg_type, sql_name, stored_text};
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, MAX_INLINE_VIEW_LEN, StringViewArray,
+};
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{CastOptions, cast, cast_with_options, take};
 use arrow::datatypes::{
@@ -75,10 +77,32 @@ pub fn null_refused() -> Error {
 /// No text has one in PostgreSQL, and so its clients would end the value there.
 fn without_zero_bytes(values: ArrayRef) -> Result<ArrayRef, Misfit> {
     let has_one = |text: Option<&str>| text.is_some_and(|text| text.contains('\0'));
-    match values.as_string_view_opt().and_then(|texts| texts.iter().position(has_one)) {
+    match values
+        .as_string_view_opt()
+        .filter(|it| may_have_zero_byte(it))
+        .and_then(|texts| texts.iter().position(has_one))
+    {
         Some(row) => Err(Misfit { row, error: Code::InvalidData.error("a text cannot have a zero byte") }),
         None => Ok(values),
     }
+}
+
+/// Looks at whole buffers and views, which is far quicker than at one string after another.
+fn may_have_zero_byte(texts: &StringViewArray) -> bool {
+    const ONES: u128 = u128::MAX / 0xff;
+    let (mut zeros, mut used_bytes) = (0, 0);
+    for view in texts.views() {
+        let length = *view as u32;
+        let inline = if length <= MAX_INLINE_VIEW_LEN { length } else { 0 };
+        let padded = view >> 32 | u128::MAX << (8 * inline);
+        zeros |= padded.wrapping_sub(ONES) & !padded & ONES << 7;
+        used_bytes += length as usize;
+    }
+    // A few rows may be a slice of very many.
+    let buffers = texts.data_buffers();
+    zeros != 0
+        || buffers.iter().map(|buffer| buffer.len()).sum::<usize>() > 4 * used_bytes
+        || buffers.iter().any(|buffer| buffer.contains(&0))
 }
 
 fn whole_column(error: ArrowError) -> Misfit {
@@ -234,4 +258,22 @@ fn refuse_first(misfits: &BooleanArray, values: &ArrayRef, to: &DataType) -> Res
     let value = excerpt(&array_value_to_string(values, row).unwrap_or_default());
     let message = format!("value {value} does not fit a column of type {}", sql_name(&pg_type(to)));
     Err(Misfit { row, error: Code::OutOfRange.error(message) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_zero_byte_is_found_at_every_place_of_every_length() {
+        for length in 1..20 {
+            let with =
+                |text: String| Arc::new(StringViewArray::from(vec![None, Some("\u{1}é".into()), Some(text)]));
+            assert!(!may_have_zero_byte(&with("\u{1}".repeat(length))));
+            for at in 0..length {
+                let texts = with("a".repeat(at) + "\0" + &"a".repeat(length - at - 1));
+                assert_eq!(without_zero_bytes(texts).unwrap_err().row, 2);
+            }
+        }
+    }
 }

@@ -14,11 +14,12 @@ pub type Sizes<'a> = Box<dyn Fn(usize) -> usize + 'a>;
 
 /// For `values` that are to be read as `pg`. None if they all have one small size.
 pub fn sizes<'a>(values: &'a dyn Array, pg: &Type) -> Option<Sizes<'a>> {
-    let own = pg.clone();
+    let (own, is_plain) = (pg.clone(), matches!(*pg, Type::TEXT | Type::VARCHAR));
     macro_rules! each {
         ($values:expr) => {{
             let values = $values;
             Some(Box::new(move |row| match values.is_valid(row) {
+                true if is_plain => values.value(row).len(),
                 true => reading_bytes(&own, values.value(row).as_ref(), Form::Text),
                 false => 0,
             }))

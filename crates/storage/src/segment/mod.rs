@@ -92,6 +92,9 @@ impl Shape {
         let key = |&column: &usize| SortColumn { values: columns[column].clone(), options };
         let keys: Vec<_> = self.sort_by.iter().map(key).collect();
         let order = lexsort_to_indices(&keys, None).map_err(Error::internal)?;
+        if order.values().is_sorted() {
+            return Ok(columns.to_vec());
+        }
         take_arrays(columns, &order, None).map_err(Error::internal)
     }
 
@@ -110,7 +113,9 @@ pub(crate) fn schema_of(columns: impl Iterator<Item = (usize, ColumnType)>) -> S
 pub fn arrow_bytes(column: &ArrayRef) -> u64 {
     let bytes = match column.as_string_view_opt() {
         Some(strings) if strings.data_buffers().is_empty() => 16 * column.len(),
-        Some(strings) => 16 * column.len() + strings.total_buffer_bytes_used(),
+        Some(strings) => {
+            16 * column.len() + strings.lengths().map(beside_view).fold(0, u64::wrapping_add) as usize
+        }
         None => column.data_type().primitive_width().unwrap_or(1) * column.len(),
     };
     bytes as u64
@@ -125,13 +130,20 @@ pub fn row_bytes(columns: &[ArrayRef], rows: usize) -> Vec<u64> {
     let mut bytes = vec![columns.iter().map(width).sum::<usize>() as u64; rows];
     let texts = columns.iter().filter_map(|column| column.as_string_view_opt());
     for text in texts.filter(|text| !text.data_buffers().is_empty()) {
-        for (row, (bytes, view)) in bytes.iter_mut().zip(text.views()).enumerate() {
-            if *view as u32 > MAX_INLINE_VIEW_LEN && text.is_valid(row) {
-                *bytes += u64::from(*view as u32);
+        let lengths = bytes.iter_mut().zip(text.lengths().map(beside_view));
+        match text.nulls().filter(|nulls| nulls.null_count() > 0) {
+            Some(nulls) => {
+                lengths.zip(nulls).for_each(|((bytes, own), is_valid)| *bytes += own * u64::from(is_valid))
             }
+            None => lengths.for_each(|(bytes, own)| *bytes += own),
         }
     }
     bytes
+}
+
+/// The bytes of a string that its view does not hold. A branch would be mispredicted wherever short and long ones mix.
+fn beside_view(length: u32) -> u64 {
+    u64::from(length) * u64::from(length > MAX_INLINE_VIEW_LEN)
 }
 
 /// Divides rows of these sizes into runs, each of `bytes_max` at most or of one row.
