@@ -30,17 +30,30 @@ def filled(start_cluster):
     return cluster
 
 
+def pause_at_work(cluster, worker):
+    """Leaves it paused if the copy awaits an attempt of it. One that has sent all its rows may be needed no more."""
+    worker.pause()
+    awaited = """SELECT 1 FROM system.instances i JOIN system.queries q ON q.id = query_id
+                 WHERE sql LIKE 'ALTER%%' AND i.state = 'running' AND worker = %s"""
+    return cluster.sql(awaited, [worker.name]) or worker.resume()
+
+
 @contextlib.contextmanager
 def copying(cluster):
-    """Yields the change's future outcome, and a worker that has given some of its rows and has more to give."""
+    """Yields the change's future outcome, and a paused worker that has given some of its rows and has more to give."""
     before = {worker.name: worker.metric("berth_bytes_sent") for worker in cluster.workers}
     with ThreadPoolExecutor() as pool, cluster.connect() as db:
         outcome = pool.submit(ask, db, "ALTER TABLE t SET (buckets = 12)")
-        sources = []
-        while not sources:
+        source = None
+        while not source:
             assert not outcome.done(), outcome.result()
             sources = [it for it in cluster.workers if it.metric("berth_bytes_sent") > before[it.name] + (4 << 20)]
-        yield outcome, sources[0]
+            source = next((it for it in sources if pause_at_work(cluster, it)), None)
+        try:
+            yield outcome, source
+        finally:
+            if source.is_running():
+                source.resume()
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
