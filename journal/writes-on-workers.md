@@ -25,6 +25,8 @@ transaction, and so can be undone and run again after a kill.
 **A wrong guess:** that nothing else relied on ordinals counting from zero. A replica knew a commit's own link from a merged one by just that, so it kept no
 record of a write on workers, and a transaction beside one got a needless `40001`. All tests passed, and it was found by reading. Such a link is now stored with its record.
 
+**Open:** each skew split makes a segment of its own. Forced splits gave 41 segments for 16 buckets. One run on a starved host gave 111, probably for that reason.
+
 ## Figures
 
 `bench/run writes`: 1.5 million rows of about 1 KB, 64 buckets, one thread for each worker, one replica, three runs. The host's 32 cores had a load of

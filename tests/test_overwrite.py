@@ -1,9 +1,11 @@
 """INSERT OVERWRITE and DROP PARTITION replace whole partitions, and take away no row that they could not have seen."""
 
+import time
+
 import psycopg
 import pytest
 
-from cluster import ask
+from cluster import ask, wait_until
 
 ROWS = 120_000
 MARCH = "PARTITION ('2026-03-01')"
@@ -25,12 +27,21 @@ def create(db, kind="DATE", key=""):
         db.execute("INSERT INTO t VALUES (0, NULL, 0)")
 
 
+def is_quiet(cluster):
+    read = [worker.metric("berth_read_bytes_total") for worker in cluster.workers]
+    time.sleep(1)
+    is_sealing = any(worker.metric("berth_replicas_sealing") for worker in cluster.workers)
+    return not is_sealing and read == [worker.metric("berth_read_bytes_total") for worker in cluster.workers]
+
+
 @pytest.mark.parametrize("kind", ["DATE", "TIMESTAMP", "TIMESTAMPTZ"])
 @pytest.mark.parametrize("is_sealed", [False, True])
 def test_a_drop_takes_its_partitions_and_reads_none(cluster, db, kind, is_sealed):
     create(db, kind)
     if is_sealed:
         db.execute("VACUUM t")
+        # The last replica's copy of the files is read from its peers.
+        wait_until(lambda: is_quiet(cluster), "the seals to be copied")
     read = lambda: sum(worker.metric("berth_read_bytes_total") for worker in cluster.workers)
     before = read()
     db.execute("ALTER TABLE t DROP PARTITION ('2026-03-01', DATE '2025-01-01', '2026-03-01')")
