@@ -67,7 +67,13 @@ impl Output {
     fn stand_in(&self, directory: Option<&Directory>) -> Option<i64> {
         match (self.grain, self.kind) {
             (Grain::Presence, _) => Some(0),
-            (_, ColumnType::Text | ColumnType::Decimal { precision: 19.., .. }) => None,
+            (
+                _,
+                ColumnType::Text
+                | ColumnType::Real
+                | ColumnType::Double
+                | ColumnType::Decimal { precision: 19.., .. },
+            ) => None,
             _ => {
                 let zone = directory?.chunks.get(self.column)?.zone;
                 let (least, greatest) = (zone.least.try_into().ok()?, zone.greatest.try_into().ok()?);
@@ -123,6 +129,11 @@ impl Batches {
             Some(_) => presence_of(output.column),
             None => output.column,
         })
+    }
+
+    /// Whether a row group's zones may spare its readers a function of time for each row.
+    pub fn has_periods(&self) -> bool {
+        self.outputs.iter().any(|output| !matches!(output.grain, Grain::Exact | Grain::Presence))
     }
 
     pub fn prefetch(&self, columns: &Columns, rows: &Rows) {

@@ -20,6 +20,7 @@
 use std::ops::Range;
 
 use arrow::util::bit_util::get_bit;
+use berth_columns::simd;
 use berth_types::{ColumnType, SkewSplit, hash};
 
 use crate::decoded::{Decoded, Values, each_width, entry, number, real_as_double, string};
@@ -149,7 +150,7 @@ impl Dealer {
             self.hash(columns, row..rows.end.min(row + CHUNK_ROWS));
             let is_wanted = &self.is_wanted[..];
             match is_one_range {
-                true => pick(row, &self.hashes, |hash| hash.wrapping_sub(start) <= span, picked),
+                true => simd!(pick(row, &self.hashes, move |hash| hash.wrapping_sub(start) <= span, picked)),
                 false => pick(
                     row,
                     &self.hashes,
@@ -166,10 +167,10 @@ impl Dealer {
         for &(column, kind) in &self.by {
             self.words.clear();
             words(columns.get(column), kind, rows.clone(), &mut self.words);
-            for (hash, word) in self.hashes.iter_mut().zip(&self.words) {
+            simd!(for (hash, word) in self.hashes.iter_mut().zip(&self.words) {
                 let sum = hash.wrapping_add(*word);
                 *hash = (sum ^ sum >> 16).wrapping_mul(SPREAD);
-            }
+            })
         }
     }
 }

@@ -259,11 +259,13 @@ pub(crate) fn and_tested<T>(mask: &mut [u64], items: &[T], test: impl Fn(&[T], &
 
 /// Appends the rows of a mask, of which the first is row `first`.
 pub(crate) fn list(first: usize, mask: &[u64], picks: &mut Vec<u32>) {
-    (first as u32..).step_by(64).zip(mask).for_each(|(row, word)| list_word(row, *word, picks));
+    simd!(for (row, word) in (first as u32..).step_by(64).zip(mask) {
+        list_word(row, *word, picks)
+    })
 }
 
 pub(crate) fn count_ones(mask: &[u64]) -> usize {
-    mask.iter().fold(0, |count, word| count.wrapping_add(word.count_ones() as usize))
+    simd!(mask.iter().fold(0usize, |count, word| count.wrapping_add(word.count_ones() as usize)))
 }
 
 #[inline(always)]

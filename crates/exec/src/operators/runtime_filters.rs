@@ -6,6 +6,7 @@
 //! |---|---|
 //! | `k = 1`, `k IN (1, 2)`, `k = 1 OR k = 2` | is among a set of integers, dates, timestamps or texts |
 //! | `s LIKE 'a%b'`, `s <> 'a'` | a function of the text's bytes |
+//! | `flag`, `NOT flag` | a range of one value |
 //! | `k IS NULL`, `k IS NOT NULL` | needs none of the column's values |
 //! | any other that is not volatile | a *condition*: the scan hands back the columns that it reads, to be evaluated here |
 //!
@@ -25,7 +26,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::{
-    BinaryExpr, Column, InListExpr, IsNotNullExpr, IsNullExpr, Literal,
+    BinaryExpr, Column, InListExpr, IsNotNullExpr, IsNullExpr, Literal, NotExpr,
 };
 use datafusion::physical_expr::utils::{collect_columns, split_disjunction};
 use datafusion::physical_expr::{ScalarFunctionExpr, split_conjunction};
@@ -126,12 +127,21 @@ fn truths(condition: &Program, mut chunk: Chunk, memos: &mut Memos) -> Result<Bo
 
 /// Together they pass just the rows that `condition` does.
 fn exact_tests(condition: &Expr, schema: &Schema) -> Option<Vec<RuntimeFilter>> {
+    let is_flag = |column: &&Column| *schema.field(column.index()).data_type() == DataType::Boolean;
     let (column, tests) = match () {
         _ if let Some(null) = condition.downcast_ref::<IsNullExpr>() => {
             (column_of(null.arg(), schema)?, vec![Test::IsNull])
         }
         _ if let Some(null) = condition.downcast_ref::<IsNotNullExpr>() => {
             (column_of(null.arg(), schema)?, vec![Test::IsNotNull])
+        }
+        _ if let Some(flag) = condition.downcast_ref::<Column>().filter(is_flag) => {
+            (flag.index(), vec![Test::Between(1..=1)])
+        }
+        _ if let Some(not) = condition.downcast_ref::<NotExpr>()
+            && let Some(flag) = not.arg().downcast_ref::<Column>().filter(is_flag) =>
+        {
+            (flag.index(), vec![Test::Between(0..=0)])
         }
         _ if let Some((column, values)) = listed(condition, schema) => {
             (column, among(values, is_text(column, schema))?)

@@ -16,6 +16,7 @@ use crate::Part;
 use crate::batches::{Batches, Selected};
 use crate::check::{Check, Passes};
 use crate::deal::Deal;
+use crate::decoded::in_table;
 use crate::prefetch::prefetch;
 use crate::search::guess;
 use crate::segment::directory::Directory;
@@ -27,7 +28,7 @@ use crate::zone::Zone;
 
 /// The search looks this far to each side of its guess first.
 const GUESS_MARGIN_ROWS: usize = 33;
-/// To look at the zones of fewer rows is not worth a miss in the processor's cache.
+/// To find a constant column in fewer rows is not worth a miss in the processor's cache.
 const ZONED_ROWS_MIN: usize = 256;
 
 pub(super) struct Filter {
@@ -176,6 +177,15 @@ impl Filter {
             Wanted::new(tested.chain(self.deal.iter().flat_map(Deal::all_columns)).chain(batches.wanted()));
     }
 
+    /// Where the pages of the wanted columns are. A miss would otherwise wait for each in turn.
+    pub fn prefetch_pages(&self, directory: &Directory) {
+        for chunk in self.wanted.columns().filter_map(|column| directory.chunks.get(in_table(column))) {
+            prefetch(
+                &directory.pages[chunk.pages.start.saturating_sub(1) as usize..chunk.pages.end as usize],
+            );
+        }
+    }
+
     pub fn has_conditions(&self) -> bool {
         self.checks.iter().any(Check::is_condition)
     }
@@ -302,7 +312,11 @@ impl Filter {
         let (mut visits, mut misses) = (SmallVec::<[Visit; WINDOW_GROUPS]>::new(), Window::new());
         for (&(part, index), columns) in window.iter().zip(locked) {
             let group = part.segment.group(index);
-            match columns.filter(|columns| self.wanted.are_in(columns)) {
+            let (cached, partly) = match columns {
+                Some(columns) if self.wanted.are_in(&columns) => (Some(columns), None),
+                partly => (None, partly),
+            };
+            match cached {
                 Some(columns) if columns.directory().is_some_and(|it| !self.may_match(it, true)) => {
                     group.slots.touch_directory()
                 }
@@ -311,7 +325,9 @@ impl Filter {
                     visits.push(self.visit(part, group, columns))
                 }
                 None => {
-                    group.resident_directory().inspect(|directory| directory.prefetch(self.wanted.columns()));
+                    let directory =
+                        group.resident_directory().or(partly.as_ref().and_then(Columns::directory));
+                    directory.inspect(|directory| directory.prefetch(self.wanted.columns().map(in_table)));
                     prefetch(&*part.segment);
                     misses.push((part, index))
                 }
@@ -342,7 +358,7 @@ impl Filter {
 
     fn gather(&mut self, visits: &mut [Visit], batches: &mut Batches, tally: &mut Tally) -> Result<()> {
         self.begin_window();
-        let has_conditions = self.has_conditions();
+        let (has_conditions, has_periods) = (self.has_conditions(), batches.has_periods());
         for visit in visits.iter_mut() {
             self.narrow(visit, Some(0..visit.group.rows));
             // A condition may fail for a deleted row. The other checks are faster without gaps in a short run.
@@ -366,7 +382,8 @@ impl Filter {
             if !has_conditions {
                 visit.drop_deleted(&mut self.picks);
             }
-            let directory = visit.group.resident_directory().filter(|_| visit.rows() >= ZONED_ROWS_MIN);
+            let directory =
+                visit.group.resident_directory().filter(|_| has_periods || visit.rows() >= ZONED_ROWS_MIN);
             batches.push(&mut visit.selected, directory, &mut self.picks, tally)?;
         }
         Ok(())

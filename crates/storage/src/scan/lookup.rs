@@ -44,12 +44,18 @@ struct Hits<'a> {
 impl Lookup {
     /// `parts` are all that the scan may read.
     pub fn new<'a>(index: Arc<Index>, keys: Vec<i64>, parts: impl Iterator<Item = &'a Part>) -> Lookup {
-        let mut rows = vec![0; index.runs.len()];
-        for part in parts {
-            index.covering(&part.segment).inspect(|(run, _)| rows[*run as usize] += u64::from(part.rows));
+        let mut rows_lacking = vec![ROWS_FOR_EACH_QUESTION * keys.len() as u64; index.runs.len()];
+        let mut runs_lacking = index.runs.len();
+        // Each part costs two misses in the processor's cache.
+        for (part, (run, _)) in parts.filter_map(|part| Some((part, index.covering(&part.segment)?))) {
+            let lacking = &mut rows_lacking[run as usize];
+            runs_lacking -= usize::from((1..=part.rows.into()).contains(lacking));
+            *lacking = lacking.saturating_sub(part.rows.into());
+            if runs_lacking == 0 {
+                break;
+            }
         }
-        let is_trusted =
-            rows.iter().map(|rows| *rows >= ROWS_FOR_EACH_QUESTION * keys.len() as u64).collect();
+        let is_trusted = rows_lacking.iter().map(|rows| *rows == 0).collect();
         Lookup { index, keys, is_trusted, hits: Vec::new(), next_question: 0, replies: Vec::new() }
     }
 

@@ -38,6 +38,9 @@ use crate::stored::cache::{Cache, Draws};
 use crate::stored::pages::Pages;
 use crate::tally::Tally;
 
+/// Buffers are kept from one miss to the next up to this much.
+const SPARE_BYTES_MAX: usize = 256 << 10;
+
 type OwnColumns = Vec<(usize, Decoded)>;
 
 /// What a scan reads with.
@@ -47,9 +50,9 @@ pub(super) struct Reader {
     pub tally: Tally,
     last_opened: LastOpened,
     draws: Draws,
-    /// These two spare each miss an allocation.
+    /// These two spare each miss its allocations, and the zeroing of what it reads into.
     spare_columns: OwnColumns,
-    spare_bytes: Vec<u8>,
+    spare_buffers: Vec<Vec<u8>>,
     /// These two are added to the store's counts now and then, since all cores share those.
     read_bytes: u64,
     decoded_columns: u64,
@@ -98,7 +101,7 @@ impl Reader {
         Reader {
             draws: cache.draws(),
             spare_columns: Vec::new(),
-            spare_bytes: Vec::new(),
+            spare_buffers: Vec::new(),
             cache,
             account: Arc::default(),
             tally: Tally::default(),
@@ -110,18 +113,27 @@ impl Reader {
 
     /// Whenever the scan gives its thread back. Thousands of paused ones must not each keep a file open.
     pub fn pause(&mut self) {
-        (self.last_opened, self.spare_bytes) = Default::default();
+        self.last_opened = LastOpened::default();
         if self.read_bytes > 0 || self.decoded_columns > 0 {
             self.cache.disk.read_bytes.fetch_add(take(&mut self.read_bytes), Relaxed);
             self.cache.misses.fetch_add(take(&mut self.decoded_columns), Relaxed);
         }
     }
 
+    pub fn spare_bytes(&self) -> usize {
+        self.spare_buffers.iter().map(Vec::capacity).sum()
+    }
+
     /// The bytes, or else the promise of them.
     pub fn read(&mut self, place: &Place, range: Range<u64>) -> Result<Vec<u8>, Reply> {
         self.read_bytes += range.end - range.start;
-        let disk = &self.cache.disk;
-        disk.read_if_cached(place, &mut self.last_opened, &range, &self.account, take(&mut self.spare_bytes))
+        let (disk, length) = (&self.cache.disk, (range.end - range.start) as usize);
+        let fitting =
+            self.spare_buffers.iter().position(|spare| (length..=2 * length).contains(&spare.capacity()));
+        // The same column of the next row group may be a little longer.
+        let new = || Vec::with_capacity(length + length.min(SPARE_BYTES_MAX) / 4);
+        let buffer = fitting.map_or_else(new, |at| self.spare_buffers.swap_remove(at));
+        disk.read_if_cached(place, &mut self.last_opened, &range, &self.account, buffer)
             .ok_or_else(|| disk.submit(place.clone(), range, &self.account))
     }
 }
@@ -186,6 +198,7 @@ impl Miss {
             Some(progress) => progress,
             None if !filter.may_match(directory, true) => return Poll::Ready(Ok(())),
             None => {
+                filter.prefetch_pages(directory);
                 let rows = overlap(filter.fenced(part, group, directory), self.indexed_rows.clone());
                 filter.begin_window();
                 let bytes = filter.share_of(segment, segment.arrow_bytes) as usize;
@@ -218,7 +231,7 @@ impl Miss {
             return Poll::Pending;
         };
 
-        let Reader { cache, spare_columns, spare_bytes, .. } = reader;
+        let Reader { cache, spare_columns, spare_buffers, .. } = reader;
         // While the cache has room, the column itself is better: it also serves the lookups that find something.
         let wants_bloom = || !is_admitted || !cache.has_room(visit.selected.columns.own_bytes());
         let bloom = lacked_keys.filter(|_| wants_bloom()).and_then(|column| new_bloom(&visit, column));
@@ -233,7 +246,13 @@ impl Miss {
             (None, false) => {}
         }
         decoded.clear();
-        (*spare_columns, *spare_bytes) = (decoded, self.pages.take_buffer());
+        *spare_columns = decoded;
+        spare_buffers.splice(..0, take(&mut self.pages).into_buffers());
+        let mut bytes = 0;
+        spare_buffers.retain(|spare| {
+            bytes += spare.capacity().max(SPARE_BYTES_MAX / 32);
+            bytes <= SPARE_BYTES_MAX
+        });
         Poll::Ready(Ok(()))
     }
 }

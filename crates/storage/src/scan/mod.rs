@@ -364,7 +364,7 @@ impl Reading {
     /// Gives back what was held only for a step, or for a batch that has been taken.
     fn settle(&mut self) -> Result<()> {
         let waiting_bytes: usize = self.waiting.iter().map(|(_, miss, _)| miss.held_bytes).sum();
-        self.reader.tally.set(self.batches.bytes() + waiting_bytes)
+        self.reader.tally.set(self.batches.bytes() + waiting_bytes + self.reader.spare_bytes())
     }
 
     /// The oldest miss that has all that it asked the disk for.

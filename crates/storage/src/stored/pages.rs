@@ -164,9 +164,9 @@ impl Pages {
         self.0.iter().map(|(_, run)| run.len() as u64 + parquet::decode::uncompressed_bytes(run)).sum()
     }
 
-    /// One that has been read into, for another read.
-    pub fn take_buffer(&mut self) -> Vec<u8> {
-        self.0.pop().map(|(_, bytes)| bytes).unwrap_or_default()
+    /// For other reads.
+    pub fn into_buffers(self) -> impl Iterator<Item = Vec<u8>> {
+        self.0.into_iter().map(|(_, bytes)| bytes)
     }
 
     #[inline]
