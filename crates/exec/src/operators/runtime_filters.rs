@@ -14,6 +14,8 @@
 //!
 //! Invariant: the tests pass every row that the filter does. If a [`Receipt`] follows them, they pass no other.
 
+use std::collections::BTreeSet;
+use std::slice::from_ref;
 use std::sync::{Arc, Mutex};
 
 use arrow::array::{BooleanBufferBuilder, StringViewArray};
@@ -66,13 +68,12 @@ impl Pushdown {
                 continue;
             }
             pushdown.tests.extend(in_any_case(part, schema).or_else(|| either(part, schema)));
-            let mut columns = Vec::from_iter(collect_columns(part).iter().map(Column::index));
-            if columns.is_empty() || is_volatile(part) || pushdown.conditions.len() == CONDITIONS_MAX {
+            let Some(columns) =
+                determining(from_ref(part)).filter(|_| pushdown.conditions.len() < CONDITIONS_MAX)
+            else {
                 pushdown.leaves_some_out = true;
                 continue;
-            }
-            columns.sort_unstable();
-            columns.dedup();
+            };
             let schema = Arc::new(schema.project(&columns)?);
             let part = with_fast_paths(renumbered(part, &columns)?, &schema)?;
             pushdown.conditions.push((columns.into(), Program::new(part, &schema).into()));
@@ -86,7 +87,7 @@ impl Pushdown {
             let kept = Mutex::<Memos>::default();
             let evaluate = Arc::new(move |chunk| {
                 let mut memos = kept.lock().ok()?;
-                let truths = truths(&condition, chunk, &mut memos).ok();
+                let truths = truths(chunk, |rows| condition.truths(rows, &mut memos).ok());
                 if memos.bytes() > KEPT_MEMO_BYTES_MAX {
                     *memos = Memos::default();
                 }
@@ -103,6 +104,42 @@ impl Pushdown {
     }
 }
 
+/// The conditions among `runtime_filters`, for the input of a filter or a projection. That has `schema`, and `value` makes
+/// each of the operator's columns from it. The optimiser puts what a condition computes twice into such a projection.
+pub(super) fn conditions_below(
+    runtime_filters: &[RuntimeFilter],
+    schema: &Schema,
+    value: impl Fn(usize) -> Expr,
+) -> Vec<RuntimeFilter> {
+    let below = |runtime_filter: &RuntimeFilter| {
+        let Test::Condition(Condition { columns, evaluate }) = runtime_filter.test.clone() else {
+            return None;
+        };
+        let values = Vec::from_iter(columns.iter().copied().map(&value));
+        let columns = determining(&values)?;
+        let schema = Arc::new(schema.project(&columns).ok()?);
+        let program = |value| Some(Program::new(renumbered(value, &columns).ok()?, &schema));
+        let values: Vec<Program> = values.iter().map(program).collect::<Option<_>>()?;
+        let of_values = move |rows: &Chunk| {
+            let mut memos = Memos::default();
+            let columns = values.iter().map(|value| value.evaluate(rows, None, &mut memos).ok());
+            evaluate(Chunk { columns: columns.collect::<Option<_>>()?, rows: rows.rows })
+        };
+        let evaluate = Arc::new(move |chunk| truths(chunk, &of_values));
+        Some(RuntimeFilter {
+            column: 0,
+            test: Test::Condition(Condition { columns: columns.into(), evaluate }),
+        })
+    };
+    runtime_filters.iter().filter_map(below).take(CONDITIONS_MAX).collect()
+}
+
+/// The columns that `values` depend on, ascending. `None` if there are none, or if any is volatile.
+fn determining(values: &[Expr]) -> Option<Vec<usize>> {
+    let columns = BTreeSet::from_iter(values.iter().flat_map(collect_columns).map(|column| column.index()));
+    (!columns.is_empty() && !values.iter().any(is_volatile)).then(|| columns.into_iter().collect())
+}
+
 fn renumbered(condition: &Expr, columns: &[usize]) -> Result<Expr> {
     let renumbered = condition.clone().transform(|expr| {
         Ok(
@@ -116,13 +153,16 @@ fn renumbered(condition: &Expr, columns: &[usize]) -> Result<Expr> {
     Ok(renumbered?.data)
 }
 
-fn truths(condition: &Program, mut chunk: Chunk, memos: &mut Memos) -> Result<BooleanBuffer> {
+fn truths(
+    mut chunk: Chunk,
+    mut of_slice: impl FnMut(&Chunk) -> Option<BooleanBuffer>,
+) -> Option<BooleanBuffer> {
     chunk.columns.iter_mut().for_each(make_nans_alike);
     let mut all = BooleanBufferBuilder::new(chunk.rows);
     for rows in slices(chunk, BATCH_ROWS) {
-        all.append_buffer(&meter::within(PORTION_BYTES_MAX, || condition.truths(&rows, memos))?);
+        all.append_buffer(&meter::within(PORTION_BYTES_MAX, || of_slice(&rows))?);
     }
-    Ok(all.finish())
+    Some(all.finish())
 }
 
 /// Together they pass just the rows that `condition` does.

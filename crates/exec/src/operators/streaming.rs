@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::fast_paths::{bare, with_fast_paths};
 use super::narrow::{Memos, Program, ROWS_MIN, is_timestamp, refine, truths_of};
-use super::runtime_filters::Pushdown;
+use super::runtime_filters::{Pushdown, conditions_below};
 use super::streams::generate;
 use super::{
     BatchStream, ChunkStream, Operator, Run, column_of, decode_all, evaluate, evaluate_all, push_down,
@@ -105,7 +105,10 @@ impl Filter {
         wanted: Option<Vec<Grain>>,
     ) -> ChunkStream {
         let (own, receipt) = self.pushdown.start();
-        let runtime_filters = [own, push_down(&runtime_filters, |column| Some(self.kept[column]))].concat();
+        let kept = |column: usize| Arc::new(expressions::Column::new("", self.kept[column])) as _;
+        let conditions = conditions_below(&runtime_filters, self.input.schema(), kept);
+        let runtime_filters =
+            [own, push_down(&runtime_filters, |column| Some(self.kept[column])), conditions].concat();
         let grains = wanted.map(|wanted| {
             let mut grains = vec![Grain::Presence; self.input.schema().fields().len()];
             self.kept
@@ -236,7 +239,8 @@ impl Projection {
         let schema = self.input.schema();
         let of_days = runtime_filters.iter().filter_map(|runtime_filter| self.under_date(runtime_filter));
         let moved = push_down(&runtime_filters, |column| column_of(&self.values[column].expr, schema));
-        let runtime_filters = moved.into_iter().chain(of_days).collect();
+        let conditions = conditions_below(&runtime_filters, schema, |at| self.values[at].expr.clone());
+        let runtime_filters = moved.into_iter().chain(of_days).chain(conditions).collect();
         let grains = wanted.map(|wanted| {
             let mut grains = vec![Grain::Presence; schema.fields().len()];
             self.values
