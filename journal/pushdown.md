@@ -23,7 +23,7 @@ CPU in ms, on history at scale 0.3 with a cache of 5%, on a very busy host. The 
 
 | | Before | After |
 |---|---|---|
-| All columns, for an OR of two UUID columns that the indexes did not serve | 5,877 | 582 |
+| All columns, for an OR of two UUID columns of which only one has an index | 5,877 | 582 |
 | Four columns, for `lower(review) LIKE '%...%'` | 268 | 151 |
 | `count` of two columns of text | 856 | 71 |
 | All columns of the top ten by a decimal | 5,705 | 2,133 |

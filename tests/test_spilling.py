@@ -61,11 +61,19 @@ def test_it_finishes_and_reads_back_once(session, name):
     assert total(lines, "spilled") > 0 or "hot key" not in name, "\n".join(lines)
 
 
-def test_each_operator_has_its_own_figures(session):
-    lines = analysed(session, "SELECT id % 10, count(*) FROM t WHERE k % 3 = 1 GROUP BY 1")
+# A scan tests a condition itself, unless that is volatile.
+@pytest.mark.parametrize(("remainder", "scanned"), [("k % 3", ROWS // 6), ("k % 3 + floor(random())", ROWS)])
+def test_each_operator_has_its_own_figures(session, remainder, scanned):
+    lines = analysed(session, f"SELECT id % 10, count(*) FROM t WHERE {remainder} = 1 GROUP BY 1")
     rows = {line.split()[0]: int(found[1]) for line in lines if (found := re.search(r"rows\) \(actual (\d+)", line))}
-    assert (rows["scan"], rows["filter"], rows["final"]) == (ROWS, ROWS // 6, 5)
+    assert (rows["scan"], rows["filter"], rows["final"]) == (scanned, ROWS // 6, 5)
     assert total([line for line in lines if "partial aggregate" in line], "memory") > 0
+    # An aggregate is given numbers in as few bytes as they need.
+    assert 2 * scanned <= total([line for line in lines if "scan t" in line], "read") <= 8 * scanned * 1.05
+
+
+def test_a_scan_says_how_much_it_gave(session):
+    lines = analysed(session, "SELECT id FROM t WHERE k + random() < -1")
     assert total([line for line in lines if "scan t" in line], "read") == pytest.approx(16 * ROWS, rel=0.05)
 
 
