@@ -95,9 +95,11 @@ def test_two_restarts_in_turn_do_not_fail_a_query(start_cluster):
     slow = "SELECT sum(levenshtein(repeat('a', {0}) || x::text, repeat('a', {0})))::bigint FROM t"
     length, took = 250, 0
     while took < 2.5:
-        length, began = int(length * 1.5), time.monotonic()
+        length = int(length * 1.5)
         cluster.sql(slow.format(length))
-        took = time.monotonic() - began
+        # By CPU time: on a busy host the clock would choose a query that ends before the second restart.
+        [(cpu_ms,)] = cluster.sql("SELECT max(cpu_ms) FROM system.queries")
+        took = cpu_ms / 1000 / len(cluster.workers)
     with cluster.connect() as db, ThreadPoolExecutor() as pool:
         answer = pool.submit(ask, db, slow.format(2 * length))
         for worker in cluster.workers[1:]:
