@@ -18,6 +18,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Exchanges](exchanges.md): why a fragment waits for its inputs and pulls them, and how 600 workers avoid 360,000 streams.
 - [Queueing](queueing.md): admission, and where queries wait and in what order.
 - [Priorities](priorities.md): who gets the core when there are too few.
+- [Shares](shares.md): a fair part for each role, resource groups, and estimates for admission.
 
 ## Planning and running
 
@@ -27,6 +28,11 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [NUMERIC](numeric.md): a scale for each value, at nearly the speed of a decimal.
 - [Stored definitions](stored-definitions.md): why views and defaults are kept as printed SQL, and how an earlier build's keep their meaning.
 - [Cutting plans](cutting-plans.md): why the planner has a tree of its own beside DataFusion's.
+- [One plan for a shape](plan-shapes.md): which constants can be lifted out, and what is still planned each time.
+- [Equivalent forms](equivalent-forms.md): the forms of one query that cost far more than their neighbours.
+- [Grouping before dimensions](grouping-before-dimensions.md): when that beats a lookup for each row.
+- [Uneven values](uneven-values.md): common values and histograms, and broadcasts that turn out large.
+- [Range joins](range-joins.md): one sorted lookup for them and for `ASOF JOIN`.
 - [Ranges](ranges.md): sorts, windows, offsets and percentiles that no one core could hold, and the heavy queries beside DuckDB.
 - [Subqueries](subqueries.md): which ones are hidden from DataFusion, and joined by us.
 - [Names](names.md): scopes that DataFusion lacks, and how a refusal knows whose fault it is.
@@ -39,16 +45,23 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Cached partials](cached-partials.md): not reading history again with nothing declared, and what a key must name.
 - [Bounds on functions](function-bounds.md): why no call can end a node or outlive its cancel, and when a query is blamed for deaths.
 - [Our own operators](own-operators.md): joins that stay in the cache, and pass their keys down to the scan.
+- [The stored form](stored-form.md): operators on dictionary codes and narrow integers, and percentiles by counts.
+- [Joins on stored forms](join-lookups.md): with sorts, running sums, and what bounds the heavy queries.
+- [Costly scalars](costly-scalars.md): long numerics, digests and JSON without an allocation for each row.
 - [One executor](one-executor.md): no second engine to fall back on, what our operators gain over DataFusion's, and what was tuned since.
 - [Spilling](spilling.md): states of ten times the memory limit, also with one hot key.
 - [Other schemas](other-schemas.md): fifty dashboards that the operators had not been fitted to, and what was slow.
 - [Text keys](text-keys.md): fingerprints in the cache, for tenants' names and UUIDs, and a schema that was held out.
 - [The cost of an instance](cost-of-an-instance.md): cache misses in 600 processes, and how to measure a gain of 5% on a noisy host.
+- [What 600 workers cost](many-workers.md): wake-ups, handshakes and relays, and what still bounds it.
 - [Pausing joins](pausing-joins.md): making a join give up its thread, so that it can be cancelled.
 
 ## Data and commits
 
 - [Keepers](keepers.md): one mechanism in the place of five, so that a catalog that goes back loses nothing.
+- [Rows that are merged with a loss](merged-losses.md): a bucket adopts a lost head, so that its earlier rows stay readable.
+- [Tables that a loss had created](lost-and-found.md): they may hold the only copy of earlier rows.
+- [Writes on workers](writes-on-workers.md): receipts as rows, adopted segments, and dropping partitions.
 - [Changing a layout](changing-a-layout.md): new buckets, key, order or replicas for a table that keeps all else.
 - [Reading files](reading-files.md): who reads a file that is loaded, and what is done in doubt.
 - [Replicas on disk](replicas-on-disk.md): a format in which a lost or damaged write makes a version unreadable, and never wrong.
@@ -60,6 +73,8 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Merge policy](merge-policy.md): how often a byte is written, and merging in memory so that scans do not pay for that.
 - [Partitions](partitions.md): why the catalog does not list them, and why an expiry is a commit.
 - [Scans](scans.md): the cache, and reading a few rows from each of thousands of buckets.
+- [Decoding and selecting](decoding.md): vectors, masks, and columns that are never decoded.
+- [Pushdown](pushdown.md): any condition before the other columns.
 - [Cache misses](cache-misses.md): decoding pages ourselves, as late as possible, and keeping long scans out of the cache.
 - [The file format](file-format.md): Parquet with pages of our own making, measured against Vortex and DuckDB.
 - [The disk's queue](disk-queue.md): reading ahead of the core, and dashboards before long scans and upkeep.
@@ -98,6 +113,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [The baseline](baseline.md): the commit that later figures are compared with.
 - [Earlier builds](earlier-builds.md): the measurements that later ones replaced, and the run on 600 separate machines.
 - [The history workload](history-workload.md): checking answers that change, on data that no reference can hold.
+- [The Monday workload](monday-workload.md): how its answers are checked, how heavy its pages are, and the first results.
 - [Build time](build-time.md): why the demo is not optimised.
 - [Simulation](simulation.md): the query protocol under faults, on one thread and by seed.
 - [Differential testing](differential-testing.md): random queries against DuckDB, and the wrong answers that they found.
