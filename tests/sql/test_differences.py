@@ -306,3 +306,8 @@ def test_cases_as_operands(compare):
 def test_an_uncorrelated_subquery_in_an_arm(compare):
     arm = "SELECT CASE WHEN n > 9 THEN (SELECT 10 / min(n) FROM parts) END FROM parts"
     compare(["CREATE TABLE parts (n INTEGER); INSERT INTO parts VALUES (0)"], {arm: [(None,)]})
+
+
+@known_bug("a timestamp's Julian day always has 20 places, where PostgreSQL's has up to 28")
+def test_the_places_of_a_julian_day(compare):
+    compare([], {"SELECT extract(julian FROM timestamp '2024-01-01')::text": [("2460311." + "0" * 28,)]})
