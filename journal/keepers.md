@@ -51,6 +51,29 @@ Random faults had found none of them, since no schedule gave two members bad dis
   first. A wait for a rival's repair began anew whenever another keeper answered first. A worker that answers and cannot write held the watermark for good. A log was trimmed by its entries and not its bytes.
   And an old catalog whose only keeper went back with it turned away the later keepers as strangers.
 
+## One of two keepers is not enough
+
+A fault test failed on a slow host. Of three workers, w2 was away for more than 15 s, so the keepers became w0 and w1. Then w1 died, w0 restarted, and w2 came back. Two of three workers were up and the
+coordinator had never stopped, but nothing could be committed, and neither worker became healthy, since joining is a commit too. 5c98419e went on there.
+
+**No protocol goes on there without giving something up.** Take two runs from the moment when the keepers are w0 and w1:
+
+1. The power is cut. The store, w0 and w1 come back. They must go on without w2, which is why it was dropped.
+2. w1 dies, w2 returns, and w0 and w2 confirm a commit. The power is cut. The store and w0 are put back to that moment, w1 returns with its own disk, and w2 is late.
+
+Every disk that answers is the same in both. So the second run goes on too, without the commit. Today it has no commit to lose, since w1 must take the joint step of any change, and then knows the new list.
+One old disk of two is beyond the stated limit of fewer than half. But to an operator it is the store and one worker of three, which the cluster survives with three keepers.
+
+| Option | Why not, or why |
+|---|---|
+| A repair whose own chain is whole moves on with half of an even list | Tried in the simulation. `half_of_two.rs` is the second run, and gave a stale read. 5,000 seeds found nothing: they never give half of a list bad disks |
+| The same, for an embedded catalog's writer alone | Not built. It avoids a second hole, that a read with etcd asks only half, which may be the other half. But the second run stands. And of four keepers, one old disk would let a deposed copy of the catalog overwrite its successor's commits |
+| Only the half with the first seat counts | Not built. The second run stands, it helps only if the right keeper dies, and reads would need that keeper |
+| Never fewer than three keepers | Not built. It gives up the first run: a power cut would wait for a worker that has been dead for weeks |
+| **Wait for w1, or an empty worker of its name** | It costs time and an operator, and no confirmed commit. The error names the worker. `tests/test_two_keepers.py` has the wait, the way out and the second run |
+
+Our wrong guess was that half is enough because it meets every majority. It does, but perhaps in one keeper, and that one's disk may go back.
+
 ## Beside a release that has none
 
 Keepers first began at `FINISH UPGRADE`, because a rollback takes them away under running coordinators. But the five mechanisms of 5c98419e had been deleted, so until then an old copy of an embedded catalog

@@ -1,7 +1,7 @@
 //! A slice of the keepers' seeds, and proof that each of their rules is needed. `KEEPERS_SEEDS` asks for more.
 
 use berth_keepers::Rule;
-use berth_simulation::keeping::{Tally, forget_a_promise, run};
+use berth_simulation::keeping::{Tally, forget_a_promise, lose_one_of_two_keepers, run};
 use rayon::prelude::*;
 
 #[test]
@@ -50,4 +50,9 @@ fn leaving_out_any_rule_is_caught() {
 fn a_repair_must_confirm_its_promises() {
     assert_eq!(forget_a_promise(None), Ok(()));
     assert_eq!(forget_a_promise(Some(Rule::ConfirmPromises)), Err("a stale read".into()));
+}
+
+#[test]
+fn an_old_store_and_one_old_keeper_of_two_lose_nothing() {
+    assert_eq!(lose_one_of_two_keepers(), Ok(()));
 }

@@ -122,7 +122,16 @@ impl Coordinator {
         Some(catalog)
     }
 
-    pub async fn append(&self, base: Catalog) {
+    /// Appends once it has been able to read.
+    pub async fn commit(&self) {
+        loop {
+            if let Some(base) = self.sync(true).await {
+                return self.append(base).await;
+            }
+        }
+    }
+
+    async fn append(&self, base: Catalog) {
         let nonce = self.world.borrow_mut().dice.random();
         let tip = Rc::new([&base[..], &[nonce]].concat());
         let (before, after) = (base.clone(), tip.clone());

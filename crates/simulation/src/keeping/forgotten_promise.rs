@@ -1,17 +1,14 @@
 //! A run that takes too many coincidences for the seeds to find.
 
-use std::pin::{Pin, pin};
-use std::task::{Context, Waker};
+use std::pin::pin;
 
 use berth_keepers::{Request, Rule};
 
 use super::coordinator::Coordinator;
-use super::world::{Shared, World};
+use super::world::{World, drive};
 
 /// Its ballots win a tie.
 const SLOW: u64 = 2;
-/// Many more than any step of the script takes.
-const STEPS_MAX: usize = 1000;
 
 /// One keeper promises a slow repair and forgets it. A lower ballot commits with that keeper, and the slow repair goes on.
 pub fn forget_a_promise(without: Option<Rule>) -> Result<(), String> {
@@ -20,14 +17,7 @@ pub fn forget_a_promise(without: Option<Rule>) -> Result<(), String> {
     world.borrow_mut().forgets_claims = true;
     world.borrow_mut().heal();
     let (quick, slow) = (Coordinator::new(world.clone(), 1), Coordinator::new(world.clone(), SLOW));
-    let commit = async || {
-        loop {
-            if let Some(base) = quick.sync(true).await {
-                return quick.append(base).await;
-            }
-        }
-    };
-    drive(&world, pin!(commit()));
+    drive(&world, pin!(quick.commit()));
 
     world.borrow_mut().parks =
         |(from, to), request| from == SLOW && to != Some(0) && !matches!(request, Request::Tell);
@@ -39,8 +29,8 @@ pub fn forget_a_promise(without: Option<Rule>) -> Result<(), String> {
     world.borrow_mut().parks = |(from, _), request| from == SLOW && matches!(request, Request::Keep { .. });
     world.borrow_mut().release(1);
     let has_ended = drive(&world, repair.as_mut());
-    drive(&world, pin!(commit()));
-    drive(&world, pin!(commit()));
+    drive(&world, pin!(quick.commit()));
+    drive(&world, pin!(quick.commit()));
 
     world.borrow_mut().parks = |_, _| false;
     (0..3).for_each(|worker| world.borrow_mut().release(worker));
@@ -49,12 +39,4 @@ pub fn forget_a_promise(without: Option<Rule>) -> Result<(), String> {
     }
     drive(&world, pin!(async { while slow.sync(true).await.is_none() {} }));
     world.borrow_mut().breach.take().map_or(Ok(()), Err)
-}
-
-/// Whether it ends, and does not wait for a message that is parked.
-fn drive(world: &Shared, mut task: Pin<&mut impl Future>) -> bool {
-    (0..STEPS_MAX).any(|_| {
-        world.borrow_mut().deliver_one();
-        task.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready()
-    })
 }

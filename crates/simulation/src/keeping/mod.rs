@@ -6,6 +6,7 @@
 
 mod coordinator;
 mod forgotten_promise;
+mod half_of_two;
 mod world;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use rand::RngExt;
 
 use self::coordinator::Coordinator;
 pub use self::forgotten_promise::forget_a_promise;
+pub use self::half_of_two::lose_one_of_two_keepers;
 use self::world::World;
 
 const STEPS_WITH_FAULTS: usize = 6_000;

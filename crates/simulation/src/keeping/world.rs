@@ -3,7 +3,9 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::pin::Pin;
 use std::rc::Rc;
+use std::task::{Context, Waker};
 use std::time::Duration;
 
 use berth_keepers::{Ballot, Keeper, Position, Record, Reply, Request, Rule, Term};
@@ -17,6 +19,8 @@ use super::Tally;
 
 pub(super) const ADDRESS: SocketAddr =
     SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
+/// Many more than any step of a script takes.
+const STEPS_MAX: usize = 1000;
 
 pub(super) type Shared = Rc<RefCell<World>>;
 /// The nonce of each version.
@@ -64,8 +68,8 @@ pub(super) type Link = (u64, Option<usize>);
 pub(super) struct Worker {
     pub keeper: Keeper,
     /// After each write.
-    disks: Vec<Record>,
-    down_until: Duration,
+    pub disks: Vec<Record>,
+    pub down_until: Duration,
     /// Its disk has gone back, and it has not been given the chain since.
     pub is_bad: bool,
 }
@@ -264,4 +268,12 @@ impl World {
         self.has_faults = false;
         self.workers.iter_mut().for_each(|worker| worker.down_until = Duration::ZERO);
     }
+}
+
+/// Whether it ends, and does not wait for a message that is parked.
+pub(super) fn drive(world: &Shared, mut task: Pin<&mut impl Future>) -> bool {
+    (0..STEPS_MAX).any(|_| {
+        world.borrow_mut().deliver_one();
+        task.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready()
+    })
 }
