@@ -108,6 +108,8 @@ def test_what_is_refused_drops_nothing(cluster, db):
         ("ALTER TABLE t DROP PARTITION ('2026-03-31')", "22023"),
         ("ALTER TABLE t DROP PARTITION ('2026-03-01', 'soon')", "22023"),
         (f"ALTER TABLE plain DROP {MARCH}", "42809"),
+        (f"ALTER TABLE t SET (partition_interval = 'day'), DROP {MARCH}", "0A000"),
+        (f"{DROP}, SET (partition_interval = 'day')", "0A000"),
         ("INSERT OVERWRITE t SELECT * FROM t", "0A000"),
         ("INSERT OVERWRITE t PARTITION (current_date) SELECT * FROM t", "42601"),
         (f"INSERT OVERWRITE t {MARCH} SELECT * FROM t", "22003"),

@@ -105,6 +105,12 @@ impl Session {
         self.check_fit(&before, &after, &snapshot, cancel).await?;
         let after = Arc::new(after);
         if !first_days.is_empty() {
+            // The same day would name a month before the change, and a day after it.
+            if before.partitioning.map(|it| it.interval) != after.partitioning.map(|it| it.interval) {
+                return Err(Code::Unsupported.error(
+                    "DROP PARTITION beside a change of partition_interval is not supported: use two statements",
+                ));
+            }
             let (times, version) = (before.partitions_named(&first_days)?, self.pin().await?);
             let view = self.writes().view_without_own_rows(version)?;
             view.snapshot().check_definition(&before)?;
