@@ -159,7 +159,9 @@ def test_rows_that_lost_changes_copied_to_new_tables_are_found(start_cluster):
     cluster.sql(f"TRUNCATE t; INSERT INTO t TABLE {t}")
     assert cluster.sql("SELECT * FROM t ORDER BY id") == rows
     with cluster.connect() as db:
-        assert ask(db, f"DELETE FROM {t}") == "42809"
+        for site in "workers", "auto":
+            db.execute(f"SET berth.writes = {site}")
+            assert ask(db, f"DELETE FROM {t}") == "42809"
         db.execute("BEGIN")
         assert "42809" in (ask(db, f"DELETE FROM {t} WHERE id < 50"), ask(db, f"SELECT count(*) FROM {t}"))
     cluster.sql(f"DROP TABLE {t}, {model}, model, t PURGE")

@@ -9,7 +9,7 @@ use arrow::datatypes::SchemaRef;
 use berth_catalog::Snapshot;
 use berth_scheduler::supervisor::estimate_us;
 use berth_sql::storing::{Form, Target};
-use berth_types::{Code, Error, FragmentId, Input, Partitioning, Result};
+use berth_types::{Code, Error, FragmentId, Input, Layout, Partitioning, Result};
 use berth_writer::Relayed;
 
 use crate::plans::Planned;
@@ -117,7 +117,12 @@ impl Coordinator {
 /// Whether it could gain from being written by the workers, if its rows are many.
 pub(crate) fn may_move(planned: &Planned) -> bool {
     let runs_here = planned.graph.fragments.len() == 1 && planned.merge.is_some();
-    !runs_here && planned.bytes() <= PLAN_BYTES_MAX
+    // A table that was found after a loss has one, and its tombstones could not be sent to their buckets.
+    let has_hidden_key = planned.change.as_ref().is_some_and(|change| match &change.table.layout {
+        Layout::Bucketed { key, .. } => key.iter().any(|&at| !change.table.columns[at].is_visible()),
+        Layout::Replicated => false,
+    });
+    !runs_here && !has_hidden_key && planned.bytes() <= PLAN_BYTES_MAX
 }
 
 fn is_for_workers(site: &Site, planned: &Planned, snapshot: &Snapshot) -> bool {
