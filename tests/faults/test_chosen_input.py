@@ -71,6 +71,8 @@ def test_the_check_of_a_large_load_gives_way_to_others_and_stops_with_its_cancel
         loads = []
         for index, loader in enumerate(loaders):
             db.execute(f"CREATE TABLE large{index} (id BIGINT PRIMARY KEY) WITH (buckets = 1)")
+            # Workers would make a few large segments, whatever the coordinator's memory.
+            loader.execute("SET berth.writes = coordinator")
             loads.append(pool.submit(ask, loader, f"INSERT INTO large{index} {keys}"))
             for is_running in True, False:
                 running = cluster.coordinators[0].metric
