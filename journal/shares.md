@@ -86,3 +86,9 @@ The first run of five years is now further out: it is the planner's bare guess, 
 - Long queries of all shares together get a fifth of a contested core, whatever their weights, since the kernel divides foreground from background.
 - Seals go by niceness, and rows that a client sends are encoded on the coordinator, which has no shares of its cores.
 - Placement sees all shares' backlogs as one.
+
+## Fixed costs in the cluster's rate
+
+A write of 200,000 rows made 110 to 116 segments for 16 buckets. We first blamed a busy host, but it happened on a quiet one too, after some hundred small writes.
+Their fragments had few rows and many attempts, passed 20 ms by fixed costs alone, and so raised the cluster's rate. The next new shape was estimated at 1,375 ms, took 105,
+and was cut into 133 skew splits. A fragment now counts toward the rate only if it was also guessed at 20 ms. The same write is then estimated at 39 ms, and makes 15 segments.

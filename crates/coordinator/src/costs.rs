@@ -18,8 +18,9 @@ use quick_cache::sync::Cache;
 const SHAPES_MAX: usize = 16_384;
 /// How much one run moves a correction toward what was observed.
 const LEARNING_RATE: f64 = 0.3;
-/// The cluster's rate follows about twenty fragments, of those that took this long and found nothing cached.
+/// The cluster's rate follows about twenty fragments, of those that found nothing cached.
 const RATE_LEARNING_RATE: f64 = 0.05;
+/// Both as it ran and as it was guessed. The fixed costs of a few rows on many workers say nothing of the cost of a row.
 const RATE_SAMPLE_US_MIN: f64 = 20_000.0;
 /// A guess that is out by more than this was wrong about the rows, and not about the cluster.
 const RATE_SAMPLE_MAX: f64 = 16.0;
@@ -100,8 +101,8 @@ impl Costs {
 
     /// From a fragment that found nothing cached, and took `cpu_us`.
     pub fn learn_rate(&self, fragment: FragmentId, ns_per_row: f64, cpu_us: f64) {
-        if cpu_us >= RATE_SAMPLE_US_MIN {
-            let observed = ns_per_row / self.guessed_ns_per_row[fragment.index()];
+        let observed = ns_per_row / self.guessed_ns_per_row[fragment.index()];
+        if cpu_us.min(cpu_us / observed) >= RATE_SAMPLE_US_MIN {
             let mut rate = self.rate.lock();
             *rate *=
                 (observed.clamp(1.0 / RATE_SAMPLE_MAX, RATE_SAMPLE_MAX) / *rate).powf(RATE_LEARNING_RATE);
@@ -159,6 +160,13 @@ mod tests {
         assert_eq!(years().ns_per_row(), [32.0]);
         years().learn(FragmentId(0), 8.0);
         assert_eq!([day().ns_per_row(), years().ns_per_row()], [[0.5], [8.0]]);
+    }
+
+    #[test]
+    fn fixed_costs_do_not_raise_the_guesses_of_other_shapes() {
+        let shapes = QueryShapes::new();
+        (0..100).for_each(|shape| shapes.costs_of(shape, vec![1.0]).learn_rate(FragmentId(0), 50.0, 1e5));
+        assert_eq!(shapes.costs_of(100, vec![8.0]).ns_per_row(), [8.0]);
     }
 
     #[test]
