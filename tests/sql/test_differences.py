@@ -308,6 +308,11 @@ def test_an_uncorrelated_subquery_in_an_arm(compare):
     compare(["CREATE TABLE parts (n INTEGER); INSERT INTO parts VALUES (0)"], {arm: [(None,)]})
 
 
-@known_bug("a timestamp's Julian day always has 20 places, where PostgreSQL's has up to 28")
 def test_the_places_of_a_julian_day(compare):
-    compare([], {"SELECT extract(julian FROM timestamp '2024-01-01')::text": [("2460311." + "0" * 28,)]})
+    fractions = {
+        "00:00": "0" * 28,
+        "00:00:00.01": "000000115740740740740741",
+        "13:14:15.123456": "55156392888888888889",
+    }
+    sql = "SELECT extract(julian FROM timestamp '2024-01-01 {}')::text"
+    compare([], {sql.format(time): [(f"2460311.{fraction}",)] for time, fraction in fractions.items()})

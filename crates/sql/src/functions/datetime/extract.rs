@@ -13,7 +13,7 @@ use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Field, FieldRef, Int32Type,
     IntervalMonthDayNanoType, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
 };
-use berth_types::{Code, ColumnType};
+use berth_types::{Code, ColumnType, NUMERIC};
 use datafusion::common::{internal_err, not_impl_err, plan_err};
 use datafusion::error::Result;
 use datafusion::functions::datetime::date_part;
@@ -30,11 +30,13 @@ use super::long_times::unpacked;
 use super::zone;
 use crate::error::wrap;
 use crate::functions::number::casts::convert;
+use crate::functions::number::column;
 use crate::functions::scalar::is_untyped;
 use crate::literals::calendar::{
     DAY_US, Date, EPOCH_JULIAN_DAY, HOUR_US, MINUTE_US, days_since_monday, iso_week,
 };
 use crate::literals::{Interval, Unit, excerpt};
+use crate::numeric::{Number, Rounding};
 
 /// The name of `extract`, which is a keyword.
 pub const EXACT: &str = "exact_date_part";
@@ -241,6 +243,13 @@ impl Part {
     }
 }
 
+/// PostgreSQL divides a Julian day's microseconds as numerics, so the fewer they are, the more places it has.
+fn with_places_of_a_quotient(days: &Number) -> berth_types::Result<Number> {
+    let (whole, day_us) = (days.rounded(0, Rounding::Down)?, Number::from(DAY_US));
+    let us = days.minus(&whole)?.times(&day_us)?.rounded(0, Rounding::Nearest)?;
+    whole.plus(&us.over(&day_us)?)
+}
+
 pub fn has_fraction(part: &ScalarValue) -> bool {
     Part::of(part).is_ok_and(Part::has_fraction)
 }
@@ -288,6 +297,7 @@ impl ScalarUDFImpl for DatePart {
         let kind = match (part.has_fraction(), self.is_exact) {
             (false, _) => DataType::Int32,
             (true, false) => DataType::Float64,
+            (true, true) if part == Part::JulianDay && scale > 0 => NUMERIC,
             (true, true) => DataType::Decimal128(precision, scale),
         };
         Ok(Arc::new(Field::new(self.name(), kind, true)))
@@ -319,6 +329,9 @@ impl ScalarUDFImpl for DatePart {
         }
         let zone = zone::constant(call.args.get(2).map(|name| name.to_array(1)).transpose()?.as_ref())?;
         match Part::of(name)?.of_column(&values, &zone) {
+            Some(days) if *call.return_type() == NUMERIC => {
+                column::map(&days, |_| None, with_places_of_a_quotient).map(ColumnarValue::Array)
+            }
             Some(parts) => convert(&parts, call.return_type()).map(ColumnarValue::Array),
             None => not_impl_err!("the part \"{name}\" of a value of this type"),
         }
