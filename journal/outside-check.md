@@ -925,3 +925,42 @@ The same checks with new seeds, all at once, on the build that first had both th
 Of the reproductions of old bugs, 133 of 140 hold, none shows its bug, and seven are undecided. The set-up of t3, x3 and x8 is now refused, and copies that change only that hold.
 s8 and t17 wait for one worker to be healthy while other keepers are down, which can no longer happen after all have stopped. Two get `58000` in their controls. c6 reads with two workers of three dead, and so without most keepers.
 p5 cuts a coordinator off from all workers for some seconds. It has also been undecided on a busy host before, and its cause here was not established.
+
+## With writes on workers, replaced partitions and shares
+
+New seeds, on the first build that had all of these.
+
+| Check | Seed | Faults | Answers | Commits | Breaches |
+|---|---|---|---|---|---|
+| Large writes | 17101 | 29 | 1,105 | 730 | 0 |
+| The record of clients | 17102 | 24 | 2,983 | 1,014 | 0 |
+| Zones and blackouts | 17103 | 7 | 1,032 | 3,863 | 0 |
+| `scripts/faults run`, on 21 workers | 17104 | 40 | 23,309 | 370 | 0 |
+| `scripts/faults upgrade` from 5c98419e | 17105 | 27 | 94,548 | 1,847 | 0 |
+| Feeds, `ALTER`, expiry and a restore | 17106 | 31 | 13,339 | 4,159 | 0 |
+| Changing rows, with views | 17107 | 34 | 22,606 | 6,888 | 0 |
+
+The first is new. Its transactions insert, update, merge, overwrite and drop partitions, and change layouts, with forced hedges, splits and relays.
+Each also sets a token, which readers get with the table's sums, so a model says what every answer must be. No request that met one worker's fault failed.
+Six seconds after the tables were purged, no worker had a segment, and none kept a deleted one open.
+
+**Aimed cases found two bugs,** both mended:
+
+- `ALTER TABLE t SET (partition_interval = 'day'), DROP PARTITION ('2026-03-01')` dropped all of March. Either interval could be meant, so it is now refused.
+- A large `DELETE` from a table in `lost_and_found`, or from its restored copy, got `XX000` and not `42809`. No row was lost.
+
+**The checks were wrong three times.** A rehearsal (17100) took the disk probe's file, which has no name on purpose, for a leak. A case of erasure counted
+other tables' files, and passed on a cluster of its own. Run 17106 failed because it left out three workloads (labels, large tables and erasure), whose SQL
+shifts by a `bigint` or overflows an integer, which PostgreSQL's types do not allow either.
+
+Not checked: shares' weights under faults, and large writes under power cuts or on tables larger than memory. No counter showed that a seal had adopted a segment.
+
+| Changed test | Weaker? |
+|---|---|
+| `test_layout_changes.py` | Hardly. Its kills and pauses now surely strike an awaited attempt. But the coordinator is now killed while one worker is paused, and not while all copy |
+| `test_results.py`, writes through a loss | By itself, yes: it is held to the coordinator's path. `test_writes_under_faults.py` has such a `MERGE` on workers |
+| `test_chosen_input.py`, a large load's check | No, for the coordinator's path. No test cancels the check of segments that workers staged |
+| `test_delays.py`, two restarts | No. The query is no shorter on a quiet host |
+| Admission's tests in `capacity.rs` | In part. Two went with the old rule. That waiting lookups hold back a rival's scans is no longer asserted. `crowding.rs` checks weights and unused room |
+| `test_spilling.py`, a scan's bytes | A little: 2 to 8 bytes a row, where it was within 5%. A new case keeps the 5% |
+| `test_lost_disks.py`, merged commits | It asks for something else: the table keeps the lost commit and is listed, where the known bug wanted the earlier row alone |
