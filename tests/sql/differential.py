@@ -11,6 +11,7 @@ With --heavy, the queries have the shapes that go by ranges or have variants whe
 
 import argparse
 import contextlib
+import ctypes
 import dataclasses
 import json
 import os
@@ -60,6 +61,16 @@ class Outcome(NamedTuple):
         return self.kind if self.kind == "wrong" else f"{self.kind} {re.sub(r'[^a-zA-Z ]', '', self.detail)[:36]}"
 
 
+def with_reals_rounded(columns, rows):
+    """A sum of reals is a real, as in PostgreSQL, but DuckDB's is a double. A real's text is read as a double too."""
+    reals = {at for at, column in enumerate(columns) if column.type_code == psycopg.postgres.types["float4"].oid}
+
+    def rounded(at, cell):
+        return ctypes.c_float(cell).value if at in reals and isinstance(cell, float) else cell
+
+    return [tuple(rounded(*each) for each in enumerate(row)) for row in rows] if reals else rows
+
+
 class Pair:
     """The same tables on a cluster and in the reference."""
 
@@ -95,7 +106,8 @@ class Pair:
         memory = settings.get("berth.query_memory", "auto")
         self.berth.execute(f"{overrides.statements(settings)}; SET berth.query_memory = '{memory}'")
         try:
-            rows = self.answer(query)
+            cursor = self.answer(query)
+            rows = cursor.fetchall()
         except psycopg.Error as error:
             if error.sqlstate is None:
                 raise
@@ -108,9 +120,10 @@ class Pair:
             if error.sqlstate == "53200" and memory != "auto":
                 return Outcome("53200 as allowed")
             return Outcome(error.sqlstate, str(error))
-        difference = reference.difference(expected, rows, query.ordered)
+        rounded = partial(with_reals_rounded, cursor.description)
+        difference = reference.difference(rounded(expected), rounded(rows), query.ordered)
         second = self.unoptimised(query) if difference else None
-        if second is not None and not reference.difference(second, rows, query.ordered):
+        if second is not None and not reference.difference(rounded(second), rounded(rows), query.ordered):
             return Outcome("equal", "once DuckDB's optimiser is off")
         return Outcome("wrong", difference) if difference else Outcome("equal", "" if rows else "but empty")
 
@@ -125,13 +138,13 @@ class Pair:
 
     def answer(self, query):
         if not query.prepared:
-            return self.berth.execute(query.sql, prepare=False).fetchall()
+            return self.berth.execute(query.sql, prepare=False)
         statement, values, others = parameters.lifted(query.sql)
         cursor = psycopg.RawCursor(self.berth)
         # Nothing of the plan for these may be kept for the next.
         with contextlib.suppress(psycopg.Error):
             cursor.execute(statement, others, prepare=True)
-        return cursor.execute(statement, values, prepare=True, binary=True).fetchall()
+        return cursor.execute(statement, values, prepare=True, binary=True)
 
     def unoptimised(self, query):
         """The reference has bugs too, and so far they have all been in its optimiser."""
