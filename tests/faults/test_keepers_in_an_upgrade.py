@@ -27,6 +27,7 @@ from keepers import (
     start,
     way_on,
 )
+from known_bugs import expect, known_bug
 
 RELEASED = Path(os.environ.get("BERTH_RELEASED", ""))
 pytestmark = pytest.mark.skipif(
@@ -340,3 +341,19 @@ def test_an_operator_ends_the_first_wait_for_a_worker_that_is_gone(start_release
     accept_loss(coordinator, version)
     assert first_rows(cluster, SCHEMA) == [(1,)]
     commit(cluster, "later")
+
+
+@known_bug("of two histories that part before the keepers' last 64 changes, the longer one wins with no error")
+def test_a_long_history_does_not_overwrite_what_the_release_confirmed_after_etcd_went_back(start_released):
+    cluster = start_released(2)
+    new, old = cluster.coordinators
+    roll(cluster, upgrade.steps(cluster)[:2], BERTH)
+    put_back = copy_catalog(cluster)
+    for number in range(150):
+        commit(cluster, f"s{number}")
+    cut_power(cluster.workers)
+    put_back(without=[new])
+    commit_on_the_release(cluster, "s")
+    old.kill()
+    start([new, *cluster.workers])
+    expect(not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 30))

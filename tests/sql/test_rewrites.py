@@ -10,6 +10,8 @@ import pytest
 import overrides
 import random_rewrites
 import reference
+from cluster import ask
+from known_bugs import expect, known_bug
 
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("BERTH_TEST_SEEDS", "0-2").split("-"))
 QUERIES = 400
@@ -149,6 +151,20 @@ def test_facts_that_a_join_drops_overflow_nothing(db):
     for call in ["sum(m::numeric(4, 0))", "max(m::numeric(4, 3))", "sum(DISTINCT (m * m / 2)::numeric(9, 0))"]:
         sql = f"SELECT name, {call} FROM wide JOIN kinds ON wide.k IS NOT DISTINCT FROM kinds.k GROUP BY 1"
         assert db.execute(sql).fetchall() == [("kept", 2)]
+
+
+@known_bug("a kept plan sums floats before a join drops their rows, though huge ones have arrived since")
+def test_floats_that_arrive_later_and_that_a_join_drops_overflow_nothing(db):
+    db.execute("CREATE TABLE probes AS SELECT 1 AS k, 'kept' AS name")
+    db.execute("CREATE TABLE readings AS SELECT n % 2 AS k, 1::float8 AS r FROM generate_series(1, 1000) g(n)")
+    db.execute("SET berth.always_split = on")
+    sql = "SELECT name, sum(r) FROM readings JOIN probes ON readings.k IS NOT DISTINCT FROM probes.k GROUP BY 1"
+    for _ in range(3):
+        assert ask(db, sql) == [("kept", 500)]
+    db.execute("INSERT INTO readings VALUES (0, 1e308), (0, 1e308)")
+    rows = ask(db, sql)
+    expect(rows != "22003")
+    assert rows == [("kept", 500)]
 
 
 @pytest.mark.parametrize("count", ["count(nullif(store, 1))", "count(*) FILTER (WHERE store <> 1)"])

@@ -1,11 +1,13 @@
 """Filters, keys and aggregates give DuckDB's answers, in whatever form their columns are stored."""
 
 import re
+from datetime import timedelta
 
 import pytest
 
 import stored_forms
-from cluster import wait_until
+from cluster import ask, wait_until
+from known_bugs import expect, known_bug
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -43,3 +45,21 @@ def test_a_join_on_the_date_of_a_timestamp_reads_only_those_days(db):
     sql = "SELECT count(*), max(n + week) FROM visits JOIN days ON day = at::date WHERE week = 4"
     assert rows_scanned(db, sql) < 20_000
     assert db.execute(sql).fetchall() == [(7 * 1440, 35 * 1440 + 3)]
+
+
+@known_bug("some aggregates keep a list of a group's values, which is refused at about three million")
+@pytest.mark.parametrize(
+    ("sql", "expected"),
+    [
+        ("SELECT mode() WITHIN GROUP (ORDER BY n) FROM {}", 1),
+        ("SELECT count(*) FROM {} HAVING percentile_disc(0.5) WITHIN GROUP (ORDER BY n) > 0", 4_000_000),
+        ("SELECT percentile_disc(1) WITHIN GROUP (ORDER BY n::text) FROM {}", "999999"),
+        ("SELECT percentile_disc(0) WITHIN GROUP (ORDER BY n * INTERVAL '1 s') FROM {}", timedelta(seconds=1)),
+        ("SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY n::numeric(50, 1)) FROM {}", 2_000_000),
+    ],
+    ids=["mode", "having", "text", "interval", "long numeric"],
+)
+def test_an_ordered_aggregate_of_millions_of_values(db, sql, expected):
+    rows = ask(db, sql.format("generate_series(1, 4000000) g (n)"))
+    expect(rows != "53200")
+    assert rows == [(expected,)]
