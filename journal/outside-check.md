@@ -951,7 +951,7 @@ Six seconds after the tables were purged, no worker had a segment, and none kept
 
 **The checks were wrong three times.** A rehearsal (17100) took the disk probe's file, which has no name on purpose, for a leak. A case of erasure counted
 other tables' files, and passed on a cluster of its own. Run 17106 failed because it left out three workloads (labels, large tables and erasure), whose SQL
-shifts by a `bigint` or overflows an integer, which PostgreSQL's types do not allow either.
+shifts by a `bigint` or overflows an integer, which PostgreSQL's types do not allow either. With two casts and the same seed all ten ran, with 18,490 answers, 5,634 commits and no breach.
 
 Not checked: shares' weights under faults, and large writes under power cuts or on tables larger than memory. No counter showed that a seal had adopted a segment.
 
