@@ -316,3 +316,14 @@ def test_the_places_of_a_julian_day(compare):
     }
     sql = "SELECT extract(julian FROM timestamp '2024-01-01 {}')::text"
     compare([], {sql.format(time): [(f"2460311.{fraction}",)] for time, fraction in fractions.items()})
+
+
+def test_an_outer_column_that_nobody_reads_still_makes_a_draw_for_each_row(compare):
+    drawn = "SELECT r.meter, gen_random_uuid() AS u"
+    compare(
+        ["CREATE TABLE reading AS SELECT g % 3 AS meter FROM generate_series(1, 300) g"],
+        {
+            f"SELECT count(DISTINCT u) FROM reading r, LATERAL ({drawn}) x": [(300,)],
+            f"SELECT count(DISTINCT u) FROM reading r, LATERAL (SELECT * FROM ({drawn}) y) x": [(300,)],
+        },
+    )

@@ -44,8 +44,11 @@ impl Relation {
     fn drop_outputs(&mut self, used: &HashSet<ColumnId>) -> bool {
         let Source::Query(query) = &mut self.source else { return false };
         let Query { body: Body::Select(select), columns: outputs, .. } = &mut **query else { return false };
+        // An outer query's column stays: it is why the subquery runs, and draws its `random()`, for each outer row.
+        let relations = select.from.iter().flat_map(FromItem::relations);
+        let own: HashSet<_> = relations.flat_map(|it| &it.columns).map(|column| column.id).collect();
         let is_kept = |at: usize| {
-            !matches!(select.values[at].kind, Kind::Column(_))
+            !matches!(select.values[at].kind, Kind::Column(id) if own.contains(&id))
                 || used.contains(&self.columns[at].id)
                 || used.contains(&outputs[at].id)
         };
