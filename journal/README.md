@@ -111,6 +111,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 ## Testing
 
 - [The baseline](baseline.md): the commit that later figures are compared with.
+- [The engine beside 0.1.0](engine-figures.md): alternating runs against ClickHouse and DuckDB, with a held-out schema.
 - [Earlier builds](earlier-builds.md): the measurements that later ones replaced, and the run on 600 separate machines.
 - [The history workload](history-workload.md): checking answers that change, on data that no reference can hold.
 - [The Monday workload](monday-workload.md): how its answers are checked, how heavy its pages are, and the first results.

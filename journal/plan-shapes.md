@@ -70,3 +70,8 @@ Only the first option removes those, and it needs a planner whose pruning, estim
 A planner keeps 16 MiB of shapes, which count against each statement's budget, and loses them when it has been idle for a minute.
 
 We expected most from narrow scans, since history's table has 64 columns. They gave 7%.
+
+## An unread output that mattered
+
+Dropping a subquery's unread outputs also dropped `r.meter` from `LATERAL (SELECT r.meter, gen_random_uuid())`. The subquery was then uncorrelated, and gave
+one value for 300 rows. No random check found that, since they cannot compare volatile values; the script of an earlier bug did. Only the subquery's own columns are dropped now.

@@ -1,0 +1,70 @@
+# The engine beside 0.1.0 and its peers
+
+Before is 5c98419e, and after is 3bf19ea3. Both were release builds with `CARGO_INCREMENTAL=0`. Each loaded its own copy of the data, and
+both ran under 3bf19ea3's scripts, through `BERTH_BINARY`. They ran in turn, three times each, on an otherwise idle virtual machine with
+32 cores of an AMD EPYC. The four benchmarks ran at the same time, on cores of their own. Berth's files for the last two were in memory (tmpfs).
+
+```sh
+V="bench/run versus --scale 1 --seed 83 --cores 4 --peer clickhouse --own-load DIR"
+taskset -c 0-3 $V --variants 8
+taskset -c 4-7 $V --variants 6 --workload charging
+taskset -c 8-19 bench/run analytics --suites tpch --dir DIR
+taskset -c 20-27 bench/run heavy --scale 2 --cores 8 --only '^(?!ten.million)' --dir DIR
+```
+
+Every answer was right in every run of these four. Figures are in the order of the runs.
+
+| | Before | After | Medians |
+|---|---|---|---|
+| History: the mix's CPU over ClickHouse's | 1.120, 1.163, 1.024 | 0.654, 0.704, 0.610 | 1.12 to 0.65 |
+| History: the mix, CPU ms | 23.46, 24.55, 22.78 | 13.88, 14.71, 13.42 | 23.5 to 13.9 |
+| `market_by_month`, CPU ms | 440, 458, 430 | 181, 202, 173 | 440 to 181 |
+| `market_by_month`, ns a row | 48.9, 50.9, 47.8 | 23.8, 26.6, 22.7 | 48.9 to 23.8 |
+| Charging: the mix's CPU over ClickHouse's | 1.136, 1.074, 1.167 | 0.789, 0.895, 0.820 | 1.14 to 0.82 |
+| Charging: the mix, CPU ms | 27.04, 26.82, 27.27 | 16.07, 20.42, 18.96 | 27.0 to 19.0 |
+| TPC-H at scale 10: time over DuckDB's, geometric mean | 0.67, 0.68, 0.69 | 0.60, 0.62, 0.62 | 0.68 to 0.62 |
+| TPC-H: CPU over DuckDB's | 0.54, 0.54, 0.54 | 0.42, 0.43, 0.42 | 0.54 to 0.42 |
+| TPC-H: all 22 queries, ms | 2,981, 2,966, 2,958 | 2,359, 2,370, 2,339 | 2,966 to 2,359 |
+| Heavy at scale 2: time over DuckDB's, geometric mean | 1.31, 1.40, 1.26 | 0.95, 0.96, 0.98 | 1.31 to 0.96 |
+| Heavy: arithmetic mean | 1.60, 1.67, 1.59 | 1.24, 1.22, 1.28 | 1.60 to 1.24 |
+| Heavy: cases that miss their goal, of 21 | 4, 7, 4 | 2, 4, 4 | 4 to 4 |
+
+Each build counts its own rows: 9.01 million for `market_by_month` before, and 7.61 million after. By the earlier count, it now takes 20.1 ns a row.
+
+The gain carries over to the held-out schema in part: history's mix costs 41% less CPU, and charging's 30% less.
+The goals of 0.33 for history's mix, 10 ns a row, 0.45 for TPC-H and twice DuckDB's time for every heavy query are all still missed.
+
+## What costs most against the peers
+
+CPU over ClickHouse's for history and charging, and time over DuckDB's for the rest. Only each run's worst few were kept; a dash was not among them.
+
+| | Before | After |
+|---|---|---|
+| History: `reach` | 2.23, 2.33, 2.17 | 1.54, 1.60, 1.32 |
+| History: `text_search` | 1.81, 1.76, 1.78 | 1.27, 1.33, 1.20 |
+| History: `market_by_month` | 2.29, 2.49, 1.96 | 0.98, 1.08, 0.89 |
+| History: `market_leaders` | 1.24, 1.36, 1.24 | 0.96, 0.96, 0.98 |
+| History: `drill_market` | 1.33, 1.42, 1.45 | 0.88, 0.93, 0.88 |
+| Charging: the worst shape | 2.10, 1.96, 2.35 | 1.64, 1.74, 1.78 |
+| Charging: the second worst | 1.78, 1.66, 1.85 | 1.46, 1.68, 1.36 |
+| TPC-H 20 | 2.88, 2.62, 2.70 | 2.53, 2.68, 2.70 |
+| TPC-H 15 | -, 1.64, - | 1.82, 2.14, 2.23 |
+| TPC-H 22 | 1.45, -, - | 1.45, -, 1.57 |
+| TPC-H 1 | 2.05, 2.20, 2.26 | -, -, - |
+| Heavy: self-join on other columns | 3.83, 3.07, 3.49 | 3.51, 3.28, 3.06 |
+| Heavy: left join from a hot key | 2.23, 2.87, 2.67 | 2.76, 2.23, 2.46 |
+| Heavy: left join to a hot key | -, -, - | 1.92, 2.01, 2.12 |
+| Heavy: distinct text | -, -, - | 1.92, 2.08, - |
+| Heavy: running total | 2.76, 2.50, 3.03 | -, -, - |
+
+Charging's shapes are not named, so that nothing is tuned on them.
+
+**TPC-H 15 got worse against DuckDB.** Before, it was at most 1.45 in two runs, and 1.64 in the other. The cause was not looked for.
+TPC-H 20, the self-join and the join from a hot key moved no more than the runs differ.
+
+## Not measured
+
+- `bench/run monday --singly` did not start on either commit, so there is no figure for a page's CPU. Its two coordinators need etcd, and the
+  machine had been set up only with `scripts/setup --build`. That is no fault of either build.
+- The heavy queries ran at scale 2, not 10, and without the two exports of ten million rows.
+- History ran 8 of its 30 variants, and charging 6 of its 10, with threads for 4 cores rather than the default 12.
