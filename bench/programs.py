@@ -79,6 +79,10 @@ class Node:
         assert values, f"{self.http} has no metric {name}"
         return sum(values)
 
+    def cpu_s(self) -> float:
+        assert self.pid, f"{self.http} is on another host"
+        return cpu_s([self.pid])
+
     def connect(self) -> psycopg.Connection:
         """With the query cache off, since a benchmark repeats its queries to time them."""
         connection = psycopg.connect(self.url, autocommit=True, connect_timeout=10)
