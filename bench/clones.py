@@ -40,7 +40,7 @@ def clone(source: Path, target: Path, immutable: tuple[str, ...]) -> Path:
 
 
 def clone_cluster(source: Path, target: Path) -> Path:
-    """A stopped cluster with an embedded catalog, on ports of its own. The source must stay stopped: a clone's
+    """A stopped cluster, on ports of its own. The source must stay stopped: a clone's
     coordinator calls the old addresses until its workers have joined."""
     clone(source, target, BERTH_IMMUTABLE)
     (target / "cluster.json").unlink()
@@ -52,6 +52,12 @@ def clone_cluster(source: Path, target: Path) -> Path:
     shift = next(ports for ports in candidates if all(_is_free(host, it) for it in ports))[0] - addresses["sql_port"]
     layout.write_text(re.sub(r"(?<=_port = )\d+", lambda port: str(int(port[0]) + shift), layout.read_text()))
     return target
+
+
+def ports_of(cluster: Path) -> range:
+    """Every connection to or within the cluster has one of these at one end."""
+    first = tomllib.loads((cluster / "config/layout.toml").read_text())["addresses"]["sql_port"]
+    return range(first, first + PORTS_A_CLUSTER)
 
 
 def _is_free(host: str, port: int) -> bool:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
 import os
 import select
@@ -102,7 +103,10 @@ class LocalBerth(Berth):
     @contextlib.contextmanager
     def cut_off(self, nodes: list[Node]) -> Iterator[None]:
         table, hosts = f"ip berth_monday_{os.getpid()}", "{" + ", ".join(node["host"] for node in nodes) + "}"
-        rules = f"type filter hook input priority 0; ip saddr {hosts} drop; ip daddr {hosts} drop;"
+        # Other clones have the same addresses.
+        ports, ends = clones.ports_of(self.cluster.dir), itertools.product(["saddr", "daddr"], ["sport", "dport"])
+        drops = (f"ip {address} {hosts} th {port} {ports[0]}-{ports[-1]} drop;" for address, port in ends)
+        rules = f"type filter hook input priority 0; {' '.join(drops)}"
         subprocess.run(["nft", f"table {table} {{ chain input {{ {rules} }}; }}"], check=True)
         try:
             yield
@@ -120,8 +124,8 @@ def urls_of(cluster: programs.Cluster) -> list[str]:
     return [node.url for node in cluster.coordinators if node.url]
 
 
-def loaded(oracle: Oracle, folder: Path, flags: list[str]) -> Path:
-    """The folder of a stopped cluster at version 0. Each binary has its own, since builds store rows differently."""
+def loaded(oracle: Oracle, folder: Path, flags: list[str], is_shared: bool) -> Path:
+    """The folder of a stopped cluster at version 0. Unless it is shared, each binary loads its own."""
 
     def make(kept: Path) -> None:
         with programs.running(kept / "running", *flags) as cluster:
@@ -135,17 +139,11 @@ def loaded(oracle: Oracle, folder: Path, flags: list[str]) -> Path:
         (kept / "bytes").write_text(str(setups.stored_bytes(cluster)))
         (kept / "running").rename(kept / "loaded")
 
-    return clones.once(folder / f"berth-{zlib.crc32(repr([programs.BERTH, flags]).encode()):08x}", make)
+    key = flags if is_shared else [programs.BERTH, flags]
+    return clones.once(folder / f"berth-{zlib.crc32(repr(key).encode()):08x}", make)
 
 
-@contextlib.contextmanager
-def running(kept: Path, flags: list[str]) -> Iterator[programs.Cluster]:
+def running(kept: Path, scratch: Path, flags: list[str]) -> contextlib.AbstractContextManager[programs.Cluster]:
     """A clone of it, so that no run finds what an earlier one has committed, cached or summarised."""
-    folder = kept / "running"
-    programs.down(folder)
-    shutil.rmtree(folder, ignore_errors=True)
-    try:
-        with programs.running(clones.clone(kept / "loaded", folder, clones.BERTH_IMMUTABLE), *flags) as cluster:
-            yield cluster
-    finally:
-        shutil.rmtree(folder / "data", ignore_errors=True)
+    shutil.rmtree(scratch / "running", ignore_errors=True)
+    return programs.running(clones.clone_cluster(kept / "loaded", scratch / "running"), *flags)

@@ -9,24 +9,27 @@ import json
 import math
 import os
 import resource
-import shutil
 import signal
 import sys
+import tempfile
 from collections.abc import Awaitable, Iterator
 from dataclasses import asdict, replace
 from pathlib import Path
 from typing import Any, TypeVar
 
+import clones
 import lab
 import programs
 from monday import berth, score, singly, timed
 from monday.check import Checked, check
+from monday.dialects import POSTGRES
 from monday.driver import Driver, today
 from monday.engines import PEERS, Engine
 from monday.load import load
 from monday.mart import Mart
 from monday.oracle import Oracle
 from monday.setup import PARTS, SETUPS, Setup
+from monday.traffic import Traffic
 
 # A worker's default settings, as parts of its machine's memory.
 MEMORY_DEFAULTS = {"memory": 0.45, "cache": 0.3}
@@ -71,7 +74,9 @@ def arguments() -> argparse.Namespace:
     add("--check", type=float, default=120, metavar="SECONDS", help="the time for checking answers; inf checks all")
     add("--cores", type=int, default=len(os.sched_getaffinity(0)), help="for making the rows and checking answers")
     add("--keep", action="store_true", help="keep the loaded data: further runs today load nothing")
-    add("--up", action="store_true", help="send nothing, and keep the cluster up until this is interrupted")
+    add("--data", type=lambda text: Path(text).resolve(), metavar="DIR", help="keep it here, for every build to share")
+    add("--up", action="store_true", help="keep the cluster up until this is interrupted; it may have --with feed")
+    add("--dump", action="store_true", help="only print the tiles that --singly would time, one to a line")
     add("--json", type=Path, help="write the report here, with every sample")
     add("--no-build", action="store_true", help="use the binary that is in target/release")
     options = parser.parse_args()
@@ -96,27 +101,37 @@ def setup_of(options: argparse.Namespace) -> Setup:
     return replace(SETUPS[options.setup], **given)
 
 
+def _folder(mart: Mart, under: Path) -> Path:
+    return under / "-".join(map(str, ["monday", *asdict(mart).values()]))
+
+
 @contextlib.contextmanager
 def mart_of(options: argparse.Namespace, setup: Setup, years: int = 5) -> Iterator[Oracle]:
+    """Its folder is this run's alone, and is deleted at the end."""
     mart = Mart(options.seed, setup.rows, setup.feed_rows, today(), years)
-    folder = programs.WORK / "-".join(map(str, ["monday", *asdict(mart).values()]))
-    folder.mkdir(parents=True, exist_ok=True)
-    # DuckDB locks its file, which keeps a second run out of the folder.
-    oracle = Oracle(mart, folder, options.cores)
-    try:
-        yield oracle
-    finally:
-        oracle.db.close()
-        if not options.keep:
-            shutil.rmtree(folder)
+
+    def make(folder: Path) -> None:
+        usual, first = SETUPS[options.setup], Oracle(mart, folder, options.cores)
+        with contextlib.closing(first.db):
+            first.extend(math.ceil(usual.warm_up_s + usual.end_s) + 1)
+
+    kept = options.data or (programs.WORK if options.keep else None)
+    programs.WORK.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(prefix="monday-run-", dir=programs.WORK) as scratch:
+        oracle = Oracle(mart, Path(scratch), options.cores, kept and clones.once(_folder(mart, kept) / "oracle", make))
+        try:
+            yield oracle
+        finally:
+            oracle.db.close()
 
 
 @contextlib.contextmanager
 def engine_of(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> Iterator[Engine]:
     """At version 0."""
     settings = options.set + ["berth.query_cache=off", "berth.view_rewrite=off"] * options.no_reuse
+    loads = _folder(oracle.mart, programs.WORK if options.keep else options.data or oracle.folder)
     if options.engine in PEERS:
-        with PEERS[options.engine](oracle, oracle.folder / options.engine, setup.workers) as peer:
+        with PEERS[options.engine](oracle, loads / options.engine, setup.workers) as peer:
             with contextlib.nullcontext() if options.no_pin else _pinned(setup.workers):
                 yield peer
     elif options.url:
@@ -124,12 +139,11 @@ def engine_of(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> Iter
         yield berth.Berth(lab.found_at(options.url, oracle.folder), oracle.mart.schema, settings)
     else:
         flags = [f"--workers={setup.workers}", f"--coordinators={setup.coordinators}"]
-        kept = berth.loaded(
-            oracle, oracle.folder, [*flags, "--worker-set=threads=1" if options.no_pin else "--pin-workers"]
-        )
+        flags.append("--worker-set=threads=1" if options.no_pin else "--pin-workers")
+        kept = berth.loaded(oracle, loads, flags, is_shared=not options.keep)
         machine_bytes = (setup.memory_part or 0) * int((kept / "bytes").read_text()) / setup.workers
         limits = [f"--worker-set={name}={part * machine_bytes:.0f}B" for name, part in MEMORY_DEFAULTS.items()]
-        with berth.running(kept, limits if machine_bytes else []) as cluster:
+        with berth.running(kept, oracle.folder, limits if machine_bytes else []) as cluster:
             yield berth.LocalBerth(cluster, oracle.mart.schema, settings)
 
 
@@ -254,6 +268,26 @@ def search(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> Report:
     return {"figures": {"highest_rate": passed, "wrong": len(problems)}, "problems": problems, "runs": runs}
 
 
+def stay_up(options: argparse.Namespace, setup: Setup, oracle: Oracle) -> None:
+    with engine_of(options, setup, oracle) as engine, contextlib.suppress(KeyboardInterrupt):
+        assert isinstance(engine, berth.Berth)
+        print(*berth.urls_of(engine.cluster), flush=True)
+        print(f"The nodes are listed in {engine.cluster.dir}/cluster.json", file=sys.stderr)
+        if "feed" in (options.parts or []):
+            oracle.extend(math.ceil(setup.duration_s) + 1)
+            _run(engine, Driver(engine, oracle, 0).feed(engine, setup.duration_s))
+            print("The feed has ended", file=sys.stderr)
+        signal.pause()
+
+
+def dump(options: argparse.Namespace, setup: Setup) -> None:
+    mart = Mart(options.seed, setup.rows, setup.feed_rows, today())
+    for number, visit, queries in singly.visits(Traffic(mart), options.pages, options.only):
+        for query in queries * (number >= 0):
+            labels = f"page {number} {query.kind} {' '.join(singly.labels_of(visit))}"
+            print(f"/* {labels} */", *map(str.strip, f"{query.sql(POSTGRES, mart.today)};".splitlines()))
+
+
 def _last_line(report: Report) -> str:
     return " ".join(f"{name}={value}" for name, value in report["figures"].items())
 
@@ -261,6 +295,8 @@ def _last_line(report: Report) -> str:
 def main() -> None:
     options = arguments()
     setup = setup_of(options)
+    if options.dump:
+        return dump(options, setup)
     # So that the cluster is stopped, and no node stays cut off.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     # Every tile that waits has a connection.
@@ -269,11 +305,7 @@ def main() -> None:
         programs.build(with_server=True)
     with mart_of(options, setup) as oracle:
         if options.up:
-            with engine_of(options, setup, oracle) as engine, contextlib.suppress(KeyboardInterrupt):
-                assert isinstance(engine, berth.Berth)
-                print(*berth.urls_of(engine.cluster), flush=True)
-                signal.pause()
-            return
+            return stay_up(options, setup, oracle)
         report = (run_singly if options.singly else search if options.search else run_timed)(options, setup, oracle)
     report["figures"] = {"reuse": int(not options.no_reuse and options.engine not in PEERS)} | report["figures"]
     print(_last_line(report))

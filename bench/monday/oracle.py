@@ -3,6 +3,7 @@
 Version N is the load and the feed's first N commits. Each row is kept with the versions between which it is live, and
 the mart's tables are views of one version, so answers can be checked in any order and on many cores."""
 
+import shutil
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -15,16 +16,20 @@ from monday.mart import SHEETS, Mart, Table
 Rows = list[tuple[Any, ...]]
 FOR_EVER = 2**31 - 1
 LOAD_ROWS = 1_000_000
+FILE = "oracle.duckdb"
 
 
-def connect(path: Path, cores: int) -> duckdb.DuckDBPyConnection:
+def connect(path: Path, cores: int, read_only: bool = False) -> duckdb.DuckDBPyConnection:
     """With PostgreSQL's place for NULLs."""
-    return duckdb.connect(path, config={"threads": cores, "default_null_order": "nulls_last_on_asc_first_on_desc"})
+    return duckdb.connect(path, read_only, {"threads": cores, "default_null_order": "nulls_last_on_asc_first_on_desc"})
 
 
 class Oracle:
-    def __init__(self, mart: Mart, folder: Path, cores: int):
-        self.mart, self.folder, self.cores, self.db = mart, folder, cores, connect(folder / "oracle.duckdb", cores)
+    def __init__(self, mart: Mart, folder: Path, cores: int, shared: Path | None = None):
+        """`shared` is the folder of an earlier oracle. Its file is only read, and is copied if it needs more commits."""
+        self.mart, self.folder, self.cores, self.shared = mart, folder, cores, shared
+        self.db = connect((shared or folder) / FILE, cores, read_only=bool(shared))
+        self.db.execute("SET temp_directory = ?", [str(folder / "spill")])
         if not self.db.execute("FROM duckdb_tables() WHERE table_name = 'fed'").fetchall():
             self._generate()
 
@@ -53,6 +58,10 @@ class Oracle:
         [(made,)] = self.db.execute("FROM fed").fetchall()
         if batches <= made:
             return
+        if self.shared:
+            self.db.close()
+            shutil.copy(self.shared / FILE, self.folder)
+            self.db, self.shared = connect(self.folder / FILE, self.cores), None
         self.db.begin()
         for table in self.mart.fed_tables():
             rows = table.rows(self.mart.fed_keys(table, range(made + 1, batches + 1)))

@@ -3,7 +3,7 @@
 import math
 import random
 from collections import defaultdict
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Iterator
 from dataclasses import dataclass, field, replace
 
 from monday import background
@@ -12,6 +12,8 @@ from monday.driver import Driver
 from monday.engines import Engine
 from monday.oracle import Oracle
 from monday.setup import Setup
+from monday.tiles import TileQuery
+from monday.traffic import Traffic, Visit
 
 AD_HOC_QUERIES = 8
 
@@ -39,6 +41,17 @@ class Costs:
         return sum(tile.cpu_ms for tile in self.tiles) / max(self.pages, 1)
 
 
+def labels_of(visit: Visit) -> tuple[str, str, str]:
+    return visit.page.dashboard.tool, visit.page_class, visit.reuse
+
+
+def visits(traffic: Traffic, pages: int, only: list[str]) -> Iterator[tuple[int, Visit, list[TileQuery]]]:
+    """Each page with its number, which is negative in the warm-up, and its chosen tiles."""
+    for number in range(-(pages // 2), pages):
+        visit = traffic.visit(is_warm_up=number < 0)
+        yield number, visit, [it for it in visit.queries if not only or {it.kind, *labels_of(visit)} & set(only)]
+
+
 async def run(engine: Engine, oracle: Oracle, setup: Setup, pages: int, only: list[str]) -> tuple[Driver, Costs]:
     """Half as many pages go first, as a warm-up. There are as many pages to a commit as in real time."""
     oracle.extend(math.ceil(1.5 * pages / setup.rate) + 1)
@@ -52,12 +65,9 @@ async def run(engine: Engine, oracle: Oracle, setup: Setup, pages: int, only: li
     async def other(name: str, work: Awaitable[object]) -> None:
         costs.others.setdefault(name, []).append(await cpu_ms(work))
 
-    for sent, number in enumerate(range(-(pages // 2), pages)):
+    for sent, (number, visit, queries) in enumerate(visits(driver.traffic, pages, only)):
         if isinstance(engine, Berth) and "feed" in setup.parts and driver.confirmed <= sent / setup.rate:
             await other("commit", driver.commit(engine))
-        visit = driver.traffic.visit(is_warm_up=number < 0)
-        labels = visit.page.dashboard.tool, visit.page_class, visit.reuse
-        queries = [query for query in visit.queries if not only or {query.kind, *labels} & set(only)]
         if number < 0 and queries:
             await driver.page(replace(visit, queries=queries), driver.now_s())
         for query in queries * (number >= 0):
@@ -66,7 +76,7 @@ async def run(engine: Engine, oracle: Oracle, setup: Setup, pages: int, only: li
             costs.tiles.append(
                 Cost(
                     query.kind,
-                    *labels,
+                    *labels_of(visit),
                     spent_ms,
                     len(driver.answers) > answers,
                     query.sql(engine.dialect, oracle.mart.today),
