@@ -114,7 +114,24 @@ A review found five more holes, each from taking the old build for more careful 
 - Upgraded members of etcd raised no doubt, so old coordinators never asked their witnesses. They raise it again.
 - An embedded catalog's commits were told to no witnesses, though a machine that is put back brings the old binary back too.
 - A member of 5c98419e begins an era by itself when it is vouched for, and counts on coordinators to bring back their spares. That era won by its number alone. Until an old coordinator has settled it, it now stops the cluster.
-- A repair overwrote a shorter history in which an old coordinator had confirmed commits. It now stops, if the fork's tip is among the entries at hand. Further back, a fork cannot be told from an old copy.
+- A repair overwrote a shorter history in which an old coordinator had confirmed commits. It stopped only if the fork's tip was among the 64 entries at hand.
+
+### Two histories
+
+Further back, a fork passed for an old copy. And a store that was the longer one was never questioned: a plain read sent the keepers its checkpoint, as if they lagged. Now one chain replaces the other only on proof that it contains it.
+
+| Option | Why not, or why |
+|---|---|
+| Stop whenever the entries at hand prove nothing | Not built. Every second upgrade after a long rollback would need an operator |
+| Every thousandth position | Not built. The old build's nonces are random and do not digest what came before, so a sample says nothing of the entries after it |
+| Only the last position at which the store equalled the keepers | Not built. It proves a longer store, but a copy that was taken just after an old coordinator's commit looks like a fork |
+| Only a list of all positions | Not built. It proves a shorter store, but nobody adds to it while only the old build runs |
+| **Both: a *lineage* in each checkpoint, and *marks* in the store** | The lineage has the last 131,072 positions, in a megabyte. A mark is written before the keepers get a tip: with the append if it is ours, and in two more round trips if it is the old build's |
+
+Reading for this found three more ways in. A repair's second try at its write overwrote what an old coordinator had appended since the first. An old coordinator's checkpoint at the very tip passed for chosen.
+And a coordinator that had started on the longer history kept it in memory after the right copy was put back.
+
+One loss stays, and no code of this build can see it: the old build confirms a commit that only etcd has, and etcd then loses it. Every disk that is left is as if it had never been made.
 
 None of these rules is in the simulation. `tests/faults/test_keepers_in_an_upgrade.py` runs them against the real binary.
 

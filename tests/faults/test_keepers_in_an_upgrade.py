@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import re
 import shutil
 import threading
 from pathlib import Path
@@ -33,6 +34,8 @@ RELEASED = Path(os.environ.get("BERTH_RELEASED", ""))
 pytestmark = pytest.mark.skipif(
     "BERTH_RELEASED" not in os.environ, reason="it needs the binary that BERTH_RELEASED names"
 )
+# So many changes take the log past two checkpoints.
+TRIMMED_AFTER = 3500
 both_catalogs = pytest.mark.parametrize("coordinators", [1, 2], ids=["embedded", "etcd"])
 
 
@@ -343,7 +346,6 @@ def test_an_operator_ends_the_first_wait_for_a_worker_that_is_gone(start_release
     commit(cluster, "later")
 
 
-@known_bug("of two histories that part before the keepers' last 64 changes, the longer one wins with no error")
 def test_a_long_history_does_not_overwrite_what_the_release_confirmed_after_etcd_went_back(start_released):
     cluster = start_released(2)
     new, old = cluster.coordinators
@@ -356,4 +358,82 @@ def test_a_long_history_does_not_overwrite_what_the_release_confirmed_after_etcd
     commit_on_the_release(cluster, "s")
     old.kill()
     start([new, *cluster.workers])
+    assert not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 30)
+    accept_loss(new, sides_of_fork(new)["the catalog's"])
+    assert first_rows(cluster, SCHEMA) == [(1,)]
+
+
+def sides_of_fork(coordinator):
+    """By whose history it is, the version to go on from."""
+    words = wait_until(lambda: "and choose" in (words := way_on(coordinator)[1]) and words, "a choice")
+    return {side: version for version, side in re.findall(r"after (\d+)` goes on from (.*?) history", words)}
+
+
+def change_often_on_the_release(cluster, changes):
+    commit_on_the_release(cluster, "busy")
+    with cluster.connect(1) as db:
+        for number in range(changes):
+            db.execute(f"COMMENT ON SCHEMA busy IS '{number}'")
+
+
+@pytest.mark.parametrize("changes", [40, TRIMMED_AFTER])
+@pytest.mark.parametrize("side", ["the catalog's", "the keepers'"], ids=["catalog", "keepers"])
+def test_a_long_history_of_the_release_does_not_overwrite_what_the_keepers_hold(start_released, changes, side):
+    cluster = start_released(2)
+    (new, old), (keeper, *others) = cluster.coordinators, cluster.workers
+    roll(cluster, upgrade.steps(cluster)[:2], BERTH)
+    commit(cluster, "earlier")
+    rest = [*cluster.catalogs, old, *others]
+    restore = snapshot(rest, cluster.dir.parent)
+    commit(cluster, "s")
+    cut_power(cluster.nodes)
+    restore()
+    start(rest)
+    change_often_on_the_release(cluster, changes)
+    old.kill()
+    start([new, keeper])
+    assert not comes_true(lambda: isinstance(answer(cluster, SCHEMA), list), 8)
+    accept_loss(new, sides_of_fork(new)[side])
+    schemas = first_rows(cluster, "SELECT nspname FROM pg_namespace WHERE nspname IN ('s', 'busy')")
+    assert schemas == [("s" if side == "the keepers'" else "busy",)]
+    commit(cluster, "later")
+
+
+def test_this_build_goes_on_after_the_release_has_trimmed_the_keepers_tip_from_the_log(start_released):
+    cluster = start_released(2)
+    new, old = cluster.coordinators
+    roll(cluster, upgrade.steps(cluster)[:2], BERTH)
+    commit_on_the_release(cluster, "s")
+    assert first_rows(cluster, SCHEMA) == [(1,)]
+    new.kill()
+    change_often_on_the_release(cluster, TRIMMED_AFTER)
+    cut_power(cluster.nodes)
+    start(node for node in cluster.nodes if node is not old)
+    assert first_rows(cluster, "SELECT count(*) FROM pg_namespace WHERE nspname IN ('s', 'busy')") == [(2,)]
+    commit(cluster, "later")
+
+
+def test_an_old_copy_is_repaired_after_many_changes_of_the_release(start_released):
+    cluster = start_released(2)
+    roll(cluster, upgrade.steps(cluster)[:2], BERTH)
+    commit_on_the_release(cluster, "earlier")
+    put_back = copy_catalog(cluster)
+    change_often_on_the_release(cluster, TRIMMED_AFTER)
+    commit(cluster, "s")
+    put_back(without=cluster.coordinators[1:])
+    assert first_rows(cluster, SCHEMA) == [(1,)]
+
+
+@known_bug("the release confirms a commit that only etcd has, so nothing is left to show that etcd has lost it")
+def test_a_commit_that_the_release_confirmed_without_witnesses_is_not_lost_in_silence(start_released):
+    cluster = start_released(2)
+    new, old = cluster.coordinators
+    roll(cluster, upgrade.steps(cluster)[:2], BERTH)
+    commit_on_the_release(cluster, "earlier")
+    cut_power([new, *cluster.workers])
+    restore = snapshot(cluster.catalogs, cluster.dir.parent)
+    commit_on_the_release(cluster, "s")
+    cut_power([old, *cluster.catalogs])
+    restore()
+    start([new, *cluster.catalogs, *cluster.workers])
     expect(not comes_true(lambda: answer(cluster, SCHEMA) == [(0,)], 30))

@@ -18,6 +18,7 @@
 //! | `publisher`, `site`, `cipher` | the [keepers](berth_keepers): what is published, and how a store that went back is repaired |
 //! | `eras`, `survivors`, `lost_and_found` | going on after an operator has accepted a loss |
 //! | `sharing`, `inquiry` | keepers beside the build that has none, until an upgrade is finished |
+//! | `lineage`, `marks` | proof that the keepers' history has all of a shared store's, or the reverse |
 //! | `room` | how much of the catalog a definition, a role and the cluster may fill |
 //! | `seals` | how far each bucket is sealed |
 //! | `pins`, `sessions`, `history` | MVCC: which versions are in use, and the GC watermark below them |
@@ -38,9 +39,11 @@ mod history;
 mod inquiry;
 mod labelled;
 mod labels;
+mod lineage;
 mod lock_queue;
 mod log;
 mod lost_and_found;
+mod marks;
 mod names;
 mod pins;
 mod premises;

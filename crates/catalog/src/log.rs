@@ -6,6 +6,7 @@
 //! | `log/VERSION` | the change that made that version |
 //! | `checkpoint` | a snapshot, onto which the later entries can be replayed |
 //! | `chunk/VERSION/NONCE/N` | parts of a change or a snapshot that is too large for one request |
+//! | `mark/VERSION` | until an upgrade is finished, a [position](crate::marks) that keepers may have been given |
 //! | `ballot` | that of the last repair to begin |
 //! | `term` | who its [keepers](berth_keepers) are, and the [key](crate::cipher) of what they hold |
 //!
@@ -29,11 +30,13 @@ use std::sync::Arc;
 use arc_swap::{ArcSwap, ArcSwapOption};
 use berth_keepers::{Ballot, Position, Term};
 use berth_types::{ClusterId, Code, Error, Result, Version};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
 use crate::cipher::Key;
 use crate::format::{self, Stored, decode, encode};
+use crate::marks::Mark;
 use crate::store::{Read, Reply, Store, Transaction, Write};
 use crate::{Change, Snapshot};
 
@@ -111,6 +114,9 @@ pub(crate) struct Log {
     /// That of the last term that was read, or of the last chain that was restored.
     pub key: ArcSwapOption<Key>,
     newest: ArcSwap<Applied>,
+    /// Whether `newest` was published here, and not only found in the store at the start.
+    is_borne_out: Mutex<bool>,
+    last_marked: Mutex<Option<Position>>,
 }
 
 impl Applied {
@@ -119,7 +125,8 @@ impl Applied {
         Ok(self.followed_by(snapshot, nonce, bytes))
     }
 
-    fn followed_by(&self, snapshot: Snapshot, nonce: u64, bytes: Vec<u8>) -> Applied {
+    fn followed_by(&self, mut snapshot: Snapshot, nonce: u64, bytes: Vec<u8>) -> Applied {
+        self.hand_down(&mut snapshot);
         let (position, mut size) = (Position { version: snapshot.version, nonce }, bytes.len());
         let fits = |earlier: &&Encoded| {
             size += earlier.bytes.len();
@@ -129,6 +136,19 @@ impl Applied {
         let mut at_hand = self.at_hand[self.at_hand.len() - kept..].to_vec();
         at_hand.push(Encoded { follows: self.position, position, bytes: bytes.into() });
         Applied { position, snapshot: Arc::new(snapshot), at_hand }
+    }
+
+    /// Adds this position to the lineage of the snapshot that follows it.
+    pub fn hand_down(&self, next: &mut Snapshot) {
+        match self.snapshot.is_shared() {
+            true => next.lineage.push(self.position),
+            false => next.lineage.expire(self.position.version),
+        }
+    }
+
+    /// Whether it is known to have passed through a position of a shared catalog.
+    pub fn descends_from(&self, at: Position) -> bool {
+        self.position == at || self.snapshot.lineage.contains(at)
     }
 
     /// None if that version is later, or no longer at hand.
@@ -146,7 +166,13 @@ impl Proposal {
 impl Log {
     /// Starts a new cluster if the store is empty. The cached snapshot may be an old one, but was published once.
     pub async fn open(store: Box<dyn Store>) -> Result<Log> {
-        let log = Log { store, key: ArcSwapOption::empty(), newest: ArcSwap::default() };
+        let log = Log {
+            store,
+            key: ArcSwapOption::empty(),
+            newest: ArcSwap::default(),
+            is_borne_out: false.into(),
+            last_marked: None.into(),
+        };
         let found =
             log.store.transact(Transaction::reading(vec![Read::one(TIP), Read::one(CHECKPOINT)])).await?;
         match (found[0].first(), found[1].first()) {
@@ -205,6 +231,42 @@ impl Log {
         self.newest.rcu(|newest| if is_newer(newest) { applied.clone() } else { newest.clone() });
     }
 
+    /// Publishes what the keepers hold. The shared store that was found at the start may have had a longer history.
+    pub fn publish_kept(&self, applied: &Arc<Applied>) {
+        let mut is_borne_out = self.is_borne_out.lock();
+        match std::mem::replace(&mut *is_borne_out, true) || !self.cached().is_shared() {
+            true => self.publish(applied),
+            false => self.newest.store(applied.clone()),
+        }
+    }
+
+    pub async fn mark_of(&self, at: Position) -> Result<Option<Mark>> {
+        let reply = self.store.transact(Transaction::reading(vec![Mark::read(at.version)])).await?;
+        mark_in(&reply, at)
+    }
+
+    /// False if the store's log does not have that position.
+    pub async fn mark(&self, position: Position) -> Result<bool> {
+        if *self.last_marked.lock() == Some(position) {
+            return Ok(true);
+        }
+        let (key, read) = (entry_key(position.version), Mark::read(position.version));
+        let mut reply =
+            self.store.transact(Transaction::reading(vec![read.clone(), Read::one(&key)])).await?;
+        if mark_in(&reply, position)?.is_none()
+            && let Some(entry) = reply[1].pop()
+            && decode::<Record>(&entry)?.position == position
+        {
+            let chosen = if *self.is_borne_out.lock() { self.cached().version } else { Version(0) };
+            let writes = Mark { position, is_own: false }.add(chosen).into();
+            reply = self
+                .store
+                .transact(Transaction { guard: Some((key, Some(entry))), writes, reads: vec![read] })
+                .await?;
+        }
+        Ok(mark_in(&reply, position)?.is_some())
+    }
+
     /// What the store holds, whether or not that has what is published here. None if it is empty.
     pub async fn read(&self) -> Result<Option<Found>> {
         let base = self.published();
@@ -226,7 +288,7 @@ impl Log {
         let position = next.position;
         let payload = self.store_payload(position, bytes).await?;
         let record = Record { position, previous_nonce: base.position.nonce, payload };
-        let cas = Transaction {
+        let mut cas = Transaction {
             guard: Some((TIP.into(), Some(encode(&base.position)))),
             writes: vec![
                 Write::Put(TIP.into(), encode(&position)),
@@ -234,6 +296,11 @@ impl Log {
             ],
             reads: tail_after(version).into(),
         };
+        if next.snapshot.is_shared() {
+            cas.writes.extend(Mark { position, is_own: true }.add(version));
+        } else if base.snapshot.is_shared() {
+            cas.writes.push(Mark::delete_all());
+        }
         Ok(Some(Proposal { base, next, cas }))
     }
 
@@ -244,6 +311,7 @@ impl Log {
             return self.follow(base.clone(), base.clone(), tail).await;
         }
         tail.records.remove(0);
+        *self.last_marked.lock() = Some(next.position);
         self.follow(base.clone(), next.clone(), tail).await
     }
 
@@ -309,6 +377,10 @@ impl Log {
                 Write::Delete(entry_key(Version(0))..entry_key(Version(u64::MAX))),
                 Write::Delete(chunks_key(Version(0))..chunks_key(catalog.position.version)),
             ]);
+            match catalog.snapshot.is_shared() {
+                true => writes.extend(Mark { position: catalog.position, is_own: false }.replace_all()),
+                false => writes.push(Mark::delete_all()),
+            }
         }
         let guard = Some((TIP.into(), tip.map(|tip| encode(&tip))));
         let reads = vec![Read::one(TIP), Read::one(TERM)];
@@ -365,9 +437,10 @@ impl Log {
         loop {
             let Some(end) = tail.tip else { return Ok(None) };
             let next = tail.records.first().filter(|it| it.position.version.0 == tip.position.version.0 + 1);
-            // Only a cluster that no worker has joined can be left for another history.
-            let goes_on =
-                |it: &Record| it.previous_nonce == tip.position.nonce || !tip.snapshot.workers.is_empty();
+            // Another history is read only if no worker has joined, or to be weighed against the keepers'.
+            let may_differ =
+                tip.snapshot.workers.is_empty() || tip.snapshot.is_shared() && tail.term.is_some();
+            let goes_on = |it: &Record| it.previous_nonce == tip.position.nonce || !may_differ;
             if next.is_some_and(goes_on) {
                 for record in &tail.records {
                     if record.previous_nonce != tip.position.nonce {
@@ -449,6 +522,11 @@ impl Tail {
             records: reply[2].iter().map(|entry| decode(entry)).collect::<Result<_>>()?,
         })
     }
+}
+
+/// From a reply whose first read was that of the mark.
+fn mark_in(reply: &Reply, at: Position) -> Result<Option<Mark>> {
+    Ok(reply[0].first().map(|mark| decode::<Mark>(mark)).transpose()?.filter(|mark| mark.position == at))
 }
 
 fn tail_after(version: Version) -> [Read; 3] {

@@ -247,7 +247,7 @@ impl Publisher {
     }
 
     fn publish(&self, term: Option<Term>, catalog: &Arc<Applied>) {
-        self.site.log.publish(catalog);
+        self.site.log.publish_kept(catalog);
         let mut state = self.state.lock();
         if term.as_ref().map(|it| it.ballot) > state.term.as_ref().map(|it| it.ballot) {
             state.term = term;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use berth_keepers::{
-    Ballot, Candidate, Chain, Checkpoint, Entry, Obstacle, Position, Reply, Request, Seat, Status, Term,
-    choose,
+    Ballot, Candidate, Chain, Checkpoint, Entry, Fork, Obstacle, Position, Reply, Request, Seat, Status,
+    Term, choose,
 };
 use berth_protocol::keepers::{AskKeeper, AskKeeperInBulk};
 use berth_rpc::{Network, Symptom};
@@ -20,6 +20,7 @@ use tokio::time::timeout;
 
 use crate::MemberState;
 use crate::cipher::{Key, Place};
+use crate::eras::is_of_later_era;
 use crate::format::{decode, encode};
 use crate::log::{Applied, Encoded, Found, Log, rewritten};
 
@@ -96,10 +97,7 @@ impl Site {
             Obstacle::Tie => {
                 "the catalog's keepers have two changes for its last version: start them all".into()
             }
-            Obstacle::Fork => {
-                "the catalog went back, and an earlier build has made changes since that its keepers lack: put back the copy \
-                 that they follow, which gives those up".into()
-            }
+            Obstacle::Fork(fork) => return describe_fork(fork),
             Obstacle::NoKeeper => {
                 "no worker runs this build, so none can keep the catalog's log: upgrade the workers of one zone".into()
             }
@@ -192,9 +190,28 @@ impl berth_keepers::Site for Site {
         catalog.snapshot.unsettled_after()
     }
 
-    fn has_forked(stored: &Arc<Applied>, kept: &Arc<Applied>) -> bool {
-        stored.snapshot.has_workers_that_cannot_keep()
-            && kept.position_of(stored.position.version).is_some_and(|it| it != stored.position)
+    async fn mark(&self, tip: &Arc<Applied>) -> Result<bool> {
+        self.log.mark(tip.position).await
+    }
+
+    async fn has_passed(&self, stored: &Arc<Applied>, at: Position) -> Result<bool> {
+        let version = stored.position.version;
+        Ok(stored.descends_from(at)
+            || is_of_later_era(version, at.version)
+            || at.version < version && self.log.mark_of(at).await?.is_some())
+    }
+
+    async fn is_own(&self, tip: &Arc<Applied>) -> Result<bool> {
+        Ok(self.log.mark_of(tip.position).await?.is_some_and(|mark| mark.is_own))
+    }
+
+    fn descends_from(catalog: &Arc<Applied>, at: Position) -> bool {
+        catalog.descends_from(at)
+    }
+
+    fn last_in_common(stored: &Arc<Applied>, kept: &Arc<Applied>) -> Option<Version> {
+        let mut positions = [stored.position].into_iter().chain(stored.snapshot.lineage.newest_first());
+        positions.find(|at| kept.descends_from(*at)).map(|at| at.version)
     }
 
     fn members(catalog: &Arc<Applied>) -> Vec<(String, SocketAddr)> {
@@ -297,10 +314,36 @@ impl berth_keepers::Site for Site {
 
     fn begin_era(&self, catalog: &Arc<Applied>, seen: Version) -> Result<Arc<Applied>> {
         let unix_s = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-        let snapshot = Arc::new(catalog.snapshot.next_era(seen, unix_s)?);
+        let mut snapshot = catalog.snapshot.next_era(seen, unix_s)?;
+        catalog.hand_down(&mut snapshot);
+        let snapshot = Arc::new(snapshot);
         let position = Position { version: snapshot.version, nonce: rand::random() };
         Ok(Arc::new(Applied { position, snapshot, at_hand: Vec::new() }))
     }
+}
+
+fn describe_fork(Fork { stored, kept, common }: Fork) -> Error {
+    let first = common.map_or("up".into(), |common| (common.0 + 1).to_string());
+    let way_on = |from: &str, version: Version, other: &str, last: Version| {
+        format!(
+            "`berth coordinator --config FILE --accept-loss-after {version}` goes on from {from} history, and gives up \
+             what only {other} has, of versions {first} to {last}"
+        )
+    };
+    let ways = [
+        way_on("the catalog's", stored, "the keepers'", kept),
+        way_on("the keepers'", kept, "the catalog's", stored),
+    ];
+    let cause = match common {
+        Some(_) => "the catalog went back, and an earlier build has made changes since that its keepers lack",
+        None => {
+            "the catalog went back, too far to tell whether an earlier build has made changes since that its keepers lack"
+        }
+    };
+    Code::Unavailable.error(format!(
+        "{cause}: stop that build's coordinators, and choose. {}",
+        ways[usize::from(stored == kept)..].join(". ")
+    ))
 }
 
 fn is_bulky(request: &Request) -> bool {

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::History;
 use crate::labels::{Labels, WeakLabels};
+use crate::lineage::Lineage;
 use crate::{ColumnSummary, Find, LockRequest, PendingMove, SessionId};
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -57,6 +58,8 @@ pub struct Snapshot {
     /// The last version that an era of feature version 5 has kept.
     #[serde(default, skip_serializing)]
     pub(crate) era_follows: Option<Version>,
+    #[serde(default, skip_serializing_if = "Lineage::is_empty")]
+    pub(crate) lineage: Lineage,
 }
 
 /// Versions that an operator gave up.

@@ -65,9 +65,10 @@ pub async fn read<S: Site>(
     }
     let tip = S::position(&stored.tip);
     let holders = tips.iter().filter(|it| **it == tip).count();
+    let is_published = S::position(&stored.chosen) == tip && known.is_some_and(|(_, at)| at == tip);
     Ok(if holders == 0 && !to_tip && !S::is_shared(&stored.tip) {
         Reading::Fresh(term, stored.chosen)
-    } else if is_majority(holders, &term.lists[0]) || keep(site, &term, &stored).await {
+    } else if is_published || is_majority(holders, &term.lists[0]) || keep(site, &term, &stored).await {
         Reading::Fresh(term, stored.tip)
     } else {
         Reading::NeedsRepair(Ballot::default())
@@ -127,8 +128,13 @@ pub async fn silent_half<S: Site>(site: &S, term: &Term) -> Option<Vec<String>> 
 /// Whether the store's tip is chosen afterwards.
 pub async fn keep<S: Site>(site: &S, term: &Term, stored: &Stored<S::Catalog>) -> bool {
     let (chosen, tip) = (S::position(&stored.chosen), S::position(&stored.tip));
-    if chosen == tip || term.ballot == Ballot::default() {
+    // The other build's checkpoints are not known to be chosen.
+    let is_shared = S::is_shared(&stored.tip);
+    if chosen == tip && !is_shared || term.ballot == Ballot::default() {
         return term.ballot != Ballot::default();
+    }
+    if is_shared && site.mark(&stored.tip).await != Ok(true) {
+        return false;
     }
     let entries = site.entries(term, chosen.version, &stored.tip).unwrap_or_default();
     spread(site, term, Chain { checkpoint: None, entries }, &stored.chosen, &stored.tip).await
@@ -147,7 +153,12 @@ pub(crate) async fn spread<S: Site>(
     let mut replies = FuturesUnordered::new();
     for seat in term.seats() {
         let reply = site.ask(&seat.name, seat.address, &request);
-        replies.push(async move { (seat, fill_gap(site, term, seat, reply.await, base, tip).await) });
+        replies.push(async move {
+            match reply.await {
+                Some(reply) if has_other_history(site, term, &reply, base).await => (seat, None),
+                reply => (seat, fill_gap(site, term, seat, reply, base, tip).await),
+            }
+        });
     }
     let (mut holders, mut failed) = (Vec::new(), Vec::new());
     while let Some((seat, reply)) = replies.next().await {
@@ -160,6 +171,14 @@ pub(crate) async fn spread<S: Site>(
         }
     }
     false
+}
+
+/// Whether a checkpoint of a shared store could overwrite what the keeper has helped to choose.
+async fn has_other_history<S: Site>(site: &S, term: &Term, reply: &Reply, stored: &S::Catalog) -> bool {
+    match reply.status.held_under(term.ballot).filter(|_| !reply.holds && S::is_shared(stored)) {
+        Some(held) => site.has_passed(stored, held.tip).await != Ok(true),
+        None => false,
+    }
 }
 
 /// Has one keeper hold a chosen version, and start from a checkpoint of it if it has more than `entries_max` entries.

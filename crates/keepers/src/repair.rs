@@ -18,7 +18,7 @@ use itertools::Itertools;
 use crate::messages::is_majority;
 use crate::reading::spread;
 use crate::verdict::{Answers, Claim, Evidence, Shared};
-use crate::{Ballot, Chain, Obstacle, Request, Rule, Seat, Site, Status, Stored, Term};
+use crate::{Ballot, Chain, Fork, Obstacle, Request, Rule, Seat, Site, Status, Stored, Term};
 
 /// Keepers that were given up may have later ballots than any that is known, and must not win when they come back.
 const ROUNDS_SKIPPED_BY_A_LOSS: u64 = 1 << 32;
@@ -273,20 +273,21 @@ impl<S: Site> Repair<'_, S> {
         }
         self.read_store().await?;
         self.check_claim().await?;
-        let best = self.judge(&promised).map_err(|failure| match failure {
-            Failure::Blocked { obstacle: Obstacle::Silent(_) | Obstacle::FewWorkers, .. } => interrupted(),
-            failure => failure,
-        })?;
+        let judged = self.judge(&promised);
+        let side = match &judged {
+            Err(Failure::Blocked { obstacle: Obstacle::Silent(_) | Obstacle::FewWorkers, .. }) => {
+                return Err(interrupted());
+            }
+            Err(Failure::Deposed) => None,
+            _ => self.side_of_fork(&promised).await?,
+        };
+        let best = side.map_or(judged, Ok)?;
         let Some(found) = best.term.as_ref().filter(|term| term.ballot < self.plan.ballot) else {
             return Err(interrupted());
         };
-        let mut catalog = self.load(&best, &promised).await?;
-        if self.stored.as_ref().is_some_and(|stored| S::has_forked(&stored.tip, &catalog)) {
-            let (found, seen) = (Some(best.tip.version), self.plan.seen);
-            if self.plan.accepted != found {
-                return Err(Failure::Blocked { obstacle: Obstacle::Fork, found, seen });
-            }
-            (self.is_loss, catalog) = (true, self.site.begin_era(&catalog, seen)?);
+        let catalog = self.load(&best, &promised).await?;
+        if !self.is_loss && self.shared_with(&best).is_some() && !self.site.mark(&catalog).await? {
+            return Err(interrupted());
         }
         let lists = match self.is_loss || self.evidence(&promised, |it| it.has_lapsed(&best)) {
             true => vec![self.choose(&catalog, surveyed)?],
@@ -304,6 +305,54 @@ impl<S: Site> Repair<'_, S> {
         self.write(&term, &catalog).await?;
         self.check_claim().await?;
         Ok((Some(term), catalog))
+    }
+
+    /// The history that an operator has chosen, if there are two.
+    async fn side_of_fork(&mut self, answers: &Answers) -> Result<Option<Claim>, Failure> {
+        let Some((fork, sides)) = self.find_fork(answers).await? else { return Ok(None) };
+        let seen = self.plan.seen.max(fork.stored).max(fork.kept);
+        let side = sides.into_iter().find(|side| Some(side.tip.version) == self.plan.accepted);
+        let side =
+            side.ok_or(Failure::Blocked { obstacle: Obstacle::Fork(fork), found: Some(fork.kept), seen })?;
+        (self.is_loss, self.plan.seen) = (true, seen);
+        Ok(Some(side))
+    }
+
+    /// The keepers' history and a shared store's, unless one is proved to have all that may be confirmed of the other.
+    async fn find_fork(&self, answers: &Answers) -> Result<Option<(Fork, [Claim; 2])>, Failure> {
+        let Some(stored) = self.stored.as_ref().filter(|it| S::is_shared(&it.tip)) else { return Ok(None) };
+        let tip = S::position(&stored.tip);
+        let claims = answers.values().filter_map(|(_, status)| Claim::of(status));
+        let claims = claims.chain(self.at_hand().map(|(claim, _)| claim));
+        // The repair that began the last ballot has weighed the earlier ones.
+        let mut lacking = Vec::new();
+        for claim in claims.max_set_by_key(|claim| claim.rank().0) {
+            if !self.site.has_passed(&stored.tip, claim.tip).await? {
+                lacking.push(claim);
+            }
+        }
+        let Some(kept) = lacking.iter().max_by_key(|claim| claim.rank()) else { return Ok(None) };
+        let is_with_store = |seat: &Seat| {
+            let status = answers.get(&seat.name).map(|(_, status)| status).filter(|it| it.counts());
+            status.and_then(Claim::of).is_some_and(|claim| !lacking.contains(&claim))
+        };
+        if kept.tip.version <= tip.version
+            && kept.term.as_ref().is_some_and(|it| it.has_quorum(is_with_store))
+        {
+            return Ok(None);
+        }
+        let catalog = self.chain_of(kept, answers).await?;
+        let common = S::last_in_common(&stored.tip, &catalog);
+        let unconfirmed = u64::from(self.site.is_own(&stored.tip).await?);
+        // Two tips of one version are a tie, which is weighed by itself.
+        let has_keepers_tips = !S::is_shared(&catalog)
+            || lacking
+                .iter()
+                .all(|it| it.tip.version == kept.tip.version || S::descends_from(&catalog, it.tip));
+        let has_store =
+            kept.tip.version >= tip.version && common.is_some_and(|it| it.0 + unconfirmed >= tip.version.0);
+        let fork = Fork { stored: tip.version, kept: kept.tip.version, common };
+        Ok((!has_store || !has_keepers_tips).then(|| (fork, [kept.clone(), Claim { tip, ..kept.clone() }])))
     }
 
     async fn gather_promises(&self, seats: &[Seat], wanted: Option<&[Seat]>) -> Answers {
@@ -329,16 +378,21 @@ impl<S: Site> Repair<'_, S> {
         answers
     }
 
-    /// The catalog at the end of that chain, or the era that follows it. A keeper proves its ballot by the chain's seal.
+    /// The catalog at the end of that chain, or the era that follows it.
     async fn load(&self, best: &Claim, answers: &Answers) -> Result<S::Catalog, Failure> {
+        let catalog = self.chain_of(best, answers).await?;
+        Ok(if self.is_loss { self.site.begin_era(&catalog, self.plan.seen)? } else { catalog })
+    }
+
+    /// A keeper proves its ballot by the chain's seal.
+    async fn chain_of(&self, best: &Claim, answers: &Answers) -> Result<S::Catalog, Failure> {
         let at_hand =
             self.at_hand().find(|(claim, _)| claim.tip == best.tip && claim.rank().0 == best.rank().0);
         let shared = self.shared_with(best).map(|stored| &stored.tip);
-        let catalog = match at_hand.map(|(_, catalog)| catalog).or(shared).cloned() {
-            Some(catalog) => catalog,
-            None => self.fetch(best, answers).await?,
-        };
-        Ok(if self.is_loss { self.site.begin_era(&catalog, self.plan.seen)? } else { catalog })
+        match at_hand.map(|(_, catalog)| catalog).or(shared).cloned() {
+            Some(catalog) => Ok(catalog),
+            None => self.fetch(best, answers).await,
+        }
     }
 
     async fn fetch(&self, best: &Claim, answers: &Answers) -> Result<S::Catalog, Failure> {
@@ -385,6 +439,7 @@ impl<S: Site> Repair<'_, S> {
     }
 
     async fn write(&mut self, term: &Term, catalog: &S::Catalog) -> Result<(), Failure> {
+        let weighed = self.stored.as_ref().map(|it| S::position(&it.tip));
         for _ in 0..WRITE_TRIES {
             let stored = self.stored.as_ref();
             if stored.and_then(|it| it.term.as_ref()).is_some_and(|other| other.ballot >= term.ballot) {
@@ -395,6 +450,12 @@ impl<S: Site> Repair<'_, S> {
                 let [chosen, tip, own] = [&it.chosen, &it.tip, catalog].map(S::position);
                 own == chosen || own == tip || S::is_shared(&it.tip) && tip.version > own.version
             });
+            // The other build may have confirmed what it has appended meanwhile.
+            if !has_it
+                && stored.is_some_and(|it| S::is_shared(&it.tip) && Some(S::position(&it.tip)) != weighed)
+            {
+                break;
+            }
             if self.site.write(stored.map(|it| &it.tip), Some(term), (!has_it).then_some(catalog)).await? {
                 return Ok(());
             }

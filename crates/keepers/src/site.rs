@@ -71,9 +71,29 @@ pub trait Site {
         None
     }
 
-    /// Whether `stored` is known to end in a change that `kept` lacks, and that build may have confirmed it.
-    fn has_forked(_stored: &Self::Catalog, _kept: &Self::Catalog) -> bool {
+    /// Records in a shared store that its log has this tip, before keepers get it. False if it no longer has.
+    async fn mark(&self, _tip: &Self::Catalog) -> Result<bool> {
+        Ok(false)
+    }
+
+    /// Whether a shared store is proved to have come through `at`, or an operator has begun an era since.
+    async fn has_passed(&self, _stored: &Self::Catalog, _at: Position) -> Result<bool> {
+        Ok(false)
+    }
+
+    /// Whether this build is known to have appended a shared store's tip.
+    async fn is_own(&self, _tip: &Self::Catalog) -> Result<bool> {
+        Ok(false)
+    }
+
+    /// Whether it is proved to have come through `at` while it was shared.
+    fn descends_from(_catalog: &Self::Catalog, _at: Position) -> bool {
         false
+    }
+
+    /// The last version of a shared store that `kept` is proved to have too.
+    fn last_in_common(_stored: &Self::Catalog, _kept: &Self::Catalog) -> Option<Version> {
+        None
     }
 
     /// The active workers of a catalog that is shared.

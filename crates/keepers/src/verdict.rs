@@ -29,12 +29,20 @@ pub enum Obstacle {
     FewWorkers,
     /// Two changes took one version, and either may have been confirmed.
     Tie,
-    /// The build without keepers has gone on from a store that had gone back, so each history may have confirmed changes.
-    Fork,
+    Fork(Fork),
     /// A worker has seen a later version than any that is left.
     Lost,
     /// No worker runs a build that can be a keeper.
     NoKeeper,
+}
+
+/// The build without keepers may have gone on from a store that had gone back, so each history may have confirmed changes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Fork {
+    pub stored: Version,
+    pub kept: Version,
+    /// The last that both are known to have.
+    pub common: Option<Version>,
 }
 
 /// A store that a build without keepers may append to.
