@@ -41,10 +41,11 @@ impl Top {
         self.zone_in(part).is_some_and(|zone| self.cuts_off(&zone, true))
     }
 
-    /// NULLs are sorted last, so a row group has none if the next one has any value.
+    /// NULLs are sorted last, so a row group has none if the next one has any value. Floats' zones do not tell.
     pub fn cuts_off_group(&self, part: &Part, group: usize) -> bool {
         let zone = |group: usize| part.segment.group(group).sort_zone;
-        let is_before_nulls = || group + 1 < part.groups as usize && zone(group + 1) != Zone::NONE;
+        let is_before_nulls =
+            || Zone::ranks(self.kind) && group + 1 < part.groups as usize && zone(group + 1) != Zone::NONE;
         part.is_sorted_by(self.column) && self.cuts_off(&zone(group), !is_before_nulls())
     }
 

@@ -241,6 +241,21 @@ proptest! {
 }
 
 #[test]
+fn a_cutoff_at_null_keeps_the_nulls_of_a_sorted_float() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = Store::open(directory.path(), 0).unwrap();
+    let table = table(vec![Column::new("", ColumnType::Double)], vec![0]);
+    let values = Float64Array::from_iter((0..60_000).map(|row| (row < 1000).then_some(f64::from(row))));
+    let rows = RecordBatch::try_new(table.schema(), vec![Arc::new(values)]).unwrap();
+    let contents = store.read(table.id, &[store_whole(&store, &table, 0, &rows)]).unwrap();
+    let cutoff = Cutoff::new(true, true);
+    cutoff.narrow_to(&Float64Array::new_null(1));
+    let filter = RuntimeFilter { column: 0, test: Test::Cutoff(cutoff.into()) };
+    let found = store.scan(contents, &scan_of(&table, vec![0], Vec::new())).through(vec![filter]);
+    assert_eq!(found.map(|rows| rows.unwrap().column(0).null_count()).sum::<usize>(), 59_000);
+}
+
+#[test]
 fn values_that_make_no_difference_are_not_read() {
     let directory = tempfile::tempdir().unwrap();
     let store = Store::open(directory.path(), 0).unwrap();
