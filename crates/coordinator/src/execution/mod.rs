@@ -222,7 +222,7 @@ impl QueryExecution {
         let charge = self.quota.charge(program_bytes.saturating_sub(UNCHARGED_PROGRAM_BYTES))?;
         let graph = &self.planned.graph;
         let (write, rows_max) = match self.planned.write.as_ref().zip(self.write.as_ref()) {
-            Some((plan, run)) => (plan.orders(run, &self.supervisor, &task)?, plan.rows_max(&task)),
+            Some((plan, run)) => (plan.orders(run, self.supervisor.graph(), &task)?, plan.rows_max(&task)),
             None => (None, task.rows_max),
         };
         let mut urgency = self.permit.urgency();

@@ -5,8 +5,8 @@ pub mod graph;
 use std::sync::Arc;
 
 use berth_protocol::writes::{WriteOrders, WriteStep};
-use berth_scheduler::supervisor::{Role, Supervisor, Task};
-use berth_types::{FragmentId, Result, TableState};
+use berth_scheduler::supervisor::{Role, Task};
+use berth_types::{FragmentId, Graph, Result, TableState};
 use berth_writer::{Delegation, SMALL_BYTES_MAX};
 use bytes::Bytes;
 
@@ -38,13 +38,7 @@ impl WritePlan {
         self.limit.filter(|(fragment, _)| *fragment == task.fragment).map(|(_, rows)| rows)
     }
 
-    pub fn orders(
-        &self,
-        run: &WriteRun,
-        supervisor: &Supervisor,
-        task: &Task,
-    ) -> Result<Option<Box<WriteOrders>>> {
-        let graph = supervisor.graph();
+    pub fn orders(&self, run: &WriteRun, graph: &Graph, task: &Task) -> Result<Option<Box<WriteOrders>>> {
         let (table, converting) = (&self.state.table, graph::converting(graph));
         let unless_forced = |bytes| if self.stages_all { 0 } else { bytes };
         let (step, staging) = match task.fragment {
@@ -54,7 +48,7 @@ impl WritePlan {
                 (WriteStep::Convert, self.source_buckets.map(|buckets| (buckets, relayed_bytes_max)))
             }
             fragment if fragment == graph::collecting(graph) => {
-                let is_large = supervisor.output_bytes(converting) > unless_forced(RELAYED_BYTES_MAX);
+                let is_large = task.stage_input_bytes > unless_forced(RELAYED_BYTES_MAX);
                 (WriteStep::Collect, is_large.then_some((table.buckets(), 0)))
             }
             _ => return Ok(None),

@@ -126,6 +126,8 @@ pub struct Task {
     pub role: Role,
     pub assignment: Assignment,
     pub input_sources: InputSources,
+    /// Of the whole stage's exchanges. By the time that the task is sent, they may have been lost.
+    pub stage_input_bytes: u64,
     pub cost_us: u64,
     /// It may end once it has made this many rows.
     pub rows_max: Option<u64>,

@@ -275,6 +275,8 @@ impl Supervisor {
     fn start_instances(&mut self, index: usize, instances: Vec<Instance>, cluster: &mut dyn Cluster) {
         let (fragment, rows_max) = (self.fragment_of(index), self.rows_max(index));
         let direct = self.input_sources(fragment).expect("a stage is reset when an input is");
+        let stage_input_bytes =
+            direct.iter().flatten().map(|it| it.inline_bytes + it.materialized_bytes).sum();
         let relayed = self.relayed_sources(index);
         let stage = &mut self.stages[index];
         stage.progress = Progress::new(self.now, instances.iter().map(|instance| instance.cost_us));
@@ -295,6 +297,7 @@ impl Supervisor {
                     role: Role::Fragment,
                     assignment,
                     input_sources,
+                    stage_input_bytes,
                     cost_us,
                     rows_max,
                     splits_by_position: !self.recovery.has_met_another_seal,

@@ -79,6 +79,7 @@ impl Supervisor {
                     let task = Task {
                         fragment: id,
                         stage: index,
+                        stage_input_bytes: 0,
                         rows_max: None,
                         splits_by_position: false,
                         role,

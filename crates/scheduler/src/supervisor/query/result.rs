@@ -69,11 +69,6 @@ impl Supervisor {
         (is_due && growths + 1 < GROWTH_FOR_LENGTH_MAX).then(|| self.held_back_bytes(growths + 1) as usize)
     }
 
-    /// Of a complete fragment that is not the result.
-    pub fn output_bytes(&self, fragment: FragmentId) -> u64 {
-        self.made(fragment.index()).bytes as u64
-    }
-
     pub fn grow(&mut self) {
         self.waves.growths += 1;
         let growths = f64::from(self.waves.growths);
