@@ -17,6 +17,7 @@ import cluster as clusters
 import run
 import upgrade
 from cluster import BERTH, ask, build_of, fill, total, wait_until
+from keepers import keepers_of
 
 
 @pytest.fixture(scope="module")
@@ -92,6 +93,37 @@ def test_a_coordinator_whose_builds_worker_has_died_sends_clients_to_another(sta
     finally:
         new.kill()
         worker.kill()
+
+
+def test_an_upgraded_coordinator_that_is_ready_stays_so(start_cluster, renamed):
+    cluster = start_cluster(workers=6, coordinators=2)
+    fill(cluster)
+    wait_until(lambda: len(keepers_of(cluster)) == 5, "five keepers")
+    # A coordinator starts without the log's last change. That is this worker's new build, since no repair follows it.
+    (last,) = (worker for worker in cluster.workers if worker not in keepers_of(cluster))
+    same_zone, new = cluster.workers[cluster.workers.index(last) - 3], cluster.coordinators[1]
+    slow, *late = (worker for worker in cluster.workers if worker not in (last, same_zone))
+    try:
+        for worker in same_zone, last:
+            upgrade.replace(cluster, worker, renamed)
+        new.kill()
+        # Its first look at the builds then begins before the keepers confirm its catalog, and ends well after.
+        for worker in slow, *late:
+            worker.pause()
+        new.argv[0] = str(renamed)
+        new.start(wait=False)
+        wait_until(lambda: new.log.read_text().count('"serving"') == 2, "the coordinator to listen")
+        for worker in late:
+            worker.resume()
+        new.wait_healthy()
+        end = time.monotonic() + 5
+        while time.monotonic() < end:
+            new.connect().close()
+    finally:
+        for worker in slow, *late:
+            worker.resume()
+        for node in new, same_zone, last:
+            node.kill()
 
 
 @pytest.fixture

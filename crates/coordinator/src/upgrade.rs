@@ -100,7 +100,13 @@ impl Coordinator {
 
     pub(crate) async fn watch_builds(self: Arc<Self>) {
         loop {
-            let stands_aside = self.should_stand_aside(&self.catalog.cached()).await;
+            let snapshot = self.catalog.cached();
+            let stands_aside = self.should_stand_aside(&snapshot).await;
+            // The first look lacks the log's last change. Its verdict must not turn away clients who have found this one ready.
+            if !Arc::ptr_eq(&snapshot.workers, &self.catalog.cached().workers) {
+                continue;
+            }
+            drop(snapshot);
             if self.stands_aside.swap(stands_aside, Relaxed) != stands_aside {
                 tracing::warn!(stands_aside, "whether this build's workers have every bucket has changed");
             }
