@@ -256,7 +256,9 @@ impl Coordinator {
         let (now, policy) = (network.now, network.scenario.queries[query.position].policy);
         let mut workers = Workers { fleet: &mut self.fleet, policy, network };
         let mut outcome = None;
-        for action in query.supervisor.handle(now, event, &mut workers) {
+        let actions = query.supervisor.handle(now, event, &mut workers);
+        check_orders(&actions, network);
+        for action in actions {
             assert!(outcome.is_none(), "{action:?} after the query's end");
             match action {
                 Action::Run(order) => {
@@ -357,5 +359,23 @@ pub fn kind_of(order: &Order) -> &'static str {
         }
         (Cause::First, Role::Fragment) if order.task.assignment.skew_splits.is_empty() => "instances",
         (Cause::First, Role::Fragment) => "instances with skew splits",
+    }
+}
+
+/// One event can start a stage and lose its input, so an order must bring all that is needed to send it.
+fn check_orders(actions: &[Action], network: &mut Network) {
+    let mut first = None;
+    for action in actions {
+        match action {
+            Action::Run(Order { attempt, task, .. }) if task.role == Role::Fragment => {
+                first = first.or(Some(*attempt));
+                let has_rows = task.input_sources.iter().flatten().any(|sources| sources.rows > 0);
+                assert!(!has_rows || task.stage_input_bytes > 0, "{task:?} does not know its input's size");
+            }
+            Action::Abort { attempt, .. } if first.is_some_and(|first| first <= *attempt) => {
+                network.counts.note("orders given up at once")
+            }
+            _ => {}
+        }
     }
 }

@@ -21,6 +21,7 @@ fn the_promises_hold() {
     let total = total_of(0..1000, None);
     let hard = [
         "redos",
+        "orders given up at once",
         "hedges",
         "relays",
         "deliveries before the last",
