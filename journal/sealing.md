@@ -66,4 +66,4 @@ file's list of row groups, is read on first use and then never evicted. It is mo
 
 Two runs of the harness, with 300 faults each, seals every 2 s and every 0.2 s, and a table that keeps expiring, broke no promise.
 Nor did a third, of 200 faults, with changing rows and after the mends above. The surviving workers counted 6,012, 9,259 and 5,983 seals
-installed. That was on a busy host. The harness's buckets are too small for memtables, which only `crates/storage/tests/seals.rs` and the benchmarks check.
+installed. That was on a busy host. The harness's buckets are too small for memtables, which only `crates/storage/tests/seals` and the benchmarks check.

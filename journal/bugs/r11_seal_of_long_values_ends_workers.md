@@ -21,7 +21,7 @@ A reader who wrote none of the code found it at fcc8f3c.
 - A row that the worker could not hold even alone is not decoded: its pages' headers say how large it is.
 
 **Test.** `tests/faults/test_long_rows.py`; `test_a_seal_of_long_values_stays_within_the_limits` in `tests/faults/test_uncounted_memory.py`;
-`storage/tests/seals.rs`: `files_with_a_row_longer_than_a_slice_are_not_merged`.
+`storage/tests/seals`: `files_with_a_row_longer_than_a_slice_are_not_merged`.
 
 **Cost.** No format changes. A row group that is larger than its slice, or has deleted rows, is decoded twice, and a file that another
 voter built once more to measure it. Tables of long rows keep more files. A worker with under 480 MiB of cache builds one seal at a

@@ -11,6 +11,6 @@ stopped for a view that is at most half as slow (`worker/src/turns.rs`). A seal 
 there, and whether another voter's seal has been published.
 
 **Test.** `tests/test_views_harm_nobody.py`: `test_a_slow_view_holds_up_no_other_and_stops_when_it_is_dropped`.
-`storage/tests/seals.rs`: `a_seal_that_is_no_longer_wanted_stops`.
+`storage/tests/seals`: `a_seal_that_is_no_longer_wanted_stops`.
 
 **Cost.** One more build may run than before, with the memory of one. Slow builds of several views may be begun more than once.

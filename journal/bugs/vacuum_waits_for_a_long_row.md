@@ -8,7 +8,7 @@ did not help, so no other deleted row of the table was ever purged either.
 **Fix.** A row of over 16 MiB has a row group to itself. A seal now copies those pages into a file of their own, 4 MiB at a time and under their checksums
 (`storage/src/segment/parquet/overlong.rs`). So no row is too long to seal, and builds no longer take turns for such rows.
 
-**Test.** `faults/test_long_rows.py`; `rows_longer_than_a_row_group_get_their_own_files_without_being_read` in `storage/tests/seals.rs`.
+**Test.** `faults/test_long_rows.py`; `rows_longer_than_a_row_group_get_their_own_files_without_being_read` in `storage/tests/seals`.
 
 **Cost.** A file for each such row. It is an ordinary one, so no format has changed.
 

@@ -192,7 +192,9 @@ impl Upload {
             listing.files.push(DataFile { file, columns, rows, deleted_rows, arrow_bytes });
         }
         if !with_deletes.is_empty() {
-            let bytes = spawn_blocking(move || deletes(&with_deletes)).await.map_err(Error::internal)??;
+            let store = self.store.clone();
+            let bytes =
+                spawn_blocking(move || deletes(&store, &with_deletes)).await.map_err(Error::internal)??;
             listing.deletes = Some(folder.add(bytes, &listing).await?);
         }
 
@@ -355,12 +357,12 @@ fn rewrite(
 }
 
 /// The positions of the parts' deleted rows, each beside its file's name, as Parquet.
-fn deletes(parts: &[(String, Part)]) -> Result<Vec<u8>> {
+fn deletes(store: &Store, parts: &[(String, Part)]) -> Result<Vec<u8>> {
     let fields = [Field::new("file", DataType::Utf8, false), Field::new("position", DataType::Int64, false)];
     let schema = Arc::new(Schema::new(fields.to_vec()));
     let mut writer = parquet_writer(&schema)?;
     for (name, part) in parts {
-        let mut deleted = part.deleted_rows().map(i64::from).peekable();
+        let mut deleted = store.deleted_rows(part, 0..u32::MAX)?.into_iter().map(i64::from).peekable();
         while deleted.peek().is_some() {
             let positions =
                 Int64Array::from_iter_values(Vec::from_iter(deleted.by_ref().take(POSITIONS_PER_BATCH)));

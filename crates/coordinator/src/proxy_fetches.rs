@@ -8,7 +8,7 @@ use berth_exec::Memory;
 use berth_protocol::data::{Describe, FetchSegments};
 use berth_protocol::proxied::Proxied;
 use berth_protocol::query::ProxyFetch;
-use berth_protocol::seals::{DescribeSeals, FetchRange};
+use berth_protocol::seals::{DescribeSeals, FetchRange, ListSeal};
 use berth_protocol::staged::ListStaged;
 use berth_protocol::writes::PeerStage;
 use berth_rpc::{Call, Router};
@@ -38,6 +38,7 @@ pub(crate) fn route(fleet: Arc<Fleet>, memory: Memory, router: &mut Router) {
     copies.route::<FetchSegments>(router);
     copies.route::<ListStaged>(router);
     copies.route::<DescribeSeals>(router);
+    copies.route::<ListSeal>(router);
     copies.route::<FetchRange>(router);
     copies.route::<PeerStage>(router);
     let pages = Proxy { fleet, slots: Arc::new(Semaphore::new(PAGES_AT_ONCE)) };

@@ -142,6 +142,9 @@ pub struct Describe {
     /// Asks for the records of what recent commits wrote too, which earlier builds would take for links.
     #[serde(default)]
     pub with_records: bool,
+    /// Lets the peer leave out what large seals list, which then comes by [`ListSeal`](crate::seals::ListSeal).
+    #[serde(default)]
+    pub may_abridge: bool,
 }
 call!(23, Bulk, Describe => Result<Vec<Option<Vec<berth_types::Link>>>>);
 

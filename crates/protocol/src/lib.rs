@@ -29,6 +29,7 @@ const fn parties(number: u16) -> Parties {
         | proxied::Proxied::<data::FetchSegments>::NUMBER
         | proxied::Proxied::<staged::ListStaged>::NUMBER
         | proxied::Proxied::<seals::DescribeSeals>::NUMBER
+        | proxied::Proxied::<seals::ListSeal>::NUMBER
         | proxied::Proxied::<seals::FetchRange>::NUMBER
         | proxied::Proxied::<writes::PeerStage>::NUMBER
         | coordinators::RelayedCancel::NUMBER
@@ -42,6 +43,7 @@ const fn parties(number: u16) -> Parties {
         | staged::ListStaged::NUMBER
         | writes::PeerStage::NUMBER
         | seals::DescribeSeals::NUMBER
+        | seals::ListSeal::NUMBER
         | seals::FetchRange::NUMBER => Parties::Any,
         _ => Parties::FromCoordinator,
     }

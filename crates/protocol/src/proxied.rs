@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::call;
 use crate::data::{Describe, FetchSegments};
-use crate::seals::{DescribeSeals, FetchRange};
+use crate::seals::{DescribeSeals, FetchRange, ListSeal};
 use crate::staged::ListStaged;
 use crate::writes::PeerStage;
 
@@ -22,5 +22,6 @@ call!(92, Bulk, Proxied<Describe> => Option<<Describe as Call>::Reply>);
 call!(93, Bulk, Proxied<FetchSegments> => Option<<FetchSegments as Call>::Reply>);
 call!(94, Bulk, Proxied<DescribeSeals> => Option<<DescribeSeals as Call>::Reply>);
 call!(95, Bulk, Proxied<FetchRange> => Option<<FetchRange as Call>::Reply>);
+call!(98, Bulk, Proxied<ListSeal> => Option<<ListSeal as Call>::Reply>);
 call!(97, Bulk, Proxied<PeerStage> => Option<<PeerStage as Call>::Reply>);
 call!(96, Bulk, Proxied<ListStaged> => Option<<ListStaged as Call>::Reply>);

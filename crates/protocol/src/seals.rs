@@ -1,6 +1,8 @@
 //! Sealing: a coordinator has one voter build a bucket's files, and the others copy them.
 
-use berth_types::{ClusterId, Link, ManifestId, ReplicaKey, Result, Sealed, Seals, SegmentId, Table};
+use berth_types::{
+    ClusterId, Link, ManifestId, ReplicaKey, Result, Sealed, SealedFile, Seals, SegmentId, Table,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +16,9 @@ pub struct PrepareSeals {
     /// Those of the orders.
     pub tables: Vec<Table>,
     pub orders: Vec<SealOrder>,
+    /// The cluster's, which decides the formats that a seal may use.
+    #[serde(default)]
+    pub feature_version: u32,
 }
 call!(40, Bulk, PrepareSeals => Result<Vec<SealProgress>>);
 
@@ -41,8 +46,30 @@ pub enum SealProgress {
 pub struct DescribeSeals {
     pub cluster: ClusterId,
     pub manifests: Vec<(ReplicaKey, ManifestId)>,
+    /// As [`Describe::may_abridge`](crate::data::Describe::may_abridge).
+    #[serde(default)]
+    pub may_abridge: bool,
 }
 call!(41, Bulk, DescribeSeals => Result<Vec<Option<Link>>>);
+
+/// One page of what a seal's link lists, if the peer has that link.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct ListSeal {
+    pub cluster: ClusterId,
+    pub key: ReplicaKey,
+    pub manifest: ManifestId,
+    /// A position among its segments.
+    pub first: usize,
+}
+call!(47, Bulk, ListSeal => Result<Option<SealPage>>);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SealPage {
+    pub segments: Vec<SegmentId>,
+    /// Those of them that the manifest has.
+    pub files: Vec<SealedFile>,
+    pub is_last: bool,
+}
 
 /// Part of a sealed file. Every replica that has the file gives the same bytes.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -36,8 +36,9 @@ impl Replicas {
                     depth: Depth::Watermark,
                     even_unproved: false,
                     with_records: false,
+                    may_abridge: true,
                 };
-                keys.into_iter().zip(self.call(peer, &describe).await.unwrap_or_default())
+                keys.into_iter().zip(self.chains(peer, &describe).await.unwrap_or_default())
             });
             let mut proofs = FxHashMap::<ReplicaKey, Vec<Vec<Link>>>::default();
             for (key, chain) in join_all(ask).await.into_iter().flatten() {

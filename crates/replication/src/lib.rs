@@ -10,7 +10,7 @@
 //! | `repair`, `pull`, `stalls` | anti-entropy: fetches the heads that it lacks from its peers |
 //! | `mend` | pieces together a head that no one peer can prove |
 //! | `sealing` | builds, copies and installs sealed files |
-//! | `transfer`, `peers` | moves segments and files between workers, through a coordinator if need be |
+//! | `transfer`, `manifests`, `peers` | moves links, segments and files between workers, through a coordinator if need be |
 //! | `maintenance`, `sweeping`, `disk` | compaction, garbage collection, scrubbing, and the disk's health |
 //! | `keeping`, `kept_log` | keeps the catalog's log for the coordinators |
 //! | `views` | which rows it keeps materialized views' rollups of |
@@ -31,6 +31,7 @@ mod keeping;
 mod kept_log;
 mod leftovers;
 mod maintenance;
+mod manifests;
 mod mend;
 mod metrics;
 mod peers;
@@ -169,6 +170,7 @@ impl Replicas {
         self.route_pulls(router);
         self.route_transfers(router);
         self.route_seals(router);
+        self.route_manifests(router);
         self.route_readouts(router);
         self.route_clock(router);
         self.route_cancels(router);

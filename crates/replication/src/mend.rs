@@ -66,8 +66,9 @@ impl Replicas {
                 depth: Depth::Watermark,
                 even_unproved: true,
                 with_records: false,
+                may_abridge: true,
             };
-            let chains = self.call(*peer, &describe).await.unwrap_or_default();
+            let chains = self.chains(*peer, &describe).await.unwrap_or_default();
             describe.heads.into_iter().zip(chains)
         });
         let mut offers = Offers::default();

@@ -18,6 +18,7 @@ use tokio::sync::{Notify, Semaphore};
 use crate::Replicas;
 use crate::desired_state::Current;
 use crate::download::{Peers, Sources};
+use crate::manifests::abridge;
 use crate::peers::{CALL_DEADLINE, TIMEOUT};
 
 pub(crate) const KEYS_PER_PULL: usize = 256;
@@ -82,7 +83,7 @@ impl Replicas {
         let this = self.clone();
         router.on(move |ListStalls| std::future::ready(this.stalls.lock().list(Instant::now())));
         let this = self.clone();
-        router.on(move |Describe { cluster, heads, depth, even_unproved, with_records }| {
+        router.on(move |Describe { cluster, heads, depth, even_unproved, with_records, may_abridge }| {
             let chain = |&(key, head)| match even_unproved {
                 true => this.store.links(key),
                 false => this.store.chain(key, head, depth).map(|mut links| {
@@ -90,7 +91,11 @@ impl Replicas {
                     links
                 }),
             };
-            let chains = || heads.iter().map(chain).collect();
+            let chains = || {
+                let mut chains = Vec::from_iter(heads.iter().map(chain));
+                abridge(chains.iter_mut().flatten().flatten().filter(|_| may_abridge));
+                chains
+            };
             std::future::ready(this.check_cluster(cluster).and(this.check_disk_answers()).map(|()| chains()))
         });
     }
@@ -234,8 +239,15 @@ impl Pull {
         };
         let ask = |(peer, keys): (_, Vec<_>)| {
             let heads = keys.into_iter().map(|key| (key, lacking[&key])).collect();
-            let describe = Describe { cluster, heads, depth, even_unproved: false, with_records: true };
-            async move { (peer, self.replicas.call(peer, &describe).await, describe.heads) }
+            let describe = Describe {
+                cluster,
+                heads,
+                depth,
+                even_unproved: false,
+                with_records: true,
+                may_abridge: true,
+            };
+            async move { (peer, self.replicas.chains(peer, &describe).await, describe.heads) }
         };
         let mut replies: FuturesUnordered<_> = asks.into_iter().map(ask).collect();
         let (mut may_get_more, mut answered) = (false, Peers::new());

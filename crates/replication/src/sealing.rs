@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use berth_protocol::seals::{DescribeSeals, PrepareSeals, SealOrder, SealProgress};
 use berth_rpc::Router;
 use berth_storage::{Built, Contents, Intent, SealLimits, Store, Vote};
-use berth_types::{Code, Error, Head, ManifestId, ReplicaKey, Result, Sealed, Seals, Table};
+use berth_types::{Code, Error, Head, ManifestId, ReplicaKey, Result, Sealed, SealedFile, Seals, Table};
 use futures::future::{BoxFuture, FutureExt, Shared};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
@@ -19,6 +19,7 @@ use rustix::process::{getpid, getpriority_process, setpriority_process};
 use tokio::sync::Semaphore;
 
 use crate::download::Sources;
+use crate::manifests::abridge;
 use crate::pull::KEYS_PER_PULL;
 use crate::{Config, Replicas};
 
@@ -74,23 +75,31 @@ impl Replicas {
         let this = self.clone();
         router.on(move |prepare: PrepareSeals| this.clone().prepare_seals(prepare));
         let this = self.clone();
-        router.on(move |DescribeSeals { cluster, manifests }| {
-            let links = || manifests.iter().map(|&(key, id)| this.store.seal(key, id)).collect();
+        router.on(move |DescribeSeals { cluster, manifests, may_abridge }| {
+            let links = || {
+                let mut links = Vec::from_iter(manifests.iter().map(|&(key, id)| this.store.seal(key, id)));
+                abridge(links.iter_mut().flatten().filter(|_| may_abridge));
+                links
+            };
             std::future::ready(this.check_cluster(cluster).and(this.check_disk_answers()).map(|()| links()))
         });
     }
 
     async fn prepare_seals(
         self: Arc<Self>,
-        PrepareSeals { to, tables, orders }: PrepareSeals,
+        PrepareSeals { to, tables, orders, feature_version }: PrepareSeals,
     ) -> Result<Vec<SealProgress>> {
         self.check_addressee(to)?;
         let new = self.claim(orders.iter().copied().filter(|order| self.held(order).is_none()));
         let (copies, builds): (Vec<_>, Vec<_>) = new.into_iter().partition(|order| order.built.is_some());
-        let tables: Arc<[Table]> = tables.into();
+        let (tables, mut limits) = (Arc::<[Table]>::from(tables), self.sealer.limits);
+        if feature_version < SealedFile::BITMAPS_SINCE_FEATURE_VERSION {
+            limits.listed_bitmap_bytes = usize::MAX;
+        }
         let job = |orders: &[SealOrder]| Job { replicas: self.clone(), orders: orders.to_vec() };
-        let builds =
-            builds.chunks(KEYS_PER_BUILD).map(|orders| self.runtime.spawn(job(orders).build(tables.clone())));
+        let builds = builds
+            .chunks(KEYS_PER_BUILD)
+            .map(|orders| self.runtime.spawn(job(orders).build(tables.clone(), limits)));
         let copies = copies.chunks(KEYS_PER_PULL).map(|orders| self.runtime.spawn(job(orders).copy()));
         let tasks: FuturesUnordered<_> = builds.chain(copies).collect();
         let _ = tokio::time::timeout(REPLY_AFTER, tasks.count()).await;
@@ -232,17 +241,14 @@ impl Replicas {
         let peers = self.locate(coordinator, wanted.keys().copied().collect()).await?;
         let sources = Sources::new(cluster, &peers);
         let ask = |(peer, keys): (_, Vec<ReplicaKey>)| {
-            let describe =
-                DescribeSeals { cluster, manifests: keys.iter().map(|key| (*key, wanted[key])).collect() };
-            async move { (peer, keys, self.call(peer, &describe).await) }
+            let manifests = keys.iter().map(|key| (*key, wanted[key])).collect();
+            async move { (peer, self.seals(peer, cluster, manifests).await.unwrap_or_default()) }
         };
         let mut replies: FuturesUnordered<_> = peers.into_iter().map(ask).collect();
         while !wanted.is_empty()
-            && let Some((peer, keys, links)) = replies.next().await
+            && let Some((peer, mut offers)) = replies.next().await
         {
-            let offers =
-                keys.into_iter().zip(links.unwrap_or_default()).filter_map(|(key, link)| Some((key, link?)));
-            let offers: Vec<_> = offers.filter(|(key, _)| wanted.contains_key(key)).collect();
+            offers.retain(|(key, _)| wanted.contains_key(key));
             if offers.is_empty() {
                 continue;
             }
@@ -274,15 +280,14 @@ impl Job {
         }
     }
 
-    async fn build(self, tables: Arc<[Table]>) {
+    async fn build(self, tables: Arc<[Table]>, limits: SealLimits) {
         let _permit = self.replicas.sealer.builders.acquire().await;
         let base = |order: &SealOrder| Some((order.key, order.seals.next_base?));
         self.replicas.obtain_in_background(&self.orders.iter().filter_map(base).collect::<Vec<_>>()).await;
         // Without the seal before, it would rewrite the whole bucket.
         let vote = |order: &SealOrder| (order.key, Vote { seals: order.seals, ..Vote::default() });
         let installed = self.replicas.install_seals(self.orders.iter().map(vote).collect()).await;
-        let (orders, limits) = (self.orders.clone(), self.replicas.sealer.limits);
-        let replicas = self.replicas.clone();
+        let (orders, replicas) = (self.orders.clone(), self.replicas.clone());
         let is_wanted = move |order: &SealOrder| replicas.is_wanted(order);
         let built = self
             .replicas

@@ -3,9 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use berth_types::SegmentId;
 use berth_types::hash::mix;
-use berth_types::{Result, SegmentId};
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
@@ -114,7 +113,7 @@ impl Part {
 
     pub fn live_rows(&self) -> u64 {
         let rows = self.row_range();
-        rows.len() as u64 - self.deleted.as_ref().map_or(0, |deleted| deleted.count_among(rows))
+        rows.len() as u64 - self.deleted.as_ref().map_or(0, |deleted| deleted.count_in_section(rows))
     }
 
     /// Those of its segment that it has.
@@ -134,25 +133,15 @@ impl Part {
         first.first_row as u32..(last.first_row + last.rows) as u32
     }
 
-    pub(crate) fn is_live(&self, row: u32) -> bool {
-        self.deleted.as_ref().is_none_or(|deleted| !deleted.contains(row))
-    }
-
-    /// From disk, one row group at a time and in order.
-    pub(crate) fn live_batches(&self) -> impl Iterator<Item = Result<RecordBatch>> + use<> {
-        let (deleted, mut next_row) = (self.deleted.clone(), 0);
-        self.segment.batches().map(move |batch| {
-            let (batch, first_row) = (batch?, next_row);
-            next_row += batch.num_rows() as u32;
-            match &deleted {
-                Some(deleted) => deleted.remove_from(first_row, &batch),
-                None => Ok(batch),
-            }
-        })
+    #[inline]
+    pub(crate) fn bitmap_files(&self) -> &[Arc<Segment>] {
+        self.deleted.as_ref().map_or(&[], |deleted| deleted.files())
     }
 
     fn digest(&self) -> u64 {
-        mix(mix(self.segment.serial) ^ self.deleted.as_ref().map_or(0, |deleted| deleted.digest()))
+        let copies =
+            self.bitmap_files().iter().fold(mix(self.segment.serial), |all, it| mix(all ^ it.serial));
+        mix(copies ^ self.deleted.as_ref().map_or(0, |deleted| deleted.digest()))
     }
 }
 
@@ -284,7 +273,10 @@ impl Contents {
     /// Whether none of its segments has been found damaged.
     pub(crate) fn is_sound(&self) -> bool {
         let markers = self.traces().into_iter().flat_map(|traces| &traces.markers);
-        self.segments().chain(markers).all(|segment| segment.is_sound())
+        self.segments()
+            .chain(markers)
+            .chain(self.parts().flat_map(Part::bitmap_files))
+            .all(|segment| segment.is_sound())
     }
 
     /// Its top layer, and the count of references that lies just before it.

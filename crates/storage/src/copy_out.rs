@@ -41,11 +41,6 @@ impl Part {
     pub fn bytes_with(&self, columns: &[Column]) -> u64 {
         self.segment.arrow_bytes + self.live_rows() * self.added_bytes(columns)
     }
-
-    /// Their positions, ascending.
-    pub fn deleted_rows(&self) -> impl Iterator<Item = u32> {
-        self.deleted.iter().flat_map(|deleted| deleted.among(0..u32::MAX))
-    }
 }
 
 impl Contents {
@@ -75,7 +70,6 @@ impl Store {
         part: &Part,
         columns: &[Column],
     ) -> impl Iterator<Item = Result<RecordBatch>> {
-        part.slices(columns, GROUP_BYTES_MAX)
-            .map(|batch| batch.inspect_err(|error| self.quarantine(&part.segment, error)))
+        part.slices(self, columns, GROUP_BYTES_MAX)
     }
 }

@@ -2,19 +2,23 @@
 //!
 //! Every head has its own. So that a commit which deletes one row of a large file does not copy a megabyte, a bitmap is
 //! cut into *blocks*, and shares with its parent's all those that the commit leaves alone.
+//!
+//! Those blocks have only the *recent* rows. The rest are *stored*: a seal has put their positions in *bitmap files*,
+//! whose row groups are [read on demand](crate::bitmap_files).
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{BooleanArray, BooleanBufferBuilder, RecordBatch};
-use arrow::compute::filter_record_batch;
 use berth_types::hash::mix;
 use berth_types::{Error, Result};
 use bytes::Bytes;
 use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
 use crate::select::Selection;
+use crate::stored::Segment;
+use crate::stored::cache::Loan;
 
 /// One of Roaring's containers, of 8 KiB at most.
 const BLOCK_ROWS: u32 = 1 << 16;
@@ -22,11 +26,77 @@ const BLOCK_OVERHEAD: usize = 128;
 
 /// Positions in the very bytes that it was derived for. Another replica's copy of a merged segment may have its rows in
 /// another order, so only that of a sealed file may be stored or sent.
-#[derive(Debug, Clone, Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Deleted {
+    pub stored: Option<Arc<Stored>>,
+    /// These three are of the recent rows.
     blocks: Vec<Option<Arc<RoaringBitmap>>>,
     count: u64,
     digest: u64,
+}
+
+pub(crate) struct Stored {
+    /// No two have the same position. Each is much smaller than the one before.
+    pub files: Vec<Arc<Segment>>,
+    /// They cover the sealed file, and none crosses the edge of a section.
+    pub stretches: Vec<Stretch>,
+}
+
+/// Some neighbouring rows, and what is known of the stored ones among them without reading. Manifests have it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Stretch {
+    pub rows: u32,
+    pub count: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub digest: u64,
+}
+
+/// A row group of a bitmap file: the file's serial number, and the group's index.
+pub(crate) type PieceName = (u64, usize);
+
+/// Its positions.
+pub(crate) struct Piece {
+    pub rows: RoaringBitmap,
+    pub _room: Loan,
+}
+
+/// The pieces that one reader holds, whatever the cache evicts.
+#[derive(Default)]
+pub(crate) struct Bitmaps {
+    /// Each with whether it was asked for since the last release.
+    held: Vec<(PieceName, Arc<Piece>, bool)>,
+}
+
+impl Bitmaps {
+    pub fn hold(&mut self, name: PieceName, get: impl FnOnce() -> Result<Arc<Piece>>) -> Result<()> {
+        match self.held.iter_mut().rfind(|(own, ..)| *own == name) {
+            Some((.., is_wanted)) => *is_wanted = true,
+            None => self.held.push((name, get()?, true)),
+        }
+        Ok(())
+    }
+
+    /// If it has more than `spared`, it lets go of those that were not asked for since it last did.
+    pub fn release(&mut self, spared: usize) {
+        if self.held.len() > spared {
+            self.held.retain_mut(|(.., is_wanted)| std::mem::take(is_wanted));
+        }
+    }
+
+    fn get(&self, name: PieceName) -> &RoaringBitmap {
+        &self.held.iter().rfind(|(own, ..)| *own == name).expect("a piece is held before it is read").1.rows
+    }
+}
+
+/// The row groups of a bitmap file that may have any of `rows`. None if that takes their list, which is not in memory.
+pub(crate) fn pieces_of(file: &Segment, rows: &Range<u32>) -> Option<Range<usize>> {
+    let (start, end) = (i128::from(rows.start), i128::from(rows.end));
+    if file.sort_zone().greatest < start || end <= file.sort_zone().least {
+        return Some(0..0);
+    }
+    let groups = file.is_listed().then(|| file.groups())?.ok()?;
+    let first = groups.partition_point(|group| group.sort_zone.greatest < start);
+    Some(first..groups.partition_point(|group| group.sort_zone.least < end))
 }
 
 impl From<RoaringBitmap> for Deleted {
@@ -36,7 +106,7 @@ impl From<RoaringBitmap> for Deleted {
             Some(own.expect("a bitmap's rows ascend")).filter(|own| !own.is_empty()).map(Arc::new)
         };
         let blocks = (0..=rows.max().unwrap_or(0)).step_by(BLOCK_ROWS as usize).map(block).collect();
-        Deleted { blocks, count: rows.len(), digest: digest(rows.iter()) }
+        Deleted { stored: None, blocks, count: rows.len(), digest: digest(rows.iter()) }
     }
 }
 
@@ -50,25 +120,51 @@ impl Deleted {
         RoaringBitmap::deserialize_from(bytes).map(Deleted::from).map_err(Error::internal)
     }
 
-    /// In Roaring's portable format, for a manifest.
+    /// The recent rows in Roaring's portable format, for a manifest.
     pub fn encode(&self) -> Bytes {
-        let rows = self.blocks.iter().flatten().fold(RoaringBitmap::new(), |all, block| all | &**block);
+        let rows = self.recent();
         let mut bytes = Vec::with_capacity(rows.serialized_size());
         rows.serialize_into(&mut bytes).expect("a vector takes any bytes");
         bytes.into()
     }
 
-    /// Those among `rows`, ascending.
-    pub fn among(&self, rows: Range<u32>) -> impl Iterator<Item = u32> {
-        self.blocks_of(&rows).flat_map(move |block| block.range(rows.clone()))
+    pub fn recent(&self) -> RoaringBitmap {
+        self.blocks.iter().flatten().fold(RoaringBitmap::new(), |all, block| all | &**block)
     }
 
-    pub fn count_among(&self, rows: Range<u32>) -> u64 {
+    #[inline]
+    pub fn files(&self) -> &[Arc<Segment>] {
+        self.stored.as_ref().map_or(&[], |stored| &stored.files)
+    }
+
+    /// Between them they have each deleted row among `rows` once, and others too. `bitmaps` holds the stored ones.
+    pub fn around<'a>(&'a self, rows: &Range<u32>, bitmaps: &'a Bitmaps) -> SmallVec<[&'a RoaringBitmap; 8]> {
+        let mut all = SmallVec::from_iter(self.blocks_of(rows).map(|block| &**block));
+        for file in self.files() {
+            let pieces = pieces_of(file, rows).expect("a file is listed before its pieces are held");
+            all.extend(pieces.map(|piece| bitmaps.get((file.serial, piece))));
+        }
+        all
+    }
+
+    /// `rows` are those of a section, or all.
+    pub fn count_in_section(&self, rows: Range<u32>) -> u64 {
+        let stored: u64 = self.stretches_in(rows.clone()).map(|stretch| stretch.count).sum();
         let last = self.blocks.last().and_then(|block| block.as_ref()?.max());
         if rows.start == 0 && last < Some(rows.end) {
-            return self.count;
+            return stored + self.count;
         }
-        self.blocks_of(&rows).map(|block| block.range_cardinality(rows.clone())).sum()
+        stored + self.blocks_of(&rows).map(|block| block.range_cardinality(rows.clone())).sum::<u64>()
+    }
+
+    fn stretches_in(&self, rows: Range<u32>) -> impl Iterator<Item = &Stretch> {
+        let mut end = 0;
+        self.stored.iter().flat_map(|stored| &stored.stretches).filter(move |stretch| {
+            let is_inside = rows.contains(&end);
+            end += stretch.rows;
+            assert_eq!(is_inside, rows.contains(&(end - 1)), "no stretch crosses the edge of a section");
+            is_inside
+        })
     }
 
     fn blocks_of<'a>(&'a self, rows: &Range<u32>) -> impl Iterator<Item = &'a Arc<RoaringBitmap>> + use<'a> {
@@ -76,18 +172,15 @@ impl Deleted {
         blocks.skip((rows.start / BLOCK_ROWS) as usize).flatten()
     }
 
-    pub fn contains(&self, row: u32) -> bool {
-        matches!(self.blocks.get((row / BLOCK_ROWS) as usize), Some(Some(block)) if block.contains(row))
-    }
-
-    /// Equal only for equal bitmaps, in whatever order their rows were deleted.
+    /// Equal only for equal bitmaps, in whatever order their rows were deleted, and whichever are stored.
     pub fn digest(&self) -> u64 {
-        self.digest
+        self.stretches_in(0..u32::MAX).map(|stretch| stretch.digest).fold(self.digest, u64::wrapping_add)
     }
 
-    /// The same of those that are among `rows`.
-    pub fn digest_of(&self, rows: Range<u32>) -> u64 {
-        digest(self.among(rows))
+    /// The same of those among `rows`, which are a section's.
+    pub fn digest_of_section(&self, rows: Range<u32>) -> u64 {
+        let recent = digest(self.blocks_of(&rows).flat_map(|block| block.range(rows.clone())));
+        self.stretches_in(rows).map(|stretch| stretch.digest).fold(recent, u64::wrapping_add)
     }
 
     /// The memory that it shares with no other bitmap.
@@ -108,29 +201,21 @@ impl Deleted {
         self.digest = self.digest.wrapping_add(mix(row.into()));
     }
 
-    /// `batch` is the segment's rows from `first_row` on.
-    pub fn remove_from(&self, first_row: u32, batch: &RecordBatch) -> Result<RecordBatch> {
-        let mut is_live = BooleanBufferBuilder::new(batch.num_rows());
-        is_live.append_n(batch.num_rows(), true);
-        for row in self.among(first_row..first_row + batch.num_rows() as u32) {
-            is_live.set_bit((row - first_row) as usize, false);
-        }
-        filter_record_batch(batch, &BooleanArray::new(is_live.finish(), None)).map_err(Error::internal)
-    }
-
     /// Takes the deleted rows out of a selection from the row group that begins at `first_row`.
-    pub fn filter(&self, first_row: u32, selection: &mut Selection, picks: &mut Vec<u32>) {
+    pub fn filter(&self, bitmaps: &Bitmaps, first_row: u32, selection: &mut Selection, picks: &mut Vec<u32>) {
         let run = selection.run();
         let range = first_row + run.start as u32..first_row + run.end as u32;
-        let count = self.count_among(range.clone()) as usize;
+        let around = self.around(&range, bitmaps);
+        let count = around.iter().map(|rows| rows.range_cardinality(range.clone())).sum::<u64>() as usize;
         if count == 0 {
             return;
         }
         if selection.len() < count / 4 {
-            return selection.keep(picks, |row| !self.contains(first_row + row as u32));
+            return selection.keep(picks, |row| !around.iter().any(|it| it.contains(first_row + row as u32)));
         }
         let clear = |mask: &mut [u64]| {
-            let offsets = self.among(range.clone()).map(|row| row.wrapping_sub(range.start) as usize);
+            let rows = around.iter().flat_map(|rows| rows.range(range.clone()));
+            let offsets = rows.map(|row| row.wrapping_sub(range.start) as usize);
             offsets.for_each(|offset| mask[offset / 64] &= !(1 << (offset % 64)))
         };
         if selection.is_dense() {
@@ -162,17 +247,20 @@ mod tests {
         for (first_row, step) in (0..3 * BLOCK_ROWS).step_by(23_456).zip([1, 2, 500].into_iter().cycle()) {
             let (mut selection, mut picks) = (Selection::of(7..40_000), vec![99]);
             selection.keep(&mut picks, |row| row % step == 0);
-            decoded.filter(first_row, &mut selection, &mut picks);
+            decoded.filter(&Bitmaps::default(), first_row, &mut selection, &mut picks);
             selection.list(&mut picks);
             let (rows, wanted) = (selection.rows(&picks), (7..40_000).filter(|row| row % step == 0));
             let live = wanted.filter(|row| !is_deleted(&(first_row + *row as u32)));
             assert!((0..rows.len()).map(|index| rows.nth(index)).eq(live));
-            assert_eq!(decoded.count_among(0..first_row), (0..first_row).filter(is_deleted).count() as u64);
+            assert_eq!(
+                decoded.count_in_section(0..first_row),
+                (0..first_row).filter(is_deleted).count() as u64
+            );
         }
 
         let mut child = deleted.clone();
         child.insert(0);
-        assert!(child.contains(0) && !deleted.contains(0));
+        assert!(child.recent().contains(0) && !deleted.recent().contains(0));
         assert!(Arc::ptr_eq(child.blocks[2].as_ref().unwrap(), deleted.blocks[2].as_ref().unwrap()));
     }
 }

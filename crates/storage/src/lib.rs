@@ -6,6 +6,7 @@
 //! Everything here blocks, except [`Store::try_read`] and [`Scanner::poll_next`].
 
 mod batches;
+mod bitmap_files;
 mod bloom;
 mod budget;
 mod changes;
@@ -29,6 +30,7 @@ mod key_cache;
 mod keys;
 mod lanes;
 mod learner;
+mod liveness;
 mod log;
 mod memtable;
 mod merging;
@@ -57,6 +59,7 @@ mod survivors;
 mod sweep;
 mod tally;
 mod thin;
+mod unlist;
 mod upkeep_memory;
 mod written;
 mod zone;

@@ -8,6 +8,8 @@
 //! deleted                                  x       only the last section has a new name
 //! ```
 
+use std::collections::BTreeSet;
+
 use berth_types::{ColumnRange, Scan, SegmentId};
 use serde::Serialize;
 
@@ -15,7 +17,8 @@ use crate::Part;
 use crate::contents::Section;
 use crate::zone::Zone;
 
-/// What is derived from a part's sections grows with their number, and so does the time to read it.
+/// What is derived from a part's sections grows with their number, and so does the time to read it. Manifests count
+/// deleted rows between the [edges](Part::section_edges) of sections, so other edges would be a new format.
 const SECTIONS_MAX: u64 = 8;
 
 /// Two parts of one bucket have the same name only if they give the same rows.
@@ -50,7 +53,7 @@ impl Part {
     pub fn name(&self) -> PartName {
         let deleted = self.deleted.as_ref().map_or(0, |deleted| match self.section {
             Section::WHOLE => deleted.digest(),
-            _ => deleted.digest_of(self.row_range()),
+            _ => deleted.digest_of_section(self.row_range()),
         });
         PartName { stored: self.stored_name(), deleted }
     }
@@ -81,6 +84,13 @@ impl Part {
             let zones = part.group_range().map(|group| self.segment.group(group).sort_zone);
             Part { sort_zone: zones.fold(Zone::NONE, Zone::join), ..part }
         })
+    }
+
+    /// Ascending: the rows after which a section of any size ends. Its segment is listed.
+    pub(crate) fn section_edges(&self) -> BTreeSet<u32> {
+        let all = (1..=self.section_count(1))
+            .flat_map(|count| (0..count).map(move |index| Section { index, count }));
+        all.map(|section| Part { section, ..self.clone() }.row_range().end).collect()
     }
 
     /// A lower bound on its values in a column of numbers or times, as they are stored.

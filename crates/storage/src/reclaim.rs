@@ -70,13 +70,14 @@ fn cursor(segment: &Segment) -> Position {
 /// An upper bound on what a listing spends on it.
 fn record_bytes(link: &Link) -> u64 {
     let files = link.manifest.iter().flat_map(|manifest| &manifest.files);
-    let described = files.map(|file| RECORD_BYTES + (file.outline.len() + file.deleted.len()) as u64);
+    let described = files.map(|file| file.listed_bytes() as u64);
     RECORD_BYTES + 10 * link.segments.len() as u64 + described.sum::<u64>()
 }
 
 impl Store {
-    /// Gives the space of collected data back to the file system.
+    /// Gives the space of collected data back to the file system, and the memory of files that are not read.
     pub fn reclaim(&self) -> Result<()> {
+        self.unlist_cold_files()?;
         self.log.check_directory().map_err(disk_error)?;
         let (live, damaged) = (self.live_bytes(), self.packs_with_damage());
         let is_passing = |pack: &Pack| {

@@ -4,14 +4,19 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use berth_types::{Code, Error, Link, ReplicaKey, Result};
+use berth_types::{Code, Error, Link, ReplicaKey, Result, SealedFile};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Store;
-use crate::log::files::own_files;
-use crate::log::frame::{self, FORMAT_VERSION, Foreign};
+use crate::log::files::{FileName, own_files};
+use crate::log::frame::{self, FORMAT_VERSION, Foreign, Frame, Label};
 use crate::log::{Log, Pack, Place, disk_error};
 use crate::replica::Replica;
 use crate::segment::Summary;
+use crate::stored::Segment;
+
+/// They wait for the disk, which is fastest with many reads at once.
+const READERS: usize = 16;
 
 impl Store {
     /// Takes whatever is intact in `directory`. That may include garbage, which is collected again.
@@ -34,40 +39,49 @@ impl Store {
     }
 
     /// Sets aside every pack that it cannot read in full, and returns the first that is in another format.
-    pub(crate) fn replay(&self, is_wanted: impl Fn(&ReplicaKey) -> bool) -> Option<(Arc<Pack>, Foreign)> {
+    pub(crate) fn replay(
+        &self,
+        is_wanted: impl Fn(&ReplicaKey) -> bool + Sync,
+    ) -> Option<(Arc<Pack>, Foreign)> {
         let mut replicas = self.replicas.write();
         assert!(replicas.is_empty(), "a log is replayed once");
-        let (mut links, mut foreign) = (Vec::new(), None);
-        for pack in self.log.packs() {
-            let reading = frame::read_all(&pack);
+        let (packs, mut frames, mut foreign) = (self.log.packs(), Vec::new(), None);
+        for (pack, reading) in packs.iter().zip(read_side_by_side(&packs, |pack| frame::read_all(pack))) {
             foreign = foreign.or(reading.foreign.map(|sign| (pack.clone(), sign)));
             pack.set_aside.store(!reading.gaps.is_empty(), SeqCst);
             pack.gaps.get_or_init(|| reading.gaps);
             let synced_bytes = reading.frames.last().map_or(0, |frame| frame.listing.synced_bytes);
-            for frame in reading.frames {
-                pack.count_records(&frame.listing);
-                let labels = &frame.listing.segments;
-                let placed = labels.iter().zip(Place::each(&pack, frame.payload_offset, labels));
-                for (&label, place) in placed.filter(|(label, _)| is_wanted(&label.key)) {
-                    match read_summary(&place, label.length as usize, frame.payload_offset >= synced_bytes) {
-                        Some(parsed) => {
-                            let segment = self.segment(label, &place, parsed);
-                            replicas.entry(label.key).or_default().add_segment(segment);
-                        }
-                        None => {
-                            pack.set_aside.store(true, SeqCst);
-                            self.remnants.lock().insert((label.key, label.id), (place, label.length));
-                        }
+            frames.extend(reading.frames.into_iter().map(|it| (pack, it.payload_offset >= synced_bytes, it)));
+        }
+        let sealed = sealed_files(frames.iter().map(|(.., frame)| frame));
+        let segments =
+            read_side_by_side(&frames, |(pack, may_be_torn, Frame { listing, payload_offset })| {
+                let placed =
+                    listing.segments.iter().zip(Place::each(pack, *payload_offset, &listing.segments));
+                let open = |(label, place): (&Label, Place)| {
+                    let file = sealed.get(&(label.key, label.id)).copied();
+                    let segment = self.open_segment(*label, &place, file, *may_be_torn);
+                    if segment.is_none() {
+                        pack.set_aside.store(true, SeqCst);
+                        self.remnants.lock().insert((label.key, label.id), (place, label.length));
                     }
-                }
-                for (key, link) in frame.listing.candidates.into_iter().filter(|(key, _)| is_wanted(key)) {
-                    let replica = replicas.entry(key).or_default();
-                    self.find_own_files(key, &link, replica);
-                    replica.add_candidate(link, pack.number);
-                }
-                let wanted = frame.listing.links.into_iter().filter(|(key, _)| is_wanted(key));
-                links.extend(wanted.map(|(key, link)| (key, link, pack.number)));
+                    segment
+                };
+                Vec::from_iter(placed.filter(|(label, _)| is_wanted(&label.key)).filter_map(open))
+            });
+        for segment in segments.into_iter().flatten() {
+            replicas.entry(segment.label.key).or_default().add_segment(segment);
+        }
+        let mut links = Vec::new();
+        for (pack, _, Frame { listing, .. }) in frames {
+            pack.count_records(&listing);
+            for (key, link) in listing.candidates.into_iter().filter(|(key, _)| is_wanted(key)) {
+                let replica = replicas.entry(key).or_default();
+                self.find_own_files(key, &link, replica);
+                replica.add_candidate(link, pack.number);
             }
+            let wanted = listing.links.into_iter().filter(|(key, _)| is_wanted(key));
+            links.extend(wanted.map(|(key, link)| (key, link, pack.number)));
         }
         // Rewriting a pack moves old links behind new ones.
         links.sort_by_key(|(_, link, _)| link.height);
@@ -81,6 +95,22 @@ impl Store {
         drop(replicas);
         self.derive_at_start();
         foreign
+    }
+
+    /// A sealed `file` that was synced is not read, like one of its own.
+    fn open_segment(
+        &self,
+        label: Label,
+        place: &Place,
+        file: Option<&SealedFile>,
+        may_be_torn: bool,
+    ) -> Option<Arc<Segment>> {
+        match file.filter(|file| !may_be_torn && file.length == label.length) {
+            Some(file) => self.listed_segment(label.key, label.commit, file, place).ok(),
+            None => {
+                Some(self.segment(label, place, read_summary(place, label.length as usize, may_be_torn)?))
+            }
+        }
     }
 
     /// A link that was written after a better one to its head may have replaced that for damage, which no summary shows.
@@ -103,12 +133,38 @@ impl Store {
         for file in own_files(link) {
             if !replica.segments.contains_key(&file.id)
                 && let Some(own) = self.log.files.claim((key, file.id), file.length)
-                && let Ok(segment) = self.own_segment(key, link.commit, file, own)
+                && let Ok(segment) = self.listed_segment(key, link.commit, file, &Place::File(own))
             {
                 replica.add_segment(segment);
             }
         }
     }
+}
+
+/// The files that manifests describe. Not those of which the packs have two copies, since only one may be sound.
+fn sealed_files<'a>(frames: impl Iterator<Item = &'a Frame> + Clone) -> FxHashMap<FileName, &'a SealedFile> {
+    let mut files = FxHashMap::default();
+    for (key, link) in frames.clone().flat_map(|it| it.listing.links.iter().chain(&it.listing.candidates)) {
+        files.extend(link.manifest.iter().flat_map(|it| &it.files).map(|file| ((*key, file.id), file)));
+    }
+    let mut seen = FxHashSet::default();
+    for name in frames.flat_map(|frame| &frame.listing.segments).map(|label| (label.key, label.id)) {
+        if files.contains_key(&name) && !seen.insert(name) {
+            files.remove(&name);
+        }
+    }
+    files
+}
+
+/// In the order of `items`.
+fn read_side_by_side<T: Sync, R: Send>(items: &[T], read: impl Fn(&T) -> R + Sync) -> Vec<R> {
+    std::thread::scope(|scope| {
+        let chunks = items.chunks(items.len().div_ceil(READERS).max(1));
+        let readers =
+            Vec::from_iter(chunks.map(|items| scope.spawn(|| Vec::from_iter(items.iter().map(&read)))));
+        let outcomes = readers.into_iter().map(|reader| reader.join());
+        outcomes.flat_map(|read| read.unwrap_or_else(|panic| std::panic::resume_unwind(panic))).collect()
+    })
 }
 
 /// A segment that may be torn is checked in full now, or a link to it would be acknowledged as synced.

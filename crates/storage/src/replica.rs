@@ -129,6 +129,12 @@ impl Replica {
         self.entries.iter().map(|entry| &entry.link).chain(self.candidates.iter().map(|(link, _)| link))
     }
 
+    /// All its segments but the bitmap files.
+    pub fn row_segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
+        let bitmaps = FxHashSet::from_iter(self.links().flat_map(Link::bitmap_files));
+        self.segments.values().filter(move |segment| !bitmaps.contains(&segment.label.id))
+    }
+
     /// What its links, candidates and records list.
     pub fn listed_segments(&self) -> impl Iterator<Item = &SegmentId> {
         self.links().flat_map(|link| &link.segments).chain(self.written.segments())

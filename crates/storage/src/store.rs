@@ -14,6 +14,7 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+use crate::bitmap_files::BitmapCache;
 use crate::budget::Budget;
 use crate::gate::Gate;
 use crate::index::{IndexKey, IndexProgress, Indexes};
@@ -51,6 +52,7 @@ pub struct Store {
     /// Links and segments are added and removed only under [`Log::tail`].
     pub(crate) replicas: RwLock<FxHashMap<ReplicaKey, Replica>>,
     pub(crate) cache: Arc<Cache>,
+    pub(crate) bitmap_cache: BitmapCache,
     pub(crate) key_cache: KeyCache,
     /// For the keys of the changes that are being looked up, and then for those of the row groups that they are looked for in.
     pub(crate) probe_gate: Gate,
@@ -119,6 +121,8 @@ pub struct Usage {
     /// The size of the packs that are kept until every replica is complete.
     pub set_aside_bytes: u64,
     pub cache_bytes: u64,
+    /// The part of that which delete bitmaps have.
+    pub bitmap_cache_bytes: u64,
     pub key_cache_bytes: u64,
     /// These count from start-up.
     pub cache_misses: u64,
@@ -131,11 +135,13 @@ pub struct Usage {
 impl Store {
     /// An index of nothing, until the log is replayed.
     pub(crate) fn over(log: Log, cache_bytes: usize) -> Store {
+        let cache = Arc::new(Cache::new(cache_bytes));
         Store {
             indexes: Indexes::new(log.directory.join("indexes")),
             log,
             replicas: RwLock::default(),
-            cache: Arc::new(Cache::new(cache_bytes)),
+            bitmap_cache: BitmapCache::within(cache.clone()),
+            cache,
             key_cache: KeyCache::new(cache_bytes / LOOKUPS_SHARE),
             probe_gate: Gate::new(cache_bytes / LOOKUPS_SHARE),
             search_gate: Gate::new(cache_bytes / LOOKUPS_SHARE),
@@ -178,7 +184,7 @@ impl Store {
         let segments_of = |table: TableId| {
             let replicas = self.replicas.read();
             let own = replicas.iter().filter(|(key, _)| key.table == table);
-            own.flat_map(|(_, replica)| replica.segments.values().cloned()).collect()
+            own.flat_map(|(_, replica)| replica.row_segments().cloned()).collect()
         };
         let check_room = |bytes| self.check_room(Purpose::Growth, bytes);
         self.indexes.update(wanted, segments_of, check_room, |segment, error| self.quarantine(segment, error))
@@ -507,6 +513,7 @@ impl Store {
             written_bytes: self.log.written_bytes.load(Relaxed),
             set_aside_bytes: self.set_aside_bytes(),
             cache_bytes: self.cache.used_bytes.load(Relaxed) as u64,
+            bitmap_cache_bytes: self.bitmap_cache.bytes(),
             key_cache_bytes: self.key_cache.bytes(),
             cache_misses: self.cache.misses.load(Relaxed),
             damaged_segments: self.damaged_segments(),

@@ -66,11 +66,14 @@ impl Store {
         let found = self.contents_if(key, head, |replica, _| {
             let links = || replica.chain(head).map(|entry| &entry.link);
             let seal = links().find_map(|link| Some((link.head, link.manifest.as_ref()?.sealed())));
-            Some((seal, links().map(|link| replica.listed(link)).collect::<Option<Vec<_>>>()?))
+            let bitmaps = BTreeSet::from_iter(links().flat_map(Link::bitmap_files));
+            Some((seal, links().map(|link| replica.listed(link)).collect::<Option<Vec<_>>>()?, bitmaps))
         });
-        let Some((contents, (seal, segments))) = found else { return Ok(None) };
+        let Some((contents, (seal, segments, bitmaps))) = found else { return Ok(None) };
         let (mut kinds, mut with_nulls) = (Vec::<ColumnType>::new(), BTreeSet::new());
-        for segment in segments.iter().flatten().filter(|segment| segment.adds_rows()) {
+        for segment in
+            segments.iter().flatten().filter(|it| it.adds_rows() && !bitmaps.contains(&it.label.id))
+        {
             for (at, &kind) in segment.shape.kinds.iter().enumerate() {
                 match kinds.get_mut(at) {
                     None => kinds.push(kind),

@@ -30,6 +30,11 @@ impl Link {
     pub fn generation(&self) -> u32 {
         self.manifest.as_ref().map_or(0, |manifest| manifest.generation)
     }
+
+    pub fn bitmap_files(&self) -> impl Iterator<Item = SegmentId> {
+        let files = self.manifest.iter().flat_map(|manifest| &manifest.files);
+        files.filter(|file| file.is_bitmap()).map(|file| file.id)
+    }
 }
 
 /// How much of a bucket's history to copy.

@@ -17,6 +17,7 @@ pub struct Manifest {
     pub rows: u64,
     /// Of those rows, as Arrow in memory.
     pub bytes: u64,
+    /// Each file of rows is followed by its [bitmap files](SealedFile::is_bitmap).
     pub files: Vec<SealedFile>,
 }
 
@@ -51,6 +52,22 @@ pub struct Sealed {
     pub manifest: ManifestId,
     pub rows: u64,
     pub bytes: u64,
+}
+
+impl SealedFile {
+    pub const BITMAPS_SINCE_FEATURE_VERSION: u32 = 6;
+    /// What a bitmap file has for `deleted`.
+    pub const BITMAP: Bytes = Bytes::from_static(&[0]);
+
+    /// Whether it has no rows of the table, but the positions of some that are deleted.
+    pub fn is_bitmap(&self) -> bool {
+        self.deleted == SealedFile::BITMAP
+    }
+
+    /// About what a link spends on it, and no less.
+    pub fn listed_bytes(&self) -> usize {
+        2 * size_of::<SegmentId>() + 32 + self.outline.len() + self.deleted.len()
+    }
 }
 
 impl Manifest {

@@ -77,7 +77,8 @@ impl Controller {
             .chunk_by(|a, b| a.key.table == b.key.table)
             .filter_map(|orders| snapshot.table(orders[0].key.table));
         let tables = tables.map(|state| Table::clone(&state.table)).collect();
-        let call = PrepareSeals { to: Addressee { cluster: snapshot.cluster, worker }, tables, orders };
+        let to = Addressee { cluster: snapshot.cluster, worker };
+        let call = PrepareSeals { to, tables, orders, feature_version: snapshot.feature_version };
         let peer = self.network.peer(snapshot.workers[worker.index()].address);
         timeout(DEADLINE, peer.call(&call, TIMEOUT)).await.ok()?.ok()?.ok()
     }

@@ -50,7 +50,7 @@ pub struct Cluster {
     network: Network,
 }
 
-fn table() -> Table {
+pub fn table() -> Table {
     let columns = vec![Column::new("n", ColumnType::BigInt).not_null()];
     let layout = Layout::Bucketed { key: vec![0], buckets: BUCKETS };
     Table {

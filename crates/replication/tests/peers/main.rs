@@ -1,6 +1,7 @@
 //! Replicas repair themselves from their peers, and never answer with other rows than a head's.
 
 mod cluster;
+mod manifests;
 
 use std::fs;
 use std::os::unix::fs::FileExt;

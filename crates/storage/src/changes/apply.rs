@@ -7,7 +7,7 @@ use roaring::RoaringBitmap;
 
 use super::lookup::Lookup;
 use crate::contents::{Hits, Part, Traces};
-use crate::deleted::Deleted;
+use crate::deleted::{Bitmaps, Deleted};
 use crate::keys::NONE;
 use crate::stored::Segment;
 use crate::{Contents, Store};
@@ -43,8 +43,7 @@ impl<'a> Derivation<'a> {
         let mut duplicate = insert.probe.duplicates.iter().copied().find(|row| *row != NONE);
         for part in &self.parts {
             if duplicate.is_none() {
-                let matches = insert.matches(&part.segment)?;
-                duplicate = matches.iter().find(|found| part.is_live(found.position)).map(|found| found.row);
+                duplicate = self.store.live_matches(part, &insert.matches(&part.segment)?)?.first().copied();
             }
         }
         Ok(duplicate.map(|row| Violation::Duplicate(insert.probe.keys.describe(row))))
@@ -76,10 +75,10 @@ impl<'a> Derivation<'a> {
                 }
             }
             for part in &mut self.parts {
-                let mut rows = Vec::new();
+                let (mut rows, mut bitmaps) = (Vec::new(), Bitmaps::default());
                 for found in lookup.matches(&part.segment)?.iter() {
                     let row = &mut unspent[found.row as usize];
-                    if *row == NONE || !part.is_live(found.position) {
+                    if *row == NONE || !self.store.is_live(part, found.position, &mut bitmaps)? {
                         continue;
                     }
                     if found.is_late {

@@ -204,7 +204,7 @@ impl Store {
         // A row that its own transaction added is nobody else's, whatever equal ones have come and gone.
         for part in read.parts().filter(|_| !shared.is_empty()) {
             let matches = lookup.matches(&part.segment)?;
-            if matches.iter().any(|found| shared.contains(found.row) && part.is_live(found.position)) {
+            if self.live_matches(part, &matches)?.into_iter().any(|row| shared.contains(row)) {
                 return Ok(true);
             }
         }

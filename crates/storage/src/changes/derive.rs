@@ -6,11 +6,10 @@
 
 use std::sync::Arc;
 
-use berth_types::{Error, Head, Link, ReplicaKey, Result, SealedFile};
+use berth_types::{Error, Head, Link, ReplicaKey, Result};
 
 use super::apply::Derivation;
-use crate::contents::{Part, Traces};
-use crate::deleted::Deleted;
+use crate::contents::Traces;
 use crate::proof::{Entry, Proof};
 use crate::replica::Replica;
 use crate::stored::Segment;
@@ -113,12 +112,7 @@ impl Store {
 
     fn apply_all(&self, link: &Link, below: &Contents, segments: &[Arc<Segment>]) -> Result<Contents> {
         if let Some(manifest) = &link.manifest {
-            let part = |(file, segment): (&SealedFile, &Arc<Segment>)| {
-                assert_eq!(file.id, segment.label.id, "a seal's link lists its manifest's files in order");
-                let deleted = (!file.deleted.is_empty()).then(|| Deleted::decode(&file.deleted));
-                Ok(Part::new(segment.clone(), deleted.transpose()?))
-            };
-            let parts = manifest.files.iter().zip(segments).map(part).collect::<Result<_>>()?;
+            let parts = Store::parts_of(manifest, segments)?;
             let markers = segments[manifest.files.len()..].to_vec();
             return Ok(Contents::derived(parts, Traces { hits: Vec::new(), markers }, &self.derived));
         }

@@ -11,6 +11,7 @@ use arrow::datatypes::{DataType, Int64Type};
 use berth_types::{Error, Operation, Result, times_meet};
 
 use super::lookup::column_of;
+use crate::deleted::Bitmaps;
 use crate::select::Rows;
 use crate::stored::Segment;
 use crate::zone::Zone;
@@ -28,14 +29,14 @@ impl Store {
         let meets = |zone: Zone| times_meet(&deleted, zone.least, zone.greatest);
         parts.retain(|part| !is_expired(&part.segment));
         for part in parts.iter_mut().filter(|part| meets(part.segment.known_zone(column))) {
-            let segment = part.segment.clone();
+            let (segment, mut bitmaps) = (part.segment.clone(), Bitmaps::default());
             for (index, group) in self.checked(&segment, segment.groups())?.iter().enumerate() {
                 if !meets(self.checked(&segment, segment.directory(index))?.chunks[column].zone) {
                     continue;
                 }
                 for (position, time) in (group.first_row as u32..).zip(self.times(&segment, index, column)?) {
                     if time.is_some_and(|it| times_meet(&deleted, it.into(), it.into()))
-                        && part.is_live(position)
+                        && self.is_live(part, position, &mut bitmaps)?
                     {
                         Arc::make_mut(part.deleted.get_or_insert_default()).insert(position);
                     }

@@ -150,7 +150,7 @@ impl Store {
             (Derivation::new(self, contents).lookup(tombstones, effect)?, RoaringBitmap::new());
         for part in contents.parts() {
             let matches = lookup.matches(&part.segment)?;
-            rows.extend(matches.iter().filter(|found| part.is_live(found.position)).map(|found| found.row));
+            rows.extend(self.live_matches(part, &matches)?);
         }
         Ok(rows)
     }

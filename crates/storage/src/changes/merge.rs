@@ -180,8 +180,8 @@ impl Store {
         let Some(shape) = parts.first().map(|part| &part.segment.shape) else { return Ok(None) };
         let mut batches = Vec::new();
         for part in parts {
-            for batch in part.live_batches() {
-                batches.push(self.checked(&part.segment, batch)?);
+            for batch in self.live_batches(part) {
+                batches.push(batch?);
             }
         }
         let rows = concat_batches(&shape.schema(), &batches).map_err(Error::internal)?;

@@ -17,6 +17,7 @@ use crate::batches::{Batches, Selected};
 use crate::check::{Check, Passes};
 use crate::deal::Deal;
 use crate::decoded::in_table;
+use crate::deleted::Bitmaps;
 use crate::prefetch::prefetch;
 use crate::search::guess;
 use crate::segment::directory::Directory;
@@ -54,6 +55,8 @@ pub(super) struct Filter {
     pub deal: Option<Deal>,
     /// For the selections of a window.
     pub picks: Vec<u32>,
+    /// Of every row group that is being read.
+    pub bitmaps: Bitmaps,
 }
 
 /// A row group that is being read.
@@ -69,9 +72,9 @@ impl<'a> Visit<'a> {
     }
 
     #[inline]
-    pub fn drop_deleted(&mut self, picks: &mut Vec<u32>) {
+    pub fn drop_deleted(&mut self, bitmaps: &Bitmaps, picks: &mut Vec<u32>) {
         if let Some(deleted) = self.part.deleted.as_ref().filter(|_| self.rows() > 0) {
-            deleted.filter(self.group.first_row as u32, &mut self.selected.rows, picks);
+            deleted.filter(bitmaps, self.group.first_row as u32, &mut self.selected.rows, picks);
         }
     }
 
@@ -98,6 +101,7 @@ impl Filter {
             top: None,
             deal: None,
             picks: Vec::new(),
+            bitmaps: Bitmaps::default(),
         };
         for range in &scan.ranges {
             let (column, zone) = (range.column, Zone::around(range));
@@ -363,7 +367,7 @@ impl Filter {
             self.narrow(visit, Some(0..visit.group.rows));
             // A condition may fail for a deleted row. The other checks are faster without gaps in a short run.
             if has_conditions {
-                visit.drop_deleted(&mut self.picks);
+                visit.drop_deleted(&self.bitmaps, &mut self.picks);
             }
             self.prefetch(visit, 0, batches);
         }
@@ -380,7 +384,7 @@ impl Filter {
         }
         for visit in visits.iter_mut().filter(|visit| visit.rows() > 0) {
             if !has_conditions {
-                visit.drop_deleted(&mut self.picks);
+                visit.drop_deleted(&self.bitmaps, &mut self.picks);
             }
             let directory =
                 visit.group.resident_directory().filter(|_| has_periods || visit.rows() >= ZONED_ROWS_MIN);

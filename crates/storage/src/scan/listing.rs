@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use berth_types::Result;
+use bytes::Bytes;
 use futures::FutureExt;
 
 use super::miss::Reader;
@@ -15,7 +16,7 @@ use crate::stored::Segment;
 
 pub(super) struct Listing {
     pub segment: Arc<Segment>,
-    fetched: Vec<(Range<u64>, Vec<u8>)>,
+    fetched: Vec<(Range<u64>, Bytes)>,
     reply: Option<(Range<u64>, Reply)>,
 }
 
@@ -24,27 +25,39 @@ impl Listing {
         Listing { segment, fetched: Vec::new(), reply: None }
     }
 
-    /// Each of its two or three reads says where the next one is, so the summary is parsed again after each.
     pub fn poll(&mut self, reader: &mut Reader, context: &mut Context) -> Poll<Result<()>> {
-        while !self.segment.is_listed() {
+        self.poll_with(reader, context, |segment, read| match segment.is_listed() {
+            true => Ok(()),
+            false => segment.list_with(read).map(drop),
+        })
+    }
+
+    /// Each of a few reads says where the next one is, so `parse` begins again after each, until it lacks nothing.
+    pub fn poll_with(
+        &mut self,
+        reader: &mut Reader,
+        context: &mut Context,
+        mut parse: impl FnMut(&Segment, &dyn Fn(Range<u64>) -> Option<Bytes>) -> Result<()>,
+    ) -> Poll<Result<()>> {
+        loop {
             if let Some((range, reply)) = &mut self.reply {
                 let bytes = ready!(reply.poll_unpin(context)).map_err(io::Error::other).flatten();
                 let bytes = bytes.map_err(|error| self.segment.damage(range.clone(), error))?;
-                self.fetched.push((range.clone(), bytes));
+                self.fetched.push((range.clone(), bytes.into()));
                 self.reply = None;
             }
             let lacking = Cell::new(None);
-            let listed = self.segment.list_with(|range| {
-                let found = self.fetched.iter().find(|(own, _)| *own == range).map(|(_, bytes)| bytes);
+            let parsed = parse(&self.segment, &|range| {
+                let found =
+                    self.fetched.iter().find(|(own, _)| *own == range).map(|(_, bytes)| bytes.clone());
                 lacking.set(found.is_none().then_some(range));
                 found
             });
-            let Some(range) = lacking.take() else { return Poll::Ready(listed.map(drop)) };
+            let Some(range) = lacking.take() else { return Poll::Ready(parsed) };
             match reader.read(&self.segment.place.lock(), range.clone()) {
-                Ok(bytes) => self.fetched.push((range, bytes)),
+                Ok(bytes) => self.fetched.push((range, bytes.into())),
                 Err(reply) => self.reply = Some((range, reply)),
             }
         }
-        Poll::Ready(Ok(()))
     }
 }

@@ -62,7 +62,7 @@ pub(super) struct Reader {
 pub(super) struct Miss {
     /// Its pages, those that it has asked for, and its columns.
     pub held_bytes: usize,
-    group: usize,
+    pub group: usize,
     /// Those of its rows that indexes leave.
     indexed_rows: Range<usize>,
     /// Unless it is resident.
@@ -277,7 +277,7 @@ impl Step<'_> {
             filter.narrow(visit, searched.map(|_| visit.selected.rows.run()));
             // A condition may fail for a deleted row.
             if filter.has_conditions() {
-                visit.drop_deleted(&mut filter.picks);
+                visit.drop_deleted(&filter.bitmaps, &mut filter.picks);
             }
             progress.is_narrowed = true;
         }
@@ -311,7 +311,7 @@ impl Step<'_> {
             }
         }
         if !filter.has_conditions() {
-            visit.drop_deleted(&mut filter.picks);
+            visit.drop_deleted(&filter.bitmaps, &mut filter.picks);
         }
         if visit.rows() > 0 {
             let wanted: SmallVec<[usize; 16]> = match skips {

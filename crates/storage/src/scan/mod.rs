@@ -4,6 +4,7 @@
 //! [miss]. A miss that must wait for the disk is put by, and the scan goes on: so its reads are ahead of its decoding,
 //! by as many as may wait.
 
+mod bitmaps;
 mod definitions;
 mod either;
 mod filter;
@@ -72,6 +73,8 @@ struct Reading {
     is_looked_up: bool,
     /// The next window waits for all of them.
     listings: Vec<Listing>,
+    /// Of the bitmap files that it waits for too.
+    bitmap_reads: Vec<Listing>,
     /// Oldest first, each with about what it reads.
     waiting: VecDeque<(Part, Miss, u64)>,
     /// The row groups of the last window that have not been begun.
@@ -117,6 +120,7 @@ impl Store {
                 lookups: None,
                 is_looked_up: false,
                 listings: Vec::new(),
+                bitmap_reads: Vec::new(),
                 waiting: VecDeque::new(),
                 deferred: VecDeque::new(),
             })
@@ -259,7 +263,8 @@ impl Reading {
                 rows_decoded += (part.rows / part.groups) as usize;
             } else if may_begin && may_go_ahead && buckets.get(position.bucket).is_some() {
                 ready!(self.poll_listings(store, context))?;
-                let Some(window) = position.advance(buckets, self) else {
+                let mut next = *position;
+                let Some(window) = next.advance(buckets, self) else {
                     let parts = buckets.parts_from(position.bucket);
                     let unlisted = parts.filter(|part| self.may_read(part) && !part.segment.is_listed());
                     let listings =
@@ -267,6 +272,8 @@ impl Reading {
                     self.listings = listings.collect();
                     continue;
                 };
+                ready!(self.poll_bitmaps(store, &window, context))?;
+                *position = next;
                 window.iter().try_for_each(|(part, _)| self.filter.definitions.check_types(&part.segment))?;
                 let misses = self.filter.read_cached(window, &mut self.batches, &mut self.reader.tally)?;
                 self.settle()?;

@@ -8,7 +8,7 @@
 //!
 //! Invariant: the files have exactly the base's live rows. They are counted, since the tail will be deleted for them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{ErrorKind, Write};
 use std::sync::Arc;
 
@@ -20,10 +20,12 @@ use berth_types::{
 };
 use bytes::Bytes;
 
+use super::bitmaps::{self, Flushed, with_bitmaps};
 use super::layout::{Layout, Times};
 use super::merge::{BATCH_ROWS, Run, merge};
 use super::output::{Output, Written};
 use super::plan::{SealLimits, Span};
+use crate::deleted::Bitmaps;
 use crate::log::disk_error;
 use crate::log::files::{id_of, twins};
 use crate::proof::Proof;
@@ -56,12 +58,16 @@ struct Builder<'a> {
     layout: &'a Layout,
     limits: SealLimits,
     files: Vec<File>,
+    /// Of all the files that it has carried or written.
+    ids: BTreeSet<SegmentId>,
     is_wanted: &'a dyn Fn() -> bool,
     loan: Loan,
 }
 
 struct File {
     described: SealedFile,
+    /// Each with its bytes, if it is new.
+    bitmap_files: Vec<(SealedFile, Option<Body>)>,
     /// Its size is that of its live rows, as they would be written now.
     span: Span,
     /// As they are stored.
@@ -115,17 +121,18 @@ impl Store {
         self.derive([key]);
         let (base, contents, before) = self.base(key, seals).ok_or_else(lacking)?;
         let layout = Layout::new(table, contents.parts().map(|part| &*part.segment.shape))?;
-        let (files, loan) = (Vec::new(), self.lend_cache());
-        let mut builder = Builder { store: self, key, base, layout: &layout, limits, files, is_wanted, loan };
+        let (files, ids, loan) = (Vec::new(), BTreeSet::new(), self.lend_cache());
+        let mut builder =
+            Builder { store: self, key, base, layout: &layout, limits, files, ids, is_wanted, loan };
 
         let markers = self.seal_markers(&contents, before.as_ref().map_or(&[], |link| &link.segments))?;
-        let before = before.iter().flat_map(|link| &link.manifest).flat_map(|manifest| &manifest.files);
-        let before: BTreeMap<_, _> = before.map(|file| (file.id, file)).collect();
+        let before = before.iter().flat_map(|link| &link.manifest).flat_map(|it| with_bitmaps(&it.files));
+        let before: BTreeMap<_, _> = before.map(|files| (files[0].id, files)).collect();
         let mut tail = Vec::new();
         for part in contents.parts() {
             match before.get(&part.segment.label.id) {
-                Some(file) if part.segment.shape.sort_by == layout.shape.sort_by => {
-                    builder.carry(part, file)?
+                Some(files) if part.segment.shape.sort_by == layout.shape.sort_by => {
+                    builder.carry(part, files)?
                 }
                 _ => tail.push(part),
             }
@@ -137,6 +144,7 @@ impl Store {
         let tail = builder.adopt(&tail)?;
         builder.add_tail(&tail)?;
         builder.purge(purges)?;
+        builder.add_bitmaps()?;
         builder.finish(seals.generation + 1, contents.rows(), markers)
     }
 
@@ -177,17 +185,48 @@ impl Store {
 }
 
 impl<'a> Builder<'a> {
-    /// Takes over a file of the seal before. The tombstones go with the tail, so the manifest gets the file's bitmap.
-    fn carry(&mut self, part: &Part, described: &SealedFile) -> Result<()> {
+    /// Takes over a file of the seal before, which is `listed` with its bitmap files.
+    fn carry(&mut self, part: &Part, listed: &[SealedFile]) -> Result<()> {
+        let described = listed[0].clone();
         let outline = postcard::from_bytes(&described.outline).map_err(Error::internal)?;
         let (live_rows, rows) = (part.live_rows(), part.stored_rows());
         let live_bytes = part.segment.arrow_bytes * live_rows / rows;
         let bytes = live_bytes + live_rows * part.added_bytes(&self.layout.columns);
         let span = Span { partitions: self.layout.partitions_of(&outline), bytes };
-        let deleted = part.deleted.as_ref().map_or_else(Bytes::new, |deleted| deleted.encode());
-        let described = SealedFile { deleted, ..described.clone() };
+        self.ids.extend(listed.iter().map(|file| file.id));
+        let bitmap_files = listed[1..].iter().map(|file| (file.clone(), None)).collect();
         let body = Body::Old(part.clone());
-        self.files.push(File { described, span, live_bytes, live_rows, longest_row_bytes: None, body });
+        self.files.push(File {
+            described,
+            bitmap_files,
+            span,
+            live_bytes,
+            live_rows,
+            longest_row_bytes: None,
+            body,
+        });
+        Ok(())
+    }
+
+    /// The tombstones go with the tail, so the seal gets the bitmaps of the old files that stay.
+    fn add_bitmaps(&mut self) -> Result<()> {
+        let with_deleted = |(at, file): (usize, &File)| match &file.body {
+            Body::Old(part) => Some((at, part.clone(), part.deleted.clone()?)),
+            _ => None,
+        };
+        let old = Vec::from_iter(self.files.iter().enumerate().filter_map(with_deleted));
+        old.iter().for_each(|(at, _, deleted)| self.files[*at].described.deleted = bitmaps::encode(deleted));
+        let recent = old.iter().map(|(.., deleted)| Some(deleted.recent()).filter(|rows| !rows.is_empty()));
+        let sizes = Vec::from_iter(recent.map(|rows| rows.map_or(0, |rows| rows.serialized_size())));
+        for (at, part, deleted) in self.limits.flushed(&sizes).into_iter().map(|index| &old[index]) {
+            self.check_wanted()?;
+            let Flushed { output, outline, kept, deleted } = self.store.flush_bitmap(part, deleted)?;
+            let (described, body) = self.keep(output, &outline)?;
+            let file = &mut self.files[*at];
+            file.described.deleted = deleted;
+            file.bitmap_files.truncate(kept);
+            file.bitmap_files.push((SealedFile { deleted: SealedFile::BITMAP, ..described }, Some(body)));
+        }
         Ok(())
     }
 
@@ -224,7 +263,7 @@ impl<'a> Builder<'a> {
         let (store, segment, mut rest) = (self.store, &part.segment, part.clone());
         for row in store.checked(segment, segment.overlong_rows())? {
             let position = segment.group(row.group).first_row as u32;
-            if !part.is_live(position) {
+            if !store.is_live(part, position, &mut Bitmaps::default())? {
                 continue;
             }
             let directory = store.checked(segment, segment.directory(row.group))?;
@@ -415,9 +454,7 @@ impl<'a> Builder<'a> {
     /// Its live rows, in the layout's columns, and in batches of `bytes_max` or one row.
     fn read(&self, part: Part, bytes_max: u64) -> Run<'a> {
         let (store, layout) = (self.store, self.layout);
-        Box::new(part.slices(&layout.columns, bytes_max).map(move |batch| {
-            layout.conform(&batch.inspect_err(|error| store.quarantine(&part.segment, error))?)
-        }))
+        Box::new(part.slices(store, &layout.columns, bytes_max).map(|batch| layout.conform(&batch?)))
     }
 
     /// Makes one file of `old` ones and of a `new` run, which comes with its number of rows.
@@ -453,24 +490,38 @@ impl<'a> Builder<'a> {
         longest_row_bytes: Option<u64>,
     ) -> Result<()> {
         self.layout.note_times(&mut outline, times);
-        let (written, hash, length) = output.finish().map_err(disk_error)?;
-        let id = twins(hash).find(|id| self.files.iter().all(|file| file.described.id != *id));
-        let id = id.ok_or_else(|| Error::internal("too many files have the same bytes"))?;
+        let (described, body) = self.keep(output, &outline)?;
+        if let (Body::Large(segment), Some(bytes)) = (&body, longest_row_bytes) {
+            _ = segment.longest_row_bytes.set(bytes);
+        }
+        let span = Span { partitions: self.layout.partitions_of(&outline), bytes: outline.arrow_bytes };
+        let (live_bytes, live_rows, bitmap_files) = (span.bytes, outline.rows, Vec::new());
+        self.files.push(File {
+            described,
+            bitmap_files,
+            span,
+            live_bytes,
+            live_rows,
+            longest_row_bytes,
+            body,
+        });
+        Ok(())
+    }
 
-        let outlined = postcard::to_stdvec(&outline).map_err(Error::internal)?;
-        let described = SealedFile { id, length, outline: outlined.into(), deleted: Bytes::new() };
+    /// Names a new file.
+    fn keep(&mut self, output: Output, outline: &Outline) -> Result<(SealedFile, Body)> {
+        let (written, hash, length) = output.finish().map_err(disk_error)?;
+        let id = twins(hash).find(|id| self.ids.insert(*id));
+        let id = id.ok_or_else(|| Error::internal("too many files have the same bytes"))?;
+        let outline = postcard::to_stdvec(outline).map_err(Error::internal)?.into();
+        let described = SealedFile { id, length, outline, deleted: Bytes::new() };
         let body = match written {
             Written::Small(bytes) => Body::Small(bytes),
             Written::Large(file) => {
-                let segment = self.store.keep_file(self.key, self.base.commit, &described, &file)?;
-                longest_row_bytes.into_iter().for_each(|bytes| _ = segment.longest_row_bytes.set(bytes));
-                Body::Large(segment)
+                Body::Large(self.store.keep_file(self.key, self.base.commit, &described, &file)?)
             }
         };
-        let span = Span { partitions: self.layout.partitions_of(&outline), bytes: outline.arrow_bytes };
-        let (live_bytes, live_rows) = (span.bytes, outline.rows);
-        self.files.push(File { described, span, live_bytes, live_rows, longest_row_bytes, body });
-        Ok(())
+        Ok((described, body))
     }
 
     fn finish(self, generation: u32, rows: u64, markers: Vec<(SegmentId, Option<Bytes>)>) -> Result<Built> {
@@ -481,15 +532,16 @@ impl<'a> Builder<'a> {
         files.sort_by_key(|file| (*file.span.partitions.start(), file.described.id));
         let bytes = files.iter().map(|file| file.live_bytes).sum();
         let (mut described, mut small, mut large) = (Vec::new(), Vec::new(), Vec::new());
-        for file in files {
-            match file.body {
-                Body::Old(_) => {}
-                Body::Large(segment) => large.push(segment),
-                Body::Small(bytes) => {
-                    small.push(Arrival { key, id: file.described.id, commit: base.commit, bytes })
+        let listed = |file: File| [(file.described, Some(file.body))].into_iter().chain(file.bitmap_files);
+        for (file, body) in files.into_iter().flat_map(listed) {
+            match body {
+                None | Some(Body::Old(_)) => {}
+                Some(Body::Large(segment)) => large.push(segment),
+                Some(Body::Small(bytes)) => {
+                    small.push(Arrival { key, id: file.id, commit: base.commit, bytes })
                 }
             }
-            described.push(file.described);
+            described.push(file);
         }
         let segments =
             described.iter().map(|file| file.id).chain(markers.iter().map(|(id, _)| *id)).collect();

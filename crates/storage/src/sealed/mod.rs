@@ -15,6 +15,7 @@
 //! heard of a later head has heard of the base too. And a replica gives up its own segments only when it has the files.
 
 mod adopt;
+mod bitmaps;
 mod build;
 mod download;
 mod layout;
@@ -28,7 +29,7 @@ use std::time::Instant;
 
 use berth_types::{CommitId, Error, Head, Link, ManifestId, ReplicaKey, Result, Sealed, SealedFile};
 
-use crate::log::files::{OwnFile, Temporary};
+use crate::log::files::Temporary;
 use crate::log::frame::{Label, Listing};
 use crate::log::{Place, disk_error};
 use crate::proof::Proof;
@@ -51,6 +52,12 @@ impl Store {
         let replicas = self.replicas.read();
         let mut seals = replicas.get(&key)?.whole_seals();
         seals.find(|link| link.manifest.as_ref().is_some_and(|manifest| manifest.id == id)).cloned()
+    }
+
+    /// The same, whether its files are here or not.
+    pub fn seal_link(&self, key: ReplicaKey, id: ManifestId) -> Option<Link> {
+        let replicas = self.replicas.read();
+        replicas.get(&key)?.links().find(|link| link.manifest.as_ref().is_some_and(|it| it.id == id)).cloned()
     }
 
     /// The rows at `head`, for skew splits that divide sealed files by position. None unless they are made of this very
@@ -143,7 +150,7 @@ impl Store {
 
     pub(crate) fn recover_file(&self, key: ReplicaKey, commit: CommitId, file: &SealedFile) -> bool {
         let own = self.log.files.claim((key, file.id), file.length).filter(|own| own.hashes_to(file.id));
-        let segment = own.and_then(|own| self.own_segment(key, commit, file, own).ok());
+        let segment = own.and_then(|own| self.listed_segment(key, commit, file, &Place::File(own)).ok());
         segment.map(|segment| self.adopt_file(segment)).is_some()
     }
 
@@ -163,19 +170,20 @@ impl Store {
         self.log.check_directory().map_err(disk_error)?;
         let own = self.log.files.keep((key, file.id), file.length, bytes).map_err(disk_error)?;
         self.log.written_bytes.fetch_add(file.length.into(), Relaxed);
-        self.own_segment(key, commit, file, own)
+        self.listed_segment(key, commit, file, &Place::File(own))
     }
 
-    pub(crate) fn own_segment(
+    /// It reads nothing.
+    pub(crate) fn listed_segment(
         &self,
         key: ReplicaKey,
         commit: CommitId,
         file: &SealedFile,
-        own: Arc<OwnFile>,
+        place: &Place,
     ) -> Result<Arc<Segment>> {
-        let (label, place) = (Label { key, id: file.id, commit, length: file.length }, Place::File(own));
+        let label = Label { key, id: file.id, commit, length: file.length };
         let segment =
-            self.sealed_segment(label, &place, postcard::from_bytes(&file.outline).map_err(Error::internal)?);
+            self.sealed_segment(label, place, postcard::from_bytes(&file.outline).map_err(Error::internal)?);
         segment.charge(RESIDENT_BYTES + file.outline.len());
         Ok(segment)
     }

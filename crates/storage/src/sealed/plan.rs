@@ -22,10 +22,11 @@ const FAN_IN_MAX: usize = 32;
 const CHUNK_BYTES: RangeInclusive<u64> = 20 << 20..=128 << 20;
 /// Up to here a file is always rewritten: that costs less than every scan's visit to one more.
 const TINY_BYTES: u64 = 4 << 10;
+const TINY_BITMAP_DIVISOR: usize = 32;
 /// The partition of NULL, and the only one of a table that has none.
 pub(super) const NO_TIME: i64 = i64::MAX;
 
-/// All as Arrow in memory.
+/// The first three are as Arrow in memory.
 #[derive(Debug, Clone, Copy)]
 pub struct SealLimits {
     /// How much of the tail is sorted at once.
@@ -33,6 +34,8 @@ pub struct SealLimits {
     /// Partitions with less share a file, of up to twice this.
     pub shared_bytes: u64,
     pub file_bytes_max: u64,
+    /// What a manifest may have of delete bitmaps, before the largest become [files](super::bitmaps).
+    pub listed_bitmap_bytes: usize,
 }
 
 /// A file, or new rows.
@@ -51,12 +54,29 @@ impl SealLimits {
     pub fn within(memory_bytes: usize) -> SealLimits {
         let chunk_bytes =
             (memory_bytes as u64 / SealLimits::COPIES).clamp(*CHUNK_BYTES.start(), *CHUNK_BYTES.end());
-        SealLimits { chunk_bytes, shared_bytes: 1 << 20, file_bytes_max: 3 << 29 }
+        SealLimits {
+            chunk_bytes,
+            shared_bytes: 1 << 20,
+            file_bytes_max: 3 << 29,
+            listed_bitmap_bytes: 8 << 10,
+        }
     }
 
     /// A slice has at least one row, so a file with a longer one is merged with no other.
     pub(super) fn merged_row_bytes_max(&self) -> u64 {
         self.chunk_bytes / GROWTH
+    }
+
+    /// The positions of the bitmaps that are to become files, given their sizes. A tiny one never does, since its file
+    /// would take more room in the manifest.
+    pub(super) fn flushed(&self, sizes: &[usize]) -> Vec<usize> {
+        let (mut positions, mut bytes) = (Vec::from_iter(0..sizes.len()), 0);
+        positions.sort_by_key(|&index| sizes[index]);
+        positions.retain(|&index| {
+            bytes += sizes[index];
+            bytes > self.listed_bitmap_bytes && sizes[index] > self.listed_bitmap_bytes / TINY_BITMAP_DIVISOR
+        });
+        positions
     }
 
     pub(super) fn is_small(&self, file: &Span) -> bool {

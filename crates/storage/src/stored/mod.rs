@@ -366,7 +366,7 @@ impl Segment {
         self.cache.disk.read_in_background(&place, range.clone()).map_err(|error| self.damage(range, error))
     }
 
-    fn read_at_once(&self, range: Range<u64>) -> Result<Vec<u8>> {
+    pub fn read_at_once(&self, range: Range<u64>) -> Result<Vec<u8>> {
         let (place, length) = (self.place.lock().clone(), range.end - range.start);
         self.cache.disk.read_bytes.fetch_add(length, Relaxed);
         place.read(range.start, length as usize).map_err(|error| self.damage(range, error))

@@ -28,8 +28,12 @@ const KEY: ReplicaKey = ReplicaKey { table: TableId(0), bucket: 0 };
 /// It gets every commit, and no fault.
 const SOUND: usize = 0;
 
-const LIMITS: SealLimits =
-    SealLimits { chunk_bytes: 400 << 10, shared_bytes: 1 << 10, file_bytes_max: 8 << 20 };
+const LIMITS: SealLimits = SealLimits {
+    chunk_bytes: 400 << 10,
+    shared_bytes: 1 << 10,
+    file_bytes_max: 8 << 20,
+    listed_bitmap_bytes: 32,
+};
 
 /// An id, a version and a value. The table has the id twice, as a number and as text.
 type Row = (i64, i64, i64);

@@ -5,8 +5,12 @@ use berth_storage::SealLimits;
 use super::*;
 
 /// So small that a few commits make several chunks, tiers and files of their own.
-const LIMITS: SealLimits =
-    SealLimits { chunk_bytes: 200 << 10, shared_bytes: 8 << 10, file_bytes_max: 1 << 20 };
+const LIMITS: SealLimits = SealLimits {
+    chunk_bytes: 200 << 10,
+    shared_bytes: 8 << 10,
+    file_bytes_max: 1 << 20,
+    listed_bitmap_bytes: 0,
+};
 
 /// Says whether `from` had good copies of all of it.
 pub fn fetch(to: &Store, from: &Store, key: ReplicaKey, shortfall: Shortfall) -> bool {

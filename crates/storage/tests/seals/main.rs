@@ -1,5 +1,7 @@
 //! What a seal writes: which files, with which rows, and at what cost.
 
+mod bitmaps;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::ops::Bound;
@@ -15,8 +17,12 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use tempfile::TempDir;
 
 const KEY: ReplicaKey = ReplicaKey { table: TableId(0), bucket: 0 };
-const LIMITS: SealLimits =
-    SealLimits { chunk_bytes: 1 << 20, shared_bytes: 64 << 10, file_bytes_max: 16 << 20 };
+const LIMITS: SealLimits = SealLimits {
+    chunk_bytes: 1 << 20,
+    shared_bytes: 64 << 10,
+    file_bytes_max: 16 << 20,
+    listed_bitmap_bytes: 0,
+};
 
 /// A day and a number, which does not compress.
 type Row = (Option<i32>, i64);
@@ -43,6 +49,7 @@ struct Bucket {
     directory: TempDir,
     store: Arc<Store>,
     table: Table,
+    limits: SealLimits,
     vote: Vote,
     rows: Vec<Row>,
 }
@@ -76,7 +83,7 @@ impl Bucket {
             ..Table::default()
         };
         let store = Store::open(directory.path(), 0).unwrap();
-        Bucket { directory, store, table, vote: Vote::default(), rows: Vec::new() }
+        Bucket { directory, store, table, limits: LIMITS, vote: Vote::default(), rows: Vec::new() }
     }
 
     fn commit(&mut self, rows: Vec<Row>) {
@@ -116,7 +123,7 @@ impl Bucket {
         let (base, generation) = (self.vote.head, self.vote.seals.generation + 1);
         let begun = Seals { next_base: Some(base), ..self.vote.seals };
         self.store
-            .keep_built(vec![self.store.build_seal(&self.table, 0, &begun, false, LIMITS).unwrap()])
+            .keep_built(vec![self.store.build_seal(&self.table, 0, &begun, false, self.limits).unwrap()])
             .unwrap();
         let manifest = self.store.sealed(KEY, generation)[0].manifest;
         self.vote = Vote {
@@ -127,6 +134,22 @@ impl Bucket {
         assert_eq!(self.store.install_seals(&[(KEY, self.vote)]).unwrap(), []);
         self.tidy();
         self.store.seal(KEY, manifest).unwrap().manifest.unwrap()
+    }
+
+    fn restart(&mut self, cache_bytes: usize) {
+        self.store.sync().unwrap();
+        self.store = Store::open(self.directory.path(), cache_bytes).unwrap();
+    }
+
+    /// Flips a bit of the segment that has these bytes.
+    fn rot(&self, segment: &[u8], offset: usize) {
+        for path in fs::read_dir(self.directory.path()).unwrap().map(|entry| entry.unwrap().path()) {
+            let mut file = fs::read(&path).unwrap();
+            if let Some(start) = file.windows(segment.len()).rposition(|bytes| bytes == segment) {
+                file[start + offset] ^= 1;
+                fs::write(path, file).unwrap();
+            }
+        }
     }
 
     fn tidy(&self) {
@@ -518,5 +541,37 @@ fn a_large_segment_of_one_partition_becomes_a_file_as_it_is() {
     let [(path, _)] = &bucket.files()[..] else { panic!("there should be one file of its own") };
     assert!(fs::read(path).unwrap() == segment::encode(&bucket.table, &batch).unwrap());
     bucket.expire(4);
+    bucket.check();
+}
+
+#[test]
+fn files_that_nobody_reads_give_up_their_row_groups() {
+    let mut bucket = Bucket::new();
+    bucket.commit(rows(300_000, 0, |row| Some(7 * (row as i32 / 60_000))));
+    bucket.seal();
+    let (unread_bytes, begun) = (bucket.store.usage().cache_bytes, bucket.contents());
+    bucket.check();
+    assert!(bucket.store.usage().cache_bytes > unread_bytes);
+    bucket.tidy();
+    assert_eq!(bucket.scan(begun, Vec::new()).unwrap().iter().flat_map(rows_in).count(), 300_000);
+    assert_eq!(bucket.store.usage().cache_bytes, unread_bytes);
+    bucket.check();
+}
+
+#[test]
+fn a_start_reads_no_sealed_file_in_a_pack() {
+    let mut bucket = Bucket::new();
+    bucket.commit(rows(1000, 0, |_| Some(0)));
+    let id = bucket.seal().files[0].id;
+    let sealed = bucket.store.export(KEY, id).unwrap();
+    // A later frame tells that the file was synced.
+    bucket.store.sync().unwrap();
+    bucket.commit(rows(1, 1, |_| Some(0)));
+    bucket.rot(&sealed, 20);
+    bucket.restart(0);
+    assert_eq!(bucket.store.set_aside_bytes(), 0);
+    assert_eq!(bucket.scan(bucket.contents(), Vec::new()).unwrap_err().code, Code::Unavailable);
+    let commit = CommitId { writer: WriterId(1), sequence: 0 };
+    bucket.store.adopt(vec![Arrival { key: KEY, id, commit, bytes: sealed }], Vec::new()).unwrap();
     bucket.check();
 }
