@@ -52,7 +52,7 @@ pub struct Args {
     /// A bucket is sealed when its recent commits have this many bytes, as they are in memory
     #[arg(long, default_value = "16MiB", value_parser = settings::bytes)]
     seal_bytes: usize,
-    /// Or when the oldest of them is this old
+    /// Or when the oldest of them is this old; under a steady feed, after a sixtieth of this
     #[arg(long, default_value_t = berth_controller::Config::default().seal_after.into())]
     seal_after: Span,
     /// This long after rows are deleted or replaced, the files that still have them are rewritten

@@ -59,10 +59,8 @@ impl Controller {
         for (worker, replies, orders) in join_all(calls).await {
             progress.hear(&snapshot, worker, &orders, replies, Instant::now());
         }
-        for state in snapshot.tables.values() {
-            unless_refused(
-                self.change_if_due(|snapshot| progress.publication(snapshot, state.table.id)).await,
-            )?;
+        for table in progress.tables_to_publish() {
+            unless_refused(self.change_if_due(|snapshot| progress.publication(snapshot, table)).await)?;
         }
         Ok(())
     }

@@ -17,7 +17,7 @@ use berth_protocol::seals::{SealOrder, SealProgress};
 use berth_types::hash::mix;
 use berth_types::{ReplicaKey, Sealed, TableId, WorkerId};
 
-use super::due::SEALS_MAX;
+use super::due::{SEALS_MAX, changed_tables};
 
 /// A worker that has not answered is not asked for this long, unless it starts again or no quorum is left without it.
 const UNREACHABLE_FOR: Duration = Duration::from_secs(5);
@@ -33,6 +33,8 @@ pub(super) struct Progress {
     /// As the failure detector has them.
     away: Vec<WorkerId>,
     seals: BTreeMap<ReplicaKey, Seal>,
+    /// The catalog in which just those were under way.
+    seen: Snapshot,
     /// Those that gave no answer when they were last asked.
     unreachable_until: BTreeMap<WorkerId, Instant>,
     /// By worker, as of the last round.
@@ -87,11 +89,18 @@ impl Progress {
         let is_reachable =
             |worker: &WorkerId| self.unreachable_until.get(worker).is_none_or(|until| now >= *until);
         let (mut known, mut orders) = (std::mem::take(&mut self.seals), BTreeMap::<_, Vec<_>>::new());
-        for state in snapshot.tables.values() {
-            let (table, map) = (state.table.id, &snapshot.groups[&state.table.group].map);
-            let buckets = (0..map.buckets()).zip(snapshot.seal_states(table));
-            for (bucket, seal_state) in buckets.filter(|(_, it)| it.seals().next_base.is_some()) {
-                let (key, seals) = (ReplicaKey { table, bucket }, seal_state.seals());
+        let mut keys = BTreeSet::from_iter(known.keys().copied());
+        for table in changed_tables(&mut self.seen, snapshot) {
+            let buckets = 0..snapshot.visible_table(table).map_or(0, |state| state.buckets.len() as u32);
+            let begun =
+                buckets.zip(snapshot.seal_states(table)).filter(|(_, it)| it.seals().next_base.is_some());
+            keys.extend(begun.map(|(bucket, _)| ReplicaKey { table, bucket }));
+        }
+        for key @ ReplicaKey { table, bucket } in keys {
+            let seal_state = snapshot.seal_state(table, bucket);
+            let seals = seal_state.seals();
+            if let Some(state) = snapshot.visible_table(table).filter(|_| seals.next_base.is_some()) {
+                let map = &snapshot.groups[&state.table.group].map;
                 let generation = seals.generation + 1;
                 let mut seal =
                     known.remove(&key).filter(|seal| seal.generation == generation).unwrap_or_else(|| {
@@ -165,6 +174,11 @@ impl Progress {
                 SealProgress::Failed => seal.fail(now),
             }
         }
+    }
+
+    /// Those that have a seal which is built.
+    pub fn tables_to_publish(&self) -> BTreeSet<TableId> {
+        self.seals.iter().filter(|(_, seal)| seal.built.is_some()).map(|(key, _)| key.table).collect()
     }
 
     /// Of the table's seals that a quorum of their voters at `snapshot` hold.

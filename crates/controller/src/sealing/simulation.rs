@@ -20,6 +20,7 @@ const ROUNDS: u32 = 400;
 const ROW_BYTES: u64 = 1000;
 
 struct World {
+    config: Config,
     random: StdRng,
     /// The chance of each kind of fault, each time.
     faults: f64,
@@ -37,12 +38,16 @@ struct World {
 
 impl World {
     fn run(seed: u64, faults: f64, dead: Option<WorkerId>) -> World {
-        let (leader, rows_at_base, disks, calls) = Default::default();
-        let (random, now, snapshot) = (StdRng::seed_from_u64(seed), Instant::now(), cluster(WORKERS));
         let mut world =
-            World { random, faults, dead, now, snapshot, leader, rows: 1, rows_at_base, disks, calls };
+            World::new(Config { seal_bytes: 20 * ROW_BYTES, ..Config::default() }, seed, faults, dead);
         (0..ROUNDS).for_each(|_| world.round());
         world
+    }
+
+    fn new(config: Config, seed: u64, faults: f64, dead: Option<WorkerId>) -> World {
+        let (leader, rows_at_base, disks, calls) = Default::default();
+        let (random, now, snapshot) = (StdRng::seed_from_u64(seed), Instant::now(), cluster(WORKERS));
+        World { config, random, faults, dead, now, snapshot, leader, rows: 1, rows_at_base, disks, calls }
     }
 
     fn is_unlucky(&mut self) -> bool {
@@ -55,9 +60,8 @@ impl World {
 
     fn round(&mut self) {
         self.now += ROUND_EVERY;
-        let config = Config { seal_bytes: 20 * ROW_BYTES, ..Config::default() };
         let is_stalled = |key| self.leader.1.is_stalled(&self.snapshot, key);
-        for (table, buckets) in self.leader.0.due(&self.snapshot, &config, is_stalled, self.now) {
+        for (table, buckets) in self.leader.0.due(&self.snapshot, &self.config, is_stalled, self.now) {
             self.rows_at_base.extend(buckets.iter().map(|bucket| (*bucket, self.rows)));
             self.apply(&due::beginning(&self.snapshot, table, &buckets).unwrap());
         }
@@ -159,5 +163,33 @@ fn only_what_a_quorum_still_holds_is_published_in_a_storm() {
     for seed in 0..30 {
         let world = World::run(seed, 0.03, None);
         assert!(world.seals() >= ROUNDS / 50, "seed {seed}: {}", world.seals());
+    }
+}
+
+#[test]
+fn by_default_a_steady_feed_is_sealed_once_a_minute() {
+    let (mut world, minute) = (World::new(Config::default(), 0, 0.0, None), 120);
+    for _ in 0..20 * minute {
+        world.round();
+        let backlog = due::backlog(&world.snapshot, world.snapshot.table(TABLE).unwrap(), &world.config);
+        assert!(backlog.tail_bytes / 60 < 2 * minute * ROW_BYTES);
+    }
+    assert!((19..=20).contains(&world.seals()), "{}", world.seals());
+}
+
+#[test]
+fn by_default_a_few_commits_wait_for_an_hour() {
+    let mut world = World::new(Config::default(), 0, 0.0, None);
+    for minutes in 0..=60 {
+        if minutes < 5 {
+            world.commit();
+        }
+        let due = world.leader.0.due(
+            &world.snapshot,
+            &world.config,
+            |_| false,
+            world.now + Duration::from_mins(minutes),
+        );
+        assert_eq!(due.is_empty(), minutes < 60);
     }
 }
