@@ -19,6 +19,7 @@ use crate::additions::{Additions, Imported, Origin};
 use crate::delegation::Delegation;
 use crate::ids::OpenCommit;
 use crate::memory::{BUFFERS_PER_LOAD, FairShare, Reserved};
+use crate::pacing::await_seals;
 use crate::receipt::Receipt;
 use crate::rows::Rows;
 use crate::runner::{self, Committed, Contents, Terms};
@@ -227,6 +228,7 @@ impl BulkLoad {
             _guard = Some(guard);
             let mut staged = std::mem::take(&mut self.staged.lock().await.additions);
             staged.undo(undone);
+            await_seals(&self.context.catalog, &staged.deltas(&self.context.catalog.cached(), 0)).await;
             Ok(Contents {
                 open: Some(open),
                 staged,
