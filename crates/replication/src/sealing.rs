@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use berth_protocol::seals::{DescribeSeals, PrepareSeals, SealOrder, SealProgress};
 use berth_rpc::Router;
-use berth_storage::{Built, Contents, Intent, SealLimits, Store, Vote};
+use berth_storage::{Built, Contents, Crew, Intent, SealLimits, Vote};
 use berth_types::{Code, Error, Head, ManifestId, ReplicaKey, Result, Sealed, SealedFile, Seals, Table};
 use futures::future::{BoxFuture, FutureExt, Shared};
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -25,12 +25,12 @@ use crate::{Config, Replicas};
 
 /// Small buckets are done by then, and need no second call.
 const REPLY_AFTER: Duration = Duration::from_millis(500);
-/// Buckets that one thread builds in a row. The small files among them are written together.
+/// Buckets that one thread builds in a row, at most. The small files among them are written together.
 const KEYS_PER_BUILD: usize = 64;
 /// Seals are recorded, and so can be copied, once they have this much.
 const FRAME_BYTES: u64 = 4 << 20;
-/// Building takes a quarter of the cores, up to this many, and a quarter of the cache.
-const BUILDERS_MAX: usize = 4;
+/// Building takes half of the cores, up to this many, and a quarter of the cache.
+const BUILDERS_MAX: usize = 8;
 /// A builder gets a quarter of a core that it shares with a query, so a saturated worker still seals.
 const NICENESS: i32 = 5;
 /// The seals that it has just built will free room. A seal that fails instead rests for longer each time.
@@ -43,6 +43,7 @@ pub(crate) struct Sealer {
     /// The buckets that are queued or under way, and those whose failure is yet to be reported.
     jobs: Mutex<FxHashMap<ReplicaKey, SealProgress>>,
     installs_for_queries: Mutex<FxHashMap<ReplicaKey, Shared<BoxFuture<'static, ()>>>>,
+    builder_count: usize,
     builders: Semaphore,
     copiers: Semaphore,
     limits: SealLimits,
@@ -57,12 +58,13 @@ struct Job {
 impl Sealer {
     pub fn new(config: &Config) -> Sealer {
         let memory_bytes = config.cache_bytes / 4;
-        let builders = (config.cores as usize / 4)
+        let builders = (config.cores as usize / 2)
             .min(memory_bytes / SealLimits::MEMORY_BYTES_MIN)
             .clamp(1, BUILDERS_MAX);
         Sealer {
             jobs: Mutex::default(),
             installs_for_queries: Mutex::default(),
+            builder_count: builders,
             builders: Semaphore::new(builders),
             copiers: Semaphore::new(COPIES_MAX),
             limits: SealLimits::within(memory_bytes / builders),
@@ -98,7 +100,7 @@ impl Replicas {
         }
         let job = |orders: &[SealOrder]| Job { replicas: self.clone(), orders: orders.to_vec() };
         let builds = builds
-            .chunks(KEYS_PER_BUILD)
+            .chunks(builds.len().div_ceil(self.sealer.builder_count).clamp(1, KEYS_PER_BUILD))
             .map(|orders| self.runtime.spawn(job(orders).build(tables.clone(), limits)));
         let copies = copies.chunks(KEYS_PER_PULL).map(|orders| self.runtime.spawn(job(orders).copy()));
         let tasks: FuturesUnordered<_> = builds.chain(copies).collect();
@@ -288,11 +290,8 @@ impl Job {
         let vote = |order: &SealOrder| (order.key, Vote { seals: order.seals, ..Vote::default() });
         let installed = self.replicas.install_seals(self.orders.iter().map(vote).collect()).await;
         let (orders, replicas) = (self.orders.clone(), self.replicas.clone());
-        let is_wanted = move |order: &SealOrder| replicas.is_wanted(order);
-        let built = self
-            .replicas
-            .on_disk(move |store| niced(|| build(store, &tables, &orders, limits, &is_wanted)))
-            .await;
+        let built =
+            self.replicas.on_disk(move |_| niced(|| build(&replicas, &tables, &orders, limits))).await;
         if let Err(error) = installed.and(built.flatten()) {
             tracing::warn!(%error, "cannot build sealed files");
         }
@@ -313,21 +312,24 @@ fn niced(work: impl FnOnce() -> Result<()> + Send) -> Result<()> {
 }
 
 /// One bucket's failure does not stop the others.
-fn build(
-    store: &Store,
-    tables: &[Table],
-    orders: &[SealOrder],
-    limits: SealLimits,
-    is_wanted: &impl Fn(&SealOrder) -> bool,
-) -> Result<()> {
-    let (mut done, mut outcome) = (Vec::<Built>::new(), Ok(()));
+fn build(replicas: &Replicas, tables: &[Table], orders: &[SealOrder], limits: SealLimits) -> Result<()> {
+    let (store, mut done, mut outcome) = (&replicas.store, Vec::<Built>::new(), Ok(()));
     // Then each is recorded at once, or it would not count against the room for the next.
     let is_nearly_full = store.is_nearly_full();
     let mut built_at = None::<Instant>;
     for order @ SealOrder { key, seals, purges, .. } in orders {
         let Some(table) = tables.iter().find(|table| table.id == key.table) else { continue };
+        let (is_wanted, hired) = (|| replicas.is_wanted(order), Mutex::new(Vec::new()));
+        let hire = || replicas.sealer.builders.try_acquire().map(|permit| hired.lock().push(permit)).is_ok();
         let built = loop {
-            match store.build_seal_while(table, key.bucket, seals, *purges, limits, &|| is_wanted(order)) {
+            match store.build_seal_with(
+                table,
+                key.bucket,
+                seals,
+                *purges,
+                limits,
+                Crew::new(&is_wanted, &hire),
+            ) {
                 Err(error)
                     if error.code == Code::DiskFull
                         && built_at.is_some_and(|at| at.elapsed() < ROOM_WAIT) =>

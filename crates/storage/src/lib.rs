@@ -78,7 +78,7 @@ pub use reclaim::ScrubCursor;
 pub use reserve::Purpose;
 pub use rollups::{RollupKey, RollupSize, Rollups};
 pub use scan::Scanner;
-pub use sealed::{Built, Download, SealLimits};
+pub use sealed::{Built, Crew, Download, SealLimits};
 pub use store::{Arrival, Shortfall, Store, Usage};
 pub use stored::cache::Loan;
 pub use written::is_record;

@@ -4,7 +4,7 @@
 //! on the way with the old files that [`plan`](super::plan) picks. So memory does not depend on the size of the bucket.
 //! Nor on its values: rows are read in [slices](crate::slices), and all the files of a merge share one chunk's worth.
 //! A row that is longer than a row group is not read at all: its pages become a file of their own. Nor is a segment
-//! that can be [adopted](super::adopt).
+//! that can be [adopted](super::adopt). A long tail is divided among the threads of a [crew](super::crew).
 //!
 //! Invariant: the files have exactly the base's live rows. They are counted, since the tail will be deleted for them.
 
@@ -19,8 +19,10 @@ use berth_types::{
     SegmentId, Table,
 };
 use bytes::Bytes;
+use parking_lot::Mutex;
 
 use super::bitmaps::{self, Flushed, with_bitmaps};
+use super::crew::Crew;
 use super::layout::{Layout, Times};
 use super::merge::{BATCH_ROWS, Run, merge};
 use super::output::{Output, Written};
@@ -57,10 +59,11 @@ struct Builder<'a> {
     base: Link,
     layout: &'a Layout,
     limits: SealLimits,
-    files: Vec<File>,
+    /// Not those that a thread has taken to rewrite.
+    files: Mutex<Vec<File>>,
     /// Of all the files that it has carried or written.
-    ids: BTreeSet<SegmentId>,
-    is_wanted: &'a dyn Fn() -> bool,
+    ids: Mutex<BTreeSet<SegmentId>>,
+    crew: Crew<'a>,
     loan: Loan,
 }
 
@@ -102,18 +105,18 @@ impl Store {
         purges: bool,
         limits: SealLimits,
     ) -> Result<Built> {
-        self.build_seal_while(table, bucket, seals, purges, limits, &|| true)
+        self.build_seal_with(table, bucket, seals, purges, limits, Crew::new(&|| true, &|| false))
     }
 
-    /// Ends with [`Code::Cancelled`] within a batch of when it is no longer wanted.
-    pub fn build_seal_while(
+    /// The same, on the threads of `crew`. Each of them keeps to `limits`.
+    pub fn build_seal_with(
         &self,
         table: &Table,
         bucket: Bucket,
         seals: &Seals,
         purges: bool,
         limits: SealLimits,
-        is_wanted: &dyn Fn() -> bool,
+        crew: Crew,
     ) -> Result<Built> {
         let key = ReplicaKey { table: table.id, bucket };
         let lacking = || Code::Unavailable.error(format!("this replica of {key} lacks the head to seal"));
@@ -121,9 +124,8 @@ impl Store {
         self.derive([key]);
         let (base, contents, before) = self.base(key, seals).ok_or_else(lacking)?;
         let layout = Layout::new(table, contents.parts().map(|part| &*part.segment.shape))?;
-        let (files, ids, loan) = (Vec::new(), BTreeSet::new(), self.lend_cache());
-        let mut builder =
-            Builder { store: self, key, base, layout: &layout, limits, files, ids, is_wanted, loan };
+        let (files, ids, loan) = (Mutex::default(), Mutex::default(), self.lend_cache());
+        let builder = Builder { store: self, key, base, layout: &layout, limits, files, ids, crew, loan };
 
         let markers = self.seal_markers(&contents, before.as_ref().map_or(&[], |link| &link.segments))?;
         let before = before.iter().flat_map(|link| &link.manifest).flat_map(|it| with_bitmaps(&it.files));
@@ -186,17 +188,17 @@ impl Store {
 
 impl<'a> Builder<'a> {
     /// Takes over a file of the seal before, which is `listed` with its bitmap files.
-    fn carry(&mut self, part: &Part, listed: &[SealedFile]) -> Result<()> {
+    fn carry(&self, part: &Part, listed: &[SealedFile]) -> Result<()> {
         let described = listed[0].clone();
         let outline = postcard::from_bytes(&described.outline).map_err(Error::internal)?;
         let (live_rows, rows) = (part.live_rows(), part.stored_rows());
         let live_bytes = part.segment.arrow_bytes * live_rows / rows;
         let bytes = live_bytes + live_rows * part.added_bytes(&self.layout.columns);
         let span = Span { partitions: self.layout.partitions_of(&outline), bytes };
-        self.ids.extend(listed.iter().map(|file| file.id));
+        self.ids.lock().extend(listed.iter().map(|file| file.id));
         let bitmap_files = listed[1..].iter().map(|file| (file.clone(), None)).collect();
         let body = Body::Old(part.clone());
-        self.files.push(File {
+        self.files.lock().push(File {
             described,
             bitmap_files,
             span,
@@ -209,20 +211,21 @@ impl<'a> Builder<'a> {
     }
 
     /// The tombstones go with the tail, so the seal gets the bitmaps of the old files that stay.
-    fn add_bitmaps(&mut self) -> Result<()> {
+    fn add_bitmaps(&self) -> Result<()> {
         let with_deleted = |(at, file): (usize, &File)| match &file.body {
             Body::Old(part) => Some((at, part.clone(), part.deleted.clone()?)),
             _ => None,
         };
-        let old = Vec::from_iter(self.files.iter().enumerate().filter_map(with_deleted));
-        old.iter().for_each(|(at, _, deleted)| self.files[*at].described.deleted = bitmaps::encode(deleted));
+        let mut files = self.files.lock();
+        let old = Vec::from_iter(files.iter().enumerate().filter_map(with_deleted));
+        old.iter().for_each(|(at, _, deleted)| files[*at].described.deleted = bitmaps::encode(deleted));
         let recent = old.iter().map(|(.., deleted)| Some(deleted.recent()).filter(|rows| !rows.is_empty()));
         let sizes = Vec::from_iter(recent.map(|rows| rows.map_or(0, |rows| rows.serialized_size())));
         for (at, part, deleted) in self.limits.flushed(&sizes).into_iter().map(|index| &old[index]) {
-            self.check_wanted()?;
+            self.crew.check_wanted()?;
             let Flushed { output, outline, kept, deleted } = self.store.flush_bitmap(part, deleted)?;
             let (described, body) = self.keep(output, &outline)?;
-            let file = &mut self.files[*at];
+            let file = &mut files[*at];
             file.described.deleted = deleted;
             file.bitmap_files.truncate(kept);
             file.bitmap_files.push((SealedFile { deleted: SealedFile::BITMAP, ..described }, Some(body)));
@@ -231,7 +234,7 @@ impl<'a> Builder<'a> {
     }
 
     /// Rewrites the old files that have many deleted rows, or with `is_thorough` any.
-    fn purge(&mut self, is_thorough: bool) -> Result<()> {
+    fn purge(&self, is_thorough: bool) -> Result<()> {
         let is_due = |file: &mut File| match &file.body {
             Body::Old(part) if file.live_rows < part.stored_rows() => {
                 is_thorough
@@ -239,8 +242,9 @@ impl<'a> Builder<'a> {
             }
             _ => false,
         };
-        let mut divided = Vec::new();
-        for file in Vec::from_iter(self.files.extract_if(.., is_due)) {
+        let (mut divided, mut whole) = (Vec::new(), Vec::new());
+        let due = Vec::from_iter(self.files.lock().extract_if(.., is_due));
+        for file in due {
             match file.body {
                 // The defaults of newer columns make it too large for one file, or a row needs its own.
                 Body::Old(part)
@@ -248,9 +252,11 @@ impl<'a> Builder<'a> {
                 {
                     divided.push(part)
                 }
-                _ => self.write(vec![file], None)?,
+                _ => whole.push(file),
             }
         }
+        let rewrite = |files: Vec<File>| files.into_iter().try_for_each(|file| self.write(vec![file], None));
+        self.crew.share(whole, |file| file.span.bytes, self.limits.chunk_bytes, rewrite)?;
         self.add_tail(&Vec::from_iter(&divided))
     }
 
@@ -259,7 +265,7 @@ impl<'a> Builder<'a> {
     }
 
     /// Gives each its own file, and returns the other rows.
-    fn copy_overlong_rows(&mut self, part: &Part) -> Result<Part> {
+    fn copy_overlong_rows(&self, part: &Part) -> Result<Part> {
         let (store, segment, mut rest) = (self.store, &part.segment, part.clone());
         for row in store.checked(segment, segment.overlong_rows())? {
             let position = segment.group(row.group).first_row as u32;
@@ -267,7 +273,7 @@ impl<'a> Builder<'a> {
                 continue;
             }
             let directory = store.checked(segment, segment.directory(row.group))?;
-            let read = |range| self.check_wanted().and_then(|()| store.read_file(part, range));
+            let read = |range| self.crew.check_wanted().and_then(|()| store.read_file(part, range));
             let damage = |range| {
                 let error = segment.damage(range, "a checksum does not match");
                 store.quarantine(segment, &error);
@@ -282,13 +288,14 @@ impl<'a> Builder<'a> {
     }
 
     /// Returns the parts that must be read after all.
-    fn adopt<'p>(&mut self, tail: &[&'p Part]) -> Result<Vec<&'p Part>> {
+    fn adopt<'p>(&self, tail: &[&'p Part]) -> Result<Vec<&'p Part>> {
         let (store, mut rest) = (self.store, Vec::new());
         for &part in tail {
-            self.check_wanted()?;
+            self.crew.check_wanted()?;
             let adoptable = store.adoptable(part, tail, self.layout, &self.limits)?;
-            let stays_apart =
-                |(span, _): &(Span, _)| self.limits.merged(&self.spans(), span, |_| false).is_empty();
+            let stays_apart = |(span, _): &(Span, _)| {
+                self.limits.merged(&spans(&self.files.lock()), span, |_| false).is_empty()
+            };
             let Some((_, times)) = adoptable.filter(stays_apart) else {
                 rest.push(part);
                 continue;
@@ -301,12 +308,17 @@ impl<'a> Builder<'a> {
         Ok(rest)
     }
 
-    fn add_tail(&mut self, parts: &[&Part]) -> Result<()> {
+    fn add_tail(&self, parts: &[&Part]) -> Result<()> {
+        let bytes = |part: &&Part| part.segment.arrow_bytes;
+        self.crew.share(parts.to_vec(), bytes, self.limits.chunk_bytes, |parts| self.add_parts(&parts))
+    }
+
+    fn add_parts(&self, parts: &[&Part]) -> Result<()> {
         let (mut chunk, mut bytes) = (Vec::new(), 0);
         for part in parts {
             let rest = self.copy_overlong_rows(part)?;
             for batch in self.read(rest, GROUP_BYTES_MAX) {
-                let batch = self.check_wanted().and(batch)?;
+                let batch = self.crew.check_wanted().and(batch)?;
                 bytes += batch.columns().iter().map(arrow_bytes).sum::<u64>();
                 chunk.push(batch);
                 if bytes >= self.limits.chunk_bytes {
@@ -318,12 +330,14 @@ impl<'a> Builder<'a> {
         self.add_chunk(chunk)
     }
 
-    fn add_chunk(&mut self, mut chunk: Vec<RecordBatch>) -> Result<()> {
+    fn add_chunk(&self, mut chunk: Vec<RecordBatch>) -> Result<()> {
         if chunk.is_empty() {
             return Ok(());
         }
-        let absorbed = self.limits.absorbed(&self.spans(), self.spans_of(&chunk)?);
-        let mut absorbed = self.take(absorbed);
+        let (new, mut files) = (self.spans_of(&chunk)?, self.files.lock());
+        let absorbed = self.limits.absorbed(&spans(&files), new);
+        let mut absorbed = take(&mut files, absorbed);
+        drop(files);
         absorbed.sort_by_key(|file| *file.span.partitions.start());
         // Rows of many partitions absorb many files, so they go a range of partitions at a time.
         loop {
@@ -343,11 +357,11 @@ impl<'a> Builder<'a> {
     }
 
     /// Sorts the rows into new files.
-    fn deal(&mut self, chunk: Vec<RecordBatch>) -> Result<()> {
+    fn deal(&self, chunk: Vec<RecordBatch>) -> Result<()> {
         let new = self.spans_of(&chunk)?;
         let rows = concat_batches(&self.layout.schema, &chunk).map_err(Error::internal)?;
         drop(chunk);
-        self.loan.raise_to(SealLimits::COPIES * new.iter().map(|span| span.bytes).sum::<u64>());
+        self.borrow_room(new.iter().map(|span| span.bytes).sum::<u64>());
         let row_bytes = row_bytes(rows.columns(), rows.num_rows());
         let is_long = Vec::from_iter(row_bytes.into_iter().map(|it| it > self.limits.merged_row_bytes_max()));
 
@@ -369,21 +383,22 @@ impl<'a> Builder<'a> {
     }
 
     /// The files to merge with `new`. Only those that would be are measured.
-    fn take_merged(&mut self, new: &Span) -> Result<Vec<File>> {
-        let (spans, bytes_max) = (self.spans(), self.limits.merged_row_bytes_max());
+    fn take_merged(&self, new: &Span) -> Result<Vec<File>> {
+        let mut files = self.files.lock();
+        let (spans, bytes_max) = (spans(&files), self.limits.merged_row_bytes_max());
         loop {
-            let is_barred = |at: usize| self.files[at].longest_row_bytes.is_some_and(|it| it > bytes_max);
+            let is_barred = |at: usize| files[at].longest_row_bytes.is_some_and(|it| it > bytes_max);
             let merged = self.limits.merged(&spans, new, is_barred);
-            let Some(&at) = merged.iter().find(|at| self.files[**at].longest_row_bytes.is_none()) else {
-                return Ok(self.take(merged));
+            let Some(&at) = merged.iter().find(|at| files[**at].longest_row_bytes.is_none()) else {
+                return Ok(take(&mut files, merged));
             };
-            let part = &match &self.files[at].body {
+            let part = &match &files[at].body {
                 Body::Old(part) => part.clone(),
                 Body::Large(adopted) => Part::new(adopted.clone(), None),
                 Body::Small(_) => unreachable!("a small file was measured as it was written"),
             };
             let bytes = self.longest_row_bytes(part)? + part.added_bytes(&self.layout.columns);
-            self.files[at].longest_row_bytes = Some(bytes);
+            files[at].longest_row_bytes = Some(bytes);
         }
     }
 
@@ -399,7 +414,7 @@ impl<'a> Builder<'a> {
         let texts = Vec::from_iter((0..kinds.len()).filter(|column| kinds[*column] == ColumnType::Text));
         let mut longest = 0;
         for (index, group) in self.store.checked(segment, segment.groups())?.iter().enumerate() {
-            self.check_wanted()?;
+            self.crew.check_wanted()?;
             let columns = self
                 .store
                 .checked(segment, segment.read_columns(index, &texts, &Rows::Run(0..group.rows)))?;
@@ -411,12 +426,9 @@ impl<'a> Builder<'a> {
         Ok(*segment.longest_row_bytes.get_or_init(|| longest))
     }
 
-    fn check_wanted(&self) -> Result<()> {
-        (self.is_wanted)().then_some(()).ok_or_else(|| Code::Cancelled.error("the seal is no longer wanted"))
-    }
-
-    fn spans(&self) -> Vec<Span> {
-        self.files.iter().map(|file| file.span.clone()).collect()
+    /// For rows that each thread may hold.
+    fn borrow_room(&self, bytes: u64) {
+        self.loan.raise_to(SealLimits::COPIES * self.crew.threads() * bytes);
     }
 
     /// One for each partition, ascending.
@@ -430,11 +442,6 @@ impl<'a> Builder<'a> {
             bytes: bytes * count / rows,
         };
         Ok(counts.into_iter().map(span).collect())
-    }
-
-    fn take(&mut self, mut positions: Vec<usize>) -> Vec<File> {
-        positions.sort_unstable();
-        positions.into_iter().rev().map(|position| self.files.remove(position)).collect()
     }
 
     fn open(&self, File { described, body, .. }: File, bytes_max: u64) -> Result<Run<'a>> {
@@ -458,13 +465,12 @@ impl<'a> Builder<'a> {
     }
 
     /// Makes one file of `old` ones and of a `new` run, which comes with its number of rows.
-    fn write(&mut self, old: Vec<File>, new: Option<(Run, u64)>) -> Result<()> {
+    fn write(&self, old: Vec<File>, new: Option<(Run, u64)>) -> Result<()> {
         let Layout { shape, schema, order, .. } = self.layout;
         let expected_rows =
             old.iter().map(|file| file.live_rows).chain(new.as_ref().map(|new| new.1)).sum::<u64>();
         let chunk_bytes = self.limits.chunk_bytes;
-        self.loan
-            .raise_to(SealLimits::COPIES * chunk_bytes.min(old.iter().map(|file| file.span.bytes).sum()));
+        self.borrow_room(chunk_bytes.min(old.iter().map(|file| file.span.bytes).sum()));
         let slice_bytes = GROUP_BYTES_MAX.min(chunk_bytes / old.len().max(1) as u64);
         let mut runs: Vec<Run> =
             old.into_iter().map(|file| self.open(file, slice_bytes)).collect::<Result<_>>()?;
@@ -473,7 +479,7 @@ impl<'a> Builder<'a> {
         let mut writer = Writer::new(shape, expected_rows, Output::new(self.store));
         let mut times = Times::NONE;
         merge(runs, schema, order, |batch| {
-            self.check_wanted()?;
+            self.crew.check_wanted()?;
             self.layout.add_times(&mut times, &batch);
             writer.write(batch.columns())
         })?;
@@ -483,7 +489,7 @@ impl<'a> Builder<'a> {
     }
 
     fn add_file(
-        &mut self,
+        &self,
         output: Output,
         mut outline: Outline,
         times: Times,
@@ -496,7 +502,7 @@ impl<'a> Builder<'a> {
         }
         let span = Span { partitions: self.layout.partitions_of(&outline), bytes: outline.arrow_bytes };
         let (live_bytes, live_rows, bitmap_files) = (span.bytes, outline.rows, Vec::new());
-        self.files.push(File {
+        self.files.lock().push(File {
             described,
             bitmap_files,
             span,
@@ -509,9 +515,9 @@ impl<'a> Builder<'a> {
     }
 
     /// Names a new file.
-    fn keep(&mut self, output: Output, outline: &Outline) -> Result<(SealedFile, Body)> {
+    fn keep(&self, output: Output, outline: &Outline) -> Result<(SealedFile, Body)> {
         let (written, hash, length) = output.finish().map_err(disk_error)?;
-        let id = twins(hash).find(|id| self.ids.insert(*id));
+        let id = twins(hash).find(|id| self.ids.lock().insert(*id));
         let id = id.ok_or_else(|| Error::internal("too many files have the same bytes"))?;
         let outline = postcard::to_stdvec(outline).map_err(Error::internal)?.into();
         let described = SealedFile { id, length, outline, deleted: Bytes::new() };
@@ -525,7 +531,7 @@ impl<'a> Builder<'a> {
     }
 
     fn finish(self, generation: u32, rows: u64, markers: Vec<(SegmentId, Option<Bytes>)>) -> Result<Built> {
-        let Builder { key, base, mut files, .. } = self;
+        let (key, base, mut files) = (self.key, self.base, self.files.into_inner());
         if files.iter().map(|file| file.live_rows).sum::<u64>() != rows {
             return Err(Error::internal("a seal would not keep its bucket's rows"));
         }
@@ -555,4 +561,13 @@ impl<'a> Builder<'a> {
         let link = Link { parent: Head::EMPTY, compacted: false, segments, manifest, ..base };
         Ok(Built { key, link, small, large })
     }
+}
+
+fn spans(files: &[File]) -> Vec<Span> {
+    files.iter().map(|file| file.span.clone()).collect()
+}
+
+fn take(files: &mut Vec<File>, mut positions: Vec<usize>) -> Vec<File> {
+    positions.sort_unstable();
+    positions.into_iter().rev().map(|position| files.remove(position)).collect()
 }

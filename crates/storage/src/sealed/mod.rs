@@ -17,6 +17,7 @@
 mod adopt;
 mod bitmaps;
 mod build;
+mod crew;
 mod download;
 mod layout;
 mod merge;
@@ -39,6 +40,7 @@ use crate::stored::Segment;
 use crate::{Contents, Purpose, Store, Vote};
 
 pub use self::build::Built;
+pub use self::crew::Crew;
 pub use self::download::Download;
 pub use self::plan::SealLimits;
 

@@ -1,17 +1,19 @@
 //! What a seal writes: which files, with which rows, and at what cost.
 
 mod bitmaps;
+mod memory;
 
 use std::collections::BTreeSet;
 use std::fs;
 use std::ops::Bound;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use arrow::array::{ArrayRef, AsArray, Date32Array, Int32Array, Int64Array, RecordBatch, StringViewArray};
 use arrow::datatypes::{Date32Type, Int64Type};
-use berth_storage::{Arrival, Intent, SealLimits, Store, Vote, segment};
+use berth_storage::{Arrival, Crew, Intent, SealLimits, Store, Vote, segment};
 use berth_types::*;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use tempfile::TempDir;
@@ -120,11 +122,13 @@ impl Bucket {
     }
 
     fn seal(&mut self) -> Arc<Manifest> {
+        let begun = Seals { next_base: Some(self.vote.head), ..self.vote.seals };
+        self.publish(self.store.build_seal(&self.table, 0, &begun, false, self.limits).unwrap())
+    }
+
+    fn publish(&mut self, built: berth_storage::Built) -> Arc<Manifest> {
         let (base, generation) = (self.vote.head, self.vote.seals.generation + 1);
-        let begun = Seals { next_base: Some(base), ..self.vote.seals };
-        self.store
-            .keep_built(vec![self.store.build_seal(&self.table, 0, &begun, false, self.limits).unwrap()])
-            .unwrap();
+        self.store.keep_built(vec![built]).unwrap();
         let manifest = self.store.sealed(KEY, generation)[0].manifest;
         self.vote = Vote {
             head: base,
@@ -419,20 +423,20 @@ fn a_seal_that_is_no_longer_wanted_stops() {
     let mut bucket = Bucket::new();
     bucket.commit(rows(80_000, 0, |_| Some(0)));
     let (begun, asked) =
-        (Seals { next_base: Some(bucket.vote.head), ..bucket.vote.seals }, std::cell::Cell::new(0));
+        (Seals { next_base: Some(bucket.vote.head), ..bucket.vote.seals }, AtomicU32::new(0));
     let build = |batches| {
-        let is_wanted = || asked.replace(asked.get() + 1) < batches;
-        asked.set(0);
+        let is_wanted = || asked.fetch_add(1, Relaxed) < batches;
+        asked.store(0, Relaxed);
         bucket
             .store
-            .build_seal_while(&bucket.table, 0, &begun, false, LIMITS, &is_wanted)
+            .build_seal_with(&bucket.table, 0, &begun, false, LIMITS, Crew::new(&is_wanted, &|| false))
             .err()
             .map(|error| error.code)
     };
-    assert_eq!(build(usize::MAX), None);
-    let all = asked.get();
+    assert_eq!(build(u32::MAX), None);
+    let all = asked.load(Relaxed);
     for batches in [0, all - 1] {
-        assert_eq!((build(batches), asked.get()), (Some(berth_types::Code::Cancelled), batches + 1));
+        assert_eq!((build(batches), asked.load(Relaxed)), (Some(berth_types::Code::Cancelled), batches + 1));
     }
     bucket.seal();
     bucket.check();
@@ -545,33 +549,17 @@ fn a_large_segment_of_one_partition_becomes_a_file_as_it_is() {
 }
 
 #[test]
-fn files_that_nobody_reads_give_up_their_row_groups() {
+fn a_long_tail_is_sealed_by_as_many_threads_as_can_be_spared() {
     let mut bucket = Bucket::new();
-    bucket.commit(rows(300_000, 0, |row| Some(7 * (row as i32 / 60_000))));
-    bucket.seal();
-    let (unread_bytes, begun) = (bucket.store.usage().cache_bytes, bucket.contents());
+    for seed in 0..20 {
+        bucket.commit(rows(80_000, seed / 2, |row| (row % 50 > 0).then_some(7 * (row as i32 % 61))));
+    }
+    let (begun, asked) =
+        (Seals { next_base: Some(bucket.vote.head), ..bucket.vote.seals }, AtomicU32::new(0));
+    let hire = || asked.fetch_add(1, Relaxed) < 3;
+    let built =
+        bucket.store.build_seal_with(&bucket.table, 0, &begun, false, LIMITS, Crew::new(&|| true, &hire));
+    bucket.publish(built.unwrap());
     bucket.check();
-    assert!(bucket.store.usage().cache_bytes > unread_bytes);
-    bucket.tidy();
-    assert_eq!(bucket.scan(begun, Vec::new()).unwrap().iter().flat_map(rows_in).count(), 300_000);
-    assert_eq!(bucket.store.usage().cache_bytes, unread_bytes);
-    bucket.check();
-}
-
-#[test]
-fn a_start_reads_no_sealed_file_in_a_pack() {
-    let mut bucket = Bucket::new();
-    bucket.commit(rows(1000, 0, |_| Some(0)));
-    let id = bucket.seal().files[0].id;
-    let sealed = bucket.store.export(KEY, id).unwrap();
-    // A later frame tells that the file was synced.
-    bucket.store.sync().unwrap();
-    bucket.commit(rows(1, 1, |_| Some(0)));
-    bucket.rot(&sealed, 20);
-    bucket.restart(0);
-    assert_eq!(bucket.store.set_aside_bytes(), 0);
-    assert_eq!(bucket.scan(bucket.contents(), Vec::new()).unwrap_err().code, Code::Unavailable);
-    let commit = CommitId { writer: WriterId(1), sequence: 0 };
-    bucket.store.adopt(vec![Arrival { key: KEY, id, commit, bytes: sealed }], Vec::new()).unwrap();
-    bucket.check();
+    assert_eq!(asked.into_inner(), 4);
 }
