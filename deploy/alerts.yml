@@ -73,6 +73,18 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.instance }} fails or hangs. Its /healthz says how."
+      - alert: BerthDiskFillsUp
+        expr: (berth_disk_free_bytes - berth_disk_reserve_bytes) / (berth_disk_free_bytes + berth_disk_bytes) < 0.15
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left for new rows. Add workers, or drop data."
+      - alert: BerthDiskFull
+        expr: (berth_disk_free_bytes - berth_disk_reserve_bytes) / (berth_disk_free_bytes + berth_disk_bytes) < 0.02
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is about to refuse new rows, or does already."
       - alert: BerthUnreadableDataKept
         expr: berth_set_aside_bytes > 0
         for: 30m

@@ -1,6 +1,7 @@
 //! What this machine has, and this process's place on it.
 
 use std::fs;
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{self, Resource, Rlimit, Signal};
@@ -34,15 +35,28 @@ pub fn memory_bytes() -> Result<usize> {
     let total_kib: usize = (report.lines())
         .find_map(|line| line.strip_prefix("MemTotal:")?.trim().strip_suffix(" kB")?.parse().ok())
         .context("/proc/meminfo has no MemTotal")?;
-    Ok(control_group_limit_bytes().unwrap_or(usize::MAX).min(total_kib << 10))
+    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    Ok(control_group_limit_bytes(&groups, Path::new("/sys/fs/cgroup"))
+        .unwrap_or(usize::MAX)
+        .min(total_kib << 10))
 }
 
-fn control_group_limit_bytes() -> Option<usize> {
-    let groups = fs::read_to_string("/proc/self/cgroup").ok()?;
-    let group = std::path::Path::new(groups.lines().find_map(|line| line.strip_prefix("0::/"))?);
-    let limit =
-        |group| fs::read_to_string(std::path::Path::new("/sys/fs/cgroup").join(group).join("memory.max"));
-    group.ancestors().filter_map(|group| limit(group).ok()?.trim().parse().ok()).min()
+/// The least of the limits of these groups and of those above them. Beyond `memory.high` a process is all but stopped.
+fn control_group_limit_bytes(groups: &str, root: &Path) -> Option<usize> {
+    let limit = |line: &str| {
+        let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
+        let (mount, files) = match controllers {
+            "" => (root.to_owned(), &["memory.max", "memory.high"][..]),
+            _ if controllers.split(',').any(|it| it == "memory") => {
+                (root.join("memory"), &["memory.limit_in_bytes"][..])
+            }
+            _ => return None,
+        };
+        let folders = Path::new(group).ancestors().map(|group| mount.join(group));
+        let files = folders.flat_map(|folder| files.iter().map(move |file| folder.join(file)));
+        files.filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok()).min()
+    };
+    groups.lines().filter_map(limit).min()
 }
 
 /// A coordinator holds a few connections to every worker, which is past the usual soft limit of 1,024.
@@ -57,4 +71,30 @@ pub fn exit_with(parent: i32) -> Result<()> {
     process::set_parent_process_death_signal(Some(Signal::KILL))?;
     ensure!(process::Pid::as_raw(process::getppid()) == parent, "process {parent} has already ended");
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_least_limit_counts_in_either_version_of_control_groups() {
+        let root = tempfile::tempdir().unwrap();
+        let files = [
+            ("a/memory.max", "900"),
+            ("a/b/memory.max", "max"),
+            ("a/b/memory.high", "700\n"),
+            ("memory/memory.limit_in_bytes", "500"),
+            ("memory/a/memory.limit_in_bytes", "300"),
+        ];
+        for (file, limit) in files.map(|(file, limit)| (root.path().join(file), limit)) {
+            fs::create_dir_all(file.parent().unwrap()).unwrap();
+            fs::write(file, limit).unwrap();
+        }
+        // A container sees its own group at the root.
+        let groups =
+            ["0::/a/b", "0::/a/c", "0::/", "5:cpu:/b\n4:memory:/a\n0::/", "4:memory:/docker/1f", "5:cpu:/a"];
+        let limits = groups.map(|groups| control_group_limit_bytes(groups, root.path()));
+        assert_eq!(limits, [Some(700), Some(900), None, Some(300), Some(500), None]);
+    }
 }

@@ -24,6 +24,7 @@ mod desired_state;
 mod disk;
 mod download;
 mod folder;
+mod footprint;
 mod gaps;
 mod heartbeat;
 mod identity;
@@ -190,6 +191,7 @@ impl Replicas {
             self.keep_indexing(),
             self.keep_scrubbing(),
             self.keep_probing(),
+            self.keep_measuring(),
             self.keep_listing_rollups(),
         );
     }

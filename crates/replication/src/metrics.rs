@@ -21,6 +21,7 @@ pub(crate) struct Counters {
     pub pulled_links: AtomicU64,
     pub pulled_bytes: AtomicU64,
     pub refused_reads: AtomicU64,
+    pub bytes_beside_store: AtomicU64,
     pub indexing: Mutex<IndexProgress>,
 }
 
@@ -61,7 +62,17 @@ impl Collector for Metrics {
             ("berth_links", "Commits not yet compacted, and one for each replica", usage.links),
             ("berth_segments", "Segments held, staged ones too", usage.segments),
             ("berth_sealed_files", "Sealed files that are not in a pack", usage.files),
-            ("berth_disk_bytes", "Size of the packs and sealed files, garbage too", usage.disk_bytes),
+            (
+                "berth_disk_bytes",
+                "Size of the data folder: packs, sealed files, indexes, summaries and spills",
+                usage.disk_bytes + counters.bytes_beside_store.load(Relaxed),
+            ),
+            ("berth_disk_free_bytes", "What is free on the data folder's disk", replicas.store.free_bytes()),
+            (
+                "berth_disk_reserve_bytes",
+                "New rows are refused while no more than this is free",
+                replicas.store.reserve_bytes(),
+            ),
             ("berth_pack_bytes", "Size of the packs alone: tails, small files and garbage", usage.pack_bytes),
             (
                 "berth_set_aside_bytes",
@@ -70,6 +81,11 @@ impl Collector for Metrics {
             ),
             ("berth_disk_failed", "1 while the disk fails or hangs", replicas.check_disk().is_err().into()),
             ("berth_cache_bytes", "Size of the decoded columns and their directories", usage.cache_bytes),
+            (
+                "berth_bitmap_cache_bytes",
+                "The part of the cache that delete bitmaps have",
+                usage.bitmap_cache_bytes,
+            ),
             ("berth_indexed_rows", "Rows that indexes cover, once for each index", indexing.indexed_rows),
             ("berth_index_pending_rows", "Rows that indexes are yet to cover", indexing.pending_rows),
             ("berth_key_cache_bytes", "Size of what lookups of keys have cached", usage.key_cache_bytes),

@@ -24,4 +24,6 @@ pub(crate) struct SealRoom {
     pub bytes: AtomicU64,
     /// [`Log::written_bytes`](crate::log::Log::written_bytes) at that time.
     pub written_bytes: AtomicU64,
+    /// Of the disk, at that time.
+    pub free_bytes: AtomicU64,
 }

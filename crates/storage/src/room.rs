@@ -26,6 +26,11 @@ impl Store {
         self.reserve_against(Purpose::Growth, 0, self.seal_room.bytes.load(Relaxed))
     }
 
+    /// As of the last [`Store::reclaim`] too. Never waits for the disk.
+    pub fn free_bytes(&self) -> u64 {
+        self.seal_room.free_bytes.load(Relaxed)
+    }
+
     /// Whether rows are refused, or will be within a pack.
     pub fn is_nearly_full(&self) -> bool {
         self.check_room(Purpose::Growth, self.log.full_pack_bytes()).is_err()
@@ -57,7 +62,7 @@ impl Store {
             free >= file_bytes + frame_bytes + self.reserve_against(purpose, frame_bytes, seal_bytes)
         };
         // Measuring visits every segment. Far from the limit, it is enough that seals need no more than was added.
-        let (SealRoom { bytes, written_bytes }, written) =
+        let (SealRoom { bytes, written_bytes, .. }, written) =
             (&self.seal_room, self.log.written_bytes.load(Relaxed));
         let at_most = written.saturating_sub(written_bytes.load(Relaxed)) + bytes.load(Relaxed) + frame_bytes;
         let growth = if purpose == Purpose::Growth { segments } else { &[] };
@@ -119,7 +124,9 @@ impl Store {
             let files = segments.filter(|it| matches!(*it.place.lock(), Place::File(_)));
             *current = *packed + files.map(|it| it.length()).sum::<u64>();
         }
-        let disk_bytes = self.log.free_bytes().saturating_add(self.log.bytes() + self.log.files.usage().1);
+        let free_bytes = self.log.free_bytes();
+        self.seal_room.free_bytes.store(free_bytes.min(i64::MAX as u64), Relaxed);
+        let disk_bytes = free_bytes.saturating_add(self.log.bytes() + self.log.files.usage().1);
         let room = |sizes: &FxHashMap<_, [u64; 3]>| {
             let [tails, all] = [0, 1].map(|which| two_largest(sizes.values().map(|size| size[which])));
             let largest = sizes.values().map(|size| size[2]).max().unwrap_or(0);
