@@ -20,7 +20,7 @@ from setups import settle
 
 DAY_ROWS, NOISE_COLUMNS, BUCKETS = 100_000, 16, 41
 QUERY = "SELECT sum(n) FROM (SELECT customer, count(*) n FROM facts WHERE id >= {} AND id < {} GROUP BY 1) s"
-MOVING = "SELECT 1 FROM system.replicas WHERE state = 'learner' LIMIT 1"
+REPLICAS = "SELECT count(*) FROM system.replicas GROUP BY worker ORDER BY 1"
 QUERY_ROWS = 5 * DAY_ROWS
 
 
@@ -66,8 +66,9 @@ def main() -> None:
             rows.append({"beside": name, "s": time.monotonic() - began, "p50 ms": p50, "p95 ms": p95, "p99 ms": p99})
 
         def grow() -> None:
-            new = programs.up(cluster.dir, "--workers", workers + 1).workers[-1]
-            while new.metric("berth_replicas") < 3 * BUCKETS // (workers + 1) - 1 or cluster.sql(MOVING):
+            programs.up(cluster.dir, "--workers", workers + 1)
+            # It gets half of what its zone has.
+            while len(counts := cluster.sql(REPLICAS) or []) == workers or counts[0][0] < BUCKETS // 2:
                 time.sleep(0.5)
 
         beside("nothing", lambda: time.sleep(10))
