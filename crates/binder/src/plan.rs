@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{Schema, SchemaRef};
-use berth_sql::change::Change;
+use berth_sql::change::{Batching, Change};
 use berth_sql::optimise::Optimiser;
 use berth_sql::planning_error;
 use berth_types::{Binding, Result, Table, encoded_schema};
@@ -46,6 +46,8 @@ pub struct Description {
     pub schema: SchemaRef,
     /// The keys of the tables and views that it names itself.
     pub named: Vec<String>,
+    /// See [`Change::batching`].
+    pub batching: Option<Batching>,
 }
 
 /// Who reads a plan's rows.
@@ -65,7 +67,8 @@ pub fn plan(
     plan_bound(bind_for(statement, parameters, environment)?, parameters, environment, reader)
 }
 
-/// Unless the client has declared the types of its `parameters`, their values tell them.
+/// Unless the client has declared the types of its `parameters`, their values tell them. Lists for
+/// parameters that are declared as no arrays make it a [batch](Environment::is_batch).
 pub fn bind_for(
     statement: &ast::Statement,
     parameters: &[ScalarValue],
@@ -75,6 +78,10 @@ pub fn bind_for(
     if environment.parameters.is_empty() {
         environment.parameters = parameters.iter().map(declared).collect();
     }
+    let is_list_for = |(value, of): (&ScalarValue, &Option<Type>)| {
+        matches!(value, ScalarValue::List(_)) && of.is_some_and(|of| !of.form().is_list())
+    };
+    environment.is_batch = parameters.iter().zip(&environment.parameters).any(is_list_for);
     bind::statement(statement, &environment)
 }
 
@@ -116,7 +123,7 @@ pub fn plan_bound(
 /// Without planning how to run it.
 pub fn describe(statement: &ast::Statement, environment: &Environment) -> Result<Description> {
     let Statement { query, change, parameters, uses, .. } = bind::statement(statement, environment)?;
-    let first_shown = change.map_or(0, |change| change.first_returned());
+    let first_shown = change.as_ref().map_or(0, |change| change.first_returned());
     let mut forms = Vec::from_iter(query.columns.iter().map(|column| column.of.form()));
     // Only lowering settles these. A NULL cannot stand for every parameter, as for the unit of `extract`.
     let is_open = |of: Type| of.base == Base::Record || of.base == Base::Numeric && of.modifier.is_none();
@@ -134,7 +141,7 @@ pub fn describe(statement: &ast::Statement, environment: &Environment) -> Result
     let outputs = query.columns.iter().zip(Output::all(&query)).zip(forms);
     let fields = outputs.map(|((column, output), form)| output.field(&column.name, form));
     let schema = Arc::new(Schema::new(Vec::from_iter(fields.skip(first_shown))));
-    Ok(Description { parameters, schema, named: uses.named() })
+    Ok(Description { parameters, schema, named: uses.named(), batching: change.and_then(|it| it.batching) })
 }
 
 /// The type that a parameter's value shows. Text is read as whatever it stands beside.

@@ -235,6 +235,7 @@ impl Coordinator {
             parameters: Vec::new(),
             schema: planned.schema.clone(),
             named: planned.named.clone(),
+            batching: None,
         })
     }
 

@@ -32,6 +32,16 @@ pub struct Change {
     pub only_locks: bool,
     /// The times of the partitions that an INSERT OVERWRITE drops first, and that all its rows must be in.
     pub overwritten: Vec<Range<i64>>,
+    /// If many runs of it can be one query. That returns, for each row that it affects, the place of its run.
+    pub batching: Option<Batching>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batching {
+    /// Two runs write different rows if one of these parameters differs, by more than trailing spaces.
+    pub key: Vec<usize>,
+    /// Whether one query may have several runs that write the same row.
+    pub takes_repeats: bool,
 }
 
 /// The privileges that a statement needs on its table, whether or not any row comes to use them.
@@ -51,12 +61,16 @@ pub enum Action {
     Replace,
     /// Another row of the result affects the same row of the table.
     Repeated,
+    /// A later run of its batch replaces it, so its values are only checked.
+    Overwritten,
 }
 
 /// One batch of a change's result, taken apart.
 pub struct Parts {
     pub old_keys: Vec<ArrayRef>,
     pub new_rows: Vec<ArrayRef>,
+    /// Of a result with no deletes, if any row is.
+    pub are_overwritten: Option<BooleanArray>,
 }
 
 impl Change {
@@ -95,13 +109,16 @@ impl Change {
         }
         let project =
             |columns: Range<usize>| result.project(&Vec::from_iter(columns)).map_err(Error::internal);
-        let unless = |action: Action, columns| {
-            let wanted = BooleanArray::from_unary(actions, |each| each != action as i16);
+        let unless = |left_out: &[Action], columns| {
+            let wanted =
+                BooleanArray::from_unary(actions, |each| left_out.iter().all(|it| each != *it as i16));
             Ok(filter_record_batch(&project(columns)?, &wanted).map_err(Error::internal)?.columns().to_vec())
         };
         Ok(Parts {
-            old_keys: unless(Action::Add, self.old_key())?,
-            new_rows: unless(Action::Delete, self.new_row())?,
+            old_keys: unless(&[Action::Add, Action::Overwritten], self.old_key())?,
+            new_rows: unless(&[Action::Delete], self.new_row())?,
+            are_overwritten: Some(BooleanArray::from_unary(actions, |it| it == Action::Overwritten as i16))
+                .filter(|all| all.true_count() > 0),
         })
     }
 }

@@ -49,6 +49,8 @@ pub struct Environment<'a> {
     pub times: Times,
     /// The types that the client has declared.
     pub parameters: Vec<Option<Type>>,
+    /// Whether each parameter's value is a list, with an item for each [run](Change::batching) of a change.
+    pub is_batch: bool,
     /// Whether the statement is made of defaults, which an earlier build may have stored.
     pub has_stored_text: bool,
     /// Only for a whole query on tables. They change no meaning.
@@ -102,6 +104,7 @@ impl<'a> Environment<'a> {
             zone: Zone::default(),
             times: Times::now(),
             parameters: Vec::new(),
+            is_batch: false,
             has_stored_text: false,
             shapes: None,
         }

@@ -188,7 +188,7 @@ fn values(parameters: &[Parameter], charge: &mut Charge) -> Result<Parameters> {
         let pg = Type::from_oid(*oid).ok_or_else(|| malformed("a parameter's type is unknown"))?;
         charged_parameter(&pg, text.as_ref().map(String::as_bytes), Form::Text, &Zone::default(), charge)
     };
-    Ok(Parameters { values: parameters.iter().map(value).collect::<Result<_>>()?, declared: Vec::new() })
+    Ok(Parameters::new(parameters.iter().map(value).collect::<Result<_>>()?, Vec::new()))
 }
 
 fn row_as_text(batch: &RecordBatch, row: usize, charge: &mut Charge) -> Result<Vec<Parameter>> {

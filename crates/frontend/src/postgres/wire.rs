@@ -6,7 +6,9 @@ use berth_coordinator::Charge;
 use berth_types::{Code, Error, Result};
 use bytes::{Buf, BytesMut};
 use pgwire::messages::copy::{CopyData, MESSAGE_TYPE_BYTE_COPY_DATA};
-use pgwire::messages::extendedquery::{MESSAGE_TYPE_BYTE_PARSE, MESSAGE_TYPE_BYTE_SYNC};
+use pgwire::messages::extendedquery::{
+    MESSAGE_TYPE_BYTE_BIND, MESSAGE_TYPE_BYTE_PARSE, MESSAGE_TYPE_BYTE_SYNC,
+};
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use pgwire::messages::simplequery::MESSAGE_TYPE_BYTE_QUERY;
 use pgwire::messages::startup::ParameterStatus;
@@ -46,6 +48,8 @@ pub struct Wire {
     /// Whole messages only. The first `sent` bytes have gone.
     pub output: Vec<u8>,
     sent: usize,
+    /// Replies that must wait for those of earlier messages.
+    held_back: Option<Vec<u8>>,
     /// Set while the input is too full to read more.
     next_probe: Option<Instant>,
     /// After the login: for the largest message, in or out, since the buffers were last shrunk.
@@ -83,6 +87,7 @@ impl Wire {
             copy_bytes_left: 0,
             output: Vec::new(),
             sent: 0,
+            held_back: None,
             next_probe: None,
             charge: None,
             overdraft: None,
@@ -124,6 +129,24 @@ impl Wire {
             self.read().await?;
         }
         Ok(self.input[0] == MESSAGE_TYPE_BYTE_SYNC)
+    }
+
+    /// Whether another statement of the extended protocol has begun to arrive.
+    pub fn has_next_statement(&self) -> bool {
+        matches!(self.input.first(), Some(&(MESSAGE_TYPE_BYTE_BIND | MESSAGE_TYPE_BYTE_PARSE)))
+    }
+
+    /// Keeps what [`Wire::send`] is given from now on. Returns the bytes that it has kept so far.
+    pub fn hold_back(&mut self) -> usize {
+        self.held_back.get_or_insert_default().len()
+    }
+
+    pub fn holds_back_much(&self) -> bool {
+        self.held_back.as_ref().is_some_and(|replies| replies.len() >= OVERDRAFT_BYTES_MAX)
+    }
+
+    pub fn take_held_back(&mut self) -> Vec<u8> {
+        self.held_back.take().unwrap_or_default()
     }
 
     /// Runs `work`, and drops it at once if the client leaves.
@@ -216,7 +239,7 @@ impl Wire {
     pub fn send(&mut self, message: impl Message) {
         let mut bytes = BytesMut::with_capacity(1 + message.message_length());
         match message.encode(&mut bytes) {
-            Ok(()) => self.output.extend_from_slice(&bytes),
+            Ok(()) => self.held_back.as_mut().unwrap_or(&mut self.output).extend_from_slice(&bytes),
             Err(_) => self.broken = true,
         }
     }

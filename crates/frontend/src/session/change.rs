@@ -8,8 +8,8 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch};
 use berth_coordinator::{Answer, Charge, Site, Writing, lost_the_rest};
 use berth_sql::storing::{Form, Target, stored_column};
-use berth_types::{Changes, Column, Error, Result, Table, batch_bytes};
-use berth_writer::{Delegation, Effects, Receipt, Relayed, View};
+use berth_types::{Changes, Code, Column, Error, Result, Table, batch_bytes};
+use berth_writer::{Delegation, Effects, Receipt, Relayed, StatementStart, View};
 use datafusion::scalar::ScalarValue;
 use tokio_util::sync::CancellationToken;
 
@@ -50,9 +50,9 @@ impl Session {
         parameters: &Parameters,
         cancel: &CancellationToken,
     ) -> Result<Outcome> {
-        let start = self.transaction.writes.as_mut().map(berth_writer::Transaction::begin_statement);
+        let start = self.begin_statement();
         let temporary = self.settings.query.search_path().temporary.clone();
-        let (notices, mut losses, mut site) = (self.notices.len(), 0, self.site_for(statement));
+        let (notices, mut losses, mut site) = (self.notices.len(), 0, self.site_for(statement, parameters));
         loop {
             let outcome = match statement {
                 Statement::Change(change) => self.change(change, site.clone(), parameters, cancel).await,
@@ -67,10 +67,7 @@ impl Session {
                 Some(outcome) => return outcome,
                 None => site = Site::Workers,
             }
-            match start {
-                Some(start) => self.writes().undo_statement(start).await?,
-                None => self.transaction.writes = None,
-            }
+            self.undo_statement(start).await?;
             // The temporary schema is undone too, if the statement made it.
             if self.settings.query.search_path().temporary != temporary {
                 self.search_first(temporary.clone());
@@ -79,9 +76,22 @@ impl Session {
         }
     }
 
-    fn site_for(&self, statement: &Statement) -> Site {
+    pub(super) fn begin_statement(&mut self) -> Option<StatementStart> {
+        self.transaction.writes.as_mut().map(berth_writer::Transaction::begin_statement)
+    }
+
+    pub(super) async fn undo_statement(&mut self, start: Option<StatementStart>) -> Result<()> {
+        match start {
+            Some(start) => self.writes().undo_statement(start).await?,
+            None => self.transaction.writes = None,
+        }
+        Ok(())
+    }
+
+    fn site_for(&self, statement: &Statement, parameters: &Parameters) -> Site {
         // Clients match what is returned to what they sent by its order, which an exchange does not keep.
-        let returns = matches!(statement, Statement::Change(Change { returns: true, .. }));
+        let returns = matches!(statement, Statement::Change(Change { returns: true, .. }))
+            || parameters.batching.is_some();
         let snapshot = self.frontend.coordinator.catalog().cached();
         let is_too_new = snapshot.check_feature_version(Delegation::SINCE_FEATURE_VERSION).is_err();
         match returns || is_too_new || self.transaction.writes.as_ref().is_some_and(|it| it.is_repeat()) {
@@ -108,13 +118,16 @@ impl Session {
         if !statement.returns && self.writes().skips_change_of(change.table.id) {
             return Ok(Some(self.changed(statement.tag, &change.table, 0)));
         }
-        let (schema, table) =
-            (statement.returns.then(|| change.returned(&answer.schema)), change.table.clone());
+        if parameters.batching.is_some() && parameters.batching != change.batching {
+            return Err(Code::Conflict.error(format!("\"{}\" was changed under a batch", change.table.name)));
+        }
+        let returns = statement.returns || parameters.batching.is_some();
+        let (schema, table) = (returns.then(|| change.returned(&answer.schema)), change.table.clone());
         if !change.overwritten.is_empty() {
             let view = answer.view.as_ref().ok_or_else(|| Error::internal("an overwrite has no view"))?;
             self.drop_partitions(&table, &change.overwritten, view).await?;
         }
-        let written = self.write_answer(answer, &table, Form::Change(change.clone()), statement.returns);
+        let written = self.write_answer(answer, &table, Form::Change(change.clone()), returns);
         let Some(Written { count, first_key, returned, charge }) = written.await? else { return Ok(None) };
         self.contended_row = first_key.filter(|_| count <= CONTENDED_ROWS_MAX);
         // Outside a block the commit follows at once, and finds a duplicate as well.

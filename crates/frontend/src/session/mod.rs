@@ -8,6 +8,7 @@ mod access;
 mod alter;
 mod autocommit;
 mod backups;
+mod batch;
 mod change;
 mod copy_in;
 mod cursors;
@@ -49,6 +50,7 @@ use crate::sql::{Change, Control, Query, Reads, Statement};
 use crate::users::{Login, Role};
 use crate::{Frontend, audit};
 
+pub use batch::Batch;
 pub use copy_in::CopyIn;
 pub use prepared::{PARAMETERS_MAX, Parameters, Prepared, charged_parameter};
 pub use tables::columns_for;

@@ -6,6 +6,7 @@ use arrow::datatypes::SchemaRef;
 use berth_binder::parse::skim::{self, Lexeme};
 use berth_binder::types;
 use berth_coordinator::Charge;
+use berth_sql::change::Batching;
 use berth_sql::literals::Zone;
 use berth_sql::values::{Form, arrow_type, parameter, reading_bytes};
 use berth_types::{Code, Error, Result};
@@ -39,6 +40,14 @@ pub struct Parameters {
     pub values: Vec<ScalarValue>,
     /// See [`berth_planner::Options::parameters`].
     pub declared: Vec<Option<types::Type>>,
+    /// If they are lists, for the runs of a [batch](super::Batch): what it has relied on.
+    pub(super) batching: Option<Batching>,
+}
+
+impl Parameters {
+    pub fn new(values: Vec<ScalarValue>, declared: Vec<Option<types::Type>>) -> Parameters {
+        Parameters { values, declared, batching: None }
+    }
 }
 
 impl Prepared {
@@ -106,7 +115,7 @@ impl Prepared {
 
     /// `values` have its [parameters' types](Prepared::parameter_types).
     pub fn with_values(&self, values: Vec<ScalarValue>) -> Parameters {
-        Parameters { values, declared: self.declared.clone() }
+        Parameters::new(values, self.declared.clone())
     }
 }
 

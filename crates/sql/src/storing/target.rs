@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, new_null_array};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, new_null_array};
 use arrow::compute::cast;
+use arrow::compute::filter_record_batch;
 use arrow::datatypes::{DataType, Int64Type};
 use berth_types::{Changes, Code, Column, Error, Result, Table, times_meet};
 use serde::{Deserialize, Serialize};
@@ -46,11 +47,11 @@ impl Target {
     /// Refuses values that do not fit. What `reserve` returns is held while so many bytes are.
     pub fn changes<T>(&self, rows: &RecordBatch, reserve: impl Fn(usize) -> Result<T>) -> Result<Changes> {
         let table = self.table();
-        let (old_keys, new_rows) = match &self.form {
-            Form::Change(change) => {
-                change.split(rows).map(|Parts { old_keys, new_rows }| (old_keys, new_rows))?
+        let Parts { old_keys, new_rows, are_overwritten } = match &self.form {
+            Form::Change(change) => change.split(rows)?,
+            Form::Rows(_) => {
+                Parts { old_keys: Vec::new(), new_rows: rows.columns().to_vec(), are_overwritten: None }
             }
-            Form::Rows(_) => (Vec::new(), rows.columns().to_vec()),
             Form::Stored(_) => {
                 let mut visible = rows.columns().iter().cloned();
                 let all = table.columns.iter().map(|column| match column.is_visible() {
@@ -69,12 +70,24 @@ impl Target {
             }
         });
         let new_rows = new_rows.iter().zip(&table.columns).map(|(values, column)| stored(column, values));
-        let new_rows = batch_of(new_rows)?;
+        let mut new_rows = batch_of(new_rows)?;
+        if let (Some(rows), Some(are_overwritten)) = (&mut new_rows, are_overwritten) {
+            *rows = lasting(table, rows, &are_overwritten)?;
+        }
         if let (Form::Change(change), Some(rows)) = (&self.form, &new_rows) {
             check_partitions(change, rows)?;
         }
         Ok(Changes::new(batch_of(old_keys)?, new_rows))
     }
+}
+
+/// A row with a NULL that its column refuses stays too, for the writer to report.
+fn lasting(table: &Table, rows: &RecordBatch, are_overwritten: &BooleanArray) -> Result<RecordBatch> {
+    let required = rows.columns().iter().zip(&table.columns).filter(|(_, column)| !column.nullable);
+    let present = required.filter_map(|(values, _)| values.nulls());
+    let dropped =
+        present.fold(are_overwritten.values().clone(), |dropped, present| &dropped & present.inner());
+    filter_record_batch(rows, &(!&dropped).into()).map_err(Error::internal)
 }
 
 fn check_partitions(Change { table, overwritten, .. }: &Change, rows: &RecordBatch) -> Result<()> {

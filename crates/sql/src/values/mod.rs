@@ -10,7 +10,7 @@ mod types;
 use berth_types::{Code, Result};
 
 pub use encode::Encoder;
-pub use parameter::{from_binary, parameter, reading_bytes};
+pub use parameter::{from_binary, list, parameter, reading_bytes};
 pub use stored::{check_unrounded, fitted, stored_text};
 pub use type_names::type_name;
 pub use types::{

@@ -170,10 +170,24 @@ fn array(item: &Type, bytes: &[u8], form: Form, zone: &Zone) -> Result<ScalarVal
         let kind = parameter(item, None, form, zone)?.data_type();
         return Ok(ScalarValue::List(ScalarValue::new_list_nullable(&values, &kind)));
     }
+    list_of_numerics(&values)
+}
+
+/// Of values of one type, and at least one.
+pub fn list(values: Vec<ScalarValue>) -> Result<ScalarValue> {
+    let kind = values[0].data_type();
+    match values.iter().all(|value| value.data_type() == kind) {
+        true => Ok(ScalarValue::List(ScalarValue::new_list_nullable(&values, &kind))),
+        false => list_of_numerics(&values),
+    }
+}
+
+fn list_of_numerics(values: &[ScalarValue]) -> Result<ScalarValue> {
     let forms = Vec::from_iter(values.iter().filter(|value| !value.is_null()).map(ScalarValue::data_type));
     let kind = forms::common(&forms);
     let values = values.iter().map(|value| forms::constant_in(value, &kind)).collect::<Option<Vec<_>>>();
-    Ok(ScalarValue::List(ScalarValue::new_list_nullable(&values.expect("the form holds them all"), &kind)))
+    let values = values.ok_or_else(|| Code::DatatypeMismatch.error("the items of a list differ in type"))?;
+    Ok(ScalarValue::List(ScalarValue::new_list_nullable(&values, &kind)))
 }
 
 fn binary_items(mut bytes: &[u8]) -> Option<Vec<Option<Vec<u8>>>> {

@@ -122,6 +122,12 @@ impl Rewriter<'_, '_> {
                 Some(list) => self.listed(names, list, is_ordered)?,
                 None => self.selected(names, source)?,
             };
+            if let (Some(_), Body::Values(listed)) = (values_list(source), &query.body)
+                && let [cells] = &listed[..]
+                && let Some(proposed) = self.proposed_by_runs(&filled, cells)?
+            {
+                return Ok(proposed);
+            }
             let columns = self.binder.copies(&query.columns);
             for (&position, column) in filled.iter().zip(&columns) {
                 given.push((position, self.stored(position, column.value().into())?));
@@ -136,6 +142,16 @@ impl Rewriter<'_, '_> {
         }
         let row = self.with_defaults(given.into_iter())?;
         Ok(Proposed { row: self.add_row(&mut rows, row), rows, place })
+    }
+
+    /// An INSERT of one row may be batched. None unless it is.
+    fn proposed_by_runs(&mut self, filled: &[usize], cells: &[Expr]) -> Result<Option<Proposed>> {
+        let (given, key) = (filled.iter().copied().zip(cells), self.table.primary_key.clone());
+        let of_key = given.clone().filter(|(at, _)| key.is_empty() || key.contains(at));
+        self.allow_batches(of_key.map(|(_, cell)| cell), true);
+        let Some(mut rows) = self.runs() else { return Ok(None) };
+        let row = self.with_defaults(given.map(|(at, cell)| (at, cell.clone())))?;
+        Ok(Some(Proposed { row: self.add_row(&mut rows, row), place: rows.run, rows }))
     }
 
     /// An INSERT's own VALUES list, each of whose cells has its column's type, and the columns that it fills.
@@ -214,7 +230,11 @@ impl Rewriter<'_, '_> {
 
     fn overwrite(&mut self, Proposed { mut rows, row, .. }: Proposed) -> Result<Affected> {
         rows.nest(self.binder);
-        let action = self.once_for_each(rows.values(&self.key_of(&row)), Action::Add)?;
+        let key = rows.values(&self.key_of(&row));
+        let action = match rows.run {
+            Some(run) => self.for_last_run(key, rows.value(run), Action::Add)?,
+            None => self.once_for_each(key, Action::Add)?,
+        };
         Ok(Affected { rows, kind: Kind::Upsert, action, old_key: Vec::new(), new_row: row })
     }
 
@@ -264,6 +284,8 @@ impl Rewriter<'_, '_> {
             rows.nest(self.binder);
         }
         let updated = self.updated(target.values(&rows), assignments, &mut rows)?;
+        self.batching.take_if(|_| self.sets_key || has_row_subquery(assignments));
+        self.batching.iter_mut().for_each(|batching| batching.takes_repeats = false);
         let either =
             |(updated, &proposed)| case(vec![(rows.value(is_matched), updated)], rows.value(proposed));
         let new_row = updated.into_iter().zip(&row).map(either).collect();

@@ -52,7 +52,7 @@ pub(super) fn rewrite(binder: &mut Binder, merge: &Merge) -> Result<(Query, Chan
             Action::Add => rewriter.needs.insert = true,
             Action::Replace => rewriter.needs.update = true,
             Action::Delete => rewriter.needs.delete = true,
-            Action::Repeated => unreachable!("no clause asks for it"),
+            Action::Repeated | Action::Overwritten => unreachable!("no clause asks for it"),
         }
         arms.push(Arm {
             is_chosen: rewriter.compare(rows.value(chosen), "=", whole(number))?,

@@ -14,6 +14,7 @@
 //! Invariant: no two rows of the result delete the same row of the table, unless one is [`Action::Repeated`].
 
 mod assign;
+mod batch;
 mod insert;
 mod lock;
 mod merge;
@@ -23,7 +24,7 @@ mod update;
 
 use std::sync::Arc;
 
-use berth_sql::change::{Action, Change, Kind, Needs};
+use berth_sql::change::{Action, Batching, Change, Kind, Needs};
 use berth_types::{Code, Error, Layout, Result, Table, TableState};
 use datafusion::sql::sqlparser::ast::{self, SetExpr};
 
@@ -43,6 +44,7 @@ struct Rewriter<'a, 'b> {
     needs: Needs,
     /// What the result is sorted by.
     order: Option<Slot>,
+    batching: Option<Batching>,
 }
 
 /// The table that a statement changes, as one of the relations that it reads.
@@ -90,7 +92,7 @@ impl Binder<'_> {
             other => (None, other),
         };
         let with = with.map(|with| self.with(with)).transpose()?.unwrap_or_default();
-        let (query, change) = self.in_level(|binder| match statement {
+        let (query, mut change) = self.in_level(|binder| match statement {
             ast::Statement::Insert(insert) if insert.overwrite => overwrite::rewrite(binder, insert),
             ast::Statement::Insert(insert) => insert::rewrite(binder, insert),
             ast::Statement::Update(update) => update::rewrite_update(binder, update),
@@ -98,7 +100,9 @@ impl Binder<'_> {
             ast::Statement::Merge(merge) => merge::rewrite(binder, merge),
             other => Err(unsupported(other.to_string().split_whitespace().next().unwrap_or_default())),
         })?;
-        Ok(Some((Query { with, ..query }, change)))
+        let query = Query { with, ..query };
+        change.batching.take_if(|_| !Rewriter::fits_batches(self, &query));
+        Ok(Some((query, change)))
     }
 }
 
@@ -107,7 +111,15 @@ impl<'a, 'b> Rewriter<'a, 'b> {
         let state = binder.find_table(name)?;
         state.table.check_writable()?;
         let table = state.table.clone();
-        Ok(Rewriter { binder, state, table, sets_key: false, needs: Needs::default(), order: None })
+        Ok(Rewriter {
+            binder,
+            state,
+            table,
+            sets_key: false,
+            needs: Needs::default(),
+            order: None,
+            batching: None,
+        })
     }
 
     /// Also gives the table's alias.
@@ -211,10 +223,10 @@ impl<'a, 'b> Rewriter<'a, 'b> {
                 rows.scope.columns[index].1 = value;
             }
         }
-        let slots = [&[action][..], &old_key, &new_row].concat();
+        let slots = [&[action][..], &old_key, &new_row, rows.run.as_slice()].concat();
         let mut outputs = Vec::from_iter(slots.into_iter().map(|slot| rows.output(slot)));
         if let Some(items) = returning {
-            self.needs.select = true;
+            (self.needs.select, self.batching) = (true, None);
             let bind = |binder: &mut Binder| binder.at(Place::plain("RETURNING"), |it| it.outputs(items));
             for (name, value) in self.binder.within(&mut rows.scope, bind)? {
                 outputs.push((name, self.binder.settled(value)?));
@@ -226,10 +238,10 @@ impl<'a, 'b> Rewriter<'a, 'b> {
 
     /// Once all of the statement is bound.
     fn into_change(self, kind: Kind) -> Change {
-        let Rewriter { table, mut needs, .. } = self;
+        let Rewriter { table, mut needs, batching, .. } = self;
         needs.select |= self.binder.uses.read.contains(&table.id);
         let may_duplicate_key = !table.primary_key.is_empty() && (self.sets_key || kind == Kind::Insert);
-        Change { table, kind, may_duplicate_key, needs, only_locks: false, overwritten: Vec::new() }
+        Change { table, kind, may_duplicate_key, needs, only_locks: false, overwritten: Vec::new(), batching }
     }
 }
 

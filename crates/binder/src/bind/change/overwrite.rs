@@ -28,7 +28,7 @@ pub(super) fn rewrite(binder: &mut Binder, statement: &Insert) -> Result<(Query,
     };
     let (query, mut change) = insert::rewrite(binder, &plain)?;
     change.overwritten = change.table.partitions_named(&first_days)?;
-    change.needs.delete = true;
+    (change.needs.delete, change.batching) = (true, None);
     Ok((query, change))
 }
 

@@ -26,6 +26,9 @@ pub(super) struct Rows {
     /// What the client's names mean.
     pub scope: Scope,
     values: Vec<(Column, Expr)>,
+    /// In a batch: the values that stand for the statement's parameters, and the place of their run, from 1.
+    pub parameters: Vec<Slot>,
+    pub run: Option<Slot>,
 }
 
 impl Rows {
@@ -59,6 +62,7 @@ impl Rows {
 
     /// Makes a subquery of all so far, so that each value is computed once, and after the filter.
     pub fn nest(&mut self, binder: &mut Binder) {
+        let parameters = self.values(&self.parameters);
         let (mut outputs, mut outside, mut passed_on) =
             (Vec::new(), Vec::new(), HashMap::<ColumnId, Expr>::new());
         let mut pass_on = |name: &str, value: &mut Expr| {
@@ -77,11 +81,28 @@ impl Rows {
             relation.columns.iter_mut().for_each(|(name, value)| pass_on(name, value));
             relation.never_null.iter_mut().for_each(|value| pass_on("present", value));
         }
-        self.from = Some(derived(self.select(binder, outputs), "rows", outside, false));
+        self.from = Some(derived(self.select_with(binder, outputs, &parameters), "rows", outside, false));
     }
 
     /// Takes the FROM and WHERE clauses.
     pub fn select(&mut self, binder: &mut Binder, outputs: Vec<(String, Expr)>) -> Query {
+        self.select_with(binder, outputs, &self.values(&self.parameters))
+    }
+
+    fn select_with(
+        &mut self,
+        binder: &mut Binder,
+        mut outputs: Vec<(String, Expr)>,
+        parameters: &[Expr],
+    ) -> Query {
+        let exprs = outputs.iter_mut().map(|(_, value)| value).chain(&mut self.filter);
+        for expr in exprs.filter(|_| !parameters.is_empty()) {
+            expr.each_part_mut(&mut |part| {
+                if let Kind::Parameter(at) = part.kind {
+                    part.clone_from(&parameters[at]);
+                }
+            });
+        }
         let columns = outputs.iter().map(|(name, value)| binder.new_column(name, value.of)).collect();
         let values = outputs.into_iter().map(|(_, value)| value).collect();
         let select = Select { filter: self.filter.take(), ..Select::of(values, self.from.take()) };
@@ -92,6 +113,8 @@ impl Rows {
     pub fn extend(&mut self, other: Rows) -> Result<Option<FromItem>> {
         assert!(self.filter.is_none() && other.filter.is_none(), "a filter is nested before a join");
         self.values.extend(other.values);
+        self.parameters.extend(other.parameters);
+        self.run = self.run.or(other.run);
         self.scope.extend(other.scope).map(|()| other.from)
     }
 

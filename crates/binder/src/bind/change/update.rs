@@ -7,10 +7,11 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::assign::has_row_subquery;
+use super::batch::required_value;
 use super::rows::{Rows, row_number, whole};
 use super::{Affected, Rewriter, Target, code, syntax};
 use crate::bind::Binder;
-use crate::tree::Query;
+use crate::tree::{self, Expr, Query};
 
 pub(super) fn rewrite_update(binder: &mut Binder, update: &Update) -> Result<(Query, Change)> {
     let is_postgres = update.table.joins.is_empty()
@@ -28,8 +29,16 @@ pub(super) fn rewrite_update(binder: &mut Binder, update: &Update) -> Result<(Qu
         rows.nest(rewriter.binder);
     }
     let new_row = rewriter.updated(target.values(&rows), &update.assignments, &mut rows)?;
+    let overwrites = only_overwrites(&target.values(&rows), &new_row, rows.filter.as_ref());
+    if others.is_empty() && !rewriter.sets_key && !has_row_subquery(&update.assignments) {
+        rewriter.allow_batches_by_key(&rows, &target, overwrites);
+    }
+    let action = match rows.run.filter(|_| overwrites) {
+        Some(run) => rewriter.for_last_run(rewriter.key(&rows, &target), rows.value(run), Action::Replace)?,
+        None => code(Action::Replace),
+    };
     let (old_key, new_row) = (target.old_key, rewriter.add_row(&mut rows, new_row));
-    let affected = Affected { rows, kind: Kind::Replace, action: code(Action::Replace), old_key, new_row };
+    let affected = Affected { rows, kind: Kind::Replace, action, old_key, new_row };
     rewriter.finish(affected, update.returning.as_deref())
 }
 
@@ -47,13 +56,47 @@ pub(super) fn rewrite_delete(binder: &mut Binder, delete: &Delete) -> Result<(Qu
     let (mut rewriter, alias) = Rewriter::of(binder, table)?;
     rewriter.needs.delete = true;
     let others = delete.using.as_deref().unwrap_or_default();
-    let (rows, target) = rewriter.chosen(alias, others, delete.selection.as_ref())?;
+    let (mut rows, target) = rewriter.chosen(alias, others, delete.selection.as_ref())?;
+    if others.is_empty() {
+        rewriter.allow_batches_by_key(&rows, &target, true);
+    }
+    // Later runs find the row gone.
+    if let Some(run) = rows.run {
+        let nth = row_number(rewriter.key(&rows, &target), Some(rows.value(run)));
+        rewriter.keep_first(&mut rows, nth)?;
+    }
     let (old_key, new_row) = (target.old_key, Vec::new());
     let affected = Affected { rows, kind: Kind::Delete, action: code(Action::Delete), old_key, new_row };
     rewriter.finish(affected, delete.returning.as_deref())
 }
 
+/// Whether an UPDATE reads none of the columns that it changes.
+fn only_overwrites(old: &[Option<Expr>], new: &[Expr], filter: Option<&Expr>) -> bool {
+    let pairs = old.iter().zip(new).filter_map(|(old, new)| Some((old.as_ref()?, new)));
+    let (changed, values): (Vec<_>, Vec<_>) = pairs.filter(|(old, new)| !is_kept(old, new)).unzip();
+    !values.into_iter().chain(filter).any(|value| value.any(&|part| changed.contains(&part)))
+}
+
+/// A new row may lack its column's modifier.
+fn is_kept(old: &Expr, new: &Expr) -> bool {
+    old == new
+        || matches!(&new.kind, tree::Kind::Cast(own, _) if **own == *old && new.of == old.of.unmodified())
+}
+
 impl Rewriter<'_, '_> {
+    fn key(&self, rows: &Rows, target: &Target) -> Vec<Expr> {
+        self.table.primary_key.iter().map(|at| rows.value(target.column(*at))).collect()
+    }
+
+    /// If the statement's condition names one key.
+    fn allow_batches_by_key(&mut self, rows: &Rows, target: &Target, takes_repeats: bool) {
+        let key = self.key(rows, target);
+        let values = key.iter().map(|column| required_value(rows.filter.as_ref()?, column));
+        if let Some(values) = values.collect::<Option<Vec<_>>>().filter(|values| !values.is_empty()) {
+            self.allow_batches(values, takes_repeats);
+        }
+    }
+
     /// A row that joins several rows of the `others` is kept with any one of them.
     fn chosen(
         &mut self,
@@ -63,7 +106,8 @@ impl Rewriter<'_, '_> {
     ) -> Result<(Rows, Target)> {
         let is_joined = !others.is_empty();
         let (mut rows, target) = self.target(alias, is_joined)?;
-        if let Some(others) = rows.extend(self.rows_of(others)?)? {
+        let others = self.runs().map_or_else(|| self.rows_of(others), Ok)?;
+        if let Some(others) = rows.extend(others)? {
             rows.cross_join(others);
         }
         rows.filter =
@@ -77,7 +121,7 @@ impl Rewriter<'_, '_> {
     }
 
     /// Keeps the rows for which the window function `nth` is 1.
-    pub(super) fn keep_first(&mut self, rows: &mut Rows, nth: crate::tree::Expr) -> Result<()> {
+    pub(super) fn keep_first(&mut self, rows: &mut Rows, nth: Expr) -> Result<()> {
         let nth = rows.add(self.binder, "nth", nth);
         rows.nest(self.binder);
         rows.filter = Some(self.compare(rows.value(nth), "=", whole(1))?);

@@ -91,7 +91,9 @@ impl Connection {
     pub async fn parse(&mut self, parse: Parse) -> Result<()> {
         let prepared = self.interrupt().guard(Prepared::new(&parse.query, &parse.type_oids)).await?;
         self.check_allowed(&prepared)?;
-        self.statements.insert(parse.name.unwrap_or_default(), prepared, &self.session.quota)?;
+        let name = parse.name.unwrap_or_default();
+        self.statements.insert(name.clone(), prepared, &self.session.quota)?;
+        self.gathered.iter_mut().for_each(|gathered| gathered.note_parsed(&name));
         self.wire.send(ParseComplete::new());
         Ok(())
     }
@@ -212,7 +214,7 @@ impl Connection {
 
     pub async fn execute(&mut self, execute: Execute) -> Result<()> {
         let name = execute.name.unwrap_or_default();
-        let Portal { named, formats, state, savepoints_made, charge } = self.portals.take(&name)?;
+        let Portal { named, formats, mut state, savepoints_made, charge } = self.portals.take(&name)?;
         let Some(statement) = &named.prepared.statement else {
             self.wire.send(EmptyQueryResponse::new());
             return Ok(());
@@ -220,8 +222,13 @@ impl Connection {
         if self.session.block() == Block::Failed {
             self.session.check_allowed(statement)?;
         }
-        if let State::Bound(_) = state {
+        if let State::Bound(parameters) = &mut state {
             self.make_room_for(&named.prepared)?;
+            if name.is_empty() && self.gather(&named, parameters).await? {
+                return self
+                    .portals
+                    .put(name, Portal { named, formats, state: State::Done, savepoints_made, charge });
+            }
         }
         self.note_fetch(statement);
         let ends_request = self.session.may_commit_early(statement) && self.wire.next_is_sync().await?;

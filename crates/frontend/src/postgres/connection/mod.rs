@@ -1,5 +1,6 @@
 //! A session's loop over its client's messages, and the simple query protocol.
 
+mod batch;
 mod copy;
 mod extended;
 mod results;
@@ -36,6 +37,7 @@ pub struct Connection {
     registration: Registration,
     statements: Statements,
     portals: Portals,
+    gathered: Option<batch::Gathered>,
     /// The last statement's tag waits here, in case a commit follows that fails: some drivers take the tag
     /// for the confirmation.
     unconfirmed: Option<String>,
@@ -65,6 +67,7 @@ impl Connection {
             registration,
             statements: Statements::default(),
             portals: Portals::default(),
+            gathered: None,
             unconfirmed: None,
             is_committing: false,
             fetching: None,
@@ -93,6 +96,7 @@ impl Connection {
         }
         let Connection { mut wire, session, portals, is_committing, .. } = self;
         drop((session, portals));
+        wire.take_held_back();
         if let Err(mut error) = result {
             if is_committing {
                 error = Code::OutcomeUnknown.error(format!("the statement may have been committed: {error}"));
@@ -138,13 +142,17 @@ impl Connection {
     /// Fails only if the connection is broken.
     async fn handle(&mut self, message: Received) -> Result<()> {
         let ends_request = matches!(message, Received::Query(_) | Received::Sync(_));
+        if self.ends_batch(&message) {
+            let result = self.run_gathered().await;
+            self.conclude(result, false).await?;
+        }
         if !matches!(message, Received::Sync(_)) {
             if self.skipping {
                 return Ok(());
             }
             self.confirm();
         }
-        let result = match message {
+        let mut result = match message {
             Received::Query(query) => self.simple_query(&query.query).await,
             Received::Sync(_) => self.sync().await,
             Received::Parse(parse) => self.parse(parse).await,
@@ -157,6 +165,14 @@ impl Connection {
             Received::CopyData(_) | Received::CopyDone(_) | Received::CopyFail(_) => Ok(()),
             _ => Err(self.wire.fatal(Code::ProtocolViolation, "unexpected message")),
         };
+        if result.is_err() && self.gathered.is_some() && !self.wire.broken {
+            result = self.run_gathered().await.map(|()| self.confirm()).and(result);
+        }
+        self.conclude(result, ends_request).await
+    }
+
+    /// Tells the client of an error, and sends what is due.
+    async fn conclude(&mut self, result: Result<()>, ends_request: bool) -> Result<()> {
         if let Err(error) = &result {
             if self.wire.broken {
                 return result;
