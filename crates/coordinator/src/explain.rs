@@ -42,7 +42,7 @@ pub fn preview(planned: &Planned, workers: &mut Workers, caller: Option<&Caller>
                 lines.push(format!("  {}", assignments_on_workers(assignments.collect(), &snapshot)));
             }
         }
-        lines.extend(operators(fragment));
+        lines.extend(unsummarised(fragment).into_iter().chain(operators(fragment)));
     }
     lines.extend(notes(planned, &snapshot, caller));
     lines
@@ -80,6 +80,7 @@ pub fn analysis(
             lines.extend(measures(&attempts, noted.streams, snapshot).map(|line| format!("  {line}")));
             lines.extend(cached_partials(&attempts));
         }
+        lines.extend(unsummarised(fragment));
         let stats = noted.operators.iter().copied().chain(std::iter::repeat(OperatorStats::default()));
         lines.extend(
             operators(fragment).zip(stats).map(|(line, stats)| format!("{line} ({})", actual(&stats))),
@@ -141,6 +142,10 @@ fn heading(fragment: &Fragment) -> String {
         Output::Result => "result",
     };
     format!("Fragment {} (output: {output})", fragment.name)
+}
+
+fn unsummarised(fragment: &Fragment) -> Option<String> {
+    fragment.unsummarised.as_ref().map(|reason| format!("  no summary, since {reason}"))
 }
 
 fn operators(fragment: &Fragment) -> impl Iterator<Item = String> {

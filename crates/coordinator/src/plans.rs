@@ -280,11 +280,7 @@ impl Planned {
             is_reusable: plan.reusable || plan.period.is_some(),
             period: plan.period,
             costs: shapes.costs(text, &graph),
-            fingerprints: graph
-                .fragments
-                .iter()
-                .map(|fragment| Fingerprint::of(fragment, snapshot))
-                .collect(),
+            fingerprints: graph.fragments.iter().map(Fingerprint::of).collect(),
             has_run: AtomicBool::new(false),
             change: plan.change,
             write: None,

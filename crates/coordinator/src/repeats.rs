@@ -1,16 +1,15 @@
-//! What a coordinator remembers of the fragments that have cacheable aggregates, and what follows for their next run.
+//! What a coordinator remembers of the fragments that may have summaries, and what follows for their next run.
 //!
 //! A fragment is known by its *fingerprint*: its plan and inputs, less the ends of its window of time. So "the last
 //! 90 days" is one fragment from day to day. Nothing here decides an answer: workers make their own keys.
 //!
-//! A fragment's first run fills no cache, so traffic that never repeats costs the workers nothing. From the second,
-//! it is not divided into skew splits, whose rows no partial describes, unless the cache has proved of little use.
+//! Every run of a fragment goes to the same workers. From the second it is not divided into skew splits, whose rows no
+//! summary describes. Both end if summaries have proved of little use to it.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use berth_catalog::Snapshot;
 use berth_scheduler::placement::Affinity;
-use berth_types::{Caching, Fragment, PartialCounts, Scan, UNIT_ROWS_MIN};
+use berth_types::{Caching, Fragment, PartialCounts};
 use quick_cache::sync::Cache;
 
 const FRAGMENTS_MAX: usize = 65_536;
@@ -22,8 +21,8 @@ const TRIAL_EVERY: u32 = 16;
 pub struct Fingerprint {
     any_window: u64,
     window: u64,
-    /// Whether any bucket is large enough for a partial.
-    has_units: bool,
+    /// The planner's, which no hit lowers.
+    guessed_ns_per_row: f64,
 }
 
 pub struct Repeats(Cache<u64, Memory>);
@@ -34,8 +33,6 @@ struct Memory {
     window: u64,
     /// Since the cache last had or admitted most of its rows.
     poor_runs: u32,
-    /// As observed in its last run that had no hit.
-    cold_ns_per_row: f64,
 }
 
 /// How one run of a fragment uses the cache.
@@ -47,30 +44,18 @@ pub struct CacheUse {
 
 impl Fingerprint {
     /// `None` if it has nothing to cache.
-    pub fn of(fragment: &Fragment, snapshot: &Snapshot) -> Option<Fingerprint> {
+    pub fn of(fragment: &Fragment) -> Option<Fingerprint> {
         let program = &fragment.program;
         let all = || program.decomposable.iter();
-        let inputs: Vec<_> = all().map(|each| each.inputs_for_any_window(program)).collect();
+        let inputs: Vec<_> = all().map(|each| (each.sub_plan, each.inputs_for_any_window(program))).collect();
         let buckets: Vec<_> = program.scans().map(|scan| &scan.buckets).collect();
         let windows: Vec<_> = all().map(|each| each.window_in(program)).collect();
         (!inputs.is_empty()).then(|| Fingerprint {
-            any_window: hash(&(&program.plan, inputs, buckets)),
+            any_window: hash(&(inputs, buckets)),
             window: hash(&windows),
-            has_units: all().any(|each| has_units(each.scan_in(program), snapshot)),
+            guessed_ns_per_row: fragment.cost_ns_per_row,
         })
     }
-
-    pub fn of_any_size(self) -> Fingerprint {
-        Fingerprint { has_units: true, ..self }
-    }
-}
-
-/// A plan is kept until its tables have doubled, so half a unit will do.
-fn has_units(scan: &Scan, snapshot: &Snapshot) -> bool {
-    let buckets = snapshot.table(scan.table).into_iter().flat_map(|state| (0..).zip(state.buckets.iter()));
-    buckets
-        .filter(|(bucket, _)| scan.buckets.contains(*bucket))
-        .any(|(_, state)| 2 * state.rows >= UNIT_ROWS_MIN)
 }
 
 fn hash(value: &impl serde::Serialize) -> u64 {
@@ -86,32 +71,23 @@ impl Repeats {
 
     /// `has_run` if this very plan has, whatever other windows have been asked for since.
     pub fn advise(&self, fingerprint: Fingerprint, has_run: bool, ns_per_row: f64) -> CacheUse {
-        if !fingerprint.has_units {
-            return CacheUse::default();
-        }
+        let miss_factor = (fingerprint.guessed_ns_per_row / ns_per_row) as f32;
+        let affinity = |may_split| Affinity { seed: fingerprint.any_window, miss_factor, may_split };
         let Some(memory) = self.0.get(&fingerprint.any_window) else {
-            self.0.insert(
-                fingerprint.any_window,
-                Memory { window: fingerprint.window, poor_runs: 0, cold_ns_per_row: 0.0 },
-            );
-            return CacheUse { caching: Caching::FirstSight, affinity: None };
+            self.0.insert(fingerprint.any_window, Memory { window: fingerprint.window, poor_runs: 0 });
+            return CacheUse { caching: Caching::FirstSight, affinity: Some(affinity(true)) };
         };
         let is_same = has_run || memory.window == fingerprint.window;
-        let miss_factor = (memory.cold_ns_per_row / ns_per_row).max(1.0) as f32;
         CacheUse {
             caching: if is_same { Caching::Repeated } else { Caching::Sliding },
             // One poor run may only have met a change.
-            affinity: (memory.poor_runs % TRIAL_EVERY <= 1)
-                .then_some(Affinity { seed: fingerprint.any_window, miss_factor }),
+            affinity: (memory.poor_runs % TRIAL_EVERY <= 1).then(|| affinity(false)),
         }
     }
 
-    pub fn learn(&self, fingerprint: Fingerprint, caching: Caching, counts: PartialCounts, ns_per_row: f64) {
+    pub fn learn(&self, fingerprint: Fingerprint, caching: Caching, counts: PartialCounts) {
         let Some(mut memory) = self.0.peek(&fingerprint.any_window) else { return };
         memory.window = fingerprint.window;
-        if counts.hits == 0 {
-            memory.cold_ns_per_row = ns_per_row;
-        }
         if matches!(caching, Caching::Sliding | Caching::Repeated) {
             let is_poor = counts.hit_rows + counts.admitted_rows <= counts.unkept_rows;
             memory.poor_runs = if is_poor { memory.poor_runs.wrapping_add(1) } else { 0 };
@@ -125,18 +101,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_fragment_fills_from_its_second_run_and_is_split_again_while_that_does_not_help() {
+    fn a_fragment_is_whole_from_its_second_run_and_is_split_again_while_that_does_not_help() {
         let repeats = Repeats::new();
         let run = |window, hit_rows| {
-            let fingerprint = Fingerprint { any_window: 7, window, has_units: true };
+            let fingerprint = Fingerprint { any_window: 7, window, guessed_ns_per_row: 1.0 };
             let usage = repeats.advise(fingerprint, false, 1.0);
             repeats.learn(
                 fingerprint,
                 usage.caching,
                 PartialCounts { hit_rows, unkept_rows: 10, ..Default::default() },
-                1.0,
             );
-            (usage.caching, usage.affinity.is_some())
+            (usage.caching, usage.affinity.is_some_and(|affinity| !affinity.may_split))
         };
         assert_eq!(run(1, 0), (Caching::FirstSight, false));
         assert_eq!(run(1, 100), (Caching::Repeated, true));

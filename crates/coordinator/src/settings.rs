@@ -24,8 +24,6 @@ pub struct Settings {
     pub(crate) placement: Policy,
     pub(crate) supervisor: berth_scheduler::supervisor::Options,
     pub(crate) never_hedge: bool,
-    pub(crate) without_cache: bool,
-    pub(crate) always_cache: bool,
     /// None goes by size.
     writes_on_workers: Option<bool>,
 }
@@ -75,8 +73,8 @@ const ALL: &[Setting] = &[
     },
     Setting {
         name: "berth.query_cache",
-        set: |all, value| switch(value).map(|on| all.without_cache = !on),
-        show: |all| word_for(!all.without_cache, SWITCH),
+        set: |all, value| switch(value).map(|on| all.planner.query_cache = on),
+        show: |all| word_for(all.planner.query_cache, SWITCH),
     },
     Setting {
         name: "berth.view_rewrite",
@@ -119,8 +117,8 @@ const ALL: &[Setting] = &[
     // journal/cached-partials.md.
     Setting {
         name: "berth.always_cache",
-        set: |all, value| switch(value).map(|on| all.always_cache = on),
-        show: |all| word_for(all.always_cache, SWITCH),
+        set: |all, value| switch(value).map(|on| all.planner.always_cache = on),
+        show: |all| word_for(all.planner.always_cache, SWITCH),
     },
     // `random` and `least_loaded` gain nothing: they gave the busiest worker 2.36 and 6.17 times the mean
     // rows, and `tracked` 1.75 without read replicas. Use them only as baselines. See journal/herding.md.
@@ -214,14 +212,12 @@ impl Settings {
             statement_timeout: _,
             resource_group: _,
             planner: _,
-            always_cache: _,
             writes_on_workers: _,
             placement,
             supervisor,
             never_hedge,
-            without_cache,
         } = *self;
-        !without_cache
+        self.planner.query_cache
             && !never_hedge
             && self.resource_group.is_none()
             && self.planner.memory_bytes.is_none()

@@ -43,7 +43,7 @@ thread_local! {
     pub(crate) static MESSAGES_SEEN: Cell<usize> = const { Cell::new(0) };
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct EncodedExpr(#[serde(deserialize_with = "counting_messages")] Bytes);
 
 #[derive(Serialize, Deserialize)]

@@ -109,6 +109,7 @@ impl FragmentPlan {
             open: Arc::new(move |request| open(request).map_ok(Rows::into).boxed()),
             partitions: partitions.map(Arc::new),
             states,
+            sliced: None,
             shared: self.shared.clone(),
             memory: context.memory.clone(),
             waiting: Waiting::default(),

@@ -20,7 +20,7 @@ pub type Batches = BoxStream<'static, Result<RecordBatch>>;
 pub type Chunks = BoxStream<'static, Result<Chunk>>;
 
 /// Asks for an input from its start. A run may ask for the same rows again.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Request {
     pub index: usize,
     /// Positions among the run's [`Partitions`], if not all of them are wanted.
@@ -49,13 +49,26 @@ pub type StateSource = dyn Fn(usize, Option<Range<usize>>, Arc<dyn Steps>) -> Bo
     + Send
     + Sync;
 
+/// The position of a slice, and the states of some groups over its rows. A slice has any number of batches, in any order.
+pub type SlicedStates = BoxStream<'static, Result<(usize, RecordBatch)>>;
+
 /// What a [`StateSource`] may have an aggregate do.
 pub trait Steps: Send + Sync {
-    /// The states of its groups, with inputs that `open` gives.
-    fn states(&self, open: Arc<Open>) -> Batches;
+    /// One run over some `slices` of its scan. `open` gives the other inputs. All may be asked for morsels.
+    fn states(&self, open: Arc<Open>, slices: Vec<Arc<Open>>) -> SlicedStates;
+
+    /// The same with no morsels and no other run's tables, so that the other inputs may have other rows than the query's.
+    fn states_apart(&self, open: Arc<Open>, slices: Vec<Arc<Open>>) -> SlicedStates;
 
     /// The same states in fewer rows.
     fn merge(&self, states: Batches) -> Batches;
+
+    /// False if [`Steps::without`] can take out nothing at all.
+    fn is_correctable(&self) -> bool;
+
+    /// The states of the rows of `kept` without those of `removed`, which are among them. `None` if they cannot be
+    /// known, as when a group's greatest value has gone.
+    fn without(&self, kept: &[RecordBatch], removed: &[RecordBatch]) -> Result<Option<RecordBatch>>;
 }
 
 #[derive(Clone)]
@@ -64,6 +77,8 @@ pub(crate) struct Run {
     /// `None` if the inputs cannot be read in morsels.
     pub partitions: Option<Arc<Partitions>>,
     pub states: Option<Arc<StateSource>>,
+    /// The input whose last column is not read, but has the number of each row's slice.
+    pub sliced: Option<usize>,
     pub shared: Option<Arc<Shared>>,
     pub memory: QueryMemory,
     pub waiting: Waiting,

@@ -106,7 +106,45 @@ pub(crate) struct Aggregate {
     pub calls: Vec<AggregateCall>,
     /// In the final phase, the columns that the calls' arguments refer to. It needs only their types.
     pub raw: Option<EncodedSchema>,
-    pub decomposable_over: Option<usize>,
+    pub decomposition: Option<Decomposition>,
+}
+
+/// For an aggregate whose states over parts of one input a [`StateSource`](crate::StateSource) may keep.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Decomposition {
+    /// That input. Its last column is the number of a row's slice, which the aggregate puts there.
+    pub scan: usize,
+    /// Where the aggregate finds that number again.
+    pub slice: usize,
+    /// Later calls have states, but are not in the output.
+    pub shown_calls: usize,
+    /// Whether joins above it are expected to keep most of its groups, so that their keys spare it little.
+    pub is_mostly_wanted: bool,
+    pub correction: Option<Correction>,
+}
+
+/// How the states of deleted rows are taken out of others. Calls are named by position.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Correction {
+    /// The call that counts a group's rows.
+    pub rows: usize,
+    pub calls: Vec<Subtraction>,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub enum Subtraction {
+    Count,
+    CountsByValue,
+    /// Or an average. One call counts its terms, and if they are floats, two more have the greatest magnitude
+    /// and the number of all that it ever had.
+    Sum {
+        terms: usize,
+        bounds: Option<[usize; 2]>,
+    },
+    /// It stays as it was, since it bounds an error that does.
+    Bound,
+    /// It stays as it was, unless a deleted row had it.
+    Extreme,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,14 +155,14 @@ pub enum Phase {
     Final,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct AggregateCall {
     pub call: Call,
     pub order: Vec<SortKey>,
     pub filter: Option<EncodedExpr>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Call {
     pub function: String,
     pub arguments: Vec<EncodedExpr>,

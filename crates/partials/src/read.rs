@@ -55,10 +55,11 @@ pub fn read(sub_plan: Arc<SubPlan>, steps: &dyn Steps, source: Source) -> Batche
 /// It can open only the inputs that the key names.
 fn compute(sub_plan: &SubPlan, steps: &dyn Steps, slice: Slice) -> Batches {
     let (driver, named) = (sub_plan.driver.clone(), sub_plan.decomposable.inputs.clone());
-    steps.states(Arc::new(move |request| match named.contains(&request.index) {
+    let open: Arc<berth_exec::Open> = Arc::new(move |request| match named.contains(&request.index) {
         true => driver.open(request, &slice),
         false => stream::iter([Err(Error::internal("a sub-plan reads an input that its key lacks"))]).boxed(),
-    }))
+    });
+    steps.states_apart(open.clone(), vec![open]).map_ok(|(_, states)| states).boxed()
 }
 
 fn decoded(entries: Vec<Pages>) -> Batches {

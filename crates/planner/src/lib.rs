@@ -11,6 +11,7 @@ mod rewrite;
 mod rollups;
 mod split;
 pub mod submitted;
+mod summaries;
 mod tree;
 pub mod views;
 

@@ -9,7 +9,7 @@ use datafusion::common::Result;
 use datafusion::logical_expr::{LogicalPlan, TableScan, TableSource};
 
 use crate::distribute;
-use crate::fragment::{self, Lowering};
+use crate::fragment::Lowering;
 use crate::import::{Relation, import};
 use crate::tree::{Col, Columns, Distribution, Node, Op, Route, Tree};
 
@@ -72,14 +72,15 @@ fn add_stage(
     stages: &mut Vec<(Tree, Stage)>,
 ) -> Result<usize> {
     let mut inputs = Vec::new();
-    for source in fragment::leaves(root).into_iter().map(|exchange| &exchange.inputs[0]) {
+    for source in root.leaves().into_iter().map(|exchange| &exchange.inputs[0]) {
         inputs.push(match (table(source), stages.iter().position(|(done, _)| Rc::ptr_eq(done, source))) {
             (Some(table), _) => Input::Table(table),
             (_, Some(done)) => Input::Stage(done),
             _ => Input::Stage(add_stage(source, &source.output, columns, stages)?),
         });
     }
-    let plan = Lowering::new(columns, &[], &[], true).exactly(root, output)?;
+    let plan =
+        Lowering::new(columns, &[], &[], true, crate::options::Summaries::Never).exactly(root, output)?;
     stages.push((root.clone(), Stage { plan, inputs }));
     Ok(stages.len() - 1)
 }

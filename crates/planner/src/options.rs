@@ -26,6 +26,9 @@ pub struct Options {
     pub for_export: bool,
     /// Whether materialized views may answer a query that does not name them.
     pub view_rewrite: bool,
+    /// Whether workers may keep summaries of its aggregates, and whether even of those that would save nothing.
+    pub query_cache: bool,
+    pub always_cache: bool,
     /// Whether it may use the plan that is kept for its [shape](berth_sql::shapes).
     pub uses_shapes: bool,
     /// The text is from the catalog, and may be what only an earlier build would take from a client.
@@ -51,6 +54,8 @@ impl Default for Options {
             join_filters: None,
             for_export: false,
             view_rewrite: true,
+            query_cache: true,
+            always_cache: false,
             uses_shapes: true,
             stored_text: false,
             memory_bytes: None,
@@ -63,7 +68,23 @@ impl Default for Options {
     }
 }
 
+/// Which aggregates may have a summary.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Summaries {
+    Never,
+    WhereTheyPay,
+    Always,
+}
+
 impl Options {
+    pub(crate) fn summaries(&self) -> Summaries {
+        match (self.query_cache, self.always_cache) {
+            (false, _) => Summaries::Never,
+            (true, false) => Summaries::WhereTheyPay,
+            (true, true) => Summaries::Always,
+        }
+    }
+
     pub(crate) fn environment<'a>(&self, tables: &'a Tables) -> Environment<'a> {
         Environment {
             search_path: self.search_path.clone(),

@@ -118,6 +118,8 @@ pub(crate) mod placement {
     /// A bucket leaves its home for a voter that would finish sooner by this part of the mean queue, and a little more. With
     /// 0.1, more buckets were read where they were not cached, which cost a tenth of the queries a second.
     pub const HOME_LEAD: f32 = 0.4;
+    /// A fragment leaves its summary for a queue this many times the mean, and longer still by what a miss would cost.
+    pub const SUMMARY_QUEUE: f32 = 2.5;
     /// The part of an instance's fixed cost that the coordinator pays, one instance after another.
     pub const SERIAL_PART: f32 = 1.0 / 16.0;
     /// This part of its recent work counts against a worker. Counting all of it did no better.

@@ -16,6 +16,7 @@ struct Case {
     avoid: Vec<WorkerId>,
     work: Vec<Work>,
     reread: Option<f32>,
+    affinity: Option<Affinity>,
     policy: Policy,
     seed: u64,
 }
@@ -34,6 +35,7 @@ impl Case {
                 .map(|partition| Work { partition, may_be_copied: true, skew_split: None, cost_us })
                 .collect(),
             reread: Some(0.1),
+            affinity: None,
             policy: Policy::default(),
             seed: 7,
         }
@@ -52,7 +54,7 @@ impl Case {
             workers,
             avoid,
             reread,
-            affinity: None,
+            affinity: self.affinity,
             fixed_cost_us: 500.0,
             policy,
             seed,
@@ -118,7 +120,9 @@ prop_compose! {
         read_replicas in prop::collection::btree_map(0..128u32, 0..workers.len() as u32, 0..20),
         workers in Just(workers), replicas in 1..5usize,
         reread in prop::option::of(0f32..1.5), policy in policy(), seed in any::<u64>(),
+        affinity in prop::option::weighted(0.3, (any::<u64>(), 0.1..100f32, any::<bool>())),
     ) -> Case {
+        let affinity = affinity.map(|(seed, miss_factor, may_split)| Affinity { seed, miss_factor, may_split });
         let members: Vec<_> = (0..).zip(&workers).map(|(id, view)| Member { id: WorkerId(id), zone: view.zone }).collect();
         let work = costs.into_iter().flat_map(|(partition, (cost_us, is_split))| {
             let skew_splits = if is_split { [0, 2].map(|index| Some(SkewSplit { partition, index, of: 3 })).to_vec() } else { vec![None] };
@@ -128,7 +132,7 @@ prop_compose! {
         Case {
             map: layout::deal(128, replicas, &members, seed),
             read_replicas: read_replicas.into_iter().map(|(bucket, read_replica)| (bucket, vec![WorkerId(read_replica)])).collect(),
-            prefer: prefer.map(ids), avoid: ids(avoid), work: work.collect(), workers, reread, policy, seed,
+            prefer: prefer.map(ids), avoid: ids(avoid), work: work.collect(), workers, reread, affinity, policy, seed,
         }
     }
 }
@@ -354,4 +358,29 @@ fn late_copies_of_a_split_bucket_are_for_a_queue_and_not_for_a_faster_core() {
     assert!(!uses_late(&slow));
     early.iter().for_each(|worker| case.workers[worker.index()].backlog_us = 30_000);
     assert!(uses_late(&case));
+}
+
+#[test]
+fn work_with_summaries_keeps_its_buckets_together_until_a_worker_is_far_behind() {
+    for (cold_us, instances) in [(20.0, 4), (5_000.0, 12)] {
+        let sets = |case: &Case| {
+            let each =
+                case.place().into_iter().map(|it| (it.worker, BTreeSet::from_iter(it.assignment.whole)));
+            BTreeMap::from_iter(each)
+        };
+        let case = |miss_factor: f32, seed| Case {
+            affinity: Some(Affinity { seed: 5, miss_factor, may_split: false }),
+            seed,
+            ..Case::even(12, 192, cold_us / miss_factor)
+        };
+        let (first, mut later) = (sets(&case(1.0, 1)), case(50.0, 2));
+        (0..).zip(&mut later.workers).for_each(|(number, view)| view.backlog_us = number * 20_000);
+        assert_eq!((first.len(), &first), (instances, &sets(&later)));
+
+        let behind = *first.keys().next().unwrap();
+        later.workers[behind.index()].backlog_us = 5_000_000;
+        let moved = sets(&later);
+        assert!(!moved.contains_key(&behind));
+        assert!(first.iter().skip(1).all(|(worker, buckets)| moved[worker].is_superset(buckets)));
+    }
 }

@@ -76,6 +76,8 @@ pub struct Fragment {
     pub is_on_demand: bool,
     /// The operators, one on each line, for EXPLAIN.
     pub outline: String,
+    /// Likewise, why an aggregate of it can have no summary.
+    pub unsummarised: Option<String>,
 }
 
 /// A fragment that gives the same rows to the same place as the one that it stands for.
@@ -143,6 +145,18 @@ pub struct Decomposable {
     pub inputs: Range<usize>,
     /// Which of the scan's ranges is likely to slide. It is of times or numbers.
     pub window: Option<usize>,
+    /// A digest of the aggregate and of the operators below it.
+    pub sub_plan: [u8; 32],
+    pub links: Vec<JoinLink>,
+}
+
+/// A row of `input` matters only to those rows of a [`Decomposable`]'s scan that have the same integer in a column.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JoinLink {
+    pub input: usize,
+    /// Positions in the two inputs' batches. The integers' widths may differ.
+    pub column: usize,
+    pub scan_column: usize,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

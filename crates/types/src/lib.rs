@@ -39,8 +39,8 @@ pub use effect::{Effect, Key, KeyColumn, Operation, Step, Unseen, Violation};
 pub use error::{Code, Error, Position, Result};
 pub use fair_queue::{FairQueue, Fairness};
 pub use graph::{
-    Assembly, BucketSet, ColumnRange, Decomposable, Fragment, Graph, HASH_PARTITIONS, Input, Output,
-    Partitioning, Program, Purpose, Scan, SortColumn, Split, SplitBy, Value, Variant, ViewScan,
+    Assembly, BucketSet, ColumnRange, Decomposable, Fragment, Graph, HASH_PARTITIONS, Input, JoinLink,
+    Output, Partitioning, Program, Purpose, Scan, SortColumn, Split, SplitBy, Value, Variant, ViewScan,
 };
 pub use ids::{
     AttemptId, Bucket, ClusterId, CommitId, FragmentId, GroupId, Head, Incarnation, ManifestId, QueryId,

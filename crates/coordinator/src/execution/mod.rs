@@ -474,12 +474,7 @@ impl QueryExecution {
                     self.planned.costs.learn_rate(fragment, ns_per_row, observed_us);
                 }
                 if let Some(fingerprint) = self.planned.fingerprints[index] {
-                    self.workers.coordinator.repeats.learn(
-                        fingerprint,
-                        self.caching[index],
-                        partials[index],
-                        ns_per_row,
-                    );
+                    self.workers.coordinator.repeats.learn(fingerprint, self.caching[index], partials[index]);
                 }
             }
         }
@@ -488,15 +483,14 @@ impl QueryExecution {
 
 /// How each fragment is to use the cache of partials. Their affinities go into `sizes`.
 fn advise_on_caching(workers: &Workers, planned: &Planned, sizes: &mut Sizes) -> Vec<Caching> {
-    let has_run = !workers.settings.without_cache && planned.has_run.swap(true, Relaxed);
+    let has_run = planned.has_run.swap(true, Relaxed);
     let advise = |(index, fingerprint): (usize, &Option<Fingerprint>)| {
-        let Some(fingerprint) = fingerprint.filter(|_| !workers.settings.without_cache) else {
+        let Some(fingerprint) = *fingerprint else {
             return Caching::Off;
         };
-        let fingerprint = if workers.settings.always_cache { fingerprint.of_any_size() } else { fingerprint };
         let advice = workers.coordinator.repeats.advise(fingerprint, has_run, sizes.ns_per_row[index]);
         sizes.affinities.extend(advice.affinity.map(|affinity| (FragmentId(index as u16), affinity)));
-        if workers.settings.always_cache { Caching::Always } else { advice.caching }
+        if workers.settings.planner.always_cache { Caching::Always } else { advice.caching }
     };
     planned.fingerprints.iter().enumerate().map(advise).collect()
 }

@@ -143,6 +143,7 @@ fn fragment(index: usize, input: Input, schema: &SchemaRef, plan: Plan, outline:
         variants: Vec::new(),
         is_on_demand: false,
         outline,
+        unsummarised: None,
     }
 }
 

@@ -70,8 +70,13 @@ impl Input {
     ) -> ChunkStream {
         let mut chunks = (run.open)(Request { index: self.index, morsel: None, runtime_filters, grains });
         if let Some(line) = run.line.clone() {
-            let count =
-                move |chunk: &_| line.count(|counts| counts.stats.read_bytes += chunk_bytes(chunk) as u64);
+            let is_sliced = run.sliced == Some(self.index);
+            let count = move |chunk: &berth_columns::Chunk| {
+                let unread = chunk.columns.last().filter(|_| is_sliced).map_or(0, Column::bytes);
+                line.count(|counts| {
+                    counts.stats.read_bytes += chunk_bytes(chunk).saturating_sub(unread) as u64
+                })
+            };
             chunks = chunks.inspect_ok(count).boxed();
         }
         let chunks = stream::try_unfold(chunks, async |mut chunks| {

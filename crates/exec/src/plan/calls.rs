@@ -14,7 +14,7 @@ use datafusion::physical_planner::is_window_frame_bound_valid;
 
 use super::{Plan, column, encoded, physical};
 use crate::encoding::{EncodedExpr, EncodedFrame, EncodedSchema};
-use crate::steps::{self, AggregateCall, Call, Phase, SortKey, Step, WindowCall};
+use crate::steps::{self, AggregateCall, Call, Decomposition, Phase, SortKey, Step, WindowCall};
 
 /// It gives the keys, then with grouping sets the set's number, and then the calls' values or states.
 pub struct Aggregation<'a> {
@@ -25,14 +25,13 @@ pub struct Aggregation<'a> {
     pub calls: &'a [Expr],
     /// In the final phase, these are not the plan's columns but those that the first phase read.
     pub names: &'a DFSchema,
-    /// The input, if any, over parts of whose rows a [`StateSource`](crate::StateSource) may keep its states.
-    pub decomposable_over: Option<usize>,
+    pub decomposition: Option<Decomposition>,
 }
 
 impl Plan {
     pub fn aggregate(
         self,
-        Aggregation { phase, keys, sets, calls, names, decomposable_over }: Aggregation,
+        Aggregation { phase, keys, sets, calls, names, decomposition }: Aggregation,
     ) -> Result<Plan> {
         let calls = calls.iter().map(aggregate_call).collect::<Result<Vec<_>>>()?;
         // A call's ORDER BY takes columns. A volatile value must be the same in every grouping set.
@@ -78,14 +77,7 @@ impl Plan {
             steps.push(AggregateCall { call, order, filter });
         }
         plan = plan.sort(required, None)?;
-        plan.then(Step::Aggregate(steps::Aggregate {
-            phase,
-            keys,
-            sets,
-            calls: steps,
-            raw,
-            decomposable_over,
-        }))
+        plan.then(Step::Aggregate(steps::Aggregate { phase, keys, sets, calls: steps, raw, decomposition }))
     }
 
     /// Adds a column for each of `calls`, whose own PARTITION BY and ORDER BY are ignored.

@@ -237,7 +237,7 @@ impl Builder<'_> {
             sets,
             calls: &calls,
             names: &scope.names,
-            decomposable_over: None,
+            decomposition: None,
         })
     }
 

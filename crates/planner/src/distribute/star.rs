@@ -8,6 +8,7 @@
 use super::{Distributor, Placed};
 use crate::rollups::grouped::grouped_first;
 use crate::rollups::region::Region;
+use crate::summaries::Path;
 use crate::tree::{Aggregate, Distribution, Node, Op, Side, Tree};
 
 /// With fewer, the second grouping takes back much of what the first saves.
@@ -43,6 +44,12 @@ impl Distributor<'_> {
         if matches!(input.distribution, Distribution::Arms(_)) {
             return None;
         }
+        // A dashboard comes again, and its summary had better have the few labels than their many keys.
+        let summary = Path::of(aggregate, &input.tree, self.columns, self.options.summaries());
+        let keys_max = match summary.is_ok_and(|path| path.window().is_some()) {
+            true => FINER_MAX * input.tree.estimate.groups(&aggregate.groups),
+            false => f64::MAX,
+        };
         self.star(aggregate, &input.tree, |grouping, rows, region, dimensions| {
             let is_apart = region.scan.is_bucketed_within(&grouping.groups);
             let grouped =
@@ -54,9 +61,9 @@ impl Distributor<'_> {
             let spares_work = grouped.rows()
                 <= FEW_GROUPS_MAX.max(FINER_MAX * input.tree.estimate.groups(&aggregate.groups))
                 || dimensions.iter().any(|dimension| dimension.rows() > SMALL_DIMENSION_ROWS_MAX);
-            (is_forced || spares_work && left * ROWS_PER_GROUP_MIN <= rows.rows()).then(|| {
-                Placed { tree: grouped, distribution: Distribution::Replicated }.with_rows(left).tree
-            })
+            (is_forced
+                || spares_work && grouped.rows() <= keys_max && left * ROWS_PER_GROUP_MIN <= rows.rows())
+            .then(|| Placed { tree: grouped, distribution: Distribution::Replicated }.with_rows(left).tree)
         })
     }
 

@@ -2,15 +2,20 @@
 
 use std::collections::HashMap;
 
-use arrow::datatypes::{Field, Schema};
-use berth_exec::{Aggregation, JoinColumn, JoinOn, Plan};
+use arrow::datatypes::{DataType, Field, Schema};
+use berth_exec::{Aggregation, Decomposition, JoinColumn, JoinOn, Plan};
 use berth_types::{Decomposable, Fragment, Input};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 
-use super::{decomposable, positions};
+use super::positions;
+use crate::options::Summaries;
+use crate::summaries::{Path, Reason};
 use crate::tree::{Aggregate, Col, ColSet, Columns, InputNode, Join, Node, Op, Phase, SortKey, substitute};
+
+/// The number of a row's slice, on its way from a scan to the aggregate that is decomposable over that.
+const SLICE: Col = Col::numbered(u32::MAX as usize);
 
 /// A plan, and its leading columns. Any others are aggregates' states.
 struct Lowered {
@@ -23,6 +28,7 @@ pub struct Lowering<'a> {
     inputs: &'a [Input],
     fragments: &'a [Fragment],
     is_submitted: bool,
+    summaries: Summaries,
     next_input: usize,
     /// Nodes are lowered in the order of the outline's lines.
     next_line: usize,
@@ -30,6 +36,7 @@ pub struct Lowering<'a> {
     named: HashMap<Col, usize>,
     pub is_volatile: bool,
     pub decomposable: Vec<Decomposable>,
+    pub unsummarised: Reason,
 }
 
 impl<'a> Lowering<'a> {
@@ -38,12 +45,15 @@ impl<'a> Lowering<'a> {
         inputs: &'a [Input],
         fragments: &'a [Fragment],
         is_submitted: bool,
+        summaries: Summaries,
     ) -> Lowering<'a> {
         Lowering {
             columns,
             inputs,
             fragments,
             is_submitted,
+            summaries,
+            unsummarised: None,
             next_input: 0,
             next_line: 0,
             named: HashMap::new(),
@@ -120,7 +130,8 @@ impl<'a> Lowering<'a> {
     }
 
     fn leaf(&mut self, node: &Node) -> Result<Lowered> {
-        let (index, columns) = (self.next_input, node.op.columns(&node.inputs));
+        let (index, mut columns) = (self.next_input, node.op.columns(&node.inputs));
+        columns.extend(node.output.last().filter(|last| **last == SLICE));
         self.next_input += 1;
         let plan = match self.inputs.get(index) {
             Some(Input::Exchange { from, .. }) => Plan::input(index, &self.fragments[from.index()].schema)?,
@@ -168,14 +179,16 @@ impl<'a> Lowering<'a> {
     }
 
     fn aggregate(&mut self, input: &Node, aggregate: &Aggregate) -> Result<Plan> {
-        let decomposable = decomposable::of(aggregate, input, self.inputs, self.next_input, self.columns);
         // Each bucket's result would be made from only that bucket of the other inputs.
-        let joins_buckets = |found: &Decomposable| {
-            found.inputs.clone().any(|input| input != found.scan && self.inputs[input].is_partitioned())
+        let joins_buckets = || {
+            let read = self.inputs.iter().skip(self.next_input).take(input.leaves().len());
+            read.filter(|input| input.is_partitioned()).count() > 1
         };
-        let decomposable = decomposable.filter(|found| !(self.is_submitted && joins_buckets(found)));
-        let decomposable_over = decomposable.as_ref().map(|found| found.scan);
-        self.decomposable.extend(decomposable);
+        match Path::of(aggregate, input, self.columns, self.summaries) {
+            Ok(_) if self.is_submitted && joins_buckets() => {}
+            Ok(path) => return self.decomposed(aggregate, &path),
+            Err(reason) => self.unsummarised = reason.or(self.unsummarised),
+        }
         let (input, calls, phase) = (self.lower(input)?, self.calls(&aggregate.calls), aggregate.phase);
         let (keys, sets, names) = match phase {
             Phase::Final => {
@@ -197,8 +210,39 @@ impl<'a> Lowering<'a> {
             sets,
             calls: &calls,
             names: &names,
-            decomposable_over,
+            decomposition: None,
         })
+    }
+
+    fn decomposed(&mut self, aggregate: &Aggregate, path: &Path) -> Result<Plan> {
+        let (first, input) = (self.next_input, self.lower(&path.passing(SLICE))?);
+        let mut calls = Vec::from_iter(aggregate.calls.iter().map(|(_, call)| call.clone()));
+        let scan = first + path.position();
+        let decomposition = Decomposition {
+            scan,
+            slice: input.position(SLICE),
+            shown_calls: calls.len(),
+            is_mostly_wanted: aggregate.is_early,
+            correction: path.correction(&mut calls, self.columns),
+        };
+        let calls = Vec::from_iter(calls.iter().map(|call| self.renamed(call)));
+        let (keys, names) = (positions(&aggregate.groups, &input.columns), self.names(&input)?);
+        let plan = input.plan.aggregate(Aggregation {
+            phase: aggregate.phase,
+            keys,
+            sets: None,
+            calls: &calls,
+            names: &names,
+            decomposition: Some(decomposition),
+        })?;
+        self.decomposable.push(Decomposable {
+            scan,
+            inputs: first..self.next_input,
+            window: path.window(),
+            sub_plan: blake3::hash(&plan.encode()).into(),
+            links: path.links(first, self.columns),
+        });
+        Ok(plan)
     }
 
     /// Its inputs are exchanges, each with a line of its own.
@@ -232,7 +276,10 @@ impl<'a> Lowering<'a> {
     }
 
     fn schema(&mut self, columns: &[Col]) -> Schema {
-        let field = |column: &Col| Field::new(self.name(*column), self.columns.kind(*column).clone(), true);
+        let field = |column: &Col| {
+            let kind = if *column == SLICE { DataType::Int32 } else { self.columns.kind(*column).clone() };
+            Field::new(self.name(*column), kind, true)
+        };
         Schema::new(columns.iter().map(field).collect::<Vec<_>>())
     }
 

@@ -1,6 +1,5 @@
 //! Cuts a distributed tree at its exchanges into the fragments of a graph.
 
-mod decomposable;
 mod lower;
 mod outline;
 mod shuffled;
@@ -21,6 +20,7 @@ use berth_types::{
 
 use crate::Options;
 use crate::distribute::{self, Placed};
+use crate::options::Summaries;
 use crate::prune;
 use crate::split::{self, LeafSplitBy};
 use crate::tree::{
@@ -63,41 +63,44 @@ pub struct Blueprint<'a> {
     pub root: &'a Node,
     /// The columns to put out, with their names. Otherwise it is the root's output.
     pub named: Option<&'a [(Col, String)]>,
-    /// One for each of the root's [`leaves`], and then the sample, if the output is in ranges.
+    /// One for each of the root's leaves, and then the sample, if the output is in ranges.
     pub inputs: Vec<Input>,
     pub output: Output,
     pub split: Option<Split>,
     pub partitioning: Partitioning,
     /// A client wrote it, so any of its operators may need all the rows of a run together.
     pub is_submitted: bool,
+    pub summaries: Summaries,
 }
 
 impl Blueprint<'_> {
     /// The fragment, and whether it calls anything like `random()`.
     pub fn build(self, earlier: &[Fragment], columns: &Columns) -> Result<(Fragment, bool)> {
-        let Blueprint { name, root, named, inputs, output, split, partitioning, is_submitted } = self;
-        let operators = operators(root);
-        let mut lowering = Lowering::new(columns, &inputs, earlier, is_submitted);
+        let Blueprint { name, root, named, inputs, output, split, partitioning, is_submitted, summaries } =
+            self;
+        let operators = root.operators();
+        let mut lowering = Lowering::new(columns, &inputs, earlier, is_submitted, summaries);
         let plan = match named {
             Some(named) => lowering.exactly(root, &Vec::from_iter(named.iter().map(|(column, _)| *column))),
             None => lowering.output(root),
         };
         let plan = if is_submitted { plan.and_then(berth_exec::Plan::undivided) } else { plan };
         let (plan, is_volatile) = (plan.map_err(error)?, lowering.is_volatile);
-        let decomposable = lowering.decomposable;
+        let Lowering { decomposable, unsummarised, .. } = lowering;
         let program = Program { plan: plan.encode(), inputs, output, split, decomposable };
         let fragment = Fragment {
             name,
             partitioning,
             schema: with_names(plan.schema(), named),
             outline: outline::of(root, &program.inputs, earlier, columns),
+            unsummarised: unsummarised.map(str::to_owned),
             merges_only: operators.iter().all(|node| merges_only(&node.op)),
             is_volatile,
             variants: Vec::new(),
             is_on_demand: false,
             is_repeatable: operators.iter().all(|node| node.op.is_repeatable(columns)),
             cost_ns_per_row: cost_ns_per_row(&operators),
-            reread_ns_per_row: reread_ns_per_row(&leaves(root), &program),
+            reread_ns_per_row: reread_ns_per_row(&root.leaves(), &program),
             estimated_rows: root.rows(),
             estimated_row_bytes: root.row_bytes(),
             program: Arc::new(program),
@@ -179,7 +182,7 @@ impl Fragmenter<'_> {
             Destination::Client(result) => (Some(result), Output::Result, None),
             Destination::Exchange(route, sample) => (None, output(route, &root.output), sample),
         };
-        let leaves = leaves(root);
+        let leaves = root.leaves();
         let inputs = leaves.iter().chain(&sample).map(|leaf| self.input(leaf, &partitioning));
         let inputs = inputs.collect::<Result<Vec<_>>>()?;
         let by_input = matches!(distribution, Distribution::Partitions(_))
@@ -198,6 +201,7 @@ impl Fragmenter<'_> {
             split,
             partitioning,
             is_submitted: false,
+            summaries: self.options.summaries(),
         };
         Ok(blueprint.build(&self.fragments, self.columns)?.0)
     }
@@ -280,7 +284,7 @@ fn rollup_input(
 /// A program that gives `result`, for a worker that has all the rows of the tree's one scan.
 pub fn over_one_scan(tree: &Tree, result: &[Col], columns: &mut Columns) -> Result<Program> {
     let root = distribute::in_place(tree, result, columns);
-    let [Node { op: Op::Scan(scan), .. }] = leaves(&root)[..] else { unreachable!("it has one scan") };
+    let [Node { op: Op::Scan(scan), .. }] = root.leaves()[..] else { unreachable!("it has one scan") };
     let named: Vec<_> =
         result.iter().enumerate().map(|(index, column)| (*column, format!("r{index}"))).collect();
     let partitioning = Partitioning::Single;
@@ -295,26 +299,9 @@ pub fn over_one_scan(tree: &Tree, result: &[Col], columns: &mut Columns) -> Resu
         split: None,
         partitioning,
         is_submitted: false,
+        summaries: Summaries::Never,
     };
     Ok(Arc::unwrap_or_clone(blueprint.build(&[], columns)?.0.program))
-}
-
-/// The scans and exchanges of the fragment at `root`, from left to right.
-pub fn leaves(root: &Node) -> Vec<&Node> {
-    operators(root).into_iter().filter(|node| matches!(node.op, Op::Scan(_) | Op::Exchange { .. })).collect()
-}
-
-/// Those of the fragment at `root`, parents first and from left to right.
-fn operators(root: &Node) -> Vec<&Node> {
-    let mut found = Vec::new();
-    let mut pending = vec![root];
-    while let Some(node) = pending.pop() {
-        found.push(node);
-        if !matches!(node.op, Op::Exchange { .. }) {
-            pending.extend(node.inputs.iter().rev().map(Rc::as_ref));
-        }
-    }
-    found
 }
 
 fn partitioning(distribution: &Distribution) -> Partitioning {

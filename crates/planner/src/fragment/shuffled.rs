@@ -14,7 +14,6 @@ use std::rc::Rc;
 use berth_types::{Layout, Purpose};
 
 use super::variants::{Draft, replaced};
-use super::{leaves, operators};
 use crate::distribute::Costs;
 use crate::tree::{Distribution, Join, Node, Op, Phase, Route, Side, Space, Tree};
 use crate::{JoinStrategy, Options};
@@ -38,7 +37,7 @@ pub fn of(root: &Tree, distribution: &Distribution, options: &Options) -> Option
             let is_early = |node: &&Node| matches!(&node.op, Op::Aggregate(aggregate) if aggregate.is_early);
             if !matches!(sent.op, Op::Exchange { route: Route::Broadcast, .. })
                 || join.keys.is_empty()
-                || operators(staying).iter().any(is_early)
+                || staying.operators().iter().any(is_early)
             {
                 return None;
             }
@@ -73,7 +72,7 @@ fn partitioned_input(node: &Node) -> Option<usize> {
         }
         Op::Aggregate(aggregate) if aggregate.phase == Phase::Partial || aggregate.is_early => Some(0),
         Op::Join(join) => (0..2).find(|side| {
-            !Side::of(join.kind)[1 - side].preserved && leaves(&node.inputs[1 - side]).iter().all(is_whole)
+            !Side::of(join.kind)[1 - side].preserved && node.inputs[1 - side].leaves().iter().all(is_whole)
         }),
         _ => None,
     }

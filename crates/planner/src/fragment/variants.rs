@@ -20,7 +20,6 @@ use berth_types::Purpose;
 use datafusion::common::{JoinType, ScalarValue};
 use datafusion::logical_expr::lit;
 
-use super::operators;
 use crate::Options;
 use crate::tree::{Aggregate, Col, ColSet, Columns, Join, Node, Op, Phase, Route, Space, Tree};
 
@@ -42,7 +41,7 @@ pub fn of(root: &Tree, columns: &Columns, options: &Options) -> Vec<Draft> {
     let is_shuffle = |input: &Tree| {
         matches!(input.op, Op::Exchange { route: Route::Partitions { space: Space::Hash, .. }, .. })
     };
-    let found = operators(root).into_iter().find_map(|node| match &node.op {
+    let found = root.operators().into_iter().find_map(|node| match &node.op {
         Op::Join(join) if node.inputs.iter().all(is_shuffle) => Some((node, join)),
         _ => None,
     });

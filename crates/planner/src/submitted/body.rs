@@ -140,7 +140,7 @@ fn assemble(spec: &Spec, bound: &Bound, context: &Context) -> Result<(Fragment, 
         .map(|split| split::apply(split, &mut root, &mut columns, &context.fragments, zone));
     let by_input = by_input.transpose()?;
 
-    let leaves = fragment::leaves(&root).into_iter().map(|node| Leaf::of(node, &context.fragments));
+    let leaves = root.leaves().into_iter().map(|node| Leaf::of(node, &context.fragments));
     let leaves = leaves.collect::<Result<Vec<_>>>()?;
     let partitioning = layout::partitioning(&leaves, zone)?;
     layout::check_padding(&leaves, |from, column| context.built[from.index()].types[column])?;
@@ -167,6 +167,7 @@ fn assemble(spec: &Spec, bound: &Bound, context: &Context) -> Result<(Fragment, 
         split: by_input,
         partitioning,
         is_submitted: true,
+        summaries: context.options.summaries(),
     };
     Ok((blueprint.build(&context.fragments, &columns)?.0, target))
 }

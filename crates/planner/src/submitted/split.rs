@@ -8,7 +8,6 @@ use berth_types::{Column, Fragment, Layout, Result, Split, SplitBy};
 
 use super::document::{SplitSpec, refusal};
 use super::layout::{Leaf, hash_alike, positions};
-use crate::fragment::leaves;
 use crate::tree::{Columns, Op, Scan, Tree};
 
 /// Also makes each scan read the columns that it is split by.
@@ -20,7 +19,7 @@ pub fn apply(
     zone: &Zone,
 ) -> Result<Split> {
     let inputs =
-        leaves(root).into_iter().map(|node| Leaf::of(node, fragments)).collect::<Result<Vec<_>>>()?;
+        root.leaves().into_iter().map(|node| Leaf::of(node, fragments)).collect::<Result<Vec<_>>>()?;
     let (wanted, kind): (_, fn(_) -> _) = match spec {
         SplitSpec::By { by } => (by_columns(by, &inputs, zone)?, SplitBy::By),
         SplitSpec::RowsOf { rows_of } => (by_rows(rows_of, &inputs)?, SplitBy::Rows),

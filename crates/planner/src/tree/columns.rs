@@ -28,7 +28,7 @@ pub struct Columns(Vec<FieldRef>);
 
 impl Col {
     /// The one that was added to its [`Columns`] after `number` others.
-    pub fn numbered(number: usize) -> Col {
+    pub const fn numbered(number: usize) -> Col {
         Col(number as u32)
     }
 

@@ -202,6 +202,25 @@ impl Node {
         found
     }
 
+    /// Itself and those below it in its fragment, parents first and from left to right.
+    pub fn operators(&self) -> Vec<&Node> {
+        let (mut found, mut pending) = (Vec::new(), vec![self]);
+        while let Some(node) = pending.pop() {
+            found.push(node);
+            if !matches!(node.op, Op::Exchange { .. }) {
+                pending.extend(node.inputs.iter().rev().map(Rc::as_ref));
+            }
+        }
+        found
+    }
+
+    /// The scans and exchanges among those.
+    pub fn leaves(&self) -> Vec<&Node> {
+        let mut operators = self.operators();
+        operators.retain(|node| matches!(node.op, Op::Scan(_) | Op::Exchange { .. }));
+        operators
+    }
+
     pub fn has(&self, columns: &ColSet) -> bool {
         columns.iter().all(|column| self.output.contains(column))
     }

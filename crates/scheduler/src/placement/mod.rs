@@ -1,6 +1,7 @@
 //! Which worker runs which assignment, and which stores which bucket. Pure: the same problem and seed give the
 //! same solution. `README.md` has the goals and the method.
 
+mod affinity;
 mod anywhere;
 pub mod layout;
 mod policy;

@@ -28,14 +28,15 @@ pub struct Problem<'a> {
     pub seed: u64,
 }
 
-/// For work that leaves partial aggregates on its worker, and so had better return there. It ranks zones and workers
-/// alike on every coordinator, and differently for each fragment, so that dashboards spread over a bucket's replicas.
-/// Such work is not divided into skew splits, which leave nothing.
+/// For work that leaves a summary on its worker, and so had better return there with the same buckets. It ranks zones and
+/// workers alike on every coordinator, and differently for each fragment, so that dashboards spread over a bucket's replicas.
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub struct Affinity {
     pub seed: u64,
-    /// How many times its usual cost the work has on a worker with none of its partials.
+    /// How many times its estimate the work costs where it has no summary. That product is the same in every run.
     pub miss_factor: f32,
+    /// Skew splits leave no summary, so only a first run has any.
+    pub may_split: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -100,6 +101,7 @@ pub struct Instance {
 pub enum Reason {
     Once,
     FewBuckets,
+    Summaries,
     /// `busy` if an idle cluster would have used every zone.
     OneZone {
         busy: bool,
@@ -179,6 +181,7 @@ impl fmt::Display for Reason {
         match *self {
             Reason::Once => f.write_str("it has no partitioned input to divide"),
             Reason::FewBuckets => f.write_str("each bucket is read from its least loaded replica"),
+            Reason::Summaries => f.write_str("each bucket is read where its summary is kept"),
             Reason::OneZone { busy, outsiders } => {
                 let why = if busy { "the cluster is busy" } else { "the work is light" };
                 write!(f, "{why}, so one zone reads it")?;

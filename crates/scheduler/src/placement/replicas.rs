@@ -4,6 +4,7 @@
 //! instances: each goes to its voter there, unless it is unusually costly or that voter is away or *overloaded* (it
 //! would finish long after the zone's others). Otherwise each goes to its *home*, the one voter that usually reads it and
 //! so has it cached, unless another would finish clearly sooner. A bucket that is too large for one core is split (`skew`).
+//! A fragment that leaves summaries returns to them (`affinity`).
 //!
 //! Invariant: every bucket goes whole to one worker, or as a complete set of skew splits. If none of its voters can be
 //! used, the problem is [`Unplaceable`].
@@ -13,13 +14,12 @@ use std::collections::BTreeMap;
 use berth_types::{Bucket, BucketMap, WorkerId, Zone};
 use smallvec::SmallVec;
 
+use crate::placement::affinity::Preference;
 use crate::placement::schedule::{Schedule, Slot, largest_first};
 use crate::placement::score::Penalty;
 use crate::placement::skew::SkewSplitter;
 use crate::placement::width::{self, Span};
-use crate::placement::{
-    Affinity, Choice, Health, Problem, Reason, Solution, Unplaceable, Width, Work, WorkerView,
-};
+use crate::placement::{Choice, Health, Problem, Reason, Solution, Unplaceable, Width, Work, WorkerView};
 use crate::tuning::placement::{
     COPYSETS, HOME_LEAD, LARGE_FOR_A_READ_REPLICA, OUTLIER, OVERLOAD, PAYBACK, RELIEVED_ONE_IN, SICK_SLOWDOWN,
 };
@@ -54,10 +54,15 @@ pub fn place(
         mean_us: cost_us / problem.work.len() as f32,
     };
     let everything = || (0..problem.work.len()).collect();
-    let (solver, reason) = if is_few(problem.work.len(), problem.workers.len()) {
-        // Exact only if the workers are alike, but it spares a small query a look at all of them.
-        let cores =
-            problem.workers.len() as f32 * problem.workers.first().map_or(1, |view| view.cores) as f32;
+    // Exact only if the workers are alike, but it spares a small query a look at all of them.
+    let cores = problem.workers.len() as f32 * problem.workers.first().map_or(1, |view| view.cores) as f32;
+    let is_few = is_few(problem.work.len(), problem.workers.len());
+    let is_auto = problem.policy.choice == Choice::Tracked && problem.policy.width == Width::Auto;
+    let (solver, reason) = if let Some(affinity) = problem.affinity.filter(|_| is_auto) {
+        let mut solver = solver(new_instance_us, cost_us / cores.max(1.0));
+        solver.return_to(&Preference::new(problem, map, affinity, is_few))?;
+        (solver, Reason::Summaries)
+    } else if is_few {
         let mut solver = solver(new_instance_us, cost_us / cores.max(1.0));
         solver.choose_each(everything())?;
         (solver, Reason::FewBuckets)
@@ -69,8 +74,7 @@ pub fn place(
                     Choice::Tracked => solver.keep_home(HOME_LEAD * pool.wait_us() + new_instance_us)?,
                     _ => solver.choose_each(everything())?,
                 }
-                let chosen = problem.policy.choice == Choice::Tracked && problem.policy.width == Width::Auto;
-                (solver, if chosen { Reason::AllZones } else { Reason::Policy })
+                (solver, if is_auto { Reason::AllZones } else { Reason::Policy })
             }
             Span::Zone { zone, pool, busy } => {
                 let mut solver = solver(new_instance_us, pool.run_us(cost_us));
@@ -98,6 +102,21 @@ struct Solver<'a> {
 }
 
 impl Solver<'_> {
+    /// Gives each bucket to the voter that has its summary, and chooses only where that will not do.
+    fn return_to(&mut self, preference: &Preference) -> Result<(), Unplaceable> {
+        let mut open = Vec::new();
+        for (position, work) in self.problem.work.iter().enumerate() {
+            match preference.of(work.partition).filter(|_| work.cost_us <= self.splitter.threshold_us()) {
+                Some(voter) => {
+                    let slot = self.schedule.slot(voter);
+                    self.schedule.give(position, slot);
+                }
+                None => open.push(position),
+            }
+        }
+        self.choose_each(open)
+    }
+
     /// Gives each bucket to its voter in `zone`, and chooses only where that will not do. Returns how many
     /// workers of other zones it brought in.
     fn keep_to(&mut self, zone: Zone) -> Result<usize, Unplaceable> {
@@ -195,26 +214,13 @@ impl Solver<'_> {
         let work = &self.problem.work[position];
         let voters = self.map.voters(work.partition);
         let salt = u64::from(work.partition);
-        let slot = if let Some(affinity) = self.problem.affinity {
-            self.schedule.best(self.copies_by_affinity(work, affinity).into_iter(), work.cost_us, salt)
-        } else if work.cost_us <= self.notable_us {
+        let slot = if work.cost_us <= self.notable_us {
             self.schedule.best(voters.iter().map(|voter| (*voter, Penalty::default())), work.cost_us, salt)
         } else {
             self.schedule.best(self.copies_with_penalties(work).into_iter(), work.cost_us, salt)
         };
         self.schedule.give(position, slot.ok_or(Unplaceable { partition: Some(work.partition) })?);
         Ok(())
-    }
-
-    /// The bucket's copies. All but the preferred voter that is up are taken to have none of its partials.
-    fn copies_by_affinity(&self, work: &Work, affinity: Affinity) -> SmallVec<[(WorkerId, Penalty); 8]> {
-        let up =
-            self.map.voters(work.partition).iter().filter(|voter| self.problem.health(**voter) == Health::Up);
-        let zone = |voter: WorkerId| self.problem.workers[voter.index()].zone;
-        let warm = up.copied().max_by_key(|voter| affinity.of_voter(work.partition, *voter, zone(*voter)));
-        let cold = Penalty { cold_cache_us: affinity.miss_factor * work.cost_us, recent_load_us: 0.0 };
-        let penalty = |copy| if Some(copy) == warm { Penalty::default() } else { cold };
-        self.copies(work.partition).into_iter().map(|copy| (copy, penalty(copy))).collect()
     }
 
     /// The copies of a bucket that stands out, each with what speaks against it besides its queue.

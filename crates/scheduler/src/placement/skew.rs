@@ -47,7 +47,9 @@ impl<'a> SkewSplitter<'a> {
     pub fn threshold_us(&self) -> f32 {
         match self.problem.policy.skew_splitting {
             _ if self.problem.reread.is_none() => f32::INFINITY,
-            SkewSplitting::Auto if self.problem.affinity.is_some() => f32::INFINITY,
+            SkewSplitting::Auto if self.problem.affinity.is_some_and(|affinity| !affinity.may_split) => {
+                f32::INFINITY
+            }
             SkewSplitting::Auto => 1.25 * self.fair_us,
             SkewSplitting::Off => f32::INFINITY,
             SkewSplitting::Always => f32::NEG_INFINITY,

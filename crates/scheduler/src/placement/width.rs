@@ -61,18 +61,11 @@ pub fn span(problem: &Problem, cost_us: f32) -> Span {
         all.add(problem, worker);
     }
     let usable = (0..zones.len()).filter(|zone| zones[*zone].workers > 0);
-    let warm = problem
-        .affinity
-        .and_then(|affinity| usable.clone().max_by_key(|zone| affinity.of_zone(Zone(*zone as u16))));
     let finish_us = |zone: usize| {
         let tie_break = (berth_types::hash::mix(!problem.seed ^ zone as u64) >> 54) as f32 / 1024.0;
         let pool = &zones[zone];
         let handicap_us = pool.recent_load_us / pool.workers as f32 + tie_break * problem.fixed_cost_us;
-        let miss_us = problem
-            .affinity
-            .filter(|_| warm != Some(zone))
-            .map_or(0.0, |affinity| affinity.miss_factor * cost_us);
-        pool.wait_us() + pool.run_us(cost_us + miss_us) + handicap_us
+        pool.wait_us() + pool.run_us(cost_us) + handicap_us
     };
     let Some(zone) = usable.min_by(|a, b| finish_us(*a).total_cmp(&finish_us(*b))) else {
         return Span::All(all);
@@ -80,10 +73,9 @@ pub fn span(problem: &Problem, cost_us: f32) -> Span {
     let pool = zones[zone];
     let saved_us = pool.run_us(cost_us) - all.run_us(cost_us);
     let price_us = problem.fixed_cost_us * (PAYBACK + SERIAL_PART * (all.workers - pool.workers) as f32);
-    let is_light = cost_us < WORK_FOR_ALL_MIN * problem.fixed_cost_us * all.workers as f32;
     let narrow = match (problem.policy.choice, problem.policy.width) {
         (Choice::Tracked, Width::Auto) => {
-            problem.affinity.is_some() || is_light && saved_us <= price_us + all.wait_us()
+            is_light(problem, cost_us, all.workers) && saved_us <= price_us + all.wait_us()
         }
         (Choice::Tracked, Width::Narrowest) => true,
         _ => false,
@@ -93,6 +85,10 @@ pub fn span(problem: &Problem, cost_us: f32) -> Span {
     } else {
         Span::All(all)
     }
+}
+
+pub fn is_light(problem: &Problem, cost_us: f32, workers: usize) -> bool {
+    cost_us < WORK_FOR_ALL_MIN * problem.fixed_cost_us * workers as f32
 }
 
 /// How many of `pool` should share work that can run anywhere.

@@ -1,17 +1,22 @@
 //! An aggregate that is given the states of its groups, where its caller has some, instead of reading all its rows.
 //!
 //! ```text
-//!  as usual:          rows ─► aggregate ─► output
-//!  with states:  some rows ─► partial ─► states ─┬─► merge ─► output
-//!                       the caller's own states ─┘
+//!  as usual:            rows ─► aggregate ─► output
+//!  with states:  some slices ─► by slice ─► states ─┬─► merge ─► output
+//!                          the caller's own states ─┘
 //! ```
+//!
+//! The plan takes the scan to have one more column, the number of a row's *slice*, which is added here. So one run,
+//! with one table for each join, gives the states of any number of slices.
 //!
 //! Invariant: states never depend on the operators above the aggregate, since their runtime filters are not passed on.
 
 use std::sync::Arc;
 
-use arrow::datatypes::SchemaRef;
-use berth_columns::Chunk;
+use arrow::array::{AsArray, RecordBatch, UInt32Array};
+use arrow::compute::take_record_batch;
+use arrow::datatypes::{DataType, Int32Type, SchemaRef};
+use berth_columns::{Chunk, Column, Numbers};
 use berth_sql::error;
 use berth_sql::error::wrap;
 use berth_types::{RuntimeFilter, Test};
@@ -19,18 +24,25 @@ use datafusion::error::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
-use super::Aggregate;
 use super::call::Form;
+use super::{Aggregate, aggregate};
+use crate::encoding::Functions;
 use crate::operators::leaves::Input;
 use crate::operators::{BatchStream, Operator};
-use crate::run::{Batches, Open, Run, Steps};
+use crate::run::{Batches, Open, Request, Run, SlicedStates, Steps};
+use crate::steps::{self, Decomposition, Phase};
+
+/// Their accumulators for one group read the states of those for many. That of `approx_distinct` does not.
+const WITH_ONE_KIND_OF_STATE: [&str; 8] =
+    ["count", "sum", "avg", "min", "max", "bool_and", "bool_or", "counts_by_value"];
 
 /// The forms of one aggregate.
 pub(super) struct Decomposed {
-    /// The input whose rows may be divided.
-    scan: usize,
+    how: Decomposition,
     plain: Arc<Aggregate>,
     partial: Arc<Aggregate>,
+    /// Its last key is the slice. Without it, each slice has a run of its own.
+    by_slice: Option<Arc<Aggregate>>,
     /// These two read states, as their input 0.
     to_states: Arc<Aggregate>,
     to_output: Arc<Aggregate>,
@@ -42,21 +54,64 @@ struct Started {
 }
 
 impl Decomposed {
-    pub fn new(plain: Aggregate, scan: usize) -> Decomposed {
-        let to_output = Aggregate {
-            input: Arc::new(Input { index: 0, schema: plain.of_states.clone() }),
-            keys: (0..plain.keys.len()).collect(),
-            reads: Form::States,
-            expansion: plain.expansion.of_states(),
-            ..plain.clone()
+    pub fn new(
+        step: &steps::Aggregate,
+        how: &Decomposition,
+        input: Arc<dyn Operator>,
+        functions: &Functions,
+    ) -> Result<Decomposed> {
+        let form = |phase, keys: &[usize], calls: usize| {
+            let (keys, calls) = (keys.to_vec(), step.calls[..calls].to_vec());
+            let step = steps::Aggregate { phase, keys, calls, sets: None, raw: None, decomposition: None };
+            aggregate(&step, input.clone(), functions)
         };
-        Decomposed {
-            scan,
-            partial: Arc::new(Aggregate { gives: Form::States, ..plain.clone() }),
-            to_states: Arc::new(Aggregate { gives: Form::States, ..to_output.clone() }),
-            to_output: Arc::new(to_output),
+        let plain = form(step.phase, &step.keys, how.shown_calls)?;
+        let partial = form(Phase::Partial, &step.keys, step.calls.len())?;
+        let from_states = |form: &Aggregate| Aggregate {
+            input: Arc::new(Input { index: 0, schema: partial.of_states.clone() }),
+            keys: (0..form.keys.len()).collect(),
+            reads: Form::States,
+            expansion: form.expansion.of_states(),
+            ..form.clone()
+        };
+        let may_gain_a_key = !step.keys.is_empty()
+            || step.calls.iter().all(|each| WITH_ONE_KIND_OF_STATE.contains(&each.call.function.as_str()));
+        let by_slice = || form(Phase::Partial, &[&step.keys[..], &[how.slice]].concat(), step.calls.len());
+        Ok(Decomposed {
+            how: how.clone(),
+            by_slice: may_gain_a_key.then(by_slice).transpose()?.map(Arc::new),
+            to_states: Arc::new(from_states(&partial)),
+            to_output: Arc::new(from_states(&plain)),
             plain: Arc::new(plain),
-        }
+            partial: Arc::new(partial),
+        })
+    }
+
+    fn as_usual(&self, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> BatchStream {
+        self.plain.clone().start(&self.numbering(run.clone(), vec![run.open.clone()]), runtime_filters)
+    }
+
+    /// The same run, given the `slices` one after another as the scan, each with its number.
+    fn numbering(&self, run: Run, slices: Vec<Arc<Open>>) -> Run {
+        let (scan, others) = (self.how.scan, run.open);
+        let open = Arc::new(move |mut request: Request| {
+            if request.index != scan {
+                return others(request);
+            }
+            request.grains.iter_mut().for_each(|grains| _ = grains.pop());
+            let numbered = move |(number, open): (i64, Arc<Open>)| {
+                open(request.clone()).map_ok(move |mut chunk| {
+                    chunk.columns.push(Column::Numbers(Numbers::constant(
+                        DataType::Int32,
+                        number,
+                        chunk.rows,
+                    )));
+                    chunk
+                })
+            };
+            stream::iter((0..).zip(slices.clone())).flat_map(numbered).boxed()
+        });
+        Run { open, sliced: Some(scan), ..run }
     }
 }
 
@@ -74,15 +129,15 @@ impl Operator for Decomposed {
         let is_filtered = runtime_filters
             .iter()
             .any(|filter| matches!(filter.test, Test::Among(_) | Test::Between(_) | Test::Text(_)));
-        let Some(source) = run.states.as_ref().filter(|_| !is_filtered) else {
-            return self.plain.clone().start(run, runtime_filters);
+        let Some(source) = run.states.as_ref().filter(|_| !is_filtered || self.how.is_mostly_wanted) else {
+            return self.as_usual(run, runtime_filters);
         };
         let started = Arc::new(Started { forms: self.clone(), run: run.clone() });
-        let states = source(self.scan, None, started.clone());
+        let states = source(self.how.scan, None, started.clone());
         let output = async move {
             Result::<_>::Ok(match states.await.map_err(wrap)? {
                 Some(states) => started.merge_by(&self.to_output, states),
-                None => self.plain.clone().start(&started.run, runtime_filters),
+                None => self.as_usual(&started.run, runtime_filters),
             })
         };
         stream::once(output).try_flatten().boxed()
@@ -90,22 +145,63 @@ impl Operator for Decomposed {
 }
 
 impl Started {
-    fn start(&self, form: &Arc<Aggregate>, open: Arc<Open>) -> BatchStream {
-        form.clone().start(&Run { open, partitions: None, states: None, ..self.run.clone() }, Vec::new())
+    fn states_in(&self, run: Run, open: Arc<Open>, slices: Vec<Arc<Open>>) -> SlicedStates {
+        let forms = self.forms.clone();
+        let start = move |form: &Arc<Aggregate>, slices| {
+            let run = forms.numbering(Run { open: open.clone(), states: None, ..run.clone() }, slices);
+            form.clone().start(&run, Vec::new())
+        };
+        let Some(form) = &self.forms.by_slice else {
+            let partial = self.forms.partial.clone();
+            let each =
+                move |(number, slice)| start(&partial, vec![slice]).map_ok(move |states| (number, states));
+            return stream::iter(slices).enumerate().flat_map(each).map_err(error).boxed();
+        };
+        let column = self.forms.plain.keys.len();
+        let divided = start(form, slices).map_ok(move |states| stream::iter(by_slice(states, column)));
+        divided.try_flatten().map_err(error).boxed()
     }
 
     fn merge_by(&self, form: &Arc<Aggregate>, states: Batches) -> BatchStream {
         let states = Mutex::new(Some(states.map_ok(Chunk::from).boxed()));
-        self.start(form, Arc::new(move |_| states.lock().take().expect("an aggregate opens its input once")))
+        let open = Arc::new(move |_| states.lock().take().expect("an aggregate opens its input once"));
+        form.clone().start(&Run { open, partitions: None, states: None, ..self.run.clone() }, Vec::new())
     }
 }
 
+/// The rows of each slice, without the `column` that has its number.
+fn by_slice(mut states: RecordBatch, column: usize) -> Vec<Result<(usize, RecordBatch)>> {
+    let numbers = states.remove_column(column);
+    let slice = |row: &u32| numbers.as_primitive::<Int32Type>().value(*row as usize) as usize;
+    let mut rows = Vec::from_iter(0..numbers.len() as u32);
+    rows.sort_by_cached_key(slice);
+    let taken =
+        |rows: &[u32]| Ok((slice(&rows[0]), take_record_batch(&states, &UInt32Array::from(rows.to_vec()))?));
+    rows.chunk_by(|a, b| slice(a) == slice(b)).map(taken).collect()
+}
+
 impl Steps for Started {
-    fn states(&self, open: Arc<Open>) -> Batches {
-        self.start(&self.forms.partial, open).map_err(error).boxed()
+    fn states(&self, open: Arc<Open>, slices: Vec<Arc<Open>>) -> SlicedStates {
+        self.states_in(self.run.clone(), open, slices)
+    }
+
+    fn states_apart(&self, open: Arc<Open>, slices: Vec<Arc<Open>>) -> SlicedStates {
+        self.states_in(Run { partitions: None, shared: None, ..self.run.clone() }, open, slices)
     }
 
     fn merge(&self, states: Batches) -> Batches {
         self.merge_by(&self.forms.to_states, states).map_err(error).boxed()
+    }
+
+    fn is_correctable(&self) -> bool {
+        self.forms.how.correction.is_some()
+    }
+
+    fn without(
+        &self,
+        kept: &[RecordBatch],
+        removed: &[RecordBatch],
+    ) -> berth_types::Result<Option<RecordBatch>> {
+        self.forms.to_states.without(self.forms.how.correction.as_ref(), kept, removed).map_err(error)
     }
 }

@@ -21,6 +21,7 @@
 
 mod accumulation;
 mod call;
+mod correction;
 mod decomposed;
 mod distinct;
 mod grouping;
@@ -78,9 +79,20 @@ struct Aggregate {
 
 pub(super) fn compile(
     step: &steps::Aggregate,
-    mut input: Arc<dyn Operator>,
+    input: Arc<dyn Operator>,
     functions: &Functions,
 ) -> Result<Arc<dyn Operator>> {
+    Ok(match &step.decomposition {
+        Some(how) => Arc::new(Decomposed::new(step, how, input, functions)?),
+        None => Arc::new(aggregate(step, input, functions)?),
+    })
+}
+
+fn aggregate(
+    step: &steps::Aggregate,
+    mut input: Arc<dyn Operator>,
+    functions: &Functions,
+) -> Result<Aggregate> {
     let (mut keys, mut empty_sets) = (step.keys.clone(), None);
     if let Some(sets) = &step.sets {
         let sets = GroupingSets::new(input, &keys, sets)?;
@@ -105,12 +117,7 @@ pub(super) fn compile(
     }
     let [of_values, of_states] = [of_values, of_states].map(|fields| Arc::new(Schema::new(fields)));
     let expansion = Arc::new(keeps.expansion);
-    let aggregate =
-        Aggregate { input, keys, calls, reads, gives, empty_sets, expansion, of_values, of_states };
-    Ok(match step.decomposable_over {
-        Some(scan) => Arc::new(Decomposed::new(aggregate, scan)),
-        None => Arc::new(aggregate),
-    })
+    Ok(Aggregate { input, keys, calls, reads, gives, empty_sets, expansion, of_values, of_states })
 }
 
 impl Operator for Aggregate {

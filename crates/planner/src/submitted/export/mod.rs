@@ -13,7 +13,6 @@ use berth_types::{BucketSet, Code, Error, Layout, Partitioning, Result};
 
 use super::document::{Document, OutputSpec, Spec, SplitSpec, Whole};
 use super::split::can_split;
-use crate::fragment::leaves;
 use crate::tree::{Col, Columns, Distribution, Node, Op, Route, Space, Tree};
 use crate::{Distributed, Options, Tables, distributed, split};
 
@@ -64,7 +63,7 @@ struct Exporter<'a> {
 
 impl Exporter<'_> {
     fn add_inputs(&mut self, root: &Node) -> Result<()> {
-        let leaves = leaves(root);
+        let leaves = root.leaves();
         let has_buckets = leaves
             .iter()
             .any(|leaf| matches!(&leaf.op, Op::Scan(scan) if scan.state.table.layout != Layout::Replicated));
@@ -110,7 +109,7 @@ impl Exporter<'_> {
 /// The planner's split, if it splits only tables, and all of them by columns of the same names.
 fn split_by(root: &Node, columns: &Columns) -> Option<SplitSpec> {
     let mut names: Vec<Vec<String>> = Vec::new();
-    for (split_by, leaf) in split::best(root, columns)?.into_iter().zip(leaves(root)) {
+    for (split_by, leaf) in split::best(root, columns)?.into_iter().zip(root.leaves()) {
         match &leaf.op {
             Op::Scan(scan) if scan.state.table.layout != Layout::Replicated => {
                 let name = |column: &Col| {

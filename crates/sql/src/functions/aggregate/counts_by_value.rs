@@ -7,7 +7,9 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BooleanArray, Float32Array, Float64Array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BinaryArray, BinaryBuilder, BooleanArray, Float32Array, Float64Array,
+};
 use arrow::datatypes::{DataType, Field, FieldRef, Float32Type, Float64Type};
 use berth_columns::Numbers;
 use berth_types::Code;
@@ -147,6 +149,29 @@ fn deciding(arguments: &[ArrayRef], place: fn(f64, usize) -> f64) -> Result<(Arr
         parts[row] = place.fract();
     }
     Ok((array_of(before, kind), array_of(after, kind), parts))
+}
+
+/// Each row's counts less those in `removed`. `None` if that has a value more often.
+pub fn without(counts: &ArrayRef, removed: &ArrayRef) -> Result<Option<ArrayRef>> {
+    let mut all = BinaryBuilder::new();
+    for (own, removed) in counts.as_binary::<i32>().iter().zip(removed.as_binary::<i32>()) {
+        let Some(removed) = removed else {
+            all.append_option(own);
+            continue;
+        };
+        let mut pairs = all_pairs(own.unwrap_or_default())?;
+        pairs.extend(pairs_in(removed).map(|(value, count)| (value, count.wrapping_neg())));
+        pairs.sort_by_key(|(value, _)| *value);
+        let mut left = Counts::default();
+        for same in pairs.chunk_by(|a, b| a.0 == b.0) {
+            let Ok(count) = u64::try_from(same.iter().map(|(_, count)| *count as i64).sum::<i64>()) else {
+                return Ok(None);
+            };
+            left.append((count > 0).then_some((same[0].0, count)).into_iter());
+        }
+        all.append_value(left.bytes);
+    }
+    Ok(Some(Arc::new(all.finish())))
 }
 
 /// Without sorting them all.

@@ -1,0 +1,165 @@
+//! Finds the aggregates of which a worker may keep a *summary*: the states of their groups over parts of one scan.
+//!
+//! An operator is *linear* in one of its inputs if its output over that input's rows is the union of its outputs
+//! over any division of them. A filter is, and so is a join in a side whose partner it does not preserve:
+//! `orders LEFT JOIN products` is linear in `orders`, and not in `products`. An aggregate is *decomposable* over a scan
+//! if every operator between them is linear.
+//!
+//! Invariant: a plan does not depend on which summaries there are. So none is matched here, and no plan is outdated
+//! when one comes or goes. journal/summaries.md has the reasons.
+
+mod links;
+mod witnesses;
+
+use std::rc::Rc;
+
+use berth_sql::functions::aggregate::distinct_numerics::is_of_distinct;
+use berth_types::{ColumnType, Layout};
+use datafusion::logical_expr::Expr;
+
+use crate::options::Summaries;
+use crate::tree::{Aggregate, Col, Columns, Node, Op, Phase, Scan, Side, Tree};
+
+/// Fewer are read about as fast as their summary is found and corrected.
+const ROWS_MIN: f64 = 8192.0;
+/// Each part of the scan has most of the groups again, so a summary is several times the size of the result.
+const ROWS_PER_VALUE_MIN: f64 = 16.0;
+
+/// The way from an aggregate's input down to the scan over which it is decomposable.
+pub struct Path<'a> {
+    /// The lowest first, each with the number of its input that leads to the scan.
+    above: Vec<(&'a Node, usize)>,
+    leaf: &'a Node,
+    scan: &'a Scan,
+}
+
+/// Why an aggregate has no summary, in words for EXPLAIN. There are none if nobody would expect one.
+pub type Reason = Option<&'static str>;
+
+impl<'a> Path<'a> {
+    /// `below` is the aggregate's input, and is placed.
+    pub fn of(
+        aggregate: &Aggregate,
+        below: &'a Node,
+        columns: &Columns,
+        summaries: Summaries,
+    ) -> Result<Path<'a>, Reason> {
+        let require = |holds: bool, reason| holds.then_some(()).ok_or(Some(reason));
+        if summaries == Summaries::Never || aggregate.phase == Phase::Final {
+            return Err(None);
+        }
+        let leaves = below.leaves();
+        let is_shuffle =
+            |leaf: &&Node| matches!(&leaf.op, Op::Exchange { route, .. } if route.is_partitioned());
+        if let Some(shuffle) = leaves.iter().copied().find(is_shuffle) {
+            return Err((!shuffle.has_states()).then_some("its rows are shuffled first"));
+        }
+        if leaves.iter().any(|leaf| matches!(&leaf.op, Op::Scan(scan) if scan.view.is_some())) {
+            return Err(None);
+        }
+        let path =
+            linear_paths(below).into_iter().max_by(|a, b| a.merit().total_cmp(&b.merit())).ok_or(None)?;
+        require(aggregate.sets.is_none(), "it has grouping sets")?;
+        require(aggregate.calls.iter().all(|(_, call)| has_small_states(call)), "it lists or orders values")?;
+        let is_volatile = aggregate.calls.iter().any(|(_, call)| call.is_volatile());
+        require(!is_volatile && below.is_repeatable(columns), "two runs of it may differ")?;
+        if summaries == Summaries::WhereTheyPay {
+            let rows = path.scan.rows_read();
+            require(rows >= ROWS_MIN, "it reads few rows")?;
+            require(
+                values(aggregate, below) * ROWS_PER_VALUE_MIN <= rows,
+                "it has too many groups or values",
+            )?;
+        }
+        Ok(path)
+    }
+
+    /// The scan's position among the leaves below the aggregate.
+    pub fn position(&self) -> usize {
+        let before = self.above.iter().flat_map(|(node, side)| &node.inputs[..*side]);
+        before.map(|input| input.leaves().len()).sum()
+    }
+
+    /// The aggregate's input, with one more column that the scan gives and every operator passes on.
+    pub fn passing(&self, column: Col) -> Tree {
+        let with_column = |mut node: Node| {
+            node.output.push(column);
+            Rc::new(node)
+        };
+        self.above.iter().fold(with_column(self.leaf.clone()), |input, &(node, side)| {
+            let mut node = node.clone();
+            node.inputs[side] = input;
+            with_column(node)
+        })
+    }
+
+    /// A range of time, and best one that the table is partitioned or sorted by. Failing that, a range of its sort column.
+    pub fn window(&self) -> Option<usize> {
+        let table = &self.scan.state.table;
+        let merit = |column: usize| {
+            let kind = table.columns[column].kind;
+            let is_time = matches!(kind, ColumnType::Date | ColumnType::Timestamp | ColumnType::TimestampTz);
+            let is_sorted = table.sort_by.first() == Some(&column) && (is_time || kind.arrow().is_integer());
+            (is_time, table.partitioning.as_ref().is_some_and(|by| by.column == column), is_sorted)
+        };
+        let ranges = self.scan.ranges.iter().map(|range| merit(range.column)).enumerate();
+        ranges
+            .filter(|(_, merit)| *merit != Default::default())
+            .max_by_key(|(_, merit)| *merit)
+            .map(|(position, _)| position)
+    }
+
+    /// Of two tables of facts, the summary of the one with the window still serves when that moves.
+    fn merit(&self) -> f64 {
+        const WINDOW: f64 = 8.0;
+        self.scan.rows() * if self.window().is_some() { WINDOW } else { 1.0 }
+    }
+}
+
+/// To the scans of bucketed tables in which `node` is linear.
+fn linear_paths(node: &Node) -> Vec<Path<'_>> {
+    let sides = match &node.op {
+        Op::Scan(scan) if scan.state.table.layout != Layout::Replicated => {
+            return vec![Path { above: Vec::new(), leaf: node, scan }];
+        }
+        Op::Filter(_) | Op::Compute(_) => vec![0],
+        // The facts are under the early aggregate, which has the summary. What is joined to it is a dimension.
+        Op::Join(_) if node.inputs.iter().any(|input| is_grouped_early(input)) => Vec::new(),
+        Op::Join(join) => (0..2).filter(|side| !Side::of(join.kind)[1 - side].preserved).collect(),
+        _ => Vec::new(),
+    };
+    let through = |side: usize| {
+        linear_paths(&node.inputs[side]).into_iter().map(move |mut path| {
+            path.above.push((node, side));
+            path
+        })
+    };
+    sides.into_iter().flat_map(through).collect()
+}
+
+fn is_grouped_early(node: &Node) -> bool {
+    node.operators().iter().any(|node| matches!(&node.op, Op::Aggregate(aggregate) if aggregate.is_early))
+}
+
+/// The state of a list is all its values, and one with an ORDER BY depends on how the rows were divided.
+fn has_small_states(call: &Expr) -> bool {
+    let Expr::AggregateFunction(function) = call else { return false };
+    function.params.order_by.is_empty()
+        && !["array_agg", "string_agg", "nth_value", "first_value", "last_value"]
+            .contains(&function.func.name())
+}
+
+/// About how many groups there are, or different values in them if the states hold those.
+fn values(aggregate: &Aggregate, below: &Node) -> f64 {
+    let held = aggregate.calls.iter().filter_map(|(_, call)| match call {
+        Expr::AggregateFunction(function)
+            if function.params.distinct
+                || is_of_distinct(call)
+                || function.func.name() == "counts_by_value" =>
+        {
+            Some(function.params.args.iter().map(|value| below.estimate.value(value).distinct).product())
+        }
+        _ => None,
+    });
+    (below.estimate.groups(&aggregate.groups) * held.fold(1.0, f64::max)).min(below.rows())
+}
