@@ -12,7 +12,6 @@ import pytest
 
 import machines
 from cluster import Cluster, ask, comes_true, settings, wait_until
-from known_bugs import expect, known_bug
 
 FREED_WITHIN_S = 60
 
@@ -92,7 +91,6 @@ def test_deleting_rows_frees_disks_that_a_load_has_filled(tmp_path, buckets):
 
 
 @pytest.mark.root
-@known_bug("on full disks, a large DELETE from a table without a key finds no room for its tombstones")
 def test_a_table_without_a_key_can_be_deleted_from_on_full_disks(tmp_path):
     dice = random.Random(1)
     with on_small_disks(tmp_path / "cluster", "48m", 1, workers=1) as cluster, cluster.connect() as db:
@@ -100,10 +98,9 @@ def test_a_table_without_a_key_can_be_deleted_from_on_full_disks(tmp_path):
         with pytest.raises(psycopg.errors.DiskFull):
             while True:
                 load(db, "t", 500, dice)
-        try:
-            db.execute("DELETE FROM t WHERE id % 3 <> 0")
-        except psycopg.errors.DiskFull as error:
-            expect(False, error)
+        kept = ask(db, "SELECT count(*), max(body) FROM t WHERE id % 3 = 0")
+        db.execute("DELETE FROM t WHERE id % 3 <> 0")
+        assert ask(db, "SELECT count(*), max(body) FROM t") == kept
 
 
 @pytest.mark.root

@@ -12,7 +12,7 @@ use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::{cast, concat_batches, max, min, take, take_record_batch};
 use arrow::datatypes::*;
 use berth_catalog::ColumnSummary;
-use berth_storage::segment;
+use berth_storage::{DIGESTS_SINCE_FEATURE_VERSION, encode_tombstones, segment};
 use berth_types::{Bucket, Effect, Error, Key, KeyColumn, Layout, Operation, Result, Table, hash};
 use bytes::Bytes;
 use rayon::ThreadPool;
@@ -276,6 +276,10 @@ fn encode_chunk(Run { table, write, .. }: &Run, bucket: Bucket, rows: &RecordBat
     match write {
         Write::Append if table.primary_key.is_empty() => Ok(vec![encode(None, rows)?]),
         Write::Append => Ok(vec![encode(effect(Operation::Insert, Key::of(table)), rows)?]),
+        // Workers, which are told of no version, write only in clusters that know digests.
+        Write::Delete(read) if read.iter().all(|it| it.feature_version >= DIGESTS_SINCE_FEATURE_VERSION) => {
+            Ok(vec![Segment { bucket, rows: 0, arrow_bytes: 0, bytes: encode_tombstones(table, rows)? }])
+        }
         Write::Delete(_) => Ok(vec![encode(effect(Operation::Delete, Key::of(table)), rows)?]),
         Write::Expire | Write::DropPartitions(_) => unreachable!("times go to every bucket"),
         Write::Feed => {

@@ -13,7 +13,7 @@ use roaring::RoaringBitmap;
 use rustc_hash::FxHashSet;
 
 use super::apply::Derivation;
-use super::lookup::column_of;
+use super::lookup::key_columns;
 use super::merge::key_of;
 use crate::keys::{Keys, Probe};
 use crate::segment::{Shape, arrow_bytes};
@@ -119,8 +119,7 @@ impl Store {
     ) -> Result<(FxHashSet<SegmentId>, Bytes)> {
         let (mut sources, mut pieces, mut bytes) = (FxHashSet::default(), Vec::new(), 0);
         for segment in lot {
-            let own = key.positions().map(|at| column_of(segment, at).expect("it has its own key"));
-            let mut columns = self.whole_columns(segment, &Vec::from_iter(own))?;
+            let mut columns = self.whole_columns(segment, &key_columns(segment, &key))?;
             bytes += columns.iter().map(arrow_bytes).sum::<u64>();
             if let Some(before) = before {
                 let mut rows = self.live_among(segment, before)?;

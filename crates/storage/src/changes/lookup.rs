@@ -25,6 +25,7 @@ use berth_types::{
 
 use crate::Store;
 use crate::check::Passes;
+use crate::digests::{digest_columns, digests};
 use crate::gate::Pass;
 use crate::key_cache::{Cached, Match, Name};
 use crate::keys::{Comparison, Keys, Probe};
@@ -52,6 +53,8 @@ pub(super) struct Lookup<'a> {
     change: &'a Arc<Segment>,
     key: &'a Key,
     pub probe: Arc<Probe>,
+    /// The same rows by their [digests](crate::digests) alone.
+    digested: OnceCell<Result<Probe>>,
     /// The key columns that have an order and no NULL, those that segments are sorted by first.
     ranked: Vec<Ranked>,
     /// The distinct rows, in the order of the first of those.
@@ -83,8 +86,7 @@ impl<'a> Lookup<'a> {
         let probe = match store.key_cache.get(&name) {
             Some(Cached::Probe(probe)) => probe,
             _ => {
-                let own = |position| column_of(change, position).expect("a change has its own key");
-                let columns = store.whole_columns(change, &Vec::from_iter(key.positions().map(own)))?;
+                let columns = store.whole_columns(change, &key_columns(change, key))?;
                 let probe = Arc::new(Probe::new(Keys::new(key, columns)?)?);
                 store.key_cache.insert(name, Cached::Probe(probe.clone()));
                 probe
@@ -102,12 +104,12 @@ impl<'a> Lookup<'a> {
         if let Some(first) = ranked.first() {
             rows.sort_unstable_by_key(|row| first.ranks[*row as usize]);
         }
-        Ok(Lookup { store, change, key, probe, ranked, rows, _pass })
+        Ok(Lookup { store, change, key, probe, digested: OnceCell::new(), ranked, rows, _pass })
     }
 
     /// With the target's deleted rows. The target may be tombstones too.
     pub fn matches(&self, target: &Arc<Segment>) -> Result<Arc<[Match]>> {
-        if !self.may_be_in(target, |column| target.known_zone(column)) {
+        if digest_columns(target).is_none() && !self.may_be_in(target, |column| target.known_zone(column)) {
             return Ok(Arc::default());
         }
         let name = Name::Matches { change: self.change.serial, target: target.serial };
@@ -121,6 +123,11 @@ impl<'a> Lookup<'a> {
 
     fn search(&self, target: &Arc<Segment>) -> Result<Vec<Match>> {
         let mut matches = Vec::new();
+        if let Some(columns) = digest_columns(target) {
+            let digests = self.store.whole_columns(target, &columns)?;
+            self.compare(self.digested()?, digests, |row| row, &mut matches)?;
+            return Ok(matches);
+        }
         for (index, group) in target.groups()?.iter().enumerate() {
             if self.is_sorted_alike(target) && self.within(group.sort_zone).is_empty() {
                 continue;
@@ -150,15 +157,40 @@ impl<'a> Lookup<'a> {
                         .conform(None, rows.len())
                 }
             };
-            let keys = Keys::new(self.key, self.key.all_columns().map(column).collect::<Result<_>>()?)?;
-            let comparison = Comparison::new(&self.probe.keys, &keys)?;
-            matches.extend((0..).zip(&keys.hashes).filter_map(|(found, hash)| {
-                let row = self.probe.find(*hash, |row| comparison.is_equal(row, found))?;
-                let position = (group.first_row + rows.nth(found as usize)) as u32;
-                Some(Match { row, position, is_late: comparison.is_older(row, found) })
-            }));
+            let columns = self.key.all_columns().map(column).collect::<Result<Vec<_>>>()?;
+            let (probe, columns) = match digest_columns(self.change) {
+                Some(_) => (self.digested()?, digests(&columns)?),
+                None => (&*self.probe, columns),
+            };
+            self.compare(probe, columns, |found| group.first_row + rows.nth(found), &mut matches)?;
         }
         Ok(matches)
+    }
+
+    /// `columns` are the keys of some of a target's rows, and `position_of` says which those are.
+    fn compare(
+        &self,
+        probe: &Probe,
+        columns: Vec<ArrayRef>,
+        position_of: impl Fn(usize) -> usize,
+        matches: &mut Vec<Match>,
+    ) -> Result<()> {
+        let keys = Keys::new(self.key, columns)?;
+        let comparison = Comparison::new(&probe.keys, &keys)?;
+        matches.extend((0..).zip(&keys.hashes).filter_map(|(found, hash)| {
+            let row = probe.find(*hash, |row| comparison.is_equal(row, found))?;
+            let position = position_of(found as usize) as u32;
+            Some(Match { row, position, is_late: comparison.is_older(row, found) })
+        }));
+        Ok(())
+    }
+
+    fn digested(&self) -> Result<&Probe> {
+        let probe = || match self.probe.keys.columns.split_at(self.key.columns.len()) {
+            (whole, []) => Probe::new(Keys::new(self.key, digests(whole)?)?),
+            (_, digests) => Probe::new(Keys::new(self.key, digests.to_vec())?),
+        };
+        self.digested.get_or_init(probe).as_ref().map_err(Error::clone)
     }
 
     /// Whether the first ranked column is the one that `target` is sorted by.
@@ -271,6 +303,12 @@ pub(super) fn column_of(segment: &Segment, position: usize) -> Option<usize> {
         Some(Effect { operation: Operation::Delete, key }) => key.positions().position(|own| own == position),
         _ => (position < segment.shape.kinds.len()).then_some(position),
     }
+}
+
+/// The columns by which a change names its rows.
+pub(super) fn key_columns(change: &Segment, key: &Key) -> Vec<usize> {
+    let own = |position| column_of(change, position).expect("a change has its own key");
+    key.positions().map(own).chain(digest_columns(change).into_iter().flatten()).collect()
 }
 
 impl Store {

@@ -19,7 +19,7 @@ use berth_types::{Effect, Error, Head, Key, Operation, ReplicaKey, Result, Segme
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 
-use super::lookup::column_of;
+use super::lookup::key_columns;
 use super::markers::are_alike;
 use crate::contents::{Hits, Part, Traces};
 use crate::segment::Shape;
@@ -95,10 +95,8 @@ fn deleting_key(segment: &Segment) -> Option<(Key, Shape)> {
 pub(super) fn key_of(segment: &Segment) -> Option<(Key, Shape)> {
     let effect = segment.effect.as_ref().filter(|_| !segment.is_expiry())?;
     let key = Key { version: None, ..effect.key.clone() };
-    let kind =
-        |position| segment.shape.kinds[column_of(segment, position).expect("a change has its own key")];
-    let shape = Shape { kinds: key.positions().map(kind).collect(), sort_by: Vec::new() };
-    Some((key, shape))
+    let kinds = key_columns(segment, &key).into_iter().map(|column| segment.shape.kinds[column]).collect();
+    Some((key, Shape { kinds, sort_by: Vec::new() }))
 }
 
 impl Store {
@@ -156,9 +154,8 @@ impl Store {
             if rows.is_empty() {
                 continue;
             }
-            let own =
-                key.positions().map(|position| column_of(change, position).expect("it has its own key"));
-            for (pieces, values) in columns.iter_mut().zip(self.whole_columns(change, &Vec::from_iter(own))?)
+            for (pieces, values) in
+                columns.iter_mut().zip(self.whole_columns(change, &key_columns(change, &key))?)
             {
                 pieces.push(take(&values, &rows, None).map_err(Error::internal)?);
             }
