@@ -12,7 +12,7 @@ A keyed table's segments are sorted by the partition column and then by the key,
 nothing more to store, to repair, or to get out of step. The price is that a key must contain the bucket key and the partition column, and that
 a `sort_by` which begins outside the key makes lookups read a whole column of a partition.
 
-A separate index on disk was not built. Nor were Bloom filters of keys: they would help only keys that are new and random, and were not measured.
+That holds for keys that have some order. [Random ones](random-keys.md) also get an index, which may be lost.
 
 ## A cache of hashed row groups, and why it went
 
@@ -58,8 +58,12 @@ few of them. Keys that arrive in order of time, or of themselves, are pruned by 
 
 They delete by value: a tombstone is the whole row, and deletes the oldest row that equals it. A hidden row id would have made that cheaper,
 at the cost of a column in every table that only grows. A position would not do, since replicas merge their tails differently.
-So on full disks a large DELETE finds no room. A tombstone could have only the columns that the `WHERE` reads, in today's format. We left that out, without building it: it would take a row that another
-had inserted meanwhile, unless the table were locked, and it saves nothing if the `WHERE` reads the wide columns. A digest of the row would do, and is a new format.
+So on full disks a large DELETE found no room. A tombstone could have only the columns that the `WHERE` reads, in today's format. We left that out, without building it: it would take a row that another
+had inserted meanwhile, unless the table were locked, and it saves nothing if the `WHERE` reads the wide columns.
+
+From feature version 6, 16 or more wide tombstones have 128 bits of BLAKE3 in place of most columns. They keep the partition column, the first of the sort key, and the two narrow ones
+with the most values, which narrow a lookup as before. The full-disk test's tombstones went from 500 bytes to about 20. Two other ways were set aside: to shorten only long text does nothing for 60 columns
+of numbers, and a replica that shortened tombstones only once it was full would have spent its room on the first whole ones.
 
 On 20 million rows of eight columns, a DELETE of 1% took 1.6 CPU seconds with a key and 6.8 without, since each of three replicas then reads every column around each row. A scan of
 the table took 2.0, and a copy 36 ([the run](../docs/performance.md#rows-that-change)).

@@ -291,6 +291,11 @@ impl Contents {
         self.top.as_deref()
     }
 
+    /// From the top down.
+    pub(crate) fn layers(&self) -> impl Iterator<Item = &Arc<Layer>> {
+        std::iter::successors(self.top.as_ref(), |layer| layer.below.top.as_ref())
+    }
+
     pub fn parts(&self) -> impl Iterator<Item = &Part> {
         std::iter::successors(self.top(), |layer| layer.below.top()).flat_map(|layer| &layer.parts)
     }

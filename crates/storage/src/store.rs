@@ -137,7 +137,7 @@ impl Store {
     pub(crate) fn over(log: Log, cache_bytes: usize) -> Store {
         let cache = Arc::new(Cache::new(cache_bytes));
         Store {
-            indexes: Indexes::new(log.directory.join("indexes")),
+            indexes: Indexes::new(log.directory.join("indexes"), cache.clone()),
             log,
             replicas: RwLock::default(),
             bitmap_cache: BitmapCache::within(cache.clone()),
@@ -178,16 +178,16 @@ impl Store {
         })
     }
 
-    /// Drops the indexes that are not `wanted`, and brings each of the others one step nearer to covering its table.
+    /// Drops the declared indexes that are not `wanted`, and brings each of the others one step nearer to covering its table.
     pub fn update_indexes(&self, wanted: &[IndexKey]) -> Result<IndexProgress> {
         self.log.check_directory().map_err(disk_error)?;
-        let segments_of = |table: TableId| {
-            let replicas = self.replicas.read();
-            let own = replicas.iter().filter(|(key, _)| key.table == table);
-            own.flat_map(|(_, replica)| replica.row_segments().cloned()).collect()
+        let list = |tables: &mut FxHashMap<TableId, Vec<_>>| {
+            for (key, replica) in self.replicas.read().iter() {
+                tables.entry(key.table).and_modify(|own| own.extend(replica.row_segments().cloned()));
+            }
         };
         let check_room = |bytes| self.check_room(Purpose::Growth, bytes);
-        self.indexes.update(wanted, segments_of, check_room, |segment, error| self.quarantine(segment, error))
+        self.indexes.update(wanted, list, check_room, |segment, error| self.quarantine(segment, error))
     }
 
     /// The packs that it begins from now on say so. Only the first call counts.
@@ -507,7 +507,7 @@ impl Store {
         let ((files, file_bytes), pack_bytes) = (self.log.files.usage(), self.log.bytes());
         let mut usage = Usage {
             files,
-            disk_bytes: pack_bytes + file_bytes,
+            disk_bytes: pack_bytes + file_bytes + self.indexes.bytes(),
             pack_bytes,
             seals: self.seals_installed.load(Relaxed),
             written_bytes: self.log.written_bytes.load(Relaxed),

@@ -42,8 +42,10 @@ impl Store {
         }
     }
 
-    /// Has [`Store::reclaim`] rewrite every pack that has any garbage of the table, however little.
+    /// Has [`Store::reclaim`] rewrite every pack that has any garbage of the table, however little, and
+    /// [`Store::update_indexes`] every run.
     pub fn sweep(&self, table: TableId) {
+        self.indexes.sweep(table);
         let _tail = self.log.tail();
         let mut live = FxHashMap::<u64, u64>::default();
         for (_, replica) in self.replicas.read().iter().filter(|(key, _)| key.table == table) {

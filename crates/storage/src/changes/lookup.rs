@@ -1,39 +1,43 @@
 //! Finds a change's keys in one target.
 //!
-//! The index is the data itself. A keyed table's segments are sorted by their key, so a lookup is a semi-join, which
-//! narrows its rows as a scan does and reads only the pages of those that are left:
+//! A keyed table's segments are sorted by their key, so a lookup is a semi-join, which narrows its rows
+//! as a scan does and reads only the pages of those that are left:
 //!
 //! ```text
 //! files ─► row groups ─► runs of rows ─► rows whose value in one key column ─► their keys, looked up
 //! zones    zones         fences          is among the change's                 in the change's hash table
 //! ```
 //!
-//! So a key costs a few pages of one row group, however old it is, and no memory grows with the table.
+//! So a key costs a few pages of one row group, however old it is, and no memory grows with the table. Random keys lie in
+//! the zones of every file. Files that are often searched in vain get an index, which [rules most out](super::indexed).
 //!
 //! What is found depends on the two segments alone, and is cached. A commit that links again on a newer head, or
 //! a head that is derived again after a merge, looks only in the targets that are new to it.
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::cmp::Reverse;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::concat;
 use berth_types::{
-    Column, ColumnType, Effect, Error, Key, KeyColumn, KeySet, Operation, Result, text_hashes,
+    Column, ColumnType, Effect, Error, Key, KeyColumn, KeySet, Operation, Result, fingerprint, text_hashes,
 };
 
+use super::indexed::{Hit, Questions};
 use crate::Store;
 use crate::check::Passes;
 use crate::digests::{digest_columns, digests};
 use crate::gate::Pass;
+use crate::index::{KeyHash, STRIPE_ROWS, Subject};
 use crate::key_cache::{Cached, Match, Name};
 use crate::keys::{Comparison, Keys, Probe};
 use crate::segment::GROUP_BYTES_MAX;
 use crate::segment::directory::Directory;
-use crate::select::{Rows, Selection};
-use crate::stored::Segment;
+use crate::select::{Rows, Selection, overlap};
 use crate::stored::picking::Picking;
+use crate::stored::{Group, Segment};
 use crate::zone::Zone;
 
 /// Of a whole row's columns, only so many are checked against zones, and only so many narrow a row group's rows.
@@ -44,8 +48,14 @@ const FEW_ROWS: usize = 32;
 const DENSE_ROWS_PER_KEY: usize = 128;
 /// The zone of text says little of how many values there are, so it counts as that of a column with this many.
 const TEXT_WIDTH: u128 = 1 << 10;
-/// About what a row takes in the hash table, and as its ranks.
-const PROBE_ROW_BYTES: u64 = 64;
+/// About what a row takes in the hash table, as its ranks, and in an index's answers.
+const PROBE_ROW_BYTES: u64 = 128;
+/// About what it costs to visit a row group, and to search a row of numbers and one of text.
+const GROUP_NS: u64 = 5000;
+const ROW_NS: u64 = 4;
+const TEXT_ROW_NS: u64 = 32;
+/// A smaller segment is merged before an index of it has paid.
+const INDEXED_ROWS_MIN: u64 = 4096;
 
 /// One change, as it is looked for in one target after another. A thread has one at a time.
 pub(super) struct Lookup<'a> {
@@ -59,6 +69,11 @@ pub(super) struct Lookup<'a> {
     ranked: Vec<Ranked>,
     /// The distinct rows, in the order of the first of those.
     rows: Vec<u32>,
+    /// The ranked columns, if they are of a primary key.
+    subject: Option<Subject>,
+    questions: Option<RefCell<Questions>>,
+    /// By row, of the subject's columns.
+    hashes: OnceCell<Vec<KeyHash>>,
     _pass: Option<Pass<'a>>,
 }
 
@@ -98,13 +113,19 @@ impl<'a> Lookup<'a> {
             Some(Ranked { index, position, ranks, zone, values: OnceCell::new() })
         });
         let mut ranked = Vec::from_iter(ranked);
+        let subject =
+            Subject { table: change.label.key.table, columns: ranked.iter().map(|it| it.position).collect() };
+        let subject = (key.is_unique && !ranked.is_empty()).then_some(subject);
+        let index = subject.as_ref().and_then(|subject| store.indexes.get(subject));
+        let questions = index.map(|index| RefCell::new(Questions::new(index)));
         ranked
             .sort_by_key(|ranked| sort_by.iter().position(|it| *it == ranked.position).unwrap_or(usize::MAX));
         let mut rows = probe.distinct.clone();
         if let Some(first) = ranked.first() {
             rows.sort_unstable_by_key(|row| first.ranks[*row as usize]);
         }
-        Ok(Lookup { store, change, key, probe, digested: OnceCell::new(), ranked, rows, _pass })
+        let (digested, hashes) = Default::default();
+        Ok(Lookup { store, change, key, probe, digested, ranked, rows, subject, questions, hashes, _pass })
     }
 
     /// With the target's deleted rows. The target may be tombstones too.
@@ -112,24 +133,73 @@ impl<'a> Lookup<'a> {
         if digest_columns(target).is_none() && !self.may_be_in(target, |column| target.known_zone(column)) {
             return Ok(Arc::default());
         }
+        let hits = self.hits(target);
+        if hits.as_ref().is_some_and(Vec::is_empty) {
+            return Ok(Arc::default());
+        }
         let name = Name::Matches { change: self.change.serial, target: target.serial };
         if let Some(Cached::Matches(matches)) = self.store.key_cache.get(&name) {
             return Ok(matches);
         }
-        let matches: Arc<[Match]> = self.store.checked(target, self.search(target))?.into();
+        let matches: Arc<[Match]> = self.store.checked(target, self.search(target, hits.as_deref()))?.into();
         self.store.key_cache.insert(name, Cached::Matches(matches.clone()));
         Ok(matches)
     }
 
-    fn search(&self, target: &Arc<Segment>) -> Result<Vec<Match>> {
-        let mut matches = Vec::new();
+    /// None unless the index has said.
+    fn hits(&self, target: &Segment) -> Option<Vec<Hit>> {
+        let mut questions = self.questions.as_ref().filter(|_| target.adds_rows())?.borrow_mut();
+        let places = self.places_within(target.known_zone(self.ranked[0].position));
+        let search_ns = || {
+            let group_ns = |group: &Group| match self
+                .is_sorted_alike(target)
+                .then(|| self.within(group.sort_zone).len())
+            {
+                Some(0) => 0,
+                Some(keys) => GROUP_NS + self.row_ns() * group.rows.min(keys * STRIPE_ROWS as usize) as u64,
+                None => GROUP_NS + self.row_ns() * group.rows as u64,
+            };
+            target.groups().map_or(0, |groups| groups.iter().map(group_ns).sum())
+        };
+        let hash_of =
+            |place: usize| self.hashes.get_or_init(|| self.hash_rows())[self.rows[place] as usize].finish();
+        questions.hits(target, places.start as u32..places.end as u32, hash_of, search_ns)
+    }
+
+    fn hash_rows(&self) -> Vec<KeyHash> {
+        let mut hashes = vec![KeyHash::default(); self.change.rows as usize];
+        let columns = self.subject.iter().flat_map(|subject| &subject.columns);
+        let ranked =
+            |column: &usize| self.ranked.iter().find(|it| it.position == *column).expect("they are ranked");
+        for Ranked { index, ranks, .. } in columns.map(ranked) {
+            let values = match self.probe.keys.columns[*index].as_string_view_opt() {
+                Some(text) => Vec::from_iter(text_hashes(text).map(|hash| fingerprint(hash).into())),
+                None => Vec::from_iter(ranks.iter().map(|rank| *rank as i64)),
+            };
+            hashes.iter_mut().zip(values).for_each(|(hash, value)| *hash = hash.with(value));
+        }
+        hashes
+    }
+
+    fn row_ns(&self) -> u64 {
+        if has_text(self.change, self.key) { TEXT_ROW_NS } else { ROW_NS }
+    }
+
+    fn search(&self, target: &Arc<Segment>, hits: Option<&[Hit]>) -> Result<Vec<Match>> {
+        let (mut matches, mut groups_searched, mut rows_searched) = (Vec::new(), 0u64, 0u64);
         if let Some(columns) = digest_columns(target) {
             let digests = self.store.whole_columns(target, &columns)?;
             self.compare(self.digested()?, digests, |row| row, &mut matches)?;
             return Ok(matches);
         }
         for (index, group) in target.groups()?.iter().enumerate() {
-            if self.is_sorted_alike(target) && self.within(group.sort_zone).is_empty() {
+            let hits = hits.map(|hits| {
+                let hits = &hits[hits.partition_point(|hit| hit.rows.end <= group.first_row)..];
+                &hits[..hits.partition_point(|hit| hit.rows.start < group.first_row + group.rows)]
+            });
+            if hits.is_some_and(<[_]>::is_empty)
+                || self.is_sorted_alike(target) && self.within(group.sort_zone).is_empty()
+            {
                 continue;
             }
             let mut picking = Picking::new(target, index)?;
@@ -144,7 +214,13 @@ impl<'a> Lookup<'a> {
             // Its pages, decoded and gathered.
             let _pass = self.store.search_gate.pass(3 * text_bytes);
             let mut picks = Vec::new();
-            let rows = self.narrow(target, index, &mut picking, &mut picks)?;
+            let runs = match hits {
+                Some(hits) => self.fenced_hits(target, group, &picking.directory, hits),
+                None => self.fenced(target, group, &picking.directory),
+            };
+            let rows = selection_of(runs, &mut picks);
+            (groups_searched, rows_searched) = (groups_searched + 1, rows_searched + rows.len() as u64);
+            let rows = self.narrow(target, rows, &mut picking, &mut picks)?;
             let rows = rows.rows(&picks);
             if rows.len() == 0 {
                 continue;
@@ -163,6 +239,15 @@ impl<'a> Lookup<'a> {
                 None => (&*self.probe, columns),
             };
             self.compare(probe, columns, |found| group.first_row + rows.nth(found), &mut matches)?;
+        }
+        if let Some(subject) = self.subject.as_ref().filter(|_| target.rows >= INDEXED_ROWS_MIN)
+            && self.questions.as_ref().is_none_or(|questions| !questions.borrow().covers(target))
+        {
+            // With an index, a match would still cost its row group and its stripe.
+            let found = matches.len() as u64;
+            let wasted_ns = GROUP_NS * groups_searched.saturating_sub(found)
+                + self.row_ns() * rows_searched.saturating_sub(found * u64::from(STRIPE_ROWS));
+            self.store.indexes.demand.add(subject, target, wasted_ns);
         }
         Ok(matches)
     }
@@ -200,9 +285,13 @@ impl<'a> Lookup<'a> {
 
     /// The distinct rows that lie in this zone of the first ranked column.
     fn within(&self, zone: Zone) -> &[u32] {
+        &self.rows[self.places_within(zone)]
+    }
+
+    fn places_within(&self, zone: Zone) -> Range<usize> {
         let ranks = &self.ranked[0].ranks;
-        let rows = &self.rows[self.rows.partition_point(|row| ranks[*row as usize] < zone.least)..];
-        &rows[..rows.partition_point(|row| ranks[*row as usize] <= zone.greatest)]
+        let start = self.rows.partition_point(|row| ranks[*row as usize] < zone.least);
+        start..start + self.rows[start..].partition_point(|row| ranks[*row as usize] <= zone.greatest)
     }
 
     /// Whether some key lies in all the zones of some of `target`'s rows, which `zone_of` gives by its columns.
@@ -223,11 +312,10 @@ impl<'a> Lookup<'a> {
     fn narrow(
         &self,
         target: &Segment,
-        group: usize,
+        mut rows: Selection,
         picking: &mut Picking,
         picks: &mut Vec<u32>,
     ) -> Result<Selection> {
-        let mut rows = self.fenced(target, group, &picking.directory, picks);
         let columns = self.ranked.iter().filter_map(|ranked| {
             let column = column_of(target, ranked.position)?;
             let Zone { least, greatest } = picking.directory.chunks[column].zone;
@@ -240,47 +328,57 @@ impl<'a> Lookup<'a> {
         // The column that has the most values is likely to leave the fewest rows.
         let mut columns = Vec::from_iter(columns);
         columns.sort_by_key(|(.., width)| Reverse(*width));
-        for (ranked, column, _) in columns.into_iter().take(PRUNING_COLUMNS_MAX) {
-            let Some(values) = self.values(ranked).filter(|_| rows.len() > FEW_ROWS) else { continue };
-            let decoded = picking.decode(column, &rows.rows(picks))?;
-            decoded.add_fingerprints();
-            Passes::Among(values.clone()).keep(decoded, &mut rows, picks);
+        for (turn, (ranked, column, _)) in columns.into_iter().take(PRUNING_COLUMNS_MAX).enumerate() {
+            // The first often leaves no row, and then no other column is read.
+            if rows.len() <= if turn == 0 { 0 } else { FEW_ROWS } {
+                break;
+            }
+            let Some(values) = self.values(ranked) else { continue };
+            let mut held = picking.hold(column, &rows.rows(picks))?;
+            held.add_fingerprints(column);
+            Passes::Among(values.clone()).keep(held.get(column), &mut rows, picks);
+            picking.release(held);
             rows.list(picks);
         }
         Ok(rows)
     }
 
-    fn fenced(
-        &self,
-        target: &Segment,
-        group: usize,
-        directory: &Directory,
-        picks: &mut Vec<u32>,
-    ) -> Selection {
-        let (group, mut runs) = (target.group(group), Vec::<std::ops::Range<usize>>::new());
+    /// Runs of a row group's rows, outside which its fences leave none of the keys.
+    fn fenced(&self, target: &Segment, group: &Group, directory: &Directory) -> Vec<Range<usize>> {
         if !self.is_sorted_alike(target) {
-            return Selection::of(0..group.rows);
+            return Vec::from_iter(Some(0..group.rows));
         }
         let Ranked { position, ranks, .. } = &self.ranked[0];
         let rows = self.within(group.sort_zone);
         // So many keys leave no page out between them, and count as one range.
         let keys_in_a_range = if rows.len() * DENSE_ROWS_PER_KEY > group.rows { rows.len() } else { 1 };
-        for some in rows.chunks(keys_in_a_range.max(1)) {
+        let run = |some: &[u32]| {
             let zone =
                 Zone { least: ranks[some[0] as usize], greatest: ranks[some[some.len() - 1] as usize] };
-            let run = directory.fences.around(target.shape.kinds[*position], &zone, group.rows);
-            match runs.last_mut() {
-                Some(last) if run.start <= last.end => last.end = run.end,
-                _ => runs.push(run),
+            directory.fences.around(target.shape.kinds[*position], &zone, group.rows)
+        };
+        rows.chunks(keys_in_a_range.max(1)).map(run).collect()
+    }
+
+    /// The same within the stripes that the index gave for each key.
+    fn fenced_hits(
+        &self,
+        target: &Segment,
+        group: &Group,
+        directory: &Directory,
+        hits: &[Hit],
+    ) -> Vec<Range<usize>> {
+        let Ranked { position, ranks, .. } = &self.ranked[0];
+        let own = |row: usize| row.saturating_sub(group.first_row).min(group.rows);
+        let run = |Hit { rows, place }: &Hit| {
+            let (stripe, rank) = (own(rows.start)..own(rows.end), ranks[self.rows[*place] as usize]);
+            let (kind, zone) = (target.shape.kinds[*position], Zone { least: rank, greatest: rank });
+            match self.is_sorted_alike(target) {
+                true => overlap(stripe, directory.fences.around(kind, &zone, group.rows)),
+                false => stripe,
             }
-        }
-        match &runs[..] {
-            [] => Selection::of(0..0),
-            [only] => Selection::of(only.clone()),
-            [first, .., last] => Selection::picked(first.start..last.end, picks, |picks| {
-                picks.extend(runs.iter().flat_map(|run| run.start as u32..run.end as u32))
-            }),
-        }
+        };
+        hits.iter().map(run).collect()
     }
 
     fn values<'b>(&self, Ranked { index, ranks, values, .. }: &'b Ranked) -> Option<&'b Arc<KeySet>> {
@@ -289,6 +387,24 @@ impl<'a> Lookup<'a> {
             None => KeySet::of(&Vec::from_iter(ranks.iter().filter_map(|rank| i64::try_from(*rank).ok()))),
         };
         values.get_or_init(|| set().map(Arc::new)).as_ref()
+    }
+}
+
+/// The rows that are in any of these `runs`.
+fn selection_of(mut runs: Vec<Range<usize>>, picks: &mut Vec<u32>) -> Selection {
+    runs.retain(|run| !run.is_empty());
+    runs.sort_unstable_by_key(|run| run.start);
+    runs.dedup_by(|next, last| {
+        let meets = next.start <= last.end;
+        last.end = if meets { last.end.max(next.end) } else { last.end };
+        meets
+    });
+    match &runs[..] {
+        [] => Selection::of(0..0),
+        [only] => Selection::of(only.clone()),
+        [first, .., last] => Selection::picked(first.start..last.end, picks, |picks| {
+            runs.iter().for_each(|run| picks.extend(run.start as u32..run.end as u32))
+        }),
     }
 }
 

@@ -14,6 +14,7 @@
 //! | Module | Idea |
 //! |---|---|
 //! | `lookup` | where a change's keys are in one target, whether those rows are live or not |
+//! | `indexed` | which targets and rows an index spares that search |
 //! | `apply` | what the change then does to the bitmaps |
 //! | `expire` | the same for an expiry, which names a time and no keys |
 //! | `derive` | which heads of a replica need that done, and doing it under no lock |
@@ -30,6 +31,7 @@ mod apply;
 mod check;
 mod derive;
 mod expire;
+mod indexed;
 mod join;
 mod lookup;
 mod markers;

@@ -1,229 +1,293 @@
 //! A run: one file of an index, which says for some segments where in them a key may be.
 //!
 //! ```text
-//! | page 0 | page 1 | ... | header | its length | its checksum |        page = | entries, sorted | checksum |
+//! | page 0 | page 1 | ... | header | its length | its checksum |        entry = hash * stripes + ordinal
 //! ```
 //!
-//! A key's hash chooses its page, so one read of 4 KiB answers for millions of rows. An entry is 16 more bits of the
-//! hash, and the *ordinal* of a *stripe*, which is 1,024 rows of a segment: its place among those of all the run's
-//! segments. One absent key in about 80 finds an entry, and costs the scan one stripe.
+//! A *stripe* is 1,024 rows of a segment, and its *ordinal* is its place among those of all the run's segments. The
+//! entries ascend, and the header has the first hash of each [page](super::page). So one read of 4 KiB answers for any
+//! number of rows. All runs keep the same bits of a hash, and so can be merged without their rows.
 //!
-//! Invariant: for every key of every stripe, its page has an entry with that ordinal, or with [`ANY_STRIPE`].
+//! Invariant: for every key of every stripe there is an entry with its hash and that ordinal.
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrow::array::StringViewArray;
 use berth_types::hash::mix;
-use berth_types::{Bucket, Result, SegmentId, text_hashes};
+use berth_types::{Bucket, SegmentId, TableId, fingerprint, text_hashes};
 use serde::{Deserialize, Serialize};
 
-use crate::decoded::{Decoded, Values, each_width, entry, number};
+use super::page::{LOW_BITS, PAGE_BYTES, Page, PageWriter};
+use crate::disk::Disk;
 use crate::log::Place;
-use crate::log::disk_error;
 use crate::log::files::OwnFile;
 use crate::segment::Extent;
 use crate::stored::Segment;
 
-pub(crate) const STRIPE_ROWS: u64 = 1024;
-const PAGE_BYTES: u64 = 4096;
-const PAGE_ENTRIES: usize = PAGE_BYTES as usize / size_of::<u32>() - 1;
-/// On average. Chance alone then overfills a page far less than once in a million.
-const PAGE_KEYS: u64 = 850;
-/// A key that is in too many stripes to list.
-const ANY_STRIPE: u16 = u16::MAX - 1;
-/// Fills the rest of a page.
-const NO_ENTRY: u32 = u32::MAX;
-/// The one entry of a page that has too many keys to list.
-const OVERFULL: u32 = u16::MAX as u32;
-pub(super) const STRIPES_MAX: u64 = ANY_STRIPE as u64;
-/// At 5 bytes each. The column of a larger segment is read once for each so many.
-pub(super) const KEYS_IN_MEMORY_MAX: u64 = 8 << 20;
-const VERSION: u8 = 1;
+pub(crate) const STRIPE_ROWS: u32 = 1024;
+/// An entry then takes 26 bits, and an absent key finds one for each 17 billion rows.
+pub(super) const HASH_BITS: u32 = LOW_BITS + STRIPE_ROWS.ilog2();
+const FENCE_SHIFT: u32 = HASH_BITS - u32::BITS;
+/// A run does not answer for a key whose entries fill more.
+const READ_PAGES_MAX: usize = 64;
+/// A file is synced as it grows, or a commit's sync could have to wait for all of it.
+const UNSYNCED_PAGES_MAX: usize = 2048;
+const VERSION: u8 = 2;
+
+/// What an index is of.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Subject {
+    pub table: TableId,
+    pub columns: Vec<usize>,
+}
+
+/// The hash of a key, a column at a time.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct KeyHash(u64);
 
 /// Replicas may give one id to the same rows in another order, and a repair may bring another's. The digest
 /// tells those apart.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct SegmentName {
+pub(super) struct SegmentName {
     bucket: Bucket,
     id: SegmentId,
     digest: u32,
+    pub rows: u32,
 }
 
 pub(crate) struct Run {
-    pub header: Header,
+    pub(super) header: Header,
+    pub(super) path: PathBuf,
     pub place: Place,
-    /// A page failed its checksum. The run is then of no use, and is built again.
-    pub is_damaged: AtomicBool,
+    /// A page could not be read, or failed its checksum. The run is then built again.
+    pub(super) is_damaged: AtomicBool,
+    pub(super) rows: u64,
+    pub(super) stripes: u64,
+    pub disk: Arc<Disk>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Header {
-    /// Runs of another version, or of a build that hashes text otherwise, are built again.
+pub(super) struct Header {
+    /// Runs of another version, or of a build that hashes otherwise, are built again.
     version: (u8, u64),
+    pub subject: Subject,
+    /// It was made for a `CREATE INDEX`, and goes with that index.
+    pub is_declared: bool,
     /// Each page's checksum covers it, so that no page of another file passes.
     salt: u32,
-    pages: u64,
-    pub rows: u64,
-    /// Each with the ordinal of its first stripe.
-    pub segments: Vec<(SegmentName, u16)>,
+    segments: Vec<SegmentName>,
+    /// The upper bits of each page's first hash.
+    fences: Vec<u32>,
+}
+
+/// One read, which answers for some hashes.
+pub(crate) struct Question {
+    pages: Range<usize>,
+    /// Their positions.
+    hashes: Range<usize>,
+}
+
+pub(super) struct RunWriter {
+    header: Header,
+    pub stripes: u64,
+    path: PathBuf,
+    out: BufWriter<File>,
+    page: PageWriter,
+    last: u64,
+}
+
+impl KeyHash {
+    /// `value` is a number's lowest 64 bits, or the fingerprint of a string, as in a [`KeySet`](berth_types::KeySet).
+    #[inline]
+    pub fn with(self, value: i64) -> KeyHash {
+        KeyHash(mix(self.0 ^ value as u64))
+    }
+
+    #[inline]
+    pub fn finish(self) -> u64 {
+        self.0 >> (u64::BITS - HASH_BITS)
+    }
 }
 
 impl SegmentName {
     pub fn of(segment: &Segment) -> SegmentName {
-        SegmentName { bucket: segment.label.key.bucket, id: segment.label.id, digest: segment.digest }
-    }
-}
-
-impl Run {
-    pub fn bytes_for(rows: u64) -> u64 {
-        rows.div_ceil(PAGE_KEYS) * PAGE_BYTES
-    }
-
-    /// `failed` is told of a segment that cannot be read.
-    pub fn build(
-        path: PathBuf,
-        segments: &[Arc<Segment>],
-        column: usize,
-        failed: impl Fn(&Segment, &berth_types::Error),
-    ) -> Result<Run> {
-        let (mut stripes, mut names) = (0, Vec::new());
-        for segment in segments {
-            names.push((SegmentName::of(segment), stripes as u16));
-            stripes += segment.rows.div_ceil(STRIPE_ROWS);
-        }
-        assert!(stripes <= STRIPES_MAX, "a run's ordinals fit 16 bits");
-        let rows: u64 = segments.iter().map(|segment| segment.rows).sum();
-        let salt = crc32fast::hash(&postcard::to_stdvec(&(column, &names)).expect("names are plain data"));
-        let header =
-            Header { version: version(), salt, pages: rows.div_ceil(PAGE_KEYS), rows, segments: names };
-
-        let mut out = BufWriter::with_capacity(1 << 20, File::create(&path).map_err(disk_error)?);
-        let pages_at_once = KEYS_IN_MEMORY_MAX.div_ceil(PAGE_KEYS);
-        for first in (0..header.pages).step_by(pages_at_once as usize) {
-            let pages = first..header.pages.min(first + pages_at_once);
-            let mut entries = Vec::from_iter(pages.clone().map(|_| Vec::with_capacity(PAGE_ENTRIES)));
-            for (segment, (_, first_ordinal)) in segments.iter().zip(&header.segments) {
-                for group in 0..segment.group_count as usize {
-                    let mut keys =
-                        segment.decode_columns(group, &[column]).inspect_err(|it| failed(segment, it))?;
-                    let first_row =
-                        u64::from(*first_ordinal) * STRIPE_ROWS + segment.group(group).first_row as u64;
-                    header.enter(keys.remove(0), first_row, &pages, &mut entries);
-                }
-            }
-            for (page, entries) in pages.zip(entries) {
-                out.write_all(&header.page(page, entries)).map_err(disk_error)?;
-            }
-        }
-        let bytes = postcard::to_stdvec(&header).expect("a header is plain data");
-        let Extent { length, checksum, .. } = Extent::of(0, &bytes);
-        let written = out.write_all(&[&bytes[..], &length.to_le_bytes(), &checksum.to_le_bytes()].concat());
-        written.and_then(|()| out.into_inner()?.sync_data()).map_err(disk_error)?;
-        Ok(Run::at(path, header))
-    }
-
-    /// None if it is torn, or of another version.
-    pub fn open(path: PathBuf) -> Option<Run> {
-        let (end, place) = (fs::metadata(&path).ok()?.len().checked_sub(8)?, place_of(path.clone()));
-        let stamp = u64::from_le_bytes(*place.read(end, 8).ok()?.first_chunk()?);
-        let (length, checksum) = (stamp as u32, (stamp >> 32) as u32);
-        let extent = Extent { start: end.checked_sub(length.into())?, length, checksum };
-        let header: Header = extent.parse(&place.read(extent.start, length as usize).ok()?)?;
-        (header.version == version()).then(|| Run::at(path, header))
-    }
-
-    fn at(path: PathBuf, header: Header) -> Run {
-        Run { header, place: place_of(path), is_damaged: AtomicBool::new(false) }
-    }
-
-    /// The bytes of the page that answers for `key`.
-    pub fn page_for(&self, key: i64) -> Range<u64> {
-        let start = self.header.place(key).0 * PAGE_BYTES;
-        start..start + PAGE_BYTES
-    }
-
-    /// The ordinals of the stripes that may have `key`, or None if any may. `page` is what the disk gave for it.
-    pub fn stripes_with(&self, key: i64, page: &[u8]) -> io::Result<Option<Vec<u16>>> {
-        let (number, tag) = self.header.place(key);
-        let (entries, checksum) = page.split_last_chunk().ok_or(io::ErrorKind::UnexpectedEof)?;
-        if self.header.checksum(number, entries) != u32::from_le_bytes(*checksum) {
-            return Err(io::Error::other("a checksum does not match"));
-        }
-        let entries = entries.as_chunks().0;
-        if entries.first() == Some(&OVERFULL.to_le_bytes()) {
-            return Ok(None);
-        }
-        let from = entries.partition_point(|entry| u32::from_le_bytes(*entry) < tag);
-        let own = entries[from..].iter().map(|entry| u32::from_le_bytes(*entry));
-        let own = own.take_while(|entry| *entry != NO_ENTRY && entry >> 16 == tag >> 16);
-        Ok(own.map(|entry| Some(entry as u16).filter(|ordinal| *ordinal != ANY_STRIPE)).collect())
+        let (bucket, id) = (segment.label.key.bucket, segment.label.id);
+        SegmentName { bucket, id, digest: segment.digest, rows: segment.rows as u32 }
     }
 }
 
 impl Header {
-    /// A key's page, and the upper half of its entries.
-    fn place(&self, key: i64) -> (u64, u32) {
-        let hash = mix(key as u64);
-        (((hash >> 32) * self.pages) >> 32, (hash as u32) << 16)
+    pub fn new(subject: Subject, is_declared: bool, segments: Vec<SegmentName>) -> Header {
+        let salt =
+            crc32fast::hash(&postcard::to_stdvec(&(&subject, &segments)).expect("names are plain data"));
+        Header { version: version(), subject, is_declared, salt, segments, fences: Vec::new() }
     }
 
-    /// Adds those keys of a row group that belong in `pages`. They are numbers, or the fingerprints of strings, as in a
-    /// [`KeySet`](berth_types::KeySet). `row` counts from the run's first stripe.
-    fn enter(&self, mut keys: Decoded, mut row: u64, pages: &Range<u64>, entries: &mut [Vec<u32>]) {
-        let mut enter = |key: i64| {
-            let ((page, tag), ordinal) = (self.place(key), (row / STRIPE_ROWS) as u32);
-            row += 1;
-            // A key that many rows have would otherwise be here once for each.
-            if let Some(page) = entries.get_mut(page.wrapping_sub(pages.start) as usize)
-                && page.last() != Some(&(tag | ordinal))
-            {
-                page.push(tag | ordinal);
-            }
-        };
-        keys.add_fingerprints();
-        match &keys.values {
-            Values::Numbers { base, offsets } => {
-                each_width!(offsets, offsets => offsets.iter().for_each(|offset| enter(number(*base, *offset))))
-            }
-            Values::Wide(values) => values.iter().for_each(|value| enter(*value as i64)),
-            Values::Text { .. } => match keys.fingerprints().expect("it is text") {
-                (None, fingerprints) => fingerprints.iter().for_each(|each| enter((*each).into())),
-                (Some(codes), fingerprints) => {
-                    each_width!(codes, codes => codes.iter().for_each(|code| enter(fingerprints[entry(*code)].into())))
+    /// Each with the ordinals of its stripes.
+    pub fn segments(&self) -> impl Iterator<Item = (SegmentName, Range<u32>)> {
+        self.segments.iter().scan(0..0, |ordinals, name| {
+            *ordinals = ordinals.end..ordinals.end + name.rows.div_ceil(STRIPE_ROWS);
+            Some((*name, ordinals.clone()))
+        })
+    }
+
+    fn stripes(&self) -> u64 {
+        self.segments().last().map_or(0, |(_, ordinals)| ordinals.end.into())
+    }
+
+    /// With what its index keeps for each segment.
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(&self.fences[..]) + 4 * size_of_val(&self.segments[..])
+    }
+}
+
+impl Question {
+    pub fn bytes(&self) -> Range<u64> {
+        bytes_of(&self.pages)
+    }
+}
+
+impl Run {
+    /// None if it is torn, or of another version.
+    pub(super) fn open(path: PathBuf, disk: &Arc<Disk>) -> Option<Run> {
+        let (end, place) = (fs::metadata(&path).ok()?.len().checked_sub(8)?, place_of(path.clone()));
+        let stamp = u64::from_le_bytes(*place.read(end, 8).ok()?.first_chunk()?);
+        let (length, checksum) = (stamp as u32, (stamp >> 32) as u32);
+        let start = end.checked_sub(length.into()).filter(|start| start % PAGE_BYTES as u64 == 0)?;
+        let header: Header =
+            Extent { start, length, checksum }.parse(&place.read(start, length as usize).ok()?)?;
+        (header.version == version()).then(|| Run::at(path, header, disk))
+    }
+
+    fn at(path: PathBuf, mut header: Header, disk: &Arc<Disk>) -> Run {
+        header.fences.shrink_to_fit();
+        Run {
+            place: place_of(path.clone()),
+            is_damaged: AtomicBool::new(false),
+            rows: header.segments.iter().map(|name| u64::from(name.rows)).sum(),
+            stripes: header.stripes(),
+            disk: disk.clone(),
+            header,
+            path,
+        }
+    }
+
+    pub fn pages(&self) -> usize {
+        self.header.fences.len()
+    }
+
+    pub(super) fn bytes(&self) -> u64 {
+        (self.pages() * PAGE_BYTES) as u64
+    }
+
+    /// What to read for `hashes`, which ascend. None if one of them is in too many stripes.
+    pub fn questions(&self, hashes: &[u64]) -> Option<Vec<Question>> {
+        assert!(hashes.is_sorted(), "neighbouring hashes share a read");
+        let (fences, mut questions) = (&self.header.fences, Vec::<Question>::new());
+        for (at, hash) in hashes.iter().enumerate() {
+            let fence = (hash >> FENCE_SHIFT) as u32;
+            let before = fences.partition_point(|first| *first < fence);
+            let alike = fences[before..].iter().take_while(|first| **first == fence).count();
+            let pages =
+                Some(before.saturating_sub(1)..before + alike).filter(|it| it.len() <= READ_PAGES_MAX)?;
+            match questions.last_mut() {
+                _ if pages.is_empty() => {}
+                Some(last)
+                    if pages.start <= last.pages.end && pages.end - last.pages.start <= READ_PAGES_MAX =>
+                {
+                    (last.pages.end, last.hashes.end) = (pages.end, at + 1)
                 }
-            },
+                _ => questions.push(Question { pages, hashes: at..at + 1 }),
+            }
         }
+        Some(questions)
     }
 
-    fn page(&self, number: u64, mut entries: Vec<u32>) -> Vec<u8> {
-        entries.sort_unstable();
-        entries.dedup();
-        while entries.len() > PAGE_ENTRIES {
-            let commonest = entries.chunk_by(|a, b| a >> 16 == b >> 16).max_by_key(|same| same.len());
-            // Only keys that were chosen for it can fill a page with so many tags. It then rules nothing out.
-            let Some(commonest) = commonest.filter(|same| same.len() > 1) else {
-                entries = vec![OVERFULL];
-                break;
-            };
-            let (start, count) = (entries.partition_point(|entry| *entry < commonest[0]), commonest.len());
-            entries[start] = entries[start] >> 16 << 16 | u32::from(ANY_STRIPE);
-            entries.drain(start + 1..start + count);
-        }
-        entries.resize(PAGE_ENTRIES, NO_ENTRY);
-        let mut bytes = Vec::from_iter(entries.into_iter().flat_map(u32::to_le_bytes));
-        bytes.extend(self.checksum(number, &bytes).to_le_bytes());
-        bytes
+    /// Gives `hit` the position of a hash and an ordinal, for each stripe that may have it. `read` is what the disk gave
+    /// for the question. None if that is damaged.
+    pub fn answer(
+        &self,
+        question: &Question,
+        hashes: &[u64],
+        read: io::Result<Vec<u8>>,
+        mut hit: impl FnMut(usize, u32),
+    ) -> Option<()> {
+        let (fences, hashes) = (&self.header.fences, &hashes[question.hashes.clone()]);
+        self.each_page(question.pages.clone(), read, |number, page| {
+            let first = hashes.partition_point(|hash| hash >> FENCE_SHIFT < fences[number].into());
+            let next_fence = fences.get(number + 1).map_or(u64::MAX, |fence| (*fence).into());
+            for (at, hash) in
+                (first..).zip(&hashes[first..]).take_while(|it| it.1 >> FENCE_SHIFT <= next_fence)
+            {
+                let (least, at) = (hash * self.stripes, question.hashes.start + at);
+                page.each_between(least, least + self.stripes - 1, |entry| hit(at, (entry - least) as u32));
+            }
+        })
     }
 
-    fn checksum(&self, number: u64, entries: &[u8]) -> u32 {
-        let mut hasher = crc32fast::Hasher::new_with_initial(self.salt ^ number as u32);
-        hasher.update(entries);
-        hasher.finalize()
+    /// Gives each hash of these pages with its ordinal. It blocks, and gives way to queries. None if they are damaged.
+    pub(super) fn read_entries(&self, pages: Range<usize>, mut give: impl FnMut(u64, u32)) -> Option<()> {
+        let read = self.disk.read_in_background(&self.place, bytes_of(&pages));
+        self.each_page(pages, read, |_, page| {
+            page.each_between(0, u64::MAX, |entry| give(entry / self.stripes, (entry % self.stripes) as u32))
+        })
+    }
+
+    fn each_page(
+        &self,
+        pages: Range<usize>,
+        read: io::Result<Vec<u8>>,
+        mut visit: impl FnMut(usize, Page),
+    ) -> Option<()> {
+        let whole = read.ok().filter(|bytes| bytes.len() == pages.len() * PAGE_BYTES);
+        let visited = whole.and_then(|bytes| {
+            pages.zip(bytes.chunks(PAGE_BYTES)).try_for_each(|(number, bytes)| {
+                Page::checked(bytes, self.header.salt ^ number as u32).map(|page| visit(number, page))
+            })
+        });
+        if visited.is_none() {
+            self.is_damaged.store(true, Relaxed);
+        }
+        visited
+    }
+}
+
+impl RunWriter {
+    pub fn new(path: PathBuf, header: Header) -> io::Result<RunWriter> {
+        let out = BufWriter::with_capacity(READ_PAGES_MAX * PAGE_BYTES, File::create(&path)?);
+        Ok(RunWriter { stripes: header.stripes(), header, path, out, page: PageWriter::default(), last: 0 })
+    }
+
+    pub fn write(&mut self, entries: &[u64]) -> io::Result<()> {
+        for &entry in entries {
+            assert!(std::mem::replace(&mut self.last, entry) <= entry, "a run's entries ascend");
+            if self.page.is_empty() || !self.page.push(entry) {
+                self.end_page()?;
+                self.header.fences.push(((entry / self.stripes) >> FENCE_SHIFT) as u32);
+                self.page.push(entry);
+            }
+        }
+        Ok(())
+    }
+
+    fn end_page(&mut self) -> io::Result<()> {
+        let Some(number) = self.header.fences.len().checked_sub(1) else { return Ok(()) };
+        self.out.write_all(&self.page.take(self.header.salt ^ number as u32))?;
+        if (number + 1).is_multiple_of(UNSYNCED_PAGES_MAX) { self.out.get_ref().sync_data() } else { Ok(()) }
+    }
+
+    pub fn finish(mut self, disk: &Arc<Disk>) -> io::Result<Run> {
+        self.end_page()?;
+        let bytes = postcard::to_stdvec(&self.header).expect("a header is plain data");
+        let Extent { length, checksum, .. } = Extent::of(0, &bytes);
+        self.out.write_all(&[&bytes[..], &length.to_le_bytes(), &checksum.to_le_bytes()].concat())?;
+        self.out.into_inner()?.sync_data()?;
+        Ok(Run::at(self.path, self.header, disk))
     }
 }
 
@@ -231,8 +295,12 @@ fn version() -> (u8, u64) {
     let samples = StringViewArray::from_iter_values(["short", "too long for its view to hold it"]);
     (
         VERSION,
-        text_hashes(&samples).map(berth_types::fingerprint).fold(0, |all, each| all << 32 | u64::from(each)),
+        text_hashes(&samples).map(|hash| fingerprint(hash).into()).fold(KeyHash::default(), KeyHash::with).0,
     )
+}
+
+fn bytes_of(pages: &Range<usize>) -> Range<u64> {
+    (pages.start * PAGE_BYTES) as u64..(pages.end * PAGE_BYTES) as u64
 }
 
 fn place_of(path: PathBuf) -> Place {

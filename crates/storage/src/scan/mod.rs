@@ -26,11 +26,13 @@ use smallvec::SmallVec;
 use self::either::{Either, Term};
 use self::filter::Filter;
 use self::listing::Listing;
-use self::lookup::{Lookup, United, rows_left};
+use self::lookup::{Lookup, Scope, United, narrowed, rows_left};
 use self::miss::{Miss, Reader};
 use crate::batches::Batches;
 use crate::check::Check;
+use crate::contents::Layer;
 use crate::deal::Deal;
+use crate::index::Subject;
 use crate::prefetch::prefetch;
 use crate::{Contents, DiskAccount, Part, Store};
 
@@ -208,7 +210,7 @@ impl Scanner {
 
     pub fn poll_chunk(&mut self, context: &mut Context) -> Poll<Option<Result<Chunk>>> {
         let Some(reading) = &mut self.reading else { return Poll::Ready(None) };
-        let filled = reading.fill(&self.store, &self.buckets, &mut self.position, context);
+        let filled = reading.fill(&self.store, &mut self.buckets, &mut self.position, context);
         reading.reader.pause();
         let taken = ready!(filled).map(|()| reading.batches.take()).inspect_err(|_| self.reading = None);
         // Also at the end, since rows from elsewhere may follow.
@@ -235,7 +237,7 @@ impl Reading {
     fn fill(
         &mut self,
         store: &Store,
-        buckets: &Buckets,
+        buckets: &mut Buckets,
         position: &mut Position,
         context: &mut Context,
     ) -> Poll<Result<()>> {
@@ -297,13 +299,16 @@ impl Reading {
         Poll::Ready(Ok(()))
     }
 
-    fn look_up(&mut self, store: &Store, buckets: &Buckets, context: &mut Context) -> Poll<()> {
+    fn look_up(&mut self, store: &Store, buckets: &mut Buckets, context: &mut Context) -> Poll<()> {
         if self.lookups.is_none() {
             self.filter.want(&self.batches);
             self.lookups = Some(self.new_lookups(store, buckets));
         }
         for lookup in self.lookups.iter_mut().flatten().flat_map(|United(all)| all) {
-            ready!(lookup.poll_answers(&mut self.reader, context));
+            ready!(lookup.poll_answers(context));
+        }
+        if let Some(left) = narrowed(self.lookups.as_deref().unwrap_or_default(), buckets.layers()) {
+            *buckets = Buckets { contents: [left].into(), only: None, groups_before: Vec::new() };
         }
         self.is_looked_up = true;
         Poll::Ready(())
@@ -311,9 +316,15 @@ impl Reading {
 
     fn new_lookups(&self, store: &Store, buckets: &Buckets) -> Vec<United> {
         let lookup = |column: usize, keys: &[i64]| {
-            let index = store.indexes.get((self.table, column)).filter(|_| keys.len() <= LOOKUP_KEYS_MAX)?;
-            let parts = buckets.parts().filter(|part| self.filter.may_search(part, &part.sort_zone));
-            Some(Lookup::new(index, keys.to_vec(), parts))
+            let subject = Subject { table: self.table, columns: vec![column] };
+            let index = store.indexes.get(&subject).filter(|_| keys.len() <= LOOKUP_KEYS_MAX)?;
+            let scope = Scope {
+                contents: &buckets.contents,
+                layers: buckets.layers().collect(),
+                may_search: &|part| self.filter.may_search(part, &part.sort_zone),
+                may_narrow: self.filter.deal.is_none() && buckets.groups_before.is_empty(),
+            };
+            Some(Lookup::new(index, keys, scope, &self.reader.account))
         };
         let of_check = |check: &Check| Some(vec![lookup(check.column, &check.keys_up_to(LOOKUP_KEYS_MAX)?)?]);
         let of_term = |term: &Term| lookup(term.column, term.keys.as_ref()?.listed()?);
@@ -390,6 +401,10 @@ impl Buckets {
     fn get(&self, index: usize) -> Option<&Contents> {
         let position = self.only.as_ref().map_or(Some(&index), |only| only.get(index))?;
         self.contents.get(*position).map(Contents::for_scans)
+    }
+
+    fn layers(&self) -> impl Iterator<Item = &Arc<Layer>> {
+        (0..).map_while(|index| self.get(index)).flat_map(Contents::layers)
     }
 
     fn parts(&self) -> impl Iterator<Item = &Part> {

@@ -1,20 +1,31 @@
 //! Reads a few rows of one row group, for a commit that waits for them. It blocks, and gives way to no query.
 //!
+//! It takes a column from the cache if it is there. While the cache has room, it also puts those there that it keeps reading.
+//!
 //! Invariant: each read is of no more rows than the one before, so a column is decoded once.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::ArrayRef;
 use berth_types::Result;
+use berth_types::hash::mix;
 
 use super::pages::Pages;
+use super::slots::Columns;
 use super::{Held, Segment};
 use crate::decoded::Decoded;
 use crate::gather::Gather;
+use crate::segment::Form;
 use crate::select::Rows;
 
+/// One read in so many for each of a column's pages decodes all of them, for the cache. If no key ever comes back to
+/// that row group, this adds an eighth.
+const READS_FOR_EACH_ADMISSION: u64 = 8;
+
 pub(crate) struct Picking<'a> {
-    segment: &'a Segment,
+    segment: &'a Arc<Segment>,
+    group: usize,
     pub directory: Held<'a>,
     pages: Pages,
     decoded: Vec<(usize, Decoded)>,
@@ -23,27 +34,63 @@ pub(crate) struct Picking<'a> {
 impl<'a> Picking<'a> {
     pub fn new(segment: &'a Arc<Segment>, group: usize) -> Result<Picking<'a>> {
         let directory = segment.directory_through(group, Segment::read_at_once)?;
-        Ok(Picking { segment, directory, pages: Pages::default(), decoded: Vec::new() })
+        Ok(Picking { segment, group, directory, pages: Pages::default(), decoded: Vec::new() })
     }
 
-    /// At least `rows` of a column.
-    pub fn decode(&mut self, column: usize, rows: &Rows) -> Result<&mut Decoded> {
-        let Picking { segment, directory, pages, decoded } = self;
-        if let Some(known) = decoded.iter().position(|(own, _)| *own == column) {
-            return Ok(&mut decoded[known].1);
+    /// They have at least `rows` of this column. Hold no others, and wait for nothing, until [`Picking::release`].
+    pub fn hold(&mut self, column: usize, rows: &Rows) -> Result<Columns<'a>> {
+        let slots = &self.segment.group(self.group).slots;
+        let mut columns = slots.lock().with_own(std::mem::take(&mut self.decoded));
+        if columns.is_cached(column) {
+            slots.touch(column);
+        } else if columns.find(column).is_none() {
+            let mut own = columns.into_own();
+            own.push((column, self.decode(column, rows)?));
+            if rows.len() < self.segment.group(self.group).rows {
+                self.admit_now_and_then(column)?;
+            }
+            columns = slots.lock().with_own(own);
         }
-        for run in pages.lacking(segment.form, directory, [column].into_iter(), rows) {
-            pages.add(segment, directory, run.clone(), segment.read_at_once(directory.bytes_of(run))?)?;
-        }
-        Ok(&mut decoded.push_mut((column, pages.decode(segment, directory, column, rows)?)).1)
+        Ok(columns)
+    }
+
+    pub fn release(&mut self, columns: Columns) {
+        self.decoded = columns.into_own();
     }
 
     /// Exactly `rows` of a column, in the segment's own type.
     pub fn gather(&mut self, column: usize, rows: &Rows) -> Result<ArrayRef> {
         let (mut gather, mut scratch) =
             (Gather::new(self.segment.shape.kinds[column], rows.len()), Vec::new());
-        let decoded = self.decode(column, rows)?;
+        let columns = self.hold(column, rows)?;
+        let decoded = columns.get(column);
         gather.push(decoded, &rows.counted_from(decoded.rows.start, &mut scratch), 0);
+        self.release(columns);
         Ok(gather.finish(rows.len()))
+    }
+
+    fn decode(&mut self, column: usize, rows: &Rows) -> Result<Decoded> {
+        let Picking { segment, directory, pages, .. } = self;
+        for run in pages.lacking(segment.form, directory, [column].into_iter(), rows) {
+            pages.add(segment, directory, run.clone(), segment.read_at_once(directory.bytes_of(run))?)?;
+        }
+        pages.decode(segment, directory, column, rows)
+    }
+
+    fn admit_now_and_then(&mut self, column: usize) -> Result<()> {
+        let (segment, group, cache) = (self.segment, self.segment.group(self.group), &self.segment.cache);
+        let pages = if segment.form == Form::Parquet { self.directory.chunks[column].pages.len() } else { 1 };
+        let draw = mix(cache.disk.read_bytes.load(Relaxed));
+        if draw.is_multiple_of(READS_FOR_EACH_ADMISSION * pages as u64)
+            && !segment.may_be_overlong(group)
+            && cache.has_room((segment.arrow_bytes / u64::from(segment.group_count)) as usize)
+        {
+            cache.insert(
+                segment,
+                self.group,
+                vec![(column, self.decode(column, &Rows::Run(0..group.rows))?)],
+            );
+        }
+        Ok(())
     }
 }

@@ -14,7 +14,7 @@ use crate::World;
 pub struct Catalog {
     pub vote: Vote,
     /// Every commit makes a version, whether it wins or not.
-    lowest_open: u64,
+    pub lowest_open: u64,
     watermark: u64,
     unpinned: Vec<Range<Version>>,
 }

@@ -3,6 +3,8 @@
 
 mod cases;
 mod catalog;
+mod digests;
+mod indexed;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -263,6 +265,7 @@ impl World {
 
     fn encode(&self, write: Write, rows: &[Row]) -> bytes::Bytes {
         let (operation, key) = match write {
+            _ if self.table.name == digests::TABLE_NAME => return digests::encode(&self.table, write, rows),
             Write::Append if self.kind == Kind::Keyless => {
                 return segment::encode(&self.table, &batch(rows)).unwrap();
             }
@@ -361,6 +364,8 @@ impl World {
         store.collect(heard, Instant::now() + Duration::from_secs(4 * self.next_sequence));
         store.release_set_aside(votes.into_iter(), Instant::now() + Duration::from_secs(3600));
         store.reclaim().unwrap();
+        // It fails if it meets damage.
+        _ = store.update_indexes(&[]);
     }
 
     /// From whichever peer has it, merged in that peer's own way.

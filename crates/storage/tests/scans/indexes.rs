@@ -91,7 +91,7 @@ fn segments_that_are_not_yet_indexed_are_searched_and_runs_stay_few() {
     assert_eq!((indexed.runs().len(), indexed.find(Some(7)).0), (0, 1));
 }
 
-/// In 1,360 stripes, so that its page overflows.
+/// In 1,360 stripes, which are more than a page has room for.
 #[test]
 fn a_value_that_is_everywhere_is_found_everywhere() {
     let indexed = Indexed::new(ColumnType::BigInt, 34, |row| number(if row % 1000 == 0 { 0 } else { row }));
@@ -111,4 +111,52 @@ fn a_damaged_index_loses_no_row_and_is_built_again() {
     assert!(rows == 1 && bytes > 10 * sound_bytes);
     indexed.update();
     assert_eq!((indexed.find(Some(7)), run.exists()), ((1, sound_bytes), false));
+}
+
+/// Sixty segments in each of four buckets. The last few of each are too small to index.
+fn with_many_segments() -> (Indexed, u64) {
+    let (mut indexed, mut end) = (Indexed::new(ColumnType::BigInt, 0, number), 0);
+    for bucket in 0..4 {
+        let key = ReplicaKey { table: indexed.table.id, bucket };
+        let commit = CommitId { writer: WriterId(1), sequence: bucket.into() };
+        let arrival = |ordinal: u64| {
+            let first = end;
+            end += 2 * (60 - ordinal).pow(2);
+            let rows = Vec::from_iter((first..end).map(|row| vec![Some(number(row))]));
+            let bytes =
+                segment::encode(&indexed.table, &batch(&indexed.table, &Vec::from_iter(&rows))).unwrap();
+            Arrival { key, id: SegmentId::staged(commit, ordinal), commit, bytes }
+        };
+        indexed.store.link(commit, (0..60).map(arrival).collect(), &[(key, Head::EMPTY, 60)]).unwrap();
+        indexed.heads.push((bucket, Head::EMPTY.then(commit)));
+        indexed.store.update_indexes(&[(indexed.table.id, 0)]).unwrap();
+    }
+    (indexed, end)
+}
+
+#[test]
+fn merged_runs_find_every_row_among_many_segments_in_26_bits_each() {
+    let (indexed, rows) = with_many_segments();
+    assert!((0..rows).step_by(97).chain(rows - 500..rows).all(|row| indexed.find(Some(row)).0 == 1));
+    assert_eq!((indexed.find(Some(rows)).0, indexed.runs().len()), (0, 2));
+    let bytes: u64 = indexed.runs().iter().map(|run| std::fs::metadata(run).unwrap().len()).sum();
+    assert!(8 * bytes < 27 * rows, "{bytes} bytes for {rows} rows");
+}
+
+#[test]
+fn the_scans_of_one_attempt_ask_each_run_once() {
+    let (indexed, rows) = with_many_segments();
+    let contents: Arc<[_]> = indexed.store.read(indexed.table.id, &indexed.heads).unwrap().into();
+    let absent = Bound::Included(number(rows));
+    let scan =
+        scan_of(&indexed.table, vec![0], vec![ColumnRange { column: 0, low: absent.clone(), high: absent }]);
+    let read_bytes = || {
+        let before = indexed.store.disk_load().read_bytes;
+        assert!(
+            (0..4).all(|bucket| indexed.store.scan(contents.clone(), &scan).only(vec![bucket]).count() == 0)
+        );
+        indexed.store.disk_load().read_bytes - before
+    };
+    // Both read the segments that are too small to index.
+    assert_eq!(read_bytes() - read_bytes(), 4096 * indexed.runs().len() as u64);
 }

@@ -25,6 +25,9 @@ use crate::segment::codec::{Codec, compress, compress_onto};
 const PAGE_ROWS: usize = 4096;
 /// Before compression. Smaller pages compress worse, and larger ones make one row dearer to read.
 const TEXT_PAGE_BYTES: usize = 64 << 10;
+/// A commit reads a page of a key's column for one row. So from this size on, such a page ends at the next fence.
+const KEY_PAGE_BYTES: usize = 16 << 10;
+pub(super) const FENCE_ROWS: usize = 512;
 /// A longer page is not copied on its way.
 const COPIED_PAGE_BYTES_MAX: usize = 1 << 20;
 /// All of it is decompressed to read any row.
@@ -44,13 +47,18 @@ pub(super) struct Encoded<'a> {
 }
 
 /// `value_bytes` is the size of the column's physical type.
-pub(super) fn encode(kind: ColumnType, value_bytes: usize, column: &ArrayRef) -> Encoded<'_> {
+pub(super) fn encode(
+    kind: ColumnType,
+    value_bytes: usize,
+    column: &ArrayRef,
+    is_in_sort_key: bool,
+) -> Encoded<'_> {
     let nulls = column.nulls().filter(|nulls| nulls.null_count() > 0);
     let (bytes, ends, codec) = (Vec::new(), Vec::new(), Codec::None);
     let empty =
         Encoded { nulls, rows: column.len(), bytes, ends, codec, encoding: PLAIN, uncompressed_bytes: 0 };
     match kind {
-        ColumnType::Text => empty.text(column.as_string_view()),
+        ColumnType::Text => empty.text(column.as_string_view(), is_in_sort_key),
         ColumnType::Boolean => {
             let values = empty.without_nulls(as_numbers(kind, column));
             let put = |own: Range<usize>, out: &mut Vec<u8>| {
@@ -98,7 +106,7 @@ impl Encoded<'_> {
         if coded.bytes.len() < direct.bytes.len() { coded } else { direct }
     }
 
-    fn text(mut self, text: &StringViewArray) -> Self {
+    fn text(mut self, text: &StringViewArray, is_in_sort_key: bool) -> Self {
         let views = self.without_nulls(views_of(text, 0..self.rows));
         let length = |at: usize| views[at] as u32 as usize;
         let is_small = |dictionary: &Dictionary| {
@@ -120,7 +128,9 @@ impl Encoded<'_> {
                 own.end += 1;
             }
             rows.end += 1;
-            if bytes >= TEXT_PAGE_BYTES || rows.len() == PAGE_ROWS || rows.end == self.rows {
+            let is_at_fence = is_in_sort_key && rows.end.is_multiple_of(FENCE_ROWS);
+            let bytes_max = if is_at_fence { KEY_PAGE_BYTES } else { TEXT_PAGE_BYTES };
+            if bytes >= bytes_max || rows.len() == PAGE_ROWS || rows.end == self.rows {
                 page.clear();
                 put_deltas(&Vec::from_iter(own.clone().map(|at| length(at) as i64)), u32::BITS, &mut page);
                 let strings = views[own.clone()].iter().map(|view| string_in(text, view));

@@ -24,7 +24,7 @@ use parquet::file::metadata::{
 use parquet::file::statistics::Statistics;
 use parquet::schema::types::{ColumnDescPtr, SchemaDescPtr};
 
-use self::encode::{Encoded, encode};
+use self::encode::{Encoded, FENCE_ROWS, encode};
 use super::codec::Codec;
 use super::directory::{Chunk, Directory, Fences, Page};
 use super::summary::PARQUET_MAGIC;
@@ -32,7 +32,6 @@ use super::{Extent, Form, GroupSummary, Located, Outline, Shape, Summary};
 use crate::log::disk_error;
 use crate::zone::Zone;
 
-const FENCE_ROWS: usize = 512;
 /// Their zones stay in memory.
 const DATES_MAX: usize = 8;
 /// Of Parquet itself, for its second kind of data page.
@@ -69,8 +68,8 @@ impl<W: Write> File<W> {
         };
         let (start, mut chunks, mut pages, mut described) = (self.length, Vec::new(), Vec::new(), Vec::new());
         for ((column, &kind), physical) in columns.iter().zip(&shape.kinds).zip(schema.columns()) {
-            let (encoded, first_page, mut page_start) =
-                (encode(kind, value_bytes(physical), column), pages.len(), 0);
+            let encoded = encode(kind, value_bytes(physical), column, shape.sort_by.contains(&chunks.len()));
+            let (first_page, mut page_start) = (pages.len(), 0);
             for &(end, end_row) in &encoded.ends {
                 let end_byte = u32::try_from(self.length - start + end as u64).map_err(Error::internal)?;
                 let checksum = crc32fast::hash(&encoded.bytes[page_start..end]);
