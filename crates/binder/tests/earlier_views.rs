@@ -25,7 +25,8 @@ fn call() -> Table {
 fn beside_call(view: &Table) -> Tables {
     [call(), view.clone()]
         .map(|table| (table.name.clone(), Arc::new(TableState::empty(Arc::new(table)))))
-        .into()
+        .into_iter()
+        .collect()
 }
 
 #[test]

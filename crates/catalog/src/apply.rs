@@ -24,9 +24,20 @@ impl Snapshot {
         self.clone().into_next(change)
     }
 
+    /// The same, except that it keeps its version for the next change of a batch.
+    pub(crate) fn into_next_of_batch(self, change: &Change) -> Result<Snapshot> {
+        let version = self.version;
+        Ok(Snapshot { version, ..self.into_next(change)? })
+    }
+
     pub(crate) fn into_next(mut self, change: &Change) -> Result<Snapshot> {
         self.version.0 += 1;
         match change {
+            Change::Batch(changes) => {
+                self.version.0 -= 1;
+                self = changes.iter().try_fold(self, Snapshot::into_next_of_batch)?;
+                self.version.0 += 1;
+            }
             Change::CreateTable { table, group } => {
                 let state = self.allocate(table, group.as_ref())?;
                 self.publish(state)?;
@@ -34,7 +45,8 @@ impl Snapshot {
             Change::DropTable(table) => self.edit(&Edit::Drop(*table))?,
             Change::Draft { table, group, owner, creator } => {
                 self.draft(table, group.as_ref(), *owner)?;
-                self.retained.get_mut(&table.id).expect("it was just drafted").creator = creator.clone();
+                self.retained.get_mut(&table.id).map(Arc::make_mut).expect("it was just drafted").creator =
+                    creator.clone();
             }
             Change::Commit(commit) => self.commit(commit)?,
             Change::Join(joiners) => joiners.iter().for_each(|joiner| self.join(joiner)),
@@ -54,7 +66,7 @@ impl Snapshot {
                 writer.lowest_open = writer.lowest_open.max(*lowest_open);
             }
             Change::RetireWriters(writers) => {
-                self.writers.retain(|writer, _| !writers.contains(writer));
+                writers.iter().for_each(|writer| _ = self.writers.remove(writer));
                 self.drop_abandoned_schemas()?;
             }
             Change::RequestLock(request) => {
@@ -105,7 +117,8 @@ impl Snapshot {
         self.table(delta.table).ok_or_else(|| conflict("no such table"))?.table.check_writable()?;
         self.refuse_change_of_found(delta.table)?;
         require(delta.buckets.is_sorted_by(|a, b| a.bucket < b.bucket), "buckets are out of order")?;
-        let retained = self.retained.get_mut(&delta.table).expect("a live table is retained");
+        let retained =
+            self.retained.get_mut(&delta.table).map(Arc::make_mut).expect("a live table is retained");
         let state = Arc::make_mut(match self.drafts.get_mut(&delta.table) {
             Some(draft) => &mut draft.state,
             None => self.tables.get_mut(&retained.name).expect("it was just found"),
@@ -226,12 +239,15 @@ impl Snapshot {
     fn raise_watermark(&mut self, watermark: Version) -> Result<()> {
         require(self.watermark <= watermark && watermark < self.version, "the watermark is out of range")?;
         self.watermark = watermark;
-        self.retained.values_mut().for_each(|table| table.history.raise_watermark(watermark));
+        let is_passed = |at: Option<Version>| at.is_some_and(|at| at <= watermark);
+        let tables = self.retained.iter().filter(|(_, table)| is_passed(table.history.next_watermark()));
+        for id in Vec::from_iter(tables.map(|(id, _)| *id)) {
+            Arc::make_mut(&mut self.retained[&id]).history.raise_watermark(watermark);
+        }
         self.forget(|_, dropped_at| dropped_at <= watermark);
-        for group in self.groups.values_mut() {
-            if group.former.first().is_some_and(|(at, ..)| *at <= watermark) {
-                Arc::make_mut(group).former.retain(|(at, ..)| *at > watermark);
-            }
+        let groups = self.groups.iter().filter(|(_, group)| is_passed(group.former.first().map(|it| it.0)));
+        for id in Vec::from_iter(groups.map(|(id, _)| *id)) {
+            self.group_mut(id)?.former.retain(|(at, ..)| *at > watermark);
         }
         self.lock_queue.retain(|(at, _)| *at > watermark);
         Ok(())

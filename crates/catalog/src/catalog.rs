@@ -12,10 +12,11 @@ use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::appender::{Appender, Condition};
 use crate::format::{self, decode, encode};
 use crate::log::Log;
 use crate::pins::Pins;
-use crate::publisher::Publisher;
+use crate::publisher::{Publisher, outcome_unknown};
 use crate::sessions::{self, ObservedSession, RENEW_EVERY, Session};
 use crate::store::{self, Embedded, Etcd, Reply, Store, Transaction, Write};
 use crate::{
@@ -28,8 +29,7 @@ const READ_WAIT_MAX: Duration = Duration::from_secs(5);
 /// A further wait, if the store has failed no request meanwhile: then it is only slow, or this process is.
 const SLOW_READ_WAIT_MAX: Duration = Duration::from_secs(15);
 const RECENT_FOR: Duration = Duration::from_secs(1);
-const CHANGE_TRIES: u32 = 100;
-/// A coordinator that starts replays this many at most, and the store keeps twice as many.
+/// At least. The store keeps those of two checkpoints.
 const ENTRIES_BETWEEN_CHECKPOINTS: u64 = 1000;
 
 /// Reads and appends to the log. Cheap to clone. Its background work stops with the last clone.
@@ -37,12 +37,13 @@ const ENTRIES_BETWEEN_CHECKPOINTS: u64 = 1000;
 pub struct Catalog {
     shared: Arc<Shared>,
     readers: mpsc::Sender<oneshot::Sender<Result<()>>>,
+    appender: Appender,
     _tasks: Arc<JoinSet<()>>,
 }
 
 struct Shared {
     log: Arc<Log>,
-    publisher: Publisher,
+    publisher: Arc<Publisher>,
     id: SessionId,
     /// Locked for the whole of a lease renewal.
     session: Mutex<Session>,
@@ -92,7 +93,7 @@ impl Catalog {
             log.store.transact(Transaction::writing(vec![Write::Delete(sessions::read_all().keys)])).await?;
         }
         let shared = Arc::new(Shared {
-            publisher: Publisher::new(log.clone(), keepers),
+            publisher: Arc::new(Publisher::new(log.clone(), keepers)),
             log,
             id,
             session: Mutex::new(session),
@@ -110,7 +111,9 @@ impl Catalog {
         tasks.spawn(shared.clone().serve_readers(queue));
         tasks.spawn(shared.clone().keep_renewing());
         tasks.spawn(shared.clone().keep_reading());
-        Ok(Catalog { shared, readers, _tasks: Arc::new(tasks) })
+        let (appender, appending) = Appender::new(shared.log.clone(), shared.publisher.clone());
+        tasks.spawn(appending);
+        Ok(Catalog { shared, readers, appender, _tasks: Arc::new(tasks) })
     }
 
     /// The newest version seen here, which is about half a second old at most while the store answers.
@@ -181,33 +184,40 @@ impl Catalog {
         self.shared.loads.take(&self.shared.log).1
     }
 
-    /// Appends `change` if `version` is still the newest. After [`CasOutcome::Lost`] the cached snapshot is a
-    /// later one. After any error but [`Code::OutcomeUnknown`] it was not appended, and never will be.
+    /// Appends `change` if `version` is still the newest.
     pub async fn append(&self, version: Version, change: &Change) -> Result<CasOutcome> {
-        let (shared, change) = (self.shared.clone(), change.clone());
-        // It runs to its end even if the caller leaves, or the cached snapshot could miss what was written.
-        let append = tokio::spawn(async move { shared.publisher.append(version, &change).await });
-        append.await.map_err(|error| Code::OutcomeUnknown.error(error.to_string()))?
+        let cached = self.cached();
+        let is_newest = move |now: &Arc<Snapshot>| now.version == version && Arc::ptr_eq(now, &cached);
+        self.append_if(change.clone(), Box::new(is_newest)).await
     }
 
-    /// Appends what `decide` makes of the newest snapshot, asking again whenever another change comes first.
+    /// Appends `change` if `condition` holds of what it would follow. After [`CasOutcome::Lost`] the cached snapshot has
+    /// what came first. After any error but [`Code::OutcomeUnknown`] it was not appended, and never will be.
+    pub async fn append_if(&self, change: Change, condition: Condition) -> Result<CasOutcome> {
+        let needs_witnesses = change.needs_witnesses();
+        let version = self.appender.append_if(change, condition).await?;
+        self.tell_witnesses(version.filter(|_| needs_witnesses)).await?;
+        Ok(version.map_or(CasOutcome::Lost, CasOutcome::Won))
+    }
+
+    /// Appends what `decide` makes of all that it would follow, asking again whenever another change comes first.
     pub async fn change(
         &self,
         mut decide: impl FnMut(&Snapshot) -> Result<Option<Change>>,
     ) -> Result<Option<Version>> {
-        let mut snapshot = self.sync().await?;
-        for tries in 0..CHANGE_TRIES {
-            let Some(change) = decide(&snapshot)? else { return Ok(None) };
-            if let CasOutcome::Won(version) = self.append(snapshot.version, &change).await? {
-                return Ok(Some(version));
-            }
-            if tries % 4 == 3 {
-                sleep(Duration::from_millis(rand::random_range(0..20))).await;
-                self.sync().await?;
-            }
-            snapshot = self.cached();
-        }
-        Err(Code::Busy.error("the catalog is changing too fast for this to get in; try again"))
+        self.sync().await?;
+        let mut needs_witnesses = false;
+        let noting = |snapshot: &Snapshot| {
+            decide(snapshot).inspect(|change| needs_witnesses = change.iter().any(Change::needs_witnesses))
+        };
+        let version = self.appender.change(noting).await?;
+        self.tell_witnesses(version.filter(|_| needs_witnesses)).await?;
+        Ok(version)
+    }
+
+    async fn tell_witnesses(&self, version: Option<Version>) -> Result<()> {
+        let Some(version) = version else { return Ok(()) };
+        self.shared.publisher.site.tell_witnesses(version).await.map_err(outcome_unknown)
     }
 
     /// Lists this coordinator, in place of any earlier run of it. A failure is made good by a later lease renewal.

@@ -97,6 +97,8 @@ pub enum Change {
     },
     /// Since the last loss, all voters of these tables have had their heads. Other copies may go.
     Settle(Vec<TableId>),
+    /// Changes that make one version together. Each follows the one before it.
+    Batch(Vec<Change>),
 }
 
 /// One bucket of a table that a loss had created.

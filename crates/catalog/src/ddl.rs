@@ -49,7 +49,8 @@ impl Snapshot {
                         let view = Arc::make_mut(&mut view);
                         view.tables.remove(&state.table.name);
                         if view.is_recycled(id) {
-                            let retained = view.retained.get_mut(&id).expect("it was just found");
+                            let retained =
+                                view.retained.get_mut(&id).map(Arc::make_mut).expect("it was just found");
                             retained.dropped = Some((Version(self.version.0 + 1), state));
                         }
                     }
@@ -146,7 +147,7 @@ impl Snapshot {
                 self.check_definition(old)?;
                 self.copy_acl(old.id, new);
                 let earlier = [old.id].into_iter().chain(self.retained[&old.id].replaces.clone());
-                self.retained.get_mut(&new).ok_or_else(draft_is_gone)?.replaces =
+                self.retained.get_mut(&new).map(Arc::make_mut).ok_or_else(draft_is_gone)?.replaces =
                     earlier.take(REPLACED_IDS_MAX).collect();
                 Ok(())
             }
@@ -174,7 +175,7 @@ impl Snapshot {
         let is_unchanged =
             self.visible_table(table).is_some_and(|state| state.table.partitioning == Some(partitioning));
         require(is_unchanged, "the table's retention has changed")?;
-        let retained = self.retained.get_mut(&table).expect("a live table is retained");
+        let retained = self.retained.get_mut(&table).map(Arc::make_mut).expect("a live table is retained");
         let (range, kept_from) =
             (&mut Arc::make_mut(&mut retained.columns)[partitioning.column].range, kept_from as f64);
         *range = range
@@ -237,8 +238,8 @@ impl Snapshot {
             if newest.table(*id).is_some() || newest.is_recycled(*id) {
                 continue;
             }
-            let mut later = newest.retained.range(id..).rev();
-            let may_have_forgotten = |(successor, table): (&TableId, &Retained)| {
+            let mut later = newest.retained.range(*id..).rev();
+            let may_have_forgotten = |(successor, table): (&TableId, &Arc<Retained>)| {
                 table.replaces.get(REPLACED_IDS_MAX - 1).is_some_and(|oldest| oldest > id)
                     && newest
                         .retained_table(*successor)
@@ -259,10 +260,11 @@ impl Snapshot {
     /// This version, with the drafts that `newer` has besides, and what they stand on.
     pub(crate) fn with_drafts_of(&self, newer: &Snapshot) -> Snapshot {
         let mut both = Snapshot { workers: newer.workers.clone(), ..self.clone() };
-        for (&id, draft) in newer.drafts.iter().filter(|(id, _)| !self.retained.contains_key(id)) {
+        for (&id, draft) in newer.drafts.iter().filter(|(id, _)| !self.retained.contains_key(*id)) {
             let group = draft.state.table.group;
             both.drafts.insert(id, draft.clone());
             both.retained.insert(id, newer.retained[&id].clone());
+            both.by_group.insert((group, id));
             both.groups.entry(group).or_insert_with(|| newer.groups[&group].clone());
         }
         both
@@ -275,7 +277,7 @@ impl Snapshot {
         self.check_definition(before)?;
         let mut state = self.tables.remove(&before.name).expect("it was just found");
         let altered = Arc::make_mut(&mut state);
-        let retained = self.retained.get_mut(&after.id).expect("a live table is retained");
+        let retained = self.retained.get_mut(&after.id).map(Arc::make_mut).expect("a live table is retained");
         retained.name = after.name.clone();
         let summaries = Arc::make_mut(&mut retained.columns);
         for added in &after.columns[before.columns.len()..] {
@@ -328,7 +330,8 @@ impl Snapshot {
             recycled_nth: 0,
             creator: None,
         };
-        self.retained.insert(table.id, retained);
+        self.retained.insert(table.id, Arc::new(retained));
+        self.by_group.insert((table.group, table.id));
         self.next_table.0 += 1;
         Ok(Arc::new(TableState::empty(Arc::new(table.clone()))))
     }
@@ -346,14 +349,15 @@ impl Snapshot {
                  buckets than those of \"{name}\"; nothing was committed, so try again"
             )));
         }
+        self.retained.get_mut(&state.table.id).map(Arc::make_mut);
         self.tables.insert(name.clone(), state);
         Ok(())
     }
 
     /// The group of the visible tables that have this `colocate_with`.
     pub fn group_named(&self, name: &str) -> Option<GroupId> {
-        let mut groups = self.tables.values().map(|state| state.table.group);
-        groups.find(|group| self.groups[group].name.as_deref() == Some(name))
+        let mut named = self.groups.iter().filter(|(_, group)| group.name.as_deref() == Some(name));
+        named.find_map(|(&id, _)| self.tables_in(id).next().map(|_| id))
     }
 
     pub(crate) fn drop_abandoned_drafts(&mut self) {
@@ -367,7 +371,8 @@ impl Snapshot {
     /// Queries that pinned an earlier version may still read it.
     fn retain_dropped(&mut self, state: Arc<TableState>) {
         let Table { id, group, .. } = *state.table;
-        self.retained.get_mut(&id).expect("a live table is retained").dropped = Some((self.version, state));
+        self.retained.get_mut(&id).map(Arc::make_mut).expect("a live table is retained").dropped =
+            Some((self.version, state));
         self.release_group(group);
     }
 
@@ -380,11 +385,22 @@ impl Snapshot {
         }
     }
 
+    /// The group goes with its last table.
+    pub(crate) fn leave_group(&mut self, group: GroupId, table: TableId) {
+        self.by_group.remove(&(group, table));
+        if self.retained_in(group).next().is_none() {
+            self.groups.remove(&group);
+        }
+    }
+
     /// Lets go of the dropped tables that are unread, given the version of the drop, and of groups that only they used.
     pub(crate) fn forget(&mut self, is_unread: impl Fn(TableId, Version) -> bool) {
-        self.retained.retain(|&id, table| table.discarded_at().is_none_or(|at| !is_unread(id, at)));
-        let used: BTreeSet<GroupId> = self.retained_tables().map(|(state, _)| state.table.group).collect();
-        self.groups.retain(|id, _| used.contains(id));
+        let unread = self.dropped_tables().filter(|(id, versions)| is_unread(*id, versions.end));
+        for (id, _) in Vec::from_iter(unread) {
+            let group = self.retained_table(id).expect("it was just found").table.group;
+            self.retained.remove(&id);
+            self.leave_group(group, id);
+        }
         self.forget_acls();
     }
 }

@@ -89,7 +89,7 @@ impl Snapshot {
     pub(crate) fn forget_acls(&mut self) {
         let Access { schemas, tables, .. } = &*self.access;
         let schemas = Vec::from_iter(schemas.keys().filter(|name| !self.has_schema(name)).cloned());
-        let tables = Vec::from_iter(tables.keys().filter(|id| !self.retained.contains_key(id)).copied());
+        let tables = Vec::from_iter(tables.keys().filter(|id| !self.retained.contains_key(*id)).copied());
         schemas.iter().for_each(|name| _ = self.access_mut().schemas.remove(name));
         tables.iter().for_each(|id| _ = self.access_mut().tables.remove(id));
     }

@@ -8,6 +8,8 @@
 //! | Module | Idea |
 //! |---|---|
 //! | `log`, `store`, `format` | the log and its checkpoints, in etcd or in one file |
+//! | `appender`, `batch` | the changes that are ready together become one entry, and one version |
+//! | `differences` | which tables differ between two versions |
 //! | `audit` | whether one etcd member's copy of those is whole |
 //! | `apply`, `ddl`, `schemas`, `views` | the state machine: what each change does, and when it is refused |
 //! | `access`, `grants`, `rights` | roles, owners and grants: what they are, how they change, and what they allow |
@@ -25,12 +27,15 @@
 //! | `lock_queue` | fairness among those who keep losing the CAS |
 
 mod access;
+mod appender;
 mod apply;
 mod audit;
+mod batch;
 mod catalog;
 mod change;
 mod cipher;
 mod ddl;
+mod differences;
 mod eras;
 mod features;
 mod format;
@@ -70,7 +75,9 @@ pub use access::{
     Access, AccessEdit, Acl, EVERYONE, Object, Principal, Privileges, READ_ALL_DATA, Role, RoleChange,
     RoleSettings,
 };
+pub use appender::Condition;
 pub use audit::whole_version;
+pub use batch::Batch;
 pub use catalog::{Catalog, Pinned, coordinators_in};
 pub use change::{
     BucketDelta, Change, Commit, Edit, Find, Joiner, LockRequest, NewGroup, PendingMove, SchemaEdit,

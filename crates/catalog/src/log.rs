@@ -7,6 +7,7 @@
 //! | `checkpoint` | a snapshot, onto which the later entries can be replayed |
 //! | `chunk/VERSION/NONCE/N` | parts of a change or a snapshot that is too large for one request |
 //! | `mark/VERSION` | until an upgrade is finished, a [position](crate::marks) that keepers may have been given |
+//! | `contender` | who last lost a CAS, and for which version, so that the winner lets it in |
 //! | `ballot` | that of the last repair to begin |
 //! | `term` | who its [keepers](berth_keepers) are, and the [key](crate::cipher) of what they hold |
 //!
@@ -26,6 +27,7 @@
 //! older catalog rewrites the tip, which shuts out the builds that could not read what it goes on to write.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use berth_keepers::{Ballot, Position, Term};
@@ -44,6 +46,7 @@ pub(crate) const TIP: &str = "tip";
 pub(crate) const CHECKPOINT: &str = "checkpoint";
 pub(crate) const ENTRIES: &str = "log/";
 const TERM: &str = "term";
+const CONTENDER: &str = "contender";
 const BALLOT: &str = "ballot";
 /// etcd takes 1.5 MiB in a request, and stalls its other clients while it does.
 const CHUNK_BYTES: usize = 512 << 10;
@@ -53,6 +56,10 @@ const ENTRIES_AT_HAND_MAX: usize = 64;
 const BYTES_AT_HAND_MAX: usize = 4 << 20;
 /// The log may be trimmed or replaced while it is read.
 const CHECKPOINT_LOADS_MAX: usize = 4;
+/// A large entry weighs as one more change for each so many bytes.
+const BYTES_PER_CHANGE: u64 = 1 << 10;
+/// Between checkpoints.
+const CHANGES_PER_TABLE: u64 = 4;
 const UPGRADE_TRIES: usize = 100;
 
 #[derive(Serialize, Deserialize)]
@@ -90,6 +97,8 @@ pub(crate) struct Applied {
     pub snapshot: Arc<Snapshot>,
     /// The last few changes that led to it, oldest first.
     pub at_hand: Vec<Encoded>,
+    /// How many changes were applied here to make it.
+    pub weight: u64,
 }
 
 /// A change as it is stored.
@@ -117,15 +126,27 @@ pub(crate) struct Log {
     /// Whether `newest` was published here, and not only found in the store at the start.
     is_borne_out: Mutex<bool>,
     last_marked: Mutex<Option<Position>>,
+    /// Names this process as a contender.
+    id: u64,
+    /// The last version for which another is known to have lost a CAS.
+    contended: AtomicU64,
+    /// The store's checkpoint, and the log's [weight](Applied::weight) when it was first seen.
+    checkpointed: Mutex<(Version, u64)>,
 }
 
 impl Applied {
-    pub fn then(&self, nonce: u64, bytes: Vec<u8>) -> Result<Applied> {
-        let snapshot = self.snapshot.then(&decode(&bytes)?).map_err(Error::internal)?;
-        Ok(self.followed_by(snapshot, nonce, bytes))
+    pub fn new(position: Position, snapshot: Arc<Snapshot>) -> Applied {
+        Applied { position, snapshot, at_hand: Vec::new(), weight: 0 }
     }
 
-    fn followed_by(&self, mut snapshot: Snapshot, nonce: u64, bytes: Vec<u8>) -> Applied {
+    pub fn then(&self, nonce: u64, bytes: Vec<u8>) -> Result<Applied> {
+        let change = decode(&bytes)?;
+        Ok(self.followed_by(&change, self.snapshot.then(&change).map_err(Error::internal)?, nonce, bytes))
+    }
+
+    fn followed_by(&self, change: &Change, mut snapshot: Snapshot, nonce: u64, bytes: Vec<u8>) -> Applied {
+        let changes = if let Change::Batch(changes) = change { changes.len() as u64 } else { 1 };
+        let weight = self.weight + changes + bytes.len() as u64 / BYTES_PER_CHANGE;
         self.hand_down(&mut snapshot);
         let (position, mut size) = (Position { version: snapshot.version, nonce }, bytes.len());
         let fits = |earlier: &&Encoded| {
@@ -135,7 +156,11 @@ impl Applied {
         let kept = self.at_hand.iter().rev().take(ENTRIES_AT_HAND_MAX - 1).take_while(fits).count();
         let mut at_hand = self.at_hand[self.at_hand.len() - kept..].to_vec();
         at_hand.push(Encoded { follows: self.position, position, bytes: bytes.into() });
-        Applied { position, snapshot: Arc::new(snapshot), at_hand }
+        Applied { position, snapshot: Arc::new(snapshot), at_hand, weight }
+    }
+
+    pub fn changes_per_checkpoint(&self) -> u64 {
+        CHANGES_PER_TABLE * self.snapshot.retained.len() as u64
     }
 
     /// Adds this position to the lineage of the snapshot that follows it.
@@ -172,6 +197,9 @@ impl Log {
             newest: ArcSwap::default(),
             is_borne_out: false.into(),
             last_marked: None.into(),
+            id: rand::random(),
+            contended: 0.into(),
+            checkpointed: Mutex::default(),
         };
         let found =
             log.store.transact(Transaction::reading(vec![Read::one(TIP), Read::one(CHECKPOINT)])).await?;
@@ -274,17 +302,11 @@ impl Log {
         self.follow(base.clone(), base, tail).await
     }
 
-    /// None if `version` is no longer the newest.
-    pub async fn propose(&self, version: Version, change: &Change) -> Result<Option<Proposal>> {
-        self.store.wait_for_room().await?;
-        let base = self.published();
-        if base.position.version != version {
-            return Ok(None);
-        }
-        base.snapshot.check_features(change)?;
-        base.snapshot.check_room(change)?;
+    /// `next` is what `change` makes of `base`.
+    pub async fn propose(&self, base: Arc<Applied>, change: &Change, next: Snapshot) -> Result<Proposal> {
+        let version = base.position.version;
         let bytes = encode(change);
-        let next = Arc::new(base.followed_by(base.snapshot.then(change)?, rand::random(), bytes.clone()));
+        let next = Arc::new(base.followed_by(change, next, rand::random(), bytes.clone()));
         let position = next.position;
         let payload = self.store_payload(position, bytes).await?;
         let record = Record { position, previous_nonce: base.position.nonce, payload };
@@ -301,12 +323,23 @@ impl Log {
         } else if base.snapshot.is_shared() {
             cas.writes.push(Mark::delete_all());
         }
-        Ok(Some(Proposal { base, next, cas }))
+        cas.writes
+            .push(Write::PutOtherwise(CONTENDER.into(), encode(&Position { nonce: self.id, ..position })));
+        cas.reads.push(Read::one(CONTENDER));
+        Ok(Proposal { base, next, cas })
+    }
+
+    /// Whether another coordinator had lost the version before this one.
+    pub fn is_contended_at(&self, version: Version) -> bool {
+        self.contended.load(Relaxed) + 1 == version.0
     }
 
     /// What the store holds afterwards. It may be sent again, since it cannot win twice.
     pub async fn swap(&self, Proposal { base, next, cas }: &Proposal) -> Result<Option<Found>> {
-        let mut tail = Tail::of(self.store.transact(cas.clone()).await?)?;
+        let reply = self.store.transact(cas.clone()).await?;
+        let contender = reply[3].first().map(|it| decode::<Position>(it)).transpose()?;
+        contender.filter(|it| it.nonce != self.id).inspect(|it| self.contended.store(it.version.0, Relaxed));
+        let mut tail = Tail::of(reply)?;
         if tail.records.first().is_none_or(|record| record.position != next.position) {
             return self.follow(base.clone(), base.clone(), tail).await;
         }
@@ -395,10 +428,20 @@ impl Log {
 
     /// Writes a checkpoint if the last one is at least `entries` versions old, and trims the log up to that last one.
     /// So a coordinator that is still loading it, or is a little behind, finds all that it needs.
+    ///
+    /// It also waits for a few changes for each table, so that a change's part of the cost does not grow with the catalog.
     pub async fn checkpoint(&self, entries: u64) -> Result<()> {
         let newest = self.newest.load_full();
         let last = decode::<Record>(&self.read_one(CHECKPOINT).await?)?.position.version;
-        if newest.position.version.0 < last.0 + entries {
+        let weight = {
+            let mut checkpointed = self.checkpointed.lock();
+            if checkpointed.0 != last || checkpointed.1 > newest.weight {
+                *checkpointed = (last, newest.weight);
+            }
+            newest.weight - checkpointed.1
+        };
+        let versions = newest.position.version.0.saturating_sub(last.0);
+        if versions < entries || weight.max(versions) < newest.changes_per_checkpoint() {
             return Ok(());
         }
         // The guard: while a version's entry is in the log, so are all that follow it.
@@ -472,8 +515,9 @@ impl Log {
     async fn load_checkpoint(&self) -> Result<Arc<Applied>> {
         let record: Record = decode(&self.read_one(CHECKPOINT).await?)?;
         let position = Position { nonce: record.previous_nonce, ..record.position };
-        let snapshot = Arc::new(decode(&self.load_payload(&record).await?)?);
-        Ok(Arc::new(Applied { position, snapshot, at_hand: Vec::new() }))
+        let bytes = self.load_payload(&record).await?;
+        let snapshot = spawn_blocking(move || decode(&bytes)).await.map_err(Error::internal)??;
+        Ok(Arc::new(Applied::new(position, Arc::new(snapshot))))
     }
 
     async fn store_payload(&self, position: Position, bytes: Vec<u8>) -> Result<Payload> {

@@ -79,12 +79,12 @@ impl Snapshot {
                     (base, sealed.generation, sealed.manifest, sealed.bytes);
             }
         }
-        let retained = self.retained.get_mut(&id).expect("it was just allocated");
+        let retained = self.retained.get_mut(&id).map(Arc::make_mut).expect("it was just allocated");
         retained.history = History::new(state.buckets.iter().map(|bucket| bucket.head).collect());
         retained.seals = Arc::new(seals);
         if let Some(earlier) = earlier {
             self.tables.remove(&earlier.name);
-            self.release_group(earlier.group);
+            self.leave_group(earlier.group, id);
         }
         self.publish(Arc::new(state))?;
 

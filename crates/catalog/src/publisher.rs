@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use crate::inquiry::{Finding, Inquiries};
 use crate::log::{Applied, Found, Log, rewritten};
 use crate::site::{EMPTY, Site};
-use crate::{Change, FEATURE_VERSION_MIN, KeepersConfig};
+use crate::{Change, FEATURE_VERSION_MIN, KeepersConfig, Snapshot};
 
 const READ_WAIT_MAX: Duration = Duration::from_secs(4);
 const APPEND_WAIT_MAX: Duration = Duration::from_secs(8);
@@ -33,7 +33,7 @@ const RETRY_IF_BLOCKED_AFTER: Duration = Duration::from_millis(150);
 const TENDING_PATIENCE: Duration = Duration::from_secs(20);
 /// Workers that join wait for it.
 const SEATING_PATIENCE: Duration = Duration::from_millis(500);
-const KEPT_ENTRIES_MAX: u64 = 1000;
+const KEPT_ENTRIES_MIN: u64 = 1000;
 const CALLERS_MAX: usize = 4096;
 
 /// The outcome of a compare-and-swap that appends to the log.
@@ -45,7 +45,7 @@ pub enum CasOutcome {
 }
 
 pub(crate) struct Publisher {
-    site: Site,
+    pub site: Site,
     state: Mutex<State>,
     inquiries: Inquiries,
     /// Held for a whole repair. It has the last ballot that was used.
@@ -157,15 +157,19 @@ impl Publisher {
         self.settle(true, Instant::now()).await
     }
 
-    /// Appends `change` if `version` is still the newest. Either way the cached snapshot moves on.
-    pub async fn append(&self, version: Version, change: &Change) -> Result<CasOutcome> {
-        let log = &self.site.log;
-        // So that no outcome is in doubt for a fault that is known already.
-        if self.check().is_err() || self.obstacle().is_some() {
+    /// Called before an append, so that no outcome is in doubt for a fault that is known already.
+    pub async fn get_ready(&self, has_failed: bool) -> Result<()> {
+        if has_failed || self.check().is_err() || self.obstacle().is_some() {
             self.settle(true, Instant::now() + READ_WAIT_MAX).await?;
         }
         self.wait_for_most_keepers().await?;
-        let Some(proposal) = log.propose(version, change).await? else { return Ok(CasOutcome::Lost) };
+        self.site.log.store.wait_for_room().await
+    }
+
+    /// Appends `change`, which makes `next`, if `base` is still the newest. Either way the cached snapshot moves on.
+    pub async fn append(&self, base: Arc<Applied>, change: &Change, next: Snapshot) -> Result<CasOutcome> {
+        let log = &self.site.log;
+        let proposal = log.propose(base, change, next).await?;
         let (own, mut failure) = (proposal.position(), rewritten());
         for _ in 0..SWAP_TRIES {
             let found = match log.swap(&proposal).await.and_then(|found| self.site.own(found)) {
@@ -185,10 +189,7 @@ impl Publisher {
                 published = log.published();
             }
             match published.position_of(own.version) {
-                Some(winner) if winner == own => {
-                    self.site.tell_witnesses(change, own.version, deadline).await.map_err(outcome_unknown)?;
-                    return Ok(CasOutcome::Won(own.version));
-                }
+                Some(winner) if winner == own => return Ok(CasOutcome::Won(own.version)),
                 Some(_) => return Ok(CasOutcome::Lost),
                 None if published.position.version > own.version => {
                     return Err(outcome_unknown("its place in the log has been trimmed since"));
@@ -468,7 +469,8 @@ impl Publisher {
         };
         let workers = Vec::from_iter(published.snapshot.possible_keepers().into_iter().map(worker));
         // The leader trims first, and the others only if it cannot.
-        let entries_max = if is_leader { KEPT_ENTRIES_MAX } else { 4 * KEPT_ENTRIES_MAX };
+        let entries_max =
+            KEPT_ENTRIES_MIN.max(published.changes_per_checkpoint()) * if is_leader { 1 } else { 4 };
         let now = self.opened_at.elapsed();
         let look =
             Look { term: &term, workers: &workers, now, may_replace: is_leader, patience, entries_max };
@@ -588,7 +590,7 @@ impl Publisher {
     }
 }
 
-fn outcome_unknown(cause: impl std::fmt::Display) -> Error {
+pub(crate) fn outcome_unknown(cause: impl std::fmt::Display) -> Error {
     Code::OutcomeUnknown
         .error(format!("it is unknown whether this took effect, so check before repeating it: {cause}"))
 }

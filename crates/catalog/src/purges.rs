@@ -46,7 +46,7 @@ impl Snapshot {
             return Ok(());
         }
         let state = self.visible_table(table).ok_or_else(|| conflict("no such table"))?.clone();
-        let retained = self.retained.get_mut(&table).expect("a live table is retained");
+        let retained = self.retained.get_mut(&table).map(Arc::make_mut).expect("a live table is retained");
         retained.deleted_since_s = None;
         let seals = Arc::make_mut(&mut retained.seals);
         seals.resize(state.buckets.len(), SealState::default());

@@ -47,7 +47,7 @@ impl Snapshot {
         let Some(state) = self.visible_table(id) else { return };
         self.pushed_out_by(&state.table).into_iter().for_each(|table| self.purge(table));
         let last = self.retained.values().map(|table| table.recycled_nth).max().unwrap_or(0);
-        let retained = self.retained.get_mut(&id).expect("a live table is retained");
+        let retained = self.retained.get_mut(&id).map(Arc::make_mut).expect("a live table is retained");
         retained.recycled_unix_s = Some(unix_s);
         if self.feature_version >= IN_ORDER_SINCE_FEATURE_VERSION {
             retained.recycled_nth = last + 1;
@@ -75,7 +75,7 @@ impl Snapshot {
 
     /// One that is not in the bin is left as it is.
     pub(crate) fn purge(&mut self, id: TableId) {
-        if let Some(retained) = self.retained.get_mut(&id)
+        if let Some(retained) = self.retained.get_mut(&id).map(Arc::make_mut)
             && let Some((_, state)) = &retained.dropped
             && retained.recycled_unix_s.take().is_some()
         {
@@ -86,7 +86,11 @@ impl Snapshot {
 
     /// `table` is its definition, with the name that it is to have.
     pub(crate) fn undrop(&mut self, table: &Arc<Table>) -> Result<()> {
-        let retained = self.retained.get_mut(&table.id).filter(|retained| retained.recycled_unix_s.is_some());
+        let retained = self
+            .retained
+            .get_mut(&table.id)
+            .map(Arc::make_mut)
+            .filter(|retained| retained.recycled_unix_s.is_some());
         let Some((Some((_, mut state)), retained)) = retained.map(|it| (it.dropped.take(), it)) else {
             return Err(Code::Conflict.error(format!(
                 "table \"{}\" has meanwhile been purged, or brought back; nothing was committed",
@@ -114,7 +118,11 @@ mod tests {
     fn empty(feature_version: u32) -> Snapshot {
         let map = BucketMap::new(1, vec![WorkerId(0)]);
         let group = Group { name: None, map, replicas_wanted: 1, incoming: Vec::new(), former: Vec::new() };
-        Snapshot { feature_version, groups: [(GroupId(0), Arc::new(group))].into(), ..Snapshot::default() }
+        Snapshot {
+            feature_version,
+            groups: [(GroupId(0), Arc::new(group))].into_iter().collect(),
+            ..Snapshot::default()
+        }
     }
 
     fn drop_new_tables(snapshot: &mut Snapshot, owner: &str, count: usize) {

@@ -32,7 +32,8 @@ impl Snapshot {
         let (rights, mut seen) = (newest.access.rights(principal)?, Snapshot::clone(&self));
         let saw = |table| self.access.rights(principal).is_ok_and(|then| then.sees(table));
         let is_seen = |table| rights.sees(table) && (saw(table) || newest.has_unchanged(table));
-        seen.tables.retain(|key, _| is_seen(&self.tables[key].table));
+        let listed = self.tables.iter().filter(|(_, state)| is_seen(&state.table));
+        seen.tables = listed.map(|(key, state)| (key.clone(), state.clone())).collect();
         Ok(Arc::new(seen))
     }
 

@@ -74,7 +74,7 @@ fn schema_bytes(name: &str) -> usize {
     2 * name.len() + SCHEMA_BYTES
 }
 
-fn encoded_bytes(value: &(impl Serialize + ?Sized)) -> usize {
+pub(crate) fn encoded_bytes(value: &(impl Serialize + ?Sized)) -> usize {
     postcard::serialize_with_flavor(value, Size::default()).expect("what the catalog has can be encoded")
 }
 

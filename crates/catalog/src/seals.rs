@@ -36,8 +36,9 @@ impl Snapshot {
 
     pub(crate) fn begin_seals(&mut self, table: TableId, buckets: &[Bucket]) -> Result<()> {
         let state = self.visible_table(table).ok_or_else(|| conflict("no such table"))?.clone();
-        let seals =
-            Arc::make_mut(&mut self.retained.get_mut(&table).expect("a live table is retained").seals);
+        let seals = Arc::make_mut(
+            &mut self.retained.get_mut(&table).map(Arc::make_mut).expect("a live table is retained").seals,
+        );
         seals.resize(state.buckets.len(), SealState::default());
         for &bucket in buckets {
             let now = *state.buckets.get(bucket as usize).ok_or_else(|| conflict("no such bucket"))?;
@@ -52,7 +53,7 @@ impl Snapshot {
     pub(crate) fn publish_seals(&mut self, table: TableId, sealed: &[(Bucket, Sealed)]) -> Result<()> {
         require(self.visible_table(table).is_some(), "no such table")?;
         let was_purging = self.buckets_to_purge(table) > 0;
-        let retained = self.retained.get_mut(&table).expect("a live table is retained");
+        let retained = self.retained.get_mut(&table).map(Arc::make_mut).expect("a live table is retained");
         let state = Arc::make_mut(self.tables.get_mut(&retained.name).expect("it was just found"));
         let seals = Arc::make_mut(&mut retained.seals);
         for &(bucket, Sealed { generation, manifest, rows, bytes }) in sealed {
@@ -68,7 +69,7 @@ impl Snapshot {
         state.rows = state.buckets.iter().map(|bucket| bucket.rows).sum();
         state.bytes = state.buckets.iter().map(|bucket| bucket.bytes).sum();
         if was_purging && self.buckets_to_purge(table) == 0 {
-            self.retained.get_mut(&table).expect("a live table is retained").purges += 1;
+            self.retained.get_mut(&table).map(Arc::make_mut).expect("a live table is retained").purges += 1;
         }
         Ok(())
     }

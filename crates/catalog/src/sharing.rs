@@ -16,7 +16,15 @@ use crate::{Change, Member, Snapshot};
 
 const FEATURE_VERSION_WITHOUT_KEEPERS: u32 = 5;
 const WITNESSES: usize = 3;
+const TELLING_MAX: Duration = Duration::from_secs(8);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+impl Change {
+    /// Those that a client relies on. A witness could not be told of its own join.
+    pub(crate) fn needs_witnesses(&self) -> bool {
+        matches!(self, Change::Commit(_) | Change::Draft { .. })
+    }
+}
 
 impl Member {
     fn can_keep(&self) -> bool {
@@ -65,11 +73,10 @@ impl Site {
     }
 
     /// Or a coordinator of that build could go on from a store that has lost `version`, before this one has repaired it.
-    pub async fn tell_witnesses(&self, change: &Change, version: Version, deadline: Instant) -> Result<()> {
+    pub async fn tell_witnesses(&self, version: Version) -> Result<()> {
         let snapshot = self.log.cached();
-        // Those that a client relies on. A witness could not be told of its own join.
-        let is_needed = matches!(change, Change::Commit(_) | Change::Draft { .. }) && snapshot.is_shared();
-        let Some(config) = self.config.as_ref().filter(|_| is_needed) else { return Ok(()) };
+        let Some(config) = self.config.as_ref().filter(|_| snapshot.is_shared()) else { return Ok(()) };
+        let deadline = Instant::now() + TELLING_MAX;
         let witnesses = match self.log.store.is_exclusive() {
             true => snapshot.active_members().collect_vec(),
             false => snapshot.witnesses().collect_vec(),

@@ -297,8 +297,7 @@ impl berth_keepers::Site for Site {
             let Checkpoint { position, sealed } = chain.checkpoint.ok_or_else(unreadable)?;
             let (key, snapshot) = Key::decrypt_checkpoint(own, &outer, Place(ballot, position), &sealed)
                 .ok_or_else(unreadable)?;
-            let mut catalog =
-                Applied { position, snapshot: Arc::new(decode(&snapshot)?), at_hand: Vec::new() };
+            let mut catalog = Applied::new(position, Arc::new(decode(&snapshot)?));
             for Entry { follows, position, sealed } in chain.entries {
                 let change =
                     key.decrypt(Place(ballot, position), &sealed).filter(|_| follows == catalog.position);
@@ -318,7 +317,7 @@ impl berth_keepers::Site for Site {
         catalog.hand_down(&mut snapshot);
         let snapshot = Arc::new(snapshot);
         let position = Position { version: snapshot.version, nonce: rand::random() };
-        Ok(Arc::new(Applied { position, snapshot, at_hand: Vec::new() }))
+        Ok(Arc::new(Applied::new(position, snapshot)))
     }
 }
 

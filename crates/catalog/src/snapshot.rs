@@ -7,8 +7,10 @@ use std::sync::Arc;
 
 use berth_types::{
     Bucket, BucketMap, BucketState, ClusterId, CommitId, GroupId, Head, Incarnation, ManifestId, TableId,
-    TableState, Version, WorkerId, WriterId, Zone,
+    TableState, Tables, Version, WorkerId, WriterId, Zone,
 };
+use imbl::{OrdMap, OrdSet};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::history::History;
@@ -28,17 +30,21 @@ pub struct Snapshot {
     #[serde(default)]
     pub access: Arc<crate::Access>,
     /// The visible ones, by name.
-    pub tables: BTreeMap<String, Arc<TableState>>,
+    pub tables: Tables,
     /// Those of dropped tables too, while a query may read them.
-    pub groups: BTreeMap<GroupId, Arc<Group>>,
+    pub groups: OrdMap<GroupId, Arc<Group>>,
     /// By [`WorkerId`].
     pub workers: Arc<Vec<Member>>,
-    pub writers: BTreeMap<WriterId, Registration>,
+    pub writers: OrdMap<WriterId, Registration>,
     pub next_table: TableId,
     pub next_group: GroupId,
     pub next_writer: WriterId,
-    pub(crate) retained: BTreeMap<TableId, Retained>,
-    pub(crate) drafts: BTreeMap<TableId, Draft>,
+    /// Whatever changes a table's state makes its entry here anew, which is how [`Snapshot::tables_changed_since`] finds it.
+    pub(crate) retained: OrdMap<TableId, Arc<Retained>>,
+    /// Derived from `retained`.
+    #[serde(skip)]
+    pub(crate) by_group: OrdSet<(GroupId, TableId)>,
+    pub(crate) drafts: OrdMap<TableId, Draft>,
     pub(crate) lock_queue: Vec<(Version, LockRequest)>,
     /// Derived from `tables`, so that a cached plan can tell at once whether its tables have other views.
     #[serde(default)]
@@ -266,7 +272,7 @@ impl Snapshot {
     }
 
     /// Every table that workers must keep, with its heads at the watermark or a little before.
-    pub fn retained_tables(&self) -> impl Iterator<Item = (&Arc<TableState>, &[Head])> {
+    pub fn retained_tables(&self) -> impl ExactSizeIterator<Item = (&Arc<TableState>, &[Head])> {
         self.retained.iter().map(|(&id, retained)| {
             (self.retained_table(id).expect("it is live or dropped"), retained.history.watermark_heads())
         })
@@ -284,14 +290,28 @@ impl Snapshot {
 
     /// The visible ones.
     pub fn tables_in(&self, group: GroupId) -> impl Iterator<Item = &Arc<TableState>> {
-        self.tables.values().filter(move |state| state.table.group == group)
+        self.retained_in(group).filter_map(|id| self.visible_table(id))
     }
 
     /// Those whose rows must move with the group's buckets: visible ones, drafts and recycled ones.
     pub fn kept_in(&self, group: GroupId) -> impl Iterator<Item = &Arc<TableState>> {
-        let recycled = self.retained.values().filter(|table| table.recycled_unix_s.is_some());
-        let nameless = self.drafts().chain(recycled.filter_map(|table| Some(&table.dropped.as_ref()?.1)));
-        self.tables_in(group).chain(nameless.filter(move |state| state.table.group == group))
+        let recycled = |id| self.retained_table(id).filter(|_| self.is_recycled(id));
+        self.retained_in(group).filter_map(move |id| self.table(id).or_else(|| recycled(id)))
+    }
+
+    pub(crate) fn retained_in(&self, group: GroupId) -> impl Iterator<Item = TableId> {
+        self.by_group.range((group, TableId(0))..=(group, TableId(u32::MAX))).map(|(_, id)| *id)
+    }
+
+    /// Derives what is not stored.
+    pub(crate) fn indexed(self) -> Snapshot {
+        let by_group = self.retained_tables().map(|(state, _)| (state.table.group, state.table.id)).collect();
+        Snapshot { by_group, ..self }
+    }
+
+    /// A retained table's heads at the watermark, or a little before.
+    pub fn watermark_heads(&self, id: TableId) -> &[Head] {
+        self.retained.get(&id).map_or(&[], |table| table.history.watermark_heads())
     }
 
     pub fn drafts(&self) -> impl Iterator<Item = &Arc<TableState>> {
@@ -360,6 +380,11 @@ impl Group {
     /// The workers that a commit to `bucket` is sent to: its voters, and then its learner.
     pub fn recipients(&self, bucket: Bucket) -> impl Iterator<Item = WorkerId> {
         self.map.voters(bucket).iter().copied().chain(self.incoming(bucket).map(|incoming| incoming.to))
+    }
+
+    /// Ascending: those of which the worker must keep a [copy](Group::copies).
+    pub fn buckets_of(&self, worker: WorkerId) -> impl Iterator<Item = Bucket> {
+        self.copies().filter(|(_, holder)| *holder == worker).map(|(bucket, _)| bucket).sorted().dedup()
     }
 
     /// Every copy that must be kept: of voters, learners and former voters. It may repeat one.

@@ -63,7 +63,8 @@ impl Snapshot {
             loss.tables_with_later_rows.insert(before.name.clone());
             Arc::make_mut(&mut loss.adopted).entry(table).or_default().insert(*bucket, survivor.state.head);
 
-            let retained = self.retained.get_mut(&table).expect("a live table is retained");
+            let retained =
+                self.retained.get_mut(&table).map(Arc::make_mut).expect("a live table is retained");
             let state = Arc::make_mut(self.tables.get_mut(&retained.name).expect("it was just found"));
             let old = std::mem::replace(&mut state.buckets[*bucket as usize], survivor.state);
             state.rows = (state.rows + survivor.state.rows).saturating_sub(old.rows);
@@ -81,7 +82,7 @@ impl Snapshot {
                 }
             }
         }
-        let retained = self.retained.get_mut(&table).expect("a live table is retained");
+        let retained = self.retained.get_mut(&table).map(Arc::make_mut).expect("a live table is retained");
         retained
             .history
             .push(self.version, survivors.iter().map(|(bucket, it)| (*bucket, it.state.head)).collect());

@@ -29,10 +29,10 @@ impl Snapshot {
     }
 
     pub(crate) fn follow_rename(&mut self, before: &str, renamed: &Table) {
-        for state in
-            self.tables.values_mut().filter(|state| state.table.sources().any(|source| source == before))
-        {
+        for view in Vec::from_iter(self.dependents(before).cloned()) {
+            let state = self.tables.get_mut(&view.name).expect("it was just found");
             Arc::make_mut(&mut Arc::make_mut(state).table).follow_rename(before, renamed);
+            self.retained.get_mut(&view.id).map(Arc::make_mut);
         }
     }
 

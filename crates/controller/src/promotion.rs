@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use berth_catalog::{CasOutcome, Change, LockWaiter, MemberState, PendingMove, Snapshot, Start, WaiterId};
+use berth_catalog::{Change, LockWaiter, MemberState, PendingMove, Snapshot, Start, WaiterId};
 use berth_protocol::data::{Addressee, CatchUp, ListStalls, Stall};
 use berth_types::{Bucket, GroupId, Head, ReplicaKey, Result, WorkerId};
 use futures::future::join_all;
@@ -150,15 +150,19 @@ impl Promotion<'_> {
     }
 
     async fn try_finish(&mut self, ready: &[PendingMove]) -> Result<()> {
-        assert!(
-            ready.iter().all(|incoming| self.held.allow(&self.snapshot, self.group, incoming)),
-            "a learner has every head of the version at which it is promoted"
-        );
-        let buckets = ready.iter().map(|incoming| incoming.bucket).collect();
-        let finish = Change::FinishMoves { group: self.group, buckets, waiter_id: self.waiter_id };
-        if let CasOutcome::Won(version) =
-            self.controller.catalog.append(self.snapshot.version, &finish).await?
-        {
+        let finish = |now: &Snapshot| {
+            let group = now.groups.get(&self.group)?;
+            let is_ready = |it: &PendingMove| {
+                group.incoming(it.bucket) == Some(it) && self.held.allow(now, self.group, it)
+            };
+            let buckets = ready.iter().map(|incoming| incoming.bucket).collect();
+            ready.iter().all(is_ready).then_some(Change::FinishMoves {
+                group: self.group,
+                buckets,
+                waiter_id: self.waiter_id,
+            })
+        };
+        if let Some(version) = self.controller.catalog.change(|now| Ok(finish(now))).await? {
             tracing::info!(group = self.group.0, buckets = ready.len(), %version, "moved buckets");
             self.has_moved |= !ready.is_empty();
         }

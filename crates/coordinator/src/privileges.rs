@@ -71,7 +71,7 @@ impl Coordinator {
         };
         let all = job.may_name(&read.tables);
         let mut seen = all.clone();
-        seen.retain(|_, state| rights.check_seen(&state.table).is_ok());
+        seen = seen.into_iter().filter(|(_, state)| rights.check_seen(&state.table).is_ok()).collect();
         if seen.len() == all.len() {
             return outcome;
         }

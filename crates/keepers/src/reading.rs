@@ -14,6 +14,7 @@ use crate::{Ballot, Chain, Held, Position, Reply, Request, Rule, Seat, Site, Sta
 const CHECKPOINT_AFTER: Duration = Duration::from_millis(50);
 /// A keeper's allowance for each entry. Its whole chain must fit in one message.
 const ENTRY_BYTES: u64 = 32 << 10;
+const CHAIN_BYTES_MAX: u64 = 128 << 20;
 
 pub enum Reading<C> {
     /// It is chosen, and no version that was chosen before the read began is later.
@@ -194,7 +195,7 @@ pub(crate) async fn bring_up<S: Site>(
     let reply = fill_gap(site, term, seat, keep(Chain::default()).await, chosen, chosen).await?;
     let is_long = |held: &Held| {
         held.base.0 + entries_max < tip.version.0
-            || held.base < tip.version && held.entries_bytes > entries_max * ENTRY_BYTES
+            || held.base < tip.version && held.entries_bytes > CHAIN_BYTES_MAX.min(entries_max * ENTRY_BYTES)
     };
     if reply.holds && reply.status.held.as_ref().is_some_and(is_long) {
         let checkpoint = site.checkpoint(term, chosen).await.ok();

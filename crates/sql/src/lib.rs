@@ -58,10 +58,7 @@ pub mod suffix;
 pub mod times;
 pub mod values;
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
-use berth_types::TableState;
+pub use berth_types::Tables;
 
 pub use error::{error, planning_error};
 
@@ -69,6 +66,3 @@ pub use error::{error, planning_error};
 pub fn with_room<T>(work: impl FnOnce() -> T) -> T {
     stacker::maybe_grow(256 << 10, 4 << 20, work)
 }
-
-/// By key.
-pub type Tables = BTreeMap<String, Arc<TableState>>;

@@ -153,10 +153,10 @@ async fn drive(
                     reply.map(move |reply| Event::Linked(call, reply)).boxed()
                 }
                 Action::Refresh => catalog.latest().map(Event::Refreshed).boxed(),
-                Action::Append(version, change) => {
-                    async move { Event::Appended(catalog.append(version, &change).await, catalog.cached()) }
-                        .boxed()
+                Action::Append(change, condition) => async move {
+                    Event::Appended(catalog.append_if(change, condition).await, catalog.cached())
                 }
+                .boxed(),
                 // The slowest replica still needs the links of a commit that was made.
                 Action::Finish(outcome) => return outcome.inspect(|_| checkers.asked.clear()),
             });

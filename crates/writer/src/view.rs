@@ -72,8 +72,9 @@ impl PrivateHeads {
 
     /// Puts them in `snapshot`, with the rows that they may add. They were last advanced on `base`.
     pub fn overlay(&self, base: &Snapshot, snapshot: &mut Snapshot, deltas: &[TableDelta]) -> Result<()> {
-        for state in snapshot.tables.values_mut() {
-            let Some(delta) = deltas.iter().find(|delta| delta.table == state.table.id) else { continue };
+        for delta in deltas {
+            let name = snapshot.visible_table(delta.table).map(|state| state.table.name.clone());
+            let Some(state) = name.and_then(|name| snapshot.tables.get_mut(&name)) else { continue };
             // Another has dropped it since it was written, and UNDROP has brought it back without those rows.
             base.table(delta.table).ok_or_else(|| dropped(base, delta.table))?;
             let state = Arc::make_mut(state);

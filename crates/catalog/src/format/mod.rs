@@ -57,8 +57,10 @@ impl Stored for Change {
 
     fn from_named(body: &[u8]) -> Result<Change> {
         let change = rmp_serde::from_slice(body).map_err(damaged)?;
-        if let Change::RaiseFeatureVersion(version) = change {
-            check_feature_version(version)?;
+        for part in if let Change::Batch(parts) = &change { parts } else { std::slice::from_ref(&change) } {
+            if let Change::RaiseFeatureVersion(version) = part {
+                check_feature_version(*version)?;
+            }
         }
         Ok(change)
     }
@@ -69,10 +71,11 @@ impl Stored for Snapshot {
 
     fn from_first_format(bytes: &[u8]) -> Result<Snapshot> {
         by_name(postcard::from_bytes::<first::Snapshot>(bytes).map(second::Snapshot::from))
+            .map(Snapshot::indexed)
     }
 
     fn from_second_format(body: &[u8]) -> Result<Snapshot> {
-        by_name(postcard::from_bytes::<second::Snapshot>(&decompress(body)?))
+        by_name(postcard::from_bytes::<second::Snapshot>(&decompress(body)?)).map(Snapshot::indexed)
     }
 
     /// The feature version first, since the rest may not be readable.
@@ -83,7 +86,7 @@ impl Stored for Snapshot {
             feature_version: u32,
         }
         check_feature_version(rmp_serde::from_slice::<Features>(body).map_err(damaged)?.feature_version)?;
-        rmp_serde::from_slice(body).map_err(damaged)
+        rmp_serde::from_slice(body).map(Snapshot::indexed).map_err(damaged)
     }
 }
 

@@ -92,10 +92,13 @@ fn run(database: &Database, transaction: &Transaction) -> Result<Reply, redb::Er
         }
         None => true,
     };
-    let writes = if may_write { transaction.writes.as_slice() } else { &[] };
-    for write in writes {
+    let is_made = |write: &&Write| matches!(write, Write::PutOtherwise(..)) != may_write;
+    let writes = Vec::from_iter(transaction.writes.iter().filter(is_made));
+    for write in &writes {
         match write {
-            Write::Put(key, value) => _ = table.insert(key.as_str(), seal(value).as_slice())?,
+            Write::Put(key, value) | Write::PutOtherwise(key, value) => {
+                _ = table.insert(key.as_str(), seal(value).as_slice())?
+            }
             Write::Delete(keys) => table.retain_in(keys.start.as_str()..keys.end.as_str(), |_, _| false)?,
         }
     }

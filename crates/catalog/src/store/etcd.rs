@@ -320,12 +320,16 @@ fn request(Transaction { guard, writes, reads }: Transaction) -> Txn {
         Some(value) => Compare::value(key(guarded), CompareOp::Equal, seal(&value)),
         None => Compare::version(key(guarded), CompareOp::Equal, 0),
     });
-    let writes = writes.into_iter().map(|write| match write {
-        Write::Put(name, value) => TxnOp::put(key(name), seal(&value), None),
+    let (otherwise, writes): (Vec<_>, Vec<_>) =
+        writes.into_iter().partition(|it| matches!(it, Write::PutOtherwise(..)));
+    let operation = |write| match write {
+        Write::Put(name, value) | Write::PutOtherwise(name, value) => {
+            TxnOp::put(key(name), seal(&value), None)
+        }
         Write::Delete(keys) => {
             TxnOp::delete(key(keys.start), Some(DeleteOptions::new().with_range(key(keys.end))))
         }
-    });
+    };
     let reads = reads.into_iter().map(|read| {
         let options = GetOptions::new().with_range(key(read.keys.end)).with_limit(read.limit as i64);
         TxnOp::get(key(read.keys.start), Some(options))
@@ -333,8 +337,9 @@ fn request(Transaction { guard, writes, reads }: Transaction) -> Txn {
     // A member that was paused can answer a plain read with old data (etcd issue 20418). Deleting a key
     // that never exists sends the whole transaction through the Raft log.
     let always: Vec<TxnOp> = reads.chain([TxnOp::delete(key("absent".into()), None)]).collect();
-    let guarded: Vec<TxnOp> = writes.chain(always.iter().cloned()).collect();
-    Txn::new().when(Vec::from_iter(guard)).and_then(guarded).or_else(always)
+    let branch =
+        |writes: Vec<Write>| Vec::from_iter(writes.into_iter().map(operation).chain(always.iter().cloned()));
+    Txn::new().when(Vec::from_iter(guard)).and_then(branch(writes)).or_else(branch(otherwise))
 }
 
 fn reply(response: &TxnResponse) -> Reply {

@@ -48,6 +48,8 @@ pub(crate) struct Transaction {
 pub(crate) enum Write {
     Put(String, Vec<u8>),
     Delete(Range<String>),
+    /// Unlike the others, it happens only if the guard fails.
+    PutOtherwise(String, Vec<u8>),
 }
 
 #[derive(Debug, Clone)]

@@ -3,13 +3,15 @@
 //! The catalog knows a table by its *key*: `orders` in the schema `public`, and `sales.orders` in any other. A [`Name`]
 //! is what a statement has written, and the session's [`SearchPath`] says which schemas a bare one is looked for in.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Arc, LazyLock};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Code, Error, Result, Table, TableState};
+
+/// By key. A clone shares all that it does not change.
+pub type Tables = imbl::OrdMap<String, Arc<TableState>>;
 
 /// The only one.
 pub const DATABASE: &str = "berth";
@@ -96,11 +98,7 @@ impl SearchPath {
         }
     }
 
-    pub fn find<'t>(
-        &self,
-        name: &Name,
-        tables: &'t BTreeMap<String, Arc<TableState>>,
-    ) -> Option<&'t Arc<TableState>> {
+    pub fn find<'t>(&self, name: &Name, tables: &'t Tables) -> Option<&'t Arc<TableState>> {
         // `public."a.b"` has the key that `a.b` would.
         self.schemas_for(name).find_map(|schema| {
             tables.get(&Name::key(schema, &name.table)).filter(|state| state.table.schema_name() == schema)

@@ -12,7 +12,7 @@
 //!           └─┘ refused: refresh, ask again      └─► won
 //! ```
 //!
-//! Invariant: the CAS is against the very version whose heads, voters and workers' starts the quorums were counted for.
+//! Invariant: what the commit follows has the very heads, voters and workers' starts that the quorums were counted for.
 //! So the head that a commit makes, and all before it, is synced on a quorum of the bucket's voters at that version.
 //!
 //! A replica checks a commit's keys as it links, against that same parent. So a duplicate key or a lost update is found
@@ -21,6 +21,7 @@
 //! The outcome is in doubt only if the result of the CAS cannot be read back. After any other failure here, nothing
 //! was committed.
 
+mod basis;
 mod quorums;
 #[cfg(test)]
 mod simulation;
@@ -30,12 +31,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use berth_catalog::{CasOutcome, Change, Commit, LockWaiter, Premise, Snapshot};
+use berth_catalog::{CasOutcome, Change, Commit, Condition, LockWaiter, Premise, Snapshot};
 use berth_protocol::data::{Link, Linked, StagedSegment};
 use berth_types::{Code, Error, Head, ReplicaKey, Result, TableId, Version, Violation, WorkerId};
 
 use crate::destinations::dropped;
 use crate::ids::nothing_committed;
+use basis::Basis;
 pub(crate) use quorums::CallId;
 use quorums::Quorums;
 
@@ -107,7 +109,7 @@ pub(crate) enum Event {
 pub(crate) enum Action {
     Link { call: CallId, worker: WorkerId, address: SocketAddr, message: Link },
     Refresh,
-    Append(Version, Change),
+    Append(Change, Condition),
     Finish(Result<Version>),
 }
 
@@ -121,7 +123,7 @@ enum Awaiting {
 
 pub(crate) struct CommitMachine {
     commit: Arc<Commit>,
-    conditions: Conditions,
+    conditions: Arc<Conditions>,
     /// It ends when its links have their quorums, and appends nothing.
     is_private: bool,
     /// It has ended with the version of an earlier commit that had its label.
@@ -157,7 +159,7 @@ impl CommitMachine {
                 commit.tables.iter().map(|delta| delta.table).collect(),
             ),
             commit,
-            conditions: Conditions::default(),
+            conditions: Arc::default(),
             snapshot,
             is_new_snapshot: true,
             awaiting: None,
@@ -171,7 +173,7 @@ impl CommitMachine {
     }
 
     pub fn on(self, conditions: Conditions) -> CommitMachine {
-        CommitMachine { conditions, ..self }
+        CommitMachine { conditions: Arc::new(conditions), ..self }
     }
 
     /// None while the catalog's answer, which comes in bounded time, is all that matters.
@@ -251,10 +253,23 @@ impl CommitMachine {
         let is_reached = self.quorums.are_reached();
         let should_queue = if is_reached { must_wait } else { self.relinks >= RELINKS_BEFORE_QUEUEING };
         if should_queue && !is_queued && self.stuck_since.is_none() {
-            actions.push(self.append(Awaiting::Queueing, self.waiter.request(self.round)));
+            actions.push(self.append(
+                Awaiting::Queueing,
+                self.waiter.request(self.round),
+                Box::new(|_| true),
+            ));
         } else if is_reached {
             self.quorums.assert_reached_at(&self.snapshot);
-            actions.push(self.append(Awaiting::Cas, self.change()));
+            let basis = Basis {
+                checked: self.snapshot.clone(),
+                commit: self.commit.clone(),
+                conditions: self.conditions.clone(),
+            };
+            actions.push(self.append(
+                Awaiting::Cas,
+                basis.change(),
+                Box::new(move |now| basis.holds_at(now)),
+            ));
         } else {
             actions.extend(self.refresh_if_due(now));
         }
@@ -268,15 +283,6 @@ impl CommitMachine {
             false => actions.extend(self.refresh_if_due(now)),
         }
         Ok(actions)
-    }
-
-    fn change(&self) -> Change {
-        let mut commit = self.commit.clone();
-        if !self.conditions.optional_drafts.is_empty() {
-            let edits = self.snapshot.without_taken_names(&commit.edits, &self.conditions.optional_drafts);
-            Arc::make_mut(&mut commit).edits = edits;
-        }
-        Change::Commit(commit)
     }
 
     fn link(&mut self, now: Duration) -> Result<Vec<Action>> {
@@ -315,11 +321,11 @@ impl CommitMachine {
         Some(Action::Refresh)
     }
 
-    fn append(&mut self, awaiting: Awaiting, change: Change) -> Action {
+    fn append(&mut self, awaiting: Awaiting, change: Change, condition: Condition) -> Action {
         assert!(self.awaiting.is_none(), "a commit has one request with the catalog at a time");
         self.awaiting = Some(awaiting);
         self.refresh_at = None;
-        Action::Append(self.snapshot.version, change)
+        Action::Append(change, condition)
     }
 }
 

@@ -15,17 +15,20 @@ use crate::definition::TableSpec;
 
 const WATERMARK_LAG: u64 = 50;
 
-/// Every head that a worker can prove, and every head that was committed.
+/// Every head that a worker can prove, and every head that was committed. If `SHARED`, all commits share a bucket.
 #[derive(Default)]
-pub struct Appends(BTreeSet<(WorkerId, ReplicaKey, Head)>, BTreeSet<(ReplicaKey, Head)>);
+pub struct Appends<const SHARED: bool = true>(
+    BTreeSet<(WorkerId, ReplicaKey, Head)>,
+    BTreeSet<(ReplicaKey, Head)>,
+);
 
-impl Appends {
+impl<const SHARED: bool> Appends<SHARED> {
     fn holds(&self, worker: WorkerId, key: ReplicaKey, head: Head) -> bool {
         head == Head::EMPTY || self.0.contains(&(worker, key, head))
     }
 }
 
-impl Workload for Appends {
+impl<const SHARED: bool> Workload for Appends<SHARED> {
     fn tables() -> Vec<TableSpec> {
         let spec = |name: &str| TableSpec {
             name: name.into(),
@@ -40,8 +43,10 @@ impl Workload for Appends {
     fn propose(&mut self, id: CommitId, _: &Arc<Snapshot>, random: &mut StdRng) -> Proposal {
         let (mut tables, mut writes) = (Vec::new(), Vec::new());
         for table in [TableId(0), TableId(1)] {
-            // All of them share one bucket.
-            let is_touched = |&bucket: &u32| (table.0, bucket) == (0, 0) || random.random_bool(0.5);
+            let is_touched = |&bucket: &u32| match SHARED {
+                true => (table.0, bucket) == (0, 0) || random.random_bool(0.5),
+                false => random.random_bool(0.2),
+            };
             let buckets: Vec<u32> = (0..BUCKETS).filter(is_touched).collect();
             let write = |&bucket: &u32| BucketWrite {
                 key: ReplicaKey { table, bucket },

@@ -5,6 +5,7 @@ mod bank;
 mod workers;
 mod world;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use berth_types::{Code, Error, WorkerId};
@@ -40,6 +41,16 @@ fn no_commit_counts_on_a_disk_that_is_gone() {
     for world in worlds::<Appends>(Scenario { new_disks: true, moves: true, ..CALM }) {
         assert_eq!(world.failures(), [] as [&Error; 0]);
     }
+}
+
+#[test]
+fn commits_to_other_buckets_share_versions_and_keep_their_quorums() {
+    let mut shared = 0;
+    for world in worlds::<Appends<false>>(Scenario { faults: 0.01, moves: true, new_disks: true, ..CALM }) {
+        assert!(world.log.len() > world.answers.len() / 2, "{:?}", world.failures());
+        shared += world.log.len() - BTreeSet::from_iter(world.log.values()).len();
+    }
+    assert!(shared > 0);
 }
 
 #[test]

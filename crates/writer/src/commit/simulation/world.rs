@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use berth_catalog::{CasOutcome, Change, Joiner, PendingMove, SessionId, Snapshot, WaiterId};
+use berth_catalog::{
+    Batch, CasOutcome, Change, Condition, Joiner, PendingMove, SessionId, Snapshot, WaiterId,
+};
 use berth_protocol::data::{Link, Linked};
 use berth_types::{
     ClusterId, Code, CommitId, Error, GroupId, Head, Incarnation, ReplicaKey, Result, Version, WorkerId,
@@ -62,9 +64,16 @@ enum Happening {
     Begin(usize),
     Deliver(CommitId, Event),
     Link { worker: WorkerId, call: CallId, message: Link },
-    Append { commit: CommitId, version: Version, change: Box<Change>, is_awaited: bool },
+    Queue(Box<Append>),
+    AppendQueued,
     Move,
     ReplaceDisk,
+}
+
+struct Append {
+    change: Change,
+    condition: Condition,
+    awaited_by: Option<CommitId>,
 }
 
 pub struct World<W> {
@@ -74,6 +83,7 @@ pub struct World<W> {
     agenda: BTreeMap<(Duration, u64), Happening>,
     planned: u64,
     catalog: Arc<Snapshot>,
+    queued: Vec<Append>,
     pub workload: W,
     running: BTreeMap<CommitId, (Duration, CommitMachine)>,
     begun: [u64; WRITERS],
@@ -100,6 +110,7 @@ impl<W: Workload> World<W> {
         let joiner = |index| joiner(index, scenario);
         let mut catalog =
             Snapshot::empty(ClusterId(seed)).then(&Change::Join((0..WORKERS).map(joiner).collect())).unwrap();
+        catalog = catalog.then(&Change::RaiseFeatureVersion(berth_types::FEATURE_VERSION)).unwrap();
         for spec in W::tables() {
             let Definition { table, group, .. } = spec.define(&catalog).unwrap();
             catalog = catalog.then(&Change::CreateTable { table, group }).unwrap();
@@ -114,6 +125,7 @@ impl<W: Workload> World<W> {
             agenda: BTreeMap::new(),
             planned: 0,
             catalog: Arc::new(catalog),
+            queued: Vec::new(),
             workload: W::default(),
             running: BTreeMap::new(),
             begun: [0; WRITERS],
@@ -140,12 +152,11 @@ impl<W: Workload> World<W> {
                     let linked = self.workload.link(worker, message, &mut self.random);
                     self.soon(Happening::Deliver(commit, Event::Linked(call, Ok(linked))));
                 }
-                Happening::Append { commit, version, change, is_awaited } => {
-                    let outcome = self.append(version, &change);
-                    if is_awaited {
-                        self.soon(Happening::Deliver(commit, Event::Appended(outcome, self.catalog.clone())));
-                    }
+                Happening::Queue(append) => {
+                    self.queued.push(*append);
+                    self.after(Duration::from_millis(1), Happening::AppendQueued);
                 }
+                Happening::AppendQueued => self.append_queued(),
                 Happening::Move => self.move_a_bucket(),
                 Happening::ReplaceDisk => self.replace_a_disk(),
             }
@@ -183,7 +194,7 @@ impl<W: Workload> World<W> {
     fn begin(&mut self, writer: usize) {
         let id = CommitId { writer: WriterId(writer as u64), sequence: self.begun[writer] };
         if let Some(change) = self.workload.upkeep(&self.catalog, &mut self.random) {
-            self.append(self.catalog.version, &change).unwrap();
+            self.append(&change);
         }
         self.begun[writer] += 1;
         let proposal = self.workload.propose(id, &self.catalog, &mut self.random);
@@ -222,14 +233,16 @@ impl<W: Workload> World<W> {
             Action::Refresh => {
                 self.soon(Happening::Deliver(commit, Event::Refreshed(Ok(self.catalog.clone()))))
             }
-            Action::Append(version, change) => {
+            Action::Append(change, condition) => {
                 let is_awaited = !self.is_unlucky();
                 if !is_awaited {
                     let unknown =
                         Event::Appended(Err(Code::OutcomeUnknown.error("no quorum")), self.catalog.clone());
                     self.soon(Happening::Deliver(commit, unknown));
                 }
-                self.soon(Happening::Append { commit, version, change: change.into(), is_awaited });
+                self.soon(Happening::Queue(
+                    Append { change, condition, awaited_by: is_awaited.then_some(commit) }.into(),
+                ));
             }
             Action::Finish(answer) => {
                 self.running.remove(&commit);
@@ -248,16 +261,36 @@ impl<W: Workload> World<W> {
         !self.answers.contains_key(&CommitId { writer: WriterId(0), sequence: COMMITS_EACH - 1 })
     }
 
-    fn append(&mut self, version: Version, change: &Change) -> Result<CasOutcome> {
-        if version != self.catalog.version {
-            return Ok(CasOutcome::Lost);
-        }
-        self.catalog = Arc::new(self.catalog.then(change)?);
-        if let Change::Commit(commit) = change {
-            assert_eq!(self.log.insert(commit.id, self.catalog.version), None, "committed twice");
-        }
+    fn append(&mut self, change: &Change) {
+        self.catalog = Arc::new(self.catalog.then(change).unwrap());
         self.workload.appended(change, &self.catalog);
-        Ok(CasOutcome::Won(self.catalog.version))
+    }
+
+    fn append_queued(&mut self) {
+        let (mut batch, mut outcomes) = (Batch::after(self.catalog.clone()), Vec::new());
+        let version = Version(self.catalog.version.0 + 1);
+        for Append { change, condition, awaited_by } in std::mem::take(&mut self.queued) {
+            let outcome = match condition(batch.so_far()) {
+                true => batch.add(change.clone()).map(|()| CasOutcome::Won(version)),
+                false => Ok(CasOutcome::Lost),
+            };
+            outcomes.push((change, outcome, awaited_by));
+        }
+        if let Some((entry, next)) = batch.finish() {
+            assert_eq!(self.catalog.then(&entry).unwrap(), next, "others replay a batch to the same version");
+            self.catalog = Arc::new(next);
+        }
+        for (change, outcome, awaited_by) in outcomes {
+            if outcome == Ok(CasOutcome::Won(version)) {
+                if let Change::Commit(commit) = &change {
+                    assert_eq!(self.log.insert(commit.id, version), None, "committed twice");
+                }
+                self.workload.appended(&change, &self.catalog);
+            }
+            if let Some(commit) = awaited_by {
+                self.soon(Happening::Deliver(commit, Event::Appended(outcome, self.catalog.clone())));
+            }
+        }
     }
 
     fn move_a_bucket(&mut self) {
@@ -272,18 +305,14 @@ impl<W: Workload> World<W> {
             for (key, head) in heads(&self.catalog, bucket) {
                 other.into_iter().chain([to]).for_each(|worker| self.workload.catch_up(worker, key, head));
             }
-            self.append(
-                version,
-                &Change::FinishMoves { group: GROUP, buckets: vec![bucket], waiter_id: WaiterId(0) },
-            )
-            .unwrap();
+            self.append(&Change::FinishMoves { group: GROUP, buckets: vec![bucket], waiter_id: WaiterId(0) });
         } else {
             let (bucket, to) =
                 (self.random.random_range(0..BUCKETS), WorkerId(self.random.random_range(0..WORKERS)));
             let from = Some(group.map.voters(bucket)[self.random.random_range(0..3)]);
             if !group.map.voters(bucket).contains(&to) {
                 let incoming = vec![PendingMove { bucket, from, to, since: version }];
-                self.append(version, &Change::PlanMoves { group: GROUP, incoming }).unwrap();
+                self.append(&Change::PlanMoves { group: GROUP, incoming });
             }
         }
         if self.is_first_writer_busy() {
@@ -295,7 +324,7 @@ impl<W: Workload> World<W> {
     fn replace_a_disk(&mut self) {
         let index = self.random.random_range(0..WORKERS);
         self.workload.replace_disk(WorkerId(index), &self.catalog);
-        self.append(self.catalog.version, &Change::Join(vec![joiner(index, self.scenario)])).unwrap();
+        self.append(&Change::Join(vec![joiner(index, self.scenario)]));
         if self.is_first_writer_busy() {
             let delay = Duration::from_millis(self.random.random_range(1..200));
             self.after(delay, Happening::ReplaceDisk);

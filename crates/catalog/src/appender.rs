@@ -1,0 +1,184 @@
+//! A coordinator's one appender, which puts every change that is ready into one entry of the log.
+//!
+//! ```text
+//! arrive   A    B  C  D         E
+//! append   [A───────────][B C D──────][E─────]
+//! ```
+//!
+//! Each change is decided on the [`Batch`] so far, and one that is refused leaves the others be. If another coordinator wins
+//! the compare-and-swap, all are decided again.
+//!
+//! Invariant: nobody is told anything that rests on a batch until that is published, not even a refusal.
+
+use std::collections::VecDeque;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use berth_types::{Code, Error, Result, Version};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::log::Log;
+use crate::publisher::Publisher;
+use crate::{Batch, CasOutcome, Change, Snapshot};
+
+const WAITING_MAX: usize = 4096;
+const TRIES_MAX: u32 = 1000;
+/// Then its caller has a chance to give up.
+const TRIES_IF_DECIDED_MAX: u32 = 8;
+/// For a caller to begin deciding. It gets another turn in the next batch.
+const TURN_WAIT_MAX: Duration = Duration::from_millis(100);
+const YIELD_MAX: Duration = Duration::from_millis(50);
+
+/// Whether a change that was decided on an earlier version may follow this one.
+pub type Condition = Box<dyn Fn(&Arc<Snapshot>) -> bool + Send + Sync>;
+
+/// None if nothing is to be appended.
+type Decision = Result<Option<Change>>;
+
+#[derive(Clone)]
+pub(crate) struct Appender(mpsc::Sender<Request>);
+
+struct Request {
+    decider: Decider,
+    tries: u32,
+    outcome: oneshot::Sender<Result<Option<Version>>>,
+}
+
+enum Decider {
+    Decided(Box<Change>, Condition),
+    Caller(mpsc::Sender<Turn>),
+}
+
+struct Turn {
+    snapshot: Arc<Snapshot>,
+    taken: oneshot::Sender<()>,
+    decision: oneshot::Sender<Decision>,
+}
+
+impl Appender {
+    /// With the task that does its work.
+    pub fn new(log: Arc<Log>, publisher: Arc<Publisher>) -> (Appender, impl Future<Output = ()>) {
+        let (requests, queue) = mpsc::channel(WAITING_MAX);
+        (Appender(requests), async move { serve(&log, &publisher, queue).await })
+    }
+
+    /// None if `condition` does not hold, or other coordinators keep coming first.
+    pub async fn append_if(&self, change: Change, condition: Condition) -> Result<Option<Version>> {
+        self.request(Decider::Decided(change.into(), condition)).await
+    }
+
+    /// The last decision is the one that counts.
+    pub async fn change(&self, mut decide: impl FnMut(&Snapshot) -> Decision) -> Result<Option<Version>> {
+        let (caller, mut turns) = mpsc::channel(1);
+        let mut outcome = pin!(self.request(Decider::Caller(caller)));
+        loop {
+            tokio::select! {
+                outcome = &mut outcome => return outcome,
+                Some(Turn { snapshot, taken, decision }) = turns.recv() => if taken.send(()).is_ok() {
+                    let _ = decision.send(decide(&snapshot));
+                }
+            }
+        }
+    }
+
+    async fn request(&self, decider: Decider) -> Result<Option<Version>> {
+        let (outcome, answer) = oneshot::channel();
+        self.0.send(Request { decider, tries: 0, outcome }).await.map_err(Error::internal)?;
+        answer.await.map_err(|error| Code::OutcomeUnknown.error(error.to_string()))?
+    }
+}
+
+impl Request {
+    /// None if the caller has missed its turn.
+    async fn decide(&mut self, snapshot: &Arc<Snapshot>) -> Option<Decision> {
+        self.tries += 1;
+        match &self.decider {
+            Decider::Decided(change, holds) => Some(Ok((self.tries <= TRIES_IF_DECIDED_MAX
+                && holds(snapshot))
+            .then(|| Change::clone(change)))),
+            Decider::Caller(_) if self.tries > TRIES_MAX => {
+                Some(Err(Code::Busy.error("the catalog is changing too fast for this to get in; try again")))
+            }
+            Decider::Caller(turns) => {
+                let ((taken, is_taken), (decision, decided)) = (oneshot::channel(), oneshot::channel());
+                turns.try_send(Turn { snapshot: snapshot.clone(), taken, decision }).ok()?;
+                timeout(TURN_WAIT_MAX, is_taken).await.ok()?.ok()?;
+                decided.await.ok()
+            }
+        }
+    }
+
+    fn answer(self, outcome: Result<Option<Version>>) {
+        let _ = self.outcome.send(outcome);
+    }
+}
+
+async fn serve(log: &Arc<Log>, publisher: &Arc<Publisher>, mut queue: mpsc::Receiver<Request>) {
+    let (mut waiting, mut has_failed) = (VecDeque::new(), false);
+    loop {
+        if waiting.is_empty() {
+            let Some(first) = queue.recv().await else { return };
+            waiting.push_back(first);
+        }
+        let ready = publisher.get_ready(std::mem::take(&mut has_failed)).await;
+        waiting.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(WAITING_MAX - waiting.len()));
+        if let Err(error) = ready {
+            waiting.drain(..).for_each(|request| request.answer(Err(error.clone())));
+            continue;
+        }
+        // A task, so that a change which panics does not end all later appends.
+        (waiting, has_failed) =
+            tokio::spawn(append_some(log.clone(), publisher.clone(), waiting)).await.unwrap_or_default();
+    }
+}
+
+/// Returns those that must still wait, and whether the append has failed.
+async fn append_some(
+    log: Arc<Log>,
+    publisher: Arc<Publisher>,
+    mut waiting: VecDeque<Request>,
+) -> (VecDeque<Request>, bool) {
+    let base = log.published();
+    let (mut batch, mut decided, mut absent) = (Batch::after(base.snapshot.clone()), Vec::new(), Vec::new());
+    while !batch.is_full()
+        && let Some(mut request) = waiting.pop_front()
+    {
+        if request.outcome.is_closed() {
+            continue;
+        }
+        let Some(decision) = request.decide(batch.so_far()).await else {
+            absent.push(request);
+            continue;
+        };
+        let added = decision.and_then(|change| change.map(|change| batch.add(change)).transpose());
+        match batch.is_empty() {
+            true => request.answer(added.map(|_| None)),
+            false => decided.push((request, added)),
+        }
+    }
+    waiting.extend(absent);
+    let Some((change, next)) = batch.finish() else {
+        if !waiting.is_empty() {
+            sleep(Duration::from_millis(10)).await;
+        }
+        return (waiting, false);
+    };
+    let began = Instant::now();
+    let outcome = publisher.append(base, &change, next).await;
+    for (request, added) in decided.into_iter().rev() {
+        match (&outcome, added) {
+            (Ok(CasOutcome::Won(version)), added) => {
+                request.answer(added.map(|added| added.map(|()| *version)))
+            }
+            (Err(error), Ok(Some(()))) => request.answer(Err(error.clone())),
+            _ => waiting.push_front(request),
+        }
+    }
+    // The winner is ready for the next append before the losers have applied this one, and would win for ever.
+    if matches!(outcome, Ok(CasOutcome::Won(version)) if log.is_contended_at(version)) {
+        sleep(YIELD_MAX.min(began.elapsed() / 2)).await;
+    }
+    (waiting, outcome.is_err())
+}
