@@ -1,101 +1,126 @@
 //! What each worker should hold, and where it can get it.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use berth_catalog::{Catalog, Group, Snapshot};
+use berth_catalog::{Catalog, Snapshot};
 use berth_protocol::members::{Definitions, DesiredReplica, DesiredState, DesiredTable, Fences, Losses};
-use berth_types::{Bucket, GroupId, Incarnation, ReplicaKey, Result, Table, TableId, WorkerId};
+use berth_types::{Bucket, Incarnation, ReplicaKey, Result, Table, TableId, WorkerId};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-/// Caches each bucket map inverted, from worker to buckets, so that a desired state costs only as much as the worker
-/// holds. Commits do not change a group, so they leave the cache valid.
-#[derive(Default)]
+/// An earlier build's workers would take the tables that are not listed for dropped.
+const CHANGES_SINCE_FEATURE_VERSION: u32 = 6;
+/// A worker that has missed the going of more tables is sent all that remain.
+const GONE_MAX: usize = 4096;
+
+/// A worker is sent only the tables that have changed since its last desired state, if that came from this coordinator.
 pub(crate) struct DesiredStates {
-    indexes: Mutex<FxHashMap<GroupId, Arc<Index>>>,
-    sent: Mutex<Sent>,
+    coordinator: Incarnation,
+    changes: Mutex<Changes>,
 }
 
-/// Definitions may be large and seldom change, so each is sent to a worker once.
-///
-/// Invariant: it has the tables of the last desired state, and any that differs from those gets a higher number.
-struct Sent {
-    all: Definitions,
-    numbers: FxHashMap<TableId, (Arc<Table>, u64)>,
+/// Numbers the snapshots that desired states are made of, and knows in which each table last changed.
+#[derive(Default)]
+struct Changes {
+    snapshot: Arc<Snapshot>,
+    number: u64,
+    /// Tables that had gone by this number are forgotten.
+    known_after: u64,
+    tables: FxHashMap<TableId, ChangedAt>,
+    in_order: BTreeSet<(u64, TableId)>,
 }
 
-impl Default for Sent {
-    fn default() -> Sent {
-        Sent {
-            all: Definitions { coordinator: Incarnation(rand::random()), up_to: 0 },
-            numbers: FxHashMap::default(),
-        }
+#[derive(Default)]
+struct ChangedAt {
+    anything: u64,
+    definition: u64,
+}
+
+impl Default for DesiredStates {
+    fn default() -> DesiredStates {
+        DesiredStates { coordinator: Incarnation(rand::random()), changes: Mutex::default() }
     }
 }
 
-impl Sent {
-    fn number(&mut self, table: &Arc<Table>) -> u64 {
-        match self.numbers.get(&table.id) {
-            Some((sent, number)) if Arc::ptr_eq(sent, table) => *number,
-            _ => {
-                self.all.up_to += 1;
-                self.numbers.insert(table.id, (table.clone(), self.all.up_to));
-                self.all.up_to
+impl Changes {
+    fn follow(&mut self, snapshot: Arc<Snapshot>) {
+        self.number += 1;
+        for id in snapshot.tables_changed_since(&self.snapshot) {
+            let definition = |at: &Snapshot| at.retained_table(id).map(|state| Arc::as_ptr(&state.table));
+            let changed = self.tables.entry(id).or_default();
+            if definition(&snapshot) != definition(&self.snapshot) {
+                changed.definition = self.number;
+            }
+            self.in_order.remove(&(std::mem::replace(&mut changed.anything, self.number), id));
+            self.in_order.insert((self.number, id));
+        }
+        if self.tables.len() > snapshot.retained_tables().len() + 2 * GONE_MAX {
+            let is_gone = |(_, id): &(u64, TableId)| snapshot.retained_table(*id).is_none();
+            for (number, id) in self.in_order.extract_if(.., is_gone).take(GONE_MAX) {
+                self.tables.remove(&id);
+                self.known_after = number;
             }
         }
+        self.snapshot = snapshot;
     }
 }
 
-struct Index {
-    group: Arc<Group>,
-    buckets: FxHashMap<WorkerId, Vec<Bucket>>,
+/// None for a table that is gone.
+fn desired_table(
+    snapshot: &Snapshot,
+    id: TableId,
+    worker: WorkerId,
+    is_left_out: bool,
+) -> Option<DesiredTable> {
+    let (state, watermark_heads) = (snapshot.retained_table(id)?, snapshot.watermark_heads(id));
+    let replica = |bucket: Bucket| DesiredReplica {
+        bucket,
+        head: state.buckets[bucket as usize].head,
+        watermark: watermark_heads[bucket as usize],
+        seals: snapshot.seal_state(id, bucket).seals(),
+    };
+    // Workers sweep the last of a dropped table's rows only if it has had a purge.
+    let owed_purges = snapshot.is_truncated_unpurged(id).into();
+    Some(DesiredTable {
+        table: if is_left_out { Table { id, ..Table::default() } } else { Table::clone(&state.table) },
+        is_left_out,
+        purges: snapshot.purges(id).max(owed_purges),
+        replicas: snapshot.groups[&state.table.group].buckets_of(worker).map(replica).collect(),
+    })
 }
 
 impl DesiredStates {
-    /// `held` are the definitions of the worker's last one.
+    /// `held` stands for the worker's last one. `newest` is called under a lock, so that no heartbeat undoes another's.
     pub fn of_worker(
         &self,
-        snapshot: &Snapshot,
+        newest: impl FnOnce() -> Arc<Snapshot>,
         worker: WorkerId,
         held: Option<Definitions>,
+        feature_version: u32,
     ) -> DesiredState {
-        let mut sent = self.sent.lock();
-        sent.numbers.retain(|id, _| snapshot.retained_table(*id).is_some());
-        let held_up_to =
-            held.filter(|held| held.coordinator == sent.all.coordinator).map_or(0, |held| held.up_to);
-        self.indexes.lock().retain(|group, _| snapshot.groups.contains_key(group));
-        let tables = snapshot.retained_tables().map(|(state, watermark_heads)| {
-            let index = self.index(snapshot, state.table.group);
-            let replica = |&bucket: &Bucket| DesiredReplica {
-                bucket,
-                head: state.buckets[bucket as usize].head,
-                watermark: watermark_heads[bucket as usize],
-                seals: snapshot.seal_state(state.table.id, bucket).seals(),
-            };
-            let replicas = index.buckets.get(&worker).into_iter().flatten().map(replica).collect();
-            let is_left_out = sent.number(&state.table) <= held_up_to;
-            // Workers sweep the last of a dropped table's rows only if it has had a purge.
-            let owed_purges = snapshot.is_truncated_unpurged(state.table.id).into();
-            DesiredTable {
-                table: if is_left_out {
-                    Table { id: state.table.id, ..Table::default() }
-                } else {
-                    Table::clone(&state.table)
-                },
-                is_left_out,
-                purges: snapshot.purges(state.table.id).max(owed_purges),
-                replicas,
-            }
-        });
+        let mut changes = self.changes.lock();
+        changes.follow(newest());
+        let held = held.filter(|held| held.coordinator == self.coordinator).map_or(0, |held| held.up_to);
+        let is_partial = held > changes.known_after && feature_version >= CHANGES_SINCE_FEATURE_VERSION;
+        let listed = changes.in_order.range((if is_partial { held + 1 } else { 0 }, TableId(0))..);
+        let listed = Vec::from_iter(listed.map(|&(_, id)| (id, changes.tables[&id].definition <= held)));
+        let (snapshot, up_to) = (changes.snapshot.clone(), changes.number);
+        drop(changes);
+        let desired =
+            |(id, is_left_out)| desired_table(&snapshot, id, worker, is_left_out).map(Arc::new).ok_or(id);
+        let (tables, gone) = listed.into_iter().map(desired).partition_result();
         let open = snapshot.writers.iter().map(|(&writer, it)| (writer, it.lowest_open)).collect();
         DesiredState {
             version: snapshot.version,
             // Every commit moves a fence, so nearly every version asks something new of every worker.
             stamp: snapshot.version.0,
             watermark: snapshot.watermark,
-            tables: tables.collect(),
-            definitions: Some(sent.all),
+            tables,
+            gone: is_partial.then_some(gone),
+            definitions: Some(Definitions { coordinator: self.coordinator, up_to }),
             next_table: snapshot.next_table,
             losses: Losses {
                 table_ids: snapshot.losses.iter().map(|loss| loss.table_ids.clone()).collect(),
@@ -104,25 +129,6 @@ impl DesiredStates {
             },
             fences: Fences { next_writer: snapshot.next_writer, open },
         }
-    }
-
-    fn index(&self, snapshot: &Snapshot, id: GroupId) -> Arc<Index> {
-        let group = &snapshot.groups[&id];
-        let mut indexes = self.indexes.lock();
-        if let Some(index) = indexes.get(&id).filter(|index| Arc::ptr_eq(&index.group, group)) {
-            return index.clone();
-        }
-        let mut buckets: FxHashMap<WorkerId, Vec<Bucket>> = FxHashMap::default();
-        for (bucket, worker) in group.copies() {
-            buckets.entry(worker).or_default().push(bucket);
-        }
-        for buckets in buckets.values_mut() {
-            buckets.sort_unstable();
-            buckets.dedup();
-        }
-        let index = Arc::new(Index { group: group.clone(), buckets });
-        indexes.insert(id, index.clone());
-        index
     }
 }
 
@@ -145,11 +151,47 @@ pub(crate) async fn locate(catalog: &Catalog, keys: &[ReplicaKey]) -> Result<Vec
 
 #[cfg(test)]
 mod tests {
-    use berth_catalog::{Change, PendingMove, WaiterId};
-    use berth_types::Head;
+    use berth_catalog::{Change, Commit, Edit, PendingMove, SessionId, WaiterId};
+    use berth_types::{CommitId, Head};
 
     use super::*;
-    use crate::fixture::{GROUP, cluster, join};
+    use crate::fixture::{GROUP, cluster, create_table, join};
+
+    impl DesiredStates {
+        fn of_release(&self, at: &Snapshot, worker: WorkerId, held: Option<Definitions>) -> DesiredState {
+            self.of_worker(|| Arc::new(at.clone()), worker, held, 5)
+        }
+    }
+
+    #[test]
+    fn a_worker_is_sent_the_tables_that_have_changed_or_all_if_it_has_missed_too_many() {
+        let (desired_states, mut snapshot) = (DesiredStates::default(), cluster(3));
+        let ask = |at: &Snapshot, held| {
+            let state = desired_states.of_worker(|| Arc::new(at.clone()), WorkerId(0), held, 6);
+            ((Vec::from_iter(state.tables.iter().map(|it| it.table.id.0)), state.gone), state.definitions)
+        };
+        let (listed, first) = ask(&snapshot, None);
+        assert_eq!((listed, ask(&snapshot, first).0), ((vec![0], None), (vec![], Some(vec![]))));
+        let mut held = first;
+        for id in (1..=3 * GONE_MAX as u32).map(TableId) {
+            let Change::CreateTable { table, group } = create_table(&snapshot) else { unreachable!() };
+            let create = Change::CreateTable {
+                table: Table { id, group: snapshot.next_group, name: "brief".into(), ..table },
+                group,
+            };
+            let forget = Change::Batch(vec![Change::DropTable(id), Change::Forget(vec![id])]);
+            for (change, expected) in
+                [(create, (vec![id.0], Some(vec![]))), (forget, (vec![], Some(vec![id])))]
+            {
+                snapshot = snapshot.then(&change).unwrap();
+                let listed;
+                (listed, held) = ask(&snapshot, held);
+                assert_eq!(listed, expected);
+            }
+        }
+        assert_eq!(ask(&snapshot, first).0, (vec![0], None));
+        assert_eq!(ask(&snapshot.then(&Change::Watermark(snapshot.version)).unwrap(), held).0.0, [0]);
+    }
 
     #[test]
     fn a_bucket_is_kept_from_the_plan_of_a_move_until_the_watermark_has_passed_it() {
@@ -158,7 +200,7 @@ mod tests {
         let mut counts_after = |change: &dyn Fn(&Snapshot) -> Change| {
             snapshot = snapshot.then(&change(&snapshot)).unwrap();
             [0, 3].map(|worker| {
-                desired_states.of_worker(&snapshot, WorkerId(worker), None).tables[0].replicas.len()
+                desired_states.of_release(&snapshot, WorkerId(worker), None).tables[0].replicas.len()
             })
         };
         let planned = |at: &Snapshot| PendingMove {
@@ -182,16 +224,20 @@ mod tests {
     fn a_definition_is_left_out_only_for_a_worker_that_has_it() {
         let (desired_states, first) = (DesiredStates::default(), cluster(3));
         let ask = |snapshot, held| {
-            let state = desired_states.of_worker(snapshot, WorkerId(0), held);
+            let state = desired_states.of_release(snapshot, WorkerId(0), held);
             (state.tables[0].is_left_out, state.definitions)
         };
-        let mut second = first.clone();
-        let state = Arc::make_mut(second.tables.values_mut().next().unwrap());
-        Arc::make_mut(&mut state.table).comment = Some("new".into());
+        let before = first.table(TableId(0)).unwrap().table.clone();
+        let after = Arc::new(Table { comment: Some("new".into()), ..Table::clone(&before) });
+        let (id, edits) =
+            (CommitId { writer: first.next_writer, sequence: 0 }, vec![Edit::Alter { before, after }]);
+        let alter =
+            Change::Commit(Commit { id, lowest_open: 0, tables: Vec::new(), edits, label: None }.into());
+        let second = first.then(&Change::Batch(vec![Change::RegisterWriter(SessionId(1)), alter])).unwrap();
 
         let (_, of_first) = ask(&first, None);
         assert!(ask(&first, of_first).0 && !ask(&first, None).0);
-        assert!(!DesiredStates::default().of_worker(&first, WorkerId(0), of_first).tables[0].is_left_out);
+        assert!(!DesiredStates::default().of_release(&first, WorkerId(0), of_first).tables[0].is_left_out);
         let (is_left_out, of_second) = ask(&second, of_first);
         assert!(!is_left_out && ask(&second, of_second).0 && !ask(&first, of_second).0);
     }
@@ -199,9 +245,9 @@ mod tests {
     #[test]
     fn a_dropped_table_stays_assigned_above_the_watermark() {
         let dropped = cluster(3).then(&Change::DropTable(TableId(0))).unwrap();
-        let replica = DesiredStates::default().of_worker(&dropped, WorkerId(0), None).tables[0].replicas[0];
+        let replica = DesiredStates::default().of_release(&dropped, WorkerId(0), None).tables[0].replicas[0];
         assert!(replica.watermark == Head::EMPTY && replica.head != Head::EMPTY);
         let passed = dropped.then(&Change::Watermark(dropped.version)).unwrap();
-        assert!(DesiredStates::default().of_worker(&passed, WorkerId(0), None).tables.is_empty());
+        assert!(DesiredStates::default().of_release(&passed, WorkerId(0), None).tables.is_empty());
     }
 }

@@ -97,8 +97,9 @@ impl Membership {
         let (worker, _) =
             snapshot.member_named(&joiner.name).ok_or_else(|| Error::internal("a join was lost"))?;
         self.reports.lock().insert(worker, (Instant::now(), lagging));
-        let desired_state = (applied_stamp != Some(snapshot.version.0))
-            .then(|| self.desired_states.of_worker(&snapshot, worker, definitions));
+        let desired_state = (applied_stamp != Some(snapshot.version.0)).then(|| {
+            self.desired_states.of_worker(|| self.catalog.cached(), worker, definitions, feature_version)
+        });
         Ok(HeartbeatReply {
             cluster: snapshot.cluster,
             worker,

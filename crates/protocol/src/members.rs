@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use berth_types::{
@@ -27,7 +28,7 @@ pub struct Heartbeat {
     pub incarnation: Option<Incarnation>,
     /// The [`DesiredState::stamp`] of the last desired state that it accepted.
     pub applied_stamp: Option<u64>,
-    /// Its [`DesiredState::definitions`], so that those which the worker has can be left out.
+    /// Its [`DesiredState::definitions`], so that what the worker has can be left out.
     #[serde(default)]
     pub definitions: Option<Definitions>,
     /// Replicas of its last desired state that it cannot serve yet.
@@ -61,7 +62,10 @@ pub struct DesiredState {
     /// No query reads a version before this one, and none will.
     pub watermark: Version,
     /// Every table that exists at any version from `watermark` to `version`, even if the worker holds none of it.
-    pub tables: Vec<DesiredTable>,
+    pub tables: Vec<Arc<DesiredTable>>,
+    /// If set, `tables` has only those that have changed since the worker's last desired state, and these have left it.
+    #[serde(default)]
+    pub gone: Option<Vec<berth_types::TableId>>,
     /// Tables from this id up were made after `version`: this state says nothing of them.
     pub next_table: berth_types::TableId,
     pub fences: Fences,
@@ -81,7 +85,7 @@ pub struct Losses {
     pub unsettled: BTreeSet<berth_types::TableId>,
 }
 
-/// A coordinator numbers the definitions of tables as it first sends them. This stands for those that had been sent then.
+/// A coordinator numbers the versions that it makes desired states of. This stands for the tables as of one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Definitions {
     pub coordinator: Incarnation,

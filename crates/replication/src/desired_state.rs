@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use berth_protocol::members::DesiredState;
 use berth_storage::{IndexKey, Intent, Versions, Vote};
 use berth_types::{CommitId, Head, Layout, ReplicaKey, TableId, Version};
+use rustc_hash::FxHashSet;
 
 /// Much longer than a desired state can be out of date, so that one which predates a move never drops the learner's
 /// copy.
@@ -31,16 +32,19 @@ pub(crate) struct Current {
 impl Current {
     /// `last` is the one that the heartbeat named.
     pub fn new(mut desired_state: DesiredState, confirmed_at: Instant, last: Option<&Current>) -> Current {
-        desired_state.tables.sort_by_key(|desired| desired.table.id);
-        for desired in &mut desired_state.tables {
+        for desired in desired_state.tables.iter_mut().map(Arc::make_mut) {
             desired.replicas.sort_by_key(|replica| replica.bucket);
             if std::mem::take(&mut desired.is_left_out) {
-                let last = last.map_or(&[][..], |last| &last.desired_state.tables);
-                let at = last.binary_search_by_key(&desired.table.id, |last| last.table.id);
-                desired.table =
-                    last[at.expect("a definition is left out only once it was sent")].table.clone();
+                let last = last.and_then(|last| last.table(desired.table.id));
+                desired.table = last.expect("a definition is left out only once it was sent").table.clone();
             }
         }
+        if let Some(gone) = desired_state.gone.take() {
+            let changed = FxHashSet::from_iter(desired_state.tables.iter().map(|it| it.table.id).chain(gone));
+            let last = &last.expect("changes are sent only after a whole state").desired_state.tables;
+            desired_state.tables.extend(last.iter().filter(|it| !changed.contains(&it.table.id)).cloned());
+        }
+        desired_state.tables.sort_by_key(|desired| desired.table.id);
         let current = Current {
             desired_state: Arc::new(desired_state),
             confirmed_at,

@@ -99,13 +99,14 @@ impl Catalog {
         let replicas = keys().filter(|_| worker != READ_REPLICA).map(replica).collect();
         let desired_state = DesiredState {
             definitions: None,
+            gone: None,
             version: Version(self.version),
             stamp: self.version,
             watermark: Version(0),
             tables: if self.dropped {
                 Vec::new()
             } else {
-                vec![DesiredTable { table: table(), is_left_out: false, replicas, purges: 0 }]
+                vec![DesiredTable { table: table(), is_left_out: false, replicas, purges: 0 }.into()]
             },
             next_table: TableId(1),
             losses: Default::default(),
