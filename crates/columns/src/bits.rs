@@ -50,33 +50,103 @@ pub fn bytes(mask: &BooleanBuffer) -> Vec<u8> {
     bytes
 }
 
+/// Puts `other` in the rows whose bits are clear.
+#[inline(always)]
+pub fn fill_others<T: Copy>(items: &mut [T], mask: &BooleanBuffer, other: T) {
+    let mask = bytes(mask);
+    crate::simd!({
+        let other = { other };
+        for (item, stays) in items.iter_mut().zip(&mask) {
+            *item = std::hint::select_unpredictable(*stays != 0, *item, other);
+        }
+    });
+}
+
+/// The bit of `table` at each of `places`. One past its end gives its last.
+pub fn look_up(table: &[u64], places: &[u32]) -> BooleanBuffer {
+    let mut words = vec![0u64; places.len().div_ceil(64)];
+    for (word, places) in words.iter_mut().zip(places.chunks(64)) {
+        *word = look_up_word(table, places);
+    }
+    BooleanBuffer::new(Buffer::from_vec(words), 0, places.len())
+}
+
+/// The same for up to 64. Compilers do not use the instruction that gathers, unless they know the very processor.
+#[inline]
+#[allow(unsafe_code)]
+pub fn look_up_word(table: &[u64], places: &[u32]) -> u64 {
+    let last = u32::try_from(64 * table.len() - 1).unwrap_or(u32::MAX);
+    #[cfg(target_arch = "x86_64")]
+    if let (Some(places), true) = (places.as_array::<64>(), is_x86_feature_detected!("avx2")) {
+        use std::arch::x86_64::*;
+        #[target_feature(enable = "avx2")]
+        unsafe fn gathered(table: &[u64], places: &[u32; 64], last: u32) -> u64 {
+            let (mut bytes, last, low_five) = ([0; 8], _mm256_set1_epi32(last as i32), _mm256_set1_epi32(31));
+            for (byte, eight) in bytes.iter_mut().zip(places.as_chunks::<8>().0) {
+                // SAFETY: it reads eight places, and then words of `table` that have no bit past `last`.
+                let places = _mm256_min_epu32(unsafe { _mm256_loadu_si256(eight.as_ptr().cast()) }, last);
+                let words = unsafe {
+                    _mm256_i32gather_epi32::<4>(table.as_ptr().cast(), _mm256_srli_epi32::<5>(places))
+                };
+                let signs = _mm256_sllv_epi32(words, _mm256_andnot_si256(places, low_five));
+                *byte = _mm256_movemask_ps(_mm256_castsi256_ps(signs)) as u8;
+            }
+            u64::from_le_bytes(bytes)
+        }
+        // SAFETY: the processor has AVX2, and `table` has the bit `last`.
+        return unsafe { gathered(table, places, last) };
+    }
+    let bit = |place: u32| table[place as usize / 64] >> (place % 64) & 1;
+    places.iter().rev().fold(0, |word, place| word << 1 | bit(last.min(*place)))
+}
+
+/// For each byte, the positions of its bits.
+pub static POSITIONS_IN_BYTE: [[u8; 8]; 256] = {
+    let (mut table, mut at) = ([[0; 8]; 256], 0usize);
+    while at < 256 * 8 {
+        let (byte, bit) = (at / 8, at % 8);
+        table[byte][(byte % (1 << bit)).count_ones() as usize] = bit as u8;
+        at += 1;
+    }
+    table
+};
+
 /// The rows whose bits are set.
 pub fn positions(mask: &BooleanBuffer) -> Vec<u32> {
-    /// For each byte, the positions of its bits.
-    static OF_BYTE: [[u8; 8]; 256] = {
-        let (mut table, mut at) = ([[0; 8]; 256], 0usize);
-        while at < 256 * 8 {
-            let (byte, bit) = (at / 8, at % 8);
-            table[byte][(byte % (1 << bit)).count_ones() as usize] = bit as u8;
-            at += 1;
-        }
-        table
-    };
-    let (words, count) = (words(mask), mask.count_set_bits());
-    let mut rows = vec![0u32; count + 8];
+    let mut rows = Vec::new();
+    list(0, &words(mask), &mut rows);
+    rows
+}
+
+pub fn count_ones(words: &[u64]) -> usize {
+    crate::simd!(words.iter().fold(0usize, |count, word| count.wrapping_add(word.count_ones() as usize)))
+}
+
+/// Appends the rows of these [words], of which the first is row `first`.
+pub fn list(first: usize, words: &[u64], rows: &mut Vec<u32>) {
+    let (start, count) = (rows.len(), count_ones(words));
+    rows.resize(start + count + 8, 0);
     crate::simd!({
-        let (rows, mut found) = (&mut rows[..], 0usize);
-        for (at, word) in words.iter().enumerate().filter(|(_, word)| **word != 0) {
-            let mut first = (at as u32).wrapping_mul(64);
+        // Several are always written, and as many are counted as are right. So few branches are mispredicted.
+        let (rows, mut found, is_sparse) = (&mut rows[..], start, count < 8 * words.len());
+        for (mut first, mut word) in (first as u32..).step_by(64).zip(words.iter().copied()) {
+            while is_sparse && word != 0 {
+                let own = &mut rows[found..][..8];
+                found = found.wrapping_add(word.count_ones().min(8) as usize);
+                for row in own {
+                    (*row, word) = (first.wrapping_add(word.trailing_zeros()), word & word.wrapping_sub(1));
+                }
+            }
+            if word == 0 {
+                continue;
+            }
             for byte in word.to_le_bytes() {
-                // All eight are written, and as many are counted as are right.
-                for (row, bit) in rows[found..][..8].iter_mut().zip(&OF_BYTE[usize::from(byte)]) {
-                    *row = first | u32::from(*bit);
+                for (row, bit) in rows[found..][..8].iter_mut().zip(&POSITIONS_IN_BYTE[usize::from(byte)]) {
+                    *row = first.wrapping_add((*bit).into());
                 }
                 (found, first) = (found.wrapping_add(byte.count_ones() as usize), first.wrapping_add(8));
             }
         }
     });
-    rows.truncate(count);
-    rows
+    rows.truncate(start + count);
 }

@@ -52,6 +52,8 @@ struct Output {
     column: usize,
     kind: ColumnType,
     grain: Grain,
+    /// Nobody reads it in a chunk that [is exact](Selected::is_exact).
+    is_only_tested: bool,
 }
 
 /// A row group, and the rows of it that are still wanted.
@@ -95,8 +97,12 @@ impl Output {
 impl Batches {
     /// Each of `columns` is a position in the table, and its type.
     pub fn new(columns: impl Iterator<Item = (usize, ColumnType)>, rows_hint: usize) -> Batches {
-        let outputs =
-            Vec::from_iter(columns.map(|(column, kind)| Output { column, kind, grain: Grain::Exact }));
+        let outputs = Vec::from_iter(columns.map(|(column, kind)| Output {
+            column,
+            kind,
+            grain: Grain::Exact,
+            is_only_tested: false,
+        }));
         Batches {
             schema: None,
             gives_stored_forms: false,
@@ -116,6 +122,10 @@ impl Batches {
         assert_eq!(grains.len(), self.outputs.len(), "each column has a grain");
         self.outputs.iter_mut().zip(grains).for_each(|(output, grain)| output.grain = *grain);
         (self.gives_stored_forms, self.has_text) = (true, self.outputs.iter().any(Output::gives_text));
+    }
+
+    pub fn leave_out_if_exact(&mut self, position: usize) {
+        self.outputs[position].is_only_tested = true;
     }
 
     /// What it may read: positions in the table, or their [presence](presence_of).
@@ -163,6 +173,7 @@ impl Batches {
             return Ok(());
         }
         let column = |output: &Output| match output.stand_in(directory) {
+            _ if output.is_only_tested && *is_exact => stand_in(output.kind, 0, count, None),
             Some(value) => stand_in(
                 output.kind,
                 value,

@@ -32,7 +32,7 @@ use crate::{Contents, Part};
 const SPREAD: u32 = 0x9e37_79b9;
 /// So few that their hashes stay in the processor's first cache.
 const CHUNK_ROWS: usize = 1024;
-/// With fewer row groups for each reader, turns would be uneven, and each reads them all for its own rows.
+/// With fewer row groups for each reader, turns would be uneven, and each takes a slice of them all.
 const GROUPS_FOR_EACH_READER_MIN: usize = 3;
 
 /// How one skew split finds its rows.
@@ -42,7 +42,9 @@ pub(crate) struct Deal {
     files: Vec<u64>,
     /// None if it takes a slice of each of their row groups.
     in_files: Option<Stride>,
+    /// Its place among its siblings, and whether they take slices of the other row groups, and not turns.
     in_others: Stride,
+    slices_others: bool,
     /// None if all the rows of those others' row groups that it takes are wanted.
     dealer: Option<Dealer>,
 }
@@ -81,21 +83,23 @@ impl Deal {
         let in_files = turns(files.iter().map(&groups_searched).sum(), own.index.into(), own.of.into());
         let first = siblings.iter().position(|it| *it == own).expect("a split is among its siblings");
         let others = bucket.parts().skip(files.len());
-        let (in_others, wanted) = match turns(others.map(&groups_searched).sum(), first, siblings.len()) {
-            Some(stride) => (stride, siblings),
-            None => (Stride { first: 0, step: 1 }, &[own][..]),
-        };
-        let is_wanted = Vec::from_iter((0..own.of).map(|index| wanted.iter().any(|it| it.index == index)));
+        let in_others = Stride { first, step: siblings.len() };
+        let slices_others = turns(others.map(&groups_searched).sum(), first, siblings.len()).is_none();
+        let is_wanted = Vec::from_iter((0..own.of).map(|index| siblings.iter().any(|it| it.index == index)));
         let dealer = is_wanted.contains(&false);
         let dealer = dealer.then_some(Dealer { by, is_wanted, hashes: Vec::new(), words: Vec::new() });
         let mut files = Vec::from_iter(files.iter().map(|file| file.segment.serial));
         files.sort_unstable();
-        Deal { own, files, in_files, in_others, dealer }
+        Deal { own, files, in_files, in_others, slices_others, dealer }
     }
 
     /// `ordinal` counts the bucket's row groups before this one of `part`.
     pub fn takes(&self, part: &Part, ordinal: usize) -> bool {
-        let stride = if self.is_positional(part) { self.in_files } else { Some(self.in_others) };
+        let stride = if self.is_positional(part) {
+            self.in_files
+        } else {
+            Some(self.in_others).filter(|_| !self.slices_others)
+        };
         stride.is_none_or(|Stride { first, step }| ordinal % step == first)
     }
 
@@ -117,12 +121,16 @@ impl Deal {
         run: Range<usize>,
         picks: &mut Vec<u32>,
     ) -> Selection {
+        let in_files = Stride { first: self.own.index.into(), step: self.own.of.into() };
+        let slice = match self.is_positional(part) {
+            true => self.in_files.is_none().then_some(in_files),
+            false => self.slices_others.then_some(self.in_others),
+        };
+        let run = slice.map_or(run.clone(), |Stride { first, step }| {
+            let bound = |index: usize| (rows * index / step).clamp(run.start, run.end);
+            bound(first)..bound(first + 1)
+        });
         match (self.is_positional(part), &mut self.dealer) {
-            (true, _) if self.in_files.is_none() => {
-                let bound =
-                    |index| (rows * usize::from(index) / usize::from(self.own.of)).clamp(run.start, run.end);
-                Selection::of(bound(self.own.index)..bound(self.own.index + 1))
-            }
             (false, Some(dealer)) => {
                 Selection::picked(run.clone(), picks, |picks| dealer.pick(columns, run, picks))
             }

@@ -48,7 +48,11 @@ pub(crate) fn among(keys: &KeySet, column: &Decoded, rows: &mut Selection, picks
             match keys.listed().filter(|keys| keys.len() <= COMPARED_KEYS_MAX) {
                 _ if !rows.is_dense() => rows.keep(picks, move |row| may_hold(number(base, offsets[row]))),
                 Some(few) => return among_few(few, base, offsets, rows, picks),
-                None => rows.keep_compared(picks, offsets, move |offset| may_hold(number(base, *offset))),
+                None => rows.keep_masked(picks, |run, mask| {
+                    let (least, greatest) = Zone::from(keys.least()..=keys.greatest()).offsets_from(base).unwrap_or((1, 0));
+                    and_compared(mask, &offsets[run.clone()], move |it| (least <= *it) & (*it <= greatest));
+                    keys.narrow(base, &offsets[run], mask)
+                }),
             }
             if let Some(all) = keys.to_confirm() {
                 rows.keep(picks, |row| all.binary_search(&number(base, offsets[row])).is_ok())

@@ -3,6 +3,7 @@
 use std::mem::take;
 use std::ops::Range;
 
+pub(crate) use berth_columns::bits::{count_ones, list};
 use berth_columns::simd;
 
 /// A mask of fewer rows is not worth its allocation.
@@ -255,17 +256,6 @@ pub(crate) fn and_tested<T>(mask: &mut [u64], items: &[T], test: impl Fn(&[T], &
             *last &= word_of(&truths);
         }
     })
-}
-
-/// Appends the rows of a mask, of which the first is row `first`.
-pub(crate) fn list(first: usize, mask: &[u64], picks: &mut Vec<u32>) {
-    simd!(for (row, word) in (first as u32..).step_by(64).zip(mask) {
-        list_word(row, *word, picks)
-    })
-}
-
-pub(crate) fn count_ones(mask: &[u64]) -> usize {
-    simd!(mask.iter().fold(0usize, |count, word| count.wrapping_add(word.count_ones() as usize)))
 }
 
 #[inline(always)]

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use arrow::array::{Array, AsArray, Int64Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type};
-use berth_columns::{Chunk, Numbers};
+use berth_columns::{Chunk, Numbers, Width, bits, simd};
 use memchr::memmem::Finder;
 
 use crate::{Bucket, fingerprint, hash};
@@ -64,7 +64,11 @@ type OnChunk = dyn Fn(Chunk) -> Option<BooleanBuffer> + Send + Sync;
 /// By this an input says, of the last batch that it gave, that every row passed all the runtime filters that were listed
 /// before the receipt. The filter that made them then need not test that batch again.
 #[derive(Debug, Default)]
-pub struct Receipt(AtomicBool);
+pub struct Receipt {
+    is_signed: AtomicBool,
+    /// The columns that only that filter reads. In a batch that is signed for, they may have any values.
+    pub only_tested: Vec<usize>,
+}
 
 /// A condition on the bytes of a string.
 #[derive(Clone)]
@@ -117,12 +121,16 @@ impl Test {
 }
 
 impl Receipt {
+    pub fn new(only_tested: Vec<usize>) -> Receipt {
+        Receipt { is_signed: false.into(), only_tested }
+    }
+
     pub fn set(&self, is_signed: bool) {
-        self.0.store(is_signed, Relaxed);
+        self.is_signed.store(is_signed, Relaxed);
     }
 
     pub fn is_signed(&self) -> bool {
-        self.0.load(Relaxed)
+        self.is_signed.load(Relaxed)
     }
 }
 
@@ -232,8 +240,13 @@ impl KeySet {
     /// `None` for no keys.
     pub fn of(keys: &[i64]) -> Option<KeySet> {
         let first = *keys.first()?;
-        let (least, greatest) =
-            keys.iter().fold((first, first), |(least, greatest), &key| (least.min(key), greatest.max(key)));
+        let (least, greatest) = simd!({
+            let (mut least, mut greatest) = (first, first);
+            for key in keys {
+                (least, greatest) = (least.min(*key), greatest.max(*key));
+            }
+            (least, greatest)
+        });
         let span = greatest.abs_diff(least);
         let can_be_exact = span < EXACT_BITS_MAX.min(keys.len() as u64 * EXACT_BITS_FOR_EACH_KEY_MAX);
         let afforded = if can_be_exact { EXACT_BITS_MAX } else { keys.len() as u64 * BITS_FOR_EACH_KEY };
@@ -304,6 +317,30 @@ impl KeySet {
         }
     }
 
+    /// The same for many keys, each `base` plus an offset: clears the bits of `mask` for those that it does not hold. It
+    /// may leave those that lie outside its range.
+    pub fn narrow<T: Width>(&self, base: i64, offsets: &[T], mask: &mut [u64]) {
+        let (step, fitting) = (base.wrapping_sub(self.least) as u64, self.words.len().ilog2() + 6);
+        simd!({
+            let (mut places, fits, is_short) =
+                ([0; 64], !(u32::MAX << fitting), self.span <= u32::MAX.into());
+            for (word, offsets) in mask.iter_mut().zip(offsets.chunks(64)).filter(|(word, _)| **word != 0) {
+                let each =
+                    places.iter_mut().zip(offsets.iter().map(|offset| offset.wide().wrapping_add(step)));
+                if is_short {
+                    for (place, offset) in each {
+                        *place = (offset as u32 ^ (offset as u32).wrapping_shr(fitting)) & fits;
+                    }
+                } else {
+                    for (place, offset) in each {
+                        *place = (offset ^ offset.wrapping_shr(fitting)) as u32 & fits;
+                    }
+                }
+                *word &= bits::look_up_word(&self.words, &places);
+            }
+        })
+    }
+
     /// The bits that do not fit are folded in, or keys with a round stride would share a few places.
     #[inline]
     fn placer(&self) -> impl Fn(u64) -> (usize, u64) + Copy + use<> {
@@ -342,6 +379,15 @@ mod tests {
             assert!(keys.iter().all(|key| set.tester()(*key)));
             let strays = spread(10_000, span).filter(|key| set.tester()(*key) && !keys.contains(key));
             assert!(strays.count() <= strays_max);
+            let within = spread(10_000, span).filter(|key| (set.least()..=set.greatest()).contains(key));
+            let offsets = Vec::from_iter(within.clone().map(|key| key.abs_diff(-777)));
+            let mut mask = vec![u64::MAX; offsets.len().div_ceil(64)];
+            set.narrow(-777, &offsets, &mut mask);
+            assert!(
+                within
+                    .enumerate()
+                    .all(|(row, key)| set.tester()(key) == (mask[row / 64] >> (row % 64) & 1 == 1))
+            );
         }
         let ends = KeySet::of(&[i64::MAX, i64::MIN]).unwrap();
         assert!(ends.tester()(i64::MIN) && ends.tester()(i64::MAX));

@@ -82,7 +82,7 @@ impl Pushdown {
     }
 
     /// For one run. While the receipt is signed, the input's last batch needs no filter.
-    pub fn start(&self) -> (Vec<RuntimeFilter>, Arc<Receipt>) {
+    pub fn start(&self, only_tested: Vec<usize>) -> (Vec<RuntimeFilter>, Arc<Receipt>) {
         let conditions = self.conditions.iter().cloned().map(|(columns, condition)| {
             let kept = Mutex::<Memos>::default();
             let evaluate = Arc::new(move |chunk| {
@@ -95,7 +95,7 @@ impl Pushdown {
             });
             Test::Condition(Condition { columns, evaluate })
         });
-        let receipt = Arc::<Receipt>::default();
+        let receipt = Arc::new(Receipt::new(only_tested));
         let others = conditions.chain((!self.leaves_some_out).then(|| Test::Receipt(receipt.clone())));
         (
             self.tests.iter().cloned().chain(others.map(|test| RuntimeFilter { column: 0, test })).collect(),

@@ -104,7 +104,10 @@ impl Filter {
         runtime_filters: Vec<RuntimeFilter>,
         wanted: Option<Vec<Grain>>,
     ) -> ChunkStream {
-        let (own, receipt) = self.pushdown.start();
+        let mut is_kept = vec![false; self.input.schema().fields().len()];
+        self.kept.iter().for_each(|column| is_kept[*column] = true);
+        let (own, receipt) =
+            self.pushdown.start((0..is_kept.len()).filter(|column| !is_kept[*column]).collect());
         let kept = |column: usize| Arc::new(expressions::Column::new("", self.kept[column])) as _;
         let conditions = conditions_below(&runtime_filters, self.input.schema(), kept);
         let runtime_filters =

@@ -1,9 +1,11 @@
 //! The inner loops of decoding and selecting, which no compiler vectorises by itself (journal/decoding.md).
 //!
-//! Each is written twice: for any processor, and for those that have AVX-512. A test holds the two equal.
+//! Each is written for any processor, for AVX2 and for AVX-512. A test holds them equal.
 //!
 //! A *mask* has a bit for each row, of which the first is the lowest of the first word. Bits past the last row are clear.
 
+#[cfg(target_arch = "x86_64")]
+mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 mod portable;
@@ -20,8 +22,27 @@ macro_rules! dispatch {
             if avx512::is_there() {
                 // SAFETY: the processor has every feature that the function was compiled for.
                 return unsafe { avx512::$name($($argument),*) };
+            } else if avx2::is_there() {
+                // SAFETY: likewise.
+                return unsafe { avx2::$name($($argument),*) };
             }
             portable::$name($($argument),*)
+        }
+
+        #[cfg(test)]
+        mod $name {
+            use super::*;
+
+            /// All that this processor can run.
+            #[allow(unsafe_code)]
+            pub fn versions<T: Width>() -> Vec<fn($($kind),*) $(-> $result)?> {
+                #[cfg(target_arch = "x86_64")]
+                if avx2::is_there() {
+                    // SAFETY: as above.
+                    return vec![$name, portable::$name, |$($argument),*| unsafe { avx2::$name($($argument),*) }];
+                }
+                vec![$name]
+            }
         }
     )*};
 }
@@ -62,7 +83,7 @@ mod tests {
             let values = Vec::from_iter((0..count).map(|index| T::of(value(&bytes, width, index))));
             let zeros = |count: usize| vec![T::default(); count];
 
-            for unpack in [unpack, portable::unpack] {
+            for unpack in unpack::versions::<T>() {
                 let mut out = zeros(count);
                 unpack(&bytes, width, &mut out);
                 assert_eq!(out, values, "width {width}");
@@ -73,7 +94,7 @@ mod tests {
                 *sum = sum.wrapping_add(delta.wide()).wrapping_add(least);
                 Some(T::of(*sum))
             }));
-            for add_up in [add_up, portable::add_up] {
+            for add_up in add_up::versions::<T>() {
                 let mut out = zeros(count);
                 assert_eq!(add_up(&bytes, width, least, first, &mut out), sums[count - 1]);
                 assert_eq!(out, sums, "width {width}");
@@ -81,7 +102,7 @@ mod tests {
 
             let entries = &values[..1 + (random.random_range(0..count) >> random.random_range(0..5))];
             let codes = Vec::from_iter((0..count).map(|_| random.random_range(0..entries.len().min(256))));
-            for look_up in [look_up, portable::look_up] {
+            for look_up in look_up::versions::<T>() {
                 let mut out = Vec::from_iter(codes.iter().map(|code| T::of(*code as u64)));
                 look_up(&mut out, entries);
                 assert!(out.iter().eq(codes.iter().map(|code| &entries[*code])));
@@ -94,12 +115,12 @@ mod tests {
                 (mask[row / 64], sparse[row]) = (mask[row / 64] | 1 << (row % 64), values[row])
             });
             let dense = Vec::from_iter(rows.iter().map(|row| values[*row]));
-            for compress in [compress, portable::compress] {
+            for compress in compress::versions::<T>() {
                 let mut out = zeros(rows.len());
                 compress(&values, &mask, &mut out);
                 assert_eq!(out, dense);
             }
-            for spread in [spread, portable::spread] {
+            for spread in spread::versions::<T>() {
                 let mut out = zeros(count);
                 spread(&dense, &mask, &mut out);
                 assert_eq!(out, sparse);
@@ -108,7 +129,7 @@ mod tests {
     }
 
     #[test]
-    fn both_versions_of_each_loop_agree_with_its_definition() {
+    fn all_versions_of_each_loop_agree_with_its_definition() {
         let random = &mut SmallRng::seed_from_u64(1);
         [check::<u8>, check::<u16>, check::<u32>, check::<u64>].iter().for_each(|check| check(random));
     }

@@ -202,7 +202,14 @@ impl Scanner {
 
     /// With `grains`, one for each of its columns, [`Scanner::poll_chunk`] may give stored forms.
     pub fn for_grains(mut self, grains: Option<Vec<Grain>>) -> Scanner {
-        if let Some((reading, grains)) = self.reading.as_mut().zip(grains) {
+        if let Some((reading, mut grains)) = self.reading.as_mut().zip(grains) {
+            for column in self.receipts.iter().flat_map(|receipt| &receipt.only_tested) {
+                // Only a condition is ever left out, so without one every chunk is signed for.
+                if !reading.filter.has_conditions() {
+                    grains[*column] = Grain::Presence;
+                }
+                reading.batches.leave_out_if_exact(*column);
+            }
             reading.batches.give_stored_forms(&grains);
         }
         self
